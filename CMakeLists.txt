@@ -1,0 +1,10 @@
+cmake_minimum_required(VERSION 3.25)
+project(pageferry VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/Toolchain.cmake)
+include(cmake/Targets.cmake)
+
+# Each folder depends only on those above it.
+add_subdirectory(src/base)
+add_subdirectory(src/os)
+add_subdirectory(proto)

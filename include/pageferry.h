@@ -1,0 +1,105 @@
+/* libpageferry: how a VMM makes its VM movable.
+ *
+ * A VMM maps guest memory from shared files, describes it to pageferry_attach(), and answers five
+ * callbacks. The host's agent does the rest. The library keeps what must outlive an agent, and
+ * reattaches by itself to one that was restarted.
+ *
+ *   source:       pause, save ............... ended(PAGEFERRY_MOVED)
+ *   destination:               load, resume ........... ended(PAGEFERRY_ARRIVED)
+ *
+ * If a migration is given up after pause, the source gets resume instead. */
+#ifndef PAGEFERRY_H_
+#define PAGEFERRY_H_
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct pageferry_vm pageferry_vm;
+typedef struct pageferry_state pageferry_state;
+
+/* One stretch of guest memory: a MAP_SHARED mapping of a memfd, or of a file on tmpfs or
+ * hugetlbfs. The file decides the page size, and address, length and offset are multiples of it.
+ * Both hosts list regions of the same lengths and page sizes, in the same order. */
+typedef struct pageferry_region {
+  void* address;
+  uint64_t length;
+  int fd; /* The library keeps a copy of its own. */
+  uint64_t offset;
+} pageferry_region;
+
+typedef enum pageferry_ending {
+  /* Source: the destination has confirmed all memory. Never run this copy again; exit. */
+  PAGEFERRY_MOVED = 1,
+  /* Source: the migration was cancelled or failed. The VM runs on here, and can move later. */
+  PAGEFERRY_STAYED = 2,
+  /* Destination: all memory is here. The VM is an ordinary one now, and can move again. */
+  PAGEFERRY_ARRIVED = 3,
+  /* Either side: this copy will never be whole or run again, and a thread that waits for its
+   * memory waits for ever. Exit without joining such threads. */
+  PAGEFERRY_DISCARDED = 4
+} pageferry_ending;
+
+/* The library calls these on threads of its own, one at a time, and never repeats a step that is
+ * done. The one exception is ended(PAGEFERRY_DISCARDED), which may overlap a load or resume that
+ * is waiting for memory. Those that return int return 0 for success. */
+typedef struct pageferry_callbacks {
+  /* Stops everything that writes guest memory: vCPUs, device threads and I/O in flight. */
+  int (*pause)(void* context);
+  /* Writes all of the paused VM that is not memory, with pageferry_state_append(). */
+  int (*save)(void* context, pageferry_state* state);
+  /* Takes in what the source saved. It may touch guest memory, but the VM is not ours yet: it must
+   * not run, or be seen from outside. If this fails, the VM runs on at the source. */
+  int (*load)(void* context, const void* state, size_t length);
+  /* Runs the VM. */
+  int (*resume)(void* context);
+  /* A migration is over. */
+  void (*ended)(void* context, pageferry_ending ending);
+} pageferry_callbacks;
+
+enum {
+  /* This VMM waits for a VM. Whatever its regions held is dropped, and nothing may touch them
+   * before load. */
+  PAGEFERRY_INCOMING = 1 << 0,
+  /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or through
+   * a second mapping. Every page is then compared after the pause, rather than trusted. */
+  PAGEFERRY_UNTRACKED_WRITES = 1 << 1
+};
+
+typedef struct pageferry_options {
+  size_t size;        /* sizeof(pageferry_options), so that the struct can grow. */
+  const char* socket; /* NULL: $PAGEFERRY_VMM_SOCKET, or else /run/pageferry/vmm.sock. */
+  const char* name;   /* Up to 63 of [A-Za-z0-9._-], starting with a letter or digit. */
+  const pageferry_region* regions;
+  size_t region_count; /* 1 to 32. */
+  unsigned flags;
+  pageferry_callbacks callbacks;
+  void* context;
+} pageferry_options;
+
+/* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error(). */
+pageferry_vm* pageferry_attach(const pageferry_options* options);
+
+/* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions
+ * are made inaccessible first, so that nothing can read memory that never came. */
+void pageferry_detach(pageferry_vm* vm);
+
+/* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */
+int pageferry_state_append(pageferry_state* state, const void* data, size_t length);
+
+/* Returns 1 if the whole page at `address` is on this host and known to be good, and 0 if touching
+ * it would wait for the source. It takes no lock and makes no system call, so any thread may ask
+ * before any touch. */
+int pageferry_page_is_here(const pageferry_vm* vm, const void* address);
+
+/* Why this thread's last call failed, and what to do about it. */
+const char* pageferry_last_error(void);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* PAGEFERRY_H_ */

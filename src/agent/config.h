@@ -1,0 +1,78 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace pageferry {
+
+// The agent's configuration. Each member is the TOML key of the same name, and each nested struct
+// is a table. Sizes, times and rates are strings with units.
+struct Config {
+  std::filesystem::path state_dir = "/var/lib/pageferry";
+  std::string log_level = "info";
+
+  struct Local {
+    std::filesystem::path api_socket = "/run/pageferry/api.sock";
+    std::filesystem::path vmm_socket = "/run/pageferry/vmm.sock";
+    // Who may connect, by name or number, besides root and the agent's own user.
+    std::vector<uid_t> api_users;
+    std::vector<uid_t> vmm_users;
+  } local;
+
+  struct Link {
+    std::string listen = "0.0.0.0";
+    uint16_t urgent_port = 7420;
+    uint16_t bulk_port = 7421;
+    uint8_t urgent_dscp = 46;
+    uint8_t bulk_dscp = 8;
+    // What the link can carry, in TCP payload.
+    Rate rate = Rate::gbit(25);
+    // Connections for each migration, from 1 to 8.
+    unsigned urgent_lanes = 4;
+    unsigned bulk_lanes = 3;
+    // A silent lane is noticed within this time.
+    Duration silence = 250ms;
+  } link;
+
+  // Unset only by the flag --insecure-no-tls.
+  struct Tls {
+    std::filesystem::path ca = "/etc/pageferry/ca.crt";
+    std::filesystem::path certificate = "/etc/pageferry/host.crt";
+    std::filesystem::path key = "/etc/pageferry/host.key";
+  };
+  std::optional<Tls> tls = Tls{};
+
+  struct Migration {
+    // A VM that can be copied whole in a pause this long needs no postcopy.
+    Duration max_blackout = 20ms;
+    // Before the handover, a migration fails when the other host is out of reach for this long.
+    Duration peer_timeout = 15s;
+    // Before the handover, it also fails when the VM has been paused for this long.
+    Duration pause_timeout = 5s;
+  } migration;
+
+  struct Launcher {
+    // Starts the VMM for a VM that none is waiting for. Empty: there is no launcher.
+    std::vector<std::string> command;
+    Duration timeout = 30s;
+  } launcher;
+
+  struct Threads {
+    // The cores that the agent may use, as in "0-3,8". Empty: any.
+    std::vector<unsigned> cpus;
+    // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
+    bool realtime = true;
+  } threads;
+};
+
+// An unknown key or a bad value is an error that names the file, the line and the key.
+Result<Config> load_config(const std::filesystem::path& file);
+
+}  // namespace pageferry

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// What an operator can ask of an agent; agent.proto has the contracts. Any thread may call these,
+// and none of them waits for a peer or a VMM.
+class Control {
+ public:
+  virtual ~Control() = default;
+
+  virtual Result<v1::Migration> migrate(const v1::MigrateRequest& request) = 0;
+  virtual Result<v1::Migration> status(std::string_view id_or_vm) = 0;
+  virtual Result<v1::Migration> cancel(std::string_view id_or_vm) = 0;
+  virtual Result<v1::Migration> switch_over(std::string_view id_or_vm) = 0;
+  virtual Result<v1::Migration> abandon(std::string_view id_or_vm) = 0;
+  virtual std::vector<v1::Migration> migrations() = 0;
+  virtual std::vector<v1::Vm> vms() = 0;
+};
+
+}  // namespace pageferry

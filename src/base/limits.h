@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+// Everything that a peer, a VMM or a guest can make us hold is bounded here.
+namespace pageferry {
+
+// A block is the unit of bookkeeping. A chunk is 64 aligned blocks, so that any part of one is a
+// 64-bit mask, and is the most that travels in one frame.
+inline constexpr uint64_t kBlockBytes = 4 * kKiB;
+inline constexpr uint64_t kChunkBlocks = 64;
+inline constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
+
+inline constexpr size_t kMaxRegions = 32;
+inline constexpr uint64_t kMaxVmBytes = 16 * 1024 * kGiB;
+inline constexpr uint64_t kMaxStateBytes = 64 * kMiB;
+inline constexpr size_t kMaxNameBytes = 63;
+inline constexpr size_t kMaxHostBytes = 253;
+inline constexpr size_t kMaxReasonBytes = 400;
+
+inline constexpr size_t kMaxVms = 512;
+inline constexpr size_t kMaxMigrations = 32;  // In each direction.
+inline constexpr size_t kMaxHandshakes = 256;
+inline constexpr size_t kMaxLanesPerChannel = 8;
+inline constexpr size_t kMaxRequests = 4096;  // Pages that one VM waits for at once.
+
+}  // namespace pageferry
