@@ -1,0 +1,23 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+// Makes P-256 keys and certificates, as PEM files. Only their owner can read the keys. No file is
+// ever overwritten: one that exists is a kRefused error.
+namespace pageferry {
+
+// Writes dir/ca.crt and dir/ca.key, making `dir` if it is missing. The CA lasts for ten years.
+Result<> make_ca(const std::filesystem::path& dir);
+
+// Writes dir/NAME.crt and dir/NAME.key, signed by the CA in `dir`. Peers know the host as `name`,
+// and may also connect to it by any of `extra_names`. Each is a DNS name or an IP address.
+Result<> make_host_certificate(const std::filesystem::path& dir, const std::string& name,
+                               const std::vector<std::string>& extra_names = {},
+                               std::chrono::days lifetime = std::chrono::days(730));
+
+}  // namespace pageferry

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <poll.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "net/endpoint.h"
+#include "net/tls_context.h"
+#include "os/fd.h"
+
+namespace pageferry {
+
+// One TCP connection, with mutual TLS or (given a null context) without. One thread uses it at a
+// time. No call blocks or raises SIGPIPE.
+//
+// An error is final: later calls return it again. It is kInvalid when connecting again cannot help
+// (a certificate is refused by either side, or only one side uses TLS), and otherwise kFailed.
+//
+// Destroying a stream resets the connection at once, and drops whatever has not been delivered.
+// Use finish() for a last message that must arrive.
+class Stream {
+ public:
+  // With TLS, the peer's certificate must be for `expected_peer_name`, a DNS name or an address.
+  static Result<Stream> connect(const Endpoint& endpoint, uint8_t dscp, const TlsContext* tls,
+                                const std::string& expected_peer_name);
+  // Takes a connection from Listener::accept().
+  static Result<Stream> accept(Fd fd, const TlsContext* tls);
+
+  Stream(Stream&&) noexcept;
+  Stream& operator=(Stream&&) noexcept;
+  ~Stream();
+
+  // Call this at once and after each poll, until it returns true. Only then read and write. The
+  // caller sets the deadline. In TLS 1.3 the connecting side is done before its own certificate
+  // has been judged, so it learns of a refusal from read().
+  Result<bool> handshake();
+
+  // What to wait for: POLLIN, and POLLOUT while connecting or while pending() is not 0.
+  pollfd poll_request() const;
+
+  // The first name in the peer's verified certificate. It is empty without TLS.
+  std::string peer_name() const;
+  // Whether any name or address in that certificate is `name`. It is false without TLS.
+  bool peer_has_name(const std::string& name) const;
+  const Endpoint& peer_address() const;
+
+  // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.
+  // Poll only after this has returned 0: until then, input may be waiting in the stream's own
+  // buffers. The end of the connection is an error, reported after all that came before it.
+  Result<size_t> read(std::span<std::byte> into);
+
+  // Takes all of `bytes`, and sends whenever enough has gathered. The last byte written never
+  // leaves before flush(), so a frame can still be abandoned by destroying the stream. What the
+  // socket will not take is kept, so the caller must bound pending().
+  Result<> write(std::span<const std::byte> bytes);
+
+  // Sends all that the socket will take. Returns true when nothing is pending.
+  Result<bool> flush();
+
+  // Ends the connection gracefully: flushes, and discards input until the peer has closed too.
+  // Call this after each poll, until it returns true or the caller's patience ends.
+  Result<bool> finish();
+
+  // Bytes that are not yet in the kernel's hands.
+  size_t pending() const;
+
+  // Raw bytes taken from the socket by handshake() and read(), even parts of a TLS record.
+  uint64_t bytes_received() const;
+
+  // The most TCP payload that `payload` bytes and one flush() cost, apart from a rare key update.
+  static constexpr uint64_t wire_bytes(uint64_t payload) {
+    return payload + (payload / kRecordBytes + 1) * kRecordOverhead;
+  }
+
+  static constexpr size_t kRecordBytes = 16384;
+  static constexpr size_t kRecordOverhead = 22;  // Header, content type and tag.
+
+ private:
+  struct State;
+  explicit Stream(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace pageferry
