@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+
+#include "memory/layout.h"
+#include "memory/userfaultfd.h"
+
+namespace pageferry {
+
+// The destination's hold on an arriving VM: which pages it waits for, and letting it have them.
+// All methods are thread-safe.
+class FaultQueue {
+ public:
+  // Copies the descriptor, after checking that it is a userfaultfd that is safe to read.
+  static Result<FaultQueue> open(const Fd& userfaultfd, VmmLayout layout);
+
+  // Polls as readable while there are faults to read.
+  int fd() const { return userfaultfd_.fd(); }
+
+  // Takes waiting faults off the queue, up to 64 at a time, and returns how many; it never blocks.
+  // Each waiting thread gives one fault, at the start of its page, and is not reported again until
+  // it is woken. Faults outside the regions are dropped.
+  Result<size_t> read(std::span<Fault> faults) const;
+
+  // Maps a run of whole, allocated pages into the VMM as they stand, and wakes those who wait for
+  // them. Pages that are already mapped, or released, are left alone. Returns the bytes newly
+  // mapped.
+  Result<uint64_t> place(Extent pages) const;
+
+  // Makes every waiting thread fault again, which recovers the faults that a dead agent had read.
+  void wake_all() const;
+
+  // Stops trapping: the VMM then gets whatever the files hold. Call it only when all memory is
+  // here.
+  Result<> release() const;
+
+ private:
+  FaultQueue(Userfaultfd userfaultfd, VmmLayout layout)
+      : userfaultfd_(std::move(userfaultfd)), layout_(std::move(layout)) {}
+
+  Userfaultfd userfaultfd_;
+  VmmLayout layout_;
+};
+
+}  // namespace pageferry

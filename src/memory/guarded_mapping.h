@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/vm_spec.h"
+#include "os/fd.h"
+
+namespace pageferry {
+
+// A shared, writable mapping of a file that somebody else may shrink. A touch that would end the
+// process with SIGBUS gets a scratch page of zeros instead, and marks the mapping as broken. The
+// first mapping installs a handler for SIGBUS, which passes on any signal that is not for it.
+class GuardedMapping {
+ public:
+  static Result<GuardedMapping> map(const Fd& file, uint64_t offset, RegionShape shape);
+
+  std::span<std::byte> bytes() const { return bytes_; }
+  bool intact() const;
+
+  struct Guard;
+
+ private:
+  struct Unmap {
+    void operator()(Guard* guard) const;
+  };
+
+  GuardedMapping(std::span<std::byte> bytes, Guard* guard) : bytes_(bytes), guard_(guard) {}
+
+  std::span<std::byte> bytes_;
+  std::unique_ptr<Guard, Unmap> guard_;
+};
+
+}  // namespace pageferry

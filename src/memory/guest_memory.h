@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "memory/guarded_mapping.h"
+#include "memory/layout.h"
+#include "memory/region_file.h"
+
+namespace pageferry {
+
+// The agent's own mapping of a VM's memory. Touching it never traps and is never tracked, and it is
+// left out of core dumps. It outlives the VMM. All methods are thread-safe.
+class GuestMemory {
+ public:
+  // Validates and maps the regions, without allocating anything. It copies the descriptors.
+  static Result<GuestMemory> map(std::span<const RegionFile> regions);
+
+  std::span<const RegionShape> shapes() const { return layout_.shapes(); }
+  const VmmLayout& layout() const { return layout_; }
+
+  // A region is contiguous, so the rest of it follows.
+  std::byte* at(size_t region, uint64_t offset) const {
+    return mappings_[region].bytes().data() + offset;
+  }
+
+  // Destination: allocates what is missing, as zeros, and maps all of it for writing. What the
+  // extent already holds is kept. The offset is a multiple of 4 KiB.
+  Result<> allocate(Extent extent) const;
+
+  // Source: maps the extent for reading, so that sending it takes no page faults.
+  Result<> prefault(Extent extent) const;
+
+  // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
+  void discard() const;
+
+  // False once a touch has found no memory behind it, as when the VMM has shrunk its file. Such a
+  // touch reads zeros and its writes are lost, so ask after copying and before trusting the copy.
+  // A system call that is given such an address fails with EFAULT instead.
+  bool intact() const;
+
+ private:
+  GuestMemory() = default;
+
+  Result<> populate(Extent extent, int advice) const;
+  Error explain_shortage(size_t region) const;
+
+  VmmLayout layout_;
+  std::vector<RegionFile> files_;
+  std::vector<GuardedMapping> mappings_;
+};
+
+}  // namespace pageferry

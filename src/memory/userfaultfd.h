@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+
+#include "memory/layout.h"
+#include "os/fd.h"
+
+namespace pageferry {
+
+// A VMM's userfaultfd. It acts on the VMM's address space, whichever process holds it.
+class Userfaultfd {
+ public:
+  // A region is watched in one way at a time: each way replaces the other.
+  enum class Watch {
+    kAbsentPages,  // Touching a page that is not mapped waits, whatever the file holds.
+    kWrites,       // The first write to a protected page is noted, and does not wait.
+  };
+
+  // Makes one for this process, with the features that both ways need. The error says what to do
+  // about an old kernel or a missing permission.
+  static Result<Userfaultfd> create();
+
+  // Copies a descriptor that a VMM has sent, if it is what create() would have made.
+  static Result<Userfaultfd> adopt(const Fd& fd);
+
+  int fd() const { return fd_.get(); }
+
+  // These are idempotent. Unwatching also takes all write protection off.
+  Result<> watch(const VmmLayout& layout, Watch what) const;
+  Result<> unwatch(const VmmLayout& layout) const;
+
+  // Makes the threads that wait in this range try again.
+  void wake(uint64_t address, uint64_t bytes) const;
+
+ private:
+  explicit Userfaultfd(Fd fd) : fd_(std::move(fd)) {}
+
+  Fd fd_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "os/fd.h"
+
+namespace pageferry {
+
+// A memfd of `bytes` zeros, or holding `contents`. Its size is sealed, and so are its seals, so it
+// is safe to map even while a stranger holds it too.
+Result<Fd> create_memfd(const char* name, uint64_t bytes);
+Result<Fd> create_memfd(const char* name, std::span<const std::byte> contents);
+
+// The size of a memfd. Anything but a memfd on ordinary pages whose size is sealed is an error.
+Result<uint64_t> memfd_size(const Fd& memfd);
+
+// The contents of such a memfd, unless they exceed `max_bytes`.
+Result<std::vector<std::byte>> read_memfd(const Fd& memfd, uint64_t max_bytes);
+
+}  // namespace pageferry

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "pageferry.h"
+
+// The messages between libpageferry and the agent, one to a packet. docs/vmm.md has the format.
+namespace pageferry::vmm {
+
+inline constexpr uint16_t kVersion = 1;
+inline constexpr size_t kMaxMessageBytes = 1024;
+
+// The library's first message. It carries the regions' files, the userfaultfd, the pagemap, and
+// the ledger if there is one, in that order.
+struct Attach {
+  struct Region {
+    uint64_t address = 0;
+    uint64_t bytes = 0;
+    uint64_t file_offset = 0;
+    bool operator==(const Region&) const = default;
+  };
+
+  std::string name;
+  std::vector<Region> regions;
+  bool untracked_writes = false;
+  bool incoming = false;  // It waits for a VM, or its VM has not wholly arrived.
+  bool gone = false;      // Its VM has moved or was discarded.
+  bool has_ledger = false;
+  bool operator==(const Attach&) const = default;
+};
+
+// Answers an Attach or a command. A Pause that succeeds is answered with the state, in a memfd.
+struct Reply {
+  std::optional<std::string> failure;  // Printable ASCII. The encoder makes it so, and short.
+  bool has_state = false;
+  bool operator==(const Reply&) const = default;
+};
+
+// The agent's commands. Begin carries the ledger, and Load the state.
+struct Begin {
+  std::optional<uint64_t> bitmap_offset;
+  bool operator==(const Begin&) const = default;
+};
+struct Pause {
+  bool operator==(const Pause&) const = default;
+};
+struct Load {
+  bool operator==(const Load&) const = default;
+};
+struct Resume {
+  bool operator==(const Resume&) const = default;
+};
+struct End {
+  pageferry_ending ending = PAGEFERRY_STAYED;
+  bool operator==(const End&) const = default;
+};
+
+// A message's place in this list is its type on the socket, so only add to the end.
+using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End>;
+
+std::vector<std::byte> encode(const Message& message);
+
+// Decodes a packet that came with so many descriptors. It is pure, takes any input, and accepts
+// only what encode() can produce. The regions' numbers are left to validate_regions().
+Result<Message> decode(std::span<const std::byte> packet, size_t descriptors);
+
+}  // namespace pageferry::vmm

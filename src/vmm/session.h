@@ -1,0 +1,104 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "memory/fault_queue.h"
+#include "memory/guest_memory.h"
+#include "memory/write_tracker.h"
+#include "os/wait.h"
+#include "pageferry.h"
+#include "vmm/protocol.h"
+
+namespace pageferry {
+
+// The agent's end of one VMM's connection. A VMM can stall the thread that calls accept() and
+// serve(), so each gets a thread of its own. Everything else may be called from any thread, and
+// never waits for the VMM. The memory, faults and writes stay usable after the connection is gone.
+class VmmSession {
+ public:
+  using Done = std::function<void(Result<>)>;
+  using Saved = std::function<void(Result<std::vector<std::byte>>)>;
+
+  // Reads and validates the VMM's Attach. If that fails, the VMM has been told why.
+  static Result<std::unique_ptr<VmmSession>> accept(Fd socket, Instant deadline);
+
+  // Answers the Attach. Exactly one of these comes before any command.
+  Result<> admit();
+  void refuse(std::string_view reason);
+
+  // Reads replies until the VMM goes away or breaks the protocol, or close() is called. Commands
+  // that are unanswered by then are dropped.
+  void serve();
+  void close();
+  bool alive() const { return alive_; }
+
+  const GuestMemory& memory() const { return memory_; }
+  const FaultQueue& faults() const { return faults_; }
+  const WriteTracker& writes() const { return writes_; }
+
+  // What the VMM said when it attached. Later commands do not change these.
+  const std::string& name() const { return attach_.name; }
+  pid_t pid() const { return pid_; }
+  bool incoming() const { return attach_.incoming; }
+  bool gone() const { return attach_.gone; }
+  bool untracked_writes() const { return attach_.untracked_writes; }
+
+  // The ledger of the VM's latest migration, ended or not, or an empty Fd. Its size is sealed, but
+  // the VMM can write to it, so its contents need checking. Call this once.
+  Fd take_ledger() { return std::move(ledger_); }
+
+  // The VMM carries commands out in order, and each may be repeated: see docs/vmm.md. Callbacks run
+  // on the thread in serve(), never inline, and none starts once the connection has closed. They
+  // may call any method but serve().
+  //
+  // `ledger` comes from create_memfd(), and the caller keeps it. An incoming VM needs
+  // `bitmap_offset`, a multiple of 8. On a source, call writes().start() first: it may drop the
+  // mappings that Begin makes.
+  void begin(const Fd& ledger, std::optional<uint64_t> bitmap_offset, Done done);
+  void pause(Saved saved);
+  void load(std::span<const std::byte> state, Done done);
+  void resume(Done done);
+  void end(pageferry_ending ending);
+
+ private:
+  // Gets the descriptor that came with the reply, if any.
+  using Answered = std::function<void(Result<Fd>)>;
+
+  struct Pending {
+    Answered answered;
+    std::optional<Error> unsent;  // Set if the VMM never got the command, and will not answer.
+  };
+
+  VmmSession(vmm::Attach attach, GuestMemory memory, FaultQueue faults, WriteTracker writes);
+
+  static Result<std::unique_ptr<VmmSession>> read_attach(const Fd& socket, Instant deadline);
+  bool send(const vmm::Message& command, std::span<const int> fds, Answered answered);
+  void fail_later(Error error, Answered answered);
+  void report_unsent();
+  Result<> read_reply();
+
+  const vmm::Attach attach_;
+  const GuestMemory memory_;
+  const FaultQueue faults_;
+  const WriteTracker writes_;
+  Fd ledger_;
+  Fd socket_;
+  pid_t pid_ = 0;
+
+  std::atomic<bool> alive_ = true;
+  Doorbell doorbell_;
+  std::mutex mutex_;  // Keeps `pending_` in the order of the socket.
+  std::deque<Pending> pending_;
+};
+
+}  // namespace pageferry
