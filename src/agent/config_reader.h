@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/types.h>
+#include <toml++/toml.h>
+
+#include <concepts>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace pageferry {
+
+// Reads checked values from a TOML file. A key is written "table.key". Each method leaves `value`
+// alone when the key is absent or its value is bad, and finish() reports the first mistake.
+class ConfigReader {
+ public:
+  static Result<ConfigReader> open(const std::filesystem::path& file);
+
+  void flag(std::string_view key, bool& value);
+  void text(std::string_view key, std::string& value);
+  void choice(std::string_view key, std::string& value, std::vector<std::string_view> choices);
+  void words(std::string_view key, std::vector<std::string>& value);
+  void time(std::string_view key, Duration& value, Duration least, Duration most);
+  void rate(std::string_view key, Rate& value, Rate least, Rate most);
+  void number(std::string_view key, std::integral auto& value, int64_t least, int64_t most) {
+    value = integer(key, least, most).value_or(value);
+  }
+  // A relative path starts at the directory of the file.
+  void path(std::string_view key, std::filesystem::path& value);
+  // A list of names and numbers.
+  void users(std::string_view key, std::vector<uid_t>& value);
+  // A string such as "0-3,8".
+  void cpus(std::string_view key, std::vector<unsigned>& value);
+
+  bool has(std::string_view key) const { return static_cast<bool>(root_.at_path(key)); }
+  void reject(std::string_view key, std::string_view why);
+
+  // Also fails if the file has a key that nobody has asked for.
+  Result<> finish();
+
+ private:
+  ConfigReader(std::filesystem::path file, toml::table root)
+      : file_(std::move(file)), root_(std::move(root)) {}
+
+  const toml::node* find(std::string_view key);
+  std::optional<int64_t> integer(std::string_view key, int64_t least, int64_t most);
+  template <typename T>
+  void quantity(std::string_view key, T& value, T least, T most,
+                Result<T> (*parse)(std::string_view), std::string (*format)(T));
+  void reject(const toml::node& node, std::string_view key, std::string_view why);
+  void reject_unknown(const toml::table& table, const std::string& prefix);
+
+  std::filesystem::path file_;
+  toml::table root_;
+  std::vector<std::string> known_;
+  std::optional<Error> mistake_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// What this host remembers of its migrations: the latest that have ended (have an outcome), and all
+// that have not. Each is one checksummed file, "<id>.migration". Any thread may call any method,
+// and only save() waits for the disk.
+class History {
+ public:
+  static constexpr size_t kKeptEnded = 1000;
+
+  // Never fails: a damaged file or an unusable directory is logged, and counts as forgotten.
+  static std::unique_ptr<History> open(std::filesystem::path dir, size_t kept_ended = kKeptEnded);
+
+  // Replaces the record of the same id, which must be a name that validate_vm_name() accepts.
+  // On success the record is durable. On failure find() and all() still see it, but a restart may
+  // find the one before it, or none. It re-creates the directory if that has vanished.
+  Result<> save(const v1::Migration& migration);
+
+  std::optional<v1::Migration> find(std::string_view id) const;
+
+  // Oldest first, by when they started.
+  std::vector<v1::Migration> all() const;
+
+ private:
+  History(std::filesystem::path dir, size_t kept_ended)
+      : dir_(std::move(dir)), kept_ended_(kept_ended) {}
+
+  void load();
+  void forget_oldest();
+  std::filesystem::path file_of(std::string_view id) const;
+
+  const std::filesystem::path dir_;
+  const size_t kept_ended_;
+
+  std::mutex disk_mutex_;  // Taken before mutex_.
+  mutable std::mutex mutex_;
+  std::map<std::string, v1::Migration, std::less<>> records_;
+};
+
+}  // namespace pageferry

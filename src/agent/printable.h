@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// Peers and VMMs choose some of our strings. Protobuf refuses to parse a message that holds bad
+// UTF-8, and a terminal obeys escape sequences, so these keep printable ASCII of a bounded length.
+std::string printable(std::string text);
+v1::Migration printable(v1::Migration migration);
+
+}  // namespace pageferry

@@ -1,0 +1,83 @@
+#include "os/unix_listener.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+using enum Error::Kind;
+
+// The lock file is never removed: two processes could then lock two files of one name.
+Result<Fd> lock_beside(const std::string& path) {
+  Fd lock(::open((path + ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!lock) return fail_errno("opening {}.lock", path);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return fail_errno("locking {}.lock", path);
+  return fail(kRefused, "another agent is already serving {}: stop it, or configure another path",
+              path);
+}
+
+Result<> remove_stale_socket(const std::string& path) {
+  struct stat found{};
+  if (::lstat(path.c_str(), &found) != 0) return {};
+  if (!S_ISSOCK(found.st_mode)) {
+    return fail(kInvalid, "{} is not a socket: remove it, or configure another path", path);
+  }
+  if (::unlink(path.c_str()) != 0) return fail_errno("removing the stale socket {}", path);
+  return {};
+}
+
+}  // namespace
+
+Result<UnixListener> UnixListener::open(const std::filesystem::path& path, int type,
+                                        std::vector<uid_t> allowed) {
+  const std::string& name = path.native();
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (name.empty() || name.size() >= sizeof address.sun_path) {
+    return fail(kInvalid, "a socket's path has 1 to {} bytes, and \"{}\" has {}",
+                sizeof address.sun_path - 1, name, name.size());
+  }
+  std::ranges::copy(name, address.sun_path);
+
+  std::error_code error;
+  if (path.has_parent_path()) std::filesystem::create_directories(path.parent_path(), error);
+  if (error) return fail("creating the directory of {}: {}", name, error.message());
+  Fd lock = PF_TRY(lock_beside(name));
+  PF_TRY(remove_stale_socket(name));
+
+  // File modes cannot express a list of users, so with one, accept() is the only check.
+  mode_t mode = allowed.empty() ? 0600 : 0666;
+  Fd socket(::socket(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!socket || ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      ::chmod(name.c_str(), mode) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail_errno("listening on {}", name);
+  }
+  allowed.insert(allowed.end(), {0, ::geteuid()});
+  return UnixListener(std::move(lock), std::move(socket), std::move(allowed));
+}
+
+Result<Fd> UnixListener::accept() const {
+  Fd connection(::accept4(fd(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  if (!connection) {
+    if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return Fd();
+    return fail_errno("accepting a local connection");
+  }
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  if (::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size) != 0) {
+    return fail_errno("asking who is calling");
+  }
+  if (std::ranges::find(allowed_, caller.uid) == allowed_.end()) {
+    return fail(kRefused, "user {} (process {}) is not among those listed under [local]",
+                caller.uid, caller.pid);
+  }
+  return connection;
+}
+
+}  // namespace pageferry
