@@ -1,0 +1,1 @@
+"""The scenario runner; see lab/scenarios/README.md."""

@@ -1,0 +1,89 @@
+"""Runs a scenario file. Exits 0 if every answer was right and every migration ended as it should
+have, 1 if not, and 2 if the file is wrong. Limits do not change the exit code."""
+
+import argparse
+import json
+import secrets
+import signal
+import sys
+from pathlib import Path
+
+from rig import PROGRAMS, Rig, RigError
+
+from . import display, limits
+from .run import Run
+from .scenario import ScenarioError, load
+
+
+def _setting(text):
+    key, _, value = text.partition("=")
+    try:
+        return key, json.loads(value)
+    except ValueError:
+        return key, value
+
+
+def _parse_arguments():
+    parser = argparse.ArgumentParser("./dev bench", description=__doc__)
+    add = parser.add_argument
+    add("file", type=Path, help="a scenario; see lab/scenarios/README.md")
+    add("--report", type=Path, metavar="OUT.json", help="write the report; a list, with --runs")
+    add("--seed", type=int, help="in place of the file's seed, or a new one")
+    add("--no-tls", action="store_true", help="turn TLS off; no limit then counts as met")
+    add(
+        "--set",
+        type=_setting,
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="a setting for both agents, such as link.bulk_lanes=2; may be repeated",
+    )
+    add("--runs", type=int, default=1, metavar="N", help="run N times, and sum up each limit")
+    add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
+    add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
+    arguments = parser.parse_args()
+    if arguments.runs < 1:
+        parser.error("--runs must be at least 1")
+    return arguments
+
+
+def _run_once(scenario, arguments, number):
+    seed = scenario.get("seed", secrets.randbits(32)) if arguments.seed is None else arguments.seed
+    config = {"link.rate": f"{scenario['link']['gbit']}Gbit", **dict(arguments.set)}
+    logs = arguments.keep_logs
+    if logs and arguments.runs > 1:
+        logs /= f"run{number}"
+    with Rig(arguments.bin.resolve(), not arguments.no_tls, config, logs) as rig:
+        try:
+            report = Run(rig, scenario, seed).execute()
+        except RigError as error:
+            sys.exit(f"FAILED: {scenario['name']}, seed {seed}: {error}")
+    report["limits"] = limits.judge(scenario, report)
+    return report
+
+
+def main():
+    arguments = _parse_arguments()
+    try:
+        scenario = load(arguments.file)
+    except ScenarioError as error:
+        print(f"{arguments.file}: {error}", file=sys.stderr)
+        return 2
+    reports = []
+    for number in range(1, arguments.runs + 1):
+        reports.append(_run_once(scenario, arguments, number))
+        print(*display.report_lines(scenario, reports[-1]), sep="\n", flush=True)
+        if arguments.report:
+            content = reports if arguments.runs > 1 else reports[0]
+            arguments.report.write_text(json.dumps(content, indent=2) + "\n")
+    if arguments.runs > 1:
+        print("", *display.summary_lines(reports), sep="\n")
+    return 1 if any(report["problems"] for report in reports) else 0
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit(130)

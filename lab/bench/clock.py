@@ -1,0 +1,62 @@
+"""Acting on time, on a machine that the guests keep busy. Times are time.monotonic_ns()."""
+
+import contextlib
+import os
+import sys
+import threading
+import time
+
+
+def hurry():
+    """Lets all our present threads run ahead of vCPUs, where permitted. Children do not inherit it.
+
+    It has to be all of them, since any one may hold the interpreter's lock.
+    """
+    sys.setswitchinterval(100e-6)
+    for thread in threading.enumerate():
+        _schedule(thread.native_id, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, 50)
+
+
+def relax():
+    for thread in threading.enumerate():
+        _schedule(thread.native_id, os.SCHED_OTHER, 0)
+
+
+def _schedule(thread_id, policy, priority):
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(thread_id or 0, policy, os.sched_param(priority))
+
+
+class Timeline:
+    """Threads that act at set times, until stop(). Their errors collect in `errors`."""
+
+    def __init__(self):
+        self.errors = []
+        self._stopped = threading.Event()
+        self._threads = []
+
+    def launch(self, function, *arguments):
+        def run():
+            _schedule(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, 50)
+            try:
+                function(*arguments)
+            except Exception as error:
+                self.errors.append(error)
+
+        thread = threading.Thread(target=run, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+
+    def sleep_until(self, when):
+        """Returns False, and early, once the timeline is stopped."""
+        return not self._stopped.wait(max(0, when - time.monotonic_ns()) / 1e9)
+
+    def sleep(self, seconds):
+        return not self._stopped.wait(seconds)
+
+    def stop(self):
+        self._stopped.set()
+
+    def join(self, timeout):
+        for thread in self._threads:
+            thread.join(timeout)

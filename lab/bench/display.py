@@ -1,0 +1,73 @@
+"""Reports as text."""
+
+import statistics
+
+from . import limits
+
+
+def _figure(value):
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, float):
+        return f"{value:.3f}".rstrip("0").rstrip(".")
+    return str(value)
+
+
+def _faults(faults):
+    times = (f"{name} {faults[name + '_ms']:.2f}" for name in ("p50", "p99", "p999", "max"))
+    return f"{faults['count']}, " + " ".join(times) + " ms"
+
+
+def _vm_lines(vm):
+    yield (
+        f"{vm['name']}: {vm['outcome']} on {vm['backing']}, "
+        f"{'identical' if vm['identical'] else 'NOT IDENTICAL'}, {vm['bad_reads']} bad reads; "
+        f"precopy {vm['precopy_s']:.2f} s, blackout {vm['blackout_ms']:.1f} ms, "
+        f"postcopy {vm['postcopy_s']:.2f} s, total {vm['total_s']:.2f} s"
+    )
+    yield (
+        f"  faults {_faults(vm['faults'])}; local {_faults(vm['local_faults'])}; "
+        f"stall {vm['stall_s']:.2f} s"
+    )
+
+
+def report_lines(scenario, report):
+    link, agents = report["link"], report["agents"]
+    yield f"{report['scenario']}, seed {report['seed']}, TLS {'on' if report['tls'] else 'off'}"
+    for vm in report["vms"]:
+        yield from _vm_lines(vm)
+    yield (
+        f"link: {link['postcopy_busy_share']:.1%} busy in postcopy, bulk ahead "
+        f"p99 {link['bulk_ahead_p99_kib']:.0f} max {link['bulk_ahead_max_kib']:.0f} KiB, "
+        f"{link['bytes']} bytes"
+    )
+    yield (
+        f"agents: {agents['source_cores']:.2f} and {agents['destination_cores']:.2f} cores, "
+        f"{agents['extra_memory_mib']:.0f} MiB extra"
+    )
+    for verdict in report["limits"]:
+        yield (
+            f"{verdict['kind']:4} {'met' if verdict['met'] else 'missed':6} "
+            f"{verdict['field']} = {_figure(verdict['value'])} ({verdict['limit']})"
+        )
+    for reason in limits.disqualifications(scenario, report):
+        yield f"no limit counts as met: {reason}"
+    for problem in report["problems"]:
+        yield f"FAILED: {problem}"
+    if not report["problems"]:
+        yield "OK: every answer was right, and every migration ended as it should have"
+
+
+def summary_lines(reports):
+    """Each limit over all runs."""
+    right = sum(not report["problems"] for report in reports)
+    yield f"{reports[0]['scenario']}: {right} of {len(reports)} runs were right"
+    for verdicts in zip(*(report["limits"] for report in reports)):
+        first, values = verdicts[0], [verdict["value"] for verdict in verdicts]
+        if isinstance(values[0], (str, bool)):
+            spread = " ".join(sorted(set(map(_figure, values))))
+        else:
+            points = (min(values), statistics.median(values), max(values))
+            spread = "min {} median {} max {}".format(*map(_figure, points))
+        met = f"{sum(verdict['met'] for verdict in verdicts)}/{len(reports)}"
+        yield f"{first['kind']:4} met {met} {first['field']} {first['limit']}: {spread}"

@@ -1,0 +1,101 @@
+"""`must` and `aim`: limits on the fields of a report."""
+
+import json
+import operator
+import re
+
+from rig.units import SMALL_PAGE, parse_size
+
+from .schema import is_number, require
+
+_OPERATORS = {
+    "<=": operator.le,
+    ">=": operator.ge,
+    "==": operator.eq,
+    "!=": operator.ne,
+    "<": operator.lt,
+    ">": operator.gt,
+}
+_NOT_NUMBERS = ("scenario", "tls", "fired", "backing", "outcome", "identical")
+
+VM_FIELDS = {
+    *("backing", "outcome", "identical", "bad_reads", "placed_twice", "stall_s", "blackout_ms"),
+    *("precopy_s", "postcopy_s", "total_s", "double_runs", "passes", "reconnects"),
+    *(
+        f"{kind}.{figure}"
+        for kind in ("faults", "local_faults")
+        for figure in ("count", "p50_ms", "p99_ms", "p999_ms", "max_ms")
+    ),
+    *(
+        f"ops.{phase}.{figure}"
+        for phase in ("before", "precopy", "postcopy", "after")
+        for figure in ("per_s", "p99_ms", "done_share")
+    ),
+}
+
+
+def fields_of(scenario):
+    """The fields that a limit at the top level may name."""
+    return {
+        *("scenario", "seed", "tls", "link.bytes", "link.postcopy_busy_share"),
+        *("link.bulk_ahead_p99_kib", "link.bulk_ahead_max_kib"),
+        *("agents.source_cores", "agents.destination_cores", "agents.extra_memory_mib"),
+        *(f"events[{index}].fired" for index in range(len(scenario["events"]))),
+        *(f"vms[{index}].{field}" for index in range(len(scenario["vms"])) for field in VM_FIELDS),
+    }
+
+
+def _parse(limit):
+    """Returns the operator and the bound of a limit such as "<= 5" or "== cancelled", or None."""
+    match = isinstance(limit, str) and re.fullmatch(r"\s*([<>=!]=|[<>])\s*([^\s<>=].*?)\s*", limit)
+    if not match:
+        return None
+    try:
+        return match[1], json.loads(match[2])
+    except ValueError:
+        return match[1], match[2]
+
+
+def check(owner, at, is_field):
+    """Checks the limits of a scenario or a VM, before anything runs."""
+    for kind in ("must", "aim"):
+        for field, limit in owner[kind].items():
+            path = f"{at}{kind}.{field}"
+            require(is_field(field), path, "is not a field of the report")
+            sign, bound = _parse(limit) or (None, None)
+            if field.endswith(_NOT_NUMBERS):
+                require(sign in ("==", "!="), path, 'must be a limit such as "== completed"')
+            else:
+                require(is_number(bound), path, 'must be a limit such as "<= 5"')
+
+
+def look_up(report, field):
+    for key in re.findall(r"\w+", field):
+        report = report[int(key) if key.isdigit() else key]
+    return report
+
+
+def disqualifications(scenario, report):
+    """The reasons why no limit of this run counts as met."""
+    reasons = [] if report["tls"] else ["TLS was off"]
+    for spec, vm in zip(scenario["vms"], report["vms"]):
+        if parse_size(spec["page_size"]) > SMALL_PAGE and vm["backing"] != "hugetlb":
+            reasons.append(f"{vm['name']} was not on hugetlb")
+    unfired = [index for index, event in enumerate(report["events"]) if not event["fired"]]
+    return reasons + [f"events[{index}] was not fired" for index in unfired]
+
+
+def judge(scenario, report):
+    """Returns one verdict for each limit, the musts first."""
+    counts = not disqualifications(scenario, report)
+    owners = [(f"vms[{index}].", vm) for index, vm in enumerate(scenario["vms"])] + [("", scenario)]
+    verdicts = []
+    for kind in ("must", "aim"):
+        for prefix, owner in owners:
+            for field, limit in owner[kind].items():
+                value, (sign, bound) = look_up(report, prefix + field), _parse(limit)
+                met = counts and _OPERATORS[sign](value, bound)
+                verdicts.append(
+                    dict(kind=kind, field=prefix + field, limit=limit, value=value, met=met)
+                )
+    return verdicts

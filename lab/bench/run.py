@@ -1,0 +1,174 @@
+"""One run of a scenario, from empty hosts to its report."""
+
+import contextlib
+import os
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import ApiError, hugepages
+from rig.units import SMALL_PAGE, MiB
+
+from . import clock
+from .events import Event, Saboteur
+from .move import Move
+
+_LEAD_IN_S = _LEAD_OUT_S = 1
+_STALL_S = 60
+_POLL_S = 0.05
+# From this many cores up, the link emulator can spin without starving the agents.
+_PRECISE_CORES = 16
+
+
+class Run:
+    def __init__(self, rig, scenario, seed):
+        self._rig, self._scenario, self._seed = rig, scenario, seed
+        self._timeline = clock.Timeline()
+        self._problems = []
+        self._peak_memory = 0
+        self._cores = {}
+
+    def execute(self):
+        """Returns the report. Its `problems` list says why the run failed, if it did."""
+        self._set_up()
+        try:
+            clock.hurry()
+            time.sleep(_LEAD_IN_S)
+            self._migrate()
+        finally:
+            self._timeline.stop()
+            self._timeline.join(timeout=1)
+            clock.relax()
+        time.sleep(_LEAD_OUT_S)
+        return self._report()
+
+    def _set_up(self):
+        rig, scenario = self._rig, self._scenario
+        vms = [
+            rig.vm(spec, seed=(self._seed * 1000 + index) % 2**63)
+            for index, spec in enumerate(scenario["vms"])
+        ]
+        _warm(vms)
+        self._hosts = {name: rig.host(name) for name in ("source", "destination")}
+        self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
+        precise = len(os.sched_getaffinity(0)) >= _PRECISE_CORES
+        self._link = rig.link(self._hosts["destination"], precise=precise, **scenario["link"])
+        self._moves = [Move(vm, *self._hosts.values()) for vm in vms]
+        for move in self._moves:
+            move.wait_until_ready()
+        self._events = [
+            Event(spec, self._timeline, self._moves, self._link, self._saboteurs)
+            for spec in scenario["events"]
+        ]
+
+    def _migrate(self):
+        for event in self._events:
+            self._timeline.launch(event.run)
+        origin = time.monotonic_ns()
+        cpu_before = {name: host.cpu_seconds() for name, host in self._hosts.items()}
+        for move in self._moves:
+            self._timeline.launch(self._start, move, origin + move.vm.spec["start_after_ms"] * 1e6)
+        self._supervise()
+        self._over_ns = time.monotonic_ns()
+        first = min(move.started_ns or self._over_ns for move in self._moves)
+        last = max(move.ended_ns or self._over_ns for move in self._moves)
+        for name, host in self._hosts.items():
+            cpu_ns = (host.cpu_seconds() - cpu_before[name]) * 1e9
+            self._cores[f"{name}_cores"] = cpu_ns / max(1, last - first)
+
+    def _start(self, move, when):
+        if self._timeline.sleep_until(when):
+            move.start(self._link)
+
+    def _supervise(self):
+        """Returns once all migrations have ended, or there is a problem."""
+        last_state, last_change = None, time.monotonic()
+        while not self._problems and not all(move.is_settled for move in self._moves):
+            time.sleep(_POLL_S)
+            state = [move.poll() for move in self._moves if move.started_ns and not move.is_settled]
+            if state != last_state or not state:
+                last_state, last_change = state, time.monotonic()
+            elif time.monotonic() - last_change > _STALL_S:
+                self._problems.append(f"nothing has moved for {_STALL_S} s")
+            memory = (host.extra_memory() for host in self._hosts.values())
+            self._peak_memory = max(self._peak_memory, *memory)
+            self._problems += map(str, self._timeline.errors + self._crashes())
+
+    def _crashes(self):
+        dead = [s.host.process for s in self._saboteurs.values() if s.has_crashed()]
+        # A guest exits by itself with 0 when it has moved, and with 3 when it is discarded.
+        guests = (guest.process for vm in self._rig.vms for guest in vm.guests)
+        dead += [
+            process for process in guests if not process.alive and process.wait() not in (0, 3)
+        ]
+        dead += [self._link.process] * (not self._link.process.alive)
+        return [process.failure(f"exited with {process.wait()}") for process in dead]
+
+    def _report(self):
+        link = self._link_report()
+        with ThreadPoolExecutor(len(self._moves)) as threads:
+            vms = list(threads.map(self._vm_report, self._moves))
+        return {
+            "scenario": self._scenario["name"],
+            "seed": self._seed,
+            "tls": self._rig.tls,
+            "link": link,
+            "agents": {**self._cores, "extra_memory_mib": self._peak_memory / MiB},
+            "events": [event.report() for event in self._events],
+            "vms": vms,
+            "problems": self._problems or list(map(str, self._crashes())),
+        }
+
+    def _link_report(self):
+        moved = (move for move in self._moves if move.resumed_ns)
+        windows = [[move.resumed_ns, move.ended_ns or self._over_ns] for move in moved]
+        whole, postcopy = self._link.stats(), self._link.stats(windows=windows)
+        del whole["busy_share"], whole["window_bytes"]
+        return {**whole, "postcopy_busy_share": postcopy["busy_share"]}
+
+    def _vm_report(self, move):
+        guest = move.guest_report()
+        del guest["event"], guest["at_ns"]
+        report = {
+            "name": move.vm.name,
+            "outcome": move.outcome,
+            **guest,
+            **move.durations(self._over_ns),
+            "placed_twice": self._placed_twice(move),
+            "passes": move.status.passes if move.status else 0,
+            "reconnects": move.status.reconnects if move.status else 0,
+        }
+        self._problems += (f"{move.vm.name} {fault}" for fault in _faults_of(move, report))
+        return report
+
+    def _placed_twice(self, move):
+        try:
+            return move.destination.status(move.vm.name, timeout=5).placed_twice
+        except ApiError as error:
+            if move.outcome == "completed":
+                self._problems.append(f"the destination has no account of {move.vm.name}: {error}")
+            return 0
+
+
+def _faults_of(move, report):
+    expected = "cancelled" if move.cancel_accepted else "completed"
+    if report["outcome"] != expected:
+        reason = move.status and (move.status.reason or move.status.waiting_for)
+        yield f"is {report['outcome']}, not {expected}" + (f": {reason}" if reason else "")
+    if report["outcome"] != "lost" and not report["identical"]:
+        yield "has memory that differs from what the guest wrote"
+    for count in ("bad_reads", "placed_twice", "double_runs"):
+        if report[count]:
+            yield f"has {count} = {report[count]}"
+
+
+def _warm(vms):
+    sizes = {}
+    for vm in vms:
+        page_bytes = vm.page_bytes if vm.backing == "hugetlb" else SMALL_PAGE
+        sizes[page_bytes] = sizes.get(page_bytes, 0) + 2 * vm.memory
+        if page_bytes != vm.page_bytes:
+            print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
+    for page_bytes, size in sizes.items():
+        with contextlib.suppress(OSError):
+            hugepages.warm(page_bytes, size)

@@ -1,0 +1,121 @@
+"""The format of a scenario file."""
+
+import json
+
+from rig.units import GiB, KiB, MiB, parse_size
+
+from . import limits
+from .schema import OPTIONAL, REQUIRED, ScenarioError
+from .schema import boolean, fraction, integer, list_of, mapping, not_negative, number, one_of
+from .schema import positive, require, size, table, text
+
+CHANNEL_FAULTS = ("reset", "blackhole", "stall", "corrupt")
+AGENT_FAULTS = ("kill_agent", "pause_agent")
+
+
+def _check_group(group, at):
+    span = group["range"]
+    require(len(span) == 2 and span[0] < span[1], at + "range", "must be two rising fractions")
+    both = group["ops_per_s"] and "burst_every_ms" in group
+    require(not both, at + "burst_every_ms", "is instead of ops_per_s; give only one")
+    cluster = parse_size(group.get("cluster", group["record"]))
+    require(cluster % parse_size(group["record"]) == 0, at + "cluster", "must be whole records")
+
+
+_GROUP = table(
+    _check_group,
+    name=(text, OPTIONAL),
+    vcpus=(integer(1), REQUIRED),
+    range=(list_of(fraction), [0, 1]),
+    record=(
+        size(lambda n: n.bit_count() == 1 and 64 <= n <= 2 * MiB, "a power of two, 64B to 2MiB"),
+        "8KiB",
+    ),
+    pattern=(one_of("uniform", "zipf", "sequential", "distinct"), "uniform"),
+    theta=(number(lambda n: 0 < n < 1, "above 0 and below 1"), 0.99),
+    cluster=(size(), OPTIONAL),
+    shift_every_ms=(positive, OPTIONAL),
+    touches=(integer(1), 1),
+    write_fraction=(fraction, 0),
+    ops_per_s=(not_negative, 0),
+    burst_every_ms=(positive, OPTIONAL),
+    phase=(one_of("always", "before_switchover", "after_switchover"), "always"),
+)
+
+
+def _check_vm(vm, at):
+    memory = parse_size(vm["memory"])
+    require(memory % parse_size(vm["page_size"]) == 0, at + "memory", "must be whole pages")
+    require(not vm["lend_pages"], at + "lend_pages", "page lending is not yet supported")
+    for index, group in enumerate(vm["groups"]):
+        fits = (group["range"][1] - group["range"][0]) * memory >= parse_size(group["record"])
+        require(fits, f"{at}groups[{index}].range", "is smaller than one record")
+    limits.check(vm, at, lambda field: field in limits.VM_FIELDS)
+
+
+_VM = table(
+    _check_vm,
+    memory=(size(), REQUIRED),
+    page_size=(size(lambda n: n in (4 * KiB, 2 * MiB, GiB), '"4KiB", "2MiB" or "1GiB"'), REQUIRED),
+    zero_fraction=(fraction, 0),
+    start_after_ms=(not_negative, 0),
+    precopy_passes=(integer(0), OPTIONAL),
+    lend_pages=(boolean, False),
+    groups=(list_of(_GROUP), []),
+    must=(mapping, {}),
+    aim=(mapping, {}),
+)
+
+
+def _check_event(event, at):
+    do = event["do"]
+    for key, users in (("host", AGENT_FAULTS), ("gbit", ("throttle",))):
+        require(key in event or do not in users, at + key, f"is missing, and {do} needs it")
+        require(key not in event or do in users, at + key, f"means nothing to {do}")
+    fits = event["channel"] == "all" or do in CHANNEL_FAULTS
+    require(fits, at + "channel", f"means nothing to {do}")
+    require(event["times"] == 1 or "every_ms" in event, at + "every_ms", "is needed to repeat")
+
+
+_EVENT = table(
+    _check_event,
+    at=(one_of("start", "switchover"), REQUIRED),
+    vm=(integer(0), 0),
+    after_ms=(not_negative, 0),
+    do=(one_of(*CHANNEL_FAULTS, "throttle", *AGENT_FAULTS, "cancel"), REQUIRED),
+    channel=(one_of("urgent", "bulk", "all"), "all"),
+    host=(one_of("source", "destination"), OPTIONAL),
+    gbit=(positive, OPTIONAL),
+    for_ms=(not_negative, 0),
+    every_ms=(positive, OPTIONAL),
+    times=(integer(1), 1),
+)
+
+
+def _check_scenario(scenario, _):
+    require(scenario["vms"], "vms", "must list at least one VM")
+    for index, event in enumerate(scenario["events"]):
+        require(event["vm"] < len(scenario["vms"]), f"events[{index}].vm", "is not in vms")
+    limits.check(scenario, "", limits.fields_of(scenario).__contains__)
+
+
+_SCENARIO = table(
+    _check_scenario,
+    name=(text, OPTIONAL),
+    about=(text, OPTIONAL),
+    seed=(integer(0, 2**64 - 1), OPTIONAL),
+    link=(table(gbit=(positive, 25), delay_us=(not_negative, 200)), {}),
+    vms=(list_of(_VM), REQUIRED),
+    events=(list_of(_EVENT), []),
+    must=(mapping, {}),
+    aim=(mapping, {}),
+)
+
+
+def load(file):
+    """Returns the scenario in `file`, with defaults filled in. Raises ScenarioError."""
+    try:
+        content = json.loads(file.read_text())
+    except (OSError, ValueError) as error:
+        raise ScenarioError(f"cannot be read as JSON: {error}") from None
+    return {"name": file.stem, **_SCENARIO(content, "")}

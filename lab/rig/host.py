@@ -1,0 +1,172 @@
+"""A host: one agent, with its own loopback address, sockets and disk."""
+
+import contextlib
+import json
+import random
+import signal
+import socket
+import subprocess
+import threading
+from typing import NamedTuple
+
+from . import usage
+from .api import Api
+from .process import PATIENCE_S, Process, wait_until
+
+
+class Endpoint(NamedTuple):
+    """Where a source connects, and the name that it expects in the certificate there."""
+
+    name: str
+    address: str
+    urgent_port: int = 7420
+    bulk_port: int = 7421
+
+    @property
+    def endpoint(self):
+        return self
+
+    def cli_flags(self):
+        return [
+            *("--to", f"{self.address}:{self.urgent_port}"),
+            *("--bulk-port", str(self.bulk_port)),
+            *("--destination-name", self.name),
+        ]
+
+
+class Host:
+    """`config` holds the agent's settings by dotted key, and is written anew at each start().
+
+    Migrations and VMs are returned with the fields of agent.proto, and enums as lower-case words.
+    """
+
+    def __init__(self, programs, directory, name, config, tls):
+        self.name, self.directory, self.tls = name, directory / name, tls
+        self.directory.mkdir()
+        # An address of its own lets every host keep the default ports, also across restarts.
+        octets = (random.SystemRandom().randint(1, 254) for _ in range(3))
+        self.endpoint = Endpoint(name, "127.{}.{}.{}".format(*octets))
+        self.api_socket, self.vmm_socket = self.directory / "api.sock", self.directory / "vmm.sock"
+        self.config = {
+            "state_dir": self.directory / "state",
+            "local.api_socket": self.api_socket,
+            "local.vmm_socket": self.vmm_socket,
+            "link.listen": self.endpoint.address,
+            **config,
+        }
+        self.log = directory / f"{name}.log"
+        self.process = self.api = None
+        self._programs = programs
+        self._cpu_of_the_dead = 0.0
+        self._accounting = threading.RLock()
+
+    # The agent's process.
+
+    def spawn(self):
+        """Starts the agent, and does not wait for it."""
+        file = self.directory / "agent.toml"
+        lines = (
+            f"{key} = {json.dumps(value, default=str)}\n" for key, value in self.config.items()
+        )
+        file.write_text("".join(lines))
+        flags = ["--config", file, *["--insecure-no-tls"] * (not self.tls)]
+        self.process = Process([self._programs / "pageferry-agent", *flags], self.log)
+
+    def start(self):
+        """Starts the agent, or restarts one that was killed, and waits until it answers."""
+        self.spawn()
+        wait_until(self._is_listening, f"the agent of {self.name} to listen")
+        self.api = Api(self.api_socket)
+        self.vms()
+
+    def _is_listening(self):
+        if not self.process.alive:
+            raise self.process.failure(f"exited with {self.process.wait()} as it started")
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(str(self.api_socket)) == 0
+
+    def kill(self):
+        with self._accounting:
+            self._cpu_of_the_dead = self.cpu_seconds()
+            self.process.kill()
+
+    def stop(self):
+        """Asks the agent to exit, and returns its exit code."""
+        self.process.signal(signal.SIGTERM)
+        return self.process.wait()
+
+    def pause(self):
+        self.process.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.signal(signal.SIGCONT)
+
+    def cpu_seconds(self):
+        """The CPU time of this agent and of those that were killed before it."""
+        with self._accounting, contextlib.suppress(OSError):
+            if self.process.alive:
+                return self._cpu_of_the_dead + usage.cpu_seconds(self.process.pid)
+        return self._cpu_of_the_dead
+
+    def extra_memory(self):
+        """The agent's memory now, guest memory aside. It is 0 if it changed under our eyes."""
+        with contextlib.suppress(OSError):
+            return usage.extra_memory(self.process.pid)
+        return 0
+
+    # The agent's API. `vm` may also be a migration's id.
+
+    def migrate(self, vm, to, precopy_passes=None):
+        """Starts moving a VM to a Host, a Link or an Endpoint."""
+        to = to.endpoint
+        return self.api.call(
+            "Migrate",
+            vm=vm,
+            destination=f"{to.address}:{to.urgent_port}",
+            bulk_port=to.bulk_port,
+            destination_name=to.name,
+            precopy_passes=precopy_passes,
+        )
+
+    def status(self, vm, **options):
+        return self.api.call("GetMigration", id_or_vm=vm, **options)
+
+    def watch(self, vm):
+        return self.api.stream("WatchMigration", id_or_vm=vm)
+
+    def wait(self, vm, condition=lambda migration: migration.outcome):
+        """Returns the migration once it meets `condition`; by default, once it has ended."""
+
+        def poll():
+            migration = self.status(vm)
+            if condition(migration):
+                return migration
+            if migration.outcome:
+                raise self.process.failure(f"ended a migration too soon: {migration}")
+
+        return wait_until(poll, f"the migration of {vm} on {self.name}")
+
+    def cancel(self, vm):
+        return self.api.call("Cancel", id_or_vm=vm)
+
+    def switch_over(self, vm):
+        return self.api.call("SwitchOver", id_or_vm=vm)
+
+    def abandon(self, vm):
+        return self.api.call("Abandon", id_or_vm=vm)
+
+    def migrations(self):
+        return self.api.call("ListMigrations").migrations
+
+    def vms(self):
+        return {vm.name: vm for vm in self.api.call("ListVms").vms}
+
+    # The CLI.
+
+    def cli_command(self, *arguments):
+        return [self._programs / "pageferry", "--socket", self.api_socket, *arguments]
+
+    def cli(self, *arguments):
+        """Runs the CLI against this host, and returns the CompletedProcess."""
+        command = self.cli_command(*arguments)
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)

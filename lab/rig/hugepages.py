@@ -1,0 +1,149 @@
+"""Claims on the machine's huge page pools, which other runs use too.
+
+A pool is only ever added to, and only what was added is taken back. A ledger lists each claim with
+the process that owns it, so runs do not count on the same free pages, and whoever comes next gives
+back the claims of the dead.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import json
+import mmap
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .units import GiB, MiB, SMALL_PAGE
+
+_LOCK = Path("/run/lock/pageferry-hugepages.lock")
+_LEDGER = Path("/run/lock/pageferry-hugepages.json")
+# Ordinary memory that growing a pool must leave.
+_HEADROOM = 2 * GiB
+
+_MAP_HUGETLB, _MAP_HUGE_SHIFT, _MADV_POPULATE_WRITE = 0x40000, 26, 23
+
+
+def available_memory():
+    """Ordinary memory that can be had without swapping, in bytes."""
+    fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
+    return int(fields["MemAvailable"].split()[0]) * 1024
+
+
+class Pool:
+    """The kernel's pool of one page size. All counts are in pages."""
+
+    def __init__(self, page_bytes):
+        self._page_bytes = page_bytes
+        self._directory = Path(f"/sys/kernel/mm/hugepages/hugepages-{page_bytes // 1024}kB")
+
+    def _read(self, name):
+        return int((self._directory / f"{name}_hugepages").read_text())
+
+    def size(self):
+        # Surplus pages have been given back already, and go once their user lets go of them.
+        while True:
+            surplus, total = self._read("surplus"), self._read("nr")
+            if surplus == self._read("surplus"):
+                return total - surplus
+
+    def unused(self):
+        return self._read("free") - self._read("resv")
+
+    def resize_by(self, pages):
+        """Returns the change that the kernel managed."""
+        before = self.size()
+        (self._directory / "nr_hugepages").write_text(str(max(0, before + pages)))
+        return self.size() - before
+
+    def grow(self, pages):
+        """Adds all of `pages` and returns True, or adds none."""
+        if pages * self._page_bytes > available_memory() - _HEADROOM:
+            return False
+        added = self.resize_by(pages)
+        for _ in range(3):
+            if added < pages:
+                _defragment()
+                added += self.resize_by(pages - added)
+        if added < pages:
+            self.resize_by(-added)
+        return added >= pages
+
+
+def _defragment():
+    os.sync()
+    for knob, value in (("drop_caches", "3"), ("compact_memory", "1")):
+        with contextlib.suppress(OSError):
+            Path("/proc/sys/vm", knob).write_text(value)
+
+
+def _identity(pid):
+    """Names a process, in a way that a later one with the same pid does not share."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return None
+    return None if fields[0] == "Z" else [pid, fields[19]]
+
+
+def _give_back(claims, is_over):
+    for entry in [entry for entry in claims if is_over(entry["owner"])]:
+        if entry["added"]:
+            Pool(entry["page_bytes"]).resize_by(-entry["added"])
+        claims.remove(entry)
+
+
+@contextlib.contextmanager
+def _ledger():
+    with open(_LOCK, "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        claims = json.loads(_LEDGER.read_text()) if _LEDGER.exists() else []
+        try:
+            _give_back(claims, lambda owner: _identity(owner[0]) != owner)
+            yield claims
+        finally:
+            draft = _LEDGER.with_suffix(".new")
+            draft.write_text(json.dumps(claims))
+            draft.replace(_LEDGER)
+
+
+def claim(page_bytes, pages):
+    """Sets pages aside for this process. Returns False if they cannot be had."""
+    try:
+        with _ledger() as claims:
+            pool = Pool(page_bytes)
+            # Pages that a claim has begun to use count twice here, which errs on the safe side.
+            claimed = sum(entry["pages"] for entry in claims if entry["page_bytes"] == page_bytes)
+            lacking = max(0, pages - max(0, pool.unused() - claimed))
+            if lacking and not pool.grow(lacking):
+                return False
+            owner = _identity(os.getpid())
+            claims.append(dict(owner=owner, page_bytes=page_bytes, pages=pages, added=lacking))
+            return True
+    except OSError:
+        return False
+
+
+def release():
+    """Ends all claims of this process."""
+    with contextlib.suppress(OSError), _ledger() as claims:
+        _give_back(claims, lambda owner: owner[0] == os.getpid())
+
+
+def warm(page_bytes, size):
+    """Touches `size` bytes of free memory, on all cores.
+
+    Where the machine is itself a VM, the first touch of its memory costs seconds per GiB, which
+    would otherwise be timed as the mover's.
+    """
+    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    if page_bytes > SMALL_PAGE:
+        flags |= _MAP_HUGETLB | (page_bytes.bit_length() - 1) << _MAP_HUGE_SHIFT
+    step = max(page_bytes, 64 * MiB)
+    # Unlike mmap.madvise, a call through ctypes lets other threads run.
+    madvise = ctypes.CDLL(None).madvise
+    madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+    with mmap.mmap(-1, size, flags) as memory, ThreadPoolExecutor(os.cpu_count()) as threads:
+        base = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        for offset in range(0, size, step):
+            threads.submit(madvise, base + offset, min(step, size - offset), _MADV_POPULATE_WRITE)

@@ -1,0 +1,96 @@
+"""The one object that owns all that a run starts."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from . import hugepages
+from .guest import Vm
+from .host import Host
+from .janitor import Janitor
+from .link import Link
+from .process import RigError
+from .units import SMALL_PAGE, format_size, parse_size
+
+PROGRAMS = Path(os.environ.get("PAGEFERRY_BIN", Path(__file__).parents[2] / "build/release/bin"))
+
+
+class Rig:
+    """Use it in a `with`. Its processes, files and huge pages go when that ends, or when we die.
+
+    `config` holds settings for every agent, by dotted key. `keep_logs` is a directory that gets a
+    copy of all logs at the end.
+    """
+
+    def __init__(self, programs=PROGRAMS, tls=True, config=None, keep_logs=None):
+        self.programs, self.tls, self.config = Path(programs), tls, config or {}
+        self.hosts, self.links, self.vms = [], [], []
+        self._keep_logs = keep_logs
+        self._janitor = Janitor()
+        self.directory, self.truths = self._janitor.on_disk, self._janitor.in_memory
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        try:
+            for process in self.processes():
+                process.kill()
+            if self._keep_logs:
+                os.makedirs(self._keep_logs, exist_ok=True)
+                for log in self.logs():
+                    shutil.copy(log, self._keep_logs)
+        finally:
+            self._janitor.close()
+
+    def processes(self):
+        guests = [guest for vm in self.vms for guest in vm.guests]
+        return [part.process for part in guests + self.hosts + self.links if part.process]
+
+    def logs(self):
+        return sorted(self.directory.glob("*.log"))
+
+    def certificate(self, name, authority="ca"):
+        """Makes a certificate for `name`, and returns the settings of an agent that uses it."""
+        folder = self.directory / authority
+        for file, arguments in (("ca.crt", ["ca"]), (f"{name}.crt", ["host", name])):
+            if not (folder / file).exists():
+                folder.mkdir(exist_ok=True)
+                command = [self.programs / "pageferry", "certs", *arguments, "--dir", folder]
+                subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        files = {"ca": "ca.crt", "certificate": f"{name}.crt", "key": f"{name}.key"}
+        return {f"tls.{key}": folder / file for key, file in files.items()}
+
+    def host(self, name, config=None, start=True):
+        """Adds a host. `config` holds its own settings, by dotted key."""
+        settings = {**(self.certificate(name) if self.tls else {}), **self.config, **(config or {})}
+        host = Host(self.programs, self.directory, name, settings, self.tls)
+        self.hosts.append(host)
+        if start:
+            host.start()
+        return host
+
+    def link(self, to, **options):
+        """Adds a link that leads to the host `to`. Options are gbit, delay_us and precise."""
+        link = Link(self.programs / "pageferry-link", self.directory / "link.log", to, **options)
+        self.links.append(link)
+        return link
+
+    def reserve(self, page_bytes, size):
+        """Sets `size` bytes of huge pages aside. Returns False if they cannot be had."""
+        return self._janitor.claim(page_bytes, size // page_bytes)
+
+    def vm(self, spec, name=None, seed=1, flags=(), copies=2):
+        """Defines a VM, with huge pages for that many `copies` of it if they can be had.
+
+        `flags` go to each of its guests.
+        """
+        size, page_bytes = copies * parse_size(spec["memory"]), parse_size(spec["page_size"])
+        is_huge = page_bytes > SMALL_PAGE and self.reserve(page_bytes, size)
+        if not is_huge and size > hugepages.available_memory():
+            raise RigError(f"this machine lacks the {format_size(size)} that both hosts need")
+        backing = "hugetlb" if is_huge else "shmem"
+        vm = Vm(self, name or f"vm{len(self.vms)}", spec, seed, backing, flags)
+        self.vms.append(vm)
+        return vm
