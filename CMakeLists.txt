@@ -7,5 +7,6 @@ include(cmake/Targets.cmake)
 # Each folder depends only on those above it.
 add_subdirectory(src/base)
 add_subdirectory(src/os)
+add_subdirectory(src/net)
 add_subdirectory(proto)
 add_subdirectory(src/agent)

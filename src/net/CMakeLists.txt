@@ -1,0 +1,6 @@
+find_package(OpenSSL 3.0 REQUIRED)
+
+pageferry_library(net
+  SOURCES buffered_socket.cc byte_queue.cc certs.cc endpoint.cc listener.cc openssl.cc
+          plain_transport.cc stream.cc tcp_socket.cc tls_context.cc tls_error.cc tls_transport.cc
+  LINKS pf_os OpenSSL::SSL)

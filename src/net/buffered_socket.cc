@@ -1,0 +1,74 @@
+#include "net/buffered_socket.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "net/tcp_socket.h"
+
+namespace pageferry {
+namespace {
+
+iovec to_iovec(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+Result<size_t> BufferedSocket::receive(std::span<std::byte> into) {
+  if (!input_.empty() || dry_) return input_.take(into);
+
+  iovec parts[] = {to_iovec(into), to_iovec(input_.reserve(read_ahead_))};
+  msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
+  ssize_t result = ::recvmsg(fd(), &message, 0);
+  if (result == 0) return fail("the peer closed the connection");
+  if (result < 0 && errno != EAGAIN) return fail_errno("receiving");
+
+  size_t received = std::max<ssize_t>(result, 0);
+  size_t direct = std::min(received, into.size());
+  input_.commit(received - direct);
+  dry_ = received < into.size() + read_ahead_;
+  bytes_received_ += received;
+  opening_.append(reinterpret_cast<const char*>(into.data()),
+                  std::min(direct, kOpeningBytes - opening_.size()));
+  return direct;
+}
+
+Result<> BufferedSocket::send_gathered(std::span<const std::byte> bytes) {
+  if (output_.size() + bytes.size() >= kSendBytes) return send(bytes, MSG_MORE);
+  queue(bytes);
+  return {};
+}
+
+Result<bool> BufferedSocket::flush() {
+  if (!output_.empty()) PF_TRY(send({}, 0));
+  return output_.empty();
+}
+
+// Offers the kernel the queued output and then `bytes`, and queues what it leaves.
+Result<> BufferedSocket::send(std::span<const std::byte> bytes, int flags) {
+  iovec parts[] = {to_iovec(output_.bytes()), to_iovec(bytes)};
+  msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
+  ssize_t result = ::sendmsg(fd(), &message, flags | MSG_NOSIGNAL);
+  if (result < 0 && errno != EAGAIN) return fail_errno("sending");
+
+  size_t sent = std::max<ssize_t>(result, 0);
+  size_t from_queue = std::min(sent, output_.size());
+  output_.drop(from_queue);
+  queue(bytes.subspan(sent - from_queue));
+  return {};
+}
+
+Result<bool> BufferedSocket::finish() {
+  close_gracefully(fd_);
+  bool flushed = PF_TRY(flush());
+  if (flushed) ::shutdown(fd(), SHUT_WR);
+
+  // Closing with unread input would send a reset, which can overtake the last message.
+  ssize_t discarded = ::recv(fd(), nullptr, kGiB, MSG_TRUNC);
+  if (discarded > 0 || (discarded < 0 && errno == EAGAIN)) return false;
+  if (!flushed) return fail("the peer closed the connection before the last message");
+  return true;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/units.h"
+#include "net/byte_queue.h"
+#include "os/fd.h"
+
+namespace pageferry {
+
+// A non-blocking socket with a buffer in each direction, so that system calls are few and large.
+class BufferedSocket {
+ public:
+  explicit BufferedSocket(Fd fd) : fd_(std::move(fd)) {}
+
+  int fd() const { return fd_.get(); }
+
+  // Copies some input to `into`, and returns how much. The end of the connection is an error.
+  // Once the kernel has run dry, it is not asked again until expect_input().
+  Result<size_t> receive(std::span<std::byte> into);
+  void expect_input() { dry_ = false; }
+
+  // From now on, takes more from the kernel than is asked for. A stranger is not worth the memory.
+  void start_reading_ahead() { read_ahead_ = kReadAheadBytes; }
+
+  uint64_t bytes_received() const { return bytes_received_; }
+  // The first few bytes that ever arrived, which show what the peer speaks.
+  std::string_view opening() const { return opening_; }
+
+  // Adds to the output, and sends nothing.
+  void queue(std::span<const std::byte> bytes) { output_.append(bytes); }
+  // Adds to the output, and sends if enough has gathered. The kernel may keep back part of a
+  // packet, so more output and a flush() must follow.
+  Result<> send_gathered(std::span<const std::byte> bytes = {});
+  // Sends all that the kernel will take. Returns true when no output is left.
+  Result<bool> flush();
+  size_t pending() const { return output_.size(); }
+
+  // Flushes, ends the output, and discards input. Returns true when the peer has closed too.
+  Result<bool> finish();
+
+  static constexpr size_t kOpeningBytes = 5;
+
+ private:
+  static constexpr size_t kReadAheadBytes = 64 * kKiB;
+  static constexpr size_t kSendBytes = 64 * kKiB;
+
+  Result<> send(std::span<const std::byte> bytes, int flags);
+
+  Fd fd_;
+  ByteQueue input_;
+  ByteQueue output_;
+  size_t read_ahead_ = 0;
+  bool dry_ = false;
+  uint64_t bytes_received_ = 0;
+  std::string opening_;
+};
+
+}  // namespace pageferry

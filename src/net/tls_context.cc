@@ -1,0 +1,92 @@
+#include "net/tls_context.h"
+
+#include <openssl/err.h>
+
+#include "base/units.h"
+#include "net/openssl.h"
+#include "net/tls_error.h"
+
+namespace pageferry {
+namespace {
+
+using std::filesystem::path;
+constexpr auto kInvalid = Error::Kind::kInvalid;
+
+Result<std::shared_ptr<SSL_CTX>> make_context() {
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) ||
+      !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") ||
+      !SSL_CTX_set1_groups_list(context, "X25519:P-256") || !SSL_CTX_set_num_tickets(context, 0)) {
+    return fail("setting up TLS: {}", openssl::take_error());
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // The peer has the CA already, and would only spend time on parsing it.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  // This bounds what a stranger can make us hold.
+  SSL_CTX_set_max_cert_list(context, 16 * kKiB);
+  return owner;
+}
+
+// Both files may hold more than one certificate: several CAs, or a host's chain.
+Result<> load_certificates(SSL_CTX* context, const path& ca, const path& certificate) {
+  // Reading the first certificate of each gives the better message for the usual mistakes.
+  PF_TRY(openssl::read_certificate(ca));
+  PF_TRY(openssl::read_certificate(certificate));
+  if (!SSL_CTX_load_verify_file(context, ca.c_str()) ||
+      !SSL_CTX_use_certificate_chain_file(context, certificate.c_str())) {
+    return fail(kInvalid, "loading {} and {}: {}; make new ones with `pageferry certs`",
+                ca.string(), certificate.string(), openssl::take_error());
+  }
+  return {};
+}
+
+// Returns the X509_V_ code that a peer with the same CA would give our certificate.
+int verify_own_certificate(SSL_CTX* context, int purpose) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  openssl::Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
+  if (!check ||
+      !X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
+                           SSL_CTX_get0_certificate(context), chain) ||
+      !X509_STORE_CTX_set_purpose(check.get(), purpose)) {
+    return X509_V_ERR_OUT_OF_MEM;
+  }
+  X509_verify_cert(check.get());
+  ERR_clear_error();
+  return X509_STORE_CTX_get_error(check.get());
+}
+
+}  // namespace
+
+Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key) {
+  TlsContext tls;
+  tls.context_ = PF_TRY(make_context());
+  PF_TRY(load_certificates(tls.get(), ca, certificate));
+  X509* own = SSL_CTX_get0_certificate(tls.get());
+
+  auto private_key = PF_TRY(openssl::read_key(key));
+  if (!X509_check_private_key(own, private_key.get()) ||
+      !SSL_CTX_use_PrivateKey(tls.get(), private_key.get())) {
+    ERR_clear_error();
+    return fail(kInvalid, "the key {} does not match {}; use the two that were made together",
+                key.string(), certificate.string());
+  }
+  for (int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
+    if (int verdict = verify_own_certificate(tls.get(), purpose); verdict != X509_V_OK) {
+      return fail(kInvalid, "{} is not valid under the CA {} ({}): {}", certificate.string(),
+                  ca.string(), X509_verify_cert_error_string(verdict), certificate_advice(verdict));
+    }
+  }
+  tls.name_ = openssl::first_name(own);
+  if (tls.name_.empty()) {
+    return fail(kInvalid, "{} names no host in its subjectAltName; make one with `pageferry certs`",
+                certificate.string());
+  }
+  return tls;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,194 @@
+#include <openssl/err.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "net/openssl.h"
+#include "net/stream.h"
+#include "net/tls_error.h"
+#include "net/transport.h"
+
+namespace pageferry {
+namespace {
+
+constexpr size_t kRecordBytes = Stream::kRecordBytes;
+
+// RFC 8446 allows one AES-GCM key 2^24.5 records, less than a large VM. OpenSSL does not count.
+constexpr uint64_t kRecordsPerKey = 1 << 16;
+
+// OpenSSL keeps the record layer, and reaches the socket's buffers through a BIO of ours.
+class TlsTransport final : public Transport {
+ public:
+  TlsTransport(BufferedSocket& socket, std::string expected_peer_name)
+      : socket_(socket), expected_peer_name_(std::move(expected_peer_name)) {}
+
+  ~TlsTransport() override {
+    // Set only now, this wipes OpenSSL's buffer once and not after every record.
+    if (session_) SSL_set_options(session_.get(), SSL_OP_CLEANSE_PLAINTEXT);
+  }
+
+  Result<SSL*> start(const TlsContext& tls) {
+    session_.reset(SSL_new(tls.get()));
+    BIO* bio = session_ ? BIO_new(bio_method()) : nullptr;
+    if (!bio) return fail("starting TLS: {}", openssl::take_error());
+    BIO_set_data(bio, this);
+    SSL_set_bio(session_.get(), bio, bio);
+    return session_.get();
+  }
+
+  Result<bool> handshake() override {
+    ERR_clear_error();
+    if (int result = SSL_do_handshake(session_.get()); result != 1) {
+      if (socket_.opening() == kPlainGreeting) return refuse_plain_peer();
+      PF_TRY(check_waiting(result));
+      return false;
+    }
+    if (openssl::first_name(peer_certificate()).empty()) {
+      return fail(Error::Kind::kInvalid,
+                  "the peer's certificate names no host: make it one with `pageferry certs`");
+    }
+    return true;
+  }
+
+  Result<size_t> read(std::span<std::byte> into) override {
+    if (ERR_peek_error()) ERR_clear_error();
+    size_t count = 0;
+    int result = SSL_read_ex(session_.get(), into.data(), into.size(), &count);
+    if (result != 1) PF_TRY(check_waiting(result));
+    return count;
+  }
+
+  // A record is sealed only when a byte follows it, so the last byte is always among those held.
+  Result<> write(std::span<const std::byte> bytes) override {
+    while (held_.size() + bytes.size() > kRecordBytes) {
+      auto part = bytes.first(kRecordBytes - held_.size());
+      bytes = bytes.subspan(part.size());
+      if (held_.empty()) {
+        PF_TRY(seal(part));
+      } else {
+        held_.append(part);
+        PF_TRY(release());
+      }
+      PF_TRY(socket_.send_gathered());
+    }
+    held_.append(bytes);
+    return {};
+  }
+
+  size_t held() const override { return held_.size(); }
+
+  Result<> release() override {
+    if (held_.empty()) return {};
+    PF_TRY(seal(held_.bytes()));
+    held_.drop(held_.size());
+    return {};
+  }
+
+  X509* peer_certificate() const override { return SSL_get0_peer_certificate(session_.get()); }
+
+ private:
+  // Queues one record on the socket.
+  Result<> seal(std::span<const std::byte> bytes) {
+    size_t written = 0;
+    bool key_is_worn = ++records_ % kRecordsPerKey == 0;
+    if ((key_is_worn && !SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) ||
+        !SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &written)) {
+      return fail("encrypting: {}", openssl::take_error());
+    }
+    return {};
+  }
+
+  // Succeeds if the call that gave `result` only lacks input.
+  Result<> check_waiting(int result) {
+    if (socket_error_) {
+      ERR_clear_error();
+      return std::unexpected(*socket_error_);
+    }
+    switch (SSL_get_error(session_.get(), result)) {
+      case SSL_ERROR_WANT_READ:
+        return {};
+      case SSL_ERROR_ZERO_RETURN:
+        return fail("the peer closed the connection");
+      default:
+        return std::unexpected(explain_tls_failure(session_.get(), expected_peer_name_));
+    }
+  }
+
+  // OpenSSL may say nothing to a peer that does not speak TLS. An alert shows it that we do.
+  std::unexpected<Error> refuse_plain_peer() {
+    static constexpr uint8_t kAlert[] = {SSL3_RT_ALERT,          3, 3, 0, 2, SSL3_AL_FATAL,
+                                         SSL_AD_PROTOCOL_VERSION};
+    ERR_clear_error();
+    socket_.queue(std::as_bytes(std::span(kAlert)));
+    return fail(Error::Kind::kInvalid,
+                "this host uses TLS and the peer does not: give the peer a certificate, and start "
+                "its agent without --insecure-no-tls");
+  }
+
+  static int bio_read(BIO* bio, char* data, size_t size, size_t* count) {
+    auto& self = *static_cast<TlsTransport*>(BIO_get_data(bio));
+    Result<size_t> received = self.socket_.receive(std::as_writable_bytes(std::span(data, size)));
+    if (!received) self.socket_error_ = received.error();
+    *count = received.value_or(0);
+    BIO_clear_retry_flags(bio);
+    if (*count == 0) BIO_set_retry_read(bio);
+    return *count > 0;
+  }
+
+  static int bio_write(BIO* bio, const char* data, size_t size, size_t* count) {
+    auto& self = *static_cast<TlsTransport*>(BIO_get_data(bio));
+    self.socket_.queue(std::as_bytes(std::span(data, size)));
+    *count = size;
+    return 1;
+  }
+
+  static long bio_control(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH; }
+
+  static const BIO_METHOD* bio_method() {
+    static const BIO_METHOD* const kMethod = [] {
+      BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "pageferry");
+      BIO_meth_set_read_ex(method, bio_read);
+      BIO_meth_set_write_ex(method, bio_write);
+      BIO_meth_set_ctrl(method, bio_control);
+      return method;
+    }();
+    return kMethod;
+  }
+
+  BufferedSocket& socket_;
+  std::string expected_peer_name_;
+  openssl::Owned<SSL> session_;
+  std::optional<Error> socket_error_;  // OpenSSL cannot carry it through.
+  ByteQueue held_;                     // The plaintext of the next record.
+  uint64_t records_ = 0;
+};
+
+bool expect_name(SSL* session, const std::string& name) {
+  if (!openssl::names_one_host(name)) return false;
+  X509_VERIFY_PARAM* rules = SSL_get0_param(session);
+  X509_VERIFY_PARAM_set_hostflags(rules, openssl::kNameRules);
+  return openssl::is_ip_address(name)
+             ? X509_VERIFY_PARAM_set1_ip_asc(rules, name.c_str())
+             : X509_VERIFY_PARAM_set1_host(rules, name.data(), name.size());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const TlsContext& tls,
+                                                   const std::string& expected_peer_name) {
+  auto transport = std::make_unique<TlsTransport>(socket, expected_peer_name);
+  SSL* session = PF_TRY(transport->start(tls));
+  if (!expect_name(session, expected_peer_name)) {
+    return fail(Error::Kind::kInvalid, "'{}' is not a host's name or address", expected_peer_name);
+  }
+  SSL_set_connect_state(session);
+  return transport;
+}
+
+Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls) {
+  auto transport = std::make_unique<TlsTransport>(socket, "");
+  SSL_set_accept_state(PF_TRY(transport->start(tls)));
+  return transport;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "net/buffered_socket.h"
+#include "net/tls_context.h"
+
+struct x509_st;
+
+namespace pageferry {
+
+// Turns a Stream's bytes into those of its socket, and back. The socket must outlive it.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Reads what it can, and queues its answer on the socket. Returns true when done.
+  virtual Result<bool> handshake() = 0;
+
+  // Returns some input, or 0 if more must arrive first.
+  virtual Result<size_t> read(std::span<std::byte> into) = 0;
+
+  // Takes at least one byte, and lets the last one leave no sooner than the socket's flush().
+  virtual Result<> write(std::span<const std::byte> bytes) = 0;
+
+  // How much has been written but not given to the socket, and the call that queues it there.
+  virtual size_t held() const { return 0; }
+  virtual Result<> release() { return {}; }
+
+  // The verified certificate, if there is one.
+  virtual x509_st* peer_certificate() const { return nullptr; }
+};
+
+// Without TLS, each side begins with this, so that a peer that expects TLS can be told apart.
+inline constexpr std::string_view kPlainGreeting = "PLAIN";
+static_assert(kPlainGreeting.size() == BufferedSocket::kOpeningBytes);
+
+std::unique_ptr<Transport> make_plain_transport(BufferedSocket& socket);
+
+Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const TlsContext& tls,
+                                                   const std::string& expected_peer_name);
+Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls);
+
+}  // namespace pageferry
