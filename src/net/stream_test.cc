@@ -1,0 +1,159 @@
+#include "net/stream.h"
+
+#include <random>
+
+#include "net/testing.h"
+
+namespace pageferry::test {
+namespace {
+
+using enum Error::Kind;
+
+std::string noise(size_t size) {
+  std::string text(size, '\0');
+  std::ranges::generate(text, std::minstd_rand(size));
+  return text;
+}
+
+// The parameter says whether TLS is on.
+class StreamTest : public testing::TestWithParam<bool> {
+ protected:
+  StreamTest() { connection_.shake_hands(); }
+
+  // Flushes the client, and returns the next `size` bytes that reach the server.
+  std::string deliver(size_t size) {
+    std::string text;
+    until([&] {
+      must(client_.flush());
+      must(read_into(server_, text, std::min(size - text.size(), 64 * kKiB)));
+      return text.size() == size;
+    });
+    return text;
+  }
+
+  TlsContext context_ = Authority().host("host");
+  const TlsContext* tls_ = GetParam() ? &context_ : nullptr;
+  Connection connection_{tls_, tls_, "host"};
+  Stream& client_ = *connection_.client;
+  Stream& server_ = *connection_.server;
+};
+using TlsStreamTest = StreamTest;
+
+INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, TlsStreamTest, testing::Values(true));
+
+TEST_P(StreamTest, PiecesOfAnySizeArriveInOrder) {
+  const std::string sent = noise(16 * kMiB);
+  std::string received;
+  std::minstd_rand random;
+  auto any_size = [&] { return 1 + random() % (1 << random() % 20); };
+  for (std::string_view rest = sent; !rest.empty();) {
+    std::string_view piece = rest.substr(0, any_size());
+    rest.remove_prefix(piece.size());
+    must(client_.write(bytes_of(piece)));
+    if (random() % 4 == 0) must(client_.flush());
+    must(read_into(server_, received, any_size()));
+  }
+  received += deliver(sent.size() - received.size());
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_P(StreamTest, KeepsWhatTheKernelWillNotTake) {
+  const std::string sent = noise(kMiB);
+  size_t copies = 0;
+  for (; client_.pending() < 4 * kMiB; ++copies) must(client_.write(bytes_of(sent)));
+  EXPECT_FALSE(must(client_.flush()));
+  EXPECT_EQ(client_.poll_request().events, POLLIN | POLLOUT);
+  while (copies-- > 0) ASSERT_TRUE(deliver(sent.size()) == sent);
+  EXPECT_TRUE(must(client_.flush()));
+  EXPECT_EQ(client_.poll_request().events, POLLIN);
+}
+
+TEST_P(StreamTest, AFrameStartsEarlyButEndsOnlyWithFlush) {
+  const std::string sent = noise(256 * kKiB);
+  std::string received;
+  must(client_.write(bytes_of(sent)));
+  until([&] { return must(read_into(server_, received)), received.size() >= sent.size() / 2; });
+
+  // This lets out all that the kernel was given.
+  ::shutdown(client_.poll_request().fd, SHUT_WR);
+  EXPECT_THAT(read_to_end(server_, received), FailsWith(kFailed, "closed"));
+  EXPECT_LT(received.size(), sent.size());
+}
+
+TEST_P(StreamTest, PollingAfterAnEmptyReadMissesNothing) {
+  const std::string sent = noise(100'000);
+  must(client_.write(bytes_of(sent)));
+  until([&] { return must(client_.flush()); });
+  for (std::string received; received.size() < sent.size();) {
+    if (must(read_into(server_, received, 1000)) > 0) continue;
+    pollfd request = server_.poll_request();
+    ASSERT_EQ(::poll(&request, 1, 10'000), 1);
+  }
+}
+
+TEST_P(StreamTest, DestroyingItResetsThePeer) {
+  connection_.client.reset();
+  std::string received;
+  EXPECT_THAT(read_to_end(server_, received), FailsWith(kFailed, "reset"));
+  EXPECT_THAT(server_.write(bytes_of("x")), FailsWith(kFailed, "reset"));
+}
+
+TEST_P(StreamTest, WritingToALostPeerRaisesNoSignal) {
+  connection_.client.reset();
+  // Taking the socket's error first makes the next send fail with EPIPE.
+  until([&] { return ::recv(server_.poll_request().fd, nullptr, 1, 0) == 0; });
+  must(server_.write(bytes_of("x")));
+  EXPECT_THAT(server_.flush(), FailsWith(kFailed, "Broken pipe"));
+}
+
+TEST_P(StreamTest, ALastMessageArrivesThoughInputIsUnread) {
+  must(server_.write(bytes_of("never read")));
+  must(server_.flush());
+  must(client_.write(bytes_of("goodbye")));
+  EXPECT_FALSE(must(client_.finish()));
+
+  std::string received;
+  EXPECT_THAT(read_to_end(server_, received), FailsWith(kFailed, "closed"));
+  EXPECT_EQ(received, "goodbye");
+  connection_.server.reset();
+  until([&] { return must(client_.finish()); });
+}
+
+TEST_P(TlsStreamTest, SmallWritesShareRecords) {
+  const std::string block = noise(4096);
+  uint64_t before = server_.bytes_received();
+  must(client_.write(bytes_of(noise(50))));
+  for (int i = 0; i < 64; ++i) must(client_.write(bytes_of(block)));
+  deliver(50 + 64 * 4096);
+  EXPECT_EQ(server_.bytes_received() - before, Stream::wire_bytes(50 + 64 * 4096));
+}
+
+TEST_P(TlsStreamTest, ADamagedRecordLeavesMemoryUntouched) {
+  must(client_.write(bytes_of("secret")));
+  must(client_.flush());
+  // The record is taken off the wire, and put back with one bit flipped.
+  std::string record(Stream::wire_bytes(6), '\0');
+  until([&] { return ::recv(server_.poll_request().fd, record.data(), record.size(), 0) > 0; });
+  record[7] ^= 1;
+  ASSERT_GT(::send(client_.poll_request().fd, record.data(), record.size(), 0), 0);
+
+  std::string memory(100, '.');
+  Result<size_t> count;
+  until([&] { return !(count = server_.read(std::as_writable_bytes(std::span(memory)))); });
+  EXPECT_THAT(count, FailsWith(kFailed, "bad record mac"));
+  EXPECT_EQ(memory, std::string(100, '.'));
+}
+
+TEST_P(TlsStreamTest, KeysAreChangedAsTheyWear) {
+  constexpr size_t kRecords = 70'000;
+  uint64_t before = server_.bytes_received();
+  for (size_t i = 0; i < kRecords; ++i) {
+    must(client_.write(bytes_of("x")));
+    ASSERT_EQ(deliver(1), "x");
+  }
+  EXPECT_GT(server_.bytes_received() - before, kRecords * Stream::wire_bytes(1));
+}
+
+}  // namespace
+}  // namespace pageferry::test
