@@ -1,0 +1,15 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+pageferry_library(link
+  SOURCES commands.cc connection.cc link.cc meter.cc poller.cc sockets.cc spool.cc wire.cc
+  LINKS pf_os nlohmann_json::nlohmann_json)
+target_include_directories(pf_link PUBLIC ${PROJECT_SOURCE_DIR}/lab)
+
+add_executable(pageferry-link main.cc)
+target_link_libraries(pageferry-link PRIVATE pf_link CLI11::CLI11)
+
+add_test(NAME link_process
+         COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/link_test.py)
+set_tests_properties(link_process PROPERTIES
+                     ENVIRONMENT PAGEFERRY_LINK=$<TARGET_FILE:pageferry-link>)

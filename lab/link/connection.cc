@@ -1,0 +1,110 @@
+#include "link/connection.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace pageferry::link {
+namespace {
+
+// A backlog is read in steps, because each step gets a time of arrival of its own.
+constexpr uint64_t kStepBytes = 128 * kKiB;
+constexpr int kStepsPerRead = 8;
+
+}  // namespace
+
+Connection::Connection(ConnectionId id, const Route& route, Fd client) : id_(id), route_(route) {
+  ends_[kClient].socket = std::move(client);
+}
+
+void Connection::read(Side from, std::vector<Packet>& packets) {
+  End& end = ends_[from];
+  if (silent_) {
+    end.stream = Stream::kEndDelivered;  // Only a hang-up is watched for.
+    return;
+  }
+  Packet packet{.connection = id_, .channel = channel()};
+  for (int step = 0; step < kStepsPerRead; ++step) {
+    Waiting waiting = peek(end.socket, kStepBytes);
+    if (waiting.kind == Waiting::Kind::kNothing) return;
+    packet.at = std::max(packet.at, waiting.since);
+    packet.last = waiting.kind != Waiting::Kind::kBytes;
+    if (packet.last) {
+      packet.bytes = 0;
+      end.stream = Stream::kEndRead;
+      end.dead |= waiting.kind == Waiting::Kind::kError;
+    } else if (from == kClient && std::exchange(corrupt_next_, false)) {
+      packet.bytes = end.spool.fill_corrupted(fd(from), waiting.bytes);
+    } else {
+      packet.bytes = end.spool.fill(fd(from), waiting.bytes);
+    }
+    packets.push_back(packet);
+    if (packet.bytes < kStepBytes) return;
+  }
+}
+
+void Connection::arrive(Side from, const Packet& packet) {
+  if (silent_) return;
+  if (!ends_[kTarget].socket) connect_target();
+  ends_[from].crossed += packet.bytes;
+  if (packet.last) ends_[from].stream = Stream::kEndCrossed;
+}
+
+void Connection::connect_target() {
+  Result<Fd> socket = connect_to(route_.target);
+  if (!socket) return reset();
+  ends_[kTarget].socket = std::move(*socket);
+}
+
+void Connection::write(Side from) {
+  if (silent_ || reset_) return;
+  End& source = ends_[from];
+  End& sink = ends_[opposite(from)];
+  if (!sink.dead) {
+    Result<uint64_t> written = source.spool.drain(sink.socket.get(), source.crossed);
+    source.crossed -= written.value_or(0);
+    sink.dead = !written;
+  }
+  source.blocked = !sink.dead && source.crossed > 0;
+
+  if (source.stream == Stream::kEndCrossed && !source.blocked) {
+    source.stream = Stream::kEndDelivered;
+    if (!source.dead) ::shutdown(sink.socket.get(), SHUT_WR);
+  }
+  // A reset is passed on only after the last words of the socket that died.
+  for (const End& end : ends_) {
+    if (end.dead && end.stream == Stream::kEndDelivered) reset();
+  }
+}
+
+void Connection::blackhole() {
+  silent_ = true;
+  for (End& end : ends_) {
+    end.spool.clear();
+    end.stream = end.socket ? Stream::kOpen : Stream::kEndDelivered;
+  }
+}
+
+void Connection::reset() {
+  if (silent_) return;  // Not even a reset gets through.
+  reset_ = true;
+  for (const End& end : ends_) reset_on_close(end.socket);
+}
+
+uint32_t Connection::wanted_events(Side side, bool may_read) const {
+  const End& end = ends_[side];
+  bool open = end.socket && end.stream == Stream::kOpen;
+  uint32_t events = 0;
+  if (silent_) return open ? EPOLLRDHUP : events;
+  if (open && may_read && !end.blocked && !ends_[opposite(side)].dead) events |= EPOLLIN;
+  if (ends_[opposite(side)].blocked) events |= EPOLLOUT;
+  return events;
+}
+
+bool Connection::finished() const {
+  auto over = [](const End& end) { return end.stream == Stream::kEndDelivered; };
+  return reset_ || std::ranges::all_of(ends_, over) || std::ranges::all_of(ends_, &End::dead);
+}
+
+}  // namespace pageferry::link

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "link/packet.h"
+#include "link/sockets.h"
+#include "link/spool.h"
+
+namespace pageferry::link {
+
+// A side names a socket, and also the direction that starts there.
+enum Side { kClient, kTarget };
+inline constexpr Side kSides[] = {kClient, kTarget};
+constexpr Side opposite(Side side) { return side == kClient ? kTarget : kClient; }
+
+// One forwarded connection: two sockets, and the bytes between them. It turns what it reads into
+// packets, and writes those bytes once the packets have crossed. It knows nothing of rate or delay.
+class Connection {
+ public:
+  // The target is connected to when the first packet reaches it.
+  Connection(ConnectionId id, const Route& route, Fd client);
+
+  // Reads what is waiting at `from`, and appends packets for it in order of time.
+  void read(Side from, std::vector<Packet>& packets);
+
+  // Notes that a packet from `from` has crossed, so that write() may deliver it.
+  void arrive(Side from, const Packet& packet);
+
+  // Delivers what has crossed from `from`, as far as the other socket has room.
+  void write(Side from);
+
+  void corrupt() { corrupt_next_ = true; }
+  void blackhole();
+  void reset();
+
+  // The epoll events that are of use now. A direction whose receiver is full is not read.
+  uint32_t wanted_events(Side side, bool may_read) const;
+
+  // Nothing is left but to destroy it, which closes the sockets.
+  bool finished() const;
+
+  int fd(Side side) const { return ends_[side].socket.get(); }
+  Channel channel() const { return route_.channel; }
+
+ private:
+  enum class Stream { kOpen, kEndRead, kEndCrossed, kEndDelivered };
+
+  // A socket, and the direction that starts at it.
+  struct End {
+    Fd socket;
+    bool dead = false;  // It was reset, or could not be connected.
+    Spool spool;
+    Stream stream = Stream::kOpen;
+    uint64_t crossed = 0;  // Bytes that are due and not yet written.
+    bool blocked = false;  // The other socket had no room for them.
+  };
+
+  void connect_target();
+
+  const ConnectionId id_;
+  const Route route_;
+  std::array<End, 2> ends_;
+  bool corrupt_next_ = false;
+  bool silent_ = false;
+  bool reset_ = false;
+};
+
+}  // namespace pageferry::link

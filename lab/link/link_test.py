@@ -1,0 +1,295 @@
+"""What pageferry-link does to real connections. Times are only ever checked from below."""
+
+import contextlib
+import os
+import random
+import socket
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from emulator import Emulator
+
+MIB = 1 << 20
+CLASSES = ("urgent", "bulk", "control")
+PATIENCE_S = 30
+
+
+class Lab:
+    """An emulator with a route and a listening target for each class."""
+
+    def __init__(self, stack, **options):
+        self.keep = stack.enter_context
+        self.servers = {name: self.keep(socket.create_server(("127.0.0.1", 0))) for name in CLASSES}
+        targets = [(name, server.getsockname()[1]) for name, server in self.servers.items()]
+        self.link = self.keep(Emulator(targets, **options))
+        self.do = self.link.do
+        self.start = self.keep(ThreadPoolExecutor(64)).submit
+
+    def dial(self, name="bulk"):
+        address = ("127.0.0.1", self.link.ports[CLASSES.index(name)])
+        client = self.keep(socket.create_connection(address, PATIENCE_S))
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return client
+
+    def accept(self, name="bulk"):
+        self.servers[name].settimeout(PATIENCE_S)
+        target = self.keep(self.servers[name].accept()[0])
+        target.settimeout(PATIENCE_S)
+        return target
+
+    def connect(self, name="bulk"):
+        return self.dial(name), self.accept(name)
+
+    def carry(self, sender, receiver, data):
+        self.start(sender.sendall, data)
+        return receive(receiver, len(data))
+
+    def descriptors(self):
+        self.do("stats")
+        return len(os.listdir(f"/proc/{self.link.process.pid}/fd"))
+
+
+@pytest.fixture(name="make_lab")
+def make_lab_fixture():
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: Lab(stack, **options)
+
+
+def receive(connection, count):
+    data = bytearray()
+    while len(data) < count and (more := connection.recv(min(count - len(data), MIB))):
+        data += more
+    return bytes(data)
+
+
+def is_silent(connection):
+    connection.settimeout(0.1)
+    try:
+        connection.recv(1)
+    except TimeoutError:
+        return True
+    return False
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+
+
+def fill(connection):
+    """Sends until the connection pushes back, and returns how much it took."""
+    connection.settimeout(0.3)
+    sent = 0
+    with contextlib.suppress(TimeoutError):
+        while sent < 1024 * MIB:
+            sent += connection.send(bytes(MIB))
+    return sent
+
+
+def seconds_since(reply):
+    return (time.monotonic_ns() - reply["at_ns"]) / 1e9
+
+
+@pytest.mark.parametrize("gbit", [0, 2, 25])
+def test_bytes_arrive_intact_in_both_directions(make_lab, gbit):
+    lab = make_lab(gbit=gbit)
+    pairs = [lab.connect(name) for name in CLASSES * 3]
+    flows = [(*ends, os.urandom(4 * MIB)) for pair in pairs for ends in (pair, pair[::-1])]
+    carried = [lab.start(lab.carry, *flow) for flow in flows]
+    assert all(job.result() == data for job, (_, _, data) in zip(carried, flows))
+    assert lab.do("stats")["bytes"] == len(pairs) * 4 * MIB
+
+
+def test_more_small_writes_than_a_pipe_holds_stay_in_order(make_lab):
+    client, target = make_lab(delay_us=300_000).connect()
+    pieces = [random.randbytes(random.randrange(1, 100)) for _ in range(3000)]
+    for piece in pieces:
+        client.sendall(piece)
+        time.sleep(20e-6)
+    assert receive(target, sum(map(len, pieces))) == b"".join(pieces)
+
+
+def test_connections_share_the_rate_and_idle_time_earns_no_burst(make_lab):
+    lab = make_lab(gbit=0.4)
+    pairs = [lab.connect(name) for name in CLASSES]
+    time.sleep(0.1)
+    start = time.monotonic()
+    for job in [lab.start(lab.carry, *pair, bytes(4_000_000)) for pair in pairs]:
+        job.result()
+    assert time.monotonic() - start >= 0.24
+
+
+def test_opening_data_and_end_all_see_the_delay(make_lab):
+    lab = make_lab(delay_us=30_000)
+    start = time.monotonic()
+    client, target = lab.connect()
+    assert time.monotonic() - start >= 0.09
+    for sender, receiver in ((client, target), (target, client)):
+        start = time.monotonic()
+        assert lab.carry(sender, receiver, b"x") == b"x"
+        assert time.monotonic() - start >= 0.03
+        start = time.monotonic()
+        sender.shutdown(socket.SHUT_WR)
+        assert receiver.recv(1) == b""
+        assert time.monotonic() - start >= 0.03
+
+
+def test_urgent_waits_its_turn_and_the_bulk_ahead_is_measured(make_lab):
+    lab = make_lab(gbit=0.04)
+    urgent, bulk = lab.connect("urgent"), lab.connect("bulk")
+    start = time.monotonic_ns()
+    bulk[0].sendall(bytes(4_000_000))
+    wait_until(lambda: (s := lab.do("stats"))["queue_max_kib"] * 1024 + s["bytes"] >= 4_000_000)
+    time.sleep(0.1)
+    draining = lab.start(receive, bulk[1], 4_000_000)
+    sent_before = lab.do("stats")["bytes"]
+    urgent[0].sendall(b"x")
+    wait_until(lambda: lab.do("stats")["bulk_ahead_samples"] == 1)
+    sent_after = lab.do("stats")["bytes"] + 1500  # A slice counts only once it has left.
+    assert urgent[1].recv(1) == b"x"
+    assert time.monotonic_ns() - start >= 0.8e9
+    draining.result()
+    ahead = lab.do("stats")["bulk_ahead_max_kib"] * 1024
+    assert 4_000_000 - sent_after <= ahead <= 4_000_000 - sent_before
+    window = [start - 10**9, start + 99 * 10**9]
+    stats = lab.do("stats", windows=[window], series=True)
+    assert stats["busy_share"] == pytest.approx(0.008, rel=1e-3)
+    assert sum(row[1] for row in stats["series"]) == stats["window_bytes"] == 4_000_001
+
+
+def test_the_queue_is_deep_and_then_pushes_back(make_lab):
+    lab = make_lab(gbit=0.001)
+    client, _ = lab.connect()
+    assert fill(client) < 100 * MIB
+    wait_until(lambda: lab.do("stats")["queue_max_kib"] >= 16 * 1024)
+
+
+def test_a_receiver_that_does_not_read_holds_up_only_itself(make_lab):
+    lab = make_lab()
+    client, target = lab.connect()
+    sent = fill(client)
+    assert sent < 200 * MIB
+    assert lab.carry(*lab.connect(), bytes(30 * MIB)) == bytes(30 * MIB)
+    client.close()
+    assert len(receive(target, sent + 1)) == sent
+
+
+def test_a_reset_by_one_end_follows_its_last_words(make_lab):
+    client, target = make_lab(delay_us=10_000).connect()
+    client.sendall(b"bye")
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+    assert receive(target, 3) == b"bye"
+    with pytest.raises(ConnectionResetError):
+        target.recv(1)
+
+
+def test_a_target_that_refuses_gives_a_reset(make_lab):
+    lab = make_lab()
+    lab.servers["bulk"].close()
+    with pytest.raises(ConnectionResetError):
+        lab.dial().recv(1)
+
+
+def test_reset_drops_queued_bytes_and_spares_other_channels(make_lab):
+    lab = make_lab(gbit=0.001)
+    urgent, bulk = lab.connect("urgent"), lab.connect("bulk")
+    bulk[0].sendall(bytes(10 * MIB))  # Longer on this link than the test's patience.
+    lab.do("reset", channel="bulk")
+    for end in bulk:
+        with pytest.raises(ConnectionResetError):
+            receive(end, 10 * MIB)
+    assert lab.carry(*urgent, b"x") == b"x"
+    assert lab.carry(*lab.connect("bulk"), b"x") == b"x"
+
+
+def test_a_lasting_reset_hits_new_connections_of_every_class(make_lab):
+    lab = make_lab()
+    lab.do("reset", for_ms=100_000)
+    for name in CLASSES:
+        with pytest.raises(ConnectionResetError):
+            lab.dial(name).recv(1)
+
+
+def test_blackhole_is_for_good_and_only_later_connections_work(make_lab):
+    lab = make_lab()
+    client, target = lab.connect()
+    lab.do("blackhole", for_ms=1000)
+    during = lab.dial()
+    time.sleep(1)
+    lab.do("reset")
+    for end in (client, target, during):
+        end.sendall(b"x")
+    assert all(map(is_silent, (client, target, during)))
+    client.close()
+    assert is_silent(target)
+    assert lab.carry(*lab.connect(), b"later") == b"later"
+
+
+def test_stall_holds_old_and_new_connections_and_loses_nothing(make_lab):
+    lab = make_lab(gbit=0.2)
+    urgent, (client, target) = lab.connect("urgent"), lab.connect("bulk")
+    data = os.urandom(2 * MIB)
+    client.sendall(data)
+    stall = lab.do("stall", channel="bulk", for_ms=400)
+
+    def timed(*flow):
+        return lab.carry(*flow), seconds_since(stall) >= 0.4
+
+    back = lab.start(timed, target, client, b"back")
+    forward = lab.start(lambda: (receive(target, len(data)), timed(client, target, b"x")))
+    assert timed(*lab.connect(), b"new") == (b"new", True)
+    assert back.result() == (b"back", True)
+    assert forward.result() == (data, (b"x", True))
+    lab.do("stall", channel="bulk", for_ms=100_000)
+    assert lab.carry(*urgent, b"x") == b"x"
+
+
+def test_corrupt_flips_one_bit_toward_the_destination(make_lab):
+    lab = make_lab()
+    urgent, (client, target) = lab.connect("urgent"), lab.connect("bulk")
+    lab.do("corrupt", channel="bulk")
+    assert lab.carry(target, client, bytes(MIB)) == bytes(MIB)
+    assert lab.carry(*urgent, bytes(MIB)) == bytes(MIB)
+    assert int.from_bytes(lab.carry(client, target, bytes(MIB)), "big").bit_count() == 1
+
+
+def test_throttle_slows_the_link_and_then_ends(make_lab):
+    lab = make_lab()
+    pair = lab.connect()
+    throttle = lab.do("throttle", gbit=0.001, for_ms=300)
+    lab.carry(*pair, bytes(10 * MIB))  # Throttled for good, it would take 84 s.
+    assert 0.3 <= seconds_since(throttle) < 80
+
+
+def test_ended_connections_leave_nothing_open(make_lab):
+    lab = make_lab()
+    before = lab.descriptors()
+    for fault in (None, "reset", "blackhole", "stall"):
+        client, target = lab.connect()
+        client.sendall(bytes(MIB))
+        target.sendall(b"unread")
+        if fault:
+            lab.do(fault)
+        client.close()
+        target.close()
+    wait_until(lambda: lab.descriptors() == before)
+
+
+@pytest.mark.parametrize(
+    ("verb", "keys", "named"),
+    [
+        ("explode", {}, "do"),
+        ("reset", {"channel": 3}, "channel"),
+        ("stall", {"for_ms": "long"}, "for_ms"),
+        ("stall", {"for": 1}, "for"),
+        ("throttle", {}, "gbit"),
+        ("stats", {"windows": [[2, 1]]}, "windows"),
+    ],
+)
+def test_a_bad_command_names_its_key(make_lab, verb, keys, named):
+    assert f"'{named}'" in make_lab().do(verb, **keys)["error"]

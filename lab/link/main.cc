@@ -1,0 +1,86 @@
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+
+#include "link/commands.h"
+#include "link/link.h"
+
+namespace pageferry::link {
+namespace {
+
+void prepare_process(bool precise) {
+  std::signal(SIGPIPE, SIG_IGN);
+  ::prctl(PR_SET_TIMERSLACK, 1);
+  // A connection takes six descriptors.
+  if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+  }
+  sched_param lowest{.sched_priority = 1};
+  if (precise && ::sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) {
+    fmt::print(stderr, "pageferry-link: real-time priority was refused, so expect more jitter\n");
+  }
+}
+
+void print_line(std::string_view line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+Result<> run(const Link::Options& options, const std::vector<std::string>& routes) {
+  Link link(options);
+  std::vector<uint16_t> ports;
+  for (const std::string& text : routes) {
+    Route route = PF_TRY(parse_route(text));
+    ports.push_back(PF_TRY(link.add_route(route)));
+  }
+  prepare_process(options.spin);
+  print_line(fmt::format("{{\"ports\":[{}]}}", fmt::join(ports, ",")));
+
+  for (std::string input;;) {
+    if (Result<> ran = link.run_until_readable(STDIN_FILENO); !ran) {
+      return fail("wait for commands: {}. Give it a pipe or a terminal", ran.error().message);
+    }
+    char buffer[4096];
+    ssize_t count = ::read(STDIN_FILENO, buffer, sizeof(buffer));
+    if (count <= 0) return {};
+    input.append(buffer, count);
+    for (size_t end; (end = input.find('\n')) != input.npos; input.erase(0, end + 1)) {
+      print_line(execute(link, std::string_view(input).substr(0, end)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pageferry::link
+
+int main(int argc, char** argv) {
+  using namespace pageferry;
+  double gbit = 25;
+  double delay_us = 200;
+  bool precise = false;
+  std::vector<std::string> routes;
+  CLI::App app("A TCP forwarder that behaves like one network link. See lab/link/README.md.");
+  app.add_option("--route", routes, "CLASS:HOST:PORT:HOST:PORT, to listen and to forward")
+      ->required();
+  app.add_option("--gbit", gbit, "The rate in each direction, or 0 for unshaped [25]")
+      ->check(CLI::Range(0.001, 1e4) | CLI::Range(0.0, 0.0));
+  app.add_option("--delay-us", delay_us, "The delay in each direction [200]")
+      ->check(CLI::Range(0.0, 1e7));
+  app.add_flag("--precise", precise, "Spin on one core instead of sleeping");
+  CLI11_PARSE(app, argc, argv);
+
+  Result<> result =
+      pageferry::link::run({.rate = gbit == 0 ? pageferry::link::kUnshaped : Rate::gbit(gbit),
+                            .delay = from_seconds(delay_us / 1e6),
+                            .spin = precise},
+                           routes);
+  if (!result) fmt::print(stderr, "pageferry-link: {}\n", result.error().message);
+  return result ? 0 : 1;
+}
