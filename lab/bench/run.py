@@ -1,12 +1,11 @@
 """One run of a scenario, from empty hosts to its report."""
 
-import contextlib
 import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import ApiError, hugepages
+from rig import ApiError
 from rig.units import SMALL_PAGE, MiB
 
 from . import clock
@@ -48,7 +47,10 @@ class Run:
             rig.vm(spec, seed=(self._seed * 1000 + index) % 2**63)
             for index, spec in enumerate(scenario["vms"])
         ]
-        _warm(vms)
+        for vm in vms:
+            if vm.page_bytes > SMALL_PAGE and vm.backing != "hugetlb":
+                print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
+        rig.warm()
         self._hosts = {name: rig.host(name) for name in ("source", "destination")}
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
         precise = len(os.sched_getaffinity(0)) >= _PRECISE_CORES
@@ -160,15 +162,3 @@ def _faults_of(move, report):
     for count in ("bad_reads", "placed_twice", "double_runs"):
         if report[count]:
             yield f"has {count} = {report[count]}"
-
-
-def _warm(vms):
-    sizes = {}
-    for vm in vms:
-        page_bytes = vm.page_bytes if vm.backing == "hugetlb" else SMALL_PAGE
-        sizes[page_bytes] = sizes.get(page_bytes, 0) + 2 * vm.memory
-        if page_bytes != vm.page_bytes:
-            print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
-    for page_bytes, size in sizes.items():
-        with contextlib.suppress(OSError):
-            hugepages.warm(page_bytes, size)

@@ -100,7 +100,9 @@ class Vm:
     def spawn(self, host, *flags):
         """Starts a guest, and does not wait for it."""
         command = [*self.command, "--name", self.name, "--socket", host.vmm_socket, *flags]
-        guest = Guest(command, self._rig.directory / f"{self.name}-on-{host.name}.log")
+        guest = Guest(
+            host.wrapper + command, self._rig.directory / f"{self.name}-on-{host.name}.log"
+        )
         self.guests.append(guest)
         return guest
 

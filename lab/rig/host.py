@@ -54,6 +54,9 @@ class Host:
             "link.listen": self.endpoint.address,
             **config,
         }
+        self.config_file = self.directory / "agent.toml"
+        # A command that the host's programs are run under.
+        self.wrapper = []
         self.log = directory / f"{name}.log"
         self.process = self.api = None
         self._programs = programs
@@ -64,13 +67,14 @@ class Host:
 
     def spawn(self):
         """Starts the agent, and does not wait for it."""
-        file = self.directory / "agent.toml"
-        lines = (
-            f"{key} = {json.dumps(value, default=str)}\n" for key, value in self.config.items()
+        settings = {key: json.dumps(value, default=str) for key, value in self.config.items()}
+        self.config_file.write_text(
+            "".join(f"{key} = {value}\n" for key, value in settings.items())
         )
-        file.write_text("".join(lines))
-        flags = ["--config", file, *["--insecure-no-tls"] * (not self.tls)]
-        self.process = Process([self._programs / "pageferry-agent", *flags], self.log)
+        flags = ["--config", self.config_file, *["--insecure-no-tls"] * (not self.tls)]
+        self.process = Process(
+            [*self.wrapper, self._programs / "pageferry-agent", *flags], self.log
+        )
 
     def start(self):
         """Starts the agent, or restarts one that was killed, and waits until it answers."""
@@ -164,7 +168,13 @@ class Host:
     # The CLI.
 
     def cli_command(self, *arguments):
-        return [self._programs / "pageferry", "--socket", self.api_socket, *arguments]
+        return [
+            *self.wrapper,
+            self._programs / "pageferry",
+            "--socket",
+            self.api_socket,
+            *arguments,
+        ]
 
     def cli(self, *arguments):
         """Runs the CLI against this host, and returns the CompletedProcess."""

@@ -77,8 +77,8 @@ def _defragment():
             Path("/proc/sys/vm", knob).write_text(value)
 
 
-def _identity(pid):
-    """Names a process, in a way that a later one with the same pid does not share."""
+def identity(pid):
+    """Tells a process from a later one with the same pid. It is None for the dead."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
@@ -86,39 +86,43 @@ def _identity(pid):
     return None if fields[0] == "Z" else [pid, fields[19]]
 
 
-def _give_back(claims, is_over):
-    for entry in [entry for entry in claims if is_over(entry["owner"])]:
+def _give_back(entries, is_over):
+    for entry in [entry for entry in entries if is_over(entry["owner"])]:
         if entry["added"]:
             Pool(entry["page_bytes"]).resize_by(-entry["added"])
-        claims.remove(entry)
+        entries.remove(entry)
+
+
+def claims():
+    return json.loads(_LEDGER.read_text()) if _LEDGER.exists() else []
 
 
 @contextlib.contextmanager
 def _ledger():
     with open(_LOCK, "a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        claims = json.loads(_LEDGER.read_text()) if _LEDGER.exists() else []
+        entries = claims()
         try:
-            _give_back(claims, lambda owner: _identity(owner[0]) != owner)
-            yield claims
+            _give_back(entries, lambda owner: identity(owner[0]) != owner)
+            yield entries
         finally:
             draft = _LEDGER.with_suffix(".new")
-            draft.write_text(json.dumps(claims))
+            draft.write_text(json.dumps(entries))
             draft.replace(_LEDGER)
 
 
 def claim(page_bytes, pages):
     """Sets pages aside for this process. Returns False if they cannot be had."""
     try:
-        with _ledger() as claims:
+        with _ledger() as entries:
             pool = Pool(page_bytes)
             # Pages that a claim has begun to use count twice here, which errs on the safe side.
-            claimed = sum(entry["pages"] for entry in claims if entry["page_bytes"] == page_bytes)
+            claimed = sum(entry["pages"] for entry in entries if entry["page_bytes"] == page_bytes)
             lacking = max(0, pages - max(0, pool.unused() - claimed))
             if lacking and not pool.grow(lacking):
                 return False
-            owner = _identity(os.getpid())
-            claims.append(dict(owner=owner, page_bytes=page_bytes, pages=pages, added=lacking))
+            owner = identity(os.getpid())
+            entries.append(dict(owner=owner, page_bytes=page_bytes, pages=pages, added=lacking))
             return True
     except OSError:
         return False
@@ -126,8 +130,8 @@ def claim(page_bytes, pages):
 
 def release():
     """Ends all claims of this process."""
-    with contextlib.suppress(OSError), _ledger() as claims:
-        _give_back(claims, lambda owner: owner[0] == os.getpid())
+    with contextlib.suppress(OSError), _ledger() as entries:
+        _give_back(entries, lambda owner: owner[0] == os.getpid())
 
 
 def warm(page_bytes, size):

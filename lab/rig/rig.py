@@ -1,8 +1,10 @@
 """The one object that owns all that a run starts."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 from . import hugepages
@@ -94,3 +96,12 @@ class Rig:
         vm = Vm(self, name or f"vm{len(self.vms)}", spec, seed, backing, flags)
         self.vms.append(vm)
         return vm
+
+    def warm(self):
+        """Touches the free memory that two copies of each VM will take; see hugepages.warm()."""
+        sizes = Counter()
+        for vm in self.vms:
+            sizes[vm.page_bytes if vm.backing == "hugetlb" else SMALL_PAGE] += 2 * vm.memory
+        for page_bytes, size in sizes.items():
+            with contextlib.suppress(OSError):
+                hugepages.warm(page_bytes, size)
