@@ -1,0 +1,65 @@
+#include "guest/commands.h"
+
+#include "guest/names.h"
+
+namespace pageferry::guest {
+namespace {
+
+using nlohmann::json;
+
+enum class Verb { kStart, kReport, kVerify, kPlant, kOn, kRelease, kQuit };
+constexpr std::array kVerbNames = {"start", "report", "verify", "plant", "on", "release", "quit"};
+
+struct Answer {
+  const char* event = "ok";
+  json fields = json::object();
+  bool quit = false;
+};
+
+Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwires) {
+  auto text = [&](const char* key) { return command.at(key).get<std::string>(); };
+  switch (PF_TRY(parse_name<Verb>(text("do"), kVerbNames))) {
+    case Verb::kStart:
+      PF_TRY(machine.start_migration());
+      break;
+    case Verb::kReport:
+      return Answer{"report", machine.report()};
+    case Verb::kVerify: {
+      json report = PF_TRY(machine.verify(command.value("resume", false)));
+      return Answer{"report", std::move(report)};
+    }
+    case Verb::kPlant: {
+      Damage damage = PF_TRY(parse_name<Damage>(text("damage"), kDamageNames));
+      PF_TRY(machine.plant(damage, command.at("offset"), command.value("bytes", 4 * kKiB)));
+      break;
+    }
+    case Verb::kOn:
+      PF_TRY(tripwires.set(text("point"), text("action")));
+      break;
+    case Verb::kRelease:
+      PF_TRY(tripwires.release(!command.value("fail", false)));
+      break;
+    case Verb::kQuit:
+      return Answer{.quit = true};
+  }
+  return Answer{};
+}
+
+Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwires& tripwires) {
+  try {
+    return execute(json::parse(line), machine, tripwires);
+  } catch (const json::exception& error) {
+    return fail(Error::Kind::kInvalid, "reading the command: {}", error.what());
+  }
+}
+
+}  // namespace
+
+bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console) {
+  Result<Answer> answer = parse_and_execute(line, machine, tripwires);
+  if (!answer) answer = Answer{"error", {{"message", answer.error().message}}};
+  console.send(answer->event, std::move(answer->fields));
+  return !answer->quit;
+}
+
+}  // namespace pageferry::guest

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+#include "guest/console.h"
+#include "guest/machine.h"
+#include "guest/tripwires.h"
+
+namespace pageferry::guest {
+
+// Carries out one command, and sends exactly one answer. Returns false if the command was to quit.
+bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console);
+
+}  // namespace pageferry::guest

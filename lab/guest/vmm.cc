@@ -1,0 +1,134 @@
+#include "guest/vmm.h"
+
+#include <unistd.h>
+
+#include "guest/commands.h"
+
+namespace pageferry::guest {
+namespace {
+
+constexpr std::array kEndingNames = {"", "moved", "stayed", "arrived", "discarded"};
+
+Vmm& self(void* context) { return *static_cast<Vmm*>(context); }
+
+}  // namespace
+
+Vmm::Vmm(const Options& options, Memory memory, Truth truth, Console& console)
+    : options_(options),
+      console_(console),
+      tripwires_(console),
+      machine_(options.workload, std::move(memory), std::move(truth),
+               [this](const void* address) { return pageferry_page_is_here(vm_, address) != 0; }) {}
+
+Vmm::~Vmm() {
+  tripwires_.cut();
+  machine_.power_off();  // Its vCPUs use vm_.
+  if (vm_ != nullptr) pageferry_detach(vm_);
+}
+
+pageferry_callbacks Vmm::callbacks() {
+  return {
+      .pause =
+          [](void* context) {
+            return self(context).step(Point::kPause, Point::kPaused, [&] {
+              self(context).machine_.pause();
+              return Result<>();
+            });
+          },
+      .save =
+          [](void* context, pageferry_state* state) {
+            return self(context).step(Point::kSave, Point::kSaved,
+                                      [&] { return self(context).save(state); });
+          },
+      .load =
+          [](void* context, const void* state, size_t length) {
+            return self(context).step(Point::kLoad, Point::kLoaded, [&] {
+              return self(context).load({static_cast<const std::byte*>(state), length});
+            });
+          },
+      .resume =
+          [](void* context) {
+            return self(context).step(Point::kResume, Point::kResumed, [&] {
+              self(context).machine_.resume();
+              return Result<>();
+            });
+          },
+      .ended = [](void* context, pageferry_ending ending) { self(context).ended(ending); },
+  };
+}
+
+Result<> Vmm::start() {
+  for (const auto& [point, action] : options_.tripwires) PF_TRY(tripwires_.set(point, action));
+  if (!options_.memory.incoming) machine_.boot();
+  std::lock_guard lock(starting_);
+  PF_TRY(attach());
+  const char* backing = kBackingNames[std::to_underlying(machine_.memory().backing())];
+  console_.send("ready", {{"backing", backing}, {"pid", getpid()}});
+  return {};
+}
+
+Result<> Vmm::attach() {
+  std::vector<pageferry_region> regions;
+  for (const Memory::Region& region : machine_.memory().regions()) {
+    regions.push_back({region.mapping.get(), region.bytes, region.file.get(), 0});
+  }
+  pageferry_options options{.size = sizeof options,
+                            .socket = options_.socket.empty() ? nullptr : options_.socket.c_str(),
+                            .name = options_.name.c_str(),
+                            .regions = regions.data(),
+                            .region_count = regions.size(),
+                            .callbacks = callbacks(),
+                            .context = this};
+  if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
+  if (options_.memory.untracked_writes) options.flags |= PAGEFERRY_UNTRACKED_WRITES;
+  vm_ = pageferry_attach(&options);
+  if (vm_ == nullptr) return fail("attaching {}: {}", options_.name, pageferry_last_error());
+  return {};
+}
+
+void Vmm::serve() {
+  while (std::optional<std::string> line = console_.read_line(moved_)) {
+    if (!obey(*line, machine_, tripwires_, console_)) return;
+  }
+  for (pollfd moved{moved_.fd(), POLLIN}; options_.outlives_input && !moved.revents;) {
+    wait_for({&moved, 1});
+  }
+}
+
+int Vmm::step(Point before, Point after, const std::function<Result<>()>& work) {
+  await_start();
+  Result<> result = [&]() -> Result<> {
+    PF_TRY(tripwires_.pass(before));
+    PF_TRY(work());
+    console_.send(kPointNames[std::to_underlying(after)]);
+    return tripwires_.pass(after);
+  }();
+  if (!result) fmt::print(stderr, "pageferry-guest: {}\n", result.error().message);
+  return result ? 0 : -1;
+}
+
+Result<> Vmm::save(pageferry_state* state) {
+  std::vector<std::byte> bytes = machine_.save(options_.state_bytes);
+  if (pageferry_state_append(state, bytes.data(), bytes.size()) != 0) {
+    return fail("saving {} of state: {}", format_size(bytes.size()), pageferry_last_error());
+  }
+  return {};
+}
+
+Result<> Vmm::load(std::span<const std::byte> state) {
+  arriving_ = true;
+  PF_TRY(machine_.load(state));
+  machine_.read_while_loading(options_.load_touches);
+  return {};
+}
+
+void Vmm::ended(pageferry_ending ending) {
+  await_start();
+  if (ending == PAGEFERRY_ARRIVED) arriving_ = false;
+  if (ending == PAGEFERRY_ARRIVED || ending == PAGEFERRY_STAYED) machine_.end_migration();
+  console_.send("ended", {{"ending", kEndingNames[ending]}});
+  if (ending == PAGEFERRY_MOVED) moved_.ring();
+  if (ending == PAGEFERRY_DISCARDED) _exit(kDiscardedExitCode);
+}
+
+}  // namespace pageferry::guest

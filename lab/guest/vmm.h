@@ -1,0 +1,49 @@
+#pragma once
+
+#include <pageferry.h>
+
+#include "guest/console.h"
+#include "guest/machine.h"
+#include "guest/options.h"
+#include "guest/tripwires.h"
+
+namespace pageferry::guest {
+
+// Joins a Machine to libpageferry, and tells the console of each step.
+class Vmm {
+ public:
+  static constexpr int kDiscardedExitCode = 3;
+
+  Vmm(const Options& options, Memory memory, Truth truth, Console& console);
+  ~Vmm();
+
+  // Boots the VM, unless it is incoming, and attaches it to the agent.
+  Result<> start();
+
+  // Obeys the console until the guest is to exit.
+  void serve();
+
+  // Whether threads may be waiting for memory, so that the destructor might never return.
+  bool arriving() const { return arriving_; }
+
+ private:
+  static pageferry_callbacks callbacks();
+
+  Result<> attach();
+  void await_start() { std::lock_guard lock(starting_); }
+  int step(Point before, Point after, const std::function<Result<>()>& work);
+  Result<> save(pageferry_state* state);
+  Result<> load(std::span<const std::byte> state);
+  void ended(pageferry_ending ending);
+
+  const Options& options_;
+  Console& console_;
+  Tripwires tripwires_;
+  Machine machine_;
+  std::atomic<pageferry_vm*> vm_ = nullptr;
+  std::atomic<bool> arriving_ = false;
+  std::mutex starting_;  // Keeps callbacks back until vm_ is set and `ready` is sent.
+  Doorbell moved_;
+};
+
+}  // namespace pageferry::guest
