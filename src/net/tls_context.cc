@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include "base/units.h"
+#include "net/fast_gcm.h"
 #include "net/openssl.h"
 #include "net/tls_error.h"
 
@@ -13,7 +14,8 @@ using std::filesystem::path;
 constexpr auto kInvalid = Error::Kind::kInvalid;
 
 Result<std::shared_ptr<SSL_CTX>> make_context() {
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(fast_gcm_library(), kPreferFastGcm, TLS_method()),
+                                 SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) ||
       !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") ||
