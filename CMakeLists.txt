@@ -7,6 +7,8 @@ include(cmake/Targets.cmake)
 # Each folder depends only on those above it.
 add_subdirectory(src/base)
 add_subdirectory(src/os)
+add_subdirectory(src/memory)
+add_subdirectory(src/vmm)
 add_subdirectory(src/net)
 add_subdirectory(proto)
 add_subdirectory(src/agent)

@@ -5,17 +5,16 @@
 #include <memory>
 #include <span>
 
-#include "base/vm_spec.h"
 #include "os/fd.h"
 
 namespace pageferry {
 
 // A shared, writable mapping of a file that somebody else may shrink. A touch that would end the
-// process with SIGBUS gets a scratch page of zeros instead, and marks the mapping as broken. The
+// process with SIGBUS turns the mapping into scratch memory instead, and marks it as broken. The
 // first mapping installs a handler for SIGBUS, which passes on any signal that is not for it.
 class GuardedMapping {
  public:
-  static Result<GuardedMapping> map(const Fd& file, uint64_t offset, RegionShape shape);
+  static Result<GuardedMapping> map(const Fd& file, uint64_t offset, uint64_t bytes);
 
   std::span<std::byte> bytes() const { return bytes_; }
   bool intact() const;

@@ -34,9 +34,9 @@ class GuestMemory {
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard() const;
 
-  // False once a touch has found no memory behind it, as when the VMM has shrunk its file. Such a
-  // touch reads zeros and its writes are lost, so ask after copying and before trusting the copy.
-  // A system call that is given such an address fails with EFAULT instead.
+  // False once a touch has found no memory behind it, as when the VMM has shrunk its file. From
+  // then on its region reads as zeros and loses writes, so ask after copying and before trusting
+  // the copy. A system call that is given such an address fails with EFAULT instead.
   bool intact() const;
 
  private:

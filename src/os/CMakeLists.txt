@@ -1,1 +1,1 @@
-pageferry_library(os SOURCES fd.cc unix_listener.cc wait.cc LINKS pf_base Threads::Threads)
+pageferry_library(os SOURCES descriptor.cc fd.cc memfd.cc unix_listener.cc wait.cc LINKS pf_base Threads::Threads)

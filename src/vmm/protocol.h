@@ -65,7 +65,7 @@ struct End {
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End>;
 
-std::vector<std::byte> encode(const Message& message);
+std::vector<std::byte> encode(Message message);
 
 // Decodes a packet that came with so many descriptors. It is pure, takes any input, and accepts
 // only what encode() can produce. The regions' numbers are left to validate_regions().

@@ -84,8 +84,9 @@ class VmmSession {
   static Result<std::unique_ptr<VmmSession>> read_attach(const Fd& socket, Instant deadline);
   bool send(const vmm::Message& command, std::span<const int> fds, Answered answered);
   void fail_later(Error error, Answered answered);
+  std::optional<Pending> take_oldest(bool only_if_unsent);
   void report_unsent();
-  Result<> read_reply();
+  bool read_reply();  // False if the connection must end.
 
   const vmm::Attach attach_;
   const GuestMemory memory_;

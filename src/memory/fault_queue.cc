@@ -1,0 +1,96 @@
+#include "memory/fault_queue.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+
+#include "memory/linux_abi.h"
+
+namespace pageferry {
+namespace {
+
+constexpr size_t kMaxFaultsPerRead = 64;
+
+// The VMM shares this flag with us. While it is clear, poll() reports an error at once, for ever.
+void restore_nonblocking(int fd) { ::fcntl(fd, F_SETFL, O_NONBLOCK); }
+
+ssize_t read_without_waiting(int fd, iovec buffer) {
+  ssize_t bytes = ::preadv2(fd, &buffer, 1, -1, RWF_NOWAIT);
+  if (bytes >= 0 || errno != EOPNOTSUPP) return bytes;
+  restore_nonblocking(fd);  // Before Linux 6.10 the flag is all there is.
+  return ::readv(fd, &buffer, 1);
+}
+
+}  // namespace
+
+Result<FaultQueue> FaultQueue::open(const Fd& userfaultfd, VmmLayout layout) {
+  Userfaultfd adopted = PF_TRY(Userfaultfd::adopt(userfaultfd));
+  return FaultQueue(std::move(adopted), std::move(layout));
+}
+
+Result<size_t> FaultQueue::read(std::span<Fault> faults) const {
+  if (faults.empty()) return 0;
+  std::array<uffd_msg, kMaxFaultsPerRead> messages;
+  size_t room = std::min(faults.size(), messages.size());
+  ssize_t bytes = read_without_waiting(fd(), {messages.data(), room * sizeof(uffd_msg)});
+  if (bytes < 0) {
+    if (errno != EAGAIN && errno != EINTR) return fail_errno("reading the VM's faults");
+    restore_nonblocking(fd());
+    return 0;
+  }
+
+  size_t count = 0;
+  for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
+    if (message.event != UFFD_EVENT_PAGEFAULT) continue;
+    if (auto fault = layout_.locate(message.arg.pagefault.address)) {
+      fault->offset -= fault->offset % layout_.shapes()[fault->region].page_bytes;
+      faults[count++] = *fault;
+    }
+  }
+  return count;
+}
+
+Result<uint64_t> FaultQueue::place(Extent pages) const {
+  const uint64_t start = layout_.address_of(pages);
+  const uint64_t page_bytes = layout_.shapes()[pages.region].page_bytes;
+  uint64_t mapped = 0;
+  uint64_t stride = pages.bytes;
+  for (uint64_t done = 0; done < pages.bytes;) {
+    uint64_t bytes = std::min(stride, pages.bytes - done);
+    uffdio_continue request{.range = {start + done, bytes}};
+    ::ioctl(fd(), UFFDIO_CONTINUE, &request);
+    if (request.mapped > 0) {  // EAGAIN, if it stopped early. The next call says why.
+      mapped += request.mapped;
+      done += request.mapped;
+      stride = 2 * bytes;
+    } else if (errno == ENOENT && bytes > page_bytes) {
+      // One call cannot cross from one mapping to the next, and any madvise() may split a region.
+      stride = bytes / page_bytes / 2 * page_bytes;
+    } else if (errno == EEXIST || errno == ENOENT) {
+      done += page_bytes;
+    } else {
+      // That includes EAGAIN with no progress, which takes a feature that adopt() refuses.
+      return fail_errno("placing a page of region {}", pages.region);
+    }
+  }
+  // The kernel wakes only those who wait for the pages that it has just mapped.
+  if (mapped < pages.bytes) userfaultfd_.wake(start, pages.bytes);
+  return mapped;
+}
+
+void FaultQueue::wake_all() const {
+  for (size_t region = 0; region < layout_.shapes().size(); ++region) {
+    Extent whole = layout_.whole(region);
+    userfaultfd_.wake(layout_.address_of(whole), whole.bytes);
+  }
+}
+
+Result<> FaultQueue::release() const {
+  PF_TRY(userfaultfd_.unwatch(layout_));
+  wake_all();  // The kernel wakes before it unregisters, and a thread may trap in between.
+  return {};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,111 @@
+#include "memory/guarded_mapping.h"
+
+#include <signal.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace pageferry {
+
+// The handler reads these without a lock. `start` is set last and cleared first.
+struct GuardedMapping::Guard {
+  std::atomic<std::byte*> start;
+  std::atomic<uint64_t> bytes;
+  std::atomic<bool> broken;
+};
+
+namespace {
+
+using Guard = GuardedMapping::Guard;
+
+// Our only global, because a signal handler can be given no argument.
+constinit struct {
+  std::mutex mutex;  // Held to take a guard.
+  std::array<Guard, kMaxVms * kMaxRegions> guards{};
+  struct sigaction previous_handler{};
+  bool installed = false;
+} registry;
+
+bool map_scratch(std::byte* start, uint64_t bytes) {
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE;
+  if (::mmap(start, bytes, PROT_READ | PROT_WRITE, kFlags, -1, 0) == MAP_FAILED) return false;
+  ::madvise(start, bytes, MADV_DONTDUMP);  // A peer's chunks may yet land here.
+  return true;
+}
+
+// Scattered scratch pages would each cost a mapping, of which a process has few, so the first bad
+// touch covers the whole region. Those who are copying it see `broken` once they have finished.
+bool cover(const void* address) {
+  for (Guard& guard : registry.guards) {
+    std::byte* start = guard.start;
+    uint64_t bytes = guard.bytes;
+    uint64_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(start);
+    if (start == nullptr || offset >= bytes || start != guard.start) continue;
+    // A thread that loses this race faults again until the winner has mapped.
+    return guard.broken.exchange(true) || map_scratch(start, bytes);
+  }
+  return false;
+}
+
+void on_sigbus(int signal, siginfo_t* info, void* context) {
+  int saved_errno = errno;
+  bool covered = info->si_code == BUS_ADRERR && cover(info->si_addr);
+  errno = saved_errno;
+  if (covered) return;
+
+  const struct sigaction& previous = registry.previous_handler;
+  if ((previous.sa_flags & SA_SIGINFO) != 0) return previous.sa_sigaction(signal, info, context);
+  ::sigaction(SIGBUS, &previous, nullptr);
+  ::raise(SIGBUS);
+}
+
+Guard* take_guard(std::span<std::byte> bytes) {
+  std::lock_guard lock(registry.mutex);
+  if (!std::exchange(registry.installed, true)) {
+    struct sigaction handler{};
+    handler.sa_sigaction = on_sigbus;
+    handler.sa_flags = SA_SIGINFO;
+    PF_CHECK(::sigaction(SIGBUS, &handler, &registry.previous_handler) == 0);
+  }
+  for (Guard& guard : registry.guards) {
+    if (guard.start != nullptr) continue;
+    guard.bytes = bytes.size();
+    guard.broken = false;
+    guard.start = bytes.data();
+    return &guard;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint64_t bytes) {
+  void* start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
+                       file.get(), static_cast<off_t>(offset));
+  if (start == MAP_FAILED) return fail_errno("mapping guest memory for reading and writing");
+  std::span mapped(static_cast<std::byte*>(start), bytes);
+  Guard* guard = take_guard(mapped);
+  if (guard == nullptr) {
+    ::munmap(start, bytes);
+    return fail(Error::Kind::kRefused, "mapping guest memory: this host has too many regions");
+  }
+  GuardedMapping mapping(mapped, guard);
+  if (::madvise(start, bytes, MADV_DONTDUMP) != 0) {
+    return fail_errno("keeping guest memory out of core dumps");
+  }
+  return mapping;
+}
+
+bool GuardedMapping::intact() const { return !guard_->broken; }
+
+void GuardedMapping::Unmap::operator()(Guard* guard) const {
+  uint64_t bytes = guard->bytes;
+  ::munmap(guard->start.exchange(nullptr), bytes);
+}
+
+}  // namespace pageferry

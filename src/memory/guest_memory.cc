@@ -1,0 +1,74 @@
+#include "memory/guest_memory.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "os/descriptor.h"
+
+namespace pageferry {
+
+Result<GuestMemory> GuestMemory::map(std::span<const RegionFile> regions) {
+  GuestMemory memory;
+  memory.layout_ = PF_TRY(validate_regions(regions));
+  for (const auto& [fd, offset, bytes, vmm_address] : regions) {
+    Fd copy = PF_TRY(duplicate(fd.get()));
+    memory.mappings_.push_back(PF_TRY(GuardedMapping::map(copy, offset, bytes)));
+    memory.files_.push_back({std::move(copy), offset, bytes, vmm_address});
+  }
+  return memory;
+}
+
+Result<> GuestMemory::allocate(Extent extent) const {
+  return populate(extent, MADV_POPULATE_WRITE);
+}
+
+Result<> GuestMemory::prefault(Extent extent) const { return populate(extent, MADV_POPULATE_READ); }
+
+void GuestMemory::discard() const {
+  // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
+  for (const RegionFile& file : files_) std::ignore = punch_out(file);
+}
+
+bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }
+
+Result<> GuestMemory::populate(Extent extent, int advice) const {
+  PF_CHECK(extent.region < files_.size());
+  uint64_t region_bytes = files_[extent.region].bytes;
+  PF_CHECK(extent.offset <= region_bytes && extent.bytes <= region_bytes - extent.offset);
+  if (!intact()) return fail("guest memory is broken: the VMM has shrunk its file");
+  if (::madvise(at(extent.region, extent.offset), extent.bytes, advice) == 0) return {};
+  if (errno == EFAULT || errno == ENOMEM) return std::unexpected(explain_shortage(extent.region));
+  return fail_errno("faulting guest memory in");
+}
+
+Error GuestMemory::explain_shortage(size_t region) const {
+  const RegionFile& file = files_[region];
+  struct stat status{};
+  if (::fstat(file.fd.get(), &status) == 0 &&
+      static_cast<uint64_t>(status.st_size) < file.offset + file.bytes) {
+    return fail("allocating guest memory: the VMM has shrunk the file of region {}", region)
+        .error();
+  }
+
+  uint64_t page_bytes = shapes()[region].page_bytes;
+  uint64_t needed = 0;
+  for (RegionShape shape : shapes()) needed += shape.page_bytes == page_bytes ? shape.bytes : 0;
+  if (page_bytes == 4 * kKiB) {
+    return fail(
+               "allocating guest memory: there is no room for {}; free memory, or enlarge the "
+               "tmpfs",
+               format_size(needed))
+        .error();
+  }
+  return fail(
+             "allocating guest memory: too few huge pages: the VM needs {} of {}; reserve them by "
+             "raising /sys/kernel/mm/hugepages/hugepages-{}kB/nr_hugepages",
+             needed / page_bytes, format_size(page_bytes), page_bytes / kKiB)
+      .error();
+}
+
+}  // namespace pageferry

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+
+#include <cstdint>
+
+// What Linux 6.7 added, and Debian 12's headers lack. The names are our own, so that they do not
+// clash with newer headers.
+namespace pageferry::linux_abi {
+
+inline constexpr uint64_t kFeatureWpUnpopulated = 1 << 13;
+inline constexpr uint64_t kFeatureWpAsync = 1 << 15;
+
+// struct page_region
+struct PageRun {
+  uint64_t start;
+  uint64_t end;
+  uint64_t categories;
+};
+
+// struct pm_scan_arg
+struct ScanRequest {
+  uint64_t size = sizeof(ScanRequest);
+  uint64_t flags = 0;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t walk_end = 0;
+  uint64_t vec = 0;
+  uint64_t vec_len = 0;
+  uint64_t max_pages = 0;
+  uint64_t category_inverted = 0;
+  uint64_t category_mask = 0;
+  uint64_t category_anyof_mask = 0;
+  uint64_t return_mask = 0;
+};
+
+inline constexpr unsigned long kPagemapScan = _IOWR('f', 16, ScanRequest);
+
+inline constexpr uint64_t kScanProtectMatching = 1 << 0;
+inline constexpr uint64_t kScanOnlyIfTracked = 1 << 1;
+
+inline constexpr uint64_t kPageIsTracked = 1 << 0;
+inline constexpr uint64_t kPageIsWritten = 1 << 1;
+inline constexpr uint64_t kPageIsPresent = 1 << 3;
+
+}  // namespace pageferry::linux_abi

@@ -1,0 +1,83 @@
+#include "memory/region_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include "base/limits.h"
+#include "os/descriptor.h"
+
+namespace pageferry {
+namespace {
+
+using enum Error::Kind;
+
+// No user address is this high, and below it the sums of addresses and lengths cannot overflow.
+constexpr uint64_t kAddressLimit = uint64_t{1} << 57;
+
+Result<uint64_t> page_bytes_of(const Fd& file) {
+  // Only tmpfs and hugetlbfs have seals, and asking for them never calls into a file system that
+  // the VMM serves itself, as fstatfs() would.
+  struct statfs system{};
+  if (::fcntl(file.get(), F_GET_SEALS) < 0 || ::fstatfs(file.get(), &system) != 0 ||
+      (system.f_type != TMPFS_MAGIC && system.f_type != HUGETLBFS_MAGIC)) {
+    return fail(kInvalid, "its file must be a memfd, or a file on tmpfs or hugetlbfs");
+  }
+  return system.f_bsize;
+}
+
+Result<RegionShape> shape_of(const RegionFile& region) {
+  RegionShape shape{region.bytes, PF_TRY(page_bytes_of(region.fd))};
+  PF_TRY(validate_shapes({&shape, 1}));
+  if (region.offset % shape.page_bytes != 0 || region.vmm_address % shape.page_bytes != 0) {
+    return fail(kInvalid, "its address and file offset must be multiples of its page size, {}",
+                format_size(shape.page_bytes));
+  }
+  if (region.vmm_address >= kAddressLimit) return fail(kInvalid, "its address is impossible");
+
+  struct stat file{};
+  if (::fstat(region.fd.get(), &file) != 0) return fail_errno("reading its file's size");
+  uint64_t file_bytes = file.st_size;
+  if (region.offset > file_bytes || region.bytes > file_bytes - region.offset) {
+    return fail(kInvalid, "it reaches past the end of its file, which has {} bytes", file_bytes);
+  }
+  return shape;
+}
+
+Result<bool> overlap(const RegionFile& a, const RegionFile& b) {
+  auto meet = [&](uint64_t a_start, uint64_t b_start) {
+    return a_start < b_start + b.bytes && b_start < a_start + a.bytes;
+  };
+  FileId a_file = PF_TRY(FileId::of(a.fd));
+  FileId b_file = PF_TRY(FileId::of(b.fd));
+  return meet(a.vmm_address, b.vmm_address) || (a_file == b_file && meet(a.offset, b.offset));
+}
+
+}  // namespace
+
+Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
+  VmmLayout layout;
+  for (size_t i = 0; i < regions.size(); ++i) {
+    auto shape = shape_of(regions[i]);
+    if (!shape) return fail(shape.error().kind, "region {}: {}", i, shape.error().message);
+    for (size_t earlier = 0; earlier < i; ++earlier) {
+      if (PF_TRY(overlap(regions[earlier], regions[i]))) {
+        return fail(kInvalid, "regions {} and {} overlap, in memory or in a file", earlier, i);
+      }
+    }
+    layout.add(regions[i].vmm_address, *shape);
+  }
+  PF_TRY(validate_shapes(layout.shapes()));
+  return layout;
+}
+
+Result<> punch_out(const RegionFile& region) {
+  if (::fallocate(region.fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(region.offset), static_cast<off_t>(region.bytes)) != 0) {
+    return fail_errno("emptying guest memory");
+  }
+  return {};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,107 @@
+#include "memory/userfaultfd.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <fstream>
+
+#include "memory/linux_abi.h"
+#include "os/descriptor.h"
+
+namespace pageferry {
+namespace {
+
+constexpr uint64_t kFeatures = UFFD_FEATURE_MISSING_HUGETLBFS | UFFD_FEATURE_MISSING_SHMEM |
+                               UFFD_FEATURE_MINOR_HUGETLBFS | UFFD_FEATURE_MINOR_SHMEM |
+                               UFFD_FEATURE_WP_HUGETLBFS_SHMEM | linux_abi::kFeatureWpUnpopulated |
+                               linux_abi::kFeatureWpAsync;
+
+// The kernel shows this among the features once they are settled for good.
+constexpr uint64_t kInitialized = uint64_t{1} << 31;
+
+// It must trap faults in kernel mode too, because that is where KVM and vhost touch guest memory.
+Result<Fd> open_userfaultfd() {
+  constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
+  Fd fd(static_cast<int>(::syscall(SYS_userfaultfd, kFlags)));
+  if (fd) return fd;
+  Error error = fail_errno("creating a userfaultfd").error();
+  Fd device(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  if (device) fd = Fd(::ioctl(device.get(), USERFAULTFD_IOC_NEW, kFlags));
+  if (fd) return fd;
+  return fail(
+      "{}; on a kernel with CONFIG_USERFAULTFD, give the VMM's user access to /dev/userfaultfd, or "
+      "set the sysctl vm.unprivileged_userfaultfd to 1",
+      error.message);
+}
+
+// From the line "API:\t<api>:<features>:<ioctls>". Zero if there is none.
+uint64_t features_of(const Fd& fd) {
+  std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd.get()));
+  constexpr std::string_view kPrefix = "API:\taa:";
+  uint64_t features = 0;
+  for (std::string line; std::getline(info, line);) {
+    if (!line.starts_with(kPrefix)) continue;
+    std::from_chars(line.data() + kPrefix.size(), line.data() + line.size(), features, 16);
+  }
+  return features;
+}
+
+uffdio_range range_of(const VmmLayout& layout, size_t region) {
+  Extent whole = layout.whole(region);
+  return {layout.address_of(whole), whole.bytes};
+}
+
+}  // namespace
+
+Result<Userfaultfd> Userfaultfd::create() {
+  Fd fd = PF_TRY(open_userfaultfd());
+  uffdio_api api{.api = UFFD_API, .features = kFeatures};
+  if (::ioctl(fd.get(), UFFDIO_API, &api) != 0) {
+    return fail(
+        "this kernel's userfaultfd lacks minor faults or asynchronous write protection; upgrade to "
+        "Linux 6.7 or later");
+  }
+  return Userfaultfd(std::move(fd));
+}
+
+Result<Userfaultfd> Userfaultfd::adopt(const Fd& fd) {
+  // Further features are no more welcome than missing ones: with fork events, for one, every read
+  // would put a new descriptor into our process.
+  if (kernel_name(fd) != "anon_inode:[userfaultfd]" ||
+      features_of(fd) != (kFeatures | kInitialized)) {
+    return fail(Error::Kind::kInvalid, "the descriptor is not a userfaultfd made by libpageferry");
+  }
+  return Userfaultfd(PF_TRY(duplicate(fd.get())));
+}
+
+Result<> Userfaultfd::watch(const VmmLayout& layout, Watch what) const {
+  uint64_t mode = what == Watch::kWrites
+                      ? UFFDIO_REGISTER_MODE_WP
+                      : UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_MINOR;
+  for (size_t region = 0; region < layout.shapes().size(); ++region) {
+    uffdio_register request{.range = range_of(layout, region), .mode = mode};
+    if (::ioctl(fd(), UFFDIO_REGISTER, &request) != 0) {
+      return fail_errno("registering region {} with the VMM's userfaultfd", region);
+    }
+  }
+  return {};
+}
+
+Result<> Userfaultfd::unwatch(const VmmLayout& layout) const {
+  for (size_t region = 0; region < layout.shapes().size(); ++region) {
+    uffdio_range range = range_of(layout, region);
+    if (::ioctl(fd(), UFFDIO_UNREGISTER, &range) != 0) {
+      return fail_errno("unregistering region {} from the VMM's userfaultfd", region);
+    }
+  }
+  return {};
+}
+
+void Userfaultfd::wake(uint64_t address, uint64_t bytes) const {
+  uffdio_range range{address, bytes};
+  ::ioctl(fd(), UFFDIO_WAKE, &range);  // It fails only for a range in which nobody can wait.
+}
+
+}  // namespace pageferry

@@ -1,0 +1,64 @@
+#include "os/memfd.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+namespace pageferry {
+namespace {
+
+constexpr int kSizeSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+
+}  // namespace
+
+Result<Fd> create_memfd(const char* name, uint64_t bytes) {
+  Fd memfd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!memfd || ::ftruncate(memfd.get(), static_cast<off_t>(bytes)) != 0 ||
+      ::fcntl(memfd.get(), F_ADD_SEALS, kSizeSeals) != 0) {
+    return fail_errno("creating the memfd {}", name);
+  }
+  return memfd;
+}
+
+Result<Fd> create_memfd(const char* name, std::span<const std::byte> contents) {
+  Fd memfd = PF_TRY(create_memfd(name, contents.size()));
+  for (size_t done = 0; done < contents.size();) {
+    ssize_t written =
+        ::pwrite(memfd.get(), &contents[done], contents.size() - done, static_cast<off_t>(done));
+    if (written <= 0) return fail_errno("filling the memfd {}", name);
+    done += written;
+  }
+  return memfd;
+}
+
+Result<uint64_t> memfd_size(const Fd& memfd) {
+  // Seals come first: asking for them never calls into a file system that a stranger serves.
+  int seals = ::fcntl(memfd.get(), F_GET_SEALS);
+  struct statfs system{};
+  struct stat file{};
+  if (seals < 0 || (seals & kSizeSeals) != kSizeSeals || ::fstatfs(memfd.get(), &system) != 0 ||
+      system.f_type != TMPFS_MAGIC || ::fstat(memfd.get(), &file) != 0) {
+    return fail(Error::Kind::kInvalid, "the descriptor is not a plain memfd of sealed size");
+  }
+  return file.st_size;
+}
+
+Result<std::vector<std::byte>> read_memfd(const Fd& memfd, uint64_t max_bytes) {
+  uint64_t bytes = PF_TRY(memfd_size(memfd));
+  if (bytes > max_bytes) {
+    return fail(Error::Kind::kInvalid, "the memfd holds {} bytes, over the limit of {}", bytes,
+                max_bytes);
+  }
+  std::vector<std::byte> contents(bytes);
+  for (size_t done = 0; done < bytes;) {
+    ssize_t got = ::pread(memfd.get(), &contents[done], bytes - done, static_cast<off_t>(done));
+    if (got <= 0) return fail_errno("reading a memfd");
+    done += got;
+  }
+  return contents;
+}
+
+}  // namespace pageferry

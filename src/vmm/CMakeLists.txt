@@ -1,0 +1,13 @@
+# The protocol, and the agent's end of the socket.
+pageferry_library(vmm SOURCES protocol.cc session.cc socket.cc LINKS pf_memory)
+
+# libpageferry, the VMM's end. It exports the C API and nothing else.
+add_library(pageferry SHARED
+  library/attached_vm.cc library/c_api.cc library/callback_thread.cc library/dial.cc
+  library/here_map.cc library/own_memory.cc library/standing.cc library/steps.cc)
+target_include_directories(pageferry PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(pageferry PRIVATE pf_vmm)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
+target_link_options(pageferry PRIVATE LINKER:--version-script=${exports})
+set_target_properties(pageferry PROPERTIES
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})

@@ -1,0 +1,173 @@
+#include "vmm/library/attached_vm.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "os/memfd.h"
+#include "vmm/library/dial.h"
+
+namespace pageferry::vmm {
+namespace {
+
+constexpr int kNoState = -1;
+constexpr Duration kAttachTimeout = 10s;
+constexpr Duration kShortestRetry = 2ms;
+constexpr Duration kLongestRetry = 50ms;
+
+std::string socket_path(const pageferry_options& options) {
+  if (options.socket != nullptr) return options.socket;
+  const char* chosen = ::secure_getenv("PAGEFERRY_VMM_SOCKET");
+  return chosen != nullptr && *chosen != '\0' ? chosen : "/run/pageferry/vmm.sock";
+}
+
+Result<int> without_state(Result<> result) {
+  PF_TRY(std::move(result));
+  return kNoState;
+}
+
+// The reply goes to the connection that asked, so a new agent never gets one meant for a dead one.
+// An agent matches replies to commands by their order, so while it lives none may be left out.
+void answer(const Fd& socket, const Result<int>& state) {
+  Reply reply{.has_state = state && *state != kNoState};
+  if (!state) reply.failure = state.error().message;
+  std::span<const int> fds = reply.has_state ? std::span(&*state, 1) : std::span<const int>();
+  while (!send(socket, reply, fds) && !hung_up(socket)) std::this_thread::sleep_for(kShortestRetry);
+}
+
+}  // namespace
+
+AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
+    : socket_path_(socket_path(options)),
+      name_(options.name),
+      untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
+      memory_(std::move(memory)),
+      here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
+      standing_((options.flags & PAGEFERRY_INCOMING) != 0),
+      steps_(options.callbacks, options.context, standing_.incoming()) {}
+
+Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& options) {
+  OwnMemory memory = PF_TRY(OwnMemory::open({options.regions, options.region_count}));
+  std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory)));
+  if (vm->standing_.incoming()) PF_TRY(vm->memory_.expect_vm());
+  Fd socket = PF_TRY(vm->dial(now() + kAttachTimeout));
+  vm->socket_thread_ =
+      start_library_thread("pf-socket", [self = vm.get(), first = std::move(socket)]() mutable {
+        self->stay_attached(std::move(first));
+      });
+  return vm;
+}
+
+void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
+  vm->callback_thread_.stop();
+  bool in_callback = vm->steps_.forbid();
+  vm->detaching_ = true;
+  vm->detach_bell_.ring();
+  vm->socket_thread_.join();
+  if (!vm->standing_.incoming()) return;
+
+  vm->memory_.forbid_access();
+  if (vm->standing_.may_have_run()) vm->memory_.trap_for_ever();
+  // That callback may be waiting for memory, so its thread cannot be joined, and needs `vm`.
+  if (in_callback) std::ignore = vm.release();
+}
+
+Result<Fd> AttachedVm::dial(Instant deadline) const {
+  Attach attach{.name = name_,
+                .regions = memory_.regions(),
+                .untracked_writes = untracked_writes_,
+                .incoming = standing_.incoming(),
+                .gone = standing_.gone(),
+                .has_ledger = static_cast<bool>(ledger_)};
+  std::vector<int> fds = memory_.descriptors();
+  if (ledger_) fds.push_back(ledger_.get());
+  return dial_agent(socket_path_, attach, fds, detach_bell_, deadline);
+}
+
+void AttachedVm::stay_attached(Fd socket) {
+  for (; socket; socket = reattach()) {
+    auto shared = std::make_shared<const Fd>(std::move(socket));  // Unanswered commands share it.
+    obey(shared);
+    ::shutdown(shared->get(), SHUT_RDWR);
+  }
+}
+
+Fd AttachedVm::reattach() const {
+  // A guest may be waiting for every millisecond, so the pause is a small share of the outage so
+  // far. There is no deadline, because an agent that is merely slow would take hanging up for
+  // death.
+  for (Instant lost = now(); !detaching_;) {
+    detach_bell_.wait(now() + std::clamp((now() - lost) / 100, kShortestRetry, kLongestRetry));
+    if (detaching_) break;
+    if (Result<Fd> socket = dial(kNever)) return std::move(*socket);
+  }
+  return {};
+}
+
+void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
+  while (!detaching_) {
+    detach_bell_.wait(kNever, {.fd = socket->get(), .events = POLLIN});
+    Received received = receive(*socket);
+    if (received.status == Received::Status::kClosed) return;
+    if (received.status == Received::Status::kNothing) continue;
+    callback_thread_.post([socket, work = take_note(std::move(received))]() mutable {
+      answer(*socket, work ? (*work)() : std::unexpected(work.error()));
+    });
+  }
+}
+
+Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
+  Message message = PF_TRY(std::move(command.message));
+  if (const auto* body = std::get_if<Begin>(&message)) {
+    return begin(std::move(command.fds[0]), body->bitmap_offset);
+  }
+  if (std::holds_alternative<Pause>(message)) {
+    PF_TRY(standing_.pause());
+    return [this] { return steps_.pause(); };
+  }
+  if (std::holds_alternative<Load>(message)) {
+    PF_TRY(standing_.load());
+    return [this, state = std::move(command.fds[0])] { return without_state(steps_.load(state)); };
+  }
+  if (std::holds_alternative<Resume>(message)) {
+    PF_TRY(standing_.resume());
+    return [this] { return without_state(steps_.resume()); };
+  }
+  if (const auto* body = std::get_if<End>(&message)) return end(body->ending);
+  return fail(Error::Kind::kInvalid, "the agent's message is not a command");
+}
+
+Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bitmap_offset) {
+  PF_TRY(memfd_size(ledger));
+  if (FileId id = PF_TRY(FileId::of(ledger)); id != ledger_id_) {
+    PF_TRY(standing_.may_begin());
+    if (standing_.incoming()) {
+      if (!bitmap_offset) return fail(Error::Kind::kRefused, "the VMM has no VM yet to send");
+      PF_TRY(here_.follow(ledger, *bitmap_offset));
+    } else if (bitmap_offset) {
+      return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");
+    }
+    standing_.begin();
+    ledger_ = std::move(ledger);
+    ledger_id_ = id;
+  }
+  if (!standing_.precopying()) return [] { return kNoState; };
+  return [this] { return without_state(memory_.populate([&] { return detaching_.load(); })); };
+}
+
+Result<AttachedVm::Work> AttachedVm::end(pageferry_ending ending) {
+  if (!PF_TRY(standing_.end(ending))) return [] { return kNoState; };
+  if (ending == PAGEFERRY_ARRIVED) here_.set_all_here();
+  if (ending == PAGEFERRY_DISCARDED) {
+    here_.stop_following();
+    if (steps_.forbid()) {  // The callback thread may never get this far.
+      steps_.ended(ending);
+      return [] { return kNoState; };
+    }
+  }
+  return [this, ending] {
+    steps_.ended(ending);
+    return kNoState;
+  };
+}
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "os/descriptor.h"
+#include "os/wait.h"
+#include "vmm/library/callback_thread.h"
+#include "vmm/library/here_map.h"
+#include "vmm/library/own_memory.h"
+#include "vmm/library/standing.h"
+#include "vmm/library/steps.h"
+#include "vmm/socket.h"
+
+// What the C API calls an AttachedVm.
+struct pageferry_vm {};
+
+namespace pageferry::vmm {
+
+// A VM's tie to its host's agent, and to each agent after it. The socket thread reads commands and
+// takes note of them; the callback thread carries them out and answers. They are two, because a
+// load may wait for memory while the agent is restarted, or gives the VM up.
+class AttachedVm : public pageferry_vm {
+ public:
+  static Result<std::unique_ptr<AttachedVm>> attach(const pageferry_options& options);
+  static void detach(std::unique_ptr<AttachedVm> vm);
+
+  bool page_is_here(const void* address) const { return here_.contains(address); }
+
+ private:
+  // The callback thread's share of a command. It yields the state to answer with, or -1.
+  using Work = std::move_only_function<Result<int>()>;
+
+  AttachedVm(const pageferry_options& options, OwnMemory memory);
+
+  // All of these run on the socket thread, once there is one.
+  Result<Fd> dial(Instant deadline) const;
+  void stay_attached(Fd socket);
+  Fd reattach() const;
+  void obey(const std::shared_ptr<const Fd>& socket);
+  Result<Work> take_note(Received command);
+  Result<Work> begin(Fd ledger, std::optional<uint64_t> bitmap_offset);
+  Result<Work> end(pageferry_ending ending);
+
+  const std::string socket_path_;
+  const std::string name_;
+  const bool untracked_writes_;
+  const OwnMemory memory_;
+  HereMap here_;
+  Standing standing_;
+  Fd ledger_;
+  std::optional<FileId> ledger_id_;
+  Steps steps_;
+
+  std::atomic<bool> detaching_ = false;
+  Doorbell detach_bell_;
+  std::thread socket_thread_;
+  CallbackThread callback_thread_;  // Last, so that it is joined while the rest still exists.
+};
+
+}  // namespace pageferry::vmm

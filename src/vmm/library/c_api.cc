@@ -1,0 +1,86 @@
+#include <exception>
+#include <string>
+
+#include "base/limits.h"
+#include "base/vm_spec.h"
+#include "pageferry.h"
+#include "vmm/library/attached_vm.h"
+
+namespace pageferry::vmm {
+namespace {
+
+using enum Error::Kind;
+
+thread_local std::string last_error;
+
+Result<> validate(const pageferry_options* options) {
+  if (options == nullptr || options->size < sizeof(pageferry_options)) {
+    return fail(kInvalid, "set options.size to sizeof(pageferry_options)");
+  }
+  // A VMM that was built with a newer header is welcome, unless it uses what is new.
+  std::string_view all(reinterpret_cast<const char*>(options), options->size);
+  if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
+      (options->flags & ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES}) != 0) {
+    return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
+  }
+  if (options->regions == nullptr || options->region_count == 0 ||
+      options->region_count > kMaxRegions) {
+    return fail(kInvalid, "a VM has 1 to {} regions", kMaxRegions);
+  }
+  const auto& [pause, save, load, resume, ended] = options->callbacks;
+  if (!pause || !save || !load || !resume || !ended)
+    return fail(kInvalid, "set all five callbacks");
+  return validate_vm_name(options->name != nullptr ? options->name : "");
+}
+
+Result<pageferry_vm*> attach(const pageferry_options* options) {
+  PF_TRY(validate(options));
+  return PF_TRY(AttachedVm::attach(*options)).release();
+}
+
+Result<> append(pageferry_state& state, std::span<const std::byte> bytes) {
+  if (bytes.size() > kMaxStateBytes - state.bytes.size()) {
+    return fail(kInvalid, "a VM's state is at most {}", format_size(kMaxStateBytes));
+  }
+  state.bytes.insert(state.bytes.end(), bytes.begin(), bytes.end());
+  return {};
+}
+
+// Keeps a failure for pageferry_last_error(). The standard library throws when it runs out of
+// threads or memory, and that must not reach a caller in C.
+auto noting_failure(auto call) -> decltype(call()) {
+  decltype(call()) result;
+  try {
+    result = call();
+  } catch (const std::exception& exception) {
+    result = fail("the VMM is out of memory or threads: {}", exception.what());
+  }
+  if (!result) last_error = result.error().message;
+  return result;
+}
+
+}  // namespace
+}  // namespace pageferry::vmm
+
+using namespace pageferry::vmm;
+
+pageferry_vm* pageferry_attach(const pageferry_options* options) {
+  return noting_failure([&] { return attach(options); }).value_or(nullptr);
+}
+
+void pageferry_detach(pageferry_vm* vm) {
+  if (vm != nullptr) AttachedVm::detach(std::unique_ptr<AttachedVm>(static_cast<AttachedVm*>(vm)));
+}
+
+int pageferry_state_append(pageferry_state* state, const void* data, size_t length) {
+  std::span bytes(static_cast<const std::byte*>(data), length);
+  if (noting_failure([&] { return append(*state, bytes); })) return 0;
+  state->incomplete = true;
+  return -1;
+}
+
+int pageferry_page_is_here(const pageferry_vm* vm, const void* address) {
+  return static_cast<const AttachedVm*>(vm)->page_is_here(address) ? 1 : 0;
+}
+
+const char* pageferry_last_error(void) { return last_error.c_str(); }

@@ -1,0 +1,60 @@
+#include "vmm/library/callback_thread.h"
+
+#include <pthread.h>
+#include <signal.h>
+
+namespace pageferry::vmm {
+
+std::thread start_library_thread(const char* name, std::move_only_function<void()> body) {
+  // A new thread inherits this mask, so there is no moment at which it could take a signal.
+  struct Mask {
+    Mask() {
+      sigset_t blocked;
+      ::sigfillset(&blocked);
+      for (int own : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS}) ::sigdelset(&blocked, own);
+      ::pthread_sigmask(SIG_BLOCK, &blocked, &before);
+    }
+    ~Mask() { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); }
+    sigset_t before;
+  } mask;
+  return std::thread([name, body = std::move(body)]() mutable {
+    ::pthread_setname_np(::pthread_self(), name);
+    body();
+  });
+}
+
+CallbackThread::CallbackThread()
+    : thread_(start_library_thread("pf-callbacks", [this] { run(); })) {}
+
+CallbackThread::~CallbackThread() {
+  stop();
+  thread_.join();
+}
+
+void CallbackThread::post(Job job) {
+  {
+    std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+  }
+  changed_.notify_one();
+}
+
+void CallbackThread::stop() {
+  std::lock_guard lock(mutex_);
+  stopped_ = true;
+  changed_.notify_one();
+}
+
+void CallbackThread::run() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return stopped_ || !jobs_.empty(); });
+    if (stopped_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+  }
+}
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+namespace pageferry::vmm {
+
+// Starts a thread that takes none of the signals that are sent to the process: those are the VMM's.
+std::thread start_library_thread(const char* name, std::move_only_function<void()> body);
+
+// Runs jobs one at a time, in order.
+class CallbackThread {
+ public:
+  using Job = std::move_only_function<void()>;
+
+  CallbackThread();
+  ~CallbackThread();  // Stops, and waits for the job that is under way.
+
+  void post(Job job);
+
+  // No further job starts.
+  void stop();
+
+ private:
+  void run();
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Job> jobs_;
+  bool stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace pageferry::vmm

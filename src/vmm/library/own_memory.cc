@@ -1,0 +1,108 @@
+#include "vmm/library/own_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/units.h"
+#include "os/descriptor.h"
+
+namespace pageferry::vmm {
+namespace {
+
+// Each step holds the address space's lock, which would stall the VMM's own mmap() calls.
+constexpr uint64_t kPopulateStepBytes = 16 * kMiB;
+
+std::byte* start_of(const RegionFile& file) {
+  return reinterpret_cast<std::byte*>(file.vmm_address);
+}
+
+// The agent moves what the file holds. With a private mapping, or one of another file, everything
+// would seem to work and the guest would lose its memory.
+Result<> check_mapped(const RegionFile& file, size_t region) {
+  FileId id = PF_TRY(FileId::of(file.fd));
+  uint64_t checked = file.vmm_address;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    uint64_t start = 0, end = 0, offset = 0, inode = 0;
+    char dash = 0;
+    std::string access, device;
+    std::istringstream(line) >> std::hex >> start >> dash >> end >> access >> offset >> device >>
+        std::dec >> inode;
+    if (start <= checked && checked < end && access.ends_with('s') && inode == id.inode &&
+        start - offset == file.vmm_address - file.offset) {
+      checked = end;
+    }
+  }
+  if (checked >= file.vmm_address + file.bytes) return {};
+  return fail(Error::Kind::kInvalid,
+              "region {}: /proc/self/maps shows no MAP_SHARED mapping of its file at its address "
+              "and offset",
+              region);
+}
+
+}  // namespace
+
+Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
+  std::vector<RegionFile> files;
+  for (auto [address, length, fd, offset] : regions) {
+    Fd copy = PF_TRY(duplicate(fd));
+    files.push_back({std::move(copy), offset, length, reinterpret_cast<uintptr_t>(address)});
+  }
+  VmmLayout layout = PF_TRY(validate_regions(files));
+  for (size_t region = 0; region < files.size(); ++region) {
+    PF_TRY(check_mapped(files[region], region));
+  }
+  Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
+  Fd pagemap(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  if (!pagemap) return fail_errno("opening /proc/self/pagemap (attach before dropping privileges)");
+  return OwnMemory(std::move(files), std::move(layout), std::move(userfaultfd), std::move(pagemap));
+}
+
+std::vector<Attach::Region> OwnMemory::regions() const {
+  std::vector<Attach::Region> regions;
+  for (const RegionFile& file : files_)
+    regions.push_back({file.vmm_address, file.bytes, file.offset});
+  return regions;
+}
+
+std::vector<int> OwnMemory::descriptors() const {
+  std::vector<int> fds;
+  for (const RegionFile& file : files_) fds.push_back(file.fd.get());
+  fds.push_back(userfaultfd_.fd());
+  fds.push_back(pagemap_.get());
+  return fds;
+}
+
+Result<> OwnMemory::expect_vm() const {
+  PF_TRY(userfaultfd_.watch(layout_, Userfaultfd::Watch::kAbsentPages));
+  // This unmaps the pages too, even locked ones, which MADV_DONTNEED would refuse. It also lets the
+  // agent count on zeros wherever it writes nothing.
+  for (const RegionFile& file : files_) PF_TRY(punch_out(file));
+  return {};
+}
+
+Result<> OwnMemory::populate(const std::function<bool()>& give_up) const {
+  for (const RegionFile& file : files_) {
+    for (uint64_t done = 0; done < file.bytes && !give_up(); done += kPopulateStepBytes) {
+      uint64_t bytes = std::min(kPopulateStepBytes, file.bytes - done);
+      if (::madvise(start_of(file) + done, bytes, MADV_POPULATE_READ) != 0) {
+        return fail_errno("mapping all of the VM's memory (has its host enough pages for it?)");
+      }
+    }
+  }
+  return {};
+}
+
+void OwnMemory::forbid_access() const {
+  for (const RegionFile& file : files_) ::mprotect(start_of(file), file.bytes, PROT_NONE);
+}
+
+void OwnMemory::trap_for_ever() const {
+  if (auto copy = duplicate(userfaultfd_.fd())) copy->release();
+}
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "memory/region_file.h"
+#include "memory/userfaultfd.h"
+#include "pageferry.h"
+#include "vmm/protocol.h"
+
+namespace pageferry::vmm {
+
+// Guest memory as the VMM's own process has it, with the descriptors that give an agent its hold on
+// it. They stay open here: if the last userfaultfd closed, an arriving VM would read stale memory.
+class OwnMemory {
+ public:
+  // Checks that the regions are mapped as they claim to be.
+  static Result<OwnMemory> open(std::span<const pageferry_region> regions);
+
+  const VmmLayout& layout() const { return layout_; }
+
+  // What an Attach says and carries.
+  std::vector<Attach::Region> regions() const;
+  std::vector<int> descriptors() const;
+
+  // Empties the regions, and makes every touch wait until an agent has placed its page.
+  Result<> expect_vm() const;
+
+  // Maps every page for reading, in steps, unless `give_up` says so between two of them.
+  Result<> populate(const std::function<bool()>& give_up) const;
+
+  // Makes every new touch crash, for a VM that will never be whole.
+  void forbid_access() const;
+
+  // Keeps the threads that wait for memory waiting, even after this object is gone.
+  void trap_for_ever() const;
+
+ private:
+  OwnMemory(std::vector<RegionFile> files, VmmLayout layout, Userfaultfd userfaultfd, Fd pagemap)
+      : files_(std::move(files)),
+        layout_(std::move(layout)),
+        userfaultfd_(std::move(userfaultfd)),
+        pagemap_(std::move(pagemap)) {}
+
+  std::vector<RegionFile> files_;
+  VmmLayout layout_;
+  Userfaultfd userfaultfd_;
+  Fd pagemap_;
+};
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,67 @@
+#include "vmm/library/steps.h"
+
+#include "base/limits.h"
+#include "os/memfd.h"
+
+namespace pageferry::vmm {
+
+Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callback) {
+  std::unique_lock lock(mutex_);
+  if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
+  may_be_waiting_ = may_wait;
+  lock.unlock();
+  int status = callback();
+  lock.lock();
+  may_be_waiting_ = false;
+  if (status != 0) return fail("the VMM's {} failed with {}; see the VMM's log", name, status);
+  return {};
+}
+
+bool Steps::forbid() {
+  std::lock_guard lock(mutex_);
+  forbidden_ = true;
+  return may_be_waiting_;
+}
+
+Result<int> Steps::pause() {
+  if (!saved_) saved_ = pause_and_save();
+  if (!*saved_) return std::unexpected(saved_->error());
+  return (*saved_)->get();
+}
+
+Result<Fd> Steps::pause_and_save() {
+  running_ = false;  // Even a pause that fails may have stopped something.
+  PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
+  pageferry_state state;
+  Result<> saved =
+      run_unless_forbidden("save", false, [&] { return callbacks_.save(context_, &state); });
+  if (state.incomplete) {
+    return fail("the VM's state exceeds {}, or the VMM's memory", format_size(kMaxStateBytes));
+  }
+  PF_TRY(saved);
+  return create_memfd("pageferry-state", state.bytes);
+}
+
+Result<> Steps::load(const Fd& state) {
+  if (!loaded_) loaded_ = read_and_load(state);
+  return *loaded_;
+}
+
+Result<> Steps::read_and_load(const Fd& state) {
+  std::vector<std::byte> bytes = PF_TRY(read_memfd(state, kMaxStateBytes));
+  return run_unless_forbidden(
+      "load", true, [&] { return callbacks_.load(context_, bytes.data(), bytes.size()); });
+}
+
+Result<> Steps::resume() {
+  if (running_) return {};
+  if (incoming_ && !(loaded_ && *loaded_)) {
+    return fail(Error::Kind::kRefused, "the VMM has not loaded a VM, so it has none to resume");
+  }
+  saved_.reset();  // Even a resume that fails may have let the VM move on.
+  PF_TRY(run_unless_forbidden("resume", true, [&] { return callbacks_.resume(context_); }));
+  running_ = true;
+  return {};
+}
+
+}  // namespace pageferry::vmm

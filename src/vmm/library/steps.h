@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "os/fd.h"
+#include "pageferry.h"
+
+// What the save callback has appended so far.
+struct pageferry_state {
+  std::vector<std::byte> bytes;
+  bool incomplete = false;  // An append has failed.
+};
+
+namespace pageferry::vmm {
+
+// Calls the VMM's callbacks, and never repeats a step that is done. All methods but forbid() and
+// ended() belong to the callback thread.
+class Steps {
+ public:
+  Steps(pageferry_callbacks callbacks, void* context, bool incoming)
+      : callbacks_(callbacks), context_(context), incoming_(incoming), running_(!incoming) {}
+
+  // Returns a memfd with the saved state, which stays open until the next resume(). A failure
+  // stands until then too.
+  Result<int> pause();
+  Result<> load(const Fd& state);
+  Result<> resume();
+  void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
+
+  // Lets no further step start. Returns true if a load or resume is under way, which may be waiting
+  // for memory, and so may never return.
+  bool forbid();
+
+ private:
+  Result<Fd> pause_and_save();
+  Result<> read_and_load(const Fd& state);
+  Result<> run_unless_forbidden(const char* name, bool may_wait, auto callback);
+
+  const pageferry_callbacks callbacks_;
+  void* const context_;
+  const bool incoming_;  // At first.
+  bool running_;
+  std::optional<Result<Fd>> saved_;
+  std::optional<Result<>> loaded_;
+
+  std::mutex mutex_;
+  bool forbidden_ = false;
+  bool may_be_waiting_ = false;
+};
+
+}  // namespace pageferry::vmm

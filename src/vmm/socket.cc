@@ -1,0 +1,96 @@
+#include "vmm/socket.h"
+
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "os/wait.h"
+
+namespace pageferry::vmm {
+namespace {
+
+constexpr size_t kMaxDescriptors = kMaxRegions + 3;
+
+struct alignas(cmsghdr) Control {
+  std::byte bytes[CMSG_SPACE(kMaxDescriptors * sizeof(int))];
+};
+
+std::vector<Fd> take_descriptors(msghdr& header) {
+  std::vector<Fd> fds;
+  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+    for (size_t at = 0; CMSG_LEN(at) < part->cmsg_len; at += sizeof(int)) {
+      int fd = -1;
+      std::memcpy(&fd, CMSG_DATA(part) + at, sizeof(fd));
+      fds.emplace_back(fd);
+    }
+  }
+  return fds;
+}
+
+}  // namespace
+
+Received receive(const Fd& socket) {
+  using enum Received::Status;
+  std::array<std::byte, kMaxMessageBytes> packet;
+  Control control{};
+  iovec buffer{packet.data(), packet.size()};
+  msghdr header{.msg_iov = &buffer,
+                .msg_iovlen = 1,
+                .msg_control = &control,
+                .msg_controllen = sizeof(control)};
+  ssize_t bytes = ::recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (bytes < 0) {
+    // A peer that dies with input unread gives one ECONNRESET, ahead of the packets that it sent.
+    bool passing = errno == EAGAIN || errno == EINTR || errno == ENOMEM || errno == ECONNRESET;
+    return {passing ? kNothing : kClosed};
+  }
+
+  std::vector<Fd> fds = take_descriptors(header);
+  if (bytes == 0) return {kClosed};
+  if ((header.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
+    return {kMessage, fail("a message on the VMM socket is too big, or its receiver is out of "
+                           "descriptors; if so, raise its RLIMIT_NOFILE")};
+  }
+  Result<Message> message = decode(std::span(packet).first(bytes), fds.size());
+  return {kMessage, std::move(message), std::move(fds)};
+}
+
+Result<> send(const Fd& socket, const Message& message, std::span<const int> fds) {
+  PF_CHECK(fds.size() <= kMaxDescriptors);
+  std::vector<std::byte> packet = encode(message);
+  Control control{};
+  iovec buffer{packet.data(), packet.size()};
+  msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
+  if (!fds.empty()) {
+    header.msg_control = &control;
+    header.msg_controllen = CMSG_SPACE(fds.size_bytes());
+    cmsghdr* part = CMSG_FIRSTHDR(&header);
+    part->cmsg_len = CMSG_LEN(fds.size_bytes());
+    part->cmsg_level = SOL_SOCKET;
+    part->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(part), fds.data(), fds.size_bytes());
+  }
+  if (::sendmsg(socket.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+    return fail_errno("sending on the VMM socket");
+  }
+  return {};
+}
+
+bool hung_up(const Fd& socket) {
+  pollfd state{.fd = socket.get()};
+  wait_for({&state, 1}, now());
+  return (state.revents & POLLHUP) != 0;
+}
+
+Result<ucred> peer_of(const Fd& socket) {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+    return fail_errno("asking who is at the other end of the VMM socket");
+  }
+  return peer;
+}
+
+}  // namespace pageferry::vmm

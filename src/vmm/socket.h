@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <span>
+#include <vector>
+
+#include "os/fd.h"
+#include "vmm/protocol.h"
+
+// Messages and their descriptors over a SOCK_SEQPACKET socket. Nothing here waits.
+namespace pageferry::vmm {
+
+struct Received {
+  enum class Status {
+    kMessage,  // A packet was taken, and `message` is what the decoder made of it.
+    kNothing,  // Poll, and try again.
+    kClosed,   // The other end is gone, and all that it sent has been received.
+  };
+
+  Status status = Status::kNothing;
+  Result<Message> message;
+  std::vector<Fd> fds;
+};
+
+Received receive(const Fd& socket);
+
+Result<> send(const Fd& socket, const Message& message, std::span<const int> fds = {});
+
+// Whether either end has closed the connection. There may still be messages to receive.
+bool hung_up(const Fd& socket);
+
+// Who was at the other end when the connection was made.
+Result<ucred> peer_of(const Fd& socket);
+
+}  // namespace pageferry::vmm
