@@ -42,13 +42,16 @@ void add_faults(json& report, const std::deque<Vcpu>& vcpus) {
 json describe_phase(const Board& board, const std::deque<Vcpu>& vcpus, Phase phase, Instant time) {
   Period period = board.timeline().period(phase, time);
   std::vector<const Latencies*> parts;
+  std::vector<uint64_t> counts;
+  for (const Tally& tally : board.truth.tallies()) {
+    parts.push_back(&tally.slots[board.timeline().slot(phase)]);
+    counts.push_back(parts.back()->count());
+  }
   double done = 0;
   double due = 0;
   for (size_t i = 0; i < vcpus.size(); ++i) {
-    parts.push_back(&board.truth.tallies()[i].slots[board.timeline().slot(phase)]);
-    uint64_t count = parts.back()->count();
-    done += static_cast<double>(count);
-    due += static_cast<double>(vcpus[i].due_in(period).value_or(count));
+    done += static_cast<double>(counts[i]);
+    due += static_cast<double>(vcpus[i].due_in(period).value_or(counts[i]));
   }
   double seconds = to_seconds(period.end - period.begin);
   return {{"per_s", seconds > 0 ? done / seconds : 0},
@@ -82,10 +85,11 @@ json make_report(const Board& board, const std::deque<Vcpu>& vcpus, Instant time
                  {"double_runs", board.truth.ledger().double_runs.load()},
                  {"ops_done", ops_done},
                  {"waiting_vcpus", board.fault_timer.waiting()}};
-  add_faults(report, vcpus);
-  for (Phase phase : {kBefore, kPrecopy, kPostcopy, kAfter}) {
+  // Counting what was due takes a while, so the phase that is still running goes first.
+  for (Phase phase : {kAfter, kPostcopy, kPrecopy, kBefore}) {
     report["ops"][kPhaseNames[phase]] = describe_phase(board, vcpus, phase, time);
   }
+  add_faults(report, vcpus);
   return report;
 }
 
