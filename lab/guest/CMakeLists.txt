@@ -8,10 +8,8 @@ pageferry_library(guest
   LINKS pf_os nlohmann_json::nlohmann_json)
 target_include_directories(pf_guest PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 
-if(TARGET pageferry)
 add_executable(pageferry-guest main.cc options.cc vmm.cc)
 target_link_libraries(pageferry-guest PRIVATE pf_guest pageferry CLI11::CLI11)
-endif()
 
 pageferry_test(guest
   SOURCES checker_test.cc commands_test.cc machine_test.cc pattern_test.cc timing_test.cc)
