@@ -17,3 +17,11 @@ pageferry_library(agent
     pf_os pf_proto
     nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH
     ${GRPC_REFLECTION})
+
+pageferry_test(agent
+  SOURCES
+    api_server_test.cc
+    config_test.cc
+    history_test.cc
+    launcher_test.cc
+    log_test.cc)

@@ -1,0 +1,129 @@
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "agent/agent.h"
+#include "agent/api_server.h"
+#include "agent/log.h"
+#include "memory/probe.h"
+#include "net/tls_context.h"
+
+namespace pageferry {
+namespace {
+
+constexpr int kExitFailed = 1;
+constexpr int kExitInvalid = 2;
+
+struct Options {
+  std::filesystem::path config;
+  bool insecure_no_tls = false;
+  bool check_config = false;
+};
+
+Result<Config> configure(const Options& options) {
+  Config config = PF_TRY(load_config(options.config));
+  if (options.insecure_no_tls) config.tls.reset();
+  return config;
+}
+
+Result<> check_config(const Options& options) {
+  Config config = PF_TRY(configure(options));
+  if (auto& tls = config.tls) PF_TRY(TlsContext::load(tls->ca, tls->certificate, tls->key));
+  return {};
+}
+
+Result<> keep_to(const std::vector<unsigned>& cpus) {
+  if (cpus.empty()) return {};
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (unsigned cpu : cpus) CPU_SET(cpu, &set);
+  if (::sched_setaffinity(0, sizeof set, &set) == 0) return {};
+  return fail(Error::Kind::kInvalid,
+              "threads.cpus names no core that this process may use: compare it with `lscpu`");
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+sigset_t hold_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Result<> serve(const Options& options) {
+  // Threads inherit the signal mask and the cores, so both come before the first log line.
+  sigset_t stop_signals = hold_stop_signals();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);  // Left ignored by our parent, it would hide how launchers end.
+  Config config = PF_TRY(configure(options));
+  PF_TRY(keep_to(config.threads.cpus));
+  log::set_level(config.log_level);
+  raise_descriptor_limit();
+
+  // Guest memory passes through our buffers, so there must be no core dump. The probe goes first,
+  // because this also closes /proc/self/pagemap to all but root.
+  PF_TRY(probe_pagemap_scan());
+  if (::prctl(PR_SET_DUMPABLE, 0) != 0) return fail_errno("turning core dumps off");
+
+  // After a restart guests are stalled until the agent runs, whereas the API can wait.
+  std::unique_ptr<Agent> agent = PF_TRY(Agent::start(config));
+  std::unique_ptr<ApiServer> api = PF_TRY(ApiServer::start(config.local, *agent));
+  if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
+  log::info("ready", {{"version", PAGEFERRY_VERSION},
+                      {"api_socket", config.local.api_socket.native()},
+                      {"listen", config.link.listen},
+                      {"urgent_port", config.link.urgent_port},
+                      {"bulk_port", config.link.bulk_port},
+                      {"tls", config.tls.has_value()}});
+
+  int signal = 0;
+  ::sigwait(&stop_signals, &signal);
+  log::info("stopping", {{"signal", signal}});
+  return {};
+}
+
+int run(const Options& options) {
+  Result<> result = options.check_config ? check_config(options) : serve(options);
+  if (options.check_config) {
+    fmt::print(result ? stdout : stderr, "{}\n",
+               result ? options.config.native() + " is valid" : result.error().message);
+  } else {
+    if (!result) log::error("cannot start", {{"error", result.error().message}});
+    log::flush();
+  }
+  if (result) return 0;
+  return result.error().kind == Error::Kind::kInvalid ? kExitInvalid : kExitFailed;
+}
+
+}  // namespace
+}  // namespace pageferry
+
+int main(int argc, char** argv) {
+  pageferry::Options options;
+  CLI::App app("Sends and receives the memory of this host's VMs.", "pageferry-agent");
+  app.set_version_flag("--version", "pageferry-agent " PAGEFERRY_VERSION);
+  app.add_option("--config", options.config, "The TOML configuration; empty gives the defaults")
+      ->required()
+      ->type_name("FILE");
+  app.add_flag("--insecure-no-tls", options.insecure_no_tls,
+               "Neither encrypt guest memory nor authenticate peers");
+  app.add_flag("--check-config", options.check_config,
+               "Check the configuration and the certificates, and exit");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : pageferry::kExitInvalid;
+  }
+  return pageferry::run(options);
+}

@@ -1,0 +1,24 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+pageferry_library(cli
+  SOURCES
+    certs_commands.cc
+    check_command.cc
+    client.cc
+    display.cc
+    host_checks.cc
+    migration_commands.cc
+    text.cc
+    watch.cc
+  LINKS pf_agent pf_memory pf_net nlohmann_json::nlohmann_json)
+
+# The target "pageferry" would be mistaken for libpageferry.
+add_executable(pageferry-cli main.cc)
+set_target_properties(pageferry-cli PROPERTIES OUTPUT_NAME pageferry)
+target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
+
+pageferry_test(cli SOURCES host_checks_test.cc main_test.cc)
+target_compile_definitions(cli_test PRIVATE PAGEFERRY_CLI="$<TARGET_FILE:pageferry-cli>")
+add_dependencies(cli_test pageferry-cli)

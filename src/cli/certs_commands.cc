@@ -1,0 +1,37 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/display.h"
+#include "cli/text.h"
+#include "net/certs.h"
+
+namespace pageferry::cli {
+namespace {
+
+ExitCode report(const Options& options, const std::string& name, std::string_view advice) {
+  std::string certificate = options.dir / (name + ".crt");
+  std::string key = options.dir / (name + ".key");
+  print(options.json ? json_line({{"certificate", certificate}, {"key", key}})
+                     : fmt::format("Wrote {} and {}.\n{}\n", certificate, key, advice));
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+Exit certs_ca(const Options& options) {
+  PF_TRY(make_ca(options.dir));
+  return report(options, "ca",
+                fmt::format("Keep ca.key off the hosts. Next, for each host: "
+                            "pageferry certs host NAME --dir {}",
+                            options.dir.native()));
+}
+
+Exit certs_host(const Options& options) {
+  PF_TRY(make_host_certificate(options.dir, options.target, options.also));
+  return report(options, options.target,
+                fmt::format("Copy them to /etc/pageferry on {} as host.crt and host.key, along "
+                            "with ca.crt.",
+                            options.target));
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,73 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/display.h"
+#include "cli/host_checks.h"
+#include "cli/text.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum Finding::Level;
+using Findings = std::vector<std::pair<std::string_view, Finding>>;
+
+Finding judge(const Result<Config>& config, const std::filesystem::path& file) {
+  if (config) return {kOk, file.native() + " is valid"};
+  if (config.error().kind == Error::Kind::kInvalid) return {kProblem, config.error().message};
+  return {kProblem, config.error().message,
+          "name it with --config, or create it: an empty file gives the defaults"};
+}
+
+Findings examine(const Options& options) {
+  Result<Config> loaded = load_config(options.config);
+  Config config = loaded.value_or(Config());
+  Client client(options.socket.value_or(config.local.api_socket));
+  Findings findings = {
+      {"kernel", check_kernel()},
+      {"userfaultfd", check_userfaultfd()},
+      {"huge pages", check_huge_pages("/sys/kernel/mm/hugepages")},
+      {"configuration", judge(loaded, options.config)},
+      {"certificates", options.insecure_no_tls
+                           ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
+                           : check_certificates(*config.tls)},
+      {"agent", check_agent(client)}};
+  if (config.threads.realtime) findings.emplace_back("real-time priority", check_realtime());
+  return findings;
+}
+
+std::string_view word_of(Finding::Level level) {
+  return level == kOk ? "ok" : level == kWarning ? "warning" : "problem";
+}
+
+std::string as_json(const Findings& findings, bool ready) {
+  nlohmann::json checks;
+  for (const auto& [name, finding] : findings) {
+    checks.push_back({{"name", name},
+                      {"level", word_of(finding.level)},
+                      {"detail", finding.detail},
+                      {"remedy", finding.remedy}});
+  }
+  return json_line({{"ready", ready}, {"checks", checks}});
+}
+
+std::string as_text(const Findings& findings, bool ready) {
+  std::string text;
+  for (const auto& [name, finding] : findings) {
+    text += fmt::format("{:<9}{:<20}{}\n", word_of(finding.level), name, finding.detail);
+    if (!finding.remedy.empty()) text += fmt::format("{:29}to mend: {}\n", "", finding.remedy);
+  }
+  return text + (ready ? "\nThis host is ready.\n" : "\nThis host is not ready.\n");
+}
+
+}  // namespace
+
+Exit check(const Options& options) {
+  Findings findings = examine(options);
+  bool ready = std::ranges::none_of(
+      findings, [](const auto& named) { return named.second.level == kProblem; });
+  print(options.json ? as_json(findings, ready) : as_text(findings, ready));
+  return ready ? ExitCode::kOk : ExitCode::kError;
+}
+
+}  // namespace pageferry::cli

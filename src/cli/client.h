@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/units.h"
+#include "cli/exit_code.h"
+#include "pageferry/v1/agent.grpc.pb.h"
+
+namespace pageferry::cli {
+
+// Calls this host's agent. It connects when first used, and again after the agent has been away.
+// An agent that is absent, hangs up or does not answer in time is kNoAgent.
+class Client {
+ public:
+  static constexpr Duration kTimeout = 15s;
+
+  explicit Client(std::string socket) : socket_(std::move(socket)) {}
+
+  const std::string& socket() const { return socket_; }
+
+  OrFailure<v1::Migration> migrate(const v1::MigrateRequest& request);
+  OrFailure<v1::Migration> status(const std::string& id_or_vm, Duration timeout = kTimeout);
+  OrFailure<v1::Migration> cancel(const std::string& id_or_vm);
+  OrFailure<v1::Migration> switch_over(const std::string& id_or_vm);
+  OrFailure<v1::Migration> abandon(const std::string& id_or_vm);
+  OrFailure<v1::ListMigrationsResponse> migrations();
+  OrFailure<v1::ListVmsResponse> vms();
+
+ private:
+  using Stub = v1::Agent::Stub;
+
+  template <typename Request, typename Reply>
+  OrFailure<Reply> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+                        const Request& request, Duration timeout = kTimeout);
+  OrFailure<void> connect();
+  Failure explain(const grpc::Status& status) const;
+
+  std::string socket_;
+  std::unique_ptr<Stub> stub_;
+};
+
+}  // namespace pageferry::cli

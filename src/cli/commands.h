@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "cli/exit_code.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry::cli {
+
+// The command line, parsed. docs/cli.md says what each option means.
+struct Options {
+  std::optional<std::string> socket;
+  bool json = false;
+
+  std::string target;  // A VM, a migration or a host, as the command has it.
+
+  std::string to;
+  uint16_t bulk_port = 0;
+  std::string destination_name;
+  std::optional<uint32_t> precopy_passes;
+  bool detach = false;
+  bool watch = false;
+  Duration patience = 60s;
+  bool vms = false;
+  bool yes = false;
+
+  std::filesystem::path config = "/etc/pageferry/agent.toml";
+  bool insecure_no_tls = false;
+
+  std::filesystem::path dir;
+  std::vector<std::string> also;
+};
+
+// Each command prints its own result. A Failure is left for the caller to print.
+using Exit = OrFailure<ExitCode>;
+
+Exit migrate(const Options& options);
+Exit status(const Options& options);
+Exit list(const Options& options);
+Exit cancel(const Options& options);
+Exit postcopy(const Options& options);
+Exit abandon(const Options& options);
+Exit check(const Options& options);
+Exit certs_ca(const Options& options);
+Exit certs_host(const Options& options);
+
+}  // namespace pageferry::cli

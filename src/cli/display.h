@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry::cli {
+
+// Writes to stdout at once, so that whoever reads a pipe is not kept waiting.
+void print(std::string_view text);
+
+// Shows a migration while it is under way. Destroying it leaves stdout ready for other output.
+class Display {
+ public:
+  virtual ~Display() = default;
+  virtual void show(const v1::Migration& migration) = 0;
+};
+
+// JSON lines if asked for, a block that is redrawn on a terminal, and plain lines otherwise.
+std::unique_ptr<Display> make_display(bool json);
+
+}  // namespace pageferry::cli

@@ -1,0 +1,104 @@
+#include "cli/host_checks.h"
+
+#include <openssl/pem.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <fstream>
+#include <future>
+
+#include "memory/probe.h"
+#include "net/tls_context.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum Finding::Level;
+
+constexpr int kRenewalDays = 30;
+
+uint64_t read_number(const std::filesystem::path& file) {
+  uint64_t number = 0;
+  std::ifstream(file) >> number;
+  return number;
+}
+
+// Pages that a mapping has reserved still count as free in the kernel's own figure.
+uint64_t unreserved_pages(const std::filesystem::path& pools, uint64_t page_bytes) {
+  std::filesystem::path pool = pools / fmt::format("hugepages-{}kB", page_bytes / kKiB);
+  uint64_t free = read_number(pool / "free_hugepages");
+  return free - std::min(free, read_number(pool / "resv_hugepages"));
+}
+
+// A CA's file holds two certificates while one replaces the other, and the later one counts.
+int days_left(const std::filesystem::path& file) {
+  std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(file.c_str(), "r"), BIO_free);
+  int latest = 0;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    int days = 0;
+    ASN1_TIME_diff(&days, nullptr, nullptr, X509_get0_notAfter(certificate));
+    latest = std::max(latest, days);
+    X509_free(certificate);
+  }
+  return latest;
+}
+
+}  // namespace
+
+Finding check_kernel() {
+  if (Result<> probe = probe_pagemap_scan(); !probe) return {kProblem, probe.error().message};
+  return {kOk, fmt::format("Linux {} has PAGEMAP_SCAN", kernel_release())};
+}
+
+Finding check_userfaultfd() {
+  if (Result<> probe = probe_write_tracking(); !probe) return {kProblem, probe.error().message};
+  return {kOk, "this user may use it, and it tracked a write"};
+}
+
+Finding check_realtime() {
+  auto try_it = [] {
+    sched_param lowest{.sched_priority = 1};
+    return ::sched_setscheduler(0, SCHED_FIFO, &lowest) == 0;
+  };
+  if (std::async(std::launch::async, try_it).get()) return {kOk, "this user may use it"};
+  return {kWarning, "not permitted to this user, so busy vCPUs can delay fault service",
+          "give the agent CAP_SYS_NICE, or cores of its own with threads.cpus"};
+}
+
+Finding check_huge_pages(const std::filesystem::path& pools) {
+  uint64_t small = unreserved_pages(pools, 2 * kMiB) * 2 * kMiB;
+  uint64_t large = unreserved_pages(pools, kGiB) * kGiB;
+  if (small + large > 0) {
+    return {kOk, fmt::format("{} free in 2 MiB pages, {} in 1 GiB pages", format_size(small),
+                             format_size(large))};
+  }
+  return {kWarning, "none are free, so only VMs on 4 KiB pages can arrive here",
+          fmt::format("raise the number in {}/hugepages-2048kB/nr_hugepages by 512 for each GiB",
+                      pools.native())};
+}
+
+Finding check_certificates(const Config::Tls& tls) {
+  Result<TlsContext> context = TlsContext::load(tls.ca, tls.certificate, tls.key);
+  if (!context) return {kProblem, context.error().message};
+  int host_days = days_left(tls.certificate);
+  int ca_days = days_left(tls.ca);
+  std::string detail = fmt::format("this host is \"{}\" for {} more days, and its CA lasts for {}",
+                                   context->name(), host_days, ca_days);
+  if (std::min(host_days, ca_days) < kRenewalDays) {
+    return {kWarning, detail, "make new ones with `pageferry certs`, and restart the agent"};
+  }
+  using enum std::filesystem::perms;
+  std::error_code ignored;
+  if ((std::filesystem::status(tls.key, ignored).permissions() & others_read) != none) {
+    return {kWarning, "every user can read the host's key", "chmod 600 " + tls.key.native()};
+  }
+  return {kOk, detail};
+}
+
+Finding check_agent(Client& client) {
+  OrFailure<v1::ListVmsResponse> list = client.vms();
+  if (!list) return {kProblem, list.error().message};
+  return {kOk, fmt::format("answers at {}; VMMs attached: {}", client.socket(), list->vms_size())};
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "agent/config.h"
+#include "cli/client.h"
+
+// The questions that `pageferry check` asks of a host. None of them changes anything.
+namespace pageferry::cli {
+
+struct Finding {
+  enum class Level { kOk, kWarning, kProblem };
+
+  Level level = Level::kOk;
+  std::string detail;
+  std::string remedy;  // Empty if none is needed, or if the detail already names it.
+};
+
+Finding check_kernel();
+Finding check_userfaultfd();
+Finding check_realtime();
+// `pools` is laid out as /sys/kernel/mm/hugepages is.
+Finding check_huge_pages(const std::filesystem::path& pools);
+Finding check_certificates(const Config::Tls& tls);
+Finding check_agent(Client& client);
+
+}  // namespace pageferry::cli

@@ -1,0 +1,36 @@
+#include "cli/host_checks.h"
+
+#include <gmock/gmock.h>
+
+#include "net/certs.h"
+#include "os/scratch_dir.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum Finding::Level;
+
+TEST(HostChecks, ReservedHugePagesAreNotFree) {
+  ScratchDir pools;
+  pools.write("hugepages-2048kB/free_hugepages", "1024\n");
+  pools.write("hugepages-2048kB/resv_hugepages", "512\n");
+  EXPECT_THAT(check_huge_pages(pools.path()).detail, testing::StartsWith("1.00 GiB free"));
+  pools.write("hugepages-2048kB/resv_hugepages", "1024\n");
+  EXPECT_EQ(check_huge_pages(pools.path()).level, kWarning);
+}
+
+TEST(HostChecks, WarnsOfCertificatesBeforeTheyExpire) {
+  ScratchDir dir;
+  auto check = [&](const std::string& host) {
+    return check_certificates({dir / "ca.crt", dir / (host + ".crt"), dir / (host + ".key")}).level;
+  };
+  ASSERT_TRUE(make_ca(dir.path()));
+  ASSERT_TRUE(make_host_certificate(dir.path(), "fresh"));
+  ASSERT_TRUE(make_host_certificate(dir.path(), "old", {}, std::chrono::days(5)));
+  EXPECT_EQ(check("fresh"), kOk);
+  EXPECT_EQ(check("old"), kWarning);
+  EXPECT_EQ(check("missing"), kProblem);
+}
+
+}  // namespace
+}  // namespace pageferry::cli

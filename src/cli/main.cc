@@ -1,0 +1,150 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/display.h"
+#include "cli/text.h"
+
+namespace pageferry::cli {
+namespace {
+
+constexpr const char* kExitCodes =
+    "Exit codes:\n"
+    "  0 done    1 error    2 bad usage    3 no agent    4 not found    5 refused\n"
+    "  10 migration failed    11 migration cancelled    12 VM lost    130 stopped watching";
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.fallthrough()->require_subcommand(0, 1)->footer(kExitCodes);
+    app_.set_version_flag("--version", "pageferry " PAGEFERRY_VERSION);
+    app_.add_option("--socket", options_.socket, "The agent's socket [/run/pageferry/api.sock]")
+        ->envname("PAGEFERRY_SOCKET")
+        ->type_name("PATH");
+    app_.add_flag("--json", options_.json, "Print JSON, one object a line");
+    add_migrate();
+    add_queries();
+    add_controls();
+    add_check();
+    add_certs();
+  }
+
+  ExitCode run(int argc, char** argv) {
+    Exit exit = parse_and_run(argc, argv);
+    if (exit) return *exit;
+    auto [code, message] = exit.error();
+    if (options_.json) print(json_line({{"error", message}, {"exit_code", code}}));
+    fmt::print(stderr, "pageferry: {}\n", message);
+    return code;
+  }
+
+ private:
+  using Command = Exit (*)(const Options&);
+
+  Exit parse_and_run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+    } catch (const CLI::Success& help_or_version) {
+      app_.exit(help_or_version);
+      return ExitCode::kOk;
+    } catch (const CLI::ParseError& error) {
+      return give_up(ExitCode::kUsage, "{}. See --help.", error.what());
+    }
+    if (command_ != nullptr) return command_(options_);
+    fmt::print(stderr, "{}", app_.help());
+    return ExitCode::kUsage;
+  }
+
+  CLI::App& add(CLI::App& parent, const char* name, Command command, const char* about) {
+    return *parent.add_subcommand(name, about)->callback([this, command] { command_ = command; });
+  }
+
+  CLI::App& with_target(CLI::App& command, const char* name = "ID_OR_VM",
+                        const char* about = "A migration's id, or a VM for its latest migration") {
+    command.add_option(name, options_.target, about)->required()->type_name("");
+    return command;
+  }
+
+  void add_patience(CLI::App& command) {
+    auto parse = [this](const std::string& text) {
+      Result<Duration> time = parse_duration(text);
+      if (!time) throw CLI::ValidationError("--patience", time.error().message);
+      options_.patience = *time;
+    };
+    command
+        .add_option_function<std::string>("--patience", parse,
+                                          "How long a watch waits for an absent agent [60s]")
+        ->type_name("TIME");
+  }
+
+  void add_migrate() {
+    CLI::App& command = add(app_, "migrate", migrate, "Move a VM from this host to another");
+    with_target(command, "VM", "The VM, as `list --vms` names it");
+    command.add_option("--to", options_.to, "The destination, and its urgent port [7420]")
+        ->required()
+        ->type_name("HOST[:PORT]");
+    command.add_option("--bulk-port", options_.bulk_port, "Its bulk port [the urgent port + 1]")
+        ->type_name("N");
+    command
+        .add_option("--destination-name", options_.destination_name,
+                    "The name that its certificate must have [HOST]")
+        ->type_name("NAME");
+    command
+        .add_option("--precopy-passes", options_.precopy_passes,
+                    "Switch over after N passes; 0 is pure postcopy [the agent decides]")
+        ->type_name("N");
+    command.add_flag("-d,--detach", options_.detach, "Return at once instead of watching");
+    add_patience(command);
+  }
+
+  void add_queries() {
+    CLI::App& command = with_target(add(app_, "status", status, "Show a migration"));
+    command.add_flag("-w,--watch", options_.watch, "Follow it to its end");
+    add_patience(command);
+    add(app_, "list", list, "List this host's migrations")
+        .add_flag("--vms", options_.vms, "List its VMs instead");
+  }
+
+  void add_controls() {
+    with_target(
+        add(app_, "cancel", cancel, "Leave the VM at the source; only before the handover"));
+    with_target(add(app_, "postcopy", postcopy, "End precopy and switch over now"));
+    with_target(add(app_, "abandon", abandon, "Give up a VM whose other host is gone for good"))
+        .add_flag("--yes", options_.yes, "Confirm that the VM is to be lost");
+  }
+
+  void add_check() {
+    CLI::App& command = add(app_, "check", check, "Say what this host lacks, and how to mend it");
+    command.add_option("--config", options_.config, "The agent's file [/etc/pageferry/agent.toml]")
+        ->type_name("FILE");
+    command.add_flag("--insecure-no-tls", options_.insecure_no_tls,
+                     "The agent runs with this flag, and needs no certificates");
+  }
+
+  void add_certs() {
+    CLI::App& certs = *app_.add_subcommand("certs", "Make a CA and host certificates");
+    certs.require_subcommand(1);
+    CLI::App& ca = add(certs, "ca", certs_ca, "Make a certificate authority");
+    CLI::App& host = add(certs, "host", certs_host, "Make a host's certificate and key");
+    with_target(host, "NAME", "The name by which other hosts know it");
+    host.add_option("--also", options_.also, "Another name or address of it; may be repeated")
+        ->allow_extra_args(false)
+        ->type_name("NAME_OR_IP");
+    for (CLI::App* command : {&ca, &host}) {
+      command->add_option("--dir", options_.dir, "The CA's directory")
+          ->required()
+          ->type_name("DIR");
+    }
+  }
+
+  CLI::App app_{"Moves the memory of a running VM to another host.", "pageferry"};
+  Options options_;
+  Command command_ = nullptr;
+};
+
+}  // namespace
+}  // namespace pageferry::cli
+
+int main(int argc, char** argv) {
+  return static_cast<int>(pageferry::cli::CommandLine().run(argc, argv));
+}

@@ -1,0 +1,104 @@
+#include "agent/config.h"
+#include "cli/client.h"
+#include "cli/commands.h"
+#include "cli/display.h"
+#include "cli/text.h"
+#include "cli/watch.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum ExitCode;
+
+Client client_for(const Options& options) {
+  return Client(options.socket.value_or(Config::Local().api_socket));
+}
+
+ExitCode report(const Options& options, const google::protobuf::Message& answer,
+                std::string_view in_words) {
+  print(options.json ? json_line(answer) : in_words);
+  return kOk;
+}
+
+Exit follow(const Options& options, Client& client, const v1::Migration& first) {
+  v1::Migration last = PF_TRY(watch(client, first, options.patience, *make_display(options.json)));
+  report(options, last, summary(last));
+  switch (last.outcome()) {
+    case v1::OUTCOME_COMPLETED:
+      return kOk;
+    case v1::OUTCOME_CANCELLED:
+      return kMigrationCancelled;
+    case v1::OUTCOME_FAILED:
+      return kMigrationFailed;
+    case v1::OUTCOME_LOST:
+      return kVmLost;
+    default:
+      return kError;
+  }
+}
+
+v1::MigrateRequest request_for(const Options& options) {
+  v1::MigrateRequest request;
+  request.set_vm(options.target);
+  request.set_destination(options.to);
+  request.set_bulk_port(options.bulk_port);
+  request.set_destination_name(options.destination_name);
+  if (options.precopy_passes) request.set_precopy_passes(*options.precopy_passes);
+  return request;
+}
+
+}  // namespace
+
+Exit migrate(const Options& options) {
+  if (!options.detach) hold_interrupts();
+  Client client = client_for(options);
+  v1::Migration started = PF_TRY(client.migrate(request_for(options)));
+  if (!options.detach || has_ended(started)) return follow(options, client, started);
+  return report(options, started,
+                fmt::format("Moving {}. Follow it with `pageferry status --watch {}`.\n",
+                            route_of(started), started.id()));
+}
+
+Exit status(const Options& options) {
+  if (options.watch) hold_interrupts();
+  Client client = client_for(options);
+  v1::Migration migration = PF_TRY(client.status(options.target));
+  if (options.watch) return follow(options, client, migration);
+  return report(options, migration, summary(migration));
+}
+
+Exit list(const Options& options) {
+  Client client = client_for(options);
+  auto show = [&](const auto& answer) { return report(options, answer, table(answer)); };
+  if (options.vms) return show(PF_TRY(client.vms()));
+  return show(PF_TRY(client.migrations()));
+}
+
+Exit cancel(const Options& options) {
+  v1::Migration migration = PF_TRY(client_for(options).cancel(options.target));
+  return report(options, migration,
+                fmt::format("Cancelled migration {}. {} stays at the source.\n", migration.id(),
+                            migration.vm()));
+}
+
+Exit postcopy(const Options& options) {
+  v1::Migration migration = PF_TRY(client_for(options).switch_over(options.target));
+  return report(options, migration,
+                fmt::format("Switching {} over. Follow it with `pageferry status --watch {}`.\n",
+                            migration.vm(), migration.id()));
+}
+
+Exit abandon(const Options& options) {
+  if (!options.yes) {
+    return give_up(kUsage,
+                   "abandoning {} loses the VM, and cannot be undone. If the other host is gone "
+                   "for good, repeat this with --yes",
+                   options.target);
+  }
+  v1::Migration migration = PF_TRY(client_for(options).abandon(options.target));
+  return report(options, migration,
+                fmt::format("Abandoned migration {}. This host gives up its part of {}.\n",
+                            migration.id(), migration.vm()));
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,177 @@
+#include "cli/text.h"
+
+#include <fmt/chrono.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "base/vm_spec.h"
+
+namespace pageferry::cli {
+namespace {
+
+using Row = std::vector<std::string>;
+
+std::string align(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:{}}", row[i], widths[i] + 2);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+// "PHASE_PRECOPY" becomes "precopy". A value from a newer agent has no name here.
+std::string word_of(std::string name) {
+  name.erase(0, name.find('_') + 1);
+  for (char& c : name) c = static_cast<char>(std::tolower(c));
+  return name.empty() ? "unknown" : name;
+}
+
+std::string milliseconds(double time) { return seconds(time / 1000); }
+
+std::string started_of(const v1::Migration& m) {
+  return fmt::format("{:%F %T}", fmt::localtime(std::time_t{m.started_unix_ms() / 1000}));
+}
+
+std::string direction_of(const v1::Migration& m) {
+  return (m.role() == v1::ROLE_DESTINATION ? "from " : "to ") + m.peer();
+}
+
+std::string headline(const v1::Migration& m) {
+  std::string stays = fmt::format("{} runs on at the source.", m.vm());
+  switch (m.outcome()) {
+    case v1::OUTCOME_COMPLETED:
+      return fmt::format("Moved {} in {}.", route_of(m), seconds(m.total_s()));
+    case v1::OUTCOME_CANCELLED:
+      return fmt::format("Moving {} was cancelled. {}", route_of(m), stays);
+    case v1::OUTCOME_FAILED:
+      return fmt::format("Moving {} failed. {}", route_of(m), stays);
+    case v1::OUTCOME_LOST:
+      return fmt::format("{} was LOST on its way {}.", m.vm(), direction_of(m));
+    default:
+      return fmt::format("Moving {}: {}, {}.", route_of(m), state_of(m), percent_of(m));
+  }
+}
+
+std::string precopy_of(const v1::Migration& m) {
+  if (m.precopy_s() == 0) return "";
+  return fmt::format("{}, {} {}", seconds(m.precopy_s()), m.passes(),
+                     m.passes() == 1 ? "pass" : "passes");
+}
+
+std::string postcopy_of(const v1::Migration& m) {
+  if (m.postcopy_s() > 0) return seconds(m.postcopy_s());
+  return m.outcome() == v1::OUTCOME_COMPLETED ? "not needed" : "";
+}
+
+std::string transferred_of(const v1::Migration& m) {
+  if (m.transferred_bytes() == 0) return "";
+  std::string text = format_size(m.transferred_bytes());
+  if (has_ended(m) && m.total_s() > 0) {
+    text += fmt::format(", {} on average",
+                        format_rate({static_cast<double>(m.transferred_bytes()) / m.total_s()}));
+  }
+  return text + (m.tls() ? ", with TLS" : ", NOT ENCRYPTED");
+}
+
+}  // namespace
+
+std::string seconds(double time) { return format_duration(from_seconds(std::min(time, 1e9))); }
+
+std::string route_of(const v1::Migration& m) { return m.vm() + " " + direction_of(m); }
+
+std::string state_of(const v1::Migration& m) {
+  if (has_ended(m)) return word_of(v1::Outcome_Name(m.outcome()));
+  if (m.phase() == v1::PHASE_PRECOPY) return fmt::format("precopy, pass {}", m.passes() + 1);
+  return word_of(v1::Phase_Name(m.phase()));
+}
+
+std::string percent_of(const v1::Migration& m) {
+  return fmt::format("{}%", static_cast<int>(m.progress() * 100 + 1e-9));
+}
+
+std::string pace_of(const v1::Migration& m) {
+  if (has_ended(m) || m.rate_gbit() == 0) return "";
+  std::string rate = format_rate(Rate::gbit(m.rate_gbit()));
+  return m.has_time_left_s() ? fmt::format("{}, {} left", rate, seconds(m.time_left_s())) : rate;
+}
+
+std::string faults_of(const v1::Migration& m) {
+  const v1::FaultTimes& faults = m.faults();
+  if (faults.count() == 0) return "";
+  return fmt::format("{} served, p50 {}, p99 {}, slowest {}", faults.count(),
+                     milliseconds(faults.p50_ms()), milliseconds(faults.p99_ms()),
+                     milliseconds(faults.max_ms()));
+}
+
+std::string summary(const v1::Migration& m) {
+  std::string text = headline(m) + "\n";
+  auto add = [&](std::string_view label, const std::string& value, bool wanted = true) {
+    if (wanted && !value.empty()) text += fmt::format("  {:<13}{}\n", label, value);
+  };
+  add("reason", m.reason());
+  add("waiting for", m.waiting_for(), !has_ended(m));
+  add("pace", pace_of(m));
+  add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);
+  add("transferred", transferred_of(m));
+  add("precopy", precopy_of(m));
+  add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
+  add("postcopy", postcopy_of(m));
+  add("faults", faults_of(m));
+  add("reconnects", std::to_string(m.reconnects()), m.reconnects() > 0);
+  add("BUG", fmt::format("{} pages were placed twice: please report this", m.placed_twice()),
+      m.placed_twice() > 0);
+  add("migration", fmt::format("{}, started {}", m.id(), started_of(m)));
+  return text;
+}
+
+std::string table(const v1::ListMigrationsResponse& list) {
+  if (list.migrations().empty()) return "No migrations.\n";
+  std::vector<Row> rows = {{"ID", "VM", "PEER", "STATE", "DONE", "MEMORY", "STARTED", "TIME"}};
+  for (const v1::Migration& m : list.migrations()) {
+    bool waiting = !has_ended(m) && !m.waiting_for().empty();
+    rows.push_back({m.id(), m.vm(), direction_of(m), state_of(m) + (waiting ? " (waiting)" : ""),
+                    percent_of(m), format_size(m.memory_bytes()), started_of(m),
+                    seconds(m.total_s())});
+  }
+  return align(rows);
+}
+
+std::string table(const v1::ListVmsResponse& list) {
+  if (list.vms().empty()) return "No VMM is attached.\n";
+  std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY"}};
+  for (const v1::Vm& vm : list.vms()) {
+    std::vector<RegionShape> shapes;
+    for (const v1::Region& region : vm.regions()) {
+      shapes.push_back({region.bytes(), region.page_bytes()});
+    }
+    rows.push_back({vm.name(), word_of(v1::Vm::State_Name(vm.state())), std::to_string(vm.pid()),
+                    describe(shapes)});
+  }
+  return align(rows);
+}
+
+std::string json_line(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.always_print_primitive_fields = true;
+  std::string text;
+  PF_CHECK(google::protobuf::util::MessageToJsonString(message, &text, options).ok());
+  return text + "\n";
+}
+
+std::string json_line(const nlohmann::json& object) {
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "pageferry/v1/agent.pb.h"
+
+// Puts the agent's answers into words. Nothing here prints.
+namespace pageferry::cli {
+
+inline bool has_ended(const v1::Migration& migration) {
+  return migration.outcome() != v1::OUTCOME_UNSPECIFIED;
+}
+
+// "db-1 to host-b", or "db-1 from host-a".
+std::string route_of(const v1::Migration& migration);
+// "precopy, pass 2", or the outcome once there is one.
+std::string state_of(const v1::Migration& migration);
+// It is rounded down, so 100% means done.
+std::string percent_of(const v1::Migration& migration);
+// "24.9 Gbit/s, 3.10 s left". These two are empty when there is nothing to tell.
+std::string pace_of(const v1::Migration& migration);
+std::string faults_of(const v1::Migration& migration);
+std::string seconds(double time);
+
+// One sentence on where the VM is, and then the figures. These all end in a newline.
+std::string summary(const v1::Migration& migration);
+std::string table(const v1::ListMigrationsResponse& list);
+std::string table(const v1::ListVmsResponse& list);
+
+// Proto3 JSON on one line, with the field names of agent.proto and with default values.
+std::string json_line(const google::protobuf::Message& message);
+std::string json_line(const nlohmann::json& object);
+
+}  // namespace pageferry::cli
