@@ -45,7 +45,9 @@ typedef enum pageferry_ending {
 
 /* The library calls these on threads of its own, one at a time, and never repeats a step that is
  * done. The one exception is ended(PAGEFERRY_DISCARDED), which may overlap a load or resume that
- * is waiting for memory. Those that return int return 0 for success. */
+ * is waiting for memory. Those that return int return 0 for success. They may start before
+ * pageferry_attach() has returned. They run with signals blocked, and so do threads that they
+ * start. */
 typedef struct pageferry_callbacks {
   /* Stops everything that writes guest memory: vCPUs, device threads and I/O in flight. */
   int (*pause)(void* context);
@@ -64,8 +66,9 @@ enum {
   /* This VMM waits for a VM. Whatever its regions held is dropped, and nothing may touch them
    * before load. */
   PAGEFERRY_INCOMING = 1 << 0,
-  /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or through
-   * a second mapping. Every page is then compared after the pause, rather than trusted. */
+  /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads, through
+   * a second mapping, or when a balloon punches holes. Every page is then compared after the pause,
+   * rather than trusted. */
   PAGEFERRY_UNTRACKED_WRITES = 1 << 1
 };
 

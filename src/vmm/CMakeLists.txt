@@ -11,3 +11,8 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
 target_link_options(pageferry PRIVATE LINKER:--version-script=${exports})
 set_target_properties(pageferry PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})
+
+pageferry_test(vmm
+  SOURCES library/attach_test.cc library/destination_test.cc library/source_test.cc
+          protocol_test.cc session_test.cc
+  LINKS pageferry pf_test_region)

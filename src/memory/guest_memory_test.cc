@@ -1,0 +1,131 @@
+#include "memory/guest_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
+
+#include "memory/test_region.h"
+
+namespace pageferry {
+namespace {
+
+using testing::ElementsAre;
+
+Result<GuestMemory> map(RegionFile file) { return GuestMemory::map({&file, 1}); }
+
+uint64_t allocated_bytes(const TestRegion& region) {
+  struct stat file{};
+  ::fstat(region.fd(), &file);
+  return file.st_blocks * 512;
+}
+
+using GuestMemoryTest = OnEachPageSize;
+INSTANTIATE_TEST_SUITE_P(, GuestMemoryTest, OnEachPageSize::sizes());
+
+TEST_P(GuestMemoryTest, SharesTheVmmsMemoryFromItsOffsetOn) {
+  RegionFile file = region_->file();
+  file.offset = GetParam();
+  file.bytes = 2 * GetParam();
+  GuestMemory memory = must(map(std::move(file)));
+  EXPECT_THAT(memory.shapes(), ElementsAre(RegionShape{2 * GetParam(), GetParam()}));
+  region_->page(2)[5] = 42;
+  EXPECT_EQ(*memory.at(0, GetParam() + 5), std::byte{42});
+}
+
+TEST_P(GuestMemoryTest, AllocatesOnlyWhenAskedAndKeepsWhatIsThere) {
+  GuestMemory memory = must(map(region_->file()));
+  EXPECT_EQ(allocated_bytes(*region_), 0);
+  *region_->page(1) = 7;
+  must(memory.allocate(region_->pages(0, 3)));
+  must(memory.prefault(region_->pages(0, 3)));
+  EXPECT_EQ(allocated_bytes(*region_), 3 * GetParam());
+  EXPECT_EQ(region_->read(1), 7);
+  memory.discard();
+  EXPECT_EQ(allocated_bytes(*region_), 0);
+}
+
+TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
+  GuestMemory memory = must(map(region_->file()));
+  GuestMemory untouched = must(map(region_->file()));
+  ASSERT_EQ(::ftruncate(region_->fd(), static_cast<off_t>(GetParam())), 0);
+  EXPECT_THAT(memory.allocate(region_->pages(2, 1)), FailsWith("shrunk"));
+
+  auto write = [&](uint64_t page) { *memory.at(0, page * GetParam()) = std::byte{1}; };
+  std::jthread(write, 3).join();
+  write(5);
+  EXPECT_FALSE(memory.intact());
+  EXPECT_TRUE(untouched.intact());
+}
+
+TEST_P(GuestMemoryTest, RefusesLies) {
+  auto map_changed = [&](auto change) {
+    RegionFile file = region_->file();
+    change(file);
+    return map(std::move(file));
+  };
+  uint64_t page = GetParam();
+  EXPECT_THAT(map_changed([&](auto& f) { f.bytes += page; }), FailsWith("past the end"));
+  EXPECT_THAT(map_changed([&](auto& f) { f.offset = -page; }), FailsWith("past the end"));
+  EXPECT_THAT(map_changed([&](auto& f) { f.bytes = 0; }), FailsWith("whole number"));
+  EXPECT_THAT(map_changed([&](auto& f) { f.bytes -= page / 2; }), FailsWith("whole number"));
+  EXPECT_THAT(map_changed([&](auto& f) { f.vmm_address += page / 2; }), FailsWith("multiples"));
+  EXPECT_THAT(map_changed([&](auto& f) { f.vmm_address = -page; }), FailsWith("impossible"));
+  for (const char* path : {"/dev/zero", "/proc/self/maps"}) {
+    EXPECT_THAT(map_changed([&](auto& f) { f.fd = Fd(::open(path, O_RDONLY)); }),
+                FailsWith("tmpfs"));
+  }
+  EXPECT_THAT(GuestMemory::map({}), FailsWith("regions"));
+}
+
+TEST_P(GuestMemoryTest, RefusesRegionsThatOverlap) {
+  uint64_t page = GetParam();
+  auto map_with_second = [&](uint64_t offset, uint64_t address) {
+    std::array files{RegionFile{region_->file().fd, 0, 2 * page, kGiB},
+                     RegionFile{region_->file().fd, offset, 2 * page, address}};
+    return GuestMemory::map(files);
+  };
+  EXPECT_TRUE(map_with_second(2 * page, kGiB + 2 * page));
+  EXPECT_THAT(map_with_second(page, kGiB + 2 * page), FailsWith("overlap"));
+  EXPECT_THAT(map_with_second(2 * page, kGiB - page), FailsWith("overlap"));
+}
+
+TEST_P(GuestMemoryTest, StaysOutOfCoreDumps) {
+  GuestMemory memory = must(map(region_->file()));
+  std::string start = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(memory.at(0, 0)));
+  std::ifstream maps("/proc/self/smaps");
+  std::string line;
+  while (std::getline(maps, line) && !line.starts_with(start)) continue;
+  while (std::getline(maps, line) && !line.starts_with("VmFlags:")) continue;
+  EXPECT_THAT(line, testing::HasSubstr(" dd"));
+}
+
+// A file system with a quota of none runs short without draining the host's pool.
+TEST(GuestMemory, SaysHowManyHugePagesItNeeds) {
+  Fd context(::fsopen("hugetlbfs", FSOPEN_CLOEXEC));
+  if (!context) GTEST_SKIP() << "hugetlbfs cannot be mounted";
+  ::fsconfig(context.get(), FSCONFIG_SET_STRING, "pagesize", "2M", 0);
+  ::fsconfig(context.get(), FSCONFIG_SET_STRING, "size", "0", 0);
+  ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  Fd root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  Fd file(::openat(root.get(), "guest", O_RDWR | O_CREAT, 0600));
+  ASSERT_EQ(::ftruncate(file.get(), 14 * kMiB), 0);
+
+  GuestMemory memory = must(map({std::move(file), 0, 14 * kMiB, kGiB}));
+  Result<> allocated = memory.allocate({0, 0, 2 * kMiB});
+  EXPECT_THAT(allocated, FailsWith("needs 7 of 2.00 MiB"));
+  EXPECT_THAT(allocated, FailsWith("hugepages-2048kB/nr_hugepages"));
+}
+
+TEST(GuestMemoryDeathTest, LeavesOtherBusErrorsFatal) {
+  auto region = TestRegion::create(4 * kKiB, 1);
+  GuestMemory memory = must(map(region->file()));
+  ASSERT_EQ(::ftruncate(region->fd(), 0), 0);
+  EXPECT_DEATH(region->read(0), "");
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,118 @@
+#include <sys/mman.h>
+
+#include <latch>
+
+#include "base/limits.h"
+#include "os/descriptor.h"
+#include "vmm/library/test_vmm.h"
+
+namespace pageferry {
+namespace {
+
+class SourceTest : public LibraryTest {
+ protected:
+  void begin() {
+    attach();
+    must(agent_->begin(ledger_).get());
+  }
+
+  std::string pause() {
+    std::vector<std::byte> state = must(agent_->pause().get());
+    return {reinterpret_cast<const char*>(state.data()), state.size()};
+  }
+};
+
+TEST_F(SourceTest, ANewAgentMayRepeatEveryStep) {
+  begin();
+  EXPECT_EQ(pause(), "state");
+  restart_agent();
+  Fd kept = session().take_ledger();
+  EXPECT_EQ(must(FileId::of(kept)), must(FileId::of(ledger_)));
+  EXPECT_FALSE(session().gone());
+  must(agent_->begin(kept).get());
+  EXPECT_EQ(pause(), "state");
+  session().end(PAGEFERRY_MOVED);
+
+  restart_agent();
+  EXPECT_TRUE(session().gone());
+  EXPECT_EQ(pause(), "state");
+  session().end(PAGEFERRY_MOVED);
+  session().end(PAGEFERRY_STAYED);
+  EXPECT_THAT(agent_->resume().get(), FailsWith("must not run"));
+  EXPECT_THAT(agent_->begin(new_ledger()).get(), FailsWith("has moved"));
+  EXPECT_EQ(calls(), (Calls{"pause", "save", "moved"}));
+}
+
+TEST_F(SourceTest, AVmThatStayedCanMoveLater) {
+  begin();
+  pause();
+  EXPECT_THAT(agent_->begin(new_ledger()).get(), FailsWith("still paused"));
+  must(agent_->resume().get());
+  must(agent_->resume().get());
+  session().end(PAGEFERRY_STAYED);
+  EXPECT_THAT(agent_->pause().get(), FailsWith("no migration"));
+
+  state_ = {};
+  must(agent_->begin(new_ledger()).get());
+  EXPECT_EQ(pause(), "");
+  session().end(PAGEFERRY_MOVED);
+  EXPECT_EQ(calls(7), (Calls{"pause", "save", "resume", "stayed", "pause", "save", "moved"}));
+}
+
+TEST_F(SourceTest, AFailedSaveStaysPausedUntilResume) {
+  behaviour_["save"] = [] { return 5; };
+  begin();
+  EXPECT_THAT(agent_->pause().get(), FailsWith("save failed with 5"));
+  EXPECT_THAT(agent_->pause().get(), FailsWith("save failed with 5"));
+  EXPECT_EQ(calls(), (Calls{"pause", "save"}));
+  must(agent_->resume().get());
+  EXPECT_EQ(calls().back(), "resume");
+}
+
+TEST_F(SourceTest, TooMuchStateFailsEvenIfSaveDoesNotNotice) {
+  state_ = {"x", std::string(kMaxStateBytes, 'x')};
+  begin();
+  EXPECT_THAT(agent_->pause().get(), FailsWith("exceeds"));
+}
+
+TEST_F(SourceTest, ADeadAgentsCommandsAreCarriedOutButNotAnswered) {
+  std::latch finish_pause(1);
+  behaviour_["pause"] = [&] { return finish_pause.wait(), -1; };
+  begin();
+  agent_->pause();
+  agent_->resume();
+  session().end(PAGEFERRY_STAYED);
+  Fd second = new_ledger();
+  agent_->begin(second);
+
+  restart_agent();
+  EXPECT_EQ(must(FileId::of(session().take_ledger())), must(FileId::of(second)));
+  auto resumed = agent_->resume();
+  finish_pause.count_down();
+  must(resumed.get());
+  EXPECT_EQ(calls(), (Calls{"pause", "resume", "stayed"}));
+  EXPECT_THAT(agent_->load("x").get(), FailsWith("no migration to this VMM"));
+}
+
+TEST_F(SourceTest, DiscardedWaitsForAPause) {
+  std::latch finish_pause(1);
+  behaviour_["pause"] = [&] { return finish_pause.wait(), 0; };
+  begin();
+  agent_->pause();
+  calls(1);
+  session().end(PAGEFERRY_DISCARDED);
+  restart_agent();
+  EXPECT_TRUE(session().gone());
+  EXPECT_EQ(calls(), Calls{"pause"});
+  finish_pause.count_down();
+  EXPECT_EQ(calls(2), (Calls{"pause", "discarded"}));
+}
+
+TEST_F(SourceTest, RefusesABadBegin) {
+  attach();
+  EXPECT_THAT(agent_->begin(Fd(::memfd_create("ledger", 0))).get(), FailsWith("sealed"));
+  EXPECT_THAT(agent_->begin(ledger_, 0).get(), FailsWith("has a VM already"));
+}
+
+}  // namespace
+}  // namespace pageferry
