@@ -43,7 +43,7 @@ class BufferedSocket {
   static constexpr size_t kOpeningBytes = 5;
 
  private:
-  static constexpr size_t kReadAheadBytes = 64 * kKiB;
+  static constexpr size_t kReadAheadBytes = 256 * kKiB;
   static constexpr size_t kSendBytes = 64 * kKiB;
 
   Result<> send(std::span<const std::byte> bytes, int flags);

@@ -95,6 +95,26 @@ TEST_F(Handshake, ExpiredClient) {
   EXPECT_THAT(server_, FailsWith(kInvalid, "expired"));
 }
 
+TEST_F(Handshake, ARefusedClientIsNotResetBeforeItHasReadWhy) {
+  must(make_host_certificate(ca_.dir, "old", {}, std::chrono::days(-1)));
+  present(*client_tls_, ca_, "old");
+  Connection connection(&*client_tls_, &*server_tls_, "server");
+  Stream& client = *connection.client;
+  Stream& server = *connection.server;
+  until([&] { return !must(server.handshake()) && must(client.handshake()); });
+  for (int i = 0; i < 10; ++i) {
+    must(client.write(bytes_of("hello")));
+    must(client.flush());
+    EXPECT_FALSE(must(server.handshake()));
+  }
+
+  std::string received;
+  EXPECT_THAT(read_to_end(client, received), FailsWith(kInvalid, "renew"));
+  until([&] { return !server.handshake(); });
+  EXPECT_THAT(read_into(server, received), FailsWith(kInvalid, "expired"));
+  EXPECT_EQ(received, "");
+}
+
 TEST_F(Handshake, ClientWithoutCertificate) {
   // With no way to sign by its P-256 key, it sends an empty list.
   SSL_CTX_set1_client_sigalgs_list(client_tls_->get(), "ed25519");

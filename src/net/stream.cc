@@ -133,7 +133,7 @@ const Endpoint& Stream::peer_address() const { return state_->peer; }
 
 Result<size_t> Stream::read(std::span<std::byte> into) {
   State& state = *state_;
-  PF_CHECK(state.phase == State::Phase::kOpen);
+  PF_CHECK(state.phase == State::Phase::kOpen || state.error);
   state.socket.expect_input();
   size_t filled = 0;
   while (filled < into.size()) {
@@ -147,7 +147,7 @@ Result<size_t> Stream::read(std::span<std::byte> into) {
 
 Result<> Stream::write(std::span<const std::byte> bytes) {
   State& state = *state_;
-  PF_CHECK(state.phase == State::Phase::kOpen);
+  PF_CHECK(state.phase == State::Phase::kOpen || state.error);
   return state.attempt([&] { return bytes.empty() ? Result<>() : state.transport->write(bytes); });
 }
 

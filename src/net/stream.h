@@ -36,7 +36,8 @@ class Stream {
 
   // Call this at once and after each poll, until it returns true. Only then read and write. The
   // caller sets the deadline. In TLS 1.3 the connecting side is done before its own certificate
-  // has been judged, so it learns of a refusal from read().
+  // has been judged, so it learns of a refusal from read(). The side that refuses reports its error
+  // once the peer has hung up.
   Result<bool> handshake();
 
   // What to wait for: POLLIN, and POLLOUT while connecting or while pending() is not 0.
