@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Measures the link emulator with iperf3 and a ping-pong, sleeping and with --precise."""
+"""Measures the link emulator with iperf3 and a ping-pong. Arguments are passed on to it."""
 
 import contextlib
 import json
 import os
 import socket
 import subprocess
+import sys
 import time
 
 from emulator import Emulator
@@ -98,13 +99,13 @@ def measure_round_trip(label, load_gbit, **options):
 def main():
     with listener() as server:
         print(f"round trip with no link: {ping_pong(server, server.getsockname()[1])} µs")
-    for precise in (True, False):
-        print("--precise" if precise else "sleeping")
-        measure_round_trip("round trip, idle", 0, precise=precise)
-        measure_round_trip("round trip beside 15 Gbit", 15, precise=precise)
-        measure_rate("25 Gbit, 1 stream", 1, precise=precise)
-        measure_rate("25 Gbit, 56 streams", 14, processes=4, precise=precise)
-        measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, precise=precise)
+    for flags in [sys.argv[1:]] if sys.argv[1:] else [["--precise"], []]:
+        print("pageferry-link", *flags)
+        measure_round_trip("round trip, idle", 0, flags=flags)
+        measure_round_trip("round trip beside 15 Gbit", 15, flags=flags)
+        measure_rate("25 Gbit, 1 stream", 1, flags=flags)
+        measure_rate("25 Gbit, 56 streams", 14, processes=4, flags=flags)
+        measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, flags=flags)
 
 
 if __name__ == "__main__":

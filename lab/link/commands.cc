@@ -11,6 +11,7 @@ namespace {
 using Json = nlohmann::json;
 
 int64_t to_ns(Instant at) { return at.time_since_epoch().count(); }
+double to_us(Duration time) { return static_cast<double>(time.count()) / 1e3; }
 double to_kib(uint64_t bytes) { return static_cast<double>(bytes) / kKiB; }
 
 Result<> check_keys(const Json& command, std::initializer_list<std::string_view> known) {
@@ -84,10 +85,11 @@ Json to_json(const std::vector<Meter::Row>& rows) {
 
 Result<Json> stats(Link& link, const Json& command) {
   PF_TRY(check_keys(command, {"do", "windows", "series"}));
-  const Meter& meter = link.meter();
   std::vector<Window> windows = {{link.started(), now()}};
   if (command.contains("windows")) windows = PF_TRY(read_windows(command["windows"]));
+  Meter meter = link.meter();
   Meter::Summary summary = meter.summarise(windows);
+  Errors errors = link.errors();
   Json reply = {{"bytes", meter.total_bytes()},
                 {"window_bytes", summary.bytes},
                 {"busy_share", summary.busy_share},
@@ -95,8 +97,10 @@ Result<Json> stats(Link& link, const Json& command) {
                 {"bulk_ahead_p99_kib", to_kib(summary.bulk_ahead_p99)},
                 {"bulk_ahead_max_kib", to_kib(summary.bulk_ahead_max)},
                 {"queue_max_kib", to_kib(summary.queue_max)},
-                {"late_p99_us", to_seconds(link.lateness().p99()) * 1e6},
-                {"late_max_us", to_seconds(link.lateness().max()) * 1e6}};
+                {"late_p99_us", to_us(errors.delivery.p99())},
+                {"late_max_us", to_us(errors.delivery.max())},
+                {"read_late_p99_us", to_us(errors.reading.p99())},
+                {"read_late_max_us", to_us(errors.reading.max())}};
   if (command.value("series", Json()) == true) reply["series"] = to_json(meter.series(windows));
   return reply;
 }

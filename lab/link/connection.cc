@@ -4,13 +4,13 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace pageferry::link {
 namespace {
 
 // A backlog is read in steps, because each step gets a time of arrival of its own.
 constexpr uint64_t kStepBytes = 128 * kKiB;
-constexpr int kStepsPerRead = 8;
 
 }  // namespace
 
@@ -18,30 +18,25 @@ Connection::Connection(ConnectionId id, const Route& route, Fd client) : id_(id)
   ends_[kClient].socket = std::move(client);
 }
 
-void Connection::read(Side from, std::vector<Packet>& packets) {
+std::optional<Packet> Connection::read(Side from) {
   End& end = ends_[from];
   if (silent_) {
     end.stream = Stream::kEndDelivered;  // Only a hang-up is watched for.
-    return;
+    return std::nullopt;
   }
-  Packet packet{.connection = id_, .channel = channel()};
-  for (int step = 0; step < kStepsPerRead; ++step) {
-    Waiting waiting = peek(end.socket, kStepBytes);
-    if (waiting.kind == Waiting::Kind::kNothing) return;
-    packet.at = std::max(packet.at, waiting.since);
-    packet.last = waiting.kind != Waiting::Kind::kBytes;
-    if (packet.last) {
-      packet.bytes = 0;
-      end.stream = Stream::kEndRead;
-      end.dead |= waiting.kind == Waiting::Kind::kError;
-    } else if (from == kClient && std::exchange(corrupt_next_, false)) {
-      packet.bytes = end.spool.fill_corrupted(fd(from), waiting.bytes);
-    } else {
-      packet.bytes = end.spool.fill(fd(from), waiting.bytes);
-    }
-    packets.push_back(packet);
-    if (packet.bytes < kStepBytes) return;
+  Waiting waiting = peek(end.socket, kStepBytes);
+  if (waiting.kind == Waiting::Kind::kNothing) return std::nullopt;
+  Packet packet{.connection = id_, .channel = channel(), .at = waiting.since};
+  if (waiting.kind != Waiting::Kind::kBytes) {
+    packet.last = true;
+    end.stream = Stream::kEndRead;
+    end.dead |= waiting.kind == Waiting::Kind::kError;
+  } else if (from == kClient && std::exchange(corrupt_next_, false)) {
+    packet.bytes = end.spool.fill_corrupted(fd(from), waiting.bytes);
+  } else {
+    packet.bytes = end.spool.fill(fd(from), waiting.bytes);
   }
+  return packet;
 }
 
 void Connection::arrive(Side from, const Packet& packet) {

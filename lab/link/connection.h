@@ -1,18 +1,13 @@
 #pragma once
 
 #include <array>
-#include <vector>
+#include <optional>
 
 #include "link/packet.h"
 #include "link/sockets.h"
 #include "link/spool.h"
 
 namespace pageferry::link {
-
-// A side names a socket, and also the direction that starts there.
-enum Side { kClient, kTarget };
-inline constexpr Side kSides[] = {kClient, kTarget};
-constexpr Side opposite(Side side) { return side == kClient ? kTarget : kClient; }
 
 // One forwarded connection: two sockets, and the bytes between them. It turns what it reads into
 // packets, and writes those bytes once the packets have crossed. It knows nothing of rate or delay.
@@ -21,8 +16,8 @@ class Connection {
   // The target is connected to when the first packet reaches it.
   Connection(ConnectionId id, const Route& route, Fd client);
 
-  // Reads what is waiting at `from`, and appends packets for it in order of time.
-  void read(Side from, std::vector<Packet>& packets);
+  // Reads some of what is waiting at `from`, and returns a packet for it.
+  std::optional<Packet> read(Side from);
 
   // Notes that a packet from `from` has crossed, so that write() may deliver it.
   void arrive(Side from, const Packet& packet);

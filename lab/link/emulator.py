@@ -13,8 +13,8 @@ BINARY = os.environ.get("PAGEFERRY_LINK") or str(
 class Emulator:
     """A context manager. `targets` holds a class and a port on loopback for each route."""
 
-    def __init__(self, targets, gbit=25, delay_us=200, precise=False):
-        command = [BINARY, f"--gbit={gbit}", f"--delay-us={delay_us}"] + ["--precise"] * precise
+    def __init__(self, targets, gbit=25, delay_us=200, flags=()):
+        command = [BINARY, f"--gbit={gbit}", f"--delay-us={delay_us}", *flags]
         command += [f"--route={name}:127.0.0.1:0:127.0.0.1:{to}" for name, to in targets]
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)

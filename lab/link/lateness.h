@@ -8,13 +8,19 @@
 
 namespace pageferry::link {
 
-// How long after they were due slices were delivered: the emulator's own error.
+// A histogram of how late something was, in steps of a microsecond.
 class Lateness {
  public:
   void record(Duration late) {
     ++counts_[std::min<size_t>(late / 1us, counts_.size() - 1)];
     ++total_;
     max_ = std::max(max_, late);
+  }
+
+  void add(const Lateness& other) {
+    for (size_t i = 0; i < counts_.size(); ++i) counts_[i] += other.counts_[i];
+    total_ += other.total_;
+    max_ = std::max(max_, other.max_);
   }
 
   // Rounded up to a microsecond.
@@ -33,6 +39,17 @@ class Lateness {
   std::vector<uint64_t> counts_ = std::vector<uint64_t>(10'000);
   uint64_t total_ = 0;
   Duration max_{};
+};
+
+// The emulator's own error.
+struct Errors {
+  Lateness delivery;  // Behind the time when bytes had crossed.
+  Lateness reading;   // Behind the time when bytes should have joined the queue.
+
+  void add(const Errors& other) {
+    delivery.add(other.delivery);
+    reading.add(other.reading);
+  }
 };
 
 }  // namespace pageferry::link

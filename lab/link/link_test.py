@@ -23,7 +23,7 @@ class Lab:
         self.keep = stack.enter_context
         self.servers = {name: self.keep(socket.create_server(("127.0.0.1", 0))) for name in CLASSES}
         targets = [(name, server.getsockname()[1]) for name, server in self.servers.items()]
-        self.link = self.keep(Emulator(targets, **options))
+        self.link = self.keep(Emulator(targets, flags=["--threads=3"], **options))
         self.do = self.link.do
         self.start = self.keep(ThreadPoolExecutor(64)).submit
 

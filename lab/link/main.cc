@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -5,6 +6,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 
@@ -14,6 +16,7 @@
 namespace pageferry::link {
 namespace {
 
+// Threads inherit all of this.
 void prepare_process(bool precise) {
   std::signal(SIGPIPE, SIG_IGN);
   ::prctl(PR_SET_TIMERSLACK, 1);
@@ -22,10 +25,18 @@ void prepare_process(bool precise) {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
+  // Growing the table of descriptors once there are threads would stop one for milliseconds.
+  Fd far(::fcntl(STDIN_FILENO, F_DUPFD, 1000));
   sched_param lowest{.sched_priority = 1};
   if (precise && ::sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) {
     fmt::print(stderr, "pageferry-link: real-time priority was refused, so expect more jitter\n");
   }
+}
+
+uint32_t count_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  return CPU_COUNT(&cores);
 }
 
 void print_line(std::string_view line) {
@@ -34,19 +45,21 @@ void print_line(std::string_view line) {
 }
 
 Result<> run(const Link::Options& options, const std::vector<std::string>& routes) {
+  if (options.spin && options.threads >= count_cores()) {
+    return fail("spin on {} of {} cores: drop --precise, or ask for fewer --threads",
+                options.threads, count_cores());
+  }
+  prepare_process(options.spin);
   Link link(options);
   std::vector<uint16_t> ports;
   for (const std::string& text : routes) {
     Route route = PF_TRY(parse_route(text));
     ports.push_back(PF_TRY(link.add_route(route)));
   }
-  prepare_process(options.spin);
   print_line(fmt::format("{{\"ports\":[{}]}}", fmt::join(ports, ",")));
 
   for (std::string input;;) {
-    if (Result<> ran = link.run_until_readable(STDIN_FILENO); !ran) {
-      return fail("wait for commands: {}. Give it a pipe or a terminal", ran.error().message);
-    }
+    link.accept_until_readable(STDIN_FILENO);
     char buffer[4096];
     ssize_t count = ::read(STDIN_FILENO, buffer, sizeof(buffer));
     if (count <= 0) return {};
@@ -57,14 +70,11 @@ Result<> run(const Link::Options& options, const std::vector<std::string>& route
   }
 }
 
-}  // namespace
-}  // namespace pageferry::link
-
-int main(int argc, char** argv) {
-  using namespace pageferry;
+int parse_and_run(int argc, char** argv) {
   double gbit = 25;
   double delay_us = 200;
   bool precise = false;
+  uint32_t threads = std::clamp(count_cores() / 4, 1U, 4U);
   std::vector<std::string> routes;
   CLI::App app("A TCP forwarder that behaves like one network link. See lab/link/README.md.");
   app.add_option("--route", routes, "CLASS:HOST:PORT:HOST:PORT, to listen and to forward")
@@ -72,15 +82,23 @@ int main(int argc, char** argv) {
   app.add_option("--gbit", gbit, "The rate in each direction, or 0 for unshaped [25]")
       ->check(CLI::Range(0.001, 1e4) | CLI::Range(0.0, 0.0));
   app.add_option("--delay-us", delay_us, "The delay in each direction [200]")
-      ->check(CLI::Range(0.0, 1e7));
-  app.add_flag("--precise", precise, "Spin on one core instead of sleeping");
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_flag("--precise", precise, "Spin instead of sleeping, on a core for each thread");
+  app.add_option("--threads", threads,
+                 "Threads that carry traffic [a quarter of the cores, 4 at most]")
+      ->check(CLI::Range(1, 64));
   CLI11_PARSE(app, argc, argv);
 
-  Result<> result =
-      pageferry::link::run({.rate = gbit == 0 ? pageferry::link::kUnshaped : Rate::gbit(gbit),
-                            .delay = from_seconds(delay_us / 1e6),
-                            .spin = precise},
-                           routes);
+  Result<> result = run({.rate = gbit == 0 ? kUnshaped : Rate::gbit(gbit),
+                         .delay = from_seconds(delay_us / 1e6),
+                         .threads = threads,
+                         .spin = precise},
+                        routes);
   if (!result) fmt::print(stderr, "pageferry-link: {}\n", result.error().message);
   return result ? 0 : 1;
 }
+
+}  // namespace
+}  // namespace pageferry::link
+
+int main(int argc, char** argv) { return pageferry::link::parse_and_run(argc, argv); }

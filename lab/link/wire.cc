@@ -8,41 +8,42 @@ namespace pageferry::link {
 namespace {
 
 constexpr uint64_t kMinSliceBytes = 1500;
+constexpr Rate kFasterThanLoopback = Rate::gbit(400);
 
 }  // namespace
 
+Wire::Wire(Rate rate, Duration delay)
+    : full_rate_(rate),
+      rate_(rate),
+      delay_(delay),
+      delay_bytes_(std::min(rate, kFasterThanLoopback).bytes_in(delay)) {}
+
 void Wire::push(Packet packet) {
-  advance(packet.at);
-  packet.at = clock_;
-  uint64_t leaving = queue_.empty() ? 0 : slice_progress();
-  if (packet.channel == Channel::kUrgent && packet.bytes > 0 && queued(Channel::kUrgent) == 0) {
-    bool bulk_leaving = leaving > 0 && queue_.front().channel == Channel::kBulk;
-    meter_.record_bulk_ahead(clock_, queued(Channel::kBulk) - (bulk_leaving ? leaving : 0));
-  }
-  queue_.push_back(packet);
-  queued(packet.channel) += packet.bytes;
-  meter_.record_queue(clock_, depth() - leaving);
-  if (depth() >= kFullBytes) full_ = true;
+  packet.at = std::max(packet.at + delay_, clock_);
+  delayed_.insert(std::ranges::upper_bound(delayed_, packet.at, {}, &Packet::at), packet);
+  in_delay_ += packet.bytes;
+  update_full();
 }
 
 void Wire::advance(Instant now) {
-  if (now >= throttle_ends_) change_rate(full_rate_, std::exchange(throttle_ends_, kNever));
-  send_until(now);
-  if (depth() <= kRoomBytes) full_ = false;
+  if (now >= throttle_ends_) {
+    run_until(std::exchange(throttle_ends_, kNever));
+    change_rate(full_rate_);
+  }
+  run_until(now);
+  update_full();
 }
 
-std::optional<Packet> Wire::pop(Instant now) {
-  if (in_flight_.empty() || in_flight_.front().at > now) return std::nullopt;
-  Packet packet = in_flight_.front();
-  in_flight_.pop_front();
+std::optional<Packet> Wire::pop() {
+  if (crossed_.empty()) return std::nullopt;
+  Packet packet = crossed_.front();
+  crossed_.pop_front();
   return packet;
 }
 
 Instant Wire::next_event() const {
-  Instant due = in_flight_.empty() ? kNever : in_flight_.front().at;
-  if (queue_.empty()) return due;
-  Instant sent = std::min(time_to_send(slice_bytes()).to, throttle_ends_);
-  return std::min(due, full_ ? sent : sent + delay_);
+  if (!queue_.empty()) return std::min(time_to_send(slice_bytes()).to, throttle_ends_);
+  return delayed_.empty() ? kNever : delayed_.front().at;
 }
 
 std::vector<Packet> Wire::withdraw(ConnectionId connection, Instant now) {
@@ -50,18 +51,21 @@ std::vector<Packet> Wire::withdraw(ConnectionId connection, Instant now) {
   // The time that the transmitter has spent on a withdrawn slice cannot be used again.
   if (!queue_.empty() && queue_.front().connection == connection) free_at_ = clock_;
   std::vector<Packet> taken;
-  std::erase_if(queue_, [&](const Packet& packet) {
-    if (packet.connection == connection) taken.push_back(packet);
-    return packet.connection == connection;
-  });
-  for (const Packet& packet : taken) queued(packet.channel) -= packet.bytes;
-  if (depth() <= kRoomBytes) full_ = false;
+  auto take = [&](const Packet& packet, uint64_t& count) {
+    if (packet.connection != connection) return false;
+    taken.push_back(packet);
+    count -= packet.bytes;
+    return true;
+  };
+  std::erase_if(queue_, [&](const Packet& packet) { return take(packet, queued(packet.channel)); });
+  std::erase_if(delayed_, [&](const Packet& packet) { return take(packet, in_delay_); });
+  update_full();
   return taken;
 }
 
 void Wire::throttle(Rate rate, Window during) {
   advance(during.from);
-  change_rate(rate, during.from);
+  change_rate(rate);
   throttle_ends_ = during.to;
 }
 
@@ -82,6 +86,26 @@ uint64_t Wire::slice_progress() const {
   return std::min(rate_.bytes_in(std::max(clock_ - time_to_send(0).from, 0ns)), slice_bytes());
 }
 
+void Wire::run_until(Instant now) {
+  for (; !delayed_.empty() && delayed_.front().at <= now; delayed_.pop_front()) {
+    send_until(delayed_.front().at);
+    in_delay_ -= delayed_.front().bytes;
+    enqueue(delayed_.front());
+  }
+  send_until(now);
+}
+
+void Wire::enqueue(const Packet& packet) {
+  uint64_t leaving = queue_.empty() ? 0 : slice_progress();
+  if (packet.channel == Channel::kUrgent && packet.bytes > 0 && queued(Channel::kUrgent) == 0) {
+    bool bulk_leaving = leaving > 0 && queue_.front().channel == Channel::kBulk;
+    meter_.record_bulk_ahead(clock_, queued(Channel::kBulk) - (bulk_leaving ? leaving : 0));
+  }
+  queue_.push_back(packet);
+  queued(packet.channel) += packet.bytes;
+  meter_.record_queue(clock_, depth() - leaving);
+}
+
 void Wire::send(uint64_t bytes) {
   Window busy = time_to_send(bytes);
   meter_.record_queue(busy.from, depth());
@@ -91,11 +115,11 @@ void Wire::send(uint64_t bytes) {
   Packet& head = queue_.front();
   queued(head.channel) -= bytes;
   head.bytes -= bytes;
-  in_flight_.push_back({.connection = head.connection,
-                        .channel = head.channel,
-                        .bytes = bytes,
-                        .last = head.last && head.bytes == 0,
-                        .at = busy.to + delay_});
+  crossed_.push_back({.connection = head.connection,
+                      .channel = head.channel,
+                      .bytes = bytes,
+                      .last = head.last && head.bytes == 0,
+                      .at = busy.to});
   if (head.bytes == 0) queue_.pop_front();
 }
 
@@ -104,11 +128,14 @@ void Wire::send_until(Instant now) {
   while (!queue_.empty() && time_to_send(slice_bytes()).to <= clock_) send(slice_bytes());
 }
 
-void Wire::change_rate(Rate rate, Instant at) {
-  send_until(at);
+void Wire::change_rate(Rate rate) {
   if (!queue_.empty() && slice_progress() > 0) send(slice_progress());
   free_at_ = std::max(free_at_, clock_);
   rate_ = rate;
+}
+
+void Wire::update_full() {
+  full_ = depth() + in_delay_ >= delay_bytes_ + (full_ ? kRoomBytes : kFullBytes);
 }
 
 }  // namespace pageferry::link

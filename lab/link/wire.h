@@ -13,33 +13,35 @@ namespace pageferry::link {
 
 inline constexpr Rate kUnshaped{std::numeric_limits<double>::infinity()};
 
-// One direction of the link: a first-in-first-out queue, a transmitter, and then a delay.
-// It reads no clock and holds no bytes. What it sends, and when, depends only on when packets
-// arrived, so a caller that is late loses no link time.
+// One direction of the link: a delay, and then a first-in-first-out queue and a transmitter.
+// It reads no clock and holds no bytes. When a packet crosses depends only on when packets arrived,
+// so a caller that is late loses no link time. The delay comes first so that the caller may push a
+// packet that much later than it arrived, and in any order, and change nothing.
 class Wire {
  public:
-  // full() turns on at the first depth, and off again at the second.
+  // full() turns on at the first depth and off at the second, beyond what the delay holds.
   static constexpr uint64_t kFullBytes = 20 * kMiB;
   static constexpr uint64_t kRoomBytes = 16 * kMiB;
 
   // A packet is sent in slices this long, so that its first byte does not wait for its last.
   static constexpr Duration kSlice = 25us;
 
-  Wire(Rate rate, Duration delay) : full_rate_(rate), rate_(rate), delay_(delay) {}
+  Wire(Rate rate, Duration delay);
 
-  // Queues a packet as of `packet.at`, or as of the last advance() if that is later.
+  // A packet joins the queue one delay after `packet.at`, or at the last advance() if that is
+  // later. Packets of the same time keep their order.
   void push(Packet packet);
 
-  // Sends what the transmitter finishes by `now`. Time never runs backwards.
+  // Brings the queue and the transmitter to `now`. Time never runs backwards.
   void advance(Instant now);
 
-  // The next slice that has been sent and is due by `now`.
-  std::optional<Packet> pop(Instant now);
+  // The next slice that has crossed.
+  std::optional<Packet> pop();
 
-  // When advance() and pop() next have something to show.
+  // Nothing that has been pushed crosses before this.
   Instant next_event() const;
 
-  // Takes a connection's packets out of the queue. What has been sent still arrives.
+  // Takes back the packets of a connection that have not crossed by `now`.
   std::vector<Packet> withdraw(ConnectionId connection, Instant now);
 
   // Runs at `rate` for a while, also for what is queued. It replaces an earlier throttle.
@@ -59,18 +61,24 @@ class Wire {
   Window time_to_send(uint64_t bytes) const;
   uint64_t slice_progress() const;
 
+  void run_until(Instant now);
+  void enqueue(const Packet& packet);
   void send(uint64_t bytes);
   void send_until(Instant now);
-  void change_rate(Rate rate, Instant at);
+  void change_rate(Rate rate);
+  void update_full();
 
   const Rate full_rate_;
   Rate rate_;
   const Duration delay_;
+  const uint64_t delay_bytes_;  // What the delay holds at the full rate.
   Instant throttle_ends_ = kNever;
   Instant clock_;
-  Instant free_at_;  // When the transmitter finished its last slice.
+  Instant free_at_;             // When the transmitter finished its last slice.
+  std::deque<Packet> delayed_;  // In order of `at`, which here is when they join the queue.
   std::deque<Packet> queue_;
-  std::deque<Packet> in_flight_;
+  std::deque<Packet> crossed_;
+  uint64_t in_delay_ = 0;
   std::array<uint64_t, 3> queued_{};
   bool full_ = false;
   Meter meter_;

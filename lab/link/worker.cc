@@ -1,0 +1,183 @@
+#include "link/worker.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/check.h"
+
+namespace pageferry::link {
+namespace {
+
+// Any other token is twice a connection's number, plus the side.
+constexpr uint64_t kBellToken = UINT64_MAX;
+
+}  // namespace
+
+Worker::Worker(uint32_t index, Wires& wires, Duration delay, bool spin)
+    : index_(index), wires_(wires), delay_(delay), spin_(spin), thread_([this] { run(); }) {}
+
+Worker::~Worker() {
+  call([this] { stopped_ = true; });
+}
+
+void Worker::adopt(const Route& route, Fd client, std::span<const Fault> faults) {
+  ConnectionId id{index_, adopted_++};
+  Connection connection(id, route, std::move(client));
+  call([&] {
+    auto entry = entries_.emplace(id, Entry{std::move(connection)}).first;
+    // As in TCP's handshake, the client may send after one round trip, and the target then hears.
+    entry->second.held[kClient].push_back({.connection = id, .channel = route.channel});
+    hold(entry, now() + 2 * delay_);
+    for (const Fault& fault : faults) apply(fault, entry);
+    settle(entry);
+  });
+}
+
+void Worker::inject(const Fault& fault) {
+  call([&] {
+    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) apply(fault, entry);
+    settle_all();
+  });
+}
+
+void Worker::add_errors_to(Errors& sum) {
+  call([&] { sum.add(errors_); });
+}
+
+void Worker::call(std::function<void()> job) {
+  job_ = &job;
+  bell_.ring();
+  job_.wait(&job);
+}
+
+void Worker::run() {
+  PF_CHECK(poller_.watch(bell_.fd(), kBellToken, 0, EPOLLIN));
+  while (!stopped_) {
+    Instant deadline = spin_ ? Instant() : std::min(outlook_.next_event, next_release_);
+    for (const epoll_event& event : poller_.wait(deadline)) {
+      if (event.data.u64 == kBellToken) {
+        bell_.clear();
+        (*job_)();
+        job_ = nullptr;
+        job_.notify_one();
+      } else {
+        serve(event.data.u64);
+      }
+      // Reading can wait for a whole delay, but delivering cannot wait at all.
+      exchange();
+    }
+    if (now() >= next_release_) release_held();
+    if (now() >= outlook_.next_event) exchange();
+  }
+}
+
+void Worker::serve(uint64_t token) {
+  auto entry = entries_.find({index_, static_cast<uint32_t>(token / 2)});
+  if (entry == entries_.end()) return;
+  auto side = static_cast<Side>(token % 2);
+  Connection& connection = entry->second.connection;
+  Watch& watch = entry->second.watches[side];
+  if (watch.events & (EPOLLIN | EPOLLRDHUP)) {
+    if (std::optional<Packet> packet = connection.read(side)) {
+      packet->at = watch.not_before = std::max(packet->at, watch.not_before);
+      errors_.reading.record(std::max(now() - (packet->at + delay_), 0ns));
+      packets_[side].push_back(*packet);
+    }
+  }
+  if (watch.events & EPOLLOUT) connection.write(opposite(side));
+  settle(entry);
+}
+
+void Worker::exchange() {
+  Wires::Outlook before = std::exchange(outlook_, wires_.exchange(index_, packets_));
+  for (Side from : kSides) deliver(from);
+  if (outlook_.full != before.full) settle_all();
+}
+
+// All that has crossed for a connection goes in one write, so the further behind a worker falls,
+// the less each byte costs it.
+void Worker::deliver(Side from) {
+  for (const Packet& packet : packets_[from]) {
+    auto entry = entries_.find(packet.connection);
+    if (entry != entries_.end()) entry->second.connection.arrive(from, packet);
+  }
+  for (const Packet& packet : packets_[from]) {
+    auto entry = entries_.find(packet.connection);
+    if (entry == entries_.end()) continue;
+    errors_.delivery.record(now() - packet.at);
+    entry->second.connection.write(from);
+    settle(entry);
+  }
+  packets_[from].clear();
+}
+
+void Worker::apply(const Fault& fault, Entries::iterator entry) {
+  Connection& connection = entry->second.connection;
+  if (fault.channel && fault.channel != connection.channel()) return;
+  switch (fault.kind) {
+    case Fault::Kind::kReset:
+      return connection.reset();
+    case Fault::Kind::kBlackhole:
+      hold(entry, kNever);
+      return connection.blackhole();
+    case Fault::Kind::kStall:
+      return hold(entry, fault.until);
+    case Fault::Kind::kCorrupt:
+      return connection.corrupt();
+  }
+}
+
+void Worker::hold(Entries::iterator entry, Instant until) {
+  auto& [id, state] = *entry;
+  state.held_until = std::max(state.held_until.value_or(until), until);
+  next_release_ = std::min(next_release_, *state.held_until);
+  PacketsBySide taken = wires_.withdraw(id);
+  for (Side from : kSides) std::ranges::copy(taken[from], std::back_inserter(state.held[from]));
+}
+
+void Worker::release_held() {
+  Instant at = now();
+  next_release_ = kNever;
+  for (auto& [id, state] : entries_) {
+    if (!state.held_until) continue;
+    if (*state.held_until > at) {
+      next_release_ = std::min(next_release_, *state.held_until);
+      continue;
+    }
+    state.held_until.reset();
+    for (Side from : kSides) {
+      for (Packet packet : std::exchange(state.held[from], {})) {
+        packet.at = at;
+        packets_[from].push_back(packet);
+      }
+    }
+  }
+  exchange();
+  settle_all();
+}
+
+// Follows any change to a connection: ends it, or watches for what it now needs.
+void Worker::settle(Entries::iterator entry) {
+  auto& [id, state] = *entry;
+  if (state.connection.finished()) {
+    wires_.withdraw(id);
+    entries_.erase(entry);
+    return;
+  }
+  for (Side side : kSides) {
+    Watch& watch = state.watches[side];
+    uint32_t wanted =
+        state.connection.wanted_events(side, !state.held_until && !outlook_.full[side]);
+    if (wanted & ~watch.events & EPOLLIN) watch.not_before = now();
+    uint64_t token = uint64_t{id.number} * 2 + side;
+    PF_CHECK(poller_.watch(state.connection.fd(side), token, watch.events, wanted));
+    watch.events = wanted;
+  }
+}
+
+void Worker::settle_all() {
+  for (auto entry = entries_.begin(); entry != entries_.end();) settle(entry++);
+}
+
+}  // namespace pageferry::link
