@@ -9,11 +9,13 @@
 #include "agent/log.h"
 #include "agent/printable.h"
 #include "base/check.h"
+#include "grpc/health/v1/health.grpc.pb.h"
 #include "pageferry/v1/agent.grpc.pb.h"
 
 namespace pageferry {
 namespace {
 
+namespace health = grpc::health::v1;
 using grpc::ServerContext;
 using grpc::Status;
 
@@ -111,13 +113,25 @@ class Service final : public v1::Agent::Service {
   std::atomic<int> watches_ = 0;
 };
 
-std::unique_ptr<grpc::Server> serve(grpc::Service& service) {
-  grpc::EnableDefaultHealthCheckService(true);
+// gRPC's own health service brings threads that keep waking while the agent is idle.
+class Health final : public health::Health::Service {
+  Status Check(ServerContext*, const health::HealthCheckRequest* request,
+               health::HealthCheckResponse* reply) override {
+    if (!request->service().empty() && request->service() != v1::Agent::service_full_name()) {
+      return {grpc::NOT_FOUND, "no such service"};
+    }
+    reply->set_status(health::HealthCheckResponse::SERVING);
+    return Status::OK;
+  }
+};
+
+std::unique_ptr<grpc::Server> serve(grpc::Service& service, grpc::Service& health_service) {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(ApiServer::kMaxThreads));
   builder.SetMaxReceiveMessageSize(64 * kKiB);
   builder.RegisterService(&service);
+  builder.RegisterService(&health_service);
   return builder.BuildAndStart();
 }
 
@@ -132,7 +146,8 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(const Config::Local& config,
 ApiServer::ApiServer(UnixListener listener, Control& control)
     : listener_(std::move(listener)),
       service_(std::make_unique<Service>(control, stopping_)),
-      server_(serve(*service_)) {
+      health_(std::make_unique<Health>()),
+      server_(serve(*service_, *health_)) {
   PF_CHECK(server_ != nullptr);
   acceptor_ = std::thread(&ApiServer::accept_callers, this);
 }

@@ -35,6 +35,7 @@ class ApiServer {
   UnixListener listener_;
   Doorbell stopping_;  // Never cleared, so that every thread sees it.
   std::unique_ptr<grpc::Service> service_;
+  std::unique_ptr<grpc::Service> health_;
   std::unique_ptr<grpc::Server> server_;
   std::thread acceptor_;
 };

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "agent/fake_control.h"
+#include "grpc/health/v1/health.grpc.pb.h"
 #include "os/scratch_dir.h"
 #include "pageferry/v1/agent.grpc.pb.h"
 
@@ -38,10 +39,18 @@ class Api : public testing::Test {
   FakeControl control_;
   std::unique_ptr<ApiServer> server_ =
       ApiServer::start({.api_socket = dir_ / "api.sock"}, control_).value();
-  std::unique_ptr<v1::Agent::Stub> stub_ = v1::Agent::NewStub(grpc::CreateChannel(
-      "unix:" + (dir_ / "api.sock").native(), grpc::InsecureChannelCredentials()));
+  std::shared_ptr<grpc::Channel> channel_ = grpc::CreateChannel(
+      "unix:" + (dir_ / "api.sock").native(), grpc::InsecureChannelCredentials());
+  std::unique_ptr<v1::Agent::Stub> stub_ = v1::Agent::NewStub(channel_);
   v1::Migration reply_;
 };
+
+TEST_F(Api, AnswersHealthChecks) {
+  grpc::ClientContext context;
+  grpc::health::v1::HealthCheckResponse health;
+  ASSERT_TRUE(grpc::health::v1::Health::NewStub(channel_)->Check(&context, {}, &health).ok());
+  EXPECT_EQ(health.status(), health.SERVING);
+}
 
 TEST_F(Api, AWatchStaysWithOneMigrationAndEndsWithIt) {
   control_.script({FakeControl::at(0.5), FakeControl::at(1, v1::OUTCOME_COMPLETED)});

@@ -59,8 +59,9 @@ OrFailure<Reply> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
   Reply reply;
   grpc::Status status = (*stub_.*method)(&context, request, &reply);
   if (status.ok()) return reply;
-  if (status.error_code() == grpc::UNAVAILABLE) stub_.reset();
-  return std::unexpected(explain(status));
+  Failure failure = explain(status);
+  if (failure.code == kNoAgent) stub_.reset();
+  return std::unexpected(failure);
 }
 
 // gRPC could connect by itself, but would hide why that failed, and back off between attempts.
@@ -91,6 +92,8 @@ Failure Client::explain(const grpc::Status& status) const {
     case grpc::FAILED_PRECONDITION:
       return {kRefused, status.error_message()};
     case grpc::UNAVAILABLE:
+    case grpc::CANCELLED:  // gRPC says these two of a call that crosses the agent's exit.
+    case grpc::UNKNOWN:
       return {kNoAgent, fmt::format("the agent at {} hung up: if it is still running, {}", socket_,
                                     kNotAllowed)};
     case grpc::DEADLINE_EXCEEDED:
