@@ -90,10 +90,11 @@ class Vm:
         self.memory, self.page_bytes = parse_size(spec["memory"]), parse_size(spec["page_size"])
         self.guests = []
         self._rig = rig
+        truth = rig.truths / str(len(rig.vms))
         # What starts a guest of this VM, once it is told its name and its agent.
         self.command = [
             rig.programs / "pageferry-guest",
-            *("--vm", json.dumps(spec), "--seed", str(seed), "--truth", rig.truths / name),
+            *("--vm", json.dumps(spec), "--seed", str(seed), "--truth", truth),
             *("--backing", backing, *flags),
         ]
 

@@ -60,14 +60,18 @@ class Pool:
         """Adds all of `pages` and returns True, or adds none."""
         if pages * self._page_bytes > available_memory() - _HEADROOM:
             return False
-        added = self.resize_by(pages)
-        for _ in range(3):
-            if added < pages:
-                _defragment()
-                added += self.resize_by(pages - added)
-        if added < pages:
-            self.resize_by(-added)
-        return added >= pages
+        added = 0
+        for attempt in range(4):
+            # The kernel may zero new pages, on one core, so all cores touch the memory first. A
+            # kernel that brings its memory up lazily also finds 1 GiB pages only in what was used.
+            lacking = (pages - added) * self._page_bytes
+            warm(SMALL_PAGE, min(lacking * 4**attempt, available_memory() * 3 // 4))
+            added += self.resize_by(pages - added)
+            if added >= pages:
+                return True
+            _defragment()
+        self.resize_by(-added)
+        return False
 
 
 def _defragment():
@@ -148,6 +152,9 @@ def warm(page_bytes, size):
     madvise = ctypes.CDLL(None).madvise
     madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
     with mmap.mmap(-1, size, flags) as memory, ThreadPoolExecutor(os.cpu_count()) as threads:
+        if page_bytes == SMALL_PAGE:
+            with contextlib.suppress(OSError):
+                memory.madvise(mmap.MADV_HUGEPAGE)
         base = ctypes.addressof(ctypes.c_char.from_buffer(memory))
         for offset in range(0, size, step):
             threads.submit(madvise, base + offset, min(step, size - offset), _MADV_POPULATE_WRITE)

@@ -64,10 +64,11 @@ class Rig:
         files = {"ca": "ca.crt", "certificate": f"{name}.crt", "key": f"{name}.key"}
         return {f"tls.{key}": folder / file for key, file in files.items()}
 
-    def host(self, name, config=None, start=True):
+    def host(self, name, config=None, start=True, tls=True):
         """Adds a host. `config` holds its own settings, by dotted key."""
-        settings = {**(self.certificate(name) if self.tls else {}), **self.config, **(config or {})}
-        host = Host(self.programs, self.directory, name, settings, self.tls)
+        tls = tls and self.tls
+        settings = {**(self.certificate(name) if tls else {}), **self.config, **(config or {})}
+        host = Host(self.programs, self.directory, name, settings, tls)
         self.hosts.append(host)
         if start:
             host.start()
