@@ -1,0 +1,138 @@
+#include "link/wire.h"
+
+#include <gmock/gmock.h>
+
+namespace pageferry::link {
+namespace {
+
+using enum Channel;
+using testing::ElementsAre;
+
+constexpr Rate kByteEachNanosecond = Rate::gbit(8);
+constexpr Duration kDelay = 200us;
+constexpr Instant kStart{1s};
+
+class WireTest : public testing::Test {
+ protected:
+  void push(uint32_t number, Channel channel, uint64_t bytes, Duration at) {
+    wire_.push({.connection = {0, number}, .channel = channel, .bytes = bytes, .at = kStart + at});
+  }
+
+  std::vector<Packet> run_to(Duration at) {
+    wire_.advance(kStart + at);
+    std::vector<Packet> slices;
+    while (auto slice = wire_.pop()) slices.push_back(*slice);
+    return slices;
+  }
+
+  // When the last byte crosses, less the delay.
+  Duration finish() { return run_to(10s).back().at - kStart - kDelay; }
+
+  Meter::Summary summary(Duration from = 0s, Duration to = 10s) {
+    return wire_.meter().summarise({{kStart + kDelay + from, kStart + kDelay + to}});
+  }
+
+  Wire wire_{kByteEachNanosecond, kDelay};
+};
+
+TEST_F(WireTest, APacketCrossesAfterTheDelayAndItsWireTime) {
+  push(1, kBulk, 1000, 0s);
+  EXPECT_TRUE(run_to(kDelay + 999ns).empty());
+  EXPECT_EQ(wire_.next_event(), kStart + kDelay + 1us);
+  EXPECT_EQ(run_to(kDelay + 1us).size(), 1);
+  EXPECT_EQ(wire_.next_event(), kNever);
+}
+
+TEST_F(WireTest, TheFirstBytesDoNotWaitForTheLast) {
+  push(1, kBulk, 1'000'000, 0s);
+  EXPECT_EQ(run_to(kDelay + Wire::kSlice).size(), 1);
+}
+
+TEST_F(WireTest, ALateCallerLosesNoLinkTime) {
+  push(1, kBulk, 1'000'000, 0s);
+  run_to(690us);
+  push(2, kBulk, 1'000'000, 500us);
+  EXPECT_EQ(finish(), 2ms);
+}
+
+TEST_F(WireTest, IdleTimeEarnsNoBurst) {
+  push(1, kBulk, 1000, 0s);
+  push(1, kBulk, 1'000'000, 1s);
+  EXPECT_EQ(finish(), 1s + 1ms);
+}
+
+TEST_F(WireTest, APacketPushedTooLateDoesNotCrossInThePast) {
+  run_to(kDelay + 1ms);
+  push(1, kBulk, 1000, 0s);
+  EXPECT_EQ(finish(), 1001us);
+}
+
+TEST_F(WireTest, OrderIsByArrivalAloneAndUrgentHasNoPriority) {
+  push(3, kUrgent, 100, 2ns);
+  push(1, kBulk, 100, 0ns);
+  push(2, kBulk, 100, 1ns);
+  push(4, kControl, 100, 2ns);
+  std::vector<uint32_t> order;
+  for (const Packet& slice : run_to(1s)) order.push_back(slice.connection.number);
+  EXPECT_THAT(order, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(WireTest, AThrottleSlowsWhatIsQueuedAndThenEnds) {
+  push(1, kBulk, 3'000'000, 0s);
+  wire_.throttle(Rate::gbit(2), {kStart + kDelay + 1010us, kStart + kDelay + 5010us});
+  EXPECT_NEAR(finish().count(), 6'000'000, 5);  // 4 ms did the work of one.
+  EXPECT_NEAR(summary(0ms, 6ms).busy_share, 1, 1e-4);
+  EXPECT_NEAR(summary(2ms, 3ms).bytes, 250'000, 5);
+}
+
+TEST_F(WireTest, WithdrawingFreesTheQueueForOthers) {
+  push(1, kBulk, 1'000'000, 0s);
+  push(2, kBulk, 1000, 1us);
+  push(1, kBulk, 7, 100us);
+  std::vector<uint64_t> taken;
+  for (const Packet& packet : wire_.withdraw({0, 1}, kStart + kDelay + 60us)) {
+    taken.push_back(packet.bytes);
+  }
+  EXPECT_THAT(taken, ElementsAre(950'000, 7));
+  EXPECT_EQ(finish(), 61us);
+}
+
+TEST_F(WireTest, PushesBackWhileItHoldsOver16MiB) {
+  push(1, kBulk, 17 * kMiB, 0s);
+  EXPECT_FALSE(wire_.full());
+  push(1, kBulk, 4 * kMiB, 0s);
+  run_to(4ms);
+  EXPECT_TRUE(wire_.full());
+  run_to(6ms);
+  EXPECT_FALSE(wire_.full());
+}
+
+TEST_F(WireTest, BulkAheadIsTheBulkThatIsStillToBeSent) {
+  push(1, kBulk, 500'000, 0s);
+  push(2, kControl, 9000, 1us);
+  push(3, kUrgent, 10, 110us);
+  push(1, kBulk, 500'000, 111us);  // Behind it, though in the delay while it joins the queue.
+  finish();
+  EXPECT_EQ(summary().bulk_ahead_samples, 1);
+  EXPECT_NEAR(summary().bulk_ahead_max, 390'000, 1);
+}
+
+TEST_F(WireTest, BulkAheadIsSampledOnlyWhenTheQueueHoldsNoUrgentData) {
+  push(1, kUrgent, 100'000, 0s);
+  push(2, kBulk, 1'000'000, 1us);
+  push(1, kUrgent, 10, 2us);
+  push(1, kUrgent, 10, 1200us);
+  finish();
+  EXPECT_EQ(summary().bulk_ahead_samples, 2);
+  EXPECT_EQ(summary().bulk_ahead_max, 0);
+}
+
+TEST(UnshapedWireTest, AddsOnlyTheDelay) {
+  Wire wire(kUnshaped, kDelay);
+  wire.push({.bytes = kMiB, .at = kStart});
+  wire.advance(kStart + kDelay);
+  EXPECT_EQ(wire.pop().value().bytes, kMiB);
+}
+
+}  // namespace
+}  // namespace pageferry::link
