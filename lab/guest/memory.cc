@@ -1,5 +1,6 @@
 #include "guest/memory.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,10 +19,12 @@ Result<Memory::Region> create_region(RegionShape shape, const Memory::Options& o
     flags |= MFD_HUGETLB | std::countr_zero(shape.page_bytes) << MAP_HUGE_SHIFT;
   }
   Memory::Region region{.bytes = shape.bytes, .page_bytes = shape.page_bytes};
-  region.file = Fd(memfd_create("guest-memory", flags));
-  if (!region.file) return fail_errno("creating a memfd");
+  region.file = Fd(options.directory.empty()
+                       ? memfd_create("guest-memory", flags)
+                       : open(options.directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!region.file) return fail_errno("creating a file for memory");
   if (ftruncate(region.file.get(), static_cast<off_t>(shape.bytes)) != 0) {
-    return fail_errno("sizing a memfd");
+    return fail_errno("sizing the file for memory");
   }
   int map_flags = options.incoming ? MAP_NORESERVE : 0;
   region.mapping = PF_TRY(map_shared(region.file, shape.bytes, map_flags));

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/vm_spec.h"
@@ -12,13 +13,14 @@ namespace pageferry::guest {
 enum class Backing { kAuto, kHugetlb, kShmem };
 inline constexpr std::array kBackingNames = {"auto", "hugetlb", "shmem"};
 
-// The memory that moves: one memfd for each region. Offsets run through the regions in order.
+// The memory that moves: one file for each region. Offsets run through the regions in order.
 class Memory {
  public:
   struct Options {
     Backing backing = Backing::kAuto;
     bool incoming = false;          // Reserve nothing: the agent allocates.
     bool untracked_writes = false;  // Write through a second mapping.
+    std::string directory;          // Where to make the files. Empty: they are memfds.
   };
 
   struct Region {

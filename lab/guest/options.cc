@@ -26,6 +26,7 @@ void declare(CLI::App& app, Options& options, Texts& texts) {
   app.add_option("--truth", options.truth_path, "A file on tmpfs that the VM's guests share");
   app.add_flag("--incoming", options.memory.incoming, "Wait for the VM rather than boot it");
   app.add_option("--backing", texts.backing, "auto, hugetlb or shmem");
+  app.add_option("--memory-dir", options.memory.directory, "A hugetlbfs or tmpfs, not memfds");
   app.add_option("--regions", texts.regions, "BYTES:PAGE,...")->envname("PAGEFERRY_REGIONS");
   app.add_flag("--untracked-writes", options.memory.untracked_writes,
                "Write through a second mapping");
