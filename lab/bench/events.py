@@ -50,7 +50,7 @@ class Event:
     def run(self):
         spec = self._spec
         while (origin := self._move.await_moment(spec["at"], timeout=0.2)) is None:
-            if not self._timeline.sleep(0.001 if self._move.arriving.process.alive else 0.2):
+            if not self._timeline.sleep(0 if self._move.arriving.process.alive else 0.2):
                 return
         for repeat in range(spec["times"]):
             due = origin + int((spec["after_ms"] + repeat * spec.get("every_ms", 0)) * _NS_PER_MS)
