@@ -11,7 +11,7 @@ import time
 
 from emulator import Emulator
 
-SECONDS = 3
+SECONDS = 4
 
 
 def listener():
@@ -42,9 +42,9 @@ def iperf_client(port, *flags):
 
 
 def received_gbit(client):
-    """The rate at the server, without the first second, in which the connection starts."""
+    """The rate at the server, without the first and last second, when other clients may be off."""
     intervals = json.loads(client.communicate()[0])["server_output_json"]["intervals"]
-    sums = [interval["sum"] for interval in intervals[1:SECONDS]]
+    sums = [interval["sum"] for interval in intervals[1 : SECONDS - 1]]
     return sum(s["bytes"] for s in sums) * 8 / sum(s["seconds"] for s in sums) / 1e9
 
 
@@ -63,7 +63,7 @@ def ping_pong(server, port):
         os._exit(0)
     times = []
     with socket.create_connection(("127.0.0.1", port)) as connection:
-        end = time.monotonic() + SECONDS - 1
+        end = time.monotonic() + SECONDS - 2
         while (start := time.monotonic()) < end:
             connection.send(b"x")
             spin_recv(connection)

@@ -7,12 +7,6 @@
 #include <utility>
 
 namespace pageferry::link {
-namespace {
-
-// A backlog is read in steps, because each step gets a time of arrival of its own.
-constexpr uint64_t kStepBytes = 128 * kKiB;
-
-}  // namespace
 
 Connection::Connection(ConnectionId id, const Route& route, Fd client) : id_(id), route_(route) {
   ends_[kClient].socket = std::move(client);
@@ -24,7 +18,7 @@ std::optional<Packet> Connection::read(Side from) {
     end.stream = Stream::kEndDelivered;  // Only a hang-up is watched for.
     return std::nullopt;
   }
-  Waiting waiting = peek(end.socket, kStepBytes);
+  Waiting waiting = peek(end.socket);
   if (waiting.kind == Waiting::Kind::kNothing) return std::nullopt;
   Packet packet{.connection = id_, .channel = channel(), .at = waiting.since};
   if (waiting.kind != Waiting::Kind::kBytes) {

@@ -18,6 +18,7 @@ Result<uint16_t> Link::add_route(const Route& route) {
 
 void Link::accept_until_readable(int fd) {
   std::vector<pollfd> fds;
+  fds.reserve(listeners_.size() + 1);
   for (const Listener& listener : listeners_) fds.push_back({listener.socket.get(), POLLIN});
   fds.push_back({fd, POLLIN});
   while (fds.back().revents == 0) {

@@ -280,6 +280,35 @@ def test_ended_connections_leave_nothing_open(make_lab):
     wait_until(lambda: lab.descriptors() == before)
 
 
+def test_under_load_faults_only_ever_cut_a_stream_short(make_lab):
+    lab = make_lab(gbit=10)
+    before = lab.descriptors()
+    data = os.urandom(8 * MIB)
+    draw = random.Random(1)
+
+    def is_prefix(sender, receiver):
+        sending = lab.start(sender.sendall, data)
+        received = bytearray()
+        with contextlib.suppress(ConnectionResetError):
+            while len(received) < len(data) and (more := receiver.recv(MIB)):
+                received += more
+        assert not isinstance(sending.exception(), TimeoutError)
+        return data.startswith(received)
+
+    for _ in range(6):
+        pairs = [lab.connect(name) for name in CLASSES * 2]
+        jobs = [lab.start(is_prefix, *ends) for pair in pairs for ends in (pair, pair[::-1])]
+        for _ in range(5):
+            time.sleep(draw.random() / 100)
+            lab.do("throttle", gbit=draw.uniform(0.1, 9), for_ms=draw.random() * 10)
+            lab.do("stall", channel=draw.choice(["urgent", "all"]), for_ms=draw.random() * 10)
+        lab.do("reset", channel=draw.choice(["urgent", "bulk"]))
+        assert all(job.result() for job in jobs)
+        for end in sum(pairs, ()):
+            end.close()
+    wait_until(lambda: lab.descriptors() == before)
+
+
 @pytest.mark.parametrize(
     ("verb", "keys", "named"),
     [

@@ -120,13 +120,12 @@ void reset_on_close(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
-Waiting peek(const Fd& socket, uint64_t limit) {
-  iovec nowhere{.iov_len = limit};
+Waiting peek(const Fd& socket) {
+  char untouched[128 * kKiB];  // MSG_TRUNC writes nothing, but sanitizers want real memory.
+  iovec step{.iov_base = untouched, .iov_len = sizeof(untouched)};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
-  msghdr message{.msg_iov = &nowhere,
-                 .msg_iovlen = 1,
-                 .msg_control = control,
-                 .msg_controllen = sizeof(control)};
+  msghdr message{
+      .msg_iov = &step, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof(control)};
   ssize_t bytes = ::recvmsg(socket.get(), &message, MSG_PEEK | MSG_TRUNC);
   if (bytes > 0)
     return {Waiting::Kind::kBytes, static_cast<uint64_t>(bytes), time_received(message)};

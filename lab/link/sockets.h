@@ -36,7 +36,8 @@ struct Waiting {
   Instant since;  // When the kernel received the last of those bytes.
 };
 
-// Looks at the next `limit` bytes of a socket without taking or copying them.
-Waiting peek(const Fd& socket, uint64_t limit);
+// Looks at the next bytes of a socket without taking or copying them. It sees a backlog in steps of
+// 128 KiB, so that each step gets a time of its own.
+Waiting peek(const Fd& socket);
 
 }  // namespace pageferry::link
