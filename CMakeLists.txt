@@ -6,6 +6,8 @@ include(cmake/Targets.cmake)
 
 # Each folder depends only on those above it.
 add_subdirectory(src/base)
+add_subdirectory(src/wire)
+add_subdirectory(src/core)
 add_subdirectory(src/os)
 add_subdirectory(src/memory)
 add_subdirectory(src/vmm)

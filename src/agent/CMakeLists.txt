@@ -1,22 +1,39 @@
+find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 
 pageferry_library(agent
   SOURCES
+    agent.cc
+    agent_peers.cc
+    agent_vmms.cc
     api_server.cc
     config.cc
     config_reader.cc
+    connection.cc
+    examiner.cc
     history.cc
+    incoming.cc
     launcher.cc
+    ledger_file.cc
     log.cc
+    outgoing.cc
     printable.cc
+    receive_lane.cc
+    reception.cc
+    send_lane.cc
+    status.cc
+    vm_registry.cc
   LINKS
-    pf_os pf_proto
+    pf_core pf_memory pf_net pf_os pf_proto pf_vmm
     nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH
-    ${GRPC_REFLECTION})
+    ${GRPC_REFLECTION} ${IPSEC_MB})
+
+add_executable(pageferry-agent main.cc)
+target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
 
 pageferry_test(agent
   SOURCES

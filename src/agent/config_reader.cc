@@ -98,6 +98,10 @@ void ConfigReader::words(std::string_view key, std::vector<std::string>& value) 
   for (const toml::node& word : *list) value.push_back(word.as_string()->get());
 }
 
+void ConfigReader::size(std::string_view key, uint64_t& value, uint64_t least, uint64_t most) {
+  quantity(key, value, least, most, parse_size, format_size);
+}
+
 void ConfigReader::time(std::string_view key, Duration& value, Duration least, Duration most) {
   quantity(key, value, least, most, parse_duration, format_duration);
 }

@@ -25,6 +25,7 @@ class ConfigReader {
   void text(std::string_view key, std::string& value);
   void choice(std::string_view key, std::string& value, std::vector<std::string_view> choices);
   void words(std::string_view key, std::vector<std::string>& value);
+  void size(std::string_view key, uint64_t& value, uint64_t least, uint64_t most);
   void time(std::string_view key, Duration& value, Duration least, Duration most);
   void rate(std::string_view key, Rate& value, Rate least, Rate most);
   void number(std::string_view key, std::integral auto& value, int64_t least, int64_t most) {

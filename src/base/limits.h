@@ -14,6 +14,9 @@ inline constexpr uint64_t kBlockBytes = 4 * kKiB;
 inline constexpr uint64_t kChunkBlocks = 64;
 inline constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
 
+// Scans, and reports of what they found, cover at most this many chunks, or one page.
+inline constexpr uint64_t kWindowChunks = 512;
+
 inline constexpr size_t kMaxRegions = 32;
 inline constexpr uint64_t kMaxVmBytes = 16 * 1024 * kGiB;
 inline constexpr uint64_t kMaxStateBytes = 64 * kMiB;
@@ -25,6 +28,7 @@ inline constexpr size_t kMaxVms = 512;
 inline constexpr size_t kMaxMigrations = 32;  // In each direction.
 inline constexpr size_t kMaxHandshakes = 256;
 inline constexpr size_t kMaxLanesPerChannel = 8;
+inline constexpr size_t kMaxFlights = 128;    // Frames that one lane has yet to see acknowledged.
 inline constexpr size_t kMaxRequests = 4096;  // Pages that one VM waits for at once.
 
 }  // namespace pageferry

@@ -17,6 +17,15 @@ struct RegionShape {
   bool operator==(const RegionShape&) const = default;
 };
 
+// A run of bytes inside one region of guest memory.
+struct Extent {
+  size_t region = 0;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
 // Names and shapes come from VMMs and peers. These accept only what is within limits.h, and a name
 // only if it is safe in a path, an argument or a log.
 Result<> validate_vm_name(std::string_view name);

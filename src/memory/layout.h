@@ -10,15 +10,6 @@
 
 namespace pageferry {
 
-// A run of bytes inside one region of guest memory.
-struct Extent {
-  size_t region = 0;
-  uint64_t offset = 0;
-  uint64_t bytes = 0;
-
-  bool operator==(const Extent&) const = default;
-};
-
 // A byte of guest memory that a thread of the VMM waits for.
 struct Fault {
   size_t region = 0;

@@ -1,0 +1,175 @@
+#include "agent/agent.h"
+
+#include <algorithm>
+#include <map>
+
+#include "agent/outgoing.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+using enum Error::Kind;
+
+Result<Record> record_for(const v1::MigrateRequest& request) {
+  auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
+  uint32_t bulk_port = request.bulk_port() != 0 ? request.bulk_port() : port + 1U;
+  if (bulk_port > UINT16_MAX) return fail(kInvalid, "the bulk port {} is out of range", bulk_port);
+  std::string peer = request.destination_name().empty() ? address : request.destination_name();
+  if (std::max(address.size(), peer.size()) > kMaxHostBytes) {
+    return fail(kInvalid, "a host's name has at most {} letters", kMaxHostBytes);
+  }
+  return Record{
+      .role = Role::kSource,
+      .id = draw_random<MigrationId>(),
+      .peer = std::string_view(peer),
+      .address = std::string_view(address),
+      .urgent_port = port,
+      .bulk_port = static_cast<uint16_t>(bulk_port),
+      .key = draw_random<FingerprintKey>(),
+      .fixed_passes = request.has_precopy_passes() ? int64_t{request.precopy_passes()} : -1};
+}
+
+bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }
+
+}  // namespace
+
+Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
+  std::optional<TlsContext> tls;
+  if (config.tls)
+    tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key));
+  UnixListener vmm_listener =
+      PF_TRY(UnixListener::open(config.local.vmm_socket, SOCK_SEQPACKET, config.local.vmm_users));
+
+  std::unique_ptr<Agent> agent(new Agent(config, std::move(tls), std::move(vmm_listener)));
+  agent->reception_ =
+      PF_TRY(Reception::open(agent->host_, std::bind_front(&Agent::route, agent.get())));
+  agent->vmm_acceptor_ = std::jthread(&Agent::accept_vmms, agent.get());
+  return agent;
+}
+
+Agent::~Agent() {
+  reception_.reset();
+  stop_.ring();
+  vmm_acceptor_ = {};
+  {
+    std::scoped_lock lock(mutex_);
+    stopping_ = true;
+    for (const auto& migration : migrations_) migration->stop();
+  }
+  // Only then the VMMs, or a migration would take its VMM for dead.
+  migration_threads_.wait();
+  host_.vms.close_all();
+  vmm_threads_.wait();
+}
+
+Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
+  PF_TRY(validate_vm_name(request.vm()));
+  Record record = PF_TRY(record_for(request));
+  PF_TRY(check_room(Role::kSource));
+  Vm vm = PF_TRY(host_.vms.claim_leaving(request.vm()));
+  Result<std::unique_ptr<LedgerFile>> file = LedgerFile::create(vm->memory().shapes(), record);
+  if (!file) {
+    host_.vms.set_state(vm, v1::Vm::STATE_RUNNING);
+    return std::unexpected(file.error());
+  }
+  // From here on the migration outlives this agent.
+  vm->begin((*file)->fd(), {}, [](const Result<>&) {});
+  auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);
+  run(migration);
+  return migration->status();
+}
+
+std::vector<v1::Migration> Agent::migrations() {
+  // In this order, one that ends meanwhile is in at least one of the two lists.
+  std::map<std::string, v1::Migration> by_id;
+  for (const auto& migration : under_way()) {
+    v1::Migration status = migration->status();
+    by_id[status.id()] = status;
+  }
+  for (v1::Migration& past : host_.history->all()) {
+    if (!has_ended(past))
+      past.set_waiting_for("its VMM to attach again; if that has exited, abandon it");
+    auto [entry, is_new] = by_id.try_emplace(past.id(), past);
+    if (has_ended(past) && has_ended(entry->second)) entry->second = past;
+  }
+  std::vector<v1::Migration> all;
+  for (auto& [id, migration] : by_id) all.push_back(std::move(migration));
+  std::ranges::stable_sort(all, {}, &v1::Migration::started_unix_ms);
+  return all;
+}
+
+Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
+  for (const auto& migration : under_way()) {
+    v1::Migration status = migration->status();
+    if (!has_ended(status) && (status.id() == id_or_vm || status.vm() == id_or_vm)) return status;
+  }
+  std::vector<v1::Migration> all = migrations();
+  auto latest = std::find_if(all.rbegin(), all.rend(), [&](const v1::Migration& migration) {
+    return migration.id() == id_or_vm || migration.vm() == id_or_vm;
+  });
+  if (latest != all.rend()) return *latest;
+  return fail(kNotFound, "this host knows of no such migration or VM; see `pageferry list`");
+}
+
+Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
+  return order(id_or_vm, &Migration::cancel);
+}
+
+Result<v1::Migration> Agent::switch_over(std::string_view id_or_vm) {
+  return order(id_or_vm, &Migration::switch_over);
+}
+
+Result<v1::Migration> Agent::abandon(std::string_view id_or_vm) {
+  return order(id_or_vm, &Migration::abandon);
+}
+
+Result<v1::Migration> Agent::order(std::string_view id_or_vm, Result<> (Migration::*command)()) {
+  v1::Migration known = PF_TRY(status(id_or_vm));
+  for (const auto& migration : under_way()) {
+    if (to_string(migration->record().id) != known.id()) continue;
+    PF_TRY(((*migration).*command)());
+    return migration->status();
+  }
+
+  known = PF_TRY(status(known.id()));
+  if (command == &Migration::cancel && known.outcome() == v1::OUTCOME_CANCELLED) return known;
+  if (has_ended(known)) return fail(kRefused, "the migration has already ended");
+  // The disk may be out of date, so without the ledger we cannot tell who owns the VM.
+  if (command != &Migration::abandon) {
+    return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
+  }
+  known.set_phase(v1::PHASE_ENDED);
+  known.set_outcome(v1::OUTCOME_LOST);
+  known.set_reason("abandoned by an operator after its VMM had gone");
+  known.clear_waiting_for();
+  PF_TRY(host_.history->save(known));
+  return known;
+}
+
+void Agent::run(std::shared_ptr<Migration> migration) {
+  std::scoped_lock lock(mutex_);
+  if (stopping_) return;
+  migrations_.push_back(migration);
+  migration_threads_.spawn([this, migration = std::move(migration)] {
+    migration->run();
+    std::scoped_lock end_lock(mutex_);
+    std::erase(migrations_, migration);
+  });
+}
+
+Agent::Migrations Agent::under_way() {
+  std::scoped_lock lock(mutex_);
+  return migrations_;
+}
+
+Result<> Agent::check_room(Role role) {
+  size_t count = std::ranges::count_if(under_way(), [&](const auto& migration) {
+    Record record = migration->record();
+    return record.role == role && (role == Role::kDestination || !has_ended(record.stage));
+  });
+  if (count < kMaxMigrations) return {};
+  return fail(kRefused, "{} migrations are under way already; try again later", count);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "agent/control.h"
+#include "agent/host.h"
+#include "agent/migration.h"
+#include "agent/reception.h"
+#include "os/unix_listener.h"
+
+namespace pageferry {
+
+// The daemon of one host. It joins VMMs, peers and operators to the migrations that they speak of.
+class Agent : public Control {
+ public:
+  static Result<std::unique_ptr<Agent>> start(const Config& config);
+  // Leaves every migration as it stands, for the next agent to pick up.
+  ~Agent() override;
+
+  Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
+  Result<v1::Migration> status(std::string_view id_or_vm) override;
+  Result<v1::Migration> cancel(std::string_view id_or_vm) override;
+  Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
+  Result<v1::Migration> abandon(std::string_view id_or_vm) override;
+  std::vector<v1::Migration> migrations() override;
+  std::vector<v1::Vm> vms() override { return host_.vms.list(); }
+
+ private:
+  using Migrations = std::vector<std::shared_ptr<Migration>>;
+
+  Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmm_listener)
+      : host_(config, std::move(tls)), vmm_listener_(std::move(vmm_listener)) {}
+
+  // agent_vmms.cc
+  void accept_vmms();
+  void serve_vmm(Fd socket);
+  Result<> attach(const Vm& vm);
+
+  // agent_peers.cc
+  std::optional<wire::Frame> route(Greeted& greeted);
+  Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
+                                                    std::string_view peer);
+
+  // agent.cc
+  void run(std::shared_ptr<Migration> migration);
+  Migrations under_way();
+  Result<> check_room(Role role);
+  Result<v1::Migration> order(std::string_view id_or_vm, Result<> (Migration::*command)());
+
+  Host host_;
+  const UnixListener vmm_listener_;
+
+  std::mutex mutex_;
+  Migrations migrations_;
+  bool stopping_ = false;
+
+  Doorbell stop_;
+  ThreadGroup migration_threads_;
+  ThreadGroup vmm_threads_;
+  std::jthread vmm_acceptor_;
+  std::unique_ptr<Reception> reception_;
+};
+
+}  // namespace pageferry

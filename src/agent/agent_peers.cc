@@ -1,0 +1,72 @@
+// How the agent finds the migration that a peer's connection belongs to.
+
+#include "agent/agent.h"
+#include "agent/incoming.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+wire::Frame reject(bool for_good, std::string_view reason) {
+  return wire::Reject{for_good, reason};
+}
+
+}  // namespace
+
+std::optional<wire::Frame> Agent::route(Greeted& greeted) {
+  const wire::Hello& hello = greeted.hello;
+  if (hello.oldest_version > wire::kVersion || hello.version < wire::kOldestVersion) {
+    return reject(true, fmt::format("that agent speaks versions {} to {} of the protocol, and this "
+                                    "one {} to {}; upgrade the older",
+                                    wire::kOldestVersion, wire::kVersion, hello.oldest_version,
+                                    hello.version));
+  }
+  std::string peer = greeted.connection->peer();
+  // To any other peer, a migration looks just like one that we have never heard of.
+  auto is_meant = [&](std::string_view its_peer, Berth berth) {
+    return its_peer == peer && (hello.berth == Berth{} || hello.berth == berth);
+  };
+  auto hand_to = [&](Migration& migration) {
+    static_cast<Incoming&>(migration).adopt(std::move(greeted));
+    return std::nullopt;
+  };
+
+  bool id_is_taken = false;
+  for (const auto& migration : under_way()) {
+    Record record = migration->record();
+    if (record.id != hello.id) continue;
+    if (record.role == Role::kSource) return reject(true, "that is this very host; name another");
+    if (is_meant(record.peer.view(), record.berth)) return hand_to(*migration);
+    id_is_taken = true;
+  }
+
+  // An ending stays true however old the disk is. Anything else on it may be out of date.
+  if (std::optional<v1::Migration> past = host_.history->find(to_string(hello.id))) {
+    bool ours = past->role() == v1::ROLE_DESTINATION && is_meant(past->peer(), {past->berth()});
+    if (ours && past->phase() == v1::PHASE_ENDED) return last_word(*past);
+    id_is_taken = true;
+  }
+  if (id_is_taken || !hello.may_begin) {
+    return reject(false, "its agent has no record of this migration's VMM");
+  }
+
+  Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
+  if (!migration) return reject(false, migration.error().message);
+  return hand_to(**migration);
+}
+
+Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
+                                                         std::string_view peer) {
+  PF_TRY(check_room(Role::kDestination));
+  Record record{.role = Role::kDestination,
+                .id = hello.id,
+                .berth = {draw_random<uint64_t>() | 1},
+                .peer = peer};
+  auto file = PF_TRY(LedgerFile::create(hello.shapes, record));
+  auto migration =
+      std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);
+  run(migration);
+  return migration;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,75 @@
+// How the agent takes in VMMs, and picks up the migrations that their ledgers tell of.
+
+#include "agent/agent.h"
+#include "agent/incoming.h"
+#include "agent/outgoing.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kAttachTime = 2s;
+
+}  // namespace
+
+void Agent::accept_vmms() {
+  for (;;) {
+    pollfd events[] = {{stop_.fd(), POLLIN}, {vmm_listener_.fd(), POLLIN}};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+
+    Result<Fd> socket = vmm_listener_.accept();
+    if (!socket) {
+      log::warn("turned a VMM away", {{"error", socket.error().message}});
+      std::this_thread::sleep_for(10ms);
+    } else if (*socket && vmm_threads_.size() < kMaxVms) {
+      vmm_threads_.spawn([this, fd = *std::move(socket)]() mutable { serve_vmm(std::move(fd)); });
+    }
+  }
+}
+
+void Agent::serve_vmm(Fd socket) {
+  auto session = VmmSession::accept(std::move(socket), now() + kAttachTime);
+  if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
+  Vm vm = *std::move(session);
+  if (Result<> attached = attach(vm); !attached) {
+    log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", attached.error().message}});
+    return vm->refuse(attached.error().message);
+  }
+
+  log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
+  vm->serve();
+  log::info("VMM detached", {{"vm", vm->name()}, {"pid", vm->pid()}});
+  host_.vms.remove(vm);
+  for (const auto& migration : under_way()) migration->nudge();
+}
+
+Result<> Agent::attach(const Vm& vm) {
+  auto admit = [&](VmRegistry::State state) -> Result<> {
+    PF_TRY(host_.vms.add(vm, state));
+    // If this fails the VMM has gone, which serve() finds out too.
+    std::ignore = vm->admit();
+    return {};
+  };
+  Fd memfd = vm->take_ledger();
+  if (!memfd) return admit(vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING);
+
+  // A VMM whose ledger cannot be read is left just as it is, running or paused.
+  auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->memory().shapes()));
+  Record record = file->ledger().record();
+  for (const auto& migration : under_way()) {
+    Record other = migration->record();
+    if (other.id == record.id && other.berth == record.berth) {
+      return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
+    }
+  }
+  if (record.role == Role::kSource) {
+    PF_TRY(admit(v1::Vm::STATE_LEAVING));
+    run(std::make_shared<Outgoing>(host_, std::move(file), vm));
+  } else {
+    PF_TRY(admit(v1::Vm::STATE_ARRIVING));
+    run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
+  }
+  return {};
+}
+
+}  // namespace pageferry

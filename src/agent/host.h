@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "agent/config.h"
+#include "agent/history.h"
+#include "agent/vm_registry.h"
+#include "core/link_scheduler.h"
+#include "core/settings.h"
+#include "net/tls_context.h"
+#include "os/thread.h"
+
+namespace pageferry {
+
+// What all of an agent's migrations share.
+struct Host {
+  Host(const Config& configuration, std::optional<TlsContext> identity)
+      : config(configuration),
+        tls(std::move(identity)),
+        history(History::open(config.state_dir)),
+        link(config.link.rate, config.link.bulk_ahead) {}
+
+  Settings settings() const {
+    return {config.link.silence, config.migration.max_blackout, config.migration.peer_timeout,
+            config.migration.pause_timeout};
+  }
+  const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }
+
+  // With few cores, realtime lanes could take all of them.
+  bool realtime() const { return config.threads.realtime && usable_cores() >= 8; }
+
+  const Config config;
+  const std::optional<TlsContext> tls;
+  const Instant started = now();
+  const std::unique_ptr<History> history;
+  VmRegistry vms;
+
+  std::mutex link_mutex;  // Covers the link and every Source.
+  LinkScheduler link;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,182 @@
+#include "agent/incoming.h"
+
+#include "agent/launcher.h"
+
+namespace pageferry {
+namespace {
+
+// After a restart, VMMs take a moment to attach again.
+constexpr Duration kReattachTime = 1s;
+// The kernel zeroes about 12 GB a second on each.
+constexpr unsigned kAllocatingThreads = 4;
+
+}  // namespace
+
+Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
+    : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
+      lane_context_{host, core_, file_->layout(), vm_} {}
+
+void Incoming::run() {
+  Stage stage = core_.lock()->stage();
+  if (stage != Stage::kPreparing && !has_ended(stage)) start_serving_faults();
+  do_chores();
+  fault_bell_.ring();
+  // No lane is started once the core is stopped.
+  std::scoped_lock lock(lanes_mutex_);
+  threads_.wait();
+}
+
+Result<> Incoming::switch_over() {
+  return fail(Error::Kind::kRefused, "the source decides when to switch over; ask the agent on {}",
+              record().peer.view());
+}
+
+void Incoming::adopt(Greeted greeted) {
+  if (core_.stopped()) return;
+  std::scoped_lock lock(lanes_mutex_);
+  if (core_.stopped()) return;
+  std::unique_ptr<ReceiveLane>& lane = lanes_[greeted.hello.lane.value];
+  if (!lane) {
+    lane = std::make_unique<ReceiveLane>(lane_context_, greeted.hello.lane);
+    threads_.spawn([&lane = *lane] { lane.run(); });
+  }
+  lane->adopt(std::move(greeted));
+}
+
+void Incoming::perform(Chore chore) {
+  if (chore == Chore::kPrepare) prepare();
+  if (chore == Chore::kLoad) load();
+  if (chore == Chore::kResume) resume();
+  if (chore == Chore::kWindUp) wind_up();
+}
+
+void Incoming::prepare() {
+  std::optional<Result<>> result = vm_ ? Result<>() : find_vmm();
+  if (result && *result) {
+    uint64_t seals = file_->ledger().seals_offset();
+    result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), seals, done); });
+  }
+  if (result && *result) {
+    remember(false);
+    result = allocate();
+  }
+  if (!result) return;
+  if (*result) start_serving_faults();
+  core_.lock()->handle_prepared(*result, now());
+}
+
+std::optional<Result<>> Incoming::find_vmm() {
+  const Config::Launcher& launcher = host_.config.launcher;
+  std::span shapes = file_->layout().shapes();
+  Result<Vm> vm;
+  auto await_vmm = [&](Instant deadline, auto hopeless) {
+    auto settled = [&] {
+      vm = host_.vms.claim_arriving(vm_name_, shapes);
+      return vm || vm.error().kind != Error::Kind::kNotFound || now() >= deadline || hopeless();
+    };
+    return await(Chore::kPrepare, settled, 5ms);
+  };
+
+  if (!await_vmm(host_.started + kReattachTime, [] { return false; })) return {};
+  if (!vm && vm.error().kind == Error::Kind::kNotFound && !launcher.command.empty()) {
+    Result<Child> child = launch(launcher.command, vm_name_, host_.config.local.vmm_socket, shapes);
+    if (!child) return std::unexpected(child.error());
+    if (!await_vmm(now() + launcher.timeout, [&] { return child->failure().has_value(); }))
+      return {};
+    if (!vm && vm.error().kind == Error::Kind::kNotFound) {
+      return std::unexpected(child->failure().value_or(
+          fail("the launcher's VMM did not attach within {}; check launcher.command",
+               format_duration(launcher.timeout))
+              .error()));
+    }
+  }
+  if (!vm) return std::unexpected(vm.error());
+  vm_ = *std::move(vm);
+  return Result<>();
+}
+
+// All memory is had now, so that too little of it is a refusal and not a crash in postcopy.
+std::optional<Result<>> Incoming::allocate() {
+  const Layout& layout = file_->layout();
+  std::mutex mutex;
+  ChunkIndex next;
+  Result<> result;
+  auto take_window = [&]() -> std::optional<ChunkRange> {
+    std::scoped_lock lock(mutex);
+    if (!result || next == layout.chunk_limit()) return {};
+    ChunkRange window = layout.window(next);
+    next = window.limit;
+    return window;
+  };
+  auto end_with = [&](Result<> error) {
+    std::scoped_lock lock(mutex);
+    if (result) result = std::move(error);
+  };
+
+  ThreadGroup workers;
+  for (unsigned i = 0; i < kAllocatingThreads; ++i) {
+    workers.spawn([&] {
+      while (std::optional<ChunkRange> window = take_window()) {
+        if (Result<> had = vm_->memory().allocate(layout.extent(*window)); !had) end_with(had);
+      }
+    });
+  }
+  if (await(Chore::kPrepare, [&] { return workers.size() == 0; }, 2ms)) return result;
+  end_with(fail("overtaken"));
+  return {};
+}
+
+void Incoming::load() {
+  auto state = lane_context_.state.load();
+  auto result = ask_vmm(Chore::kLoad, [&](auto done) { vm_->load(*state, done); });
+  if (result) core_.lock()->handle_loaded(*result, now());
+}
+
+void Incoming::resume() {
+  auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
+  if (result) core_.lock()->handle_resumed(*result, now());
+}
+
+void Incoming::wind_up() {
+  bool arrived = core_.lock()->stage() == Stage::kCompleted;
+  fault_bell_.ring();
+  if (Result<> released = arrived ? vm_->faults().release() : Result<>(); !released) {
+    log::warn("cannot stop trapping", {{"vm", vm_name_}, {"error", released.error().message}});
+  }
+  // The VMM may exit when it is told, and the ledger goes with it. So the disk comes first.
+  remember(true);
+  if (vm_) {
+    vm_->end(arrived ? PAGEFERRY_ARRIVED : PAGEFERRY_DISCARDED);
+    host_.vms.set_state(vm_, arrived ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
+  }
+  core_.lock()->handle_wound_up();
+  if (vm_ && !arrived) vm_->memory().discard();
+}
+
+void Incoming::start_serving_faults() {
+  threads_.spawn([this] { serve_faults(); });
+}
+
+void Incoming::serve_faults() {
+  make_punctual("faults", host_.realtime());
+  const FaultQueue& queue = vm_->faults();
+  queue.wake_all();
+  std::array<Fault, 64> faults;
+  for (;;) {
+    pollfd events[] = {{.fd = fault_bell_.fd(), .events = POLLIN},
+                       {.fd = queue.fd(), .events = POLLIN}};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+
+    Result<size_t> count = queue.read(faults);
+    // Only a VMM that tampers with its userfaultfd gets here. Bulk still brings every page.
+    if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
+    for (Fault fault : std::span(faults).first(count.value_or(0))) {
+      PageIndex page = file_->layout().page_at(fault.region, fault.offset);
+      bool sealed = core_.lock()->handle_fault(page, now());
+      if (sealed) lane_context_.place({page, page + 1});
+    }
+  }
+}
+
+}  // namespace pageferry

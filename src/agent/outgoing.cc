@@ -1,0 +1,111 @@
+#include "agent/outgoing.h"
+
+#include <thread>
+
+namespace pageferry {
+namespace {
+
+Settings settings_for(const Host& host, const VmmSession& vm) {
+  Settings settings = host.settings();
+  // All of such a VM has to be compared after the pause, which no short blackout has time for.
+  if (vm.untracked_writes()) settings.max_blackout = {};
+  return settings;
+}
+
+}  // namespace
+
+Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
+    : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
+             settings_for(host, *vm)),
+      lane_context_{host, core_, file_->ledger(), file_->ledger().record(), vm_name_, vm} {}
+
+void Outgoing::run() {
+  std::vector<std::jthread> lanes;
+  const Config::Link& link = host_.config.link;
+  for (auto [channel, count] :
+       {std::pair(Channel::kUrgent, link.urgent_lanes), {Channel::kBulk, link.bulk_lanes}}) {
+    for (unsigned index = 0; index < count; ++index) {
+      lanes.emplace_back(
+          [this, lane = LaneId::of(channel, index)] { SendLane(lane_context_, lane).run(); });
+    }
+  }
+  do_chores();
+}
+
+void Outgoing::perform(Chore chore) {
+  if (chore == Chore::kPrepare) prepare();
+  if (chore == Chore::kScan) scan();
+  if (chore == Chore::kPause) pause();
+  if (chore == Chore::kResume) resume();
+  if (chore == Chore::kWindUp) wind_up();
+}
+
+void Outgoing::prepare() {
+  remember(false);
+  std::optional<Result<>> result = vm_->writes().start();
+  if (*result) {
+    result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
+  }
+  const Layout& layout = file_->layout();
+  for (ChunkIndex chunk; result && *result && chunk < layout.chunk_limit();) {
+    if (!await(Chore::kPrepare, [] { return true; })) return;
+    ChunkRange window = layout.window(chunk);
+    result = vm_->memory().prefault(layout.extent(window));
+    chunk = window.limit;
+  }
+  if (result) core_.lock()->handle_prepared(*result, now());
+}
+
+void Outgoing::scan() {
+  std::optional<Scan> scan = core_.lock()->next_scan();
+  if (!scan) return;
+  Extent pages = file_->layout().extent(scan->chunks);
+  std::vector<Extent> found;
+  auto collect = [&](Extent extent) { found.push_back(extent); };
+
+  Result<> scanned;
+  if (!scan->last) {
+    scanned = vm_->writes().protect(pages, collect);
+  } else if (!vm_->untracked_writes()) {
+    scanned = vm_->writes().unwritten(pages, collect);
+  }
+  Result<std::span<const Extent>> result = found;
+  if (!scanned) result = std::unexpected(scanned.error());
+  core_.lock()->handle_scanned(*scan, result, now());
+}
+
+void Outgoing::pause() {
+  auto state =
+      ask_vmm<std::vector<std::byte>>(Chore::kPause, [&](auto saved) { vm_->pause(saved); });
+  if (!state) return;
+  if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
+  lane_context_.state = std::move(**state);
+  core_.lock()->handle_paused(lane_context_.state.size(), now());
+}
+
+void Outgoing::resume() {
+  auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
+  if (result) core_.lock()->handle_resumed(*result);
+}
+
+void Outgoing::wind_up() {
+  Stage ending = core_.lock()->stage();
+  bool stays = stays_at_source(ending);
+  if (Result<> stopped = stays ? vm_->writes().stop() : Result<>(); !stopped && vm_->alive()) {
+    log::warn("cannot stop tracking writes",
+              {{"vm", vm_name_}, {"error", stopped.error().message}});
+  }
+  vm_->end(stays                         ? PAGEFERRY_STAYED
+           : ending == Stage::kCompleted ? PAGEFERRY_MOVED
+                                         : PAGEFERRY_DISCARDED);
+  host_.vms.set_state(vm_, stays ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
+  remember(true);
+  core_.lock()->handle_wound_up();
+
+  // Telling the destination may take long, and must not keep the VM's memory alive.
+  lane_context_.vm.store(nullptr);
+  vm_.reset();
+  file_->drop_fingerprints();
+}
+
+}  // namespace pageferry

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "agent/migration.h"
+#include "agent/send_lane.h"
+#include "core/source.h"
+
+namespace pageferry {
+
+// A VM that is leaving this host.
+class Outgoing : public Driver<Source> {
+ public:
+  Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm);
+
+  void run() override;
+  Result<> switch_over() override { return core_.lock()->switch_over(now()); }
+
+ private:
+  void perform(Chore chore) override;
+  void prepare();
+  void scan();
+  void pause();
+  void resume();
+  void wind_up();
+
+  SendLane::Context lane_context_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,124 @@
+#include "agent/status.h"
+
+#include "agent/log.h"
+#include "agent/printable.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kRateWindow = 200ms;
+
+constexpr std::pair<Stage, v1::Outcome> kEndings[] = {{Stage::kCompleted, v1::OUTCOME_COMPLETED},
+                                                      {Stage::kCancelled, v1::OUTCOME_CANCELLED},
+                                                      {Stage::kFailed, v1::OUTCOME_FAILED},
+                                                      {Stage::kLost, v1::OUTCOME_LOST}};
+
+double to_ms(Duration time) { return to_seconds(time) * 1e3; }
+
+v1::Phase phase_of(const Summary& summary) {
+  const Record& record = summary.record;
+  if (summary.wound_up) return v1::PHASE_ENDED;
+  if (record.handed_over != kNever) return v1::PHASE_POSTCOPY;
+  if (record.paused != kNever) return v1::PHASE_HANDOVER;
+  return record.stage == Stage::kPreparing ? v1::PHASE_PREPARE : v1::PHASE_PRECOPY;
+}
+
+void write_times(const Summary& summary, Instant now, v1::Migration& status) {
+  const Record& record = summary.record;
+  Instant end = std::min(record.ended, now);
+  Instant paused = std::min(record.paused, end);
+  // A restarted agent no longer knows just when the VM resumed.
+  Instant resumed = std::min(summary.resumed == kNever ? record.handed_over : summary.resumed, end);
+  status.set_precopy_s(to_seconds(paused - record.started));
+  status.set_blackout_ms(to_ms(resumed - paused));
+  status.set_postcopy_s(record.needed_postcopy != 0 ? to_seconds(end - resumed) : 0);
+  status.set_total_s(to_seconds(end - record.started));
+}
+
+}  // namespace
+
+std::string to_string(MigrationId id) { return fmt::format("{:016x}", id.value); }
+
+StatusWriter::StatusWriter(std::string vm, uint64_t memory_bytes, bool tls) {
+  fixed_.set_vm(std::move(vm));
+  fixed_.set_memory_bytes(memory_bytes);
+  fixed_.set_tls(tls);
+}
+
+v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
+  const Record& record = summary.record;
+  v1::Migration status = fixed_;
+  status.set_id(to_string(record.id));
+  status.set_berth(record.berth.value);
+  status.set_role(record.role == Role::kSource ? v1::ROLE_SOURCE : v1::ROLE_DESTINATION);
+  status.set_peer(std::string(record.peer.view()));
+  status.set_started_unix_ms(record.started_unix_ms);
+
+  status.set_phase(phase_of(summary));
+  for (auto [stage, outcome] : kEndings) {
+    if (summary.wound_up && record.stage == stage) status.set_outcome(outcome);
+  }
+  status.set_reason(std::string(record.reason.view()));
+  status.set_waiting_for(summary.waiting_for);
+
+  progress_ = std::clamp(summary.progress.millionths / 1e6, progress_, 1.0);
+  status.set_progress(progress_);
+  status.set_passes(summary.progress.passes);
+  status.set_remaining_bytes(summary.progress.remaining_bytes);
+  status.set_transferred_bytes(summary.transferred_bytes);
+  write_times(summary, now, status);
+  write_rate(summary, now, status);
+
+  v1::FaultTimes& faults = *status.mutable_faults();
+  faults.set_count(summary.faults.count);
+  faults.set_p50_ms(to_ms(summary.faults.p50));
+  faults.set_p99_ms(to_ms(summary.faults.p99));
+  faults.set_max_ms(to_ms(summary.faults.max));
+  status.set_reconnects(summary.reconnects);
+  status.set_placed_twice(summary.placed_twice);
+  return printable(std::move(status));
+}
+
+void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration& status) {
+  auto rate_of = [](uint64_t bytes, Duration time) {
+    return Rate{static_cast<double>(bytes) / to_seconds(std::max(time, Duration(1)))};
+  };
+  const Record& record = summary.record;
+  if (has_ended(record.stage)) {
+    rate_ = rate_of(summary.transferred_bytes, record.ended - record.started);
+  } else if (Instant since = std::max(sampled_at_, record.started); now - since >= kRateWindow) {
+    rate_ = rate_of(summary.transferred_bytes - sampled_bytes_, now - since);
+    sampled_at_ = now;
+    sampled_bytes_ = summary.transferred_bytes;
+  }
+  status.set_rate_gbit(rate_.as_gbit());
+  if (!has_ended(record.stage) && rate_.bytes_per_second > 0) {
+    status.set_time_left_s(static_cast<double>(status.remaining_bytes()) / rate_.bytes_per_second);
+  }
+}
+
+void log_status(std::string_view event, const v1::Migration& status) {
+  log::info(event, {{"id", status.id()},
+                    {"vm", status.vm()},
+                    {"role", v1::Role_Name(status.role())},
+                    {"peer", status.peer()},
+                    {"phase", v1::Phase_Name(status.phase())},
+                    {"outcome", v1::Outcome_Name(status.outcome())},
+                    {"reason", status.reason()},
+                    {"passes", status.passes()},
+                    {"total_s", status.total_s()},
+                    {"fault_p99_ms", status.faults().p99_ms()}});
+}
+
+wire::Status last_word(const v1::Migration& ended) {
+  wire::Status status{.berth = {ended.berth()}, .reason = std::string_view(ended.reason())};
+  for (auto [stage, outcome] : kEndings) {
+    if (ended.outcome() == outcome) status.stage = stage;
+  }
+  const v1::FaultTimes& faults = ended.faults();
+  status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),
+                   from_seconds(faults.p99_ms() / 1e3), from_seconds(faults.max_ms() / 1e3)};
+  return status;
+}
+
+}  // namespace pageferry

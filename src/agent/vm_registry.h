@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "pageferry/v1/agent.pb.h"
+#include "vmm/session.h"
+
+namespace pageferry {
+
+using Vm = std::shared_ptr<VmmSession>;
+
+// The VMMs that are attached, and which of them a migration may take. Any thread may use it.
+class VmRegistry {
+ public:
+  using State = v1::Vm::State;
+
+  // Refuses a second running VM of one name, and a second VMM that waits for one.
+  Result<> add(Vm vm, State state);
+  void set_state(const Vm& vm, State state);
+  void remove(const Vm& vm);
+
+  // Each gives the VM to one migration only, which later sets its state again.
+  Result<Vm> claim_leaving(std::string_view name);
+  Result<Vm> claim_arriving(std::string_view name, std::span<const RegionShape> shapes);
+
+  std::vector<v1::Vm> list() const;
+  void close_all();
+
+ private:
+  struct Entry {
+    Vm vm;
+    State state;
+  };
+
+  Entry* find(std::string_view name, std::initializer_list<State> states);
+
+  mutable std::mutex mutex_;
+  std::vector<Entry> entries_;
+  bool closed_ = false;
+};
+
+}  // namespace pageferry

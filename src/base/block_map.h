@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include "base/check.h"
+#include "base/ids.h"
+
+namespace pageferry {
+
+// One bit for each block of a VM, in memory that somebody else owns.
+class BlockMap {
+ public:
+  BlockMap() = default;
+  explicit BlockMap(std::span<BlockMask> masks) : masks_(masks) {}
+
+  BlockMask& operator[](ChunkIndex chunk) const {
+    PF_CHECK(chunk.value < masks_.size());
+    return masks_[chunk.value];
+  }
+
+  // How much memory the bits that are set stand for. It reads the whole map.
+  uint64_t bytes() const {
+    uint64_t total = 0;
+    for (BlockMask mask : masks_) total += bytes_of(mask);
+    return total;
+  }
+
+ private:
+  std::span<BlockMask> masks_;
+};
+
+// Neighbouring blocks of one chunk.
+struct BlockRun {
+  unsigned first = 0;
+  unsigned count = 0;
+
+  uint64_t offset() const { return first * kBlockBytes; }
+  uint64_t bytes() const { return count * kBlockBytes; }
+  BlockMask mask() const { return first_blocks(count) << first; }
+};
+
+// `blocks` is not empty.
+inline BlockRun first_run(BlockMask blocks) {
+  unsigned first = std::countr_zero(blocks);
+  return {first, static_cast<unsigned>(std::countr_one(blocks >> first))};
+}
+
+}  // namespace pageferry

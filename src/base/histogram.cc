@@ -1,0 +1,29 @@
+#include "base/histogram.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace pageferry {
+
+void Histogram::add(Duration time) {
+  uint64_t ticks = std::max<int64_t>(time.count(), 1 << kStepBits);
+  unsigned shift = std::bit_width(ticks) - kStepBits - 1;
+  ++buckets_[(shift << kStepBits) + (ticks >> shift) - (1 << kStepBits)];
+  ++count_;
+  max_ = std::max(max_, time);
+}
+
+Duration Histogram::quantile(double share) const {
+  auto rank = static_cast<uint64_t>(std::ceil(share * static_cast<double>(count_)));
+  uint64_t seen = 0;
+  for (uint64_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    seen += buckets_[bucket];
+    if (seen < rank) continue;
+    uint64_t step = bucket % (1 << kStepBits) + (1 << kStepBits);
+    return std::min(max_, Duration(((step + 1) << (bucket >> kStepBits)) - 1));
+  }
+  return max_;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,94 @@
+#include "core/demand.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// A page with one waiter is due this many of its own wire times after it was asked for. That is
+// also about how many places a page with many waiters can jump.
+constexpr int kLeeway = 32;
+
+// After this many bytes of smaller pages, a larger one that they overtook sends a chunk.
+constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
+
+}  // namespace
+
+Demand::Demand(Stock& stock) : stock_(stock) { pages_.reserve(kMaxRequests); }
+
+void Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
+  Duration leeway = link.time_for(footprint.bytes()) * kLeeway / waiters;
+  for (Page& page : pages_) {
+    if (!page.footprint.overlaps(footprint.chunks.first, footprint.mask)) continue;
+    page.due = std::min(page.due, page.asked + leeway);
+    return;
+  }
+  // A request that finds no room is not lost: bulk brings every page.
+  if (pages_.size() == kMaxRequests || stock_.is_settled(footprint)) return;
+  pages_.push_back({footprint, footprint.chunks.first, now, now + leeway});
+}
+
+bool Demand::is_open() const { return std::ranges::any_of(pages_, &Page::is_open); }
+
+std::optional<Piece> Demand::take() {
+  while (Page* page = choose()) {
+    if (std::optional<Piece> piece = take_from(*page)) return piece;
+    if (stock_.is_settled(page->footprint)) pages_.erase(pages_.begin() + (page - pages_.data()));
+  }
+  return {};
+}
+
+bool Demand::wants(const Piece& piece) const {
+  return std::ranges::any_of(
+      pages_, [&](const Page& page) { return page.footprint.overlaps(piece.chunk, piece.blocks); });
+}
+
+void Demand::handle_delivered(const Piece& piece) {
+  std::erase_if(pages_, [&](const Page& page) {
+    return !page.is_open() && page.footprint.overlaps(piece.chunk, piece.blocks) &&
+           stock_.is_settled(page.footprint);
+  });
+}
+
+void Demand::handle_released(const Piece& piece) {
+  for (Page& page : pages_) {
+    if (page.footprint.overlaps(piece.chunk, piece.blocks)) {
+      page.next = std::min(page.next, piece.chunk);
+    }
+  }
+}
+
+Demand::Page* Demand::choose() {
+  auto rank = [](const Page& page) { return std::pair(!page.begun, page.due); };
+  Page* smallest = nullptr;  // The first in rank of the smallest pages,
+  Page* largest = nullptr;   // and of the larger ones, which take turns by when they are due.
+  for (Page& page : pages_) {
+    if (!page.is_open()) continue;
+    if (smallest == nullptr || std::pair(page.footprint.bytes(), rank(page)) <
+                                   std::pair(smallest->footprint.bytes(), rank(*smallest))) {
+      smallest = &page;
+    }
+  }
+  if (overtaking_bytes_ < kOvertakingBytes) return smallest;
+
+  overtaking_bytes_ = 0;
+  for (Page& page : pages_) {
+    if (!page.is_open() || page.footprint.bytes() == smallest->footprint.bytes()) continue;
+    if (largest == nullptr || page.due < largest->due) largest = &page;
+  }
+  return largest != nullptr ? largest : smallest;
+}
+
+std::optional<Piece> Demand::take_from(Page& page) {
+  for (; page.is_open(); ++page.next) {
+    std::optional<Piece> piece = stock_.take(page.next, page.footprint.mask);
+    if (!piece) continue;
+    ++page.next;
+    page.begun = true;
+    overtaking_bytes_ += bytes_of(piece->blocks);
+    return piece;
+  }
+  return {};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,259 @@
+#include "core/destination.h"
+
+namespace pageferry {
+
+using enum Stage;
+using Error::Kind::kRefused;
+
+Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
+    : ledger_(ledger), settings_(settings), links_(settings, now), receiver_(ledger) {
+  if (stage() != kPreparing) mapped_.resize(ledger.layout().page_limit().value);
+}
+
+Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
+  if (hello.epoch < epoch_) return fail("a connection is from a source agent that has died");
+  if (std::exchange(epoch_, hello.epoch) < hello.epoch) {
+    for (LaneId lane : links_.up()) drop(lane, now);
+  }
+  links_.handle_up(hello.lane);
+  faults_.handle_lane_up(hello.lane);
+  lanes_[hello.lane.value] = {};
+  return {};
+}
+
+void Destination::handle_lane_down(LaneId lane, Instant now) {
+  end_write(lane);
+  drop(lane, now);
+}
+
+void Destination::drop(LaneId lane, Instant now) {
+  receiver_.revoke(lane);
+  links_.handle_down(lane, now);
+  // Another lane may have to lead with the requests now.
+  wakeups_.everyone();
+}
+
+DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
+  if (!links_.up().contains(lane)) return HangUp{};
+  // An ending is told only once this host has dealt with it, and has it on disk.
+  Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
+  if (links_.take_status_turn(lane, told, now)) {
+    const Record& record = ledger_.record();
+    return wire::Status{told, record.berth, record.reason, {}, faults_.times()};
+  }
+  if (wound_up_) return HangUp{};
+  if (receiver_.frozen()) {
+    if (std::optional<wire::Request> request = faults_.poll(lane)) return *request;
+  }
+  if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
+  return Wait{links_.next_heartbeat(lane)};
+}
+
+Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now) {
+  if (!links_.up().contains(lane)) return fail("a newer source agent has taken over");
+  if (const auto* status = std::get_if<wire::Status>(&frame)) return handle_status(*status, now);
+
+  const auto* chunk = std::get_if<wire::Chunk>(&frame);
+  bool cargo = chunk != nullptr || std::holds_alternative<wire::Keep>(frame) ||
+               std::holds_alternative<wire::State>(frame);
+  if (!cargo || stage() == kPreparing) return fail("the source sent a frame that is out of place");
+
+  lanes_[lane.value].arrival = now;
+  received_bytes_ += wire::link_bytes(frame);
+  // With no claim, the payload of a frame that comes after the end is read and dropped.
+  if (chunk == nullptr || has_ended(stage())) return {};
+  return receiver_.begin_chunk(lane, *chunk);
+}
+
+void Destination::end_write(LaneId lane) {
+  receiver_.end_write(lane);
+  wakeups_.chores |= has_ended(stage());
+}
+
+Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
+                                   std::vector<PageRange>& sealed, Instant now) {
+  sealed.clear();
+  if (!links_.up().contains(lane)) return fail("a newer source agent has taken over");
+  if (has_ended(stage())) return {};
+
+  Sequence sequence;
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
+    sequence = chunk->sequence;
+    receiver_.finish_chunk(lane, sealed);
+  } else if (const auto* keep = std::get_if<wire::Keep>(&frame)) {
+    sequence = keep->sequence;
+    PF_TRY(receiver_.keep(*keep, sealed));
+  } else if (const auto* state = std::get_if<wire::State>(&frame)) {
+    sequence = state->sequence;
+    receiver_.freeze();
+    has_state_ = true;
+    ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
+    wakeups_.chores = true;
+  } else {
+    return {};
+  }
+  lanes_[lane.value].ack = wire::Ack{sequence, lanes_[lane.value].arrival};
+  placing_ += sealed.size();
+  return {};
+}
+
+Result<> Destination::handle_status(const wire::Status& status, Instant now) {
+  if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
+  if (has_ended(stage())) return {};
+
+  bool owner = stage() == kHandedOver;
+  if (status.stage == kCompleted || (status.stage == kHandedOver && stage() < kPaused) ||
+      (stays_at_source(status.stage) && owner)) {
+    return fail("the source is in a stage that is out of place");
+  }
+  if (status.stage == kHandedOver && !owner) {
+    ledger_.update([&](Record& r) { r.needed_postcopy = receiver_.missing_bytes() > 0 ? 1 : 0; });
+    advance(kHandedOver, now);
+  } else if (status.stage == kLost && owner) {
+    source_lost_ = status.reason;
+  } else if (has_ended(status.stage)) {
+    advance(status.stage, now, fmt::format("{}: {}", peer(), status.reason.view()));
+  }
+  return {};
+}
+
+bool Destination::handle_fault(PageIndex page, Instant now) {
+  if (has_ended(stage())) return false;
+  if (ledger_.is_sealed(page)) {
+    ++placing_;
+    return true;
+  }
+  faults_.add(page, now);
+  if (!links_.up().empty()) wakeups_.lanes.add(*links_.up());
+  return false;
+}
+
+void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
+  faults_.handle_placed(pages, now);
+  for (PageIndex page = pages.first; mapped && page < pages.limit; ++page) {
+    placed_twice_ += mapped_[page.value] ? 1 : 0;
+    mapped_[page.value] = true;
+  }
+  --placing_;
+  wakeups_.chores |= has_ended(stage());
+  step(now);
+}
+
+Chore Destination::next_chore() const {
+  if (has_ended(stage())) {
+    bool quiet = !receiver_.is_writing() && placing_ == 0;
+    return quiet && !wound_up_ ? Chore::kWindUp : Chore::kNone;
+  }
+  if (stage() == kPreparing) return Chore::kPrepare;
+  if (stage() == kCopying && has_state_) return Chore::kLoad;
+  if (stage() == kHandedOver && resumed_ == kNever) return Chore::kResume;
+  return Chore::kNone;
+}
+
+void Destination::handle_prepared(const Result<>& result, Instant now) {
+  if (stage() != kPreparing) return;
+  if (!result) return give_up(result.error().message, now);
+  mapped_.resize(ledger_.layout().page_limit().value);
+  advance(kCopying, now);
+}
+
+void Destination::handle_loaded(const Result<>& result, Instant now) {
+  if (stage() != kCopying) return;
+  if (!result) return give_up(result.error().message, now);
+  advance(kPaused, now);
+}
+
+void Destination::handle_resumed(const Result<>& result, Instant now) {
+  if (!result) return give_up(result.error().message, now);
+  resumed_ = now;
+  step(now);
+}
+
+void Destination::handle_wound_up() {
+  wound_up_ = true;
+  wakeups_.everyone();
+}
+
+void Destination::handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
+
+void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was cut short", now); }
+
+Instant Destination::handle_time(Instant now) {
+  if (stage() >= kPaused || !links_.up().empty()) return kNever;
+  // The source gives up first, so that it is the one to say why.
+  Instant deadline = links_.degraded_since() + 2 * settings_.peer_timeout;
+  if (now < deadline) return deadline;
+  give_up(fmt::format("gave up waiting for {}", waiting_for(now)), now);
+  return kNever;
+}
+
+void Destination::step(Instant now) {
+  if (stage() == kHandedOver && resumed_ != kNever && receiver_.missing_bytes() == 0 &&
+      placing_ == 0) {
+    advance(kCompleted, now);
+  }
+}
+
+void Destination::advance(Stage stage, Instant now, std::string_view reason) {
+  ledger_.advance(stage, now, reason);
+  if (has_ended(stage)) {
+    for (LaneId lane : links_.up()) receiver_.revoke(lane);
+  }
+  wakeups_.everyone();
+}
+
+void Destination::give_up(std::string_view reason, Instant now) {
+  if (!has_ended(stage())) advance(stage() == kHandedOver ? kLost : kFailed, now, reason);
+}
+
+Result<> Destination::cancel(Instant now) {
+  if (stays_at_source(stage())) return {};
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() == kHandedOver) {
+    return fail(kRefused, "too late: the VM has been handed over, and its latest writes are here");
+  }
+  advance(kCancelled, now, "cancelled by an operator at the destination");
+  return {};
+}
+
+Result<> Destination::abandon(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() < kHandedOver) {
+    return fail(kRefused, "the VM has not run here, so the source can keep it; use cancel instead");
+  }
+  if (!links_.up().empty() && !source_lost_) {
+    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
+  }
+  advance(kLost, now, "abandoned by an operator at the destination");
+  return {};
+}
+
+Summary Destination::summary(Instant now) const {
+  wire::Progress progress = progress_;
+  if (receiver_.frozen()) progress.remaining_bytes = receiver_.missing_bytes();
+  if (stage() == kCompleted) progress.millionths = 1'000'000;
+  return {.record = ledger_.record(),
+          .wound_up = wound_up_,
+          .waiting_for = waiting_for(now),
+          .progress = progress,
+          .faults = faults_.times(),
+          .resumed = resumed_,
+          .transferred_bytes = received_bytes_,
+          .reconnects = links_.reconnects(),
+          .placed_twice = placed_twice_};
+}
+
+std::string Destination::waiting_for(Instant now) const {
+  if (has_ended(stage())) return {};
+  std::string missing = format_size(receiver_.missing_bytes());
+  if (source_lost_) {
+    return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,
+                       peer(), source_lost_->view());
+  }
+  std::string outage = links_.describe_outage(peer(), now);
+  if (outage.empty() || stage() < kPaused) return outage;
+  if (stage() == kPaused) return fmt::format("{}, to say which host runs the VM", outage);
+  return fmt::format("{}, which has {} of the VM's memory", outage, missing);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "core/faults.h"
+#include "core/links.h"
+#include "core/receiver.h"
+#include "core/summary.h"
+
+namespace pageferry {
+
+// A lane's next step at the destination.
+using DestinationStep = std::variant<Wait, HangUp, wire::Frame>;
+
+// The destination's side of one migration. core/driving.h says how to drive it.
+//
+// It runs the VM only after the source has said that it gave the VM up. Until then it may refuse
+// the VM, for good, which lets the source run it on. Once it has loaded the VM, no timeout ends it.
+class Destination {
+ public:
+  // Carries on from wherever the ledger stands.
+  Destination(Ledger& ledger, const Settings& settings, Instant now);
+
+  // Lanes. A lane's last connection is closed, and reported as down, before its next says hello. An
+  // error ends the connection.
+  Result<> handle_hello(const wire::Hello& hello, Instant now);
+  void handle_lane_down(LaneId lane, Instant now);
+  DestinationStep poll_lane(LaneId lane, Instant now);
+
+  // Each frame is begun when it has been decoded, and finished once its payload is in and checked.
+  // A chunk's payload is written between begin_write() and end_write(), in any number of goes.
+  Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
+  void end_write(LaneId lane);
+  // Fills `sealed` with runs of pages that have to be placed.
+  Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
+                        Instant now);
+
+  // Returns true if the page is sealed already. Then it only has to be placed.
+  bool handle_fault(PageIndex page, Instant now);
+  // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
+  void handle_placed(PageRange pages, bool mapped, Instant now);
+
+  // Chores.
+  Chore next_chore() const;
+  void handle_prepared(const Result<>& result, Instant now);
+  void handle_loaded(const Result<>& result, Instant now);
+  void handle_resumed(const Result<>& result, Instant now);
+  void handle_wound_up();
+  void handle_vmm_gone(Instant now);
+  void handle_memory_lost(Instant now);
+  // Returns when to call it again.
+  Instant handle_time(Instant now);
+
+  // The operator.
+  Result<> cancel(Instant now);
+  Result<> abandon(Instant now);
+  Summary summary(Instant now) const;
+
+  Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
+  Stage stage() const { return ledger_.stage(); }
+  // A source that has yet to hear the ending gets it from the host's history.
+  bool is_finished() const { return wound_up_ && links_.up().empty(); }
+
+ private:
+  struct Lane {
+    Instant arrival;  // Of the frame that has begun.
+    std::optional<wire::Ack> ack;
+  };
+
+  Result<> handle_status(const wire::Status& status, Instant now);
+  void drop(LaneId lane, Instant now);
+  void step(Instant now);
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+  void give_up(std::string_view reason, Instant now);
+  std::string waiting_for(Instant now) const;
+  std::string_view peer() const { return ledger_.record().peer.view(); }
+
+  Ledger& ledger_;
+  const Settings settings_;
+  Wakeups wakeups_;
+  Links links_;
+  Receiver receiver_;
+  Faults faults_;
+  std::array<Lane, LaneId::kCount> lanes_;
+  Epoch epoch_;
+
+  bool has_state_ = false;
+  Instant resumed_ = kNever;
+  bool wound_up_ = false;
+
+  uint64_t placing_ = 0;
+  std::vector<bool> mapped_;  // By page. It only serves to count pages that are placed twice.
+  uint64_t placed_twice_ = 0;
+  uint64_t received_bytes_ = 0;
+  wire::Progress progress_;
+  std::optional<wire::Reason> source_lost_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+// How Source and Destination are driven. Events go in by handle_*(). Each lane asks poll_lane() for
+// its next step, and one more thread asks next_chore() for everything else. A thread that was told
+// to wait is named in poll_wakeups() when it should ask again early.
+namespace pageferry {
+
+// Nothing to do until this time, unless woken or a frame arrives.
+struct Wait {
+  Instant until = kNever;
+};
+
+// Close the connection, once what was sent has left.
+struct HangUp {};
+
+// Work with the VMM or the kernel. A chore is asked for until its result is handed in, and may be
+// dropped halfway when another is asked for instead. All are safe to repeat after a restart.
+enum class Chore : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kWindUp };
+
+class LaneSet {
+ public:
+  static constexpr LaneSet all() { return LaneSet((1U << LaneId::kCount) - 1); }
+  static constexpr LaneSet of(Channel channel) {
+    return LaneSet(((1U << kMaxLanesPerChannel) - 1) << LaneId::of(channel, 0).value);
+  }
+
+  LaneSet() = default;
+
+  void add(LaneId lane) { bits_ |= 1U << lane.value; }
+  void remove(LaneId lane) { bits_ &= ~(1U << lane.value); }
+  bool contains(LaneId lane) const { return (bits_ >> lane.value & 1) != 0; }
+  bool empty() const { return bits_ == 0; }
+  LaneSet operator&(LaneSet other) const { return LaneSet(bits_ & other.bits_); }
+  LaneSet operator|(LaneSet other) const { return LaneSet(bits_ | other.bits_); }
+  bool operator==(const LaneSet&) const = default;
+
+  // A set is its own iterator. Urgent lanes come first.
+  LaneSet begin() const { return *this; }
+  static LaneSet end() { return {}; }
+  LaneId operator*() const { return {static_cast<uint8_t>(std::countr_zero(bits_))}; }
+  void operator++() { bits_ &= bits_ - 1; }
+
+ private:
+  constexpr explicit LaneSet(uint32_t bits) : bits_(bits) {}
+
+  uint32_t bits_ = 0;
+};
+
+struct Wakeups {
+  LaneSet lanes;
+  bool chores = false;
+
+  void everyone() { *this = {LaneSet::all(), true}; }
+  void add(LaneSet more) { lanes = lanes | more; }
+};
+
+}  // namespace pageferry

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/histogram.h"
+#include "core/driving.h"
+#include "wire/frames.h"
+
+namespace pageferry {
+
+// The pages that vCPUs at the destination wait for.
+//
+// Every lane asks for every one of them, whenever it next runs and again after it has reconnected.
+// So no request is lost with a lane, and none waits for a silent lane to be noticed.
+class Faults {
+ public:
+  Faults() { waiting_.reserve(kMaxRequests); }
+
+  void add(PageIndex page, Instant now);
+  void handle_placed(PageRange pages, Instant now);
+
+  void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
+  std::optional<wire::Request> poll(LaneId lane);
+
+  wire::FaultTimes times() const;
+
+ private:
+  struct Waiting {
+    wire::Request request;
+    Instant since;
+    uint64_t serial;
+  };
+
+  std::vector<Waiting> waiting_;  // By serial.
+  uint64_t serial_ = 0;
+  std::array<uint64_t, LaneId::kCount> asked_{};  // The last serial that each lane has sent.
+  Histogram times_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,120 @@
+#include "core/ledger.h"
+
+#include <atomic>
+
+namespace pageferry {
+namespace {
+
+// Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
+constexpr uint64_t kMagic = 0x31'52'45'47'44'45'4c'50;  // "PLEDGER1"
+constexpr uint64_t kHeaderBytes = 4 * kKiB;
+
+bool is_sound(const Record& record) {
+  auto is_time = [](Instant time) { return time >= Instant(); };
+  return record.role <= Role::kDestination && record.stage <= Stage::kLost &&
+         is_time(record.started) && is_time(record.paused) && is_time(record.handed_over) &&
+         is_time(record.ended);
+}
+
+}  // namespace
+
+// A record is written to the spare slot, which then becomes the current one.
+struct Ledger::Header {
+  uint64_t magic;
+  uint64_t current;
+  Record slots[2];
+};
+
+uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
+  static_assert(sizeof(Header) <= kHeaderBytes && std::is_trivially_copyable_v<Header>);
+  uint64_t map_bytes = layout.chunk_limit().value * sizeof(BlockMask);
+  if (role == Role::kDestination) {
+    return kHeaderBytes + map_bytes + divide_up(layout.page_limit().value, 64) * sizeof(uint64_t);
+  }
+  return kHeaderBytes + 2 * map_bytes +
+         layout.chunk_limit().value * kChunkBlocks * sizeof(Fingerprint);
+}
+
+Ledger::Ledger(std::span<std::byte> memory, const Layout& layout)
+    : memory_(memory), layout_(&layout), settled_(words(kHeaderBytes, chunk_count())) {}
+
+Ledger Ledger::create(std::span<std::byte> memory, const Layout& layout, const Record& record) {
+  PF_CHECK(memory.size() >= bytes_for(record.role, layout));
+  Ledger ledger(memory, layout);
+  ledger.header().magic = kMagic;
+  ledger.update([&](Record& stored) { stored = record; });
+  return ledger;
+}
+
+Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
+  if (memory.size() < bytes_for(Role::kDestination, layout)) return fail("the ledger is too short");
+  Ledger ledger(memory, layout);
+  const Header& header = ledger.header();
+  ledger.record_ = header.slots[header.current % 2];
+  if (header.magic != kMagic || !is_sound(ledger.record_) ||
+      memory.size() < bytes_for(ledger.record_.role, layout)) {
+    return fail("the ledger is damaged, or of another version");
+  }
+  return ledger;
+}
+
+void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
+  PF_CHECK(stage > record_.stage && !has_ended(record_.stage));
+  update([&](Record& record) {
+    record.stage = stage;
+    record.reason = reason;
+    if (stage == Stage::kPausing || stage == Stage::kPaused) {
+      record.paused = std::min(record.paused, now);
+    }
+    if (stage == Stage::kHandedOver) record.handed_over = now;
+    if (has_ended(stage)) record.ended = now;
+  });
+}
+
+bool Ledger::is_settled(const Footprint& page) const {
+  for (ChunkIndex chunk = page.chunks.first; chunk < page.chunks.limit; ++chunk) {
+    if ((page.mask & ~settled_[chunk]) != 0) return false;
+  }
+  return true;
+}
+
+std::span<Fingerprint, kChunkBlocks> Ledger::fingerprints(ChunkIndex chunk) const {
+  constexpr uint64_t kBytes = kChunkBlocks * sizeof(Fingerprint);
+  std::span table = words(fingerprints_offset() + chunk.value * kBytes, kBytes / sizeof(uint64_t));
+  return std::span<Fingerprint, kChunkBlocks>(reinterpret_cast<Fingerprint*>(table.data()),
+                                              kChunkBlocks);
+}
+
+uint64_t Ledger::fingerprints_offset() const {
+  return second_map_offset() + chunk_count() * sizeof(BlockMask);
+}
+
+bool Ledger::is_sealed(PageIndex page) const { return (seal_word(page) >> page.value % 64) & 1; }
+
+void Ledger::seal(PageIndex page) {
+  uint64_t& word = seal_word(page);
+  std::atomic_ref(word).store(word | uint64_t{1} << page.value % 64, std::memory_order_release);
+}
+
+void Ledger::store() {
+  uint64_t spare = header().current + 1;
+  header().slots[spare % 2] = record_;
+  std::atomic_ref(header().current).store(spare, std::memory_order_release);
+}
+
+Ledger::Header& Ledger::header() const { return *reinterpret_cast<Header*>(memory_.data()); }
+
+uint64_t Ledger::second_map_offset() const {
+  return kHeaderBytes + chunk_count() * sizeof(BlockMask);
+}
+
+std::span<uint64_t> Ledger::words(uint64_t offset, uint64_t count) const {
+  PF_CHECK(offset + count * sizeof(uint64_t) <= memory_.size());
+  return {reinterpret_cast<uint64_t*>(memory_.data() + offset), count};
+}
+
+uint64_t& Ledger::seal_word(PageIndex page) const {
+  return words(seals_offset() + page.value / 64 * sizeof(uint64_t), 1)[0];
+}
+
+}  // namespace pageferry

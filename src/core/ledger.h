@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "base/block_map.h"
+#include "base/layout.h"
+#include "wire/frames.h"
+
+namespace pageferry {
+
+using wire::Stage;
+
+enum class Role : uint8_t { kSource, kDestination };
+
+// A keyed hash of one block. It is kept at the source, and never leaves it.
+using Fingerprint = std::array<uint64_t, 2>;
+using FingerprintKey = std::array<uint64_t, 2>;
+
+// What one side knows of a migration as a whole.
+struct Record {
+  Role role = Role::kSource;
+  MigrationId id;
+  Berth berth;
+  Text<kMaxHostBytes> peer;  // The name in its certificate.
+
+  Stage stage = Stage::kPreparing;
+  wire::Reason reason;
+  int64_t started_unix_ms = 0;
+  Instant started;
+  Instant paused = kNever;
+  Instant handed_over = kNever;
+  Instant ended = kNever;
+
+  // Only a source uses the rest.
+  Text<kMaxHostBytes> address;
+  uint16_t urgent_port = 0;
+  uint16_t bulk_port = 0;
+  Epoch epoch;
+  FingerprintKey key{};
+  int64_t fixed_passes = -1;  // Negative: precopy ends when it no longer pays.
+  uint32_t passes = 0;
+  uint32_t progress_at_pause = 0;
+  uint8_t needed_postcopy = 1;
+};
+
+// All of a migration that must outlive an agent. It lies in memory that the VMM holds too, so it
+// lasts exactly as long as the copy of the VM that it speaks of, whatever happens to the disk. The
+// agent may be killed between any two stores.
+//
+// A VMM could scribble on it. That can ruin its own VM, but must never harm the agent.
+class Ledger {
+ public:
+  static uint64_t bytes_for(Role role, const Layout& layout);
+
+  // `memory` is bytes_for() zeros, aligned to 8, and outlives the ledger, as `layout` does.
+  static Ledger create(std::span<std::byte> memory, const Layout& layout, const Record& record);
+  static Result<Ledger> open(std::span<std::byte> memory, const Layout& layout);
+
+  const Layout& layout() const { return *layout_; }
+  const Record& record() const { return record_; }
+  Stage stage() const { return record_.stage; }
+
+  // Calls `change(Record&)`, and stores the result in one atomic step.
+  void update(auto change) {
+    change(record_);
+    store();
+  }
+  // Moves on to a later stage, and notes the time.
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+
+  // The blocks that are final at the destination. Nothing is ever written to them again. The source
+  // sets a bit only after the destination has.
+  BlockMap settled() const { return settled_; }
+  bool is_settled(const Footprint& page) const;
+
+  // Source: the blocks whose fingerprint describes what the destination holds now.
+  BlockMap fingerprinted() const { return BlockMap(words(second_map_offset(), chunk_count())); }
+  std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
+  // Source: nothing from here on is needed once the migration has ended.
+  uint64_t fingerprints_offset() const;
+
+  // Destination: the pages whose blocks are all settled. The VMM reads this bitmap too.
+  bool is_sealed(PageIndex page) const;
+  void seal(PageIndex page);
+  uint64_t seals_offset() const { return second_map_offset(); }
+
+ private:
+  struct Header;
+
+  Ledger(std::span<std::byte> memory, const Layout& layout);
+
+  void store();
+  Header& header() const;
+  uint64_t chunk_count() const { return layout_->chunk_limit().value; }
+  uint64_t second_map_offset() const;
+  std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
+  uint64_t& seal_word(PageIndex page) const;
+
+  std::span<std::byte> memory_;
+  const Layout* layout_;
+  BlockMap settled_;
+  Record record_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,78 @@
+#include "core/link_scheduler.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// Urgent frames may queue deeper than bulk. That keeps bulk out between them and the link busy
+// while a thread is late, and is short enough for a newer fault to be put first.
+constexpr Duration kUrgentLead = 500us;
+constexpr Duration kBulkLead = 100us;
+
+// A migration that has not been faulting may send one 2 MiB page ahead of those that have.
+constexpr int64_t kQuietCredit = 2 * kMiB;
+
+// A VM in postcopy runs slowly and depends on two hosts, so its bulk gets the larger share.
+constexpr int64_t kPrecopyCost = 4;
+
+}  // namespace
+
+LinkScheduler::LinkScheduler(Rate nominal, uint64_t bulk_bound)
+    : bulk_bound_(bulk_bound), pacer_(nominal, bulk_bound / 2) {
+  waiters_.reserve(kMaxMigrations * LaneId::kCount);
+}
+
+std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
+  auto waiter = find(bid.migration, bid.lane);
+  if (waiter == waiters_.end()) waiter = enqueue(bid);
+
+  uint64_t ahead = 0;
+  for (auto other = waiters_.begin(); other != waiter; ++other) ahead += other->bid.bytes;
+  Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
+  if (now < turn) return std::unexpected(Wait{turn});
+
+  int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
+  turn_now = std::max(turn_now, waiter->turn);
+  waiters_.erase(waiter);
+  return pacer_.send(bid.bytes, now);
+}
+
+void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
+  auto waiter = find(migration, lane);
+  if (waiter != waiters_.end()) waiters_.erase(waiter);
+}
+
+void LinkScheduler::forget(MigrationId migration) {
+  std::erase_if(waiters_, [&](const Waiter& w) { return w.bid.migration == migration; });
+  for (Fairness& fairness : fairness_) fairness.next_turn.erase(migration);
+}
+
+auto LinkScheduler::find(MigrationId migration, LaneId lane) -> std::vector<Waiter>::iterator {
+  return std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
+    return waiter.bid.migration == migration && waiter.bid.lane == lane;
+  });
+}
+
+auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
+  bool urgent = bid.priority == Priority::kUrgent;
+  Channel channel = urgent ? Channel::kUrgent : Channel::kBulk;
+  Fairness& fairness = fairness_[std::to_underlying(channel)];
+  int64_t& next_turn = fairness.next_turn[bid.migration];
+
+  Waiter waiter{bid, channel, std::max(next_turn, fairness.turn_now - (urgent ? kQuietCredit : 0))};
+  int64_t cost = bid.priority == Priority::kPrecopy ? kPrecopyCost : 1;
+  next_turn = waiter.turn + cost * static_cast<int64_t>(bid.bytes);
+
+  auto order = [](const Waiter& w) { return std::pair(w.channel, w.turn); };
+  return waiters_.insert(std::ranges::upper_bound(waiters_, order(waiter), {}, order), waiter);
+}
+
+// How long the queue may still be when the frame joins it.
+Duration LinkScheduler::lead(const Waiter& waiter) const {
+  if (waiter.channel == Channel::kUrgent) return kUrgentLead;
+  uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
+  return std::min(kBulkLead, rate().time_for(room));
+}
+
+}  // namespace pageferry

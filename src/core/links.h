@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "core/driving.h"
+#include "core/settings.h"
+#include "wire/frames.h"
+
+namespace pageferry {
+
+// Which of a migration's lanes are up, and when each owes the peer a Status.
+class Links {
+ public:
+  Links(const Settings& settings, Instant now);
+
+  void handle_up(LaneId lane);
+  void handle_down(LaneId lane, Instant now);
+
+  LaneSet up() const { return up_; }
+  bool has(Channel channel) const { return !(up_ & LaneSet::of(channel)).empty(); }
+  uint32_t reconnects() const { return reconnects_; }
+
+  // Since when a channel has had no lane, or kNever while both have one.
+  Instant degraded_since() const;
+  // What an operator should know of that, or nothing if it is too recent to matter.
+  std::string describe_outage(std::string_view peer, Instant now) const;
+
+  // True if the lane has to send a Status now, which then counts as sent.
+  bool take_status_turn(LaneId lane, wire::Stage stage, Instant now);
+  Instant next_heartbeat(LaneId lane) const { return lanes_[lane.value].next_heartbeat; }
+
+ private:
+  struct Lane {
+    std::optional<wire::Stage> told;
+    Instant next_heartbeat;
+  };
+
+  Settings settings_;
+  std::array<Lane, LaneId::kCount> lanes_;
+  LaneSet up_;
+  LaneSet ever_up_;
+  std::array<Instant, 2> last_loss_;  // By channel.
+  uint32_t reconnects_ = 0;
+};
+
+}  // namespace pageferry

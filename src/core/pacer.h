@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace pageferry {
+
+// A frame's place in the stream of all bytes that this host has put on its link.
+struct Slot {
+  uint64_t position = 0;
+  Instant starts;  // When the link should get to its first byte,
+  Instant ends;    // and be done with its last.
+};
+
+// Estimates how long the link's queue is, which no socket can tell us.
+//
+// It counts what was sent and assumes that the link drains it at its rate. Receivers report when
+// the link really got to each frame. Late frames lengthen the estimate at once and lower the
+// assumed rate, and punctual ones raise it again, up to the nominal rate.
+class Pacer {
+ public:
+  // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
+  Pacer(Rate nominal, uint64_t tolerance_bytes);
+
+  Rate rate() const { return rate_; }
+  // When all that was sent will have left the queue.
+  Instant idle_at() const;
+
+  Slot send(uint64_t bytes, Instant now);
+  void handle_report(const Slot& slot, Instant started);
+
+ private:
+  // One slow thread makes one lane's frames late, while a queue delays all. So only what the most
+  // punctual of the latest reports says is believed.
+  static constexpr size_t kReports = 6;
+
+  struct Report {
+    uint64_t position = 0;
+    Instant started;
+    Duration lateness{};
+  };
+
+  Duration tolerance() const;
+
+  const Rate nominal_;
+  const uint64_t tolerance_bytes_;
+  Rate rate_;
+  uint64_t position_ = 0;
+  Instant counted_idle_at_;
+  std::array<Report, kReports> reports_;
+  size_t report_count_ = 0;
+};
+
+// Turns times on a peer's clock into ours, less the time that the bare path takes. The quickest
+// frame so far sets the offset between the two, which creeps so as to follow the clocks' drift.
+class PathClock {
+ public:
+  // When the link got to a frame that was sent at `sent`, and began to arrive at `arrival`.
+  Instant started(Instant sent, Instant arrival, Instant now);
+
+ private:
+  bool set_ = false;
+  Duration offset_{};
+  Instant set_at_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,104 @@
+#include "core/receiver.h"
+
+#include <algorithm>
+
+namespace pageferry {
+
+Receiver::Receiver(Ledger& ledger) : ledger_(ledger), layout_(ledger.layout()) {
+  if (ledger.stage() == Stage::kPreparing) return;
+  settled_bytes_ = ledger.settled().bytes();
+  frozen_ = settled_bytes_ > 0 || ledger.stage() >= Stage::kPaused;
+
+  std::vector<PageRange> sealed;
+  for (ChunkIndex chunk; frozen_ && chunk < layout_.chunk_limit(); sealed.clear()) {
+    ChunkRange window = layout_.window(chunk);
+    seal(window, sealed);
+    chunk = window.limit;
+  }
+}
+
+void Receiver::freeze() {
+  if (std::exchange(frozen_, true)) return;
+  for (LaneId lane : claiming_) revoke(lane);
+}
+
+Result<> Receiver::begin_chunk(LaneId lane, const wire::Chunk& frame) {
+  if (!layout_.contains(frame.chunk, frame.blocks)) return fail("a chunk is out of range");
+  if (frame.final) freeze();
+
+  Claim claim{frame.sequence, frame.chunk, frame.final ? frame.blocks : 0,
+              frame.data | frame.zeros};
+  claim.lose(frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks);
+  for (LaneId rival_lane : claiming_) {
+    Claim& rival = claims_[rival_lane.value];
+    if (rival.chunk != claim.chunk) continue;
+    (rival.sequence < claim.sequence ? rival : claim).lose(rival.writes & claim.writes);
+  }
+  claims_[lane.value] = claim;
+  claiming_.add(lane);
+  return {};
+}
+
+std::optional<BlockMask> Receiver::begin_write(LaneId lane) {
+  Claim& claim = claims_[lane.value];
+  for (const Claim& other : claims_) {
+    if (other.chunk == claim.chunk && (other.writing & claim.writes) != 0) return {};
+  }
+  return claim.writing = claim.writes;
+}
+
+bool Receiver::is_writing() const { return std::ranges::any_of(claims_, &Claim::writing); }
+
+void Receiver::revoke(LaneId lane) {
+  claims_[lane.value].lose(kAllBlocks);
+  claiming_.remove(lane);
+}
+
+void Receiver::finish_chunk(LaneId lane, std::vector<PageRange>& sealed) {
+  Claim claim = claims_[lane.value];
+  revoke(lane);
+  if (claim.settles == 0) return;
+  settle(claim.chunk, claim.settles);
+  seal({claim.chunk, claim.chunk + 1}, sealed);
+}
+
+Result<> Receiver::keep(const wire::Keep& keep, std::vector<PageRange>& sealed) {
+  ChunkRange chunks{keep.first, keep.first + keep.masks.size()};
+  if (!layout_.contains(chunks) ||
+      !layout_.contains(keep.first + (chunks.size() - 1), keep.masks.back())) {
+    return fail("a list of kept blocks is out of range");
+  }
+  freeze();
+  for (size_t i = 0; i < keep.masks.size(); ++i) settle(keep.first + i, keep.masks[i]);
+  seal(chunks, sealed);
+  return {};
+}
+
+uint64_t Receiver::missing_bytes() const {
+  return layout_.bytes() - std::min(settled_bytes_, layout_.bytes());
+}
+
+void Receiver::settle(ChunkIndex chunk, BlockMask blocks) {
+  // A sound source never calls a block unchanged while it is also sending it.
+  for (const Claim& claim : claims_) {
+    if (claim.chunk == chunk) blocks &= ~(claim.writes | claim.writing);
+  }
+  BlockMask& settled = ledger_.settled()[chunk];
+  settled_bytes_ += bytes_of(blocks & ~settled);
+  settled |= blocks;
+}
+
+void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
+  PageRange pages = layout_.pages(chunks);
+  for (PageIndex page = pages.first; page < pages.limit; ++page) {
+    if (ledger_.is_sealed(page) || !ledger_.is_settled(layout_.footprint(page))) continue;
+    ledger_.seal(page);
+    if (page > pages.first && !sealed.empty() && sealed.back().limit == page) {
+      ++sealed.back().limit;
+    } else {
+      sealed.push_back({page, page + 1});
+    }
+  }
+}
+
+}  // namespace pageferry

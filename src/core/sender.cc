@@ -1,0 +1,236 @@
+#include "core/sender.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// A frame is overdue this long after its acknowledgement should have come, plus a round trip.
+constexpr Duration kGrace = 1ms;
+
+}  // namespace
+
+Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups)
+    : id_(id), stock_(stock), link_(link), wakeups_(wakeups), demand_(stock) {
+  for (Lane& lane : lanes_) lane.flights.reserve(kMaxFlights);
+}
+
+Sender::~Sender() { link_.forget(id_); }
+
+void Sender::handle_lane_up(LaneId lane, Duration round_trip) {
+  release_lane(lane);
+  up_.add(lane);
+  round_trip_ = std::min(round_trip_, round_trip);
+}
+
+void Sender::handle_lane_down(LaneId lane) {
+  up_.remove(lane);
+  idle_.remove(lane);
+  release_next(lane);
+  // A precopy frame might still arrive after a newer one for its blocks, and undo it. So it stays
+  // in flight until the lane's next connection has replaced this one at the destination.
+  if (stock_.frozen()) release_lane(lane);
+  wakeups_.add(up_);
+}
+
+void Sender::freeze() {
+  for (LaneId lane : LaneSet::all()) {
+    release_next(lane);
+    for (Flight& flight : lanes_[lane.value].flights) release(flight.cargo);
+  }
+  stock_.begin_last_pass();
+}
+
+void Sender::offer_state(uint64_t bytes) {
+  state_ = State{bytes};
+  wakeups_.add(up_);
+}
+
+void Sender::stop() {
+  for (Lane& lane : lanes_) lane.next.reset();
+  up_ = {};
+  link_.forget(id_);
+}
+
+void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now) {
+  demand_.handle_request(page, waiters, link_.rate(), now);
+  for (LaneId lane : up_) {
+    // Bulk that has yet to be sent would wait behind the very fault that needs it.
+    const std::optional<Flight>& next = lanes_[lane.value].next;
+    if (!next || next->priority == Priority::kUrgent) continue;
+    const auto* piece = std::get_if<Piece>(&next->cargo);
+    if (piece != nullptr && page.overlaps(piece->chunk, piece->blocks)) release_next(lane);
+  }
+}
+
+Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
+  std::vector<Flight>& flights = lanes_[lane.value].flights;
+  auto last = std::ranges::find(flights, ack.sequence, &Flight::sequence);
+  if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
+
+  link_.handle_report(last->slot, clock_.started(last->sent, ack.arrival, now));
+  round_trip_ = std::min(round_trip_, now - last->sent);
+  for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
+  flights.erase(flights.begin(), last + 1);
+  return {};
+}
+
+void Sender::handle_examined(LaneId lane, Changes changes) {
+  if (std::optional<Flight>& next = lanes_[lane.value].next) next->changes = changes;
+}
+
+SourceStep Sender::poll(LaneId lane, Instant now) {
+  std::optional<Flight>& next = lanes_[lane.value].next;
+  idle_.remove(lane);
+  // With no urgent lane to carry a fault, the bulk that this lane holds must make way.
+  if (next && next->priority != Priority::kUrgent && urgent_carriers(now).contains(lane)) {
+    rescue_overdue(now);
+    if (state_ || demand_.is_open()) release_next(lane);
+  }
+
+  bool fresh = !next;
+  if (fresh && is_fit(lane, now)) next = take(lane, now);
+  if (!next && up_.contains(lane)) idle_.add(lane);
+  call_for_help(now);
+
+  if (!next) {
+    bool more = lane.channel() == Channel::kBulk && is_fit(lane, now) && stock_.can_sweep();
+    return Wait{more ? now : next_rescue(now)};
+  }
+  if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
+    return *piece;
+  return launch(lane, now);
+}
+
+std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
+  if (urgent_carriers(now).contains(lane)) {
+    rescue_overdue(now);
+    if (auto state = std::exchange(state_, {})) return Flight{*state, Priority::kUrgent};
+    if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
+  }
+  if (lane.channel() != Channel::kBulk) return {};
+
+  Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
+  if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
+  if (auto piece = stock_.take_next()) return Flight{*piece, priority};
+  return {};
+}
+
+SourceStep Sender::launch(LaneId lane, Instant now) {
+  Lane& state = lanes_[lane.value];
+  Flight& flight = *state.next;
+  // The destination lets the later of two frames for a block win, so number them as they leave.
+  flight.sequence = sequence_ + 1;
+  wire::Frame frame = frame_of(flight);
+  uint64_t bytes = wire::link_bytes(frame);
+  std::expected<Slot, Wait> slot = link_.bid({id_, lane, flight.priority, bytes}, now);
+  if (!slot) return slot.error();
+
+  ++sequence_;
+  sent_bytes_ += bytes;
+  flight.slot = *slot;
+  flight.sent = now;
+  flight.overdue = slot->ends + 2 * round_trip_ + kGrace;
+  state.flights.push_back(flight);
+  state.next.reset();
+  return frame;
+}
+
+wire::Frame Sender::frame_of(const Flight& flight) const {
+  if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
+    return wire::Chunk{flight.sequence,     piece->chunk,         piece->blocks,
+                       flight.changes.data, flight.changes.zeros, piece->final};
+  }
+  if (const auto* chunks = std::get_if<ChunkRange>(&flight.cargo)) {
+    return wire::Keep{flight.sequence, chunks->first, stock_.keep_masks(*chunks)};
+  }
+  return wire::State{flight.sequence, std::get<State>(flight.cargo).bytes};
+}
+
+void Sender::deliver(const Cargo& cargo) {
+  if (const auto* piece = std::get_if<Piece>(&cargo)) {
+    stock_.handle_delivered(*piece);
+    demand_.handle_delivered(*piece);
+  } else if (const auto* chunks = std::get_if<ChunkRange>(&cargo)) {
+    stock_.handle_kept(*chunks);
+  }
+}
+
+void Sender::release(Cargo& cargo) {
+  if (const auto* piece = std::get_if<Piece>(&cargo)) {
+    stock_.release(*piece);
+    demand_.handle_released(*piece);
+  } else if (const auto* chunks = std::get_if<ChunkRange>(&cargo)) {
+    stock_.release_keep(*chunks);
+  } else if (const auto* state = std::get_if<State>(&cargo)) {
+    state_ = *state;
+  }
+  cargo = {};
+  wakeups_.add(idle_);
+}
+
+void Sender::release_lane(LaneId lane) {
+  for (Flight& flight : lanes_[lane.value].flights) release(flight.cargo);
+  lanes_[lane.value].flights.clear();
+}
+
+void Sender::release_next(LaneId lane) {
+  std::optional<Flight>& next = lanes_[lane.value].next;
+  if (!next) return;
+  release(next->cargo);
+  next.reset();
+  link_.withdraw(id_, lane);
+  wakeups_.lanes.add(lane);
+}
+
+void Sender::rescue_overdue(Instant now) {
+  for (LaneId lane : up_) {
+    for (Flight& flight : lanes_[lane.value].flights) {
+      if (flight.overdue > now) break;
+      const auto* piece = std::get_if<Piece>(&flight.cargo);
+      if (piece != nullptr && demand_.wants(*piece)) release(flight.cargo);
+    }
+  }
+}
+
+// A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is sent.
+bool Sender::is_fit(LaneId lane, Instant now) const {
+  const std::vector<Flight>& flights = lanes_[lane.value].flights;
+  return up_.contains(lane) && flights.size() < kMaxFlights &&
+         (flights.empty() || now < flights.front().overdue);
+}
+
+LaneSet Sender::fit_lanes(Channel channel, Instant now) const {
+  LaneSet fit;
+  for (LaneId lane : LaneSet::of(channel)) {
+    if (is_fit(lane, now)) fit.add(lane);
+  }
+  return fit;
+}
+
+LaneSet Sender::urgent_carriers(Instant now) const {
+  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
+  return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
+}
+
+// Each lane that finds more urgent work than it can take wakes one more.
+void Sender::call_for_help(Instant now) {
+  LaneSet helpers = urgent_carriers(now) & idle_;
+  if (helpers.empty() || !(state_ || demand_.is_open())) return;
+  wakeups_.lanes.add(*helpers);
+  idle_.remove(*helpers);
+}
+
+// When a frame that a vCPU may be waiting for will be overdue.
+Instant Sender::next_rescue(Instant now) const {
+  Instant next = kNever;
+  if (demand_.empty()) return next;
+  for (LaneId lane : up_) {
+    for (const Flight& flight : lanes_[lane.value].flights) {
+      if (flight.overdue > now) next = std::min(next, flight.overdue);
+    }
+  }
+  return next;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "core/demand.h"
+#include "core/link_scheduler.h"
+#include "core/stock.h"
+
+namespace pageferry {
+
+// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
+// become zero.
+struct Changes {
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+};
+
+// A lane's next step at the source. A Piece has to be examined, and its Changes handed in. A frame
+// has to be sent, with its payload.
+using SourceStep = std::variant<Wait, HangUp, Piece, wire::Frame>;
+
+// Puts one migration's memory and state on its lanes.
+//
+// A lane takes a piece, examines it, bids for the link, sends it, and takes the next. Until it is
+// acknowledged the piece is in flight. It goes back into stock if its lane goes down, or if a vCPU
+// waits for it while it is held up.
+class Sender {
+ public:
+  Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups);
+  Sender(const Sender&) = delete;
+  ~Sender();
+
+  void handle_lane_up(LaneId lane, Duration round_trip);
+  void handle_lane_down(LaneId lane);
+  // The VM is paused: what precopy still has in flight no longer counts.
+  void freeze();
+  // Sends the VM's state, once more if need be.
+  void offer_state(uint64_t bytes);
+  // Sends nothing more.
+  void stop();
+
+  void handle_request(const Footprint& page, uint32_t waiters, Instant now);
+  Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
+  void handle_examined(LaneId lane, Changes changes);
+  SourceStep poll(LaneId lane, Instant now);
+
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct State {
+    uint64_t bytes;
+  };
+  // Cargo that was taken back is replaced by nothing. Its frame still has to be acknowledged.
+  using Cargo = std::variant<std::monostate, Piece, ChunkRange, State>;
+
+  struct Flight {
+    Cargo cargo;
+    Priority priority;
+    Changes changes;
+    Sequence sequence;
+    Slot slot;
+    Instant sent;
+    Instant overdue;
+  };
+  struct Lane {
+    std::optional<Flight> next;  // Taken, and yet to be sent.
+    std::vector<Flight> flights;
+  };
+
+  std::optional<Flight> take(LaneId lane, Instant now);
+  SourceStep launch(LaneId lane, Instant now);
+  wire::Frame frame_of(const Flight& flight) const;
+  void deliver(const Cargo& cargo);
+  void release(Cargo& cargo);
+  void release_lane(LaneId lane);
+  void release_next(LaneId lane);
+  void rescue_overdue(Instant now);
+
+  bool is_fit(LaneId lane, Instant now) const;
+  LaneSet fit_lanes(Channel channel, Instant now) const;
+  LaneSet urgent_carriers(Instant now) const;
+  void call_for_help(Instant now);
+  Instant next_rescue(Instant now) const;
+
+  const MigrationId id_;
+  Stock& stock_;
+  LinkScheduler& link_;
+  Wakeups& wakeups_;
+  Demand demand_;
+  PathClock clock_;
+
+  std::array<Lane, LaneId::kCount> lanes_;
+  LaneSet up_;
+  LaneSet idle_;  // Waiting with nothing to send.
+  std::optional<State> state_;
+  Sequence sequence_;
+  Duration round_trip_ = Duration::max();  // The shortest seen.
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace pageferry

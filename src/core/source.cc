@@ -1,0 +1,354 @@
+#include "core/source.h"
+
+#include <cmath>
+
+namespace pageferry {
+namespace {
+
+using enum Stage;
+using Error::Kind::kRefused;
+
+// A damaged handshake can look like a refusal, but not this many times.
+constexpr unsigned kRefusalsToBelieve = 8;
+
+// A destination that has loaded the VM keeps its memory until it hears that the VM stays here.
+constexpr Duration kLongFarewell = 1h;
+
+}  // namespace
+
+Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
+    : ledger_(ledger),
+      settings_(settings),
+      links_(settings, now),
+      stock_(ledger),
+      sender_(ledger.record().id, stock_, link, wakeups_),
+      switchover_(ledger.record().fixed_passes, settings.max_blackout),
+      owes_farewell_(stage() != kCompleted) {
+  ledger_.update([](Record& record) { ++record.epoch; });
+  if (stage() >= kPaused) sender_.freeze();
+}
+
+wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
+  lanes_[lane.value] = {.greeted = now};
+  const Record& record = ledger_.record();
+  std::span shapes = ledger_.layout().shapes();
+  return {.id = record.id,
+          .berth = record.berth,
+          .epoch = record.epoch,
+          .lane = lane,
+          .may_begin = record.berth == Berth{} && !has_ended(stage()),
+          .vm = vm,
+          .shapes = {shapes.begin(), shapes.end()}};
+}
+
+Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now) {
+  const auto* ack = std::get_if<wire::Ack>(&frame);
+  const auto* request = std::get_if<wire::Request>(&frame);
+  bool carrying = lanes_[lane.value].carrying;
+
+  if (const auto* status = std::get_if<wire::Status>(&frame)) {
+    PF_TRY(handle_status(lane, *status, now));
+  } else if (const auto* reject = std::get_if<wire::Reject>(&frame)) {
+    return fail(reject->for_good ? Error::Kind::kInvalid : kRefused, "{}", reject->reason.view());
+  } else if (has_ended(stage())) {
+    return {};
+  } else if (ack != nullptr && carrying) {
+    PF_TRY(sender_.handle_ack(lane, *ack, now));
+  } else if (request != nullptr && carrying && stock_.frozen()) {
+    if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
+    sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);
+  } else {
+    return fail("the destination sent a frame that is out of place");
+  }
+  step(now);
+  return {};
+}
+
+Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant now) {
+  // A destination that forgot a migration may begin it again. Only the berth that we began to fill
+  // has our memory, and only its word counts.
+  bool ready = status.stage >= kCopying && !has_ended(status.stage);
+  if (ledger_.record().berth == Berth{} && ready) {
+    ledger_.update([&](Record& record) { record.berth = status.berth; });
+  }
+  Berth berth = ledger_.record().berth;
+  if (berth != Berth{} && status.berth != berth) return fail("another berth answered");
+
+  // The destination cannot be further than what we have done allows.
+  Stage needed = status.stage == kPaused                                     ? kPaused
+                 : status.stage == kHandedOver || status.stage == kCompleted ? kHandedOver
+                                                                             : kPreparing;
+  if (stage() < needed) return fail("the destination is in a stage that is out of place");
+
+  if (!links_.up().contains(lane)) links_.handle_up(lane);
+  Lane& state = lanes_[lane.value];
+  if (ready && !state.carrying && !has_ended(stage())) {
+    state.carrying = true;
+    sender_.handle_lane_up(lane, std::min(now - state.greeted, settings_.patience()));
+    // A restarted destination may have acknowledged the state without having loaded it.
+    if (state_bytes_ && std::max(status.stage, peer_stage_) < kPaused) {
+      sender_.offer_state(*state_bytes_);
+    }
+  }
+  follow_peer(status, now);
+  return {};
+}
+
+void Source::follow_peer(const wire::Status& status, Instant now) {
+  if (status.faults.count >= faults_.count) faults_ = status.faults;
+  if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
+  peer_stage_ = status.stage;
+  if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
+    peer_resumed_ = std::min(peer_resumed_, now);
+  }
+  if (!has_ended(peer_stage_)) return;
+
+  owes_farewell_ = false;
+  wakeups_.everyone();
+  if (has_ended(stage())) return;
+  std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
+  if (peer_stage_ == kCompleted) {
+    advance(kCompleted, now);
+  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_)) ||
+             peer_resumed_ != kNever) {
+    advance(kLost, now, reason);
+  } else {
+    advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
+  }
+}
+
+void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
+  if (std::exchange(lanes_[lane.value].carrying, false)) sender_.handle_lane_down(lane);
+  links_.handle_down(lane, now);
+  last_trouble_ = why.message;
+  wakeups_.chores = true;
+
+  if (why.kind == Error::Kind::kInvalid && stage() == kPreparing &&
+      ++refusals_ == kRefusalsToBelieve) {
+    give_up(fmt::format("cannot connect to {}: {}", peer(), why.message), now);
+  }
+}
+
+SourceStep Source::poll_lane(LaneId lane, Instant now) {
+  if (!owes_farewell_) return HangUp{};
+  if (!links_.up().contains(lane)) return Wait{};
+  if (links_.take_status_turn(lane, stage(), now)) {
+    const Record& record = ledger_.record();
+    return wire::Status{stage(), record.berth, record.reason, progress()};
+  }
+
+  bool had_scan = stock_.next_scan().has_value();
+  SourceStep next = sender_.poll(lane, now);
+  wakeups_.chores |= !had_scan && stock_.next_scan();
+  if (auto* wait = std::get_if<Wait>(&next)) {
+    if (stage() == kCopying) step(now);
+    wait->until = std::min(wait->until, links_.next_heartbeat(lane));
+  }
+  return next;
+}
+
+Chore Source::next_chore() const {
+  if (has_ended(stage())) {
+    bool paused = stays_at_source(stage()) && ledger_.record().paused != kNever;
+    if (paused && !resumed_here_ && !vmm_gone_) return Chore::kResume;
+    return wound_up_ ? Chore::kNone : Chore::kWindUp;
+  }
+  if (stage() < kPausing && !prepared_) return Chore::kPrepare;
+  if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Chore::kPause;
+  return stock_.next_scan() ? Chore::kScan : Chore::kNone;
+}
+
+void Source::handle_prepared(const Result<>& result, Instant now) {
+  prepared_ = result.has_value();
+  if (!result) give_up(result.error().message, now);
+  step(now);
+}
+
+void Source::handle_scanned(const Scan& scan, const Result<std::span<const Extent>>& found,
+                            Instant now) {
+  if (!found && !scan.last) return give_up(found.error().message, now);
+  stock_.handle_scanned(scan, found.value_or(std::span<const Extent>()));
+  wakeups_.add(LaneSet::of(Channel::kBulk));
+  step(now);
+}
+
+void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
+  if (stage() != kPausing && stage() != kPaused) return;
+  if (!state_bytes) return give_up(state_bytes.error().message, now);
+  state_bytes_ = *state_bytes;
+  if (stage() == kPausing) {
+    ledger_.update([&](Record& record) { record.progress_at_pause = progress().millionths; });
+    advance(kPaused, now);
+    sender_.freeze();
+  }
+  if (peer_stage_ < kPaused) sender_.offer_state(*state_bytes_);
+  step(now);
+}
+
+void Source::handle_resumed(const Result<>& result) {
+  resumed_here_ = true;
+  if (result) return;
+  ledger_.update([&](Record& record) {
+    record.reason = std::string_view(fmt::format("the VM is still paused here, because {}; {}",
+                                                 result.error().message, record.reason.view()));
+  });
+}
+
+void Source::handle_wound_up() {
+  wound_up_ = true;
+  wakeups_.everyone();
+}
+
+void Source::handle_vmm_gone(Instant now) {
+  if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
+  // With its state and its memory in our hands, the VM can still live on at the destination.
+  if (!state_bytes_) advance(kLost, now, "the VMM at the source has exited");
+}
+
+void Source::handle_memory_lost(Instant now) {
+  if (!has_ended(stage())) advance(kLost, now, "the VM's memory at the source was cut short");
+}
+
+Instant Source::handle_time(Instant now) {
+  if (now >= give_up_at()) {
+    give_up(stage() >= kPausing
+                ? fmt::format("the handover took over {}, waiting for {}",
+                              format_duration(settings_.pause_timeout), waiting_for(now))
+                : fmt::format("gave up waiting for {}; check that its agent runs, and that both "
+                              "its ports can be reached",
+                              waiting_for(now)),
+            now);
+  }
+  step(now);
+  if (owes_farewell_ && now >= farewell_until()) {
+    owes_farewell_ = false;
+    wakeups_.everyone();
+  }
+
+  Instant next = std::min(give_up_at(), owes_farewell_ ? farewell_until() : kNever);
+  Instant commit = stage() == kPaused ? ledger_.record().paused + switchover_.allowance() : now;
+  return commit > now ? std::min(next, commit) : next;
+}
+
+// Takes every step forward that has become possible.
+void Source::step(Instant now) {
+  if (stage() == kPreparing && prepared_ && peer_stage_ == kCopying) advance(kCopying, now);
+  if (stage() == kCopying && prepared_) step_precopy(now);
+  if (stage() == kPaused && peer_stage_ == kPaused) {
+    bool whole = stock_.pass_is_done();
+    if (!whole && now < ledger_.record().paused + switchover_.allowance()) return;
+    ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
+    advance(kHandedOver, now);
+  }
+}
+
+void Source::step_precopy(Instant now) {
+  if (pass_began_ && stock_.pass_is_done()) {
+    switchover_.handle_pass(now - *std::exchange(pass_began_, {}));
+    ledger_.update([](Record& record) { ++record.passes; });
+  }
+  if (switchover_.is_due(ledger_.record().passes)) {
+    // Postcopy is not begun over a link that is already half down.
+    if (links_.degraded_since() == kNever) advance(kPausing, now);
+  } else if (!pass_began_) {
+    pass_began_ = now;
+    stock_.begin_pass();
+    wakeups_.chores = true;
+  }
+}
+
+void Source::advance(Stage stage, Instant now, std::string_view reason) {
+  ledger_.advance(stage, now, reason);
+  if (has_ended(stage)) sender_.stop();
+  wakeups_.everyone();
+}
+
+void Source::give_up(std::string_view reason, Instant now) {
+  if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
+}
+
+Instant Source::give_up_at() const {
+  if (stage() >= kHandedOver || vmm_gone_) return kNever;
+  bool paused = stage() >= kPausing;
+  Instant since = paused ? ledger_.record().paused : links_.degraded_since();
+  if (since == kNever) return kNever;
+  return since + (paused ? settings_.pause_timeout : settings_.peer_timeout);
+}
+
+Instant Source::farewell_until() const {
+  const Record& record = ledger_.record();
+  if (record.ended == kNever) return kNever;
+  return record.ended + (record.paused == kNever ? settings_.peer_timeout : kLongFarewell);
+}
+
+Result<> Source::cancel(Instant now) {
+  if (stays_at_source(stage())) return {};
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() == kHandedOver) {
+    return fail(kRefused, "too late: the VM has been handed over, and its latest writes are on {}",
+                peer());
+  }
+  if (vmm_gone_) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  advance(kCancelled, now, "cancelled by an operator");
+  return {};
+}
+
+Result<> Source::switch_over(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  switchover_.handle_order();
+  step(now);
+  return {};
+}
+
+Result<> Source::abandon(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() < kHandedOver && !vmm_gone_) {
+    return fail(kRefused, "the VM can still run on here; use cancel instead");
+  }
+  if (!links_.up().empty()) {
+    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
+  }
+  advance(kLost, now, "abandoned by an operator at the source");
+  return {};
+}
+
+Summary Source::summary(Instant now) const {
+  return {.record = ledger_.record(),
+          .wound_up = wound_up_,
+          .waiting_for = waiting_for(now),
+          .progress = progress(),
+          .faults = faults_,
+          .resumed = peer_resumed_,
+          .transferred_bytes = sender_.sent_bytes(),
+          .reconnects = links_.reconnects()};
+}
+
+// The first pass counts for 70%, each later one for half of what is left to 85%, and the last for
+// the rest.
+wire::Progress Source::progress() const {
+  const Record& record = ledger_.record();
+  uint64_t remaining = stage() == kCompleted ? 0 : stock_.remaining_bytes();
+  double swept = 1 - static_cast<double>(remaining) / static_cast<double>(ledger_.layout().bytes());
+  double share = 0;
+  if (stock_.frozen()) {
+    share = std::lerp(std::min(record.progress_at_pause / 1e6, 1.0), 1.0, swept);
+  } else {
+    double passes = record.passes + (pass_began_ ? swept : 0);
+    share = passes < 1 ? 0.7 * passes : 0.85 - 0.15 * std::exp2(1 - passes);
+  }
+  return {static_cast<uint32_t>(share * 1e6), record.passes, remaining};
+}
+
+std::string Source::waiting_for(Instant now) const {
+  Chore chore = next_chore();
+  if (chore == Chore::kResume) return "the VMM here to resume the VM";
+  if (has_ended(stage())) return {};
+  if (std::string outage = links_.describe_outage(peer(), now); !outage.empty()) {
+    return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
+  }
+  if (stage() == kHandedOver || ledger_.record().paused > now - settings_.silence) return {};
+  return chore == Chore::kPause ? "the VMM here to pause the VM"
+                                : fmt::format("the VMM on {} to load the VM", peer());
+}
+
+}  // namespace pageferry

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/links.h"
+#include "core/sender.h"
+#include "core/summary.h"
+#include "core/switchover.h"
+
+namespace pageferry {
+
+// The source's side of one migration: its stages, from precopy through the handover to the end.
+// core/driving.h says how to drive it. It shares `link` with the host's other sources, so one lock
+// covers them all.
+//
+// Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
+// takes the VM back only if the destination promises never to run it, and no timeout does so.
+class Source {
+ public:
+  // Carries on from wherever the ledger stands.
+  Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now);
+
+  // Lanes. An error ends the lane's connection, which is then reported as down like any other.
+  wire::Hello hello(LaneId lane, std::string_view vm, Instant now);
+  Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
+  void handle_lane_down(LaneId lane, const Error& why, Instant now);
+  SourceStep poll_lane(LaneId lane, Instant now);
+  void handle_examined(LaneId lane, Changes changes) { sender_.handle_examined(lane, changes); }
+
+  // Chores.
+  Chore next_chore() const;
+  void handle_prepared(const Result<>& result, Instant now);
+  std::optional<Scan> next_scan() const { return stock_.next_scan(); }
+  void handle_scanned(const Scan& scan, const Result<std::span<const Extent>>& found, Instant now);
+  void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
+  void handle_resumed(const Result<>& result);
+  void handle_wound_up();
+  void handle_vmm_gone(Instant now);
+  void handle_memory_lost(Instant now);
+  // Returns when to call it again.
+  Instant handle_time(Instant now);
+
+  // The operator.
+  Result<> cancel(Instant now);
+  Result<> switch_over(Instant now);
+  Result<> abandon(Instant now);
+  Summary summary(Instant now) const;
+
+  Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
+  Stage stage() const { return ledger_.stage(); }
+  // Nothing is left to do, or to tell the destination.
+  bool is_finished() const { return wound_up_ && !owes_farewell_; }
+
+ private:
+  struct Lane {
+    Instant greeted;
+    bool carrying = false;  // It leads to our berth, and that has its memory ready.
+  };
+
+  Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
+  void follow_peer(const wire::Status& status, Instant now);
+  void step(Instant now);
+  void step_precopy(Instant now);
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+  void give_up(std::string_view reason, Instant now);
+  Instant give_up_at() const;
+  Instant farewell_until() const;
+  wire::Progress progress() const;
+  std::string waiting_for(Instant now) const;
+  std::string_view peer() const { return ledger_.record().peer.view(); }
+
+  Ledger& ledger_;
+  const Settings settings_;
+  Wakeups wakeups_;
+  Links links_;
+  Stock stock_;
+  Sender sender_;
+  Switchover switchover_;
+  std::array<Lane, LaneId::kCount> lanes_;
+
+  bool prepared_ = false;
+  std::optional<Instant> pass_began_;
+  std::optional<uint64_t> state_bytes_;
+  bool vmm_gone_ = false;
+  bool resumed_here_ = false;
+  bool wound_up_ = false;
+  bool owes_farewell_ = false;
+
+  Stage peer_stage_ = Stage::kPreparing;
+  Instant peer_resumed_ = kNever;
+  wire::FaultTimes faults_;
+  std::string last_trouble_;
+  unsigned refusals_ = 0;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,134 @@
+#include "core/stock.h"
+
+#include <algorithm>
+
+namespace pageferry {
+
+Stock::Stock(Ledger& ledger)
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      clean_masks_(layout_.chunk_limit().value),
+      taken_masks_(layout_.chunk_limit().value),
+      clean_(clean_masks_),
+      taken_(taken_masks_),
+      settled_bytes_(ledger.settled().bytes()) {}
+
+void Stock::begin_pass() {
+  PF_CHECK(pieces_taken_ == 0 && !frozen_);
+  sweeping_ = true;
+  scanned_ = sweep_ = {};
+}
+
+void Stock::begin_last_pass() {
+  begin_pass();
+  frozen_ = true;
+  if (!any_clean_) scanned_ = kept_ = layout_.chunk_limit();
+}
+
+bool Stock::pass_is_done() const {
+  return frozen_ ? remaining_bytes() == 0 : sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
+}
+
+std::optional<Scan> Stock::next_scan() const {
+  if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
+  // A page that is protected early only has more time to be written again.
+  if (!frozen_ && scanned_ - sweep_ > kWindowChunks) return {};
+  return Scan{layout_.window(scanned_), frozen_};
+}
+
+void Stock::handle_scanned(const Scan& scan, std::span<const Extent> found) {
+  auto doubt = [&](Extent bytes) {
+    layout_.for_each_chunk(bytes, [&](ChunkIndex chunk, BlockMask m) { clean_[chunk] &= ~m; });
+  };
+  if (scan.last) {
+    Extent rest = layout_.extent(scan.chunks);
+    for (Extent unwritten : found) {
+      doubt({rest.region, rest.offset, unwritten.offset - rest.offset});
+      uint64_t step = unwritten.offset + unwritten.bytes - rest.offset;
+      rest = {rest.region, rest.offset + step, rest.bytes - step};
+    }
+    doubt(rest);
+  } else {
+    std::ranges::for_each(found, doubt);
+  }
+  if (scan.last != frozen_) return;
+  scanned_ = scan.chunks.limit;
+  skip_idle_chunks();
+}
+
+std::optional<Piece> Stock::take_next() {
+  skip_idle_chunks();
+  if (!can_sweep()) return {};
+  std::optional<Piece> piece = take(sweep_, due(sweep_));
+  skip_idle_chunks();
+  return piece;
+}
+
+std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
+  blocks &= available(chunk);
+  if (blocks == 0) return {};
+
+  // Out of turn, before the last scan has come by, nothing vouches for a clean block.
+  if (chunk >= scanned_) clean_[chunk] &= ~blocks;
+  BlockMask& fingerprinted = ledger_.fingerprinted()[chunk];
+  Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
+  // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
+  if (!frozen_) fingerprinted &= ~blocks;
+  taken_[chunk] |= blocks;
+  ++pieces_taken_;
+  return piece;
+}
+
+void Stock::handle_delivered(const Piece& piece) {
+  taken_[piece.chunk] &= ~piece.blocks;
+  --pieces_taken_;
+  if (piece.final) return settle(piece.chunk, piece.blocks);
+  ledger_.fingerprinted()[piece.chunk] |= piece.blocks;
+  clean_[piece.chunk] |= piece.blocks;
+  any_clean_ = true;
+}
+
+void Stock::release(const Piece& piece) {
+  taken_[piece.chunk] &= ~piece.blocks;
+  --pieces_taken_;
+  sweep_ = std::min(sweep_, piece.chunk);
+}
+
+std::optional<ChunkRange> Stock::take_keep() {
+  while (frozen_ && kept_ < scanned_) {
+    ChunkRange chunks = layout_.clip(kept_, std::min(kWindowChunks, scanned_ - kept_));
+    kept_ = chunks.limit;
+    if (std::ranges::any_of(keep_masks(chunks), std::identity())) return chunks;
+  }
+  return {};
+}
+
+std::span<const BlockMask> Stock::keep_masks(ChunkRange chunks) const {
+  return std::span(clean_masks_).subspan(chunks.first.value, chunks.size());
+}
+
+void Stock::handle_kept(ChunkRange chunks) {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean_[chunk]);
+}
+
+uint64_t Stock::remaining_bytes() const {
+  uint64_t done = frozen_ ? settled_bytes_ : sweep_.value * kChunkBytes;
+  return layout_.bytes() - std::min(done, layout_.bytes());
+}
+
+BlockMask Stock::available(ChunkIndex chunk) const {
+  return layout_.blocks(chunk) & ~taken_[chunk] & ~ledger_.settled()[chunk];
+}
+
+void Stock::skip_idle_chunks() {
+  ChunkIndex limit = std::min(scanned_, sweep_ + kGiB / kChunkBytes);
+  while (sweep_ < limit && due(sweep_) == 0) ++sweep_;
+}
+
+void Stock::settle(ChunkIndex chunk, BlockMask blocks) {
+  BlockMask& settled = ledger_.settled()[chunk];
+  settled_bytes_ += bytes_of(blocks & ~settled);
+  settled |= blocks;
+}
+
+}  // namespace pageferry

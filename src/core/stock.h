@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/ledger.h"
+
+namespace pageferry {
+
+// Some blocks of one chunk, taken to be sent as one frame.
+struct Piece {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+  // Of those, the ones whose fingerprint tells what the destination holds,
+  BlockMask comparable = 0;
+  // and the ones that the last scan has shown to be right there already.
+  BlockMask unchanged = 0;
+  bool final = false;
+};
+
+// A look at the kernel's write tracking. In precopy it finds written pages and protects them again.
+// The last scan, of the paused VM, finds unwritten ones.
+struct Scan {
+  ChunkRange chunks;
+  bool last = false;
+};
+
+// The source's account of every block: what the destination holds of it, and what is on its way.
+//
+// A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
+// VM is paused, and only what it delivers is final.
+//
+// A block is clean if precopy delivered it and no scan since has doubted it. Only the last scan's
+// word makes a clean block final. Cleanness is not in the ledger, so a restarted agent, which may
+// have missed a scan's result, starts with none.
+class Stock {
+ public:
+  explicit Stock(Ledger& ledger);
+
+  void begin_pass();
+  // Nothing is taken at this point: pieces of precopy have been released.
+  void begin_last_pass();
+  bool frozen() const { return frozen_; }
+  bool pass_is_done() const;
+
+  std::optional<Scan> next_scan() const;
+  // `found` lists what the scan reported, in order. A last scan that failed has found nothing.
+  void handle_scanned(const Scan& scan, std::span<const Extent> found);
+
+  // The next piece of the sweep. It may give none although can_sweep(), to keep each call short.
+  std::optional<Piece> take_next();
+  bool can_sweep() const { return sweep_ < scanned_; }
+
+  // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
+  std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
+
+  // Each piece ends in one of these two ways.
+  void handle_delivered(const Piece& piece);
+  void release(const Piece& piece);
+
+  // The next chunks that the last scan has clean blocks in, and the same two ends for them.
+  std::optional<ChunkRange> take_keep();
+  std::span<const BlockMask> keep_masks(ChunkRange chunks) const;
+  void handle_kept(ChunkRange chunks);
+  void release_keep(ChunkRange chunks) { kept_ = std::min(kept_, chunks.first); }
+
+  bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
+  // What the present pass has yet to look at, or in the last pass, to settle.
+  uint64_t remaining_bytes() const;
+
+ private:
+  BlockMask available(ChunkIndex chunk) const;
+  BlockMask due(ChunkIndex chunk) const { return available(chunk) & ~clean_[chunk]; }
+  void skip_idle_chunks();
+  void settle(ChunkIndex chunk, BlockMask blocks);
+
+  Ledger& ledger_;
+  const Layout& layout_;
+  std::vector<BlockMask> clean_masks_;
+  std::vector<BlockMask> taken_masks_;
+  BlockMap clean_;
+  BlockMap taken_;
+  uint64_t pieces_taken_ = 0;
+  uint64_t settled_bytes_;
+
+  bool sweeping_ = false;
+  bool frozen_ = false;
+  bool any_clean_ = false;
+  ChunkIndex scanned_;  // Everything before this has been scanned in this pass,
+  ChunkIndex sweep_;    // taken or skipped,
+  ChunkIndex kept_;     // and announced if it is clean.
+};
+
+}  // namespace pageferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "core/ledger.h"
+
+namespace pageferry {
+
+// What one side can tell an operator about a migration.
+struct Summary {
+  Record record;
+  bool wound_up = false;  // It has ended, and this host has dealt with the ending.
+  std::string waiting_for;
+  wire::Progress progress;
+  wire::FaultTimes faults;
+  Instant resumed = kNever;  // At the destination, as far as this side knows.
+  uint64_t transferred_bytes = 0;
+  uint32_t reconnects = 0;
+  uint64_t placed_twice = 0;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,45 @@
+#include "os/thread.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <thread>
+#include <utility>
+
+namespace pageferry {
+
+void make_punctual(const std::string& name, bool realtime) {
+  ::pthread_setname_np(::pthread_self(), name.substr(0, 15).c_str());
+  ::prctl(PR_SET_TIMERSLACK, 1);
+  sched_param priority{.sched_priority = 5};
+  if (realtime) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+void ThreadGroup::spawn(std::move_only_function<void()> work) {
+  std::scoped_lock lock(mutex_);
+  ++running_;
+  std::thread([this, work = std::move(work)]() mutable {
+    std::exchange(work, nullptr)();
+    std::scoped_lock last_lock(mutex_);
+    --running_;
+    ended_.notify_all();
+  }).detach();
+}
+
+size_t ThreadGroup::size() {
+  std::scoped_lock lock(mutex_);
+  return running_;
+}
+
+void ThreadGroup::wait() {
+  std::unique_lock lock(mutex_);
+  ended_.wait(lock, [&] { return running_ == 0; });
+}
+
+}  // namespace pageferry

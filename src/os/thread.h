@@ -1,0 +1,53 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <string>
+
+namespace pageferry {
+
+// Names the calling thread, and makes its timers precise. With `realtime` it also runs ahead of all
+// ordinary threads from now on, if the process may do that. Threads that it starts do not.
+void make_punctual(const std::string& name, bool realtime);
+
+// The cores that this thread may run on.
+unsigned usable_cores();
+
+// A value that any thread may copy or replace.
+template <typename T>
+class Synchronized {
+ public:
+  Synchronized(T value = {}) : value_(std::move(value)) {}
+
+  T load() const {
+    std::scoped_lock lock(mutex_);
+    return value_;
+  }
+  void store(T value) {
+    std::scoped_lock lock(mutex_);
+    std::swap(value_, value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  T value_;
+};
+
+// Threads that clean up after themselves when they end. The destructor waits for all of them.
+class ThreadGroup {
+ public:
+  ~ThreadGroup() { wait(); }
+
+  // `work` is destroyed on its thread, before that counts as ended.
+  void spawn(std::move_only_function<void()> work);
+  size_t size();
+  void wait();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable ended_;
+  size_t running_ = 0;
+};
+
+}  // namespace pageferry

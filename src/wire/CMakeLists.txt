@@ -1,0 +1,3 @@
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+pageferry_library(wire SOURCES codec.cc LINKS pf_base PkgConfig::XXHASH)

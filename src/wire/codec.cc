@@ -1,0 +1,203 @@
+#include "wire/codec.h"
+
+#include <xxhash.h>
+
+#include <bit>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace pageferry::wire {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "numbers are copied as they are");
+
+// Each frame's fields, in order, for both a Writer and a Reader. A later version may add fields at
+// the end, which an older Reader skips.
+void fields(auto& io, Hello& f) {
+  io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
+}
+void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
+void fields(auto& io, Status& f) { io(f.stage, f.berth, f.reason, f.progress, f.faults); }
+void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
+void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
+void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
+void fields(auto& io, Ack& f) { io(f.sequence, f.arrival); }
+void fields(auto& io, Request& f) { io(f.page, f.waiters); }
+
+template <typename T>
+concept Plain = std::has_unique_object_representations_v<T>;
+
+// The prefix has a check of its own, so that a damaged length never makes us wait for bytes.
+struct Prefix {
+  uint16_t type;
+  uint16_t body_bytes;
+  uint32_t check;
+
+  uint32_t expected_check() const { return static_cast<uint32_t>(XXH3_64bits(this, 4)); }
+};
+static_assert(sizeof(Prefix) == kPrefixBytes);
+
+class Writer {
+ public:
+  explicit Writer(std::span<std::byte> space) : space_(space) {}
+
+  void operator()(const auto&... values) { (put(values), ...); }
+  size_t written() const { return written_; }
+
+ private:
+  void put(const Plain auto& value) { copy(std::as_bytes(std::span(&value, 1))); }
+  void put(const std::vector<RegionShape>& shapes) { put_list(std::span(shapes)); }
+  void put(const std::span<const BlockMask>& masks) { put_list(masks); }
+  template <size_t N>
+  void put(const Text<N>& text) {
+    put_list(std::span<const char>(text.view()));
+  }
+
+  template <typename T>
+  void put_list(std::span<const T> items) {
+    put(static_cast<uint16_t>(items.size()));
+    copy(std::as_bytes(items));
+  }
+  void copy(std::span<const std::byte> bytes) {
+    PF_CHECK(bytes.size() <= space_.size() - written_);
+    std::ranges::copy(bytes, space_.subspan(written_).begin());
+    written_ += bytes.size();
+  }
+
+  std::span<std::byte> space_;
+  size_t written_ = 0;
+};
+
+class Reader {
+ public:
+  Reader(std::span<const std::byte> body, std::span<BlockMask> masks)
+      : rest_(body), masks_(masks) {}
+
+  void operator()(auto&... values) { (get(values), ...); }
+  bool ok() const { return ok_; }
+
+ private:
+  void get(Plain auto& value) { copy(std::as_writable_bytes(std::span(&value, 1))); }
+  void get(bool& flag) {
+    uint8_t byte = 0;
+    get(byte);
+    ok_ &= byte <= 1;
+    flag = byte != 0;
+  }
+  void get(std::vector<RegionShape>& shapes) {
+    shapes.resize(kMaxRegions);
+    shapes.resize(get_list(std::span(shapes)));
+  }
+  void get(std::span<const BlockMask>& masks) { masks = masks_.first(get_list(masks_)); }
+  template <size_t N>
+  void get(Text<N>& text) {
+    std::array<char, N> letters;
+    text = std::string_view(letters.data(), get_list(std::span<char>(letters)));
+  }
+
+  template <typename T>
+  size_t get_list(std::span<T> room) {
+    uint16_t count = 0;
+    get(count);
+    ok_ &= count <= room.size();
+    if (ok_) copy(std::as_writable_bytes(room.first(count)));
+    return ok_ ? count : 0;
+  }
+  void copy(std::span<std::byte> into) {
+    ok_ &= into.size() <= rest_.size();
+    if (!ok_) return;
+    std::ranges::copy(rest_.first(into.size()), into.begin());
+    rest_ = rest_.subspan(into.size());
+  }
+
+  std::span<const std::byte> rest_;
+  std::span<BlockMask> masks_;
+  bool ok_ = true;
+};
+
+bool is_sound(const Hello& f) {
+  return f.lane.value < LaneId::kCount && validate_vm_name(f.vm.view()) &&
+         validate_shapes(f.shapes);
+}
+bool is_sound(const Reject&) { return true; }
+bool is_sound(const Status& f) { return f.stage <= Stage::kLost; }
+bool is_sound(const Chunk& f) {
+  return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
+}
+bool is_sound(const Keep& f) { return !f.masks.empty(); }
+bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
+bool is_sound(const Ack& f) {
+  // Differences of such times cannot overflow.
+  return f.arrival >= Instant() && f.arrival <= Instant(Duration::max() / 4);
+}
+bool is_sound(const Request& f) { return f.waiters > 0; }
+
+template <size_t kType = 0>
+void start_frame(Frame& frame, size_t type) {
+  if constexpr (kType < std::variant_size_v<Frame>) {
+    if (type == kType) frame.emplace<kType>();
+    start_frame<kType + 1>(frame, type);
+  }
+}
+
+}  // namespace
+
+uint64_t payload_bytes(const Frame& frame) {
+  if (const auto* chunk = std::get_if<Chunk>(&frame)) return bytes_of(chunk->data);
+  if (const auto* state = std::get_if<State>(&frame)) return state->bytes;
+  return 0;
+}
+
+uint64_t link_bytes(const Frame& frame) {
+  constexpr uint64_t kFixedBytes = 96, kRecordBytes = 16 * kKiB, kRecordOverhead = 22;
+  const auto* keep = std::get_if<Keep>(&frame);
+  uint64_t bytes = keep != nullptr ? keep->masks.size_bytes() : payload_bytes(frame);
+  return kFixedBytes + bytes + bytes / kRecordBytes * kRecordOverhead;
+}
+
+std::span<const std::byte> encode(const Frame& frame, FrameBuffer& buffer) {
+  Writer body{std::span(buffer).subspan(kPrefixBytes)};
+  std::visit([&](auto copy) { fields(body, copy); }, frame);
+
+  Prefix prefix{static_cast<uint16_t>(frame.index()), static_cast<uint16_t>(body.written()), 0};
+  prefix.check = prefix.expected_check();
+  std::memcpy(buffer.data(), &prefix, kPrefixBytes);
+  body(uint64_t{XXH3_64bits(buffer.data(), kPrefixBytes + body.written())});
+  return std::span(buffer).first(kPrefixBytes + body.written());
+}
+
+std::span<std::byte> Decoder::space() { return std::span(buffer_).first(wanted_).subspan(filled_); }
+
+Result<const Frame*> Decoder::advance(size_t count) {
+  filled_ += count;
+  if (filled_ < wanted_) return nullptr;
+
+  Prefix prefix;
+  std::memcpy(&prefix, buffer_.data(), kPrefixBytes);
+  size_t checked_bytes = kPrefixBytes + prefix.body_bytes;
+  if (filled_ == kPrefixBytes) {
+    if (prefix.check != prefix.expected_check()) return fail("the peer's bytes are not a frame");
+    if (prefix.type >= std::variant_size_v<Frame>) return fail("a frame is of an unknown type");
+    if (checked_bytes + kChecksumBytes > kMaxFrameBytes) return fail("a frame is too long");
+    wanted_ = checked_bytes + kChecksumBytes;
+    return nullptr;
+  }
+  filled_ = 0;
+  wanted_ = kPrefixBytes;
+
+  uint64_t checksum = 0;
+  std::memcpy(&checksum, &buffer_[checked_bytes], kChecksumBytes);
+  if (checksum != XXH3_64bits(buffer_.data(), checked_bytes)) return fail("a frame is damaged");
+
+  start_frame(frame_, prefix.type);
+  Reader body{std::span(buffer_).subspan(kPrefixBytes, prefix.body_bytes), masks_};
+  auto parse = [&](auto& frame) {
+    fields(body, frame);
+    return body.ok() && is_sound(frame);
+  };
+  if (!std::visit(parse, frame_)) return fail("a frame of type {} is malformed", prefix.type);
+  return &frame_;
+}
+
+}  // namespace pageferry::wire

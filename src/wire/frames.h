@@ -1,0 +1,153 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "base/vm_spec.h"
+
+// What two agents say to each other. docs/wire.md has the encoding and the rules.
+namespace pageferry::wire {
+
+inline constexpr uint16_t kVersion = 1;
+inline constexpr uint16_t kOldestVersion = 1;  // That this agent can still speak.
+
+using Reason = Text<kMaxReasonBytes>;
+
+// How far one side has come. A side never goes back, and stays at the first ending it reaches. So
+// the two need no other control messages: each repeats its stage on every lane, and neither loss
+// nor order can mislead the other.
+enum class Stage : uint8_t {
+  kPreparing,
+  kCopying,     // The source is in precopy. The destination has its memory ready.
+  kPausing,     // The source has told its VMM to pause.
+  kPaused,      // The source has the VM's state. The destination has loaded it.
+  kHandedOver,  // The source has given the VM up. The destination owns it.
+  // The endings:
+  kCompleted,
+  kCancelled,  // From a destination, this and kFailed are its promise never to run the VM.
+  kFailed,
+  kLost,
+};
+
+constexpr bool has_ended(Stage stage) { return stage >= Stage::kCompleted; }
+constexpr bool stays_at_source(Stage stage) {
+  return stage == Stage::kCancelled || stage == Stage::kFailed;
+}
+
+// The source's first frame on each connection. Status or Reject answers it.
+struct Hello {
+  uint16_t version = kVersion;
+  uint16_t oldest_version = kOldestVersion;
+  MigrationId id;
+  Berth berth;
+  Epoch epoch;
+  LaneId lane;
+  bool may_begin = false;  // The destination may begin this migration if it does not know it.
+  Text<kMaxNameBytes> vm;
+  std::vector<RegionShape> shapes;
+
+  bool operator==(const Hello&) const = default;
+};
+
+// The destination will not take this connection. This says nothing about who owns the VM.
+struct Reject {
+  bool for_good = false;
+  Reason reason;
+
+  bool operator==(const Reject&) const = default;
+};
+
+// For the operator on the other host. No decision rests on these two.
+struct Progress {
+  uint32_t millionths = 0;
+  uint32_t passes = 0;
+  uint64_t remaining_bytes = 0;
+
+  bool operator==(const Progress&) const = default;
+};
+struct FaultTimes {
+  uint64_t count = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration max{};
+
+  bool operator==(const FaultTimes&) const = default;
+};
+
+// Both ways, on every lane: whenever the stage changes, and as the heartbeat.
+struct Status {
+  Stage stage = Stage::kPreparing;
+  Berth berth;
+  Reason reason;      // Why it ended.
+  Progress progress;  // From the source.
+  FaultTimes faults;  // From the destination.
+
+  bool operator==(const Status&) const = default;
+};
+
+// Brings `blocks` of one chunk up to date. Those in `data` follow the frame, those in `zeros` are
+// all zero, and the destination already holds the rest.
+struct Chunk {
+  Sequence sequence;
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+  bool final = false;  // The source is paused, so these blocks will never be sent differently.
+
+  bool operator==(const Chunk&) const = default;
+};
+
+// The last scan found these blocks unwritten, so what precopy brought is final. There is a mask for
+// each chunk from `first` on, in memory that the frame does not own.
+struct Keep {
+  Sequence sequence;
+  ChunkIndex first;
+  std::span<const BlockMask> masks;
+
+  bool operator==(const Keep& other) const {
+    return sequence == other.sequence && first == other.first &&
+           std::ranges::equal(masks, other.masks);
+  }
+};
+
+// The paused VM's state follows the frame.
+struct State {
+  Sequence sequence;
+  uint64_t bytes = 0;
+
+  bool operator==(const State&) const = default;
+};
+
+// The destination has dealt with this lane's frames up to `sequence`, whose first bytes came at
+// `arrival` by its own clock.
+struct Ack {
+  Sequence sequence;
+  Instant arrival;
+
+  bool operator==(const Ack&) const = default;
+};
+
+// This many vCPUs wait for a page. It may be repeated, on any lane.
+struct Request {
+  PageIndex page;
+  uint32_t waiters = 1;
+
+  bool operator==(const Request&) const = default;
+};
+
+// The order gives each its type number on the wire: add only at the end.
+using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request>;
+
+// The bytes that follow a frame.
+uint64_t payload_bytes(const Frame& frame);
+
+// The most that a frame and its payload take on the link, with checksums and TLS records.
+uint64_t link_bytes(const Frame& frame);
+
+}  // namespace pageferry::wire
