@@ -27,7 +27,7 @@ Instant Links::degraded_since() const {
 
 std::string Links::describe_outage(std::string_view peer, Instant now) const {
   Instant since = degraded_since();
-  if (since > now - settings_.silence) return {};
+  if (since > now - settings_.notable_wait()) return {};
   std::string_view what = up_.empty()           ? "the agent on"
                           : has(Channel::kBulk) ? "the urgent channel to"
                                                 : "the bulk channel to";

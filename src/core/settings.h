@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace pageferry {
@@ -12,6 +14,8 @@ struct Settings {
   Duration pause_timeout = 5s;
 
   Duration heartbeat() const { return silence / 5; }
+  // A wait this long is reported. It comes before any timeout, whose reason has to name the wait.
+  Duration notable_wait() const { return std::min({silence, peer_timeout, pause_timeout}); }
   // A lane is given up after this long without a byte, which leaves time to notice it.
   Duration patience() const { return silence * 4 / 5; }
 };

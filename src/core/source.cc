@@ -346,7 +346,7 @@ std::string Source::waiting_for(Instant now) const {
   if (std::string outage = links_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
   }
-  if (stage() == kHandedOver || ledger_.record().paused > now - settings_.silence) return {};
+  if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   return chore == Chore::kPause ? "the VMM here to pause the VM"
                                 : fmt::format("the VMM on {} to load the VM", peer());
 }
