@@ -1,0 +1,43 @@
+"""Fixtures: a rig with two hosts `a` and `b`, whose logs are shown when a test fails."""
+
+import re
+
+import pytest
+from rig import Rig
+
+pytest.register_assert_rewrite("support")
+
+# Tests share the machine and may run under a sanitizer, so nothing here depends on being quick.
+PATIENT_AGENT = {
+    "threads.realtime": False,
+    "link.silence": "5s",
+    "migration.peer_timeout": "60s",
+    "migration.pause_timeout": "60s",
+}
+
+
+@pytest.fixture
+def rig():
+    with Rig(config=dict(PATIENT_AGENT)) as rig:
+        yield rig
+        # An orderly exit is what lets LeakSanitizer speak.
+        running = [host for host in rig.hosts if host.process and host.process.alive]
+        try:
+            exit_codes = [host.stop() for host in running]
+        finally:
+            logs = "".join(
+                f"--- {log.name}\n{log.read_text(errors='replace')}" for log in rig.logs()
+            )
+            print(logs)
+        assert not re.search(r"Sanitizer|runtime error:", logs)
+        assert not any(exit_codes)
+
+
+@pytest.fixture
+def a(rig):
+    return rig.host("a")
+
+
+@pytest.fixture
+def b(rig):
+    return rig.host("b")

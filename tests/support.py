@@ -1,0 +1,63 @@
+"""VMs and checks that many tests share."""
+
+import pytest
+from rig import wait_until
+
+# So many passes that precopy lasts until the test ends it.
+ENDLESS = 1_000_000
+
+QUERIES = dict(vcpus=4, record="4KiB", write_fraction=0.5, ops_per_s=500)
+REWRITER = dict(vcpus=1, pattern="sequential", record="64KiB", write_fraction=1)
+
+
+def spec(memory="64MiB", page_size="2MiB", groups=(QUERIES,), **more):
+    """A VM's object of a scenario file; by default a small VM that reads and writes all over."""
+    return dict(memory=memory, page_size=page_size, groups=list(groups), **more)
+
+
+def slow_link(rig, source, to, gbit):
+    """A link whose rate the source knows. It restarts that agent, so make it before the guests."""
+    source.stop()
+    source.config["link.rate"] = f"{gbit}Gbit"
+    source.start()
+    return rig.link(to, gbit=gbit)
+
+
+def need_hugetlb(vm):
+    if vm.backing != "hugetlb":
+        pytest.skip(f"this machine cannot give pages of {vm.spec['page_size']}")
+
+
+def assert_healthy(guest):
+    """The guest runs the VM, has never read a wrong byte, and holds none. Returns its report."""
+    report = guest.verify(resume=True)
+    assert report["identical"]
+    assert (report["bad_reads"], report["double_runs"]) == (0, 0)
+    return report
+
+
+def assert_moved(vm, source, destination, leaving, arriving):
+    """All four parties agree that the VM has moved. Returns the guest's report."""
+    sent = source.wait(vm.name)
+    assert (sent.outcome, sent.reason) == ("completed", "")
+    received = destination.wait(sent.id)
+    assert (received.outcome, received.placed_twice) == ("completed", 0)
+    assert arriving.ending() == "arrived"
+    assert leaving.process.wait() == 0
+    assert leaving.events("ended")[-1]["ending"] == "moved"
+    return assert_healthy(arriving)
+
+
+def assert_runs_on(guest):
+    """The guest's vCPUs are making progress, and its memory is right."""
+    before = guest.report()["ops_done"]
+    wait_until(lambda: guest.report()["ops_done"] > before, "the vCPUs to run")
+    assert_healthy(guest)
+
+
+def move(vm, source, destination, over=None, **options):
+    """Boots a VM, moves it and checks it. Returns the report of the guest that has it now."""
+    leaving, arriving = vm.boot(source), vm.expect(destination)
+    leaving.ask("start")
+    source.migrate(vm.name, over or destination, **options)
+    return assert_moved(vm, source, destination, leaving, arriving)

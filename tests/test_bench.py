@@ -1,0 +1,128 @@
+"""The scenario runner, as ./dev bench starts it."""
+
+import json
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from bench import limits
+from bench.scenario import load
+from conftest import PATIENT_AGENT
+from rig import PROGRAMS, hugepages, wait_until
+from rig.process import Process
+from support import ENDLESS, QUERIES, spec
+
+LAB = Path(__file__).parents[1] / "lab"
+
+
+@pytest.fixture
+def bench(tmp_path):
+    """Starts the runner on a scenario. Its output goes to its log, and its report beside that."""
+    runners = []
+
+    def start(*flags, **scenario):
+        (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+        settings = [f"--set={key}={json.dumps(value)}" for key, value in PATIENT_AGENT.items()]
+        arguments = [tmp_path / "scenario.json", "--report", tmp_path / "report.json", *settings]
+        command = [sys.executable, "-m", "bench", *arguments, "--keep-logs", tmp_path, *flags]
+        runners.append(Process(command, tmp_path / "runner.log", cwd=LAB))
+        return runners[-1]
+
+    yield start
+    for runner in runners:
+        runner.kill()
+    for log in tmp_path.glob("*.log"):
+        print(f"--- {log.name}\n{log.read_text()}")
+
+
+def report_of(runner):
+    return json.loads(runner.log.with_name("report.json").read_text())
+
+
+def children_of(pid):
+    files = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for file in files for child in file.read_text().split()]
+
+
+def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
+    vms = [
+        spec(precopy_passes=0, must={"faults.count": "> 0"}, aim={"total_s": "< 0"}),
+        spec("16MiB", "4KiB", start_after_ms=50),
+    ]
+    events = [
+        {"at": "switchover", "do": "throttle", "gbit": 0.5, "for_ms": 20},
+        {"at": "switchover", "do": "cancel"},
+        {"at": "start", "after_ms": 600_000, "do": "reset"},
+    ]
+    runner = bench(seed=7, link={"gbit": 1}, vms=vms, events=events)
+    assert runner.wait() == 0
+
+    report = report_of(runner)
+    for field in limits.fields_of(load(runner.log.with_name("scenario.json"))):
+        assert limits.look_up(report, field) is not None
+    assert (report["seed"], report["tls"]) == (7, True)
+    assert [event["fired"] for event in report["events"]] == [True, True, False]
+    assert "refused" in report["events"][1]
+    assert [(vm["outcome"], vm["identical"]) for vm in report["vms"]] == [("completed", True)] * 2
+    assert report["link"]["bytes"] > 80 << 20
+    assert 0 < report["link"]["postcopy_busy_share"] <= 1
+    assert min(report["agents"].values()) > 0
+    assert "missed vms[0].total_s" in runner.log.read_text()
+
+
+def test_a_cancelled_migration_ends_as_it_should(bench):
+    events = [{"at": "start", "after_ms": 100, "do": "cancel"}]
+    runner = bench(vms=[spec(precopy_passes=ENDLESS)], events=events)
+    assert runner.wait() == 0
+    (vm,) = report_of(runner)["vms"]
+    assert (vm["outcome"], vm["identical"]) == ("cancelled", True)
+
+
+def test_a_migration_that_fails_fails_the_run(bench):
+    events = [{"at": "start", "do": "blackhole", "for_ms": 600_000}]
+    vms = [spec(precopy_passes=ENDLESS)]
+    settings = ["--set=migration.peer_timeout=500ms", "--set=link.silence=250ms"]
+    runner = bench(*settings, vms=vms, events=events)
+    assert runner.wait() == 1
+    assert report_of(runner)["vms"][0]["outcome"] == "failed"
+
+
+def test_a_wrong_answer_fails_the_run(bench, tmp_path):
+    programs = tmp_path / "bin"
+    programs.mkdir()
+    for name in ("pageferry", "pageferry-agent", "pageferry-link"):
+        (programs / name).symlink_to(PROGRAMS / name)
+    # This guest damages its memory just before it is compared. The extra answer is dropped.
+    plant = json.dumps({"do": "plant", "damage": "torn", "offset": 60 << 20})
+    (programs / "pageferry-guest").write_text(
+        f"#!/bin/sh\nsed -u '/verify/i {plant}' | {PROGRAMS}/pageferry-guest \"$@\" |\n"
+        """sed -u '/"arrived"/{n;d}'\n"""
+    )
+    (programs / "pageferry-guest").chmod(0o755)
+    runner = bench("--bin", programs, vms=[spec(groups=[{**QUERIES, "range": [0, 0.5]}])])
+    assert runner.wait() == 1
+    (vm,) = report_of(runner)["vms"]
+    assert (vm["outcome"], vm["identical"]) == ("completed", False)
+
+
+def test_a_bad_file_is_refused_by_its_key(bench):
+    runner = bench(vms=[spec(colour="red")])
+    assert runner.wait() == 2
+    assert "vms[0].colour: unknown key" in runner.log.read_text()
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["ctrl-c", "sigkill"])
+def test_an_interrupted_run_leaves_nothing_behind(bench, how):
+    runner = bench(vms=[spec(precopy_passes=ENDLESS)])
+    # The janitor, two agents, the link and two guests.
+    children = wait_until(lambda: (c := children_of(runner.pid))[5:] and c, "all to be started")
+    words = [Path(f"/proc/{pid}/cmdline").read_text().split("\0") for pid in children]
+    directory = next(Path(w[w.index("--config") + 1]) for w in words if "--config" in w).parents[1]
+    assert directory.exists()
+
+    runner.signal(how)
+    runner.wait()
+    wait_until(lambda: not any(map(hugepages.identity, children)), "all processes to be gone")
+    assert not directory.exists()
+    assert not {claim["owner"][0] for claim in hugepages.claims()} & set(children)

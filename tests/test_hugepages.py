@@ -1,0 +1,54 @@
+"""The rig's claims on huge pages, against a make-believe pool, since the real one is shared."""
+
+import json
+
+import pytest
+from rig import hugepages
+from rig.units import MiB
+
+
+class FakePool(hugepages.Pool):
+    pages, limit = 0, 100
+
+    def size(self):
+        return FakePool.pages
+
+    unused = size
+
+    def resize_by(self, pages):
+        change = min(pages, self.limit - FakePool.pages)
+        FakePool.pages += change
+        return change
+
+
+@pytest.fixture(autouse=True)
+def pool_of_ten(monkeypatch, tmp_path):
+    monkeypatch.setattr(FakePool, "pages", 10)
+    monkeypatch.setattr(hugepages, "Pool", FakePool)
+    monkeypatch.setattr(hugepages, "_defragment", lambda: None)
+    monkeypatch.setattr(hugepages, "_LOCK", tmp_path / "lock")
+    monkeypatch.setattr(hugepages, "_LEDGER", tmp_path / "ledger")
+
+
+def test_the_pool_grows_only_by_what_is_lacking_and_shrinks_back():
+    assert hugepages.claim(2 * MiB, 8)
+    assert FakePool.pages == 10
+    assert hugepages.claim(2 * MiB, 8)
+    assert FakePool.pages == 16
+    hugepages.release()
+    assert FakePool.pages == 10
+
+
+def test_a_claim_that_cannot_be_met_in_full_takes_nothing():
+    assert not hugepages.claim(2 * MiB, 101)
+    assert FakePool.pages == 10
+
+
+def test_the_claims_of_the_dead_are_given_back_and_those_of_the_living_are_not(tmp_path):
+    claims = [
+        dict(owner=owner, page_bytes=2 * MiB, pages=added, added=added)
+        for owner, added in [([1, "another start time"], 3), (hugepages.identity(1), 5)]
+    ]
+    (tmp_path / "ledger").write_text(json.dumps(claims))
+    hugepages.release()
+    assert FakePool.pages == 7

@@ -1,0 +1,91 @@
+"""The runner reads every scenario, and names the key of every mistake."""
+
+import copy
+import json
+from pathlib import Path
+
+import pytest
+from bench import limits
+from bench.scenario import ScenarioError, load
+
+SCENARIOS = Path(__file__).parents[1] / "lab/scenarios"
+GOOD = {
+    "link": {},
+    "vms": [{"memory": "8MiB", "page_size": "2MiB", "groups": [{"vcpus": 1, "ops_per_s": 5}]}],
+    "events": [{"at": "start", "do": "reset"}],
+}
+
+
+@pytest.fixture
+def load_with(tmp_path):
+    def load_changed(place, changes):
+        content = copy.deepcopy(GOOD)
+        limits.look_up(content, place).update(changes)
+        (tmp_path / "scenario.json").write_text(json.dumps(content))
+        return load(tmp_path / "scenario.json")
+
+    return load_changed
+
+
+def test_all_our_scenarios_load_and_only_page_lending_is_refused():
+    files = sorted(SCENARIOS.glob("*.json"))
+    assert files
+    for file in files:
+        if file.stem.startswith("lend-"):
+            with pytest.raises(ScenarioError, match=r"vms\[0\]\.lend_pages: .*not yet supported"):
+                load(file)
+        else:
+            assert load(file)["name"] == file.stem
+
+
+@pytest.mark.parametrize(
+    "place, changes, key",
+    [
+        ("", {"colour": "red"}, "colour"),
+        ("", {"seed": "7"}, "seed"),
+        ("", {"vms": []}, "vms"),
+        ("", {"must": {"link.speed": "> 1"}}, "must.link.speed"),
+        ("", {"aim": {"link.bytes": "small"}}, "aim.link.bytes"),
+        ("link", {"gbit": 0}, "link.gbit"),
+        ("link", {"delay_us": True}, "link.delay_us"),
+        ("vms[0]", {"memory": 4096}, "vms[0].memory"),
+        ("vms[0]", {"memory": "3MiB"}, "vms[0].memory"),
+        ("vms[0]", {"page_size": "8KiB"}, "vms[0].page_size"),
+        ("vms[0]", {"precopy_passes": 1.5}, "vms[0].precopy_passes"),
+        ("vms[0]", {"groups": [{}]}, "vms[0].groups[0].vcpus"),
+        ("vms[0]", {"must": {"outcome": "< 3"}}, "vms[0].must.outcome"),
+        ("vms[0].groups[0]", {"vcpu": 1}, "vms[0].groups[0].vcpu"),
+        ("vms[0].groups[0]", {"record": "3KiB"}, "vms[0].groups[0].record"),
+        ("vms[0].groups[0]", {"range": [0.5, 0.25]}, "vms[0].groups[0].range"),
+        ("vms[0].groups[0]", {"theta": 1}, "vms[0].groups[0].theta"),
+        ("vms[0].groups[0]", {"burst_every_ms": 5}, "vms[0].groups[0].burst_every_ms"),
+        ("events[0]", {"do": "explode"}, "events[0].do"),
+        ("events[0]", {"do": "throttle"}, "events[0].gbit"),
+        ("events[0]", {"do": "kill_agent"}, "events[0].host"),
+        ("events[0]", {"vm": 1}, "events[0].vm"),
+        ("events[0]", {"times": 2}, "events[0].every_ms"),
+    ],
+)
+def test_a_mistake_is_an_error_that_names_the_key(load_with, place, changes, key):
+    with pytest.raises(ScenarioError) as error:
+        load_with(place, changes)
+    assert str(error.value).startswith(f"{key}: ")
+
+
+@pytest.mark.parametrize(
+    "place, changes, met",
+    [
+        ("", {}, [True, False]),
+        ("vms[0]", {"stall_s": 5}, [False, False]),
+        ("vms[0]", {"outcome": "cancelled"}, [True, True]),
+        ("", {"tls": False}, [False, False]),
+        ("vms[0]", {"backing": "shmem"}, [False, False]),
+        ("events[0]", {"fired": False}, [False, False]),
+    ],
+)
+def test_a_limit_is_met_only_with_tls_hugetlb_and_every_event(load_with, place, changes, met):
+    scenario = load_with("vms[0]", {"must": {"stall_s": "< 5"}, "aim": {"outcome": "== cancelled"}})
+    vm = dict(name="vm0", backing="hugetlb", stall_s=4.9, outcome="completed")
+    report = dict(tls=True, vms=[vm], events=[{"fired": True}])
+    limits.look_up(report, place).update(changes)
+    assert [verdict["met"] for verdict in limits.judge(scenario, report)] == met
