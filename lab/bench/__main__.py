@@ -39,6 +39,7 @@ def _parse_arguments():
         help="a setting for both agents, such as link.bulk_lanes=2; may be repeated",
     )
     add("--runs", type=int, default=1, metavar="N", help="run N times, and sum up each limit")
+    add("--brief", action="store_true", help="print one line for each run")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
     arguments = parser.parse_args()
@@ -72,11 +73,12 @@ def main():
     reports = []
     for number in range(1, arguments.runs + 1):
         reports.append(_run_once(scenario, arguments, number))
-        print(*display.report_lines(scenario, reports[-1]), sep="\n", flush=True)
+        lines = display.brief_lines if arguments.brief else display.report_lines
+        print(*lines(scenario, reports[-1]), sep="\n", flush=True)
         if arguments.report:
             content = reports if arguments.runs > 1 else reports[0]
             arguments.report.write_text(json.dumps(content, indent=2) + "\n")
-    if arguments.runs > 1:
+    if arguments.runs > 1 and not arguments.brief:
         print("", *display.summary_lines(reports), sep="\n")
     return 1 if any(report["problems"] for report in reports) else 0
 

@@ -58,6 +58,24 @@ def report_lines(scenario, report):
         yield "OK: every answer was right, and every migration ended as it should have"
 
 
+def brief_lines(scenario, report):
+    """The first VM's faults (p50/p99/max), the link, the agents' cores, and each `must` missed."""
+    vm, link, agents = report["vms"][0], report["link"], report["agents"]
+    faults = "/".join(f"{vm['faults'][name + '_ms']:.2f}" for name in ("p50", "p99", "max"))
+    missed = (v for v in report["limits"] if v["kind"] == "must" and not v["met"])
+    yield " ".join(
+        [
+            f"{report['scenario']} {faults}ms stall {vm['stall_s']:.1f}",
+            f"out {vm['blackout_ms']:.1f}ms post {vm['postcopy_s']:.2f}/{vm['total_s']:.1f}s",
+            f"busy {100 * link['postcopy_busy_share']:.1f}",
+            f"ahead {link['bulk_ahead_p99_kib']:.0f}/{link['bulk_ahead_max_kib']:.0f}",
+            f"cores {agents['source_cores']:.1f}/{agents['destination_cores']:.1f}",
+            *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in missed),
+            *(f"FAILED: {problem}" for problem in report["problems"]),
+        ]
+    )
+
+
 def summary_lines(reports):
     """Each limit over all runs."""
     right = sum(not report["problems"] for report in reports)
