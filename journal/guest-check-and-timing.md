@@ -45,3 +45,11 @@ are not running.
 ## A mistake
 A live report showed a `done_share` of 1.002. What was due is counted by replaying the arrivals, and
 vCPUs kept finishing operations during the replay. Their counts are now read first.
+
+## Long blackouts on a crowded machine
+In real moves of a 300-vCPU storm the blackout was mostly 4 to 10 ms, of which the guest's waking
+was about 2. While other benchmarks ran, 7 of about 100 had 49 to 476 ms; in the six that were looked
+at, the VM had resumed within 7 ms. The first guess was that a waker without a core held up its fixed
+subtree, so now whoever is awake takes the next four. That did not remove them. A test of the gate
+finds no lost wake-up, and `schedstat` showed guest threads waiting 109 and 266 ms for a core, in
+other runs. The likely cause, not proved, is a vCPU queued behind a spinning real-time thread.

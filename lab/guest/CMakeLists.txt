@@ -12,4 +12,5 @@ add_executable(pageferry-guest main.cc options.cc vmm.cc)
 target_link_libraries(pageferry-guest PRIVATE pf_guest pageferry CLI11::CLI11)
 
 pageferry_test(guest
-  SOURCES checker_test.cc commands_test.cc machine_test.cc pattern_test.cc timing_test.cc)
+  SOURCES checker_test.cc commands_test.cc gate_test.cc machine_test.cc pattern_test.cc
+          timing_test.cc)

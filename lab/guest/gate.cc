@@ -30,10 +30,14 @@ void Gate::ring(size_t first, size_t count) {
   }
 }
 
+// Whoever is awake takes the next few, so a thread that waits for a core holds up no other.
+void Gate::relay() { ring(next_to_ring_.fetch_add(kFanOut), kFanOut); }
+
 void Gate::open() {
   if (is_open()) return;
+  next_to_ring_ = 0;
   ++turn_;
-  ring(0, kFanOut);
+  relay();
 }
 
 // This side writes turn_ and reads `inside`, and enter() does the reverse, so one sees the other.
@@ -58,7 +62,7 @@ bool Gate::enter(size_t thread) {
     seat.inside = 1;
     uint32_t turn = turn_;
     if (turn % 2 == 1) {
-      if (std::exchange(seat.turn_relayed, turn) != turn) ring((thread + 1) * kFanOut, kFanOut);
+      if (std::exchange(seat.turn_relayed, turn) != turn) relay();
       return true;
     }
     leave(thread, kNever);

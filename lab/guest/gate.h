@@ -43,9 +43,11 @@ class Gate {
   };
 
   void ring(size_t first, size_t count);
+  void relay();
 
   std::vector<Seat> seats_;
   std::atomic<uint32_t> turn_ = 0;  // Odd while the gate is open.
+  std::atomic<size_t> next_to_ring_ = 0;
   std::atomic<bool> shut_ = false;
 };
 
