@@ -1,0 +1,81 @@
+"""./dev chaos"""
+
+import argparse
+import multiprocessing
+import os
+import random
+import shutil
+import sys
+from pathlib import Path
+
+from . import record
+from .checker import check
+from .episode import play
+from .plan import draw_episode
+from .tally import Tally
+
+
+def _parse():
+    parser = argparse.ArgumentParser(
+        "./dev chaos", description="Moves VMs under random faults, and checks every promise."
+    )
+    add = parser.add_argument
+    add("--migrations", type=int, default=500, help="at least this many [500]")
+    add("--seed", type=int, default=random.randrange(10**9), help="of the first episode [random]")
+    add("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="episodes at once")
+    add("--keep", type=Path, default=Path("build/chaos"), help="where failed episodes' logs go")
+    add("--check", type=Path, metavar="RECORD", help="only check a record that was kept")
+    return parser.parse_args()
+
+
+def _episodes(seed, migrations):
+    while migrations > 0:
+        episode = draw_episode(seed)
+        yield episode
+        seed, migrations = seed + 1, migrations - episode.migrations
+
+
+def _run(job):
+    episode, keep = job
+    folder = keep / str(episode.seed)
+    shutil.rmtree(folder, ignore_errors=True)
+    entries = play(episode, keep_logs=folder)
+    violations = check(entries)
+    if violations:
+        record.save(entries, folder / "record.jsonl")
+    else:
+        shutil.rmtree(folder)
+    return episode.seed, entries, violations
+
+
+def _show(seed, violations):
+    for promise, what in violations:
+        print(f"seed {seed} broke {promise}: {what}", flush=True)
+
+
+def main():
+    options = _parse()
+    if options.check:
+        entries = record.load(options.check)
+        _show(entries[0]["seed"], violations := check(entries))
+        return bool(violations)
+
+    print(f"episodes from seed {options.seed}, {options.jobs} at once", flush=True)
+    jobs = [(episode, options.keep) for episode in _episodes(options.seed, options.migrations)]
+    tally, failed = Tally(), []
+    with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
+        for seed, entries, violations in pool.imap_unordered(_run, jobs):
+            tally.add(entries)
+            _show(seed, violations)
+            failed += [seed] * bool(violations)
+    print(tally)
+    if failed:
+        print(f"\n{len(failed)} of {len(jobs)} episodes broke a promise; see {options.keep}")
+        print(f"To replay one: ./dev chaos --seed {failed[0]} --migrations 1")
+    else:
+        print(f"\nAll {len(jobs)} episodes kept every promise.")
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,197 @@
+"""Holds a record against the promises. It reads nothing else, and starts no process.
+
+Each check is named for its promise, and yields a sentence for each way in which it was broken.
+"""
+
+import math
+
+from .story import SIDES, select, stories
+
+_PHASES = ("prepare", "precopy", "handover", "postcopy", "ended")
+_UNANSWERED = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNKNOWN")
+_TIMEOUTS = ("the handover took over", "gave up waiting")
+
+
+def check(entries):
+    """Returns the violations, as (promise, what happened)."""
+    found = [(promise.__name__, what) for promise in _OF_EPISODES for what in promise(entries)]
+    for story in stories(entries):
+        for promise in _OF_MIGRATIONS:
+            found += [(promise.__name__, f"{story.vm} {story.id}: {w}") for w in promise(story)]
+    return found
+
+
+def nothing_hangs(entries):
+    yield from (hang["what"] for hang in select(entries, "hang"))
+
+
+def nothing_crashes(entries):
+    yield from (f"{crash['who']} exited with {crash['code']}" for crash in select(entries, "crash"))
+
+
+def agents_hold_only_running_vms(entries):
+    for agents in select(entries, "agents"):
+        if agents["leaked"] or agents["attached"] != agents["running"]:
+            yield f"after a round: {agents}"
+
+
+def no_wrong_read(story):
+    for side in SIDES:
+        if (story.remains(side) or {}).get("bad_reads"):
+            yield f"the {side} counts {story.remains(side)['bad_reads']} wrong reads"
+
+
+def memory_is_identical(story):
+    for side in story.keepers:
+        if not story.remains(side)["identical"]:
+            yield f"the memory at the {side} is not known to be what the guest wrote"
+
+
+def pages_are_placed_once(story):
+    if any(status["placed_twice"] for status in story.statuses("destination")):
+        yield "a page was placed twice"
+
+
+def never_runs_twice(story):
+    if len(story.keepers) > 1 or any((story.remains(s) or {}).get("double_runs") for s in SIDES):
+        yield "both VMMs ran the VM"
+    resumed = story.first("destination", "resumed")
+    if resumed < story.first("source", "paused"):
+        yield "the destination resumed before the source paused"
+    if resumed < math.inf and story.events("source", "resumed"):
+        yield "both VMMs were resumed"
+
+
+def _was_destroyed(story):
+    """Whether a host lost its part of the VM after the handover, which nothing can survive."""
+    if story.first("destination", "resumed") < story.vmm_killed_ns("destination") < math.inf:
+        return True
+    kills = [kill for kill in story.agent_kills("source") if kill["at_ns"] > story.started_ns]
+    return bool(kills) and story.vmm_killed_ns("source") < math.inf
+
+
+def never_lost(story):
+    if not story.keepers and not _was_destroyed(story):
+        yield "no VMM runs the VM, though no host was destroyed"
+
+
+def only_an_operator_gives_up(story):
+    """A VMM with a part of the VM is kept, and its host says why, until it is told otherwise."""
+    if story.endings("destination") != ["discarded"] or not story.events("destination", "resumed"):
+        return
+    ordered = min((c["asked_ns"] for c in story.calls("abandon", "destination")), default=math.inf)
+    if story.first("destination", "ended") < ordered:
+        yield "the destination gave the VM up by itself"
+    said = [s["waiting_for"] for s in story.statuses("destination") if s["at_ns"] < ordered]
+    if not any("memory" in waiting_for for waiting_for in said):
+        yield "the destination never said that it was waiting for memory"
+
+
+def fails_only_for_a_reason(story):
+    for side in SIDES:
+        for status in story.statuses(side)[-1:]:
+            if status["outcome"] in ("cancelled", "failed", "lost") and not status["reason"]:
+                yield f"the {side} gives no reason"
+            timed_out = story.impatient and any(text in status["reason"] for text in _TIMEOUTS)
+            excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
+            if status["outcome"] == "failed" and not excused:
+                yield f"the {side} failed where it should have recovered: {status['reason']}"
+            cancels = [call.get("error") for call in story.calls("cancel")]
+            if status["outcome"] == "cancelled" and not {None, *_UNANSWERED} & {*cancels}:
+                yield f"the {side} says cancelled, but no cancel was accepted"
+
+
+def accepted_cancel_keeps_the_vm(story):
+    if any("reply" in call for call in story.calls("cancel")):
+        if story.keepers != ["source"] or story.events("destination", "resumed"):
+            yield f"a cancel was accepted, but the VM is at {story.keepers}"
+
+
+def cancel_is_refused_only_when_late(story):
+    too_early = min(story.first("source", "paused"), story.first("source", "ended"))
+    for call in story.calls("cancel"):
+        if call.get("error") == "FAILED_PRECONDITION" and call["at_ns"] < too_early:
+            yield f"a cancel was refused before the pause: {call['message']}"
+
+
+def leaves_nothing_behind(story):
+    for side in SIDES:
+        remains = story.remains(side)
+        if remains and remains["running"] and remains["watched"]:
+            yield f"the memory at the {side} is still trapped or tracked"
+        if remains and not remains["running"] and remains["bytes"]:
+            yield f"the {side} still holds {remains['bytes']} bytes of a VM that it does not run"
+
+
+def source_lets_go_last(story):
+    if "moved" in story.endings("source"):
+        if story.first("source", "ended") < story.first("destination", "resumed"):
+            yield "the source let go before the destination ran the VM"
+
+
+def callbacks_come_in_order(story):
+    allowed = {
+        "source": ("paused saved moved", "paused saved discarded", "stayed")
+        + ("paused saved resumed stayed", "paused resumed stayed"),
+        "destination": ("loaded resumed arrived", "loaded resumed discarded", "loaded discarded")
+        + ("discarded", ""),
+    }
+    for side in SIDES:
+        steps = " ".join(event.get("ending", event["event"]) for event in story.events(side))
+        was_killed = story.vmm_killed_ns(side) < math.inf
+        if not any(s == steps or (was_killed and s.startswith(steps)) for s in allowed[side]):
+            yield f"the {side}'s VMM went through: {steps}"
+
+
+def hosts_tell_the_truth(story):
+    """Whatever outcome either host ever gives is where the VM really is, and both give one."""
+    truth = {"source": {"cancelled", "failed"}, "destination": {"completed"}}
+    allowed = truth[story.keepers[0]] if story.keepers else {"lost"}
+    if "arrived" in story.endings("destination") or "moved" in story.endings("source"):
+        allowed = {"completed"}
+    for side in SIDES:
+        outcomes = story.outcomes(side)
+        if len(outcomes) > 1 or outcomes - allowed:
+            yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
+        bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))
+        has_no_witness = story.vmm_gone_ns(side) < math.inf and bad_disk
+        killed_unseen = story.vmm_killed_ns(side) < math.inf and story.agent_kills(side)
+        took_part = side == "source" or story.events(side)
+        last = story.calls("status", side)[-1:]
+        knows = last and last[0].get("reply", {}).get("outcome")
+        if took_part and not (knows or has_no_witness or killed_unseen):
+            yield f"the {side} does not know how it ended"
+
+
+def status_never_runs_backwards(story):
+    """It holds for as long as the host has its VMM, or the agent that outlived it."""
+    for side in SIDES:
+        gone_ns = story.vmm_gone_ns(side)
+        statuses = story.statuses(side)
+        for before, after in zip(statuses, statuses[1:]):
+            if after["at_ns"] > gone_ns and story.agent_kills(side):
+                break
+            if _PHASES.index(after["phase"]) < _PHASES.index(before["phase"]):
+                yield f"the {side} went from {before['phase']} back to {after['phase']}"
+            elif after["progress"] < before["progress"]:
+                yield f"the {side}'s progress fell from {before['progress']} to {after['progress']}"
+
+
+_OF_EPISODES = (nothing_hangs, nothing_crashes, agents_hold_only_running_vms)
+_OF_MIGRATIONS = (
+    no_wrong_read,
+    memory_is_identical,
+    pages_are_placed_once,
+    never_runs_twice,
+    never_lost,
+    only_an_operator_gives_up,
+    fails_only_for_a_reason,
+    accepted_cancel_keeps_the_vm,
+    cancel_is_refused_only_when_late,
+    leaves_nothing_behind,
+    source_lets_go_last,
+    callbacks_come_in_order,
+    hosts_tell_the_truth,
+    status_never_runs_backwards,
+)
+PROMISES = [promise.__name__ for promise in _OF_EPISODES + _OF_MIGRATIONS]

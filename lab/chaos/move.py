@@ -1,0 +1,120 @@
+"""One migration, as its operator and its two VMMs live through it."""
+
+import time
+
+from rig import RigError
+
+from . import probes
+
+_GUEST_EVENTS = ("paused", "saved", "loaded", "resumed", "ended")
+
+
+class Move:
+    """`hosts` and `guests` are by side: "source" or "destination"."""
+
+    def __init__(self, record, vm, guest, source, destination, trip):
+        self.vm, self.id, self._record, self._passes = vm, None, record, trip.passes
+        self.hosts = {"source": source, "destination": destination}
+        self.guests = {"source": guest, "destination": vm.expect(destination)}
+        self._killed = set()
+        self._born_ns = time.monotonic_ns()
+        self._told_to_fail = False
+        for side, tripwires in trip.tripwires.items():
+            for point, action in tripwires.items():
+                self.guests[side].ask("on", point=point, action=action)
+                self._told_to_fail |= action == "fail"
+        # Each host's latest answer.
+        self._answers = {}
+
+    def start(self, link):
+        self.guests["source"].ask("start")
+        call = self._record.call(self.hosts["source"], "migrate", self.vm.name, link, self._passes)
+        if "error" in call:
+            raise RigError(f"{self.vm.name} could not start to move: {call['message']}")
+        self.id = call["reply"]["id"]
+        hosts = {side: host.name for side, host in self.hosts.items()}
+        self._record.add(
+            "move", id=self.id, vm=self.vm.name, told_to_fail=self._told_to_fail, **hosts
+        )
+
+    def order(self, side, verb):
+        self._record.call(self.hosts[side], verb, self.id)
+
+    def poll(self, side):
+        self._answers[side] = self._record.call(self.hosts[side], "status", self.id)
+
+    def kill_vmm(self, side):
+        self._record.add("harm", do="kill_vmm", id=self.id, side=side)
+        self._killed.add(side)
+        self.guests[side].process.kill()
+
+    def events(self, side, name):
+        return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]
+
+    def has_reached(self, moment):
+        side = "source" if moment in ("paused", "saved") else "destination"
+        return bool(self.events(side, moment))
+
+    @property
+    def is_over_for_the_vm(self):
+        return bool(self.events("destination", "ended") or self.events("source", "ended"))
+
+    @property
+    def is_maimed(self):
+        return bool(self._killed)
+
+    def waits_for(self, side, since_ns):
+        """What that host has said since then: None if it is done, and else what it waits for."""
+        answer = self._answers.get(side)
+        if answer is None or answer["asked_ns"] < since_ns:
+            return ""
+        if "error" in answer:
+            return None if answer["error"] == "NOT_FOUND" else ""
+        return None if answer["reply"]["outcome"] else answer["reply"]["waiting_for"]
+
+    def is_settled(self, since_ns):
+        """Whether nothing more is to come. A host with no VMM and a bad disk may never know."""
+
+        def is_done(side):
+            waits_for = self.waits_for(side, since_ns)
+            return waits_for is None or ("to attach" in waits_for and not self._lives(side))
+
+        return all(map(is_done, self.hosts)) and not any(map(self._awaits_ending, self.hosts))
+
+    def _lives(self, side):
+        return self.guests[side].process.alive
+
+    def _awaits_ending(self, side):
+        if not self._lives(side):
+            return False
+        endings = [event["ending"] for event in self.events(side, "ended")]
+        if endings:
+            return endings[-1] in ("moved", "discarded")
+        return side == "source" or self._bytes_held(side) > 0
+
+    def _bytes_held(self, side):
+        return sum(probes.memory_files(self.guests[side].process.pid).values())
+
+    def conclude(self):
+        """Records how it ended. Returns the side that runs the VM now, or None."""
+        keeper = None
+        for side, guest in self.guests.items():
+            about = dict(id=self.id, side=side)
+            for name in _GUEST_EVENTS:
+                for event in self.events(side, name):
+                    self._record.add("guest", **about, **event)
+            if not self._lives(side):
+                if side not in self._killed and guest.process.wait() not in (0, 3):
+                    self._record.add("crash", who=self.vm.name, code=guest.process.wait())
+                continue
+            report = guest.report()
+            if report["running"] and self.events(side, "ended"):
+                keeper, report = side, guest.verify(resume=True)
+            fields = ("running", "identical", "bad_reads", "double_runs")
+            about |= {field: report.get(field) for field in fields}
+            watched = probes.is_watched(guest.process.pid)
+            self._record.add("remains", **about, bytes=self._bytes_held(side), watched=watched)
+        for side, guest in self.guests.items():
+            if side != keeper:
+                guest.process.kill()
+        return keeper

@@ -1,0 +1,170 @@
+"""Draws an episode from a seed: two hosts, their VMs, and rounds of migrations with faults."""
+
+import random
+from dataclasses import dataclass, field
+
+CHANNELS = ("urgent", "bulk", "all")
+SIDES = ("source", "destination")
+DISKS = ("intact", "intact", "old", "empty", "damaged", "full")
+HANDOVER = ("paused", "saved", "loaded")
+CALLBACK_POINTS = {
+    "source": ("pause", "paused", "saved", "resume", "resumed"),
+    "destination": ("load", "loaded", "resume", "resumed"),
+}
+
+
+@dataclass
+class Fault:
+    """It comes `after_s` after a moment of the migration of VM number `vm`.
+
+    `at` is "before", "start", an event of the guests, or "recovery": the end of the fault before.
+    """
+
+    do: str
+    vm: int
+    at: str
+    after_s: float
+    details: dict = field(default_factory=dict)
+
+
+@dataclass
+class Trip:
+    """How one VM moves in one round. `tripwires` has, for each side, the action at each point."""
+
+    passes: int | None
+    tripwires: dict
+
+
+@dataclass
+class Round:
+    """All VMs move at once from the host that has them to the other."""
+
+    trips: list
+    faults: list
+
+
+@dataclass
+class Episode:
+    seed: int
+    tls: bool
+    gbit: float
+    # Its timeouts are so short that they race with everything else.
+    impatient: bool
+    vms: list  # Of (spec, the guest's flags).
+    rounds: list
+
+    @property
+    def migrations(self):
+        return len(self.vms) * len(self.rounds)
+
+    @property
+    def is_heavy(self):
+        return any(spec["page_size"] == "1GiB" for spec, _ in self.vms)
+
+
+def draw_episode(seed):
+    rng = random.Random(seed)
+    if rng.random() < 0.06:
+        gbit, vms = 8, [_draw_vm(rng, 1024, "1GiB")]
+    else:
+        sizes = [rng.choice((16, 32, 64)) for _ in range(rng.choice((1, 1, 2, 3)))]
+        vms = [_draw_vm(rng, mib, rng.choice(("4KiB", "2MiB", "2MiB"))) for mib in sizes]
+        gbit = sum(sizes) / rng.choice((32, 64))
+    pass_s = sum(spec["mib"] for spec, _ in vms) * 2**20 * 8 / (gbit * 1e9)
+    count = rng.choice((2, 3, 4))
+    rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]
+    return Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
+
+
+def _draw_vm(rng, mib, page_size):
+    vcpus = rng.choice((4, 16, 64))
+    ops_per_s = rng.choice((200, 4000, 12000))
+    group = {
+        "name": "load",
+        "vcpus": vcpus,
+        "pattern": rng.choice(("uniform", "uniform", "zipf", "sequential")),
+        "record": rng.choice(("512B", "8KiB", "16KiB")),
+        "write_fraction": rng.choice((0.5, 0.9)),
+        "ops_per_s": ops_per_s / vcpus,
+    }
+    spec = {
+        "mib": mib,
+        "memory": f"{mib}MiB",
+        "page_size": page_size,
+        "zero_fraction": rng.choice((0, 0, 0.3)),
+        "groups": [group],
+    }
+    flags = ["--load-touches", rng.choice((0, 0, 4)), "--state-bytes", rng.choice((0, 0, "2MiB"))]
+    return spec, flags + ["--untracked-writes"] * (rng.random() < 0.1)
+
+
+def _draw_round(rng, vms, pass_s, is_last):
+    trips = [_draw_trip(rng) for _ in range(vms)]
+    faults = []
+    for _ in range(rng.randint(2, 4)):
+        faults += _draw_chain(rng, rng.randrange(vms), pass_s)
+
+    vm, twist = rng.randrange(vms), rng.random()
+    in_postcopy = ("resumed", rng.choice((0, rng.uniform(0, pass_s / 3))))
+    if twist < 0.25:
+        for side in rng.sample(SIDES, rng.choice((1, 1, 2))):
+            at = rng.choice(("start", "loaded", "loaded", *HANDOVER))
+            faults.append(Fault("cancel", vm, at, _draw_delay(rng, at, pass_s), {"side": side}))
+    elif twist < 0.35:
+        # The VM survives this only while the source's agent lives.
+        faults = [f for f in faults if f.do != "kill" or "source" not in f.details["sides"]]
+        faults.append(Fault("kill_vmm", vm, *in_postcopy, {"side": "source"}))
+    elif twist < 0.45:
+        # A load that never returns keeps the handover from coming first.
+        trips[vm].tripwires["destination"]["loaded"] = "hold"
+        at = rng.choice(("start", *HANDOVER))
+        delay = _draw_delay(rng, at, pass_s)
+        faults.append(Fault("kill_vmm", vm, at, delay, {"side": "destination"}))
+    elif twist < 0.50:
+        side, point = rng.choice((("source", "paused"), ("destination", "load")))
+        trips[vm].tripwires[side][point] = "fail"
+    elif twist < 0.55:
+        faults.append(Fault("switch_over", vm, "start", rng.uniform(0, pass_s)))
+    elif twist < 0.75 and is_last:
+        faults.append(Fault("destroy", vm, *in_postcopy, {"side": rng.choice(SIDES)}))
+    return Round(trips, faults)
+
+
+def _draw_trip(rng):
+    # Slow callbacks stretch the handover, so that faults land between all of its steps.
+    tripwires = {
+        side: {point: rng.choice(("none", "none", "5ms", "30ms")) for point in points}
+        for side, points in CALLBACK_POINTS.items()
+    }
+    return Trip(rng.choice((None, 0, 0, 1, 1, 2)), tripwires)
+
+
+def _draw_delay(rng, at, pass_s):
+    longest = {"before": 0, "start": pass_s, "resumed": pass_s / 2, "recovery": 0.05}.get(at, 0.03)
+    return rng.uniform(0, longest) * rng.choice((0, 0.1, 1, 1))
+
+
+def _draw_chain(rng, vm, pass_s):
+    """One fault, and perhaps more that each hit the recovery from the one before."""
+    at = rng.choice(("before", "start", "start", *HANDOVER, "loaded", "resumed", "resumed"))
+    chain = []
+    while not chain or (len(chain) < 3 and rng.random() < 0.3):
+        do, details = _draw_harm(rng, may_hit_source=at != "before")
+        chain.append(Fault(do, vm, at, _draw_delay(rng, at, pass_s), details))
+        at = "recovery"
+    return chain
+
+
+def _draw_harm(rng, may_hit_source):
+    for_ms = rng.choice((0, 20, 100, 400))
+    do = rng.choice(
+        ("reset", "blackhole", "stall", "corrupt", "throttle", "kill", "kill", "kill", "stop")
+    )
+    if do == "throttle":
+        return do, {"gbit": 0.05, "for_ms": for_ms + 50}
+    if do not in ("kill", "stop"):
+        return do, {"channel": rng.choice(CHANNELS), "for_ms": for_ms + 50 * (do == "stall")}
+    sides = rng.sample(SIDES, rng.choice((1, 1, 2))) if may_hit_source else ["destination"]
+    if do == "stop":
+        return do, {"sides": sides, "for_ms": for_ms + 20}
+    return do, {"sides": sides, "for_ms": for_ms, "disk": rng.choice(DISKS)}

@@ -1,0 +1,40 @@
+"""What clients sent and got back, as a list of JSON objects. README.md lists their kinds."""
+
+import json
+import time
+
+from rig import ApiError
+
+_FIELDS = "id vm role phase outcome reason waiting_for progress placed_twice".split()
+
+
+class Record:
+    """Any thread may add to it."""
+
+    def __init__(self):
+        self.entries = []
+
+    def add(self, kind, **fields):
+        entry = {"kind": kind, "at_ns": time.monotonic_ns(), **fields}
+        self.entries.append(entry)
+        return entry
+
+    def call(self, host, verb, target, *arguments):
+        """Calls a method of the Host that returns a migration, and returns the entry."""
+        asked = dict(host=host.name, verb=verb, target=target, asked_ns=time.monotonic_ns())
+        try:
+            reply = getattr(host, verb)(target, *arguments)
+        except ApiError as error:
+            return self.add("call", **asked, error=error.code, message=error.message)
+        return self.add("call", **asked, reply={name: getattr(reply, name) for name in _FIELDS})
+
+    def in_order(self):
+        return sorted(self.entries, key=lambda entry: entry["at_ns"])
+
+
+def save(entries, path):
+    path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+
+
+def load(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]

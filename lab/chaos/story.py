@@ -1,0 +1,79 @@
+"""Sorts a record's entries by migration, for the checker and the tally."""
+
+import math
+
+SIDES = ("source", "destination")
+
+
+def select(entries, kind, **fields):
+    return [e for e in entries if e["kind"] == kind and fields.items() <= e.items()]
+
+
+def stories(entries):
+    return [Story(entries, move) for move in select(entries, "move")]
+
+
+class Story:
+    """All that the record has on one migration."""
+
+    def __init__(self, entries, move):
+        self.id, self.vm, self.told_to_fail = move["id"], move["vm"], move["told_to_fail"]
+        self.hosts = {side: move[side] for side in SIDES}
+        self.impatient = entries[0]["impatient"]
+        self.started_ns = move["at_ns"]
+        self._entries = entries
+        self._own = [e for e in entries if self.id in (e.get("id"), e.get("target"))]
+        self.last_ns = self._own[-1]["at_ns"]
+
+    def calls(self, verb, side=None):
+        calls = select(self._own, "call", verb=verb)
+        return [call for call in calls if side is None or call["host"] == self.hosts[side]]
+
+    def statuses(self, side):
+        """The answers that one watcher got from that host, with their times."""
+        calls = self.calls("status", side)
+        return [{**call["reply"], "at_ns": call["at_ns"]} for call in calls if "reply" in call]
+
+    def outcomes(self, side):
+        return {status["outcome"] for status in self.statuses(side)} - {None}
+
+    def events(self, side, event=None):
+        return select(self._own, "guest", side=side, **({"event": event} if event else {}))
+
+    def first(self, side, event):
+        return min((e["at_ns"] for e in self.events(side, event)), default=math.inf)
+
+    def endings(self, side):
+        return [event["ending"] for event in self.events(side, "ended")]
+
+    def remains(self, side):
+        """What that side's VMM said at the end, or None if it had gone."""
+        return next(iter(select(self._own, "remains", side=side)), None)
+
+    @property
+    def keepers(self):
+        return [side for side in SIDES if (self.remains(side) or {}).get("running")]
+
+    def vmm_killed_ns(self, side):
+        kills = select(self._own, "harm", do="kill_vmm", side=side)
+        return kills[0]["at_ns"] if kills else math.inf
+
+    def vmm_gone_ns(self, side):
+        """From when that host no longer had the migration's ledger."""
+        left = self.events(side, "ended") if not self.remains(side) else []
+        return min([self.vmm_killed_ns(side), *(event["at_ns"] for event in left)])
+
+    def agent_kills(self, side):
+        """All kills of that host's agent, from the episode's start to this migration's end."""
+        kills = select(self._entries, "harm", do="kill", host=self.hosts[side])
+        return [kill for kill in kills if kill["at_ns"] < self.last_ns]
+
+    def phase_at(self, at_ns):
+        if at_ns >= min(self.first(side, "ended") for side in SIDES):
+            return "after"
+        if at_ns >= self.first("destination", "resumed"):
+            return "postcopy"
+        if at_ns >= self.first("source", "paused"):
+            return "handover"
+        seen = {status["phase"] for status in self.statuses("source") if status["at_ns"] <= at_ns}
+        return "precopy" if seen - {"prepare"} else "prepare"

@@ -1,0 +1,65 @@
+"""A host whose agent is stopped, killed, and brought back with a bad disk."""
+
+import random
+import shutil
+import threading
+import time
+
+# The agent gets a mount namespace of its own, in which its state lies on a tmpfs with no room left.
+_ON_A_FULL_DISK = """
+mkdir -p "$0" && cd "$0" && mount -t tmpfs -o size=256k tmpfs "$0" && cp -r . "$0" || exit
+cat /dev/zero >"$0/filler" 2>/dev/null
+exec "$@"
+"""
+
+
+class Victim:
+    """Faults on one host take turns."""
+
+    def __init__(self, host, record, seed):
+        self.host, self._record, self._rng = host, record, random.Random(seed)
+        self._state, self._backup = host.config["state_dir"], host.directory / "backup"
+        self._backup.mkdir()
+        self._turn = threading.Lock()
+
+    def stop(self, for_s):
+        with self._turn:
+            self._record.add("harm", do="stop", host=self.host.name)
+            self.host.pause()
+            time.sleep(for_s)
+            self.host.resume()
+
+    def kill(self, for_s, disk, meanwhile=lambda: None):
+        with self._turn:
+            if not self.host.process.alive:
+                self._record.add("crash", who=self.host.name, code=self.host.process.wait())
+            self._record.add("harm", do="kill", host=self.host.name, disk=disk)
+            self.host.kill()
+            meanwhile()
+            self._spoil(disk)
+            time.sleep(for_s)
+            if disk == "full":
+                self.host.wrapper = ["unshare", "--mount", "sh", "-c", _ON_A_FULL_DISK, self._state]
+            self.host.start()
+            self.host.wrapper = []
+
+    def _spoil(self, disk):
+        """An old disk is as it was at the kill before, or at the start."""
+        self._state.mkdir(exist_ok=True)
+        older = self._backup.rename(self._backup.with_name("older"))
+        shutil.copytree(self._state, self._backup)
+        if disk in ("old", "empty"):
+            shutil.rmtree(self._state)
+        if disk == "old":
+            shutil.copytree(older, self._state)
+        if disk == "damaged":
+            for file in sorted(self._state.iterdir()):
+                file.write_bytes(self._damage(bytearray(file.read_bytes())))
+        shutil.rmtree(older)
+
+    def _damage(self, content):
+        if not content:
+            return content
+        where = self._rng.randrange(len(content))
+        content[where] ^= 1 << self._rng.randrange(8)
+        return self._rng.choice((content, content[:where], bytes(len(content))))
