@@ -30,6 +30,7 @@ class Agent : public Control {
 
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
+  enum class Command { kCancel, kSwitchOver, kAbandon };
 
   Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmm_listener)
       : host_(config, std::move(tls)), vmm_listener_(std::move(vmm_listener)) {}
@@ -48,7 +49,7 @@ class Agent : public Control {
   void run(std::shared_ptr<Migration> migration);
   Migrations under_way();
   Result<> check_room(Role role);
-  Result<v1::Migration> order(std::string_view id_or_vm, Result<> (Migration::*command)());
+  Result<v1::Migration> order(std::string_view id_or_vm, Command command);
 
   Host host_;
   const UnixListener vmm_listener_;
