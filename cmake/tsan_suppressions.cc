@@ -1,13 +1,15 @@
 // Linked into every program of a ThreadSanitizer build.
 extern "C" const char* __tsan_default_suppressions() {
   return
-      // Debian's gRPC and Abseil are not instrumented, so their locks cannot be seen. Our own code
-      // is still checked when gRPC calls it.
+      // Debian's gRPC, protobuf and Abseil are not instrumented, so their locks cannot be seen.
+      // Our own code is still checked when gRPC calls it.
       "called_from_lib:libgrpc.so\n"
       "called_from_lib:libgrpc++.so\n"
       "called_from_lib:libgpr.so\n"
       "called_from_lib:libupb.so\n"
       "race:libabsl_\n"
-      // With MSG_TRUNC, recvmsg writes nothing, but it is taken to have filled its null buffer.
-      "race:pageferry::link::peek\n";
+      "race:google::protobuf::internal::AssignDescriptors\n"
+      "race:grpc::Server::~Server\n"
+      // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
+      "race:pageferry::BufferedSocket::finish\n";
 }

@@ -150,10 +150,20 @@ def test_the_postcopy_command_ends_precopy(rig, a, b):
 @pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
 def test_zero_pages_carry_no_payload(rig, a, b, page_size, passes):
     link = rig.link(b)
-    readers = {**QUERIES, "write_fraction": 0}
-    vm = rig.vm(spec("128MiB", page_size, [readers], zero_fraction=0.875))
+    vm = rig.vm(spec("128MiB", page_size, groups=[], zero_fraction=0.875))
     move(vm, a, b, over=link, precopy_passes=passes)
     assert 0.02 * vm.memory < link.stats()["bytes"] < 0.25 * vm.memory
+
+
+@pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
+def test_faults_on_zero_pages_carry_no_payload(rig, a, b, page_size):
+    link = rig.link(b)
+    readers = dict(vcpus=8, pattern="distinct", phase="after_switchover")
+    vm = rig.vm(
+        spec("128MiB", page_size, [readers], zero_fraction=1), flags=["--load-touches", "32"]
+    )
+    move(vm, a, b, over=link, precopy_passes=0)
+    assert link.stats()["bytes"] < 0.02 * vm.memory
 
 
 @pytest.mark.heavy
