@@ -1,0 +1,221 @@
+"""Exactly one side runs the VM, however a cancel races and whatever a disk says."""
+
+import os
+import shutil
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from rig import ApiError, wait_until
+from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, restart
+from support import assert_moved, spec
+from wire import Stage
+
+AFTER_HANDOVER = ["resume", "postcopy"]
+
+
+def open_memory(guest):
+    """The guest's memory file. This keeps its pages alive, unless they are really freed."""
+    descriptors = Path(f"/proc/{guest.process.pid}/fd").iterdir()
+    return open(max(filter(Path.is_file, descriptors), key=memfd_bytes), "rb")
+
+
+def memfd_bytes(descriptor):
+    return descriptor.stat().st_size if "memfd:" in os.readlink(descriptor) else 0
+
+
+@pytest.mark.parametrize(
+    "point, side",
+    [(point, side) for point in BEFORE_HANDOVER for side in "ab"] + [("given-up", "b")],
+)
+def test_an_accepted_cancel_keeps_the_vm_and_frees_the_destination(rig, a, b, point, side):
+    with Staged(rig, a, b) as move, open_memory(move.arriving) as memory:
+        move.reach(point)
+        assert os.fstat(memory.fileno()).st_blocks * 512 >= move.vm.memory
+        getattr(move, side).cancel(move.id)
+
+        assert "cancelled by an operator" in move.assert_stays("cancelled").reason
+        assert b.wait(move.id).outcome == "cancelled"
+        assert move.arriving.ending() == "discarded"
+        wait_until(lambda: os.fstat(memory.fileno()).st_blocks == 0, "the memory to be freed")
+
+
+@pytest.mark.parametrize(
+    "point, side",
+    [(point, side) for point in AFTER_HANDOVER for side in "ab"]
+    + [("given-up", "a"), ("finish", "a")],
+)
+def test_a_cancel_after_the_handover_is_refused_with_the_reason(rig, a, b, point, side):
+    with Staged(rig, a, b) as move:
+        host = getattr(move.reach(point), side)
+        with pytest.raises(ApiError, match="FAILED_PRECONDITION: .* has been handed over"):
+            host.cancel(move.id)
+        refusal = host.cli("cancel", move.vm.name)
+        assert refusal.returncode != 0 and "handed over" in refusal.stderr
+        move.assert_moves()
+
+
+def try_to_cancel(host, migration):
+    try:
+        return bool(host.cancel(migration))
+    except ApiError as refusal:
+        assert refusal.code == "FAILED_PRECONDITION"
+        return False
+
+
+@pytest.mark.parametrize("sides", ["a", "b", "ab"])
+def test_the_answer_to_a_cancel_that_races_with_the_handover_is_the_truth(rig, a, b, sides):
+    for head_start_us in (0, 200, 500, 1000, 2000, 4000):
+        with Staged(rig, a, b, spec("2MiB", "4KiB"), passes=0) as move:
+            move.reach("loaded")
+            with ThreadPoolExecutor() as pool:
+                pool.submit(move.relay.let_hear, source=Stage.LOST)
+                time.sleep(head_start_us / 1e6)
+                answers = [pool.submit(try_to_cancel, getattr(move, s), move.id) for s in sides]
+            if any(answer.result() for answer in answers):
+                move.assert_stays("cancelled")
+            else:
+                move.assert_moves()
+
+
+@pytest.mark.parametrize("side, point", [("a", "loaded"), ("b", "loaded"), ("b", "given-up")])
+def test_an_accepted_cancel_outlives_both_agents_though_nobody_has_heard_it(rig, a, b, side, point):
+    with Staged(rig, a, b) as move:
+        relay = move.reach(point).relay
+        relay.closed_channels = ["urgent", "bulk"]
+        relay.cut()
+        wait_until(lambda: not relay.lanes(), "the link to go down")
+        getattr(move, side).cancel(move.id)
+        getattr(move, side).wait(move.id)
+        for host in (a, b):
+            host.kill()
+            restart(host)
+        move.assert_stays("cancelled")
+        assert b.wait(move.id).outcome == "cancelled"
+        assert move.arriving.ending() == "discarded"
+
+
+def test_while_the_handover_is_unheard_neither_side_runs_the_vm(rig, a, b):
+    with Staged(rig, a, b) as move:
+        relay = move.reach("given-up").relay
+        relay.closed_channels = ["urgent", "bulk"]
+        timeouts = ("link.silence", "migration.peer_timeout", "migration.pause_timeout")
+        for host in (a, b):
+            host.kill()
+        for host in (a, b):
+            host.config |= dict(zip(timeouts, ("500ms", "100ms", "100ms")))
+            restart(host)
+        a.wait(move.id, lambda now: "out of reach" in now.waiting_for)
+        b.wait(move.id, lambda now: "which host runs the VM" in now.waiting_for)
+        assert not move.leaving.events("resumed") and not move.arriving.events("resumed")
+        move.assert_moves()
+
+
+@pytest.mark.parametrize(
+    "guest, point", [("leaving", "pause"), ("leaving", "save"), ("arriving", "load")]
+)
+def test_a_vmm_that_fails_its_part_before_the_handover_leaves_the_vm_running(
+    rig, a, b, guest, point
+):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        getattr(move, guest).ask("on", point=point, action="fail")
+        assert point in move.assert_stays("failed").reason
+        assert move.arriving.ending() == "discarded"
+
+
+def put_back(disk, old_copy):
+    shutil.rmtree(disk)
+    shutil.copytree(old_copy, disk)
+
+
+def empty(disk, _):
+    shutil.rmtree(disk)
+
+
+def damage(disk, _):
+    records = list(disk.glob("*.migration"))
+    assert records
+    for record in records:
+        content = record.read_bytes()
+        record.write_bytes(content[:30] + bytes(byte ^ 1 for byte in content[30:]))
+
+
+def fill(disk, _):
+    """Leaves the records as they are, and makes every later write end in ENOSPC."""
+    draft = disk / "migration.draft"
+    draft.unlink(missing_ok=True)
+    os.mknod(draft, stat.S_IFCHR | 0o600, os.stat("/dev/full").st_rdev)
+
+
+def return_with(mishap, host, old_copy):
+    host.kill()
+    mishap(host.config["state_dir"], old_copy)
+    host.start()
+
+
+def copy_disk(host):
+    return shutil.copytree(host.config["state_dir"], host.directory / "old-disk")
+
+
+DISKS = {"old": put_back, "empty": empty, "damaged": damage, "full": fill}
+
+
+@pytest.mark.parametrize("disk", DISKS)
+@pytest.mark.parametrize("point", ["loaded", "given-up", "postcopy"])
+def test_agents_that_return_with_bad_disks_find_out_the_truth(rig, a, b, point, disk):
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        move.reach("precopy")
+        old = {host: copy_disk(host) for host in (a, b)}
+        move.reach(point)
+        for host in (a, b):
+            return_with(DISKS[disk], host, old[host])
+        for host in (a, b):
+            wait_until(host.vms, "the VMM to attach again")
+        move.assert_moves()
+        assert ("cannot save a migration" in a.log.read_text()) == (disk == "full")
+
+
+@pytest.mark.parametrize("disk", DISKS)
+def test_a_destination_with_a_bad_disk_still_knows_that_it_has_the_vm(rig, a, b, disk):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        old = copy_disk(b)
+        move.reach("finish")
+        return_with(DISKS[disk], b, old)
+        move.assert_moves()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
+def test_a_destination_that_has_forgotten_the_vm_never_sends_it_back(rig, a, b, disk):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        old = copy_disk(b)
+        move.reach("postcopy")
+        b.pause()
+        move.arriving.process.kill()
+        return_with(DISKS[disk], b, old)
+        bystander = move.vm.expect(b)
+        move.go_on()
+
+        a.wait(move.id, lambda now: "no record" in now.waiting_for)
+        assert not move.leaving.events("resumed")
+        assert b.vms()[move.vm.name].state == "waiting" and not bystander.events("loaded")
+
+
+def test_a_source_with_an_old_disk_does_not_take_up_a_migration_that_was_cancelled(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        old = copy_disk(a)
+        a.cancel(move.id)
+        move.assert_stays("cancelled")
+        move.arriving.process.wait()
+        return_with(put_back, a, old)
+        assert a.wait(move.id).outcome == "cancelled"
+
+        arriving = move.vm.expect(b)
+        wait_until(lambda: a.vms()[move.vm.name].state == "running", "the VM to be free")
+        a.migrate(move.vm.name, b)
+        assert_moved(move.vm, a, b, move.leaving, arriving)

@@ -1,0 +1,237 @@
+"""Links that are reset, go silent, stall or corrupt bytes cost time, and nothing else."""
+
+import socket
+
+import pytest
+import wire
+from relay import all_but, final_memory, nothing
+from rig import Endpoint, wait_until
+from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
+from support import assert_moved, spec
+from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
+
+FAULTS = ["reset", "blackhole", "stall", "corrupt"]
+LANES = {"urgent": 4, "bulk": 3, "all": 7}
+GARBAGE = b"\xa5" * CHUNK
+# It writes all over the lower half of its memory, and leaves the rest alone.
+LOWER_HALF = dict(vcpus=2, range=[0, 0.5], pattern="sequential", record="64KiB", write_fraction=1)
+LAST_PAGE = dict(vcpus=1, range=[31 / 32, 1], record="4KiB", write_fraction=1)
+
+
+def wait_for_lanes(relay, channel):
+    wait_until(lambda: len(relay.lanes(channel)) == LANES[channel], f"{channel} lanes to be up")
+    return relay.lanes(channel)
+
+
+def strike_twice(relay, link, fault, channel):
+    """Strikes a channel that is up, and again as soon as the source has given a lane up."""
+    struck = wait_for_lanes(relay, channel)
+    link.fault(fault, channel=channel)
+
+    def given_up(how_many):
+        if fault == "stall":  # It lasts for as long as it is renewed.
+            link.fault(fault, channel=channel, for_ms=100)
+        return how_many(not connection.open for connection in struck)
+
+    wait_until(lambda: given_up(any), "a lane to be given up")
+    link.fault(fault, channel=channel, for_ms=30)
+    wait_until(lambda: given_up(all), "all lanes to be given up")
+    wait_for_lanes(relay, channel)
+
+
+@pytest.mark.parametrize("channel", LANES)
+@pytest.mark.parametrize("fault, tls", [(fault, True) for fault in FAULTS] + [("corrupt", False)])
+def test_a_fault_in_every_phase_and_again_during_recovery(rig, fault, tls, channel):
+    a, b = (rig.host(name, {"link.silence": "500ms"}, tls=tls) for name in "ab")
+    link = rig.link(b)
+    with Staged(rig, a, b, HUGE_STORM if fault == "reset" else SMALL_STORM, over=link) as move:
+        relay = move.relay
+        for point in ("prepare", "precopy", "state", "loaded", "given-up"):
+            move.reach(point)
+            strike_twice(relay, link, fault, channel)
+
+        move.reach("postcopy")
+        wait_until(lambda: len(relay.requested()) >= 50, "50 requests in flight")
+        strike_twice(relay, link, fault, channel)
+        wait_until(lambda: len(relay.requested(channel)) >= 50, "the requests to be repeated")
+        relay.hold(nothing)
+        link.fault(fault, channel=channel, for_ms=30)
+
+        move.reach("finish")
+        link.fault(fault, channel=channel, for_ms=100)
+        assert move.assert_moves()["faults"]["count"] >= 50
+
+
+@pytest.mark.parametrize("tls", [True, False])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_migration_that_begins_during_a_fault_outlasts_it(rig, fault, tls):
+    a, b = (rig.host(name, {"link.silence": "500ms"}, tls=tls) for name in "ab")
+    link, vm = rig.link(b), rig.vm(SMALL_STORM)
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    link.fault(fault, for_ms=600)
+    a.migrate(vm.name, link, precopy_passes=1)
+    assert_moved(vm, a, b, leaving, arriving)
+
+
+def test_by_default_a_lane_is_given_up_before_250ms_of_silence(rig):
+    del rig.config["link.silence"]
+    a, vm = rig.host("a"), rig.vm(SMALL)
+    vm.boot(a)
+    b = rig.host("b", start=False)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        a.migrate(vm.name, Endpoint("b", "127.0.0.1", port, port))
+        lanes = []
+
+        def answer_once_and_listen():
+            try:
+                lanes.append(Lane(server.accept()[0], b.config, server=True))
+                lanes[-1].send(Status(wire.Stage.PREPARING, berth=1))
+            except OSError:
+                pass  # That attempt had run out of patience.
+            return "nothing heard for 200" in a.log.read_text()
+
+        wait_until(answer_once_and_listen, "the source to notice")
+
+
+@pytest.mark.parametrize("final", [False, True])
+def test_without_tls_a_damaged_payload_is_sent_again(rig, final):
+    a, b = (rig.host(name, tls=False) for name in "ab")
+    with Staged(rig, a, b, spec("16MiB", groups=[LOWER_HALF])) as move:
+        damaged = []
+
+        def mangle(frame, payload):
+            if len(damaged) == 5 or not payload or getattr(frame, "final", None) != final:
+                return payload
+            damaged.append(frame)
+            return payload[:100] + bytes([payload[100] ^ 1]) + payload[101:]
+
+        move.reach("postcopy" if final else "precopy")
+        move.relay.mangle = mangle
+        move.assert_moves()
+        assert damaged
+
+
+def wait_until_vcpus_run(guest, operations=200):
+    enough = guest.report()["ops_done"] + operations
+    wait_until(lambda: guest.report()["ops_done"] >= enough, "the vCPUs to get their pages")
+
+
+def upper_half(vm):
+    """The final cargo that would complete the upper half of the VM, which it never touches."""
+    middle = vm.memory // CHUNK // 2
+    return lambda frame: final_memory(frame) and getattr(frame, "chunk", middle) >= middle
+
+
+def garbage(chunk, sequence, final=True):
+    return wire.encode(Chunk(sequence, chunk, final=final)) + GARBAGE
+
+
+def send_and_wait(host, migration, lane, part_of_a_chunk):
+    before = host.status(migration).transferred_bytes
+    lane.send(part_of_a_chunk)
+    host.wait(migration, lambda now: now.transferred_bytes >= before + CHUNK)
+
+
+@pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
+@pytest.mark.parametrize("bulk", ["down", "stuck"])
+def test_faults_are_served_without_bulk_though_a_chunk_is_stuck_halfway(rig, bulk, page_size):
+    # No lane is ever given up for its silence, so none of this rests on that.
+    a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")
+    with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF])) as move:
+        relay = move.reach("resume").relay
+        stuck = Lane.dial(b, a.config, wire.hello_for(move.vm, b.status(move.id), lane=15))
+        stuck.expect(Status)
+        late = garbage(chunk=1, sequence=0)
+        send_and_wait(b, move.id, stuck, late[: CHUNK // 2])
+        if bulk == "down":
+            relay.closed_channels = ["bulk"]
+            relay.cut("bulk")
+            wait_until(lambda: not relay.lanes("bulk"), "bulk to be down")
+        relay.hold(final_memory, channel="bulk")
+        move.release_guest()
+        move.arriving.wait("resumed")
+        wait_until_vcpus_run(move.arriving, 1000)
+        assert not any(map(final_memory, relay.delivered(wire.CARGO, "bulk")))
+        assert not b.status(move.id).outcome
+
+        stuck.send(late[CHUNK // 2 :])
+        stuck.expect(Ack)
+        move.assert_moves()
+
+
+def test_while_urgent_is_down_faults_go_first_on_bulk(rig, a, b):
+    with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:
+        relay = move.reach("postcopy").relay
+        relay.closed_channels = ["urgent"]
+        relay.cut()
+        wait_until(lambda: relay.requested("bulk") and not relay.lanes("urgent"), "a new request")
+
+        # In its own order, bulk would come to that page after 248 other chunks.
+        relay.hold(all_but(64, final_memory))
+        wait_until_vcpus_run(move.arriving, 1)
+        move.reach("finish").assert_moves()
+
+
+def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(rig, a, b):
+    with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:
+        relay = move.reach("postcopy").relay
+        arrived = set(range(15 * 8 + 4))  # Fifteen pages and a half.
+        relay.hold(lambda frame: frame.chunk not in arrived)
+        a.wait(move.id, lambda now: now.remaining_bytes == move.vm.memory - len(arrived) * CHUNK)
+
+        before = list(relay.connections)
+        relay.cut()
+        wait_until(lambda: len(set(relay.lanes()) - set(before)) == LANES["all"], "new lanes")
+        relay.hold(all_but(64, final_memory))
+        wait_until_vcpus_run(move.arriving, 1)
+        move.assert_moves()
+        since = (frame for lane in relay.connections[len(before) :] for frame in lane.delivered)
+        assert {frame.chunk for frame in since} == set(range(256)) - arrived
+
+
+@pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
+def test_a_chunk_that_comes_twice_or_late_never_touches_a_placed_page(rig, page_size):
+    a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")
+    with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF])) as move:
+        relay = move.reach("precopy").relay
+
+        def join(lane):
+            joined = Lane.dial(b, a.config, wire.hello_for(move.vm, b.status(move.id), lane=lane))
+            joined.expect(Status)
+            return joined
+
+        def half_send(lane, data):
+            lane.send(data[: CHUNK // 2])
+            return lane, data[CHUNK // 2 :]
+
+        from_precopy = half_send(join(5), garbage(chunk=2, sequence=0, final=False))
+        move.reach("postcopy")
+        overtaken = half_send(join(6), garbage(chunk=3, sequence=0))
+        given_up = half_send(join(7), garbage(chunk=4, sequence=0))
+        repeater = join(7)
+        relay.hold(upper_half(move.vm))
+        wait_until_vcpus_run(move.arriving, 1000)
+
+        for lane, rest in (from_precopy, overtaken):
+            lane.send(rest)
+            lane.expect(Ack)
+        given_up[0].send(given_up[1])
+        assert not any(isinstance(frame, Ack) for frame in given_up[0].drain())
+
+        def repeat_everything():
+            for chunk in range(32):
+                repeater.send(garbage(chunk, 10**9), garbage(chunk, 10**9, final=False))
+                repeater.send(Chunk(10**9, chunk, data=0, zeros=ALL_BLOCKS, final=True))
+            repeater.send(Keep(10**9 + 1, 0, b"\xff" * 8 * 32))
+            repeater.expect(Ack, sequence=10**9 + 1)
+            wait_until_vcpus_run(move.arriving, 1000)
+            assert move.arriving.report()["bad_reads"] == 0
+
+        repeat_everything()
+        # Which pages are placed outlives the agent.
+        b.kill()
+        restart(b)
+        repeater = join(7)
+        repeat_everything()
+        move.assert_moves()

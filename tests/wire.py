@@ -1,0 +1,212 @@
+"""The wire format of src/wire, written a second time, so that tests can pose as a peer."""
+
+import contextlib
+import ctypes
+import enum
+import socket
+import ssl
+import struct
+from typing import NamedTuple
+
+from rig.process import PATIENCE_S
+
+GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
+BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
+MAX_STATE = 64 << 20
+LANES_PER_CHANNEL = 8
+PREFIX, CHECKSUM = 8, 8
+
+_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+_xxh3.argtypes, _xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
+
+Stage = enum.IntEnum(
+    "Stage", "PREPARING COPYING PAUSING PAUSED HANDED_OVER COMPLETED CANCELLED FAILED LOST", start=0
+)
+
+
+class Hello(NamedTuple):
+    version: int = 1
+    oldest_version: int = 1
+    id: int = 0
+    berth: int = 0
+    epoch: int = 1
+    lane: int = 0
+    may_begin: bool = False
+    vm: bytes = b""
+    shapes: bytes = b""
+
+
+class Reject(NamedTuple):
+    for_good: bool
+    reason: bytes
+
+
+class Status(NamedTuple):
+    stage: int
+    berth: int = 0
+    reason: bytes = b""
+    figures: bytes = bytes(48)
+
+
+class Chunk(NamedTuple):
+    sequence: int
+    chunk: int
+    blocks: int = ALL_BLOCKS
+    data: int = ALL_BLOCKS
+    zeros: int = 0
+    final: bool = False
+
+
+class Keep(NamedTuple):
+    sequence: int
+    first: int
+    masks: bytes
+
+
+class State(NamedTuple):
+    sequence: int
+    bytes: int
+
+
+class Ack(NamedTuple):
+    sequence: int
+    arrival: int = 0
+
+
+class Request(NamedTuple):
+    page: int
+    waiters: int = 1
+
+
+# In the order of their type numbers. A field is a struct code, or the size of a list's items.
+_FIELDS = {
+    Hello: (*"HHQQQBB", 1, 16),
+    Reject: ("B", 1),
+    Status: ("B", "Q", 1, "48s"),
+    Chunk: "QQQQQB",
+    Keep: ("Q", "Q", 8),
+    State: "QQ",
+    Ack: "Qq",
+    Request: "QI",
+}
+TYPES = list(_FIELDS)
+CARGO = (Chunk, Keep, State)
+
+
+def checksum(data):
+    return struct.pack("<Q", _xxh3(data, len(data)))
+
+
+def prefix(type_number, body_bytes):
+    head = struct.pack("<HH", type_number, body_bytes)
+    return head + checksum(head)[:4]
+
+
+def wrap(type_number, body):
+    """A frame with sound checksums around any body."""
+    checked = prefix(type_number, len(body)) + body
+    return checked + checksum(checked)
+
+
+def encode(frame):
+    body = b""
+    for field, value in zip(_FIELDS[type(frame)], frame):
+        if isinstance(field, int):
+            body += struct.pack("<H", len(value) // field) + value
+        else:
+            body += struct.pack("<" + field, value)
+    return wrap(TYPES.index(type(frame)), body)
+
+
+def bytes_after(head):
+    """How much of a frame follows its prefix."""
+    return struct.unpack_from("<H", head, 2)[0] + CHECKSUM
+
+
+def decode(raw):
+    assert checksum(raw[:-CHECKSUM]) == raw[-CHECKSUM:]
+    kind, at, values = TYPES[struct.unpack_from("<H", raw)[0]], PREFIX, []
+    for field in _FIELDS[kind]:
+        if isinstance(field, int):
+            field, at = f"{struct.unpack_from('<H', raw, at)[0] * field}s", at + 2
+        values += struct.unpack_from("<" + field, raw, at)
+        at += struct.calcsize(field)
+    return kind(*values)
+
+
+def payload_bytes(frame):
+    if isinstance(frame, Chunk):
+        return frame.data.bit_count() * BLOCK
+    return frame.bytes if isinstance(frame, State) else 0
+
+
+def hello_for(vm, migration=None, **fields):
+    """A hello that joins `migration` on a lane that no agent uses, or else begins a new one."""
+    if migration:
+        fields = {"id": int(migration.id, 16), "berth": migration.berth, **fields}
+    shapes = struct.pack("<QQ", vm.memory, vm.page_bytes if vm.backing == "hugetlb" else BLOCK)
+    usual = Hello(lane=LANES_PER_CHANNEL - 1, may_begin=not migration, vm=vm.name.encode())
+    return usual._replace(**{"shapes": shapes, **fields})
+
+
+def tls_context(settings, server=False):
+    """For the holder of the certificate in an agent's `settings`. With none, a stranger's."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if server:
+        context.num_tickets = 0
+    if settings:
+        context.load_cert_chain(settings["tls.certificate"], settings["tls.key"])
+    return context
+
+
+class Lane:
+    """One blocking TLS connection with an agent. It sends no heartbeats of its own."""
+
+    def __init__(self, connected, settings, server=False):
+        connected.settimeout(PATIENCE_S)
+        connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = tls_context(settings, server).wrap_socket(connected, server_side=server)
+
+    @classmethod
+    def dial(cls, host, settings, hello=None):
+        lane = cls(socket.create_connection(host.endpoint[1:3]), settings)
+        if hello:
+            lane.send(hello)
+        return lane
+
+    def send(self, *parts):
+        """Sends frames and plain bytes. The agent may hang up meanwhile, as receive() will tell."""
+        data = b"".join(part if isinstance(part, bytes) else encode(part) for part in parts)
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            self.socket.sendall(data)
+
+    def _read(self, count):
+        data = bytearray()
+        while len(data) < count:
+            if not (more := self.socket.recv(count - len(data))):
+                raise ConnectionError
+            data += more
+        return bytes(data)
+
+    def receive(self):
+        """The next frame, whose payload is dropped, or None once the agent has hung up."""
+        try:
+            head = self._read(PREFIX)
+            frame = decode(head + self._read(bytes_after(head)))
+            self._read(payload_bytes(frame))
+            return frame
+        except (ConnectionError, ssl.SSLError):
+            return None
+
+    def expect(self, kind, **fields):
+        """Skips frames up to the first of that kind with those fields."""
+        while frame := self.receive():
+            if isinstance(frame, kind) and frame == frame._replace(**fields):
+                return frame
+        raise AssertionError(f"the agent hung up before it sent a {kind.__name__} with {fields}")
+
+    def drain(self):
+        """All frames until the agent hangs up."""
+        with self.socket:
+            return list(iter(self.receive, None))
