@@ -59,3 +59,9 @@ and saw no gain.
 Delivery was 56 to 62 µs late at p99 with 20 Gbit on a quiet machine, and 3 to 4 ms late at worst. A
 bare real-time loop that only read the clock also saw gaps of 1 ms. With every core busy, reads were
 up to 13 ms late even under `SCHED_FIFO`, and we did not find out why. Measure on a quiet machine.
+
+## Real-time priority was wrong
+On a second machine the headline's p99 was 51 ms, and the link 88% busy. That kernel had Linux's
+default `sched_rt_runtime_us` of 950000, which the first had turned off: a bare real-time loop there
+was stopped for 47 to 51 ms in every second. So `--precise` now spins at nice -20 with each thread tied
+to a core, and the benchmark keeps all else off those cores.

@@ -1,6 +1,5 @@
 """One run of a scenario, from empty hosts to its report."""
 
-import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,8 +14,6 @@ from .move import Move
 _LEAD_IN_S = _LEAD_OUT_S = 1
 _STALL_S = 60
 _POLL_S = 0.05
-# From this many cores up, the link emulator can spin without starving the agents.
-_PRECISE_CORES = 16
 
 
 class Run:
@@ -51,10 +48,10 @@ class Run:
             if vm.page_bytes > SMALL_PAGE and vm.backing != "hugetlb":
                 print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
         rig.warm()
+        link_cores = clock.set_link_cores_aside()
         self._hosts = {name: rig.host(name) for name in ("source", "destination")}
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
-        precise = len(os.sched_getaffinity(0)) >= _PRECISE_CORES
-        self._link = rig.link(self._hosts["destination"], precise=precise, **scenario["link"])
+        self._link = rig.link(self._hosts["destination"], cores=link_cores, **scenario["link"])
         self._moves = [Move(vm, *self._hosts.values()) for vm in vms]
         for move in self._moves:
             move.wait_until_ready()

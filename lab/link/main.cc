@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 
 #include "link/commands.h"
 #include "link/link.h"
+#include "os/thread.h"
 
 namespace pageferry::link {
 namespace {
@@ -27,16 +27,11 @@ void prepare_process(bool precise) {
   }
   // Growing the table of descriptors once there are threads would stop one for milliseconds.
   Fd far(::fcntl(STDIN_FILENO, F_DUPFD, 1000));
-  sched_param lowest{.sched_priority = 1};
-  if (precise && ::sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) {
-    fmt::print(stderr, "pageferry-link: real-time priority was refused, so expect more jitter\n");
+  // Not real-time: by default the kernel stops such a thread for 50 ms of each second that it
+  // spins.
+  if (precise && ::setpriority(PRIO_PROCESS, 0, -20) != 0) {
+    fmt::print(stderr, "pageferry-link: a high priority was refused, so expect more jitter\n");
   }
-}
-
-uint32_t count_cores() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
-  return CPU_COUNT(&cores);
 }
 
 void print_line(std::string_view line) {
@@ -45,9 +40,9 @@ void print_line(std::string_view line) {
 }
 
 Result<> run(const Link::Options& options, const std::vector<std::string>& routes) {
-  if (options.spin && options.threads >= count_cores()) {
+  if (options.spin && options.threads >= usable_cores()) {
     return fail("spin on {} of {} cores: drop --precise, or ask for fewer --threads",
-                options.threads, count_cores());
+                options.threads, usable_cores());
   }
   prepare_process(options.spin);
   Link link(options);
@@ -74,7 +69,7 @@ int parse_and_run(int argc, char** argv) {
   double gbit = 25;
   double delay_us = 200;
   bool precise = false;
-  uint32_t threads = std::clamp(count_cores() / 4, 1U, 4U);
+  uint32_t threads = std::clamp(usable_cores() / 4, 1U, 4U);
   std::vector<std::string> routes;
   CLI::App app("A TCP forwarder that behaves like one network link. See lab/link/README.md.");
   app.add_option("--route", routes, "CLASS:HOST:PORT:HOST:PORT, to listen and to forward")
@@ -83,7 +78,8 @@ int parse_and_run(int argc, char** argv) {
       ->check(CLI::Range(0.001, 1e4) | CLI::Range(0.0, 0.0));
   app.add_option("--delay-us", delay_us, "The delay in each direction [200]")
       ->check(CLI::Range(0.0, 1e6));
-  app.add_flag("--precise", precise, "Spin instead of sleeping, on a core for each thread");
+  app.add_flag("--precise", precise,
+               "Spin instead of sleeping, on the last cores, one for each thread");
   app.add_option("--threads", threads,
                  "Threads that carry traffic [a quarter of the cores, 4 at most]")
       ->check(CLI::Range(1, 64));

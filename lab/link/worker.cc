@@ -1,5 +1,7 @@
 #include "link/worker.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -11,6 +13,17 @@ namespace {
 
 // Any other token is twice a connection's number, plus the side.
 constexpr uint64_t kBellToken = UINT64_MAX;
+
+// Ties the calling thread to one of its cores, counting from the last.
+void take_core(uint32_t from_last) {
+  cpu_set_t allowed, own;
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  CPU_ZERO(&own);
+  for (int core = CPU_SETSIZE - 1; core >= 0; --core) {
+    if (CPU_ISSET(core, &allowed) && from_last-- == 0) CPU_SET(core, &own);
+  }
+  ::sched_setaffinity(0, sizeof own, &own);
+}
 
 }  // namespace
 
@@ -52,6 +65,7 @@ void Worker::call(std::function<void()> job) {
 }
 
 void Worker::run() {
+  if (spin_) take_core(index_);
   PF_CHECK(poller_.watch(bell_.fd(), kBellToken, 0, EPOLLIN));
   while (!stopped_) {
     Instant deadline = spin_ ? Instant() : std::min(outlook_.next_event, next_release_);

@@ -75,7 +75,7 @@ class Rig:
         return host
 
     def link(self, to, **options):
-        """Adds a link that leads to the host `to`. Options are gbit, delay_us and precise."""
+        """Adds a link that leads to the host `to`. Options are gbit, delay_us and cores."""
         link = Link(self.programs / "pageferry-link", self.directory / "link.log", to, **options)
         self.links.append(link)
         return link
