@@ -1,0 +1,102 @@
+#include "sim/guest.h"
+
+#include <cstring>
+
+#include "sim/vmm.h"
+
+namespace pageferry::sim {
+
+Guest::Guest(World& world, size_t number)
+    : world_(world),
+      number_(number),
+      plan_(world.plan.vms[number]),
+      layout_(plan_.shapes),
+      truth_(layout_.chunk_limit().value * kChunkBlocks) {
+  for (auto block = truth_.begin(); block != truth_.end();) {
+    auto count = std::min<ptrdiff_t>(world.dice.between(1, 100), truth_.end() - block);
+    block = std::fill_n(block, count, draw_content());
+  }
+}
+
+void Guest::run_on(Vmm& vmm) {
+  if (runner_ == &vmm) return;
+  bool at_source = vmm.role() == Role::kSource;
+  world_.timeline.require(runner_ == nullptr && !has_moved_ && (at_source || !has_stayed_),
+                          "one runner", "VM {} is resumed at the {}, but has run elsewhere",
+                          number_, name_of(vmm.role()));
+  has_moved_ = !at_source;
+  has_stayed_ = at_source && run_ > 0;
+  runner_ = &vmm;
+  for (unsigned vcpu = 0; vcpu < plan_.vcpus; ++vcpu) think();
+}
+
+void Guest::stop_on(const Vmm& vmm) {
+  if (runner_ != &vmm) return;
+  runner_ = nullptr;
+  ++run_;
+}
+
+uint64_t Guest::draw_block() {
+  Dice& dice = world_.dice;
+  size_t region = dice.below(plan_.shapes.size());
+  double share = dice.one_in(10) ? 1 : plan_.hot_share;
+  auto blocks = static_cast<uint64_t>(share * plan_.shapes[region].bytes / kBlockBytes);
+  uint64_t block = 0;
+  layout_.for_each_chunk({region, dice.below(blocks) * kBlockBytes, kBlockBytes},
+                         [&](ChunkIndex chunk, BlockMask mask) {
+                           block = chunk.value * kChunkBlocks + std::countr_zero(mask);
+                         });
+  return block;
+}
+
+PageIndex Guest::page_of(uint64_t block) const {
+  ChunkIndex chunk{block / kChunkBlocks};
+  Extent bytes = layout_.extent(ChunkRange{chunk, chunk + 1});
+  return layout_.page_at(bytes.region, bytes.offset + block % kChunkBlocks * kBlockBytes);
+}
+
+void Guest::read(const Vmm& vmm, uint64_t block) const {
+  if (has_stayed_ && vmm.role() == Role::kDestination) return;
+  Content found = vmm.memory()[block];
+  world_.timeline.require(found == truth_[block], "right memory",
+                          "block {} of chunk {} of VM {} holds {} at the {}, and should hold {}",
+                          block % kChunkBlocks, block / kChunkBlocks, number_, found,
+                          name_of(vmm.role()), truth_[block]);
+}
+
+void Guest::check_page(const Vmm& vmm, PageIndex page) const {
+  Footprint footprint = layout_.footprint(page);
+  uint64_t first = footprint.chunks.first.value * kChunkBlocks + std::countr_zero(footprint.mask);
+  uint64_t count = footprint.bytes() / kBlockBytes;
+  if (std::memcmp(&vmm.memory()[first], &truth_[first], count) == 0) return;
+  for (uint64_t block = first; block < first + count; ++block) read(vmm, block);
+}
+
+// A vCPU slows down while nothing is sent, which keeps long outages cheap to simulate.
+void Guest::think() {
+  Duration quiet = world_.timeline.now() - world_.pace.last_cargo();
+  world_.timeline.after(world_.dice.up_to(plan_.think + quiet * plan_.vcpus / 4),
+                        [this, run = run_] { operate(draw_block(), run); });
+}
+
+void Guest::operate(uint64_t block, uint64_t run) {
+  if (run != run_) return;
+  PageIndex page = page_of(block);
+  if (!runner_->is_mapped(page)) return runner_->trap(page, [=, this] { operate(block, run); });
+
+  read(*runner_, block);
+  if (world_.dice.fraction() < plan_.write_share) {
+    truth_[block] = draw_content();
+    runner_->store(page, block, truth_[block]);
+  }
+  think();
+}
+
+// Some contents are common, so that a block often returns to what it held before.
+Content Guest::draw_content() {
+  Dice& dice = world_.dice;
+  if (dice.fraction() < plan_.zero_share) return kZeros;
+  return dice.between(1, dice.one_in(2) ? 2 : kGarbage - 1);
+}
+
+}  // namespace pageferry::sim

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "base/layout.h"
+#include "sim/world.h"
+
+namespace pageferry::sim {
+
+class Vmm;
+
+// A VM's memory, with kChunkBlocks blocks for each chunk.
+using Memory = std::vector<Content>;
+
+// The program in one VM, wherever it runs. It knows what each block should hold, checks every read
+// against that, and sees to it that it never runs in two places.
+class Guest {
+ public:
+  Guest(World& world, size_t number);
+
+  size_t number() const { return number_; }
+  const VmPlan& plan() const { return plan_; }
+  const Layout& layout() const { return layout_; }
+  const Memory& truth() const { return truth_; }
+  Vmm* runner() const { return runner_; }
+  bool has_moved() const { return has_moved_; }
+  // It has run on at the source since it was paused, so what was sent is out of date.
+  bool has_stayed() const { return has_stayed_; }
+
+  void run_on(Vmm& vmm);
+  void stop_on(const Vmm& vmm);
+
+  uint64_t draw_block();
+  PageIndex page_of(uint64_t block) const;
+  void read(const Vmm& vmm, uint64_t block) const;
+  void check_page(const Vmm& vmm, PageIndex page) const;
+
+ private:
+  void think();
+  void operate(uint64_t block, uint64_t run);
+  Content draw_content();
+
+  World& world_;
+  const size_t number_;
+  const VmPlan& plan_;
+  const Layout layout_;
+  Memory truth_;
+  Vmm* runner_ = nullptr;
+  uint64_t run_ = 0;  // Counts its stops, each of which cancels the operations that were due.
+  bool has_moved_ = false;
+  bool has_stayed_ = false;
+};
+
+}  // namespace pageferry::sim

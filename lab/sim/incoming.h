@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/destination.h"
+#include "sim/migration.h"
+
+namespace pageferry::sim {
+
+// The destination's threads: agent/incoming.cc and agent/receive_lane.cc.
+class Incoming : public Driver<Destination> {
+ public:
+  // Without a VMM, it launches one.
+  Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm);
+  ~Incoming() override { threads_.reset(); }
+
+  // Replaces the connection of the lane that `hello` names.
+  void adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello);
+
+ private:
+  struct Lane {
+    LaneId id;
+    std::unique_ptr<Socket> successor;
+    wire::Hello hello;
+
+    // The frame whose payload is being read.
+    const wire::Frame* frame = nullptr;
+    BlockMask unread = 0;
+    bool payload_read = false;
+    bool damaged = false;
+  };
+  enum class Input : uint8_t { kMore, kDry, kBad };
+
+  Task<> perform(Chore chore) override;
+  Task<> prepare();
+  Task<> wind_up();
+  Task<> serve_faults();
+  Task<> place(PageRange pages);
+
+  Task<> run_lane(Lane& lane);
+  Task<> serve(Lane& lane, Socket& socket);
+  Task<Input> receive(Lane& lane, Socket& socket);
+  Task<> read_chunk(Lane& lane, Socket& socket, wire::Chunk chunk);
+  void write_blocks(Lane& lane, ChunkIndex chunk, const Segment& segment, BlockMask writable);
+  Task<Input> finish(Lane& lane);
+
+  std::array<std::optional<Lane>, LaneId::kCount> lanes_;
+  Bell fault_bell_;
+  bool serving_faults_ = true;
+};
+
+}  // namespace pageferry::sim

@@ -1,0 +1,156 @@
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "core/destination.h"
+#include "core/source.h"
+#include "sim/run.h"
+
+namespace pageferry::sim {
+namespace {
+
+constexpr unsigned kMostJobs = 256;
+// A run that takes this long is stuck in a loop, even under a sanitizer.
+constexpr unsigned kAlarmSeconds = 300;
+
+struct Options {
+  uint64_t first = std::random_device()();
+  uint64_t seeds = 5000;
+  unsigned jobs = std::clamp(std::thread::hardware_concurrency(), 1U, kMostJobs);
+  unsigned most_failures = 10;
+  bool trace = false;
+  bool full_size = false;
+};
+
+// Workers are processes, so that a failed assertion in the core ends only one seed.
+struct Board {
+  struct Worker {
+    pid_t pid = 0;
+    uint64_t seed = 0;
+    Run::Tally tally;
+  };
+
+  std::atomic<uint64_t> taken = 0;
+  std::array<Worker, kMostJobs> workers;
+};
+
+void hire(const Options& options, Board& board, Board::Worker& worker) {
+  std::fflush(stdout);
+  pid_t pid = ::fork();
+  PF_CHECK(pid >= 0);
+  if (pid > 0) {
+    worker.pid = pid;
+    return;
+  }
+  for (uint64_t index = board.taken++; index < options.seeds; index = board.taken++) {
+    worker.seed = options.first + index;
+    ::alarm(kAlarmSeconds);
+    Plan plan = draw_plan(worker.seed);
+    Run(plan, options.trace).play(worker.tally);
+  }
+  std::fflush(stdout);
+  std::_Exit(0);
+}
+
+void report(const Board& board, unsigned failures, Duration took) {
+  auto sum = [&](auto field) {
+    auto total = Run::Tally().*field;
+    for (const Board::Worker& worker : board.workers) total += worker.tally.*field;
+    return total;
+  };
+  using Tally = Run::Tally;
+  fmt::print(
+      "{} seeds passed and {} failed, in {}: {} mishaps, {} events, {:.0f} s of virtual time\n",
+      sum(&Tally::runs), failures, format_duration(took), sum(&Tally::mishaps), sum(&Tally::events),
+      to_seconds(sum(&Tally::time)));
+  fmt::print("{} VMs moved, {} stayed, and {} were lost to mishaps that nothing survives\n",
+             sum(&Tally::completed), sum(&Tally::stayed), sum(&Tally::lost));
+  if (failures > 0) fmt::print("To see what happened: ./dev sim --seed SEED --trace\n");
+}
+
+int run_seeds(const Options& options) {
+  Instant began = std::chrono::steady_clock::now();
+  void* shared =
+      ::mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  PF_CHECK(shared != MAP_FAILED);
+  Board& board = *new (shared) Board;
+  fmt::print("{} seeds from {} on\n", options.seeds, options.first);
+  for (Board::Worker& worker : std::span(board.workers).first(options.jobs))
+    hire(options, board, worker);
+
+  unsigned failures = 0;
+  int status = 0;
+  for (pid_t pid = ::wait(&status); pid > 0; pid = ::wait(&status)) {
+    if (status == 0) continue;
+    Board::Worker& worker = *std::ranges::find(board.workers, pid, &Board::Worker::pid);
+    if (WIFSIGNALED(status) || WEXITSTATUS(status) != Timeline::kBrokenPromise) {
+      fmt::print("seed {} crashed or hung (status {})\n", worker.seed, status);
+    }
+    if (++failures >= options.most_failures) board.taken = options.seeds;
+    hire(options, board, worker);
+  }
+  report(board, failures, std::chrono::steady_clock::now() - began);
+  return failures == 0 ? 0 : 1;
+}
+
+// What a core takes from the heap, which it does when it is made.
+template <typename Core, typename... Args>
+uint64_t heap_bytes(const Layout& layout, Role role, Args&... args) {
+  auto in_use = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  LedgerFile file(layout, {.role = role, .stage = Stage::kCopying});
+  Ledger ledger = file.open();
+  uint64_t before = in_use();
+  auto core = std::make_unique<Core>(ledger, args..., Settings(), Instant());
+  return in_use() - before;
+}
+
+int run_full_size() {
+  Instant began = std::chrono::steady_clock::now();
+  Plan plan = full_size_plan();
+  Stopwatch stopwatch;
+  Run::Tally tally;
+  Run(plan, false, &stopwatch).play(tally);
+  fmt::print("{}\nmoved in {} of virtual time, through {} mishaps; simulated in {}\n",
+             describe(plan), format_duration(tally.time), tally.mishaps,
+             format_duration(std::chrono::steady_clock::now() - began));
+
+  Layout layout(plan.vms[0].shapes);
+  LinkScheduler link(plan.rate, Plan::kBulkBound);
+  fmt::print("source: {} of heap, and a ledger of {}\n",
+             format_size(heap_bytes<Source>(layout, Role::kSource, link)),
+             format_size(Ledger::bytes_for(Role::kSource, layout)));
+  fmt::print("destination: {} of heap, and a ledger of {}\n",
+             format_size(heap_bytes<Destination>(layout, Role::kDestination)),
+             format_size(Ledger::bytes_for(Role::kDestination, layout)));
+  fmt::print("the longest of {} calls of the core:\n", stopwatch.calls());
+  for (const auto& [place, time] : stopwatch.longest()) {
+    fmt::print("  {:>9} at {}\n", format_duration(time), place);
+  }
+  return tally.completed == 1 && tally.mishaps == plan.mishaps.size() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace pageferry::sim
+
+int main(int argc, char** argv) {
+  using namespace pageferry::sim;
+  Options options;
+  CLI::App app(
+      "Drives pageferry's core on virtual time, through mishaps, and checks its promises.");
+  auto* seeds = app.add_option("--seeds", options.seeds, "How many seeds: 5000, or 1 with --seed");
+  auto* seed = app.add_option("--seed", options.first, "The first seed; otherwise a fresh one");
+  app.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1U, kMostJobs));
+  app.add_option("--failures", options.most_failures, "Stop after this many: 10");
+  app.add_flag("--trace", options.trace, "Print all that happens");
+  app.add_flag("--full-size", options.full_size, "Move one VM of 768 GiB and 300 vCPUs instead");
+  CLI11_PARSE(app, argc, argv);
+  if (*seed && !*seeds) options.seeds = 1;
+  options.jobs = std::min<uint64_t>(options.jobs, options.seeds);
+  return options.full_size ? run_full_size() : run_seeds(options);
+}

@@ -1,0 +1,160 @@
+// How a Run lets the mishaps of its plan strike.
+
+#include "sim/outgoing.h"
+#include "sim/run.h"
+
+namespace pageferry::sim {
+
+using enum Mishap::Kind;
+
+void Run::count_call(size_t vm, Role side, Stage stage) {
+  Fate& fate = fates_[vm];
+  Stage& furthest = fate.furthest[std::to_underlying(side)];
+  furthest = std::max(furthest, stage);
+
+  Instant now = world_.timeline.now();
+  Instant last_over = now;
+  for (auto& [mishap, over] : pending_) {
+    bool counting = over == kNever && mishap.vm == vm && (!mishap.follows || last_over <= now) &&
+                    fate.furthest[std::to_underlying(mishap.watched)] >= mishap.stage;
+    if (counting && mishap.calls-- == 0) {
+      over = now + (mishap.kind < kSwitchOver ? mishap.length : 0s);
+      healed_ = std::max(healed_, over);
+      world_.timeline.after({}, [this, &due = mishap] { strike(due); });
+    }
+    last_over = over;
+  }
+}
+
+void Run::strike(const Mishap& mishap) {
+  Timeline& timeline = world_.timeline;
+  timeline.trace("MISHAP {}", describe(mishap));
+  ++struck_;
+  Instant until = timeline.now() + mishap.length;
+  Host& host = host_of(mishap.vm, mishap.side);
+  Host& destination = host_of(mishap.vm, Role::kDestination);
+  Guest& guest = guests_[mishap.vm];
+  // A connection that has gone silent stays so, until it is noticed and opened again.
+  Duration silence = world_.plan.settings.silence;
+  if (mishap.kind < kSwitchOver) outages_ += mishap.length + silence;
+  if (mishap.kind != kThrottle)
+    world_.pace.disturb(until + (mishap.kind == kBlackhole ? silence : 0s));
+
+  switch (mishap.kind) {
+    case kReset:
+    case kBlackhole:
+    case kStall:
+    case kCorrupt:
+      return world_.network.strike(mishap, guest.plan().host);
+    case kThrottle:
+      world_.pace.set_rate(world_.plan.rate * mishap.rate_share);
+      // Nothing is promised about how soon the pace adapts to other rates than 9 of 25 Gbit/s.
+      if (!world_.plan.saturating) world_.pace.disturb(until);
+      return timeline.at(until, [this] { world_.pace.set_rate(world_.plan.rate); });
+    case kKillAgent:
+      return kill_agent(host, mishap);
+    case kKillBothAgents:
+      kill_agent(hosts_[0], mishap);
+      return kill_agent(destination, mishap);
+    case kStopAgent:
+      return host.stop_agent(until);
+    case kStopBothAgents:
+      hosts_[0].stop_agent(until);
+      return destination.stop_agent(until);
+    case kHangVmm:
+      for (Vmm* vmm : host.vmms_of(guest)) vmm->hang(until);
+      return;
+    case kSwitchOver:
+      for (Migration* migration : hosts_[0].migrations_of(guest)) {
+        if (hosts_[0].takes_orders())
+          std::ignore = static_cast<Outgoing*>(migration)->switch_over();
+      }
+      return;
+    case kCancel:
+      return cancel(mishap.vm, mishap.side);
+    case kAbandon:
+      return abandon(mishap.vm, mishap.side);
+    case kKillVmm:
+      return kill_vmm(mishap.vm, mishap.side);
+    case kFailVmmStep:
+      fates_[mishap.vm].may_stay = true;
+      for (Vmm* vmm : host.vmms_of(guest)) vmm->fail_a_step();
+      return;
+    case kDestroyHost:
+      return destroy(host);
+  }
+}
+
+void Run::kill_agent(Host& host, const Mishap& mishap) {
+  Duration outage = world_.dice.up_to(mishap.length);
+  host.kill_agent(mishap.disk, outage, mishap.length - outage);
+  for (size_t vm = 0; vm < fates_.size(); ++vm) {
+    for (Role side : {Role::kSource, Role::kDestination}) {
+      if (&host_of(vm, side) != &host) continue;
+      fates_[vm].agent_killed[std::to_underlying(side)] = true;
+      fates_[vm].disk_harmed |= side == Role::kDestination && mishap.disk != Mishap::Disk::kKept;
+    }
+  }
+}
+
+void Run::kill_vmm(size_t vm, Role side) {
+  Fate& fate = fates_[vm];
+  Stage stage = fate.furthest[std::to_underlying(side)];
+  for (Vmm* vmm : host_of(vm, side).vmms_of(guests_[vm])) vmm->exit();
+  fate.vmm_killed[std::to_underlying(side)] = true;
+  // A source that has the VM's state needs its VMM no more.
+  if (side == Role::kSource) fate.may_be_lost |= stage < Stage::kPaused || stays_at_source(stage);
+  if (side == Role::kDestination) fate.may_stay = true;
+  // The agent may yet accept the VM, before it sees that its VMM has gone.
+  if (side == Role::kDestination)
+    fate.may_be_lost |= stage >= Stage::kCopying && fate.furthest[0] >= Stage::kPaused;
+}
+
+void Run::destroy(Host& host) {
+  for (size_t number = 0; number < hosts_.size(); ++number) {
+    if (&hosts_[number] == &host) world_.network.cut_off(number);
+  }
+  for (size_t vm = 0; vm < fates_.size(); ++vm) {
+    Fate& fate = fates_[vm];
+    if (&host_of(vm, Role::kSource) == &host) fate.may_be_lost = true;
+    if (&host_of(vm, Role::kDestination) != &host) continue;
+    fate.may_stay = fate.destination_destroyed = true;
+    fate.may_be_lost |= fate.furthest[std::to_underlying(Role::kDestination)] >= Stage::kPaused;
+  }
+  host.destroy();
+}
+
+void Run::cancel(size_t vm, Role side) {
+  Host& host = host_of(vm, side);
+  if (!host.takes_orders()) return;
+  Fate& fate = fates_[vm];
+  for (Migration* migration : host.migrations_of(guests_[vm])) {
+    Stage stage = migration->record().stage;
+    Result<> result = migration->cancel();
+    world_.timeline.trace("cancel at the {}: {}", name_of(side),
+                          result ? "accepted" : result.error().message);
+    bool too_late = stage >= Stage::kHandedOver && !stays_at_source(stage);
+    world_.timeline.require(too_late ? !result : result || !fate.source->alive(), "cancel holds",
+                            "the {} is {}, and gives the wrong answer", name_of(side),
+                            name_of(stage));
+    fate.may_stay |= result.has_value();
+    // A berth that the source has not chosen speaks only for itself.
+    bool chosen = side == Role::kSource ||
+                  (fate.source->ledger() &&
+                   fate.source->ledger()->open().record().berth == migration->record().berth);
+    fate.cancelled |= result && chosen;
+  }
+}
+
+void Run::abandon(size_t vm, Role side) {
+  Host& host = host_of(vm, side);
+  if (!host.takes_orders()) return;
+  for (Migration* migration : host.migrations_of(guests_[vm])) {
+    Result<> result = migration->abandon();
+    world_.timeline.trace("abandon at the {}: {}", name_of(side),
+                          result ? "accepted" : result.error().message);
+    fates_[vm].may_be_lost |= result.has_value();
+  }
+}
+
+}  // namespace pageferry::sim

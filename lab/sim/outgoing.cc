@@ -1,0 +1,197 @@
+#include "sim/outgoing.h"
+
+#include "sim/host.h"
+
+namespace pageferry::sim {
+namespace {
+
+Settings settings_for(const Plan& plan, const Guest& guest) {
+  Settings settings = plan.settings;
+  if (guest.plan().untracked_writes) settings.max_blackout = {};
+  return settings;
+}
+
+}  // namespace
+
+Outgoing::Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm& vmm)
+    : Driver(host, vmm.guest(), file, &vmm, link, settings_for(host.world().plan, vmm.guest())) {
+  for (auto [channel, count] : {std::pair(Channel::kUrgent, world_.plan.urgent_lanes),
+                                {Channel::kBulk, world_.plan.bulk_lanes}}) {
+    for (unsigned index = 0; index < count; ++index) {
+      threads_->spawn(run_lane(lanes_.emplace_back(Lane{LaneId::of(channel, index)})));
+    }
+  }
+}
+
+Outgoing::~Outgoing() {
+  threads_.reset();
+  for (Lane& lane : lanes_) set_missing(lane, false);
+}
+
+Task<> Outgoing::perform(Chore chore) {
+  if (chore == Chore::kNone) co_return;
+  if (chore == Chore::kScan) co_return co_await scan();
+  if (chore == Chore::kWindUp) co_return co_await wind_up();
+
+  std::optional<Result<>> result = co_await ask_vmm(chore);
+  if (!result) co_return;
+  uint64_t state_bytes = guest_.plan().state_bytes;
+  if (chore == Chore::kPrepare) core()->handle_prepared(*result, now());
+  if (chore == Chore::kResume) core()->handle_resumed(*result);
+  if (chore != Chore::kPause) co_return;
+  core()->handle_paused(*result ? Result<uint64_t>(state_bytes) : std::unexpected(result->error()),
+                        now());
+}
+
+Task<> Outgoing::scan() {
+  std::optional<Scan> scan = core()->next_scan();
+  if (!scan) co_return;
+  co_await threads_->sleep(world_.dice.spread(1us, 200us));
+  Result<std::vector<Extent>> found;
+  if (!scan->last) {
+    found = vmm_->protect(scan->chunks);
+  } else if (!guest_.plan().untracked_writes) {
+    found = vmm_->unwritten(scan->chunks);
+  }
+  co_await threads_->sleep(world_.dice.spread(1us, 200us));
+
+  Result<std::span<const Extent>> result;
+  if (found) result = *found;
+  if (!found) result = std::unexpected(found.error());
+  note_work();
+  core()->handle_scanned(*scan, result, now());
+}
+
+Task<> Outgoing::wind_up() {
+  Stage ending = record().stage;
+  bool stays = stays_at_source(ending);
+  if (stays) vmm_->stop_tracking();
+  co_await threads_->yield();
+  vmm_->end(stays                         ? PAGEFERRY_STAYED
+            : ending == Stage::kCompleted ? PAGEFERRY_MOVED
+                                          : PAGEFERRY_DISCARDED);
+  co_await threads_->yield();
+  core()->handle_wound_up();
+}
+
+Task<> Outgoing::run_lane(Lane& lane) {
+  Instant last_up = now();
+  set_missing(lane, true);
+  while (!std::holds_alternative<HangUp>(poll_lane(lane.id))) {
+    bool served = co_await connect_and_serve(lane);
+    world_.timeline.trace("  VM {} source lane {} is down", guest_.number(), lane.id.value);
+    set_missing(lane, !has_ended(record().stage));
+    note_work();
+    co_await threads_->yield();
+    core(lane.id)->handle_lane_down(lane.id, Error{}, now());
+    if (lane.attempts == 0 && !served) last_up = now();
+    Duration pause =
+        std::clamp<Duration>((now() - last_up) / 16, 1ms, world_.plan.settings.silence);
+    co_await threads_->wait(bells_[lane.id.value], when(now() + pause));
+  }
+  set_missing(lane, false);
+}
+
+Task<bool> Outgoing::connect_and_serve(Lane& lane) {
+  ++lane.attempts;
+  std::unique_ptr<Socket> socket = host_.connect(guest_.plan().host, lane.id.channel());
+  socket->watch(bells_[lane.id.value]);
+  socket->send_handshake();
+  while (!socket->read()) {
+    if (socket->broken()) co_return false;
+    bool heard = co_await wait(*socket, lane.id, kNever, connect_patience(lane));
+    if (!heard) co_return false;
+  }
+  wire::Frame hello = core(lane.id)->hello(lane.id, "vm", now());
+  co_await threads_->yield();
+  send(lane, *socket, hello);
+  co_return co_await serve(lane, *socket);
+}
+
+Duration Outgoing::connect_patience(const Lane& lane) const {
+  const Settings& settings = world_.plan.settings;
+  return (lane.attempts + lane.id.value) % 4 == 0 ? 4 * settings.silence : settings.heartbeat();
+}
+
+Task<bool> Outgoing::serve(Lane& lane, Socket& socket) {
+  for (bool sound = true; sound;) {
+    if (socket.has_news()) sound = co_await receive(lane, socket);
+    if (!sound) break;
+    SourceStep step = socket.is_full() ? Wait{} : poll_lane(lane.id);
+
+    if (const auto* idle = std::get_if<Wait>(&step)) {
+      Duration patience =
+          lane.attempts == 0 ? world_.plan.settings.patience() : connect_patience(lane);
+      sound = co_await wait(socket, lane.id, idle->until, patience);
+    } else if (const auto* piece = std::get_if<Piece>(&step)) {
+      co_await examine(lane, *piece);
+    } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
+      // A punctual thread sends at the very time that it was given.
+      if (!world_.plan.punctual) co_await threads_->yield();
+      send(lane, socket, *frame);
+      co_await threads_->yield();
+    } else {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
+  while (const wire::Frame* frame = socket.read_frame()) {
+    trace(lane.id, "gets", *frame);
+    note_work();
+    Result<> taken = core(lane.id)->handle_frame(lane.id, *frame, now());
+    if (!taken) {
+      world_.timeline.trace("  refused: {}", taken.error().message);
+      co_return false;
+    }
+    lane.attempts = 0;
+    set_missing(lane, false);
+    co_await threads_->yield();
+  }
+  co_return !socket.broken();
+}
+
+// As agent/examiner.cc, with each content for its own fingerprint.
+Task<> Outgoing::examine(Lane& lane, Piece piece) {
+  co_await threads_->sleep(world_.dice.up_to(10us));
+  std::span fingerprints = ledger_.fingerprints(piece.chunk);
+  Changes changes;
+  for (BlockMask left = piece.blocks & ~piece.unchanged; left != 0; left &= left - 1) {
+    unsigned index = std::countr_zero(left);
+    BlockMask bit = BlockMask{1} << index;
+    Content content = lane.copy[index] = vmm_->memory()[piece.chunk.value * kChunkBlocks + index];
+    if ((piece.comparable & bit) != 0 && fingerprints[index] == Fingerprint{content, 1}) continue;
+    if (!piece.final) fingerprints[index] = {content, 1};
+    (content == kZeros ? changes.zeros : changes.data) |= bit;
+  }
+  co_await threads_->yield();
+  note_work();
+  core(lane.id)->handle_examined(lane.id, changes);
+}
+
+void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
+  trace(lane.id, "sends", frame);
+  note_work();
+  std::array<Content, kChunkBlocks> payload;
+  size_t count = 0;
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
+    const Content* from =
+        chunk->final ? &vmm_->memory()[chunk->chunk.value * kChunkBlocks] : lane.copy.data();
+    for (BlockMask left = chunk->data; left != 0; left &= left - 1) {
+      payload[count++] = from[std::countr_zero(left)];
+    }
+    world_.pace.handle_cargo(lane.id.channel(), bytes_of(chunk->blocks));
+  } else if (const auto* state = std::get_if<wire::State>(&frame)) {
+    world_.pace.handle_cargo(lane.id.channel(), state->bytes);
+  }
+  socket.send(frame, std::span(payload).first(count));
+}
+
+void Outgoing::set_missing(Lane& lane, bool missing) {
+  if (std::exchange(lane.missing, missing) == missing) return;
+  world_.pace.count_missing_lanes(missing ? 1 : -1);
+}
+
+}  // namespace pageferry::sim

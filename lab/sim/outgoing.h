@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/source.h"
+#include "sim/migration.h"
+
+namespace pageferry::sim {
+
+// The source's threads: agent/outgoing.cc and agent/send_lane.cc.
+class Outgoing : public Driver<Source> {
+ public:
+  Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm& vmm);
+  ~Outgoing() override;
+
+  Result<> switch_over() { return core()->switch_over(now()); }
+
+ private:
+  struct Lane {
+    LaneId id;
+    uint64_t attempts = 0;  // Since it was last up.
+    bool missing = false;
+    std::array<Content, kChunkBlocks> copy{};
+  };
+
+  Task<> perform(Chore chore) override;
+  Task<> scan();
+  Task<> wind_up();
+
+  Task<> run_lane(Lane& lane);
+  Task<bool> connect_and_serve(Lane& lane);
+  Task<bool> serve(Lane& lane, Socket& socket);
+  Task<bool> receive(Lane& lane, Socket& socket);
+  Task<> examine(Lane& lane, Piece piece);
+  void send(Lane& lane, Socket& socket, const wire::Frame& frame);
+  Duration connect_patience(const Lane& lane) const;
+  void set_missing(Lane& lane, bool missing);
+
+  std::deque<Lane> lanes_;
+};
+
+}  // namespace pageferry::sim

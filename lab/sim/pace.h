@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/plan.h"
+#include "sim/timeline.h"
+
+namespace pageferry::sim {
+
+// The link's one first-in-first-out queue toward the destinations, and the promises about time.
+// Those apply while the system is steady: threads are punctual, all lanes are up, and the last
+// mishap has been over for kSettleTime.
+class Pace {
+ public:
+  static constexpr Duration kSettleTime = 50ms;
+
+  // A moment at which a vCPU began to wait.
+  struct Mark {
+    Instant time;
+    uint64_t urgent_bytes = 0;
+  };
+
+  Pace(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan), rate_(plan.rate) {}
+
+  // Returns when the last byte will have left the queue.
+  Instant enqueue(uint64_t bytes, Channel channel);
+  void set_rate(Rate rate);
+
+  // Some of a VM's memory or state is about to be queued, as the sign of work being done.
+  void handle_cargo(Channel channel, uint64_t covered_bytes);
+  Instant last_cargo() const { return last_cargo_; }
+
+  Mark mark() const { return {timeline_.now(), urgent_bytes_}; }
+  // A wait is excused for as long as the link needs for the pages that were urgent meanwhile.
+  void check_wait(Mark since, uint64_t page_bytes) const;
+  void check_busy_share() const;
+
+  void disturb(Instant until);
+  // A lane that should be up is not, or is so again.
+  void count_missing_lanes(int change);
+
+ private:
+  struct Queued {
+    Instant starts;
+    Instant ends;
+    uint64_t bulk_bytes;
+  };
+
+  bool steady_since(Instant time) const;
+  uint64_t bulk_queued() const;
+
+  Timeline& timeline_;
+  const Plan& plan_;
+  Rate rate_;
+  std::deque<Queued> queue_;
+  Instant idle_at_;
+
+  Instant steady_from_;
+  int missing_lanes_ = 0;
+  Instant last_cargo_;
+  uint64_t urgent_bytes_ = 0;
+  Duration steady_busy_{};
+  Duration steady_idle_{};
+};
+
+}  // namespace pageferry::sim

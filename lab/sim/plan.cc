@@ -1,0 +1,144 @@
+#include "sim/plan.h"
+
+#include "sim/dice.h"
+
+namespace pageferry::sim {
+namespace {
+
+using enum Mishap::Kind;
+
+RegionShape draw_region(Dice& dice) {
+  if (dice.one_in(100)) return {dice.pick({kGiB, kGiB, kGiB, 2 * kGiB}), kGiB};
+  if (dice.one_in(2)) return {dice.spread(1, 32) * 2 * kMiB, 2 * kMiB};
+  // Some are longer than one scan's window.
+  return {dice.spread(1, dice.one_in(10) ? 80'000 : 4000) * kBlockBytes, kBlockBytes};
+}
+
+VmPlan draw_vm(Dice& dice) {
+  VmPlan vm{.host = dice.between(1, 2),
+            .start = dice.spread(1us, 20ms),
+            .passes = dice.pick({-1, -1, 0, 1, 1, 2, 3}),
+            .vcpus = static_cast<unsigned>(dice.spread(1, dice.one_in(4) ? 300 : 8)),
+            .write_share = dice.pick({0.0, 0.1, 0.5, 1.0}),
+            .hot_share = dice.pick({0.001, 0.05, 1.0}),
+            .zero_share = dice.pick({0.0, 0.1, 0.9}),
+            .untracked_writes = dice.one_in(10),
+            .state_bytes = dice.one_in(20) ? 0 : dice.spread(1, 2 * kMiB)};
+  vm.think = dice.spread(10us, 2ms) * vm.vcpus;
+  for (int left = dice.pick({1, 1, 2, 4}); left > 0; --left) vm.shapes.push_back(draw_region(dice));
+  return vm;
+}
+
+Mishap::Kind draw_kind(Dice& dice, Mishap::Kind worst) {
+  return static_cast<Mishap::Kind>(dice.between(0, std::to_underlying(worst)));
+}
+
+Mishap draw_mishap(Dice& dice, Mishap::Kind kind, size_t vms) {
+  using enum Stage;
+  using enum Mishap::Disk;
+  uint64_t channels = dice.between(1, 3);
+  return {.kind = kind,
+          .vm = dice.below(vms),
+          .side = dice.pick({Role::kSource, Role::kDestination}),
+          // A few outlast every timeout.
+          .length = dice.one_in(20) ? dice.spread(1s, 40s) : dice.spread(100us, 600ms),
+          .watched = dice.pick({Role::kSource, Role::kDestination}),
+          .stage = dice.pick({kPreparing, kCopying, kCopying, kPausing, kPaused, kPaused,
+                              kHandedOver, kHandedOver, kCompleted}),
+          .follows = dice.one_in(3),
+          .calls = dice.spread(1, 2000) - 1,
+          .urgent = (channels & 1) != 0,
+          .bulk = (channels & 2) != 0,
+          .rate_share = 0.02 + 0.9 * dice.fraction(),
+          .disk = dice.pick({kKept, kKept, kKept, kOld, kEmpty, kFull})};
+}
+
+// Any shape of VM, link and agent, with several mishaps. Each run favours one kind of them.
+void draw_storm(Dice& dice, Plan& plan) {
+  plan.rate = Rate::gbit(dice.pick({1.0, 10.0, 25.0, 25.0, 100.0}));
+  plan.delay = dice.pick<Duration>({10us, 200us, 200us, 1ms});
+  plan.urgent_lanes = dice.spread(1, kMaxLanesPerChannel);
+  plan.bulk_lanes = dice.spread(1, kMaxLanesPerChannel);
+  plan.punctual = dice.one_in(3);
+  plan.settings.max_blackout = dice.pick<Duration>({0ms, 2ms, 20ms, 20ms});
+  for (int left = dice.pick({1, 1, 1, 1, 2, 3}); left > 0; --left)
+    plan.vms.push_back(draw_vm(dice));
+
+  Mishap::Kind worst = dice.pick({kThrottle, kSwitchOver, kCancel, kDestroyHost, kDestroyHost});
+  Mishap::Kind favourite = draw_kind(dice, worst);
+  for (uint64_t left = dice.spread(1, 12) - 1; left > 0; --left) {
+    Mishap::Kind kind = dice.one_in(3) ? favourite : draw_kind(dice, worst);
+    plan.mishaps.push_back(draw_mishap(dice, kind, plan.vms.size()));
+  }
+}
+
+// Long postcopies that fill the target's link, with one mishap of that link at most.
+void draw_saturation(Dice& dice, Plan& plan) {
+  plan.saturating = true;
+  size_t count = dice.pick({1, 1, 2, 8});
+  for (size_t i = 0; i < count; ++i) {
+    plan.vms.push_back({.shapes = {{kGiB / count, dice.pick({kBlockBytes, 2 * kMiB, 2 * kMiB})}},
+                        .host = dice.between(1, 2),
+                        .passes = i == 0 ? 0 : dice.pick({0, 0, 1}),
+                        .vcpus = static_cast<unsigned>(dice.spread(1, 16)),
+                        .think = dice.spread(2ms, 50ms)});
+  }
+  if (dice.one_in(4)) return;
+  Mishap mishap = draw_mishap(dice, dice.one_in(2) ? kThrottle : draw_kind(dice, kCorrupt), 1);
+  mishap.stage = Stage::kHandedOver;
+  mishap.length = mishap.kind == kThrottle ? dice.spread(100ms, 500ms) : dice.spread(1ms, 300ms);
+  mishap.rate_share = 9.0 / 25;
+  plan.mishaps.push_back(mishap);
+}
+
+}  // namespace
+
+Plan draw_plan(uint64_t seed) {
+  Dice dice(guest::derive(seed, 0));
+  Plan plan{.seed = seed, .tls = dice.one_in(2)};
+  dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
+  return plan;
+}
+
+Plan full_size_plan() {
+  return {
+      .vms = {{.shapes = {{768 * kGiB, 2 * kMiB}}, .passes = 1, .vcpus = 300, .think = 50ms}},
+      .mishaps = {{.kind = kReset, .stage = Stage::kHandedOver, .calls = 500'000},
+                  {.kind = kKillBothAgents, .length = 100ms, .follows = true, .calls = 2'000'000}}};
+}
+
+std::string describe(const Plan& plan) {
+  std::string text = fmt::format("{}, {} each way, {} urgent and {} bulk lanes, {}, {} threads",
+                                 format_rate(plan.rate), format_duration(plan.delay),
+                                 plan.urgent_lanes, plan.bulk_lanes, plan.tls ? "TLS" : "no TLS",
+                                 plan.punctual ? "punctual" : "tardy");
+  for (const VmPlan& vm : plan.vms) {
+    text += fmt::format("\n  to host {}: {}, {} vCPUs, {} passes{}", vm.host,
+                        pageferry::describe(vm.shapes), vm.vcpus, vm.passes,
+                        vm.untracked_writes ? ", untracked writes" : "");
+  }
+  return text;
+}
+
+std::string describe(const Mishap& mishap) {
+  constexpr std::array kKinds = {
+      "reset",       "blackhole",        "stall",      "corrupt",          "throttle",
+      "kill agent",  "kill both agents", "stop agent", "stop both agents", "hang VMM",
+      "switch over", "cancel",           "abandon",    "kill VMM",         "fail a VMM's step",
+      "destroy host"};
+  constexpr std::array kDisks = {"kept", "old", "empty", "full"};
+  return fmt::format("{}: {} of VM {}, for {},{}{} disk {}",
+                     kKinds[std::to_underlying(mishap.kind)], name_of(mishap.side), mishap.vm,
+                     format_duration(mishap.length), mishap.urgent ? " urgent," : "",
+                     mishap.bulk ? " bulk," : "", kDisks[std::to_underlying(mishap.disk)]);
+}
+
+std::string_view name_of(Stage stage) {
+  constexpr std::array kNames = {"preparing", "copying",   "pausing", "paused", "handed over",
+                                 "completed", "cancelled", "failed",  "lost"};
+  return kNames[std::to_underlying(stage)];
+}
+
+std::string_view name_of(Role role) { return role == Role::kSource ? "source" : "destination"; }
+
+}  // namespace pageferry::sim

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/ledger.h"
+#include "core/settings.h"
+
+namespace pageferry::sim {
+
+struct VmPlan {
+  std::vector<RegionShape> shapes;
+  size_t host = 1;  // Where it goes. All start on host 0.
+  Duration start{};
+  int64_t passes = -1;
+  unsigned vcpus = 1;
+  Duration think = 100us;  // Between a vCPU's operations, at most.
+  double write_share = 0.5;
+  double hot_share = 1;   // Of memory, for most operations.
+  double zero_share = 0;  // Of memory at the start, and of writes.
+  bool untracked_writes = false;
+  uint64_t state_bytes = 4 * kKiB;
+};
+
+struct Mishap {
+  enum class Kind : uint8_t {
+    // These may cost time, and nothing else.
+    kReset,
+    kBlackhole,
+    kStall,
+    kCorrupt,
+    kThrottle,
+    kKillAgent,
+    kKillBothAgents,
+    kStopAgent,
+    kStopBothAgents,
+    kHangVmm,
+    kSwitchOver,
+    // These may end the migration.
+    kCancel,
+    kAbandon,
+    kKillVmm,
+    kFailVmmStep,
+    kDestroyHost,
+  };
+  enum class Disk : uint8_t { kKept, kOld, kEmpty, kFull };
+
+  Kind kind = Kind::kReset;
+  size_t vm = 0;
+  Role side = Role::kSource;  // Whom it strikes.
+  Duration length{};
+
+  // It strikes this many calls of a core after `watched` has reached `stage`. One that follows
+  // starts counting only when the one before it is over, and so strikes during recovery.
+  Role watched = Role::kSource;
+  Stage stage = Stage::kPreparing;
+  bool follows = false;
+  uint64_t calls = 0;
+
+  bool urgent = true;
+  bool bulk = true;
+  double rate_share = 1;
+  Disk disk = Disk::kKept;
+};
+
+// All that is decided before a run starts.
+struct Plan {
+  // What operators are promised, and the agent's default.
+  static constexpr uint64_t kBulkBound = 512 * kKiB;
+
+  uint64_t seed = 0;
+  Settings settings;
+  Rate rate = Rate::gbit(25);
+  Duration delay = 200us;
+  unsigned urgent_lanes = 4;
+  unsigned bulk_lanes = 3;
+  bool tls = true;
+  bool punctual = true;     // No thread is ever held up, so promises about time apply.
+  bool saturating = false;  // There is always data to send, so the link has to be busy.
+  std::vector<VmPlan> vms;
+  std::vector<Mishap> mishaps;
+};
+
+Plan draw_plan(uint64_t seed);
+// 768 GiB and 300 vCPUs, with a cut and a crash of both agents in postcopy.
+Plan full_size_plan();
+
+std::string describe(const Plan& plan);
+std::string describe(const Mishap& mishap);
+std::string_view name_of(Stage stage);
+std::string_view name_of(Role role);
+
+}  // namespace pageferry::sim

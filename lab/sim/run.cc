@@ -1,0 +1,148 @@
+#include "sim/run.h"
+
+namespace pageferry::sim {
+namespace {
+
+using enum Stage;
+
+constexpr size_t kHosts = 3;
+constexpr auto kAtSource = std::to_underlying(Role::kSource);
+constexpr auto kAtDestination = std::to_underlying(Role::kDestination);
+
+}  // namespace
+
+Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
+    : world_(plan, tracing), fates_(plan.vms.size()) {
+  world_.stopwatch = stopwatch;
+  world_.after_call = std::bind_front(&Run::count_call, this);
+  for (const Mishap& mishap : plan.mishaps) pending_.push_back({mishap});
+  for (size_t host = 0; host < kHosts; ++host) hosts_.emplace_back(world_, hosts_, guests_);
+
+  // Time for every timeout to run out, and for all memory to cross many times.
+  patience_ = 2 * plan.settings.peer_timeout + 5s;
+  for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
+    Guest& guest = guests_.emplace_back(world_, vm);
+    fates_[vm].source = &hosts_[0].launch(guest, Role::kSource);
+    patience_ += 10 * plan.rate.time_for(guest.layout().bytes());
+    world_.timeline.after(guest.plan().start, [this, vm] { start(vm); });
+  }
+}
+
+// Threads hold sockets, and sockets ring the bells of other hosts' threads.
+Run::~Run() {
+  for (Host& host : hosts_) host.destroy();
+}
+
+void Run::play(Tally& tally) {
+  world_.timeline.trace("{}", describe(world_.plan));
+  watch();
+  while (!over_) world_.timeline.advance();
+
+  for (size_t vm = 0; vm < fates_.size(); ++vm) judge(vm, tally);
+  world_.pace.check_busy_share();
+  ++tally.runs;
+  tally.mishaps += struck_;
+  tally.events += world_.timeline.events();
+  tally.time += world_.timeline.now().time_since_epoch();
+}
+
+void Run::start(size_t vm) {
+  Fate& fate = fates_[vm];
+  fate.started = !fate.source->alive() || hosts_[0].migrate(*fate.source);
+  if (!fate.started) world_.timeline.after(20ms, [this, vm] { start(vm); });
+}
+
+Host& Run::host_of(size_t vm, Role side) {
+  return hosts_[side == Role::kSource ? 0 : guests_[vm].plan().host];
+}
+
+// Ends the run once all is quiet, and sees to it that this happens.
+void Run::watch() {
+  Timeline& timeline = world_.timeline;
+  Duration healthy = timeline.now() - healed_;
+  over_ = healthy > 0s;
+  for (size_t vm = 0; healthy > 0s && vm < fates_.size(); ++vm) {
+    if (has_settled(vm)) continue;
+    over_ = false;
+    if (has_lost_a_ledger(vm) && healthy > 2s) call_operator(vm);
+    timeline.require(
+        healthy < patience_, "it ends", "VM {} is {} at the source and {} at the destination", vm,
+        name_of(fates_[vm].furthest[kAtSource]), name_of(fates_[vm].furthest[kAtDestination]));
+  }
+  timeline.after(1ms + timeline.now().time_since_epoch() / 50, [this] { watch(); });
+}
+
+bool Run::has_settled(size_t vm) {
+  for (Role side : {Role::kSource, Role::kDestination}) {
+    Host& host = host_of(vm, side);
+    if (!host.is_whole() && !host.destroyed()) return false;
+    for (Migration* migration : host.migrations_of(guests_[vm])) {
+      if (!has_ended(migration->record().stage) || !migration->summary().wound_up) return false;
+    }
+  }
+  return fates_[vm].started;
+}
+
+// Only then can the other side be left waiting for good.
+bool Run::has_lost_a_ledger(size_t vm) const {
+  const Fate& fate = fates_[vm];
+  // A VMM also exits by itself, when the ending is on disk or the VM was given up.
+  bool source_gone = fate.vmm_killed[kAtSource] || fate.furthest[kAtSource] == kLost;
+  return (source_gone && (fate.agent_killed[kAtSource] || fate.destination_destroyed)) ||
+         ((fate.vmm_killed[kAtDestination] || fate.disk_harmed) &&
+          fate.agent_killed[kAtDestination]) ||
+         fate.may_be_lost;
+}
+
+void Run::call_operator(size_t vm) {
+  for (Role side : {Role::kSource, Role::kDestination}) {
+    bool waiting = false;
+    for (Migration* migration : host_of(vm, side).migrations_of(guests_[vm])) {
+      waiting |= !migration->summary().waiting_for.empty();
+    }
+    // An operator acts only on a status that says that something is amiss.
+    if (!waiting) continue;
+    cancel(vm, side);
+    abandon(vm, side);
+  }
+}
+
+void Run::judge(size_t vm, Tally& tally) {
+  const Timeline& timeline = world_.timeline;
+  const Fate& fate = fates_[vm];
+  Guest& guest = guests_[vm];
+  Vmm* runner = guest.runner();
+  bool may_be_lost =
+      fate.may_be_lost || has_lost_a_ledger(vm) || fate.source->has_failed_to_resume();
+  for (Vmm* vmm : host_of(vm, Role::kDestination).vmms_of(guest)) {
+    may_be_lost |= vmm->has_failed_to_resume();
+    timeline.require(vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending(),
+                     "memory is freed", "the destination of VM {} still holds a copy", vm);
+  }
+  // Short outages must not even end the migration. Long ones may, before the handover.
+  bool may_stay = fate.may_stay || outages_ > world_.plan.settings.pause_timeout / 4;
+  may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
+
+  if (runner == nullptr || runner->ending() == PAGEFERRY_DISCARDED) {
+    timeline.require(may_be_lost, "one runner", "VM {} runs nowhere", vm);
+    ++tally.lost;
+    return;
+  }
+  const Layout& layout = guest.layout();
+  for (PageIndex page; page < layout.page_limit(); ++page) {
+    if (layout.contains(page)) guest.check_page(*runner, page);
+  }
+  if (runner == fate.source) {
+    timeline.require(may_stay, "it completes", "VM {} stayed for no good reason", vm);
+    timeline.require(runner->ending() == PAGEFERRY_STAYED && !runner->is_tracked(), "unchanged",
+                     "VM {} runs on at the source, but as if it were still leaving", vm);
+    ++tally.stayed;
+  } else {
+    timeline.require(!fate.cancelled, "cancel holds", "VM {} moved all the same", vm);
+    timeline.require(runner->ending() == PAGEFERRY_ARRIVED, "it completes", "VM {} never arrived",
+                     vm);
+    ++tally.completed;
+  }
+}
+
+}  // namespace pageferry::sim

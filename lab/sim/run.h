@@ -1,0 +1,77 @@
+#pragma once
+
+#include "sim/host.h"
+
+namespace pageferry::sim {
+
+// One run of a plan: it starts the migrations, lets the mishaps strike, and judges how it all ends.
+class Run {
+ public:
+  struct Tally {
+    uint64_t runs = 0;
+    uint64_t completed = 0;
+    uint64_t stayed = 0;
+    uint64_t lost = 0;
+    uint64_t mishaps = 0;
+    uint64_t events = 0;
+    Duration time{};
+  };
+
+  Run(const Plan& plan, bool tracing, Stopwatch* stopwatch = nullptr);
+  ~Run();
+
+  // Adds to the tally. A broken promise ends the process.
+  void play(Tally& tally);
+
+ private:
+  // What has befallen one VM, and so what may become of it.
+  struct Fate {
+    Vmm* source = nullptr;
+    bool started = false;
+    std::array<Stage, 2> furthest{};  // By role.
+    bool may_stay = false;
+    bool may_be_lost = false;
+    bool cancelled = false;
+
+    // By role.
+    std::array<bool, 2> vmm_killed{};
+    std::array<bool, 2> agent_killed{};
+    bool disk_harmed = false;
+    bool destination_destroyed = false;
+  };
+  struct Pending {
+    Mishap mishap;
+    Instant over = kNever;  // Until it strikes.
+  };
+
+  void start(size_t vm);
+  Host& host_of(size_t vm, Role side);
+
+  // In mishaps.cc.
+  void count_call(size_t vm, Role side, Stage stage);
+  void strike(const Mishap& mishap);
+  void kill_agent(Host& host, const Mishap& mishap);
+  void kill_vmm(size_t vm, Role side);
+  void destroy(Host& host);
+  void cancel(size_t vm, Role side);
+  void abandon(size_t vm, Role side);
+
+  void watch();
+  bool has_settled(size_t vm);
+  bool has_lost_a_ledger(size_t vm) const;
+  void call_operator(size_t vm);
+  void judge(size_t vm, Tally& tally);
+
+  World world_;
+  std::deque<Guest> guests_;
+  std::deque<Host> hosts_;
+  std::vector<Fate> fates_;
+  std::vector<Pending> pending_;
+  uint64_t struck_ = 0;
+  Instant healed_;
+  Duration outages_{};  // All together.
+  Duration patience_{};
+  bool over_ = false;
+};
+
+}  // namespace pageferry::sim
