@@ -94,7 +94,9 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   call_for_help(now);
 
   if (!next) {
-    bool more = lane.channel() == Channel::kBulk && is_fit(lane, now) && stock_.can_sweep();
+    // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
+    if (!is_fit(lane, now)) return Wait{};
+    bool more = lane.channel() == Channel::kBulk && stock_.can_sweep();
     return Wait{more ? now : next_rescue(now)};
   }
   if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
