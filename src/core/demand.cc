@@ -38,9 +38,13 @@ std::optional<Piece> Demand::take() {
   return {};
 }
 
-bool Demand::wants(const Piece& piece) const {
-  return std::ranges::any_of(
-      pages_, [&](const Page& page) { return page.footprint.overlaps(piece.chunk, piece.blocks); });
+Footprint Demand::wanted(ChunkIndex chunk) const {
+  Footprint wanted{{chunk, chunk + 1}};
+  for (const Page& page : pages_) {
+    if (!page.footprint.chunks.contains(chunk)) continue;
+    wanted = {{chunk, page.footprint.chunks.limit}, wanted.mask | page.footprint.mask};
+  }
+  return wanted;
 }
 
 void Demand::handle_delivered(const Piece& piece) {

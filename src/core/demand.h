@@ -23,7 +23,9 @@ class Demand {
   bool is_open() const;
   std::optional<Piece> take();
 
-  bool wants(const Piece& piece) const;
+  // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
+  Footprint wanted(ChunkIndex chunk) const;
+  bool wants(const Piece& piece) const { return (wanted(piece.chunk).mask & piece.blocks) != 0; }
   void handle_delivered(const Piece& piece);
   void handle_released(const Piece& piece);
 

@@ -56,10 +56,10 @@ void Stock::handle_scanned(const Scan& scan, std::span<const Extent> found) {
   skip_idle_chunks();
 }
 
-std::optional<Piece> Stock::take_next() {
-  skip_idle_chunks();
+std::optional<Piece> Stock::take_next(const Footprint& leave) {
   if (!can_sweep()) return {};
-  std::optional<Piece> piece = take(sweep_, due(sweep_));
+  std::optional<Piece> piece = take(sweep_, due(sweep_) & ~leave.mask);
+  sweep_ = leave.chunks.limit;
   skip_idle_chunks();
   return piece;
 }

@@ -48,8 +48,10 @@ class Stock {
   // `found` lists what the scan reported, in order. A last scan that failed has found nothing.
   void handle_scanned(const Scan& scan, std::span<const Extent> found);
 
-  // The next piece of the sweep. It may give none although can_sweep(), to keep each call short.
-  std::optional<Piece> take_next();
+  // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
+  // caller sees to. It may give none although can_sweep(), to keep each call short.
+  std::optional<Piece> take_next(const Footprint& leave);
+  ChunkIndex sweep() const { return sweep_; }
   bool can_sweep() const { return sweep_ < scanned_; }
 
   // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
