@@ -9,6 +9,9 @@ namespace {
 constexpr double kHeadroom = 0.998;
 constexpr double kSlowDown = 0.97;
 constexpr double kSpeedUp = 1.003;
+// A stall makes every frame in flight late at once, and says little about the link's rate. So
+// frames bring the rate no lower than this share of the one that they were sent at.
+constexpr double kDeepestCut = 0.75;
 constexpr Rate kSlowest = Rate::gbit(0.01);
 // Threads are not more punctual than this, however fast the link is.
 constexpr Duration kLeastTolerance = 80us;
@@ -30,7 +33,7 @@ Instant Pacer::idle_at() const {
 
 Slot Pacer::send(uint64_t bytes, Instant now) {
   Instant starts = std::max(idle_at(), now);
-  Slot slot{position_, starts, starts + rate_.time_for(bytes)};
+  Slot slot{position_, starts, starts + rate_.time_for(bytes), rate_};
   position_ += bytes;
   counted_idle_at_ = std::max(counted_idle_at_, now) + rate_.time_for(bytes);
   return slot;
@@ -39,7 +42,11 @@ Slot Pacer::send(uint64_t bytes, Instant now) {
 void Pacer::handle_report(const Slot& slot, Instant started) {
   reports_[report_count_++ % kReports] = {slot.position, started, started - slot.starts};
   Duration lateness = std::ranges::min(reports_, {}, &Report::lateness).lateness;
-  rate_ = rate_ * (lateness > tolerance() ? kSlowDown : kSpeedUp);
+  if (lateness <= tolerance()) {
+    rate_ = rate_ * kSpeedUp;
+  } else if (rate_ > slot.rate * kDeepestCut) {
+    rate_ = rate_ * kSlowDown;
+  }
   rate_ = std::clamp(rate_, std::min(kSlowest, nominal_), nominal_);
 }
 

@@ -11,7 +11,8 @@ namespace pageferry {
 struct Slot {
   uint64_t position = 0;
   Instant starts;  // When the link should get to its first byte,
-  Instant ends;    // and be done with its last.
+  Instant ends;    // and be done with its last,
+  Rate rate;       // at the rate that was assumed then.
 };
 
 // Estimates how long the link's queue is, which no socket can tell us.
