@@ -119,7 +119,8 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
 
 bool Destination::handle_fault(PageIndex page, Instant now) {
   if (has_ended(stage())) return false;
-  if (ledger_.is_sealed(page)) {
+  // Only a VMM's scribbling can have sealed a page before its memory is ready.
+  if (stage() != kPreparing && ledger_.is_sealed(page)) {
     ++placing_;
     return true;
   }
