@@ -15,6 +15,11 @@ using Duration = std::chrono::nanoseconds;
 using Instant = std::chrono::steady_clock::time_point;
 inline constexpr Instant kNever = Instant::max();
 
+// Whether a time from a peer or a VMM is safe to compute with. The limit is 73 years after boot.
+constexpr bool is_plausible(Instant time) {
+  return time >= Instant() && time <= Instant(Duration::max() / 4);
+}
+
 inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;

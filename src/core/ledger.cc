@@ -10,7 +10,7 @@ constexpr uint64_t kMagic = 0x31'52'45'47'44'45'4c'50;  // "PLEDGER1"
 constexpr uint64_t kHeaderBytes = 4 * kKiB;
 
 bool is_sound(const Record& record) {
-  auto is_time = [](Instant time) { return time >= Instant(); };
+  auto is_time = [](Instant time) { return time == kNever || is_plausible(time); };
   return record.role <= Role::kDestination && record.stage <= Stage::kLost &&
          is_time(record.started) && is_time(record.paused) && is_time(record.handed_over) &&
          is_time(record.ended);

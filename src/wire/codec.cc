@@ -127,10 +127,7 @@ bool is_sound(const Chunk& f) {
 }
 bool is_sound(const Keep& f) { return !f.masks.empty(); }
 bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
-bool is_sound(const Ack& f) {
-  // Differences of such times cannot overflow.
-  return f.arrival >= Instant() && f.arrival <= Instant(Duration::max() / 4);
-}
+bool is_sound(const Ack& f) { return is_plausible(f.arrival); }
 bool is_sound(const Request& f) { return f.waiters > 0; }
 
 template <size_t kType = 0>
