@@ -1,0 +1,11 @@
+# Every build compiles the fuzzers. Only the one that `./dev fuzz` sets up links them.
+foreach(name decoder destination source vmm)
+  if(PAGEFERRY_SANITIZE MATCHES fuzzer)
+    add_executable(fuzz_${name} ${name}.cc)
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(fuzz_${name} OBJECT ${name}.cc)
+  endif()
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/lab)
+  target_link_libraries(fuzz_${name} PRIVATE pf_core pf_vmm)
+endforeach()

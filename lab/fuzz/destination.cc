@@ -1,0 +1,220 @@
+// Sets a hostile source and a hostile VMM on a Destination, with events in any order that the
+// agent's threads could produce.
+
+#include "core/destination.h"
+
+#include <memory>
+
+#include "fuzz/hostile.h"
+
+namespace pageferry::fuzz {
+namespace {
+
+class DestinationFuzzer {
+ public:
+  explicit DestinationFuzzer(Input input)
+      : input_(input),
+        layout_(any_layout(input_)),
+        ledger_(layout_, {.role = Role::kDestination, .berth = kBerth, .started = now_}),
+        sealed_(layout_.page_limit().value) {
+    destination_.emplace(ledger_.get(), Settings{}, now_);
+  }
+
+  void run() {
+    while (!input_.empty() && destination_) {
+      step();
+      if (destination_) check();
+    }
+  }
+
+ private:
+  struct Lane {
+    wire::Decoder decoder;
+    const wire::Frame* frame = nullptr;  // It has begun.
+    std::optional<BlockMask> writing;
+    bool written = false;
+
+    const wire::Chunk* chunk() const { return std::get_if<wire::Chunk>(frame); }
+  };
+
+  void step() {
+    switch (input_.below(16)) {
+      case 0:
+        now_ += any_pause(input_);
+        PF_CHECK(destination_->handle_time(now_) > now_);  // Or the chore thread would spin.
+        return;
+      case 1:
+      case 2:
+        return do_chore();
+      case 3:
+        return upset();
+      case 4:
+        return fault();
+      case 5:
+      case 6:
+        return place();
+      default:
+        return step_lane(any_lane(input_));
+    }
+  }
+
+  void step_lane(LaneId id) {
+    std::unique_ptr<Lane>& lane = lanes_[id.value];
+    if (lane && lane->writing) {
+      destination_->end_write(id);
+      lane->writing.reset();
+      lane->written = input_.flag();
+      return;
+    }
+    Result<> served;
+    if (!lane) {
+      lane = std::make_unique_for_overwrite<Lane>();
+      served = destination_->handle_hello({.epoch = {input_.number()}, .lane = id}, now_);
+    } else if (input_.rarely()) {
+      served = poll(id);
+    } else {
+      served = lane->frame == nullptr ? begin_frame(id, *lane) : continue_frame(id, *lane);
+    }
+    if (served) return;
+    lane.reset();
+    destination_->handle_lane_down(id, now_);
+  }
+
+  Result<> poll(LaneId id) {
+    DestinationStep next = destination_->poll_lane(id, now_);
+    for (; std::holds_alternative<wire::Frame>(next); next = destination_->poll_lane(id, now_)) {
+      PF_CHECK(transmit(std::get<wire::Frame>(next), decoder_) != nullptr);
+    }
+    return std::holds_alternative<HangUp>(next) ? fail("hung up") : any_result(input_);
+  }
+
+  Result<> begin_frame(LaneId id, Lane& lane) {
+    lane.frame = any_frame(input_, lane.decoder);
+    if (lane.frame == nullptr) return fail("malformed");
+    const auto* status = std::get_if<wire::Status>(lane.frame);
+    handed_over_ |= status != nullptr && status->stage == Stage::kHandedOver;
+    lane.written = lane.chunk() == nullptr || (lane.chunk()->data | lane.chunk()->zeros) == 0;
+    return destination_->begin_frame(id, *lane.frame, now_);
+  }
+
+  Result<> continue_frame(LaneId id, Lane& lane) {
+    if (!lane.written) {
+      lane.writing = destination_->begin_write(id);
+      return {};
+    }
+    std::vector<PageRange> sealed;
+    PF_TRY(destination_->finish_frame(id, *std::exchange(lane.frame, nullptr), sealed, now_));
+    for (PageRange pages : sealed) {
+      for (PageIndex page = pages.first; page < pages.limit; ++page) {
+        PF_CHECK(layout_.contains(page) && (!sealed_[page.value] || ledger_.scribbled()));
+        sealed_[page.value] = true;
+      }
+      Extent extent = layout_.extent(pages);
+      PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
+      placing_.push_back(pages);
+    }
+    return {};
+  }
+
+  // Faults are served from just before the core hears that memory is ready.
+  void fault() {
+    PageIndex page = any_page(input_, layout_);
+    if (!destination_->handle_fault(page, now_)) return;
+    PF_CHECK(sealed_[page.value] || ledger_.scribbled());
+    placing_.push_back({page, page + 1});
+  }
+
+  void place() {
+    if (placing_.empty()) return;
+    destination_->handle_placed(placing_.back(), input_.flag(), now_);
+    placing_.pop_back();
+  }
+
+  // Anything may happen between asking for a chore and handing in its result.
+  void do_chore() {
+    Chore chore = std::exchange(chore_, Chore::kNone);
+    if (chore == Chore::kNone) chore_ = destination_->next_chore();
+    if (chore == Chore::kPrepare) destination_->handle_prepared(any_result(input_), now_);
+    if (chore == Chore::kLoad) destination_->handle_loaded(any_result(input_), now_);
+    if (chore == Chore::kResume) destination_->handle_resumed(any_result(input_), now_);
+    if (chore == Chore::kWindUp) destination_->handle_wound_up();
+  }
+
+  void upset() {
+    switch (input_.below(7)) {
+      case 0:
+        std::ignore = destination_->cancel(now_);
+        return;
+      case 1:
+        std::ignore = destination_->abandon(now_);
+        return;
+      case 2:
+        return destination_->handle_vmm_gone(now_);
+      case 3:
+        return destination_->handle_memory_lost(now_);
+      case 4:
+        return input_.flag() ? ledger_.scribble(input_) : ledger_.forge(input_);
+      case 5:
+        std::ignore = destination_->summary(now_);
+        return;
+      default:
+        destination_.reset();
+        lanes_ = {};
+        placing_.clear();
+        chore_ = Chore::kNone;
+        if (ledger_.reopen()) destination_.emplace(ledger_.get(), Settings{}, now_);
+    }
+  }
+
+  void check() {
+    for (const auto& lane : lanes_) {
+      if (lane && lane->writing.value_or(0) != 0) check_write(*lane);
+    }
+    if (ledger_.scribbled()) return;
+    Stage before = std::exchange(stage_, destination_->stage());
+    PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
+    PF_CHECK(before != Stage::kHandedOver || !stays_at_source(stage_));
+    PF_CHECK(destination_->next_chore() != Chore::kResume || handed_over_);
+    if (stage_ == Stage::kCompleted && before != stage_) {
+      PF_CHECK(ledger_.get().settled().bytes() == layout_.bytes());
+    }
+  }
+
+  // A write stays inside memory and its frame, is alone, and keeps off sealed pages.
+  void check_write(const Lane& lane) {
+    const wire::Chunk& chunk = *lane.chunk();
+    BlockMask blocks = *lane.writing;
+    PF_CHECK(layout_.contains(chunk.chunk, blocks) && (blocks & ~(chunk.data | chunk.zeros)) == 0);
+    PF_CHECK(destination_->next_chore() != Chore::kWindUp);
+    for (const auto& other : lanes_) {
+      if (!other || other.get() == &lane || !other->writing) continue;
+      PF_CHECK(other->chunk()->chunk != chunk.chunk || (*other->writing & blocks) == 0);
+    }
+    PageRange pages = layout_.pages({chunk.chunk, chunk.chunk + 1});
+    for (PageIndex page = pages.first; page < pages.limit && !ledger_.scribbled(); ++page) {
+      PF_CHECK(!sealed_[page.value] || !layout_.footprint(page).overlaps(chunk.chunk, blocks));
+    }
+  }
+
+  Input input_;
+  Instant now_ = kStart;
+  Layout layout_;
+  SharedLedger ledger_;
+  std::optional<Destination> destination_;
+  wire::Decoder decoder_;
+  std::array<std::unique_ptr<Lane>, LaneId::kCount> lanes_;
+  std::vector<PageRange> placing_;
+  Chore chore_ = Chore::kNone;
+
+  std::vector<bool> sealed_;
+  Stage stage_ = Stage::kPreparing;
+  bool handed_over_ = false;  // The source has said so.
+};
+
+}  // namespace
+}  // namespace pageferry::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  pageferry::fuzz::DestinationFuzzer({data, size}).run();
+  return 0;
+}

@@ -1,0 +1,225 @@
+// Sets a hostile destination and a hostile VMM on a Source, with events in any order that the
+// agent's threads could produce.
+
+#include "core/source.h"
+
+#include "fuzz/hostile.h"
+
+namespace pageferry::fuzz {
+namespace {
+
+constexpr Rate kLink = Rate::gbit(25);
+
+class SourceFuzzer {
+ public:
+  explicit SourceFuzzer(Input input)
+      : input_(input),
+        layout_(any_layout(input_)),
+        ledger_(layout_, {.id = {1}, .started = now_, .fixed_passes = input_.below(4) - 1L}) {
+    source_.emplace(ledger_.get(), link_, Settings{}, now_);
+  }
+
+  void run() {
+    while (!input_.empty() && source_) {
+      step();
+      if (source_) check();
+    }
+    source_.reset();
+    check_link_is_free();
+  }
+
+ private:
+  struct Lane {
+    bool connected = false;
+    std::optional<Piece> examining;
+    std::vector<Sequence> unacknowledged;
+  };
+
+  void step() {
+    switch (input_.below(16)) {
+      case 0:
+        now_ += any_pause(input_);
+        PF_CHECK(source_->handle_time(now_) > now_);  // Or the chore thread would spin.
+        return;
+      case 1:
+      case 2:
+      case 3:
+        return chore_ == Chore::kNone ? begin_chore() : finish_chore();
+      case 4:
+        return upset();
+      default:
+        return step_lane(any_lane(input_));
+    }
+  }
+
+  void step_lane(LaneId id) {
+    Lane& lane = lanes_[id.value];
+    if (lane.examining) {
+      BlockMask changed = input_.mask() & std::exchange(lane.examining, {})->blocks;
+      return source_->handle_examined(id, {changed & ~1ULL, changed & 1});
+    }
+    if (!std::exchange(lane.connected, true)) {
+      PF_CHECK(transmit(source_->hello(id, "vm", now_), decoder_) != nullptr);
+      return;
+    }
+    switch (input_.below(8)) {
+      case 0:
+        return receive(id, any_frame(input_, decoder_));
+      case 1:
+        return receive(id, transmit(input_.flag() ? any_status(input_) : echo(), decoder_));
+      case 2:
+        return receive(id, transmit(wire::Request{any_page(input_, layout_)}, decoder_));
+      case 3:
+      case 4:
+        return acknowledge(id);
+      default:
+        return poll(id);
+    }
+  }
+
+  // A destination that keeps in step lets the fuzzer reach the late stages.
+  wire::Status echo() const { return {std::max(source_->stage(), Stage::kCopying), kBerth}; }
+
+  void acknowledge(LaneId id) {
+    std::vector<Sequence>& sent = lanes_[id.value].unacknowledged;
+    if (sent.empty()) return;
+    auto last = sent.begin() + input_.below(256) % sent.size();
+    wire::Ack ack{*last, input_.flag() ? now_ : Instant(Duration(input_.number()))};
+    sent.erase(sent.begin(), last + 1);
+    receive(id, transmit(ack, decoder_));
+  }
+
+  void receive(LaneId id, const wire::Frame* frame) {
+    const auto* status = std::get_if<wire::Status>(frame);
+    refused_ |= status != nullptr && stays_at_source(status->stage) &&
+                status->berth == ledger_.get().record().berth;
+    Result<> taken = frame != nullptr ? source_->handle_frame(id, *frame, now_) : fail("malformed");
+    if (taken) return;
+    lanes_[id.value] = {};
+    source_->handle_lane_down(id, taken.error(), now_);
+  }
+
+  void poll(LaneId id) {
+    SourceStep next = source_->poll_lane(id, now_);
+    if (const auto* piece = std::get_if<Piece>(&next)) {
+      PF_CHECK(layout_.contains(piece->chunk, piece->blocks) && !has_ended(source_->stage()));
+      lanes_[id.value].examining = *piece;
+    } else if (const auto* frame = std::get_if<wire::Frame>(&next)) {
+      PF_CHECK(transmit(*frame, decoder_) != nullptr);
+      std::visit([&](const auto& sent) { note_sent(lanes_[id.value], sent); }, *frame);
+    } else if (const auto* wait = std::get_if<Wait>(&next); wait != nullptr && input_.flag()) {
+      now_ = std::clamp(wait->until, now_, now_ + 1ms);
+    }
+  }
+
+  template <typename Frame>
+  void note_sent(Lane& lane, const Frame& frame) {
+    if constexpr (requires { frame.sequence; }) lane.unacknowledged.push_back(frame.sequence);
+  }
+
+  // Anything may happen between the two halves of a chore.
+  void begin_chore() {
+    chore_ = source_->next_chore();
+    if (chore_ == Chore::kScan) scan_ = source_->next_scan().value();
+  }
+
+  void finish_chore() {
+    Chore chore = std::exchange(chore_, Chore::kNone);
+    Result<> result = any_result(input_);
+    if (chore == Chore::kPrepare) source_->handle_prepared(result, now_);
+    if (chore == Chore::kResume) source_->handle_resumed(result);
+    if (chore == Chore::kWindUp) source_->handle_wound_up();
+    if (chore == Chore::kPause) {
+      uint64_t bytes = input_.number() % (kMaxStateBytes + 1);
+      source_->handle_paused(result ? Result<uint64_t>(bytes) : fail("no"), now_);
+    }
+    if (chore == Chore::kScan) {
+      std::vector<Extent> found = any_pages_of(scan_.chunks);
+      using Found = Result<std::span<const Extent>>;
+      source_->handle_scanned(scan_, result ? Found(found) : fail("no"), now_);
+    }
+  }
+
+  std::vector<Extent> any_pages_of(ChunkRange chunks) {
+    PF_CHECK(layout_.contains(chunks));
+    std::vector<Extent> found;
+    BlockMask chosen = input_.mask();
+    PageRange pages = layout_.pages(chunks);
+    for (PageIndex page = pages.first; page < pages.limit; ++page) {
+      if ((chosen >> page.value % 64 & 1) == 0) continue;
+      found.push_back(layout_.extent(PageRange{page, page + 1}));
+    }
+    return found;
+  }
+
+  void upset() {
+    switch (input_.below(16)) {
+      case 0:
+        std::ignore = source_->cancel(now_);
+        return;
+      case 1:
+        std::ignore = source_->switch_over(now_);
+        return;
+      case 2:
+        std::ignore = source_->abandon(now_);
+        return;
+      case 3:
+        return source_->handle_vmm_gone(now_);
+      case 4:
+        return source_->handle_memory_lost(now_);
+      case 5:
+      case 6:
+      case 7:
+        return input_.flag() ? ledger_.scribble(input_) : ledger_.forge(input_);
+      case 8:
+      case 9:
+        return restart();
+      default:
+        std::ignore = source_->summary(now_);
+    }
+  }
+
+  void restart() {
+    source_.reset();
+    lanes_ = {};
+    chore_ = Chore::kNone;
+    if (ledger_.reopen()) source_.emplace(ledger_.get(), link_, Settings{}, now_);
+  }
+
+  void check() {
+    if (ledger_.scribbled()) return;
+    Stage before = std::exchange(stage_, source_->stage());
+    PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
+    bool handed_over = ledger_.get().record().handed_over != kNever;
+    PF_CHECK(source_->next_chore() != Chore::kResume || !handed_over || refused_);
+  }
+
+  // Once the migration has gone and its bytes have drained, another's frame goes at once.
+  void check_link_is_free() {
+    LinkScheduler::Bid bid{{2}, LaneId{}, Priority::kPrecopy, kChunkBytes};
+    PF_CHECK(link_.bid(bid, now_ + 24h).has_value());
+    PF_CHECK(link_.rate() > Rate{} && link_.rate() <= kLink);
+  }
+
+  Input input_;
+  Instant now_ = kStart;
+  Layout layout_;
+  SharedLedger ledger_;
+  LinkScheduler link_{kLink, 2 * kChunkBytes};
+  std::optional<Source> source_;
+  wire::Decoder decoder_;
+  std::array<Lane, LaneId::kCount> lanes_;
+  Chore chore_ = Chore::kNone;
+  Scan scan_;
+
+  Stage stage_ = Stage::kPreparing;
+  bool refused_ = false;  // Our berth has promised never to run the VM.
+};
+
+}  // namespace
+}  // namespace pageferry::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  pageferry::fuzz::SourceFuzzer({data, size}).run();
+  return 0;
+}

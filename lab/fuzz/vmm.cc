@@ -1,0 +1,155 @@
+// Plays a hostile VMM on a real socket: any packets, with right and wrong descriptors.
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "fuzz/input.h"
+#include "memory/userfaultfd.h"
+#include "os/memfd.h"
+#include "vmm/session.h"
+#include "vmm/socket.h"
+
+namespace pageferry::fuzz {
+namespace {
+
+constexpr uint64_t kFileBytes = 16 * kBlockBytes;
+
+// The descriptors that the VMM has to offer.
+struct Descriptors {
+  Fd memory{::memfd_create("memory", 0)};
+  Userfaultfd userfaultfd = Userfaultfd::create().value();
+  Fd pagemap{::open("/proc/self/pagemap", O_RDONLY)};
+  Fd sealed = create_memfd("sealed", kFileBytes).value();
+  Fd vast = create_memfd("vast", 2 * kMaxVmBytes).value();
+  Fd device{::open("/dev/zero", O_RDWR)};
+  Fd folder{::open("/", O_PATH)};
+
+  // Mostly the one that belongs there.
+  int choose(Input& input, int right) const {
+    if (!input.rarely()) return right;
+    return input.one_of({memory.get(), userfaultfd.fd(), pagemap.get(), sealed.get(), vast.get(),
+                         device.get(), folder.get()});
+  }
+};
+
+struct Packet {
+  std::vector<std::byte> bytes;
+  std::vector<int> fds;
+};
+
+Packet any_attach(Input& input, const Descriptors& own) {
+  auto place = [&] { return input.number() * (input.rarely() ? 1 : kBlockBytes); };
+  vmm::Attach attach{.name = "vm", .incoming = input.flag(), .has_ledger = input.flag()};
+  std::vector<int> fds;
+  for (unsigned i = input.rarely() ? input.below(kMaxRegions + 2) : 1; i > 0; --i) {
+    attach.regions.push_back({place(), place(), place()});
+    fds.push_back(own.choose(input, own.memory.get()));
+  }
+  fds.push_back(own.choose(input, own.userfaultfd.fd()));
+  fds.push_back(own.choose(input, own.pagemap.get()));
+  if (attach.has_ledger) fds.push_back(own.choose(input, own.sealed.get()));
+  return {vmm::encode(attach), fds};
+}
+
+Packet any_reply(Input& input, const Descriptors& own) {
+  vmm::Reply reply{.has_state = input.flag()};
+  if (input.rarely()) reply.failure = "no";
+  return {vmm::encode(reply),
+          std::vector<int>(reply.has_state ? 1 : 0, own.choose(input, own.sealed.get()))};
+}
+
+// Overwrites the packet from some point on.
+void damage(Packet& packet, Input& input, const Descriptors& own) {
+  packet.bytes.resize(input.below(packet.bytes.size() % 256 + 1));
+  std::ranges::copy(input.bytes(input.number()), std::back_inserter(packet.bytes));
+  packet.fds.resize(input.below(40), own.device.get());
+}
+
+void send(const Fd& socket, Packet packet) {
+  // Whatever the decoder accepts, the encoder would have written just so.
+  if (Result<vmm::Message> message = vmm::decode(packet.bytes, packet.fds.size())) {
+    PF_CHECK(vmm::encode(*message) == packet.bytes);
+  }
+  size_t fd_bytes = packet.fds.size() * sizeof(int);
+  std::vector<std::byte> control(CMSG_SPACE(fd_bytes));
+  iovec buffer{packet.bytes.data(), packet.bytes.size()};
+  msghdr header{.msg_iov = &buffer,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  auto* part = reinterpret_cast<cmsghdr*>(control.data());
+  *part = {.cmsg_len = CMSG_LEN(fd_bytes), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::ranges::copy(std::as_bytes(std::span(packet.fds)), control.begin() + CMSG_LEN(0));
+  ::sendmsg(socket.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+// The agent touches both ends of each region, even if the VMM has just cut its file short.
+void touch_memory(const GuestMemory& memory, Input& input, const Descriptors& own) {
+  if (input.rarely()) PF_CHECK(::ftruncate(own.memory.get(), input.below(16) * kBlockBytes) == 0);
+  for (size_t region = 0; region < memory.shapes().size(); ++region) {
+    for (uint64_t offset : {uint64_t{0}, memory.shapes()[region].bytes - kBlockBytes}) {
+      std::ignore = memory.allocate({region, offset, kBlockBytes});
+      *memory.at(region, offset) = std::byte{1};
+    }
+  }
+  memory.discard();
+}
+
+void command(VmmSession& session, Input& input, const Descriptors& own) {
+  auto done = [answered = false](const auto&) mutable { PF_CHECK(!std::exchange(answered, true)); };
+  unsigned choice = input.below(5);
+  if (choice == 0) session.begin(own.sealed, {}, done);
+  if (choice == 1) session.pause(done);
+  if (choice == 2) session.load({}, done);
+  if (choice == 3) session.resume(done);
+  if (choice == 4) session.end(PAGEFERRY_STAYED);
+}
+
+void converse(Input& input, const Descriptors& own) {
+  int ends[2];
+  PF_CHECK(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends) == 0);
+  Fd socket(ends[0]);
+  auto say = [&](Packet packet) {
+    if (input.rarely()) damage(packet, input, own);
+    send(socket, std::move(packet));
+  };
+
+  say(any_attach(input, own));
+  auto session = VmmSession::accept(Fd(ends[1]), now());
+  if (!session) return;
+  PF_CHECK(validate_vm_name((*session)->name()) && validate_shapes((*session)->memory().shapes()));
+  PF_CHECK((*session)->admit());
+  touch_memory((*session)->memory(), input, own);
+
+  for (int turn = 0; turn < 32 && !input.empty(); ++turn) {
+    if (input.flag()) command(**session, input, own);
+    if (input.flag()) say(input.rarely() ? any_attach(input, own) : any_reply(input, own));
+  }
+  ::shutdown(socket.get(), SHUT_WR);
+  (*session)->serve();
+}
+
+int count_descriptors() {
+  int count = 0;
+  for (int fd = 0; fd < 128; ++fd) count += ::fcntl(fd, F_GETFD) >= 0 ? 1 : 0;
+  return count;
+}
+
+void run(Input input) {
+  static const Descriptors kOwn;
+  PF_CHECK(::ftruncate(kOwn.memory.get(), kFileBytes) == 0);
+  int before = count_descriptors();
+  converse(input, kOwn);
+  PF_CHECK(count_descriptors() == before);
+}
+
+}  // namespace
+}  // namespace pageferry::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  pageferry::fuzz::run({data, size});
+  return 0;
+}
