@@ -132,6 +132,8 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
 
   ++sequence_;
   sent_bytes_ += bytes;
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
+    examined_bytes_ += bytes_of(chunk->blocks);
   flight.slot = *slot;
   flight.sent = now;
   flight.overdue = slot->ends + 2 * round_trip_ + kGrace;

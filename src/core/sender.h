@@ -47,6 +47,7 @@ class Sender {
   void handle_examined(LaneId lane, Changes changes);
   SourceStep poll(LaneId lane, Instant now);
 
+  uint64_t examined_bytes() const { return examined_bytes_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -98,6 +99,7 @@ class Sender {
   std::optional<State> state_;
   Sequence sequence_;
   Duration round_trip_ = Duration::max();  // The shortest seen.
+  uint64_t examined_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
 };
 

@@ -59,6 +59,12 @@ class Source {
     bool carrying = false;  // It leads to our berth, and that has its memory ready.
   };
 
+  struct Mark {
+    Instant time;
+    uint64_t examined_bytes;
+    uint64_t sent_bytes;
+  };
+
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   void follow_peer(const wire::Status& status, Instant now);
   void step(Instant now);
@@ -81,7 +87,7 @@ class Source {
   std::array<Lane, LaneId::kCount> lanes_;
 
   bool prepared_ = false;
-  std::optional<Instant> pass_began_;
+  std::optional<Mark> pass_began_;
   std::optional<uint64_t> state_bytes_;
   bool vmm_gone_ = false;
   bool resumed_here_ = false;
