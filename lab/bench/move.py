@@ -22,7 +22,7 @@ class Move:
         self.cancel_accepted = False
         # The source agent's latest account of the migration.
         self.status = None
-        self._started = threading.Event()
+        self._started, self._accepted = threading.Event(), threading.Event()
         self._seen_ended_ns = None
 
     def wait_until_ready(self):
@@ -32,6 +32,7 @@ class Move:
     def start(self, link):
         self.leaving.ask("start")
         self.started_ns = time.monotonic_ns()
+        self._started.set()
         passes = self.vm.spec.get("precopy_passes")
 
         def migrate():
@@ -46,10 +47,11 @@ class Move:
                 return self.status
 
         self.status = wait_until(migrate, f"the source to start moving {self.vm.name}")
-        self._started.set()
+        self._accepted.set()
 
     def cancel(self):
         """Asks until the agent answers, and returns the reason if it refuses."""
+        self._accepted.wait()
         while True:
             try:
                 self.source.cancel(self.vm.name)

@@ -50,16 +50,22 @@ def _plain(message):
 
 
 class Api:
-    """One connection to an agent. Any thread may use it."""
+    """A connection to a host's agent, across restarts. Any thread may use it."""
 
     def __init__(self, socket):
-        options = [
-            ("grpc.use_local_subchannel_pool", 1),
-            ("grpc.initial_reconnect_backoff_ms", 100),
-            ("grpc.max_reconnect_backoff_ms", 100),
-        ]
-        self.channel = grpc.insecure_channel(f"unix:{socket}", options)
+        self._socket = socket
         self._service, self._factory = _service()
+        self._connect()
+
+    def _connect(self):
+        options = [("grpc.use_local_subchannel_pool", 1)]
+        self.channel = grpc.insecure_channel(f"unix:{self._socket}", options)
+
+    def _failure(self, error):
+        # A channel that has lost its agent takes seconds to find the next, unlike a new one.
+        if error.code() == grpc.StatusCode.UNAVAILABLE:
+            self._connect()
+        return ApiError(error)
 
     def _start(self, kind, name, request, timeout):
         method = self._service.methods_by_name[name]
@@ -73,10 +79,10 @@ class Api:
         try:
             return _plain(self._start(self.channel.unary_unary, name, request, timeout))
         except grpc.RpcError as error:
-            raise ApiError(error) from None
+            raise self._failure(error) from None
 
     def stream(self, name, timeout=PATIENCE_S, **request):
         try:
             yield from map(_plain, self._start(self.channel.unary_stream, name, request, timeout))
         except grpc.RpcError as error:
-            raise ApiError(error) from None
+            raise self._failure(error) from None
