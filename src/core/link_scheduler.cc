@@ -46,6 +46,9 @@ void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
 void LinkScheduler::forget(MigrationId migration) {
   std::erase_if(waiters_, [&](const Waiter& w) { return w.bid.migration == migration; });
   for (Fairness& fairness : fairness_) fairness.next_turn.erase(migration);
+  // What a slow or lying peer has reported must not hold back the migrations that come after it.
+  auto is_unused = [](const Fairness& fairness) { return fairness.next_turn.empty(); };
+  if (std::ranges::all_of(fairness_, is_unused)) pacer_.reset();
 }
 
 auto LinkScheduler::find(MigrationId migration, LaneId lane) -> std::vector<Waiter>::iterator {

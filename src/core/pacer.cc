@@ -50,6 +50,13 @@ void Pacer::handle_report(const Slot& slot, Instant started) {
   rate_ = std::clamp(rate_, std::min(kSlowest, nominal_), nominal_);
 }
 
+void Pacer::reset() {
+  rate_ = nominal_;
+  counted_idle_at_ = {};
+  reports_ = {};
+  report_count_ = 0;
+}
+
 Duration Pacer::tolerance() const {
   return std::max(kLeastTolerance, rate_.time_for(tolerance_bytes_));
 }

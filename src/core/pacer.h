@@ -31,6 +31,8 @@ class Pacer {
 
   Slot send(uint64_t bytes, Instant now);
   void handle_report(const Slot& slot, Instant started);
+  // Forgets all that was sent and reported.
+  void reset();
 
  private:
   // One slow thread makes one lane's frames late, while a queue delays all. So only what the most
