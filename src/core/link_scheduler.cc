@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kUrgentLead = 500us;
 constexpr Duration kBulkLead = 100us;
 
+// No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
+constexpr Duration kAbsence = 10ms;
+
 // A migration that has not been faulting may send one 2 MiB page ahead of those that have.
 constexpr int64_t kQuietCredit = 2 * kMiB;
 
@@ -28,8 +31,11 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   if (waiter == waiters_.end()) waiter = enqueue(bid);
 
   uint64_t ahead = 0;
-  for (auto other = waiters_.begin(); other != waiter; ++other) ahead += other->bid.bytes;
+  for (auto other = waiters_.begin(); other != waiter; ++other) {
+    if (now < other->expected + kAbsence) ahead += other->bid.bytes;
+  }
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
+  waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
 
   int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;

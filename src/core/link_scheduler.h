@@ -49,6 +49,7 @@ class LinkScheduler {
     Bid bid;
     Channel channel;
     int64_t turn;
+    Instant expected;  // When it was told to bid again.
   };
 
   std::vector<Waiter>::iterator find(MigrationId migration, LaneId lane);
