@@ -9,6 +9,7 @@ namespace pageferry::fuzz {
 namespace {
 
 constexpr Rate kLink = Rate::gbit(25);
+constexpr LinkScheduler::Bid kBystander{{0xb157a9de5}, LaneId{}, Priority::kPrecopy, kChunkBytes};
 
 class SourceFuzzer {
  public:
@@ -24,8 +25,9 @@ class SourceFuzzer {
       step();
       if (source_) check();
     }
+    check_link_is_not_held();
     source_.reset();
-    check_link_is_free();
+    check_link_is_as_new();
   }
 
  private:
@@ -194,11 +196,16 @@ class SourceFuzzer {
     PF_CHECK(source_->next_chore() != Chore::kResume || !handed_over || refused_);
   }
 
-  // Once the migration has gone and its bytes have drained, another's frame goes at once.
-  void check_link_is_free() {
-    LinkScheduler::Bid bid{{2}, LaneId{}, Priority::kPrecopy, kChunkBytes};
-    PF_CHECK(link_.bid(bid, now_ + 24h).has_value());
-    PF_CHECK(link_.rate() > Rate{} && link_.rate() <= kLink);
+  // Lanes that have stopped bidding, as when the peer no longer reads, keep no other waiting.
+  void check_link_is_not_held() {
+    LinkScheduler link = link_;
+    Slot first = link.bid(kBystander, now_ + 24h).value();
+    PF_CHECK(link.bid(kBystander, first.ends).has_value());
+  }
+
+  // Whatever the peer has reported, the next migration has the whole link at once.
+  void check_link_is_as_new() {
+    PF_CHECK(link_.bid(kBystander, now_).has_value() && link_.rate() > kLink * 0.99);
   }
 
   Input input_;
