@@ -39,6 +39,7 @@ pageferry_test(agent
   SOURCES
     api_server_test.cc
     config_test.cc
+    examiner_test.cc
     history_test.cc
     launcher_test.cc
     log_test.cc)

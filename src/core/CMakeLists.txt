@@ -13,3 +13,14 @@ pageferry_library(core
     source.cc
     stock.cc
   LINKS pf_base pf_wire)
+
+pageferry_test(core
+  SOURCES
+    demand_test.cc
+    faults_test.cc
+    handover_test.cc
+    ledger_test.cc
+    postcopy_test.cc
+    receiver_test.cc
+    stock_test.cc
+    switchover_test.cc)

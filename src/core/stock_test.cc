@@ -1,0 +1,115 @@
+#include "core/stock.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Extent kEverything{0, 0, 2 * kChunkBytes};
+
+class StockTest : public testing::Test {
+ protected:
+  void scan(const std::vector<Extent>& found) {
+    stock_->handle_scanned(stock_->next_scan().value(), found);
+  }
+
+  std::optional<Piece> take_next() {
+    return stock_->take_next({{stock_->sweep(), stock_->sweep() + 1}});
+  }
+
+  // Delivers all that the sweep gives.
+  std::vector<Piece> sweep() {
+    std::vector<Piece> pieces;
+    while (std::optional<Piece> piece = take_next()) {
+      stock_->handle_delivered(*piece);
+      pieces.push_back(*piece);
+    }
+    return pieces;
+  }
+
+  std::vector<Piece> precopy(const std::vector<Extent>& written) {
+    stock_->begin_pass();
+    scan(written);
+    return sweep();
+  }
+
+  TestLedger test_{{}, {{2 * kChunkBytes, kBlockBytes}}};
+  std::optional<Stock> stock_{test_.ledger};
+};
+
+TEST_F(StockTest, NothingIsSentBeforeItsScanHasProtectedIt) {
+  stock_->begin_pass();
+  EXPECT_FALSE(take_next());
+  scan({});
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(stock_->pass_is_done());
+}
+
+TEST_F(StockTest, ALaterPassSendsOnlyWhatWasWritten) {
+  precopy({});
+  std::vector<Piece> pieces = precopy({{0, kChunkBytes + kBlockBytes, kBlockBytes}});
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{1});
+  EXPECT_EQ(pieces[0].blocks, 0b10);
+  EXPECT_EQ(pieces[0].comparable, 0b10);
+}
+
+TEST_F(StockTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
+  precopy({});
+  stock_->begin_pass();
+  scan({{0, 0, kBlockBytes}});
+  Piece lost = take_next().value();
+  EXPECT_FALSE(stock_->pass_is_done());
+  stock_->release(lost);
+  Piece again = take_next().value();
+  EXPECT_EQ(again.blocks, lost.blocks);
+  EXPECT_EQ(again.comparable, 0);
+}
+
+TEST_F(StockTest, OnlyWhatTheLastScanVouchesForIsKept) {
+  precopy({});
+  stock_->begin_last_pass();
+  EXPECT_FALSE(stock_->take_keep());
+  scan({{0, kBlockBytes, kChunkBytes - kBlockBytes}});
+  ChunkRange kept = stock_->take_keep().value();
+  EXPECT_THAT(std::vector(stock_->keep_masks(kept).begin(), stock_->keep_masks(kept).end()),
+              testing::ElementsAre(~BlockMask{1}, 0));
+  stock_->handle_kept(kept);
+  EXPECT_EQ(stock_->remaining_bytes(), kChunkBytes + kBlockBytes);
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(stock_->pass_is_done());
+}
+
+TEST_F(StockTest, AScanOfPrecopyThatEndsAfterThePauseIsNotTheLastScan) {
+  precopy({});
+  stock_->begin_pass();
+  Scan late = stock_->next_scan().value();
+  stock_->begin_last_pass();
+  stock_->handle_scanned(late, std::vector<Extent>{{0, 0, kBlockBytes}});
+  EXPECT_FALSE(stock_->take_keep());
+  scan({kEverything});
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
+}
+
+TEST_F(StockTest, AFaultBeforeTheLastScanTrustsNothing) {
+  precopy({});
+  stock_->begin_last_pass();
+  EXPECT_EQ(stock_->take({0}, 1).value().unchanged, 0);
+  scan({kEverything});
+  EXPECT_EQ(stock_->take({0}, 0b11).value().unchanged, 0b10);
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
+}
+
+TEST_F(StockTest, ARestartedAgentComparesEverything) {
+  precopy({});
+  stock_.emplace(test_.ledger);
+  stock_->begin_last_pass();
+  EXPECT_FALSE(stock_->next_scan());
+  EXPECT_FALSE(stock_->take_keep());
+  Piece piece = take_next().value();
+  EXPECT_EQ(piece.unchanged, 0);
+  EXPECT_EQ(piece.comparable, kAllBlocks);
+}
+
+}  // namespace
+}  // namespace pageferry

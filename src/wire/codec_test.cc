@@ -1,0 +1,116 @@
+#include "wire/codec.h"
+
+#include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include <cstring>
+
+namespace pageferry::wire {
+namespace {
+
+using namespace std::string_view_literals;
+using Bytes = std::vector<std::byte>;
+
+Bytes bytes_for(const Frame& frame) {
+  FrameBuffer buffer;
+  std::span bytes = encode(frame, buffer);
+  return {bytes.begin(), bytes.end()};
+}
+
+// Makes a frame of any type and body, with checksums that are right.
+Bytes frame_around(uint16_t type, std::span<const std::byte> body) {
+  Bytes bytes;
+  auto append = [&](auto number) {
+    std::ranges::copy(std::as_bytes(std::span(&number, 1)), std::back_inserter(bytes));
+  };
+  append(type);
+  append(static_cast<uint16_t>(body.size()));
+  append(static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size())));
+  std::ranges::copy(body, std::back_inserter(bytes));
+  append(uint64_t{XXH3_64bits(bytes.data(), bytes.size())});
+  return bytes;
+}
+
+Bytes body_of(const Frame& frame) {
+  Bytes bytes = bytes_for(frame);
+  return {bytes.begin() + kPrefixBytes, bytes.end() - kChecksumBytes};
+}
+
+// Feeds one byte at a time, until there is a frame or an error.
+Result<const Frame*> feed(Decoder& decoder, const Bytes& bytes) {
+  for (std::byte byte : bytes) {
+    decoder.space()[0] = byte;
+    if (Result<const Frame*> frame = decoder.advance(1); frame != nullptr) return frame;
+  }
+  return nullptr;
+}
+
+bool is_refused(const Bytes& bytes) {
+  Decoder decoder;
+  return !feed(decoder, bytes);
+}
+
+TEST(Codec, EveryFrameComesBackAsItWas) {
+  std::vector<BlockMask> masks(kWindowChunks, 0x123456789);
+  const Frame frames[] = {
+      Hello{2, 1, {3}, {4}, {5}, {6}, true, "vm"sv, {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
+      Reject{true, "no"sv},
+      Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
+      Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
+      Keep{{1}, {2}, masks},
+      State{{1}, kMaxStateBytes},
+      Ack{{1}, Instant(2s)},
+      Request{{1}, 2}};
+  Decoder decoder;
+  for (const Frame& frame : frames) {
+    const Frame* decoded = feed(decoder, bytes_for(frame)).value();
+    EXPECT_TRUE(decoded != nullptr && *decoded == frame) << frame.index();
+  }
+}
+
+TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
+  Bytes bytes = bytes_for(Chunk{{1}, {2}, 0b111, 0b001});
+  for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    Bytes damaged = bytes;
+    damaged[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_TRUE(is_refused(damaged)) << bit;
+  }
+}
+
+TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
+  std::vector<BlockMask> too_many(kWindowChunks + 1);
+  const Frame frames[] = {Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
+                          Hello{.vm = "vm"sv},
+                          Hello{.lane = {LaneId::kCount}, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
+                          Status{static_cast<Stage>(99)},
+                          Chunk{.blocks = 0},
+                          Chunk{.blocks = 1, .data = 2},
+                          Chunk{.blocks = 1, .data = 1, .zeros = 1},
+                          Keep{},
+                          Keep{.masks = too_many},
+                          State{.bytes = kMaxStateBytes + 1},
+                          Ack{.arrival = kNever},
+                          Request{.waiters = 0}};
+  for (const Frame& frame : frames) EXPECT_TRUE(is_refused(bytes_for(frame))) << &frame - frames;
+}
+
+TEST(Codec, RefusesUnknownTypesAndBodiesOfTheWrongSize) {
+  Frame request = Request{{1}, 2};
+  Bytes body = body_of(request);
+  EXPECT_TRUE(is_refused(frame_around(std::variant_size_v<Frame>, body)));
+  EXPECT_TRUE(is_refused(frame_around(request.index(), std::span(body).first(body.size() - 1))));
+  body.resize(kMaxFrameBytes);
+  EXPECT_TRUE(is_refused(frame_around(request.index(), body)));
+}
+
+TEST(Codec, SkipsFieldsThatALaterVersionAdded) {
+  Frame request = Request{{1}, 2};
+  Bytes body = body_of(request);
+  body.push_back(std::byte{7});
+  Decoder decoder;
+  const Frame* decoded = feed(decoder, frame_around(request.index(), body)).value();
+  EXPECT_TRUE(decoded != nullptr && *decoded == request);
+}
+
+}  // namespace
+}  // namespace pageferry::wire
