@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace pageferry {
-namespace {
-
-// A frame is overdue this long after its acknowledgement should have come, plus a round trip.
-constexpr Duration kGrace = 1ms;
-
-}  // namespace
 
 Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups)
     : id_(id), stock_(stock), link_(link), wakeups_(wakeups), demand_(stock) {
@@ -20,7 +14,7 @@ Sender::~Sender() { link_.forget(id_); }
 void Sender::handle_lane_up(LaneId lane, Duration round_trip) {
   release_lane(lane);
   up_.add(lane);
-  round_trip_ = std::min(round_trip_, round_trip);
+  ack_timer_.handle_round_trip(round_trip);
 }
 
 void Sender::handle_lane_down(LaneId lane) {
@@ -69,7 +63,8 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
   link_.handle_report(last->slot, clock_.started(last->sent, ack.arrival, now));
-  round_trip_ = std::min(round_trip_, now - last->sent);
+  ack_timer_.handle_round_trip(now - last->sent);
+  ack_timer_.handle_ack(now - last->slot.ends);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
   flights.erase(flights.begin(), last + 1);
   return {};
@@ -136,7 +131,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
     examined_bytes_ += bytes_of(chunk->blocks);
   flight.slot = *slot;
   flight.sent = now;
-  flight.overdue = slot->ends + 2 * round_trip_ + kGrace;
+  flight.overdue = slot->ends + ack_timer_.timeout(link_.rate());
   state.flights.push_back(flight);
   state.next.reset();
   return frame;

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "core/ack_timer.h"
 #include "core/demand.h"
 #include "core/link_scheduler.h"
 #include "core/stock.h"
@@ -92,13 +93,13 @@ class Sender {
   Wakeups& wakeups_;
   Demand demand_;
   PathClock clock_;
+  AckTimer ack_timer_;
 
   std::array<Lane, LaneId::kCount> lanes_;
   LaneSet up_;
   LaneSet idle_;  // Waiting with nothing to send.
   std::optional<State> state_;
   Sequence sequence_;
-  Duration round_trip_ = Duration::max();  // The shortest seen.
   uint64_t examined_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
 };

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace pageferry {
+
+// Learns how long to wait for a frame's acknowledgement before thinking its lane stuck. Too short,
+// and a slow host or link is sent everything twice, which makes it slower still.
+class AckTimer {
+ public:
+  void handle_round_trip(Duration time) { round_trip_ = std::min(round_trip_, time); }
+
+  // An acknowledgement came this long after its frame should have left the link.
+  void handle_ack(Duration after) {
+    Duration lateness = std::clamp<Duration>(after - round_trip_, 0s, kLongest);
+    usual_lateness_ += (lateness - usual_lateness_) / (lateness > usual_lateness_ ? 4 : 32);
+  }
+
+  // Counted from when the frame should have left a link of this rate. The frames of other lanes
+  // may be mixed in with it.
+  Duration timeout(Rate rate) const {
+    return 2 * round_trip_ + kGrace + 3 * usual_lateness_ + rate.time_for(2 * kChunkBytes);
+  }
+
+ private:
+  static constexpr Duration kGrace = 500us;
+  static constexpr Duration kLongest = 100ms;
+
+  Duration round_trip_ = kLongest;  // The shortest seen.
+  Duration usual_lateness_{};
+};
+
+}  // namespace pageferry
