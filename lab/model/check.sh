@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Checks handover.pml exhaustively, and then that each bug planted in it is found.
+set -euo pipefail
+
+MODEL=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/handover.pml
+SCRATCH=$(mktemp -d)
+readonly MODEL SCRATCH
+trap 'rm -rf "$SCRATCH"' EXIT
+
+# search MACRO: leaves spin's verdict in that folder's log.
+search() {
+  mkdir "$SCRATCH/$1"
+  cd "$SCRATCH/$1"
+  spin "-D$1" -a "$MODEL"
+  gcc -O2 -w -DNP -DNOREDUCE -o pan pan.c
+  ./pan -l -m100000 -w24 >log
+}
+
+mapfile -t bugs < <(grep -ow 'BUG_[A-Z_]\+' "$MODEL" | sort -u)
+for macro in SOUND "${bugs[@]}"; do search "$macro" & done
+wait
+
+log=$SCRATCH/SOUND/log
+if ! grep -q 'errors: 0$' "$log" || grep -qE 'too small|not completed' "$log"; then
+  cat "$log"
+  echo "model: the handover is not proved; lab/model/README.md says how to see why" >&2
+  exit 1
+fi
+echo "the handover holds:$(grep -o ' [0-9]* states, stored' "$log")"
+for bug in "${bugs[@]}"; do
+  if ! finding=$(grep -m1 -o 'assertion violated.*' "$SCRATCH/$bug/log"); then
+    echo "model: $bug was not found" >&2
+    exit 1
+  fi
+  echo "$bug is found: ${finding:0:60}"
+done

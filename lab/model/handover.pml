@@ -1,0 +1,234 @@
+/*
+ * The handover, as core/source.cc, core/destination.cc and Agent::route do it, and with their names.
+ * README.md says what is checked. Each BUG_ macro plants one mistake, which the checks must find.
+ */
+
+#define PREPARING   0
+#define COPYING     1
+#define PAUSING     2
+#define PAUSED      3
+#define HANDED_OVER 4
+#define COMPLETED   5
+#define STAYED      6 /* kCancelled or kFailed, which differ only in what the operator is told. */
+#define LOST        7
+
+#define has_ended(stage)       (stage >= COMPLETED)
+#define stays_at_source(stage) (stage == STAYED)
+
+/* A destination that has forgotten the migration may begin it again. Berth 0 is "none yet". */
+#define BERTHS 2
+byte berths;
+
+/* The VMMs, one for each berth. */
+bool s_vmm = true, s_running = true;
+bool d_vmm[BERTHS + 1], d_running[BERTHS + 1];
+bool ran_at_destination;
+#define runners (s_running + d_running[1] + d_running[2])
+
+/* The ledgers. Each can be read only while an agent holds it, and lasts while its VMM does. */
+byte s_stage, s_berth;
+byte d_stage[BERTHS + 1];
+
+/* What dies with an agent. */
+bool s_held = true, s_vmm_gone, s_has_state;
+byte s_peer_stage;
+bool d_held[BERTHS + 1];
+
+/* The destination's history on disk: a berth, and its ending or else PREPARING. */
+byte disk_berth, disk_stage;
+
+/*
+ * The lanes hold all that was ever said, as sets of stages, and deliver any of it at any time or
+ * never. That covers loss, repeats and reordering. The source's PAUSED stands for the VM's state too.
+ */
+byte s_said, d_said[BERTHS + 1];
+#define say(set, stage)  set = set | (1 << (stage))
+#define said(set, stage) ((set & (1 << (stage))) != 0)
+
+/* An operator has given the VM up, or its VMM has failed to resume it. */
+bool abandoned;
+
+/* ---- The source ---- */
+
+/* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
+#define s_advance(stage) s_stage = stage; say(s_said, s_stage)
+
+#ifdef BUG_ANY_BERTH_COUNTS
+#define is_ours(b) true
+#else
+#define is_ours(b) (s_berth == 0 || s_berth == b)
+#endif
+
+#ifdef BUG_LOST_COUNTS_AS_REFUSAL
+#define is_refusal(stage) true
+#else
+#define is_refusal(stage) stays_at_source(stage)
+#endif
+
+#ifdef BUG_SOURCE_TIMES_OUT
+#define s_may_give_up (s_stage <= HANDED_OVER)
+#else
+#define s_may_give_up (s_stage < HANDED_OVER)
+#endif
+
+#ifdef BUG_STATE_NOT_SAVED_AGAIN
+#define s_wants_state (s_stage == PAUSING)
+#else
+#define s_wants_state ((s_stage == PAUSING || s_stage == PAUSED) && !s_has_state)
+#endif
+
+/* Source::handle_status and Source::follow_peer. */
+inline follow_peer(b, stage) {
+  if
+  :: s_berth == 0 && !has_ended(stage) -> s_berth = b
+  :: else
+  fi;
+  if
+  :: has_ended(s_stage) || !has_ended(stage)
+  :: !has_ended(s_stage) && stage == COMPLETED -> s_advance(COMPLETED)
+  :: else ->
+    if
+    :: s_vmm_gone || s_peer_stage == HANDED_OVER -> s_advance(LOST)
+    :: s_stage == HANDED_OVER && !is_refusal(stage) -> s_advance(LOST)
+    :: else -> s_advance(STAYED)
+    fi
+  fi;
+  s_peer_stage = stage
+}
+
+#define s_hears(b, stage) \
+  :: d_step { s_held && said(d_said[b], stage) && is_ours(b) && \
+              stage > s_peer_stage && !has_ended(s_peer_stage) -> follow_peer(b, stage) }
+
+#define s_hears_berth(b) \
+  s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
+  s_hears(b, STAYED) s_hears(b, LOST)
+
+active proctype source() {
+end:
+  do
+  s_hears_berth(1)
+  s_hears_berth(2)
+  :: d_step { s_held && (s_stage > PAUSED || s_has_state) && !said(s_said, s_stage) ->
+              say(s_said, s_stage) }
+  :: d_step { s_held && s_stage == PREPARING && s_peer_stage == COPYING -> s_stage = COPYING }
+  :: d_step { s_held && s_stage == COPYING -> s_stage = PAUSING }
+  :: d_step { s_held && s_wants_state && s_running -> s_running = false }
+  :: d_step { s_held && s_wants_state && s_vmm && !s_running -> s_has_state = true; s_advance(PAUSED) }
+#ifdef BUG_HANDOVER_NOT_IN_LEDGER
+  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED &&
+              !said(s_said, HANDED_OVER) -> say(s_said, HANDED_OVER) }
+#else
+  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED -> s_advance(HANDED_OVER) }
+#endif
+  :: d_step { s_held && stays_at_source(s_stage) && s_vmm && !s_running ->
+              assert(!ran_at_destination); s_running = true }
+  :: d_step { s_held && !s_vmm && !s_vmm_gone ->
+              s_vmm_gone = true;
+              if :: s_stage < HANDED_OVER && !s_has_state -> s_advance(LOST) :: else fi }
+  :: d_step { !s_held && s_vmm -> s_held = true }
+  od
+}
+
+/* ---- The destination ---- */
+
+/* The source closes a lane on which another berth answers. An ending is told only when wound up. */
+#define d_hears(b, stage)   (is_ours(b) && said(s_said, stage))
+#define d_advance(b, stage) d_stage[b] = stage; say(d_said[b], stage)
+
+#ifdef BUG_RUNS_WITHOUT_HANDOVER
+#define GO PAUSED
+#else
+#define GO HANDED_OVER
+#endif
+
+#ifdef BUG_CANCEL_AFTER_HANDOVER
+#define d_may_cancel(b) (d_stage[b] <= HANDED_OVER)
+#else
+#define d_may_cancel(b) (d_stage[b] < HANDED_OVER)
+#endif
+
+#ifdef BUG_OWNER_FAILS
+#define d_give_up(b) d_stage[b] = STAYED
+#else
+#define d_give_up(b) d_stage[b] = (d_stage[b] == HANDED_OVER -> LOST : STAYED)
+#endif
+
+#ifdef BUG_OLD_DISK_IS_BELIEVED
+#define disk_word (has_ended(disk_stage) -> disk_stage : STAYED)
+#else
+#define disk_word disk_stage
+#endif
+
+#define d_follows(b, stage) \
+  :: d_step { d_held[b] && d_stage[b] < HANDED_OVER && d_hears(b, stage) -> d_stage[b] = stage }
+
+proctype destination(byte b) {
+end:
+  do
+  /* A hello that lets it begin can come at any time, however late. */
+  :: d_step { berths == b - 1 && !d_held[b - 1] && disk_berth == 0 ->
+              berths++; d_held[b] = true; d_vmm[b] = true }
+  :: d_step { d_held[b] && d_stage[b] == PREPARING && d_vmm[b] ->
+              d_advance(b, COPYING); disk_berth = b; disk_stage = PREPARING }
+  :: d_step { d_held[b] && d_stage[b] == COPYING && d_vmm[b] && d_hears(b, PAUSED) ->
+              d_advance(b, PAUSED) }
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_hears(b, GO) -> d_advance(b, HANDED_OVER) }
+  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
+              d_running[b] = true; ran_at_destination = true }
+  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
+  d_follows(b, STAYED)
+  d_follows(b, LOST)
+  :: d_step { d_held[b] && !d_vmm[b] && !has_ended(d_stage[b]) -> d_give_up(b) }
+  :: d_step { d_held[b] && has_ended(d_stage[b]) && !said(d_said[b], d_stage[b]) ->
+              disk_berth = b; disk_stage = d_stage[b]; say(d_said[b], d_stage[b]);
+              d_running[b] = d_running[b] && d_stage[b] == COMPLETED }
+  :: d_step { d_held[b] && d_stage[b] > PREPARING && !has_ended(d_stage[b]) &&
+              !said(d_said[b], d_stage[b]) -> say(d_said[b], d_stage[b]) }
+  /* Without the ledger, only an ending on disk is passed on. */
+  :: d_step { !d_held[b] && disk_berth == b && has_ended(disk_word) && !said(d_said[b], disk_word) ->
+              say(d_said[b], disk_word) }
+  :: d_step { !d_held[b] && d_vmm[b] -> d_held[b] = true }
+  od
+}
+
+/* ---- All that can go wrong, any number of times, until the world heals ---- */
+
+#define kill_destination_agent() d_held[1] = false; d_held[2] = false
+
+#define d_suffers(b) \
+  :: d_step { d_held[b] && d_may_cancel(b) -> d_stage[b] = STAYED } \
+  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
+  :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
+  :: d_step { b <= berths -> kill_destination_agent(); disk_berth = b; disk_stage = PREPARING }
+
+#define can_live (!abandoned && s_vmm && (s_berth == 0 || d_vmm[s_berth]))
+
+init {
+  atomic { run destination(1); run destination(2) }
+progress:
+  do
+  /* Timeouts and chores that fail; cancel; abandon. */
+  :: d_step { s_held && s_may_give_up -> s_advance((s_vmm_gone -> LOST : STAYED)) }
+  :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
+  :: d_step { s_vmm -> s_vmm = false; s_running = false }
+  :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0 }
+  /* The same for each berth, and an agent that comes back with an old disk. */
+  d_suffers(1)
+  d_suffers(2)
+  :: d_step { kill_destination_agent() }
+  :: d_step { kill_destination_agent(); disk_berth = 0; disk_stage = PREPARING }
+  /* An operator abandons a migration whose VMM seems to have gone, and may be wrong about that. */
+  :: d_step { disk_berth != 0 && !d_held[disk_berth] && !has_ended(disk_stage) ->
+              disk_stage = LOST; abandoned = true }
+  /* What was under way is lost, so recovery rests on what each side repeats. */
+  :: atomic { can_live -> s_said = 0; d_said[1] = 0; d_said[2] = 0; break }
+  od;
+  timeout ->
+  assert(runners == 1 || !can_live)
+}
+
+active proctype watch() {
+end:
+  atomic { runners > 1 -> assert(runners <= 1) }
+}
