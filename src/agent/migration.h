@@ -54,7 +54,7 @@ class Driver : public Migration {
         vm_(std::move(vm)),
         core_(mutex != nullptr ? *mutex : own_mutex_, file_->ledger(), std::forward<Args>(args)...,
               now()),
-        status_writer_(vm_name_, file_->layout().bytes(), host.tls.has_value()) {}
+        status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
 
   // Does the chore and hands in its result, or returns early if await() says so.
   virtual void perform(Chore chore) = 0;

@@ -15,9 +15,7 @@ constexpr std::pair<Stage, v1::Outcome> kEndings[] = {{Stage::kCompleted, v1::OU
 
 double to_ms(Duration time) { return to_seconds(time) * 1e3; }
 
-v1::Phase phase_of(const Summary& summary) {
-  const Record& record = summary.record;
-  if (summary.wound_up) return v1::PHASE_ENDED;
+v1::Phase phase_of(const Record& record) {
   if (record.handed_over != kNever) return v1::PHASE_POSTCOPY;
   if (record.paused != kNever) return v1::PHASE_HANDOVER;
   return record.stage == Stage::kPreparing ? v1::PHASE_PREPARE : v1::PHASE_PRECOPY;
@@ -39,9 +37,10 @@ void write_times(const Summary& summary, Instant now, v1::Migration& status) {
 
 std::string to_string(MigrationId id) { return fmt::format("{:016x}", id.value); }
 
-StatusWriter::StatusWriter(std::string vm, uint64_t memory_bytes, bool tls) {
+StatusWriter::StatusWriter(std::string vm, const Ledger& ledger, bool tls)
+    : shown_(ledger.shown()), was_over_(shown_.ended != 0 && has_ended(ledger.stage())) {
   fixed_.set_vm(std::move(vm));
-  fixed_.set_memory_bytes(memory_bytes);
+  fixed_.set_memory_bytes(ledger.layout().bytes());
   fixed_.set_tls(tls);
 }
 
@@ -54,15 +53,16 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_peer(std::string(record.peer.view()));
   status.set_started_unix_ms(record.started_unix_ms);
 
-  status.set_phase(phase_of(summary));
+  bool over = summary.wound_up || was_over_;
+  status.set_phase(over ? v1::PHASE_ENDED : phase_of(record));
   for (auto [stage, outcome] : kEndings) {
-    if (summary.wound_up && record.stage == stage) status.set_outcome(outcome);
+    if (over && record.stage == stage) status.set_outcome(outcome);
   }
   status.set_reason(std::string(record.reason.view()));
   status.set_waiting_for(summary.waiting_for);
 
-  progress_ = std::clamp(summary.progress.millionths / 1e6, progress_, 1.0);
-  status.set_progress(progress_);
+  if (shown_.ended == 0) shown_ = {std::max(shown_.millionths, summary.progress.millionths), over};
+  status.set_progress(std::min(shown_.millionths / 1e6, 1.0));
   status.set_passes(summary.progress.passes);
   status.set_remaining_bytes(summary.progress.remaining_bytes);
   status.set_transferred_bytes(summary.transferred_bytes);

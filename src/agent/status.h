@@ -11,10 +11,10 @@ namespace pageferry {
 std::string to_string(MigrationId id);
 
 // Turns one migration's summaries into what the API says of it. It remembers enough to tell the
-// present rate, and to keep progress from falling.
+// present rate, and notes in the ledger what it has shown, so that no later agent shows less.
 class StatusWriter {
  public:
-  StatusWriter(std::string vm, uint64_t memory_bytes, bool tls);
+  StatusWriter(std::string vm, const Ledger& ledger, bool tls);
 
   v1::Migration write(const Summary& summary, Instant now);
 
@@ -22,7 +22,8 @@ class StatusWriter {
   void write_rate(const Summary& summary, Instant now, v1::Migration& status);
 
   v1::Migration fixed_;
-  double progress_ = 0;
+  Shown& shown_;
+  const bool was_over_;  // An earlier agent has shown its end.
   Instant sampled_at_;
   uint64_t sampled_bytes_ = 0;
   Rate rate_;

@@ -23,6 +23,7 @@ struct Ledger::Header {
   uint64_t magic;
   uint64_t current;
   Record slots[2];
+  Shown shown;
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
@@ -70,6 +71,8 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
     if (has_ended(stage)) record.ended = now;
   });
 }
+
+Shown& Ledger::shown() const { return header().shown; }
 
 bool Ledger::is_settled(const Footprint& page) const {
   for (ChunkIndex chunk = page.chunks.first; chunk < page.chunks.limit; ++chunk) {

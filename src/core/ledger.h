@@ -45,6 +45,12 @@ struct Record {
   uint8_t needed_postcopy = 1;
 };
 
+// The furthest that operators have been shown. Nothing is decided by it.
+struct Shown {
+  uint32_t millionths = 0;
+  uint32_t ended = 0;
+};
+
 // All of a migration that must outlive an agent. It lies in memory that the VMM holds too, so it
 // lasts exactly as long as the copy of the VM that it speaks of, whatever happens to the disk. The
 // agent may be killed between any two stores.
@@ -69,6 +75,8 @@ class Ledger {
   }
   // Moves on to a later stage, and notes the time.
   void advance(Stage stage, Instant now, std::string_view reason = {});
+
+  Shown& shown() const;
 
   // The blocks that are final at the destination. Nothing is ever written to them again. The source
   // sets a bit only after the destination has.
