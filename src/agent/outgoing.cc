@@ -95,11 +95,12 @@ void Outgoing::wind_up() {
     log::warn("cannot stop tracking writes",
               {{"vm", vm_name_}, {"error", stopped.error().message}});
   }
+  // A VMM that is told to exit takes the ledger with it. So the disk comes first.
+  remember(true);
   vm_->end(stays                         ? PAGEFERRY_STAYED
            : ending == Stage::kCompleted ? PAGEFERRY_MOVED
                                          : PAGEFERRY_DISCARDED);
   host_.vms.set_state(vm_, stays ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
-  remember(true);
   core_.lock()->handle_wound_up();
 
   // Telling the destination may take long, and must not keep the VM's memory alive.
