@@ -80,7 +80,20 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   return migration->status();
 }
 
+// The disk is behind the ledgers, so answers wait for the VMMs that it leads us to expect.
+void Agent::await_reattachment() {
+  auto is_expected = [&](const v1::Migration& past) {
+    return !has_ended(past) && std::ranges::none_of(under_way(), [&](const auto& migration) {
+      return to_string(migration->record().id) == past.id();
+    });
+  };
+  while (now() < host_.reattached_by && std::ranges::any_of(host_.history->all(), is_expected)) {
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
 std::vector<v1::Migration> Agent::migrations() {
+  await_reattachment();
   // In this order, one that ends meanwhile is in at least one of the two lists.
   std::map<std::string, v1::Migration> by_id;
   for (const auto& migration : under_way()) {

@@ -48,6 +48,7 @@ class Agent : public Control {
   // agent.cc
   void run(std::shared_ptr<Migration> migration);
   Migrations under_way();
+  void await_reattachment();
   Result<> check_room(Role role);
   Result<v1::Migration> order(std::string_view id_or_vm, Command command);
 

@@ -33,7 +33,8 @@ struct Host {
 
   const Config config;
   const std::optional<TlsContext> tls;
-  const Instant started = now();
+  // After a restart, VMMs take a moment to attach again.
+  const Instant reattached_by = now() + 1s;
   const std::unique_ptr<History> history;
   VmRegistry vms;
 

@@ -5,8 +5,6 @@
 namespace pageferry {
 namespace {
 
-// After a restart, VMMs take a moment to attach again.
-constexpr Duration kReattachTime = 1s;
 // The kernel zeroes about 12 GB a second on each.
 constexpr unsigned kAllocatingThreads = 4;
 
@@ -77,7 +75,7 @@ std::optional<Result<>> Incoming::find_vmm() {
     return await(Chore::kPrepare, settled, 5ms);
   };
 
-  if (!await_vmm(host_.started + kReattachTime, [] { return false; })) return {};
+  if (!await_vmm(host_.reattached_by, [] { return false; })) return {};
   if (!vm && vm.error().kind == Error::Kind::kNotFound && !launcher.command.empty()) {
     Result<Child> child = launch(launcher.command, vm_name_, host_.config.local.vmm_socket, shapes);
     if (!child) return std::unexpected(child.error());
