@@ -46,6 +46,7 @@ class Status(NamedTuple):
     berth: int = 0
     reason: bytes = b""
     figures: bytes = bytes(48)
+    awaits_echo: bool = False
 
 
 class Chunk(NamedTuple):
@@ -82,7 +83,7 @@ class Request(NamedTuple):
 _FIELDS = {
     Hello: (*"HHQQQBB", 1, 16),
     Reject: ("B", 1),
-    Status: ("B", "Q", 1, "48s"),
+    Status: ("B", "Q", 1, "48s", "B"),
     Chunk: "QQQQQB",
     Keep: ("Q", "Q", 8),
     State: "QQ",

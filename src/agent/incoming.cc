@@ -143,12 +143,18 @@ void Incoming::wind_up() {
   }
   // The VMM may exit when it is told, and the ledger goes with it. So the disk comes first.
   remember(true);
-  if (vm_) {
-    vm_->end(arrived ? PAGEFERRY_ARRIVED : PAGEFERRY_DISCARDED);
-    host_.vms.set_state(vm_, arrived ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
-  }
+  if (arrived) vm_->end(PAGEFERRY_ARRIVED);
+  if (vm_) host_.vms.set_state(vm_, arrived ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
   core_.lock()->handle_wound_up();
-  if (vm_ && !arrived) vm_->memory().discard();
+  if (vm_ && !arrived) discard();
+}
+
+void Incoming::discard() {
+  auto may_dismiss_vmm = [&] { return !core_.lock()->awaits_echo(); };
+  bool at_once = may_dismiss_vmm();
+  if (at_once) vm_->end(PAGEFERRY_DISCARDED);
+  vm_->memory().discard();
+  if (!at_once && await(Chore::kNone, may_dismiss_vmm)) vm_->end(PAGEFERRY_DISCARDED);
 }
 
 void Incoming::start_serving_faults() {

@@ -29,6 +29,7 @@ class Incoming : public Driver<Destination> {
   void load();
   void resume();
   void wind_up();
+  void discard();
   void start_serving_faults();
   void serve_faults();
 

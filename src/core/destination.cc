@@ -39,9 +39,10 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
   if (links_.take_status_turn(lane, told, now)) {
     const Record& record = ledger_.record();
-    return wire::Status{told, record.berth, record.reason, {}, faults_.times()};
+    return wire::Status{told, record.berth, record.reason, {}, faults_.times(), awaits_echo()};
   }
-  if (wound_up_) return HangUp{};
+  if (wound_up_)
+    return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane)) return *request;
   }
@@ -99,6 +100,10 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
 
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
+  if (has_ended(status.stage) && ledger_.record().source_has_ended == 0) {
+    ledger_.update([](Record& record) { record.source_has_ended = 1; });
+    wakeups_.everyone();
+  }
   if (has_ended(stage())) return {};
 
   bool owner = stage() == kHandedOver;
@@ -175,7 +180,16 @@ void Destination::handle_wound_up() {
   wakeups_.everyone();
 }
 
-void Destination::handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
+bool Destination::awaits_echo() const {
+  const Record& record = ledger_.record();
+  return stage() == kCancelled && record.paused != kNever && record.source_has_ended == 0 &&
+         !vmm_gone_;
+}
+
+void Destination::handle_vmm_gone(Instant now) {
+  vmm_gone_ = true;
+  give_up("the VMM has exited", now);
+}
 
 void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was cut short", now); }
 
@@ -245,6 +259,8 @@ Summary Destination::summary(Instant now) const {
 }
 
 std::string Destination::waiting_for(Instant now) const {
+  if (awaits_echo())
+    return fmt::format("{} to hear of the cancel; the VMM stays till then", peer());
   if (has_ended(stage())) return {};
   std::string missing = format_size(receiver_.missing_bytes());
   if (source_lost_) {

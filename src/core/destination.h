@@ -61,8 +61,11 @@ class Destination {
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
-  // A source that has yet to hear the ending gets it from the host's history.
-  bool is_finished() const { return wound_up_ && links_.up().empty(); }
+  // After a cancel here, the source may have handed the VM over, and only our word gives it back.
+  // A disk can lose that word, so the VMM must keep the ledger for as long as this is true.
+  bool awaits_echo() const;
+  // A source that has yet to hear any other ending gets it from the host's history.
+  bool is_finished() const { return wound_up_ && !awaits_echo() && links_.up().empty(); }
 
  private:
   struct Lane {
@@ -89,6 +92,7 @@ class Destination {
 
   bool has_state_ = false;
   Instant resumed_ = kNever;
+  bool vmm_gone_ = false;
   bool wound_up_ = false;
 
   uint64_t placing_ = 0;

@@ -32,6 +32,7 @@ struct Record {
   Instant paused = kNever;
   Instant handed_over = kNever;
   Instant ended = kNever;
+  uint8_t source_has_ended = 0;  // As far as the destination has heard.
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;

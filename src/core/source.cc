@@ -96,16 +96,16 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 
 void Source::follow_peer(const wire::Status& status, Instant now) {
   if (status.faults.count >= faults_.count) faults_ = status.faults;
+  if (has_ended(status.stage) && !status.awaits_echo && std::exchange(owes_farewell_, false)) {
+    wakeups_.everyone();
+  }
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
     peer_resumed_ = std::min(peer_resumed_, now);
   }
-  if (!has_ended(peer_stage_)) return;
+  if (!has_ended(peer_stage_) || has_ended(stage())) return;
 
-  owes_farewell_ = false;
-  wakeups_.everyone();
-  if (has_ended(stage())) return;
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
   if (peer_stage_ == kCompleted) {
     advance(kCompleted, now);

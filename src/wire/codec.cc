@@ -18,7 +18,9 @@ void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
-void fields(auto& io, Status& f) { io(f.stage, f.berth, f.reason, f.progress, f.faults); }
+void fields(auto& io, Status& f) {
+  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.awaits_echo);
+}
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }

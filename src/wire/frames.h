@@ -86,6 +86,8 @@ struct Status {
   Reason reason;      // Why it ended.
   Progress progress;  // From the source.
   FaultTimes faults;  // From the destination.
+  // The destination has cancelled, and keeps its VMM until the source says that it has ended too.
+  bool awaits_echo = false;
 
   bool operator==(const Status&) const = default;
 };
