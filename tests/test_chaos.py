@@ -1,0 +1,99 @@
+"""A few episodes of ./dev chaos, and proof that each of its checks can fail."""
+
+import copy
+import itertools
+import random
+
+import pytest
+from chaos.checker import PROMISES, check
+from chaos.episode import play
+from chaos.move import Move
+from chaos.plan import Fault, Round, Trip, draw_episode
+from chaos.story import select
+
+
+def light_episodes(seed):
+    return (e for e in map(draw_episode, itertools.count(seed)) if not e.is_heavy)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("episode", range(4))
+def test_random_faults_break_no_promise(episode, tmp_path):
+    drawn = next(light_episodes(random.randrange(10**9)))
+    violations = check(play(drawn, keep_logs=tmp_path))
+    assert not violations, f"./dev chaos --seed {drawn.seed} --migrations 1; logs in {tmp_path}"
+
+
+def test_a_seed_always_draws_the_same_episode():
+    assert draw_episode(7) == draw_episode(7) != draw_episode(8)
+
+
+def one_move(*faults):
+    episode = next(light_episodes(1))
+    episode.vms, episode.rounds = episode.vms[:1], [Round([Trip(1, {})], list(faults))]
+    episode.impatient = False
+    return episode
+
+
+@pytest.mark.heavy
+def test_damage_to_a_real_guest_is_caught(monkeypatch):
+    conclude = Move.conclude
+
+    def damage_and_conclude(move):
+        guest = move.guests["destination"]
+        guest.verify()  # It stops the vCPUs, which might write over the damage.
+        guest.ask("plant", damage="misplaced", offset=0, bytes=move.vm.memory // 2)
+        return conclude(move)
+
+    monkeypatch.setattr(Move, "conclude", damage_and_conclude)
+    assert "memory_is_identical" in dict(check(play(one_move())))
+
+
+@pytest.fixture(scope="module")
+def sound_record():
+    entries = play(one_move(Fault("cancel", 0, "resumed", 0, {"side": "source"})))
+    assert check(entries) == []
+    return entries
+
+
+def last(entries, kind, **fields):
+    return select(entries, kind, **fields)[-1]
+
+
+def status(entries, host):
+    return last(entries, "call", verb="status", host=host)["reply"]
+
+
+def event(entries, side, name):
+    return last(entries, "guest", side=side, event=name)
+
+
+LIES = {
+    "nothing_hangs": lambda r: r.append({"kind": "hang", "what": "waited"}),
+    "nothing_crashes": lambda r: r.append({"kind": "crash", "who": "a", "code": -11}),
+    "agents_hold_only_running_vms": lambda r: last(r, "agents").update(leaked=1),
+    "no_wrong_read": lambda r: last(r, "remains").update(bad_reads=1),
+    "memory_is_identical": lambda r: last(r, "remains").update(identical=False),
+    "pages_are_placed_once": lambda r: status(r, "b").update(placed_twice=1),
+    "never_runs_twice": lambda r: event(r, "source", "saved").update(event="resumed"),
+    "never_lost": lambda r: r.remove(last(r, "remains")),
+    "only_an_operator_gives_up": lambda r: event(r, "destination", "ended").update(
+        ending="discarded"
+    ),
+    "fails_only_for_a_reason": lambda r: status(r, "a").update(outcome="failed", reason="reset"),
+    "accepted_cancel_keeps_the_vm": lambda r: last(r, "call", verb="cancel").update(reply={}),
+    "cancel_is_refused_only_when_late": lambda r: last(r, "call", verb="cancel").update(at_ns=0),
+    "leaves_nothing_behind": lambda r: last(r, "remains").update(watched=True),
+    "source_lets_go_last": lambda r: event(r, "source", "ended").update(at_ns=0),
+    "callbacks_come_in_order": lambda r: r.remove(event(r, "destination", "loaded")),
+    "hosts_tell_the_truth": lambda r: status(r, "b").update(outcome="lost", reason="gone"),
+    "status_never_runs_backwards": lambda r: status(r, "a").update(progress=-1),
+}
+
+
+@pytest.mark.heavy
+def test_every_check_catches_a_record_that_breaks_it(sound_record):
+    for promise in PROMISES:
+        entries = copy.deepcopy(sound_record)
+        LIES[promise](entries)
+        assert promise in dict(check(entries))
