@@ -349,6 +349,7 @@ std::string Source::waiting_for(Instant now) const {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
   }
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
+  if (links_.up().empty()) return fmt::format("the agent on {}", peer());
   return chore == Chore::kPause ? "the VMM here to pause the VM"
                                 : fmt::format("the VMM on {} to load the VM", peer());
 }
