@@ -70,6 +70,13 @@ TEST_F(Handover, OnlyOurBerthCanGiveTheVmBack) {
   expect_ending(kCompleted);
 }
 
+TEST_F(Handover, ALostDestinationMayHaveRunTheVmUnheard) {
+  run_to_handover();
+  EXPECT_TRUE(source_->handle_frame(kUrgentLane, wire::Status{kLost, {7}}, now_));
+  EXPECT_EQ(source_->stage(), kLost);
+  EXPECT_NE(source_->next_chore(), Chore::kResume);
+}
+
 TEST_F(Handover, AVmThatHasRunAtTheDestinationIsLostWithItsVmm) {
   ASSERT_TRUE(run_until([&] { return runs_at_destination_; }));
   destination_->handle_vmm_gone(now_);

@@ -77,6 +77,12 @@ TEST_F(ReceiverTest, ABlockIsNotKeptWhileALaneMayWriteIt) {
   EXPECT_THAT(keep(8, {0b111}).value(), ElementsAre(PageRange{{64}, {65}}, PageRange{{66}, {67}}));
 }
 
+TEST_F(ReceiverTest, NorWhileALaneThatHasLostItIsStillCopying) {
+  begin(kBulkLane, 1, 8, 0b010, false);
+  EXPECT_EQ(receiver_.begin_write(kBulkLane), 0b010);
+  EXPECT_THAT(keep(8, {0b010}).value(), IsEmpty());
+}
+
 TEST_F(ReceiverTest, RefusesWhatIsOutOfRange) {
   EXPECT_FALSE(receiver_.begin_chunk(kBulkLane, {.chunk = {9}, .blocks = 1}));
   EXPECT_FALSE(receiver_.begin_chunk(kBulkLane, {.chunk = {8}, .blocks = 0b1000}));

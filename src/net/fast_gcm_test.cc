@@ -48,6 +48,10 @@ class Gcm {
     return text;
   }
 
+  bool open_without_tag(const uint8_t* nonce, const Bytes& header, Bytes text) {
+    return EVP_DecryptInit_ex(context_, nullptr, nullptr, nullptr, nonce) && run(header, text);
+  }
+
  private:
   bool run(const Bytes& header, Bytes& text) {
     int count = 0;
@@ -95,6 +99,13 @@ TEST_F(FastGcm, RefusesEveryFlippedBit) {
     }
   }
   EXPECT_TRUE(fast_->open(nonce_.data(), header_, sealed));
+}
+
+TEST_F(FastGcm, AnEarlierTagDoesNotVouchForAMessage) {
+  Bytes sealed = fast_->seal(nonce_.data(), header_, random_bytes(10)).value();
+  EXPECT_FALSE(fast_->open_without_tag(nonce_.data(), header_, sealed));
+  EXPECT_TRUE(fast_->open(nonce_.data(), header_, sealed));
+  EXPECT_FALSE(fast_->open_without_tag(nonce_.data(), header_, sealed));
 }
 
 TEST_F(FastGcm, EachMessageNeedsANonce) {
