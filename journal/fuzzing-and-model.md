@@ -27,7 +27,7 @@ Resetting for each newcomer would flood a link that really is slow, so the rise 
 
 ## What made the fuzzers work
 - Every hostile frame goes through the real codec, so the core sees just what the decoder lets by.
-- Blind scribbling on the ledger is too slow, so the fuzzer also forges whole records. Even so, the
+- Blind scribbling seldom hits a field that matters, so the fuzzer also forges whole records. Even so, the
   overflow took 44,000 runs on top of a warm corpus. The 10 seconds in CI only keep the fuzzers alive.
 - Of six bugs planted in the core by hand, the unit tests caught four, and got two more tests. The
   fuzzers caught all five that they were tried on: four from their corpus, one within 10,000 runs.
