@@ -4,11 +4,13 @@ import shutil
 import signal
 import threading
 
+import pytest
 from rig import wait_until
 from staging import Staged
 from support import ENDLESS, spec
 
 
+@pytest.mark.heavy
 def test_a_restarted_agent_shows_no_less_than_the_last(rig, a, b):
     vm = rig.vm(spec())
     guests = {a: vm.boot(a), b: vm.expect(b)}
@@ -41,3 +43,15 @@ def test_a_cancel_at_the_destination_outlives_its_agent_and_its_disk(rig, a, b):
         b.start()
         move.assert_stays("cancelled")
         assert move.arriving.ending() == "discarded"
+
+
+@pytest.mark.heavy
+def test_a_source_that_is_back_before_the_vmm_does_not_begin_a_second_migration(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("prepare").arriving.process.signal(signal.SIGSTOP)
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        wait_until(b.migrations, "the source to connect")
+        move.arriving.process.signal(signal.SIGCONT)
+        move.assert_moves()

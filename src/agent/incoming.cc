@@ -75,7 +75,14 @@ std::optional<Result<>> Incoming::find_vmm() {
     return await(Chore::kPrepare, settled, 5ms);
   };
 
-  if (!await_vmm(host_.reattached_by, [] { return false; })) return {};
+  // Without its disk, a restarted agent may begin anew a migration whose VMM has yet to return.
+  // Then this one makes way, unrecorded, and the source connects again to the one with the ledger.
+  auto is_a_twin = [&] { return now() < host_.reattached_by && host_.vms.is_arriving(vm_name_); };
+  if (!await_vmm(host_.reattached_by, is_a_twin)) return {};
+  if (!vm && is_a_twin()) {
+    core_.stop();
+    return {};
+  }
   if (!vm && vm.error().kind == Error::Kind::kNotFound && !launcher.command.empty()) {
     Result<Child> child = launch(launcher.command, vm_name_, host_.config.local.vmm_socket, shapes);
     if (!child) return std::unexpected(child.error());

@@ -74,6 +74,11 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const Reg
   return entry->vm;
 }
 
+bool VmRegistry::is_arriving(std::string_view name) {
+  std::scoped_lock lock(mutex_);
+  return find(name, {kArriving}) != nullptr;
+}
+
 std::vector<v1::Vm> VmRegistry::list() const {
   std::scoped_lock lock(mutex_);
   std::vector<v1::Vm> vms;

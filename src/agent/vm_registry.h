@@ -25,6 +25,7 @@ class VmRegistry {
   Result<Vm> claim_leaving(std::string_view name);
   Result<Vm> claim_arriving(std::string_view name, std::span<const RegionShape> shapes);
 
+  bool is_arriving(std::string_view name);
   std::vector<v1::Vm> list() const;
   void close_all();
 
