@@ -90,31 +90,40 @@ class Move:
         endings = [event["ending"] for event in self.events(side, "ended")]
         if endings:
             return endings[-1] in ("moved", "discarded")
-        return side == "source" or self._bytes_held(side) > 0
-
-    def _bytes_held(self, side):
-        return sum(probes.memory_files(self.guests[side].process.pid).values())
+        # Only a VMM that the migration never came to use hears nothing.
+        attached = self.hosts[side].vms().get(self.vm.name)
+        return not (attached and attached.state == "waiting")
 
     def conclude(self):
         """Records how it ended. Returns the side that runs the VM now, or None."""
         keeper = None
         for side, guest in self.guests.items():
-            about = dict(id=self.id, side=side)
-            for name in _GUEST_EVENTS:
-                for event in self.events(side, name):
-                    self._record.add("guest", **about, **event)
-            if not self._lives(side):
-                if side not in self._killed and guest.process.wait() not in (0, 3):
-                    self._record.add("crash", who=self.vm.name, code=guest.process.wait())
-                continue
-            report = guest.report()
-            if report["running"] and self.events(side, "ended"):
-                keeper, report = side, guest.verify(resume=True)
-            fields = ("running", "identical", "bad_reads", "double_runs")
-            about |= {field: report.get(field) for field in fields}
-            watched = probes.is_watched(guest.process.pid)
-            self._record.add("remains", **about, bytes=self._bytes_held(side), watched=watched)
-        for side, guest in self.guests.items():
-            if side != keeper:
+            if record_ending(self._record, self.id, side, guest, self._born_ns):
+                keeper = side
+            elif self._lives(side):
                 guest.process.kill()
+            elif side not in self._killed and guest.process.wait() not in (0, 3):
+                self._record.add("crash", who=self.vm.name, code=guest.process.wait())
         return keeper
+
+
+def _bytes_held(guest):
+    return sum(probes.memory_files(guest.process.pid).values())
+
+
+def record_ending(record, migration, side, guest, since_ns):
+    """Records what a VMM went through, and what it is left with. True if that is the whole VM."""
+    about = dict(id=migration, side=side)
+    events = [e for name in _GUEST_EVENTS for e in guest.events(name) if e["at_ns"] > since_ns]
+    for event in events:
+        record.add("guest", **about, **event)
+    if not guest.process.alive:
+        return False
+    report = guest.report()
+    keeps = report["running"] and any(event["event"] == "ended" for event in events)
+    if keeps:
+        report = guest.verify(resume=True)
+    about |= {key: report.get(key) for key in ("running", "identical", "bad_reads", "double_runs")}
+    watched = probes.is_watched(guest.process.pid)
+    record.add("remains", **about, bytes=_bytes_held(guest), watched=watched)
+    return keeps
