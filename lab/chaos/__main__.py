@@ -24,7 +24,7 @@ def _parse():
     add("--seed", type=int, default=random.randrange(10**9), help="of the first episode [random]")
     add("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="episodes at once")
     add("--keep", type=Path, default=Path("build/chaos"), help="where failed episodes' logs go")
-    add("--check", type=Path, metavar="RECORD", help="only check a record that was kept")
+    add("--check", type=Path, nargs="+", metavar="RECORD", help="only check these, as one record")
     return parser.parse_args()
 
 
@@ -56,7 +56,9 @@ def _show(seed, violations):
 def main():
     options = _parse()
     if options.check:
-        entries = record.load(options.check)
+        entries, tally = record.load(options.check), Tally()
+        tally.add(entries)
+        print(tally)
         _show(entries[0]["seed"], violations := check(entries))
         return bool(violations)
 

@@ -36,5 +36,6 @@ def save(entries, path):
     path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
 
 
-def load(path):
-    return [json.loads(line) for line in path.read_text().splitlines()]
+def load(paths):
+    entries = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    return sorted(entries, key=lambda entry: entry["at_ns"])

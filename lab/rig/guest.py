@@ -85,7 +85,7 @@ class Guest:
 class Vm:
     """A VM, which outlives the guests that run it. `spec` is a VM's object of a scenario file."""
 
-    def __init__(self, rig, name, spec, seed, backing, flags):
+    def __init__(self, rig, name, spec, seed, backing, flags, shared_truth):
         self.name, self.spec, self.backing = name, spec, backing
         self.memory, self.page_bytes = parse_size(spec["memory"]), parse_size(spec["page_size"])
         self.guests = []
@@ -94,7 +94,8 @@ class Vm:
         # What starts a guest of this VM, once it is told its name and its agent.
         self.command = [
             rig.programs / "pageferry-guest",
-            *("--vm", json.dumps(spec), "--seed", str(seed), "--truth", truth),
+            *("--vm", json.dumps(spec), "--seed", str(seed)),
+            *("--truth", truth) * shared_truth,
             *("--backing", backing, *flags),
         ]
 

@@ -84,17 +84,17 @@ class Rig:
         """Sets `size` bytes of huge pages aside. Returns False if they cannot be had."""
         return self._janitor.claim(page_bytes, size // page_bytes)
 
-    def vm(self, spec, name=None, seed=1, flags=(), copies=2):
+    def vm(self, spec, name=None, seed=1, flags=(), copies=2, shared_truth=True):
         """Defines a VM, with huge pages for that many `copies` of it if they can be had.
 
-        `flags` go to each of its guests.
+        `flags` go to each of its guests. Without `shared_truth`, they may be on separate machines.
         """
         size, page_bytes = copies * parse_size(spec["memory"]), parse_size(spec["page_size"])
         is_huge = page_bytes > SMALL_PAGE and self.reserve(page_bytes, size)
         if not is_huge and size > hugepages.available_memory():
             raise RigError(f"this machine lacks the {format_size(size)} that both hosts need")
         backing = "hugetlb" if is_huge else "shmem"
-        vm = Vm(self, name or f"vm{len(self.vms)}", spec, seed, backing, flags)
+        vm = Vm(self, name or f"vm{len(self.vms)}", spec, seed, backing, flags, shared_truth)
         self.vms.append(vm)
         return vm
 
