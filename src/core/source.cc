@@ -74,11 +74,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   Berth berth = ledger_.record().berth;
   if (berth != Berth{} && status.berth != berth) return fail("another berth answered");
 
-  // The destination cannot be further than what we have done allows.
-  Stage needed = status.stage == kPaused                                     ? kPaused
-                 : status.stage == kHandedOver || status.stage == kCompleted ? kHandedOver
-                                                                             : kPreparing;
-  if (stage() < needed) return fail("the destination is in a stage that is out of place");
+  if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
 
   if (!links_.up().contains(lane)) links_.handle_up(lane);
   Lane& state = lanes_[lane.value];
@@ -92,6 +88,14 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   }
   follow_peer(status, now);
   return {};
+}
+
+// A destination is no further than what we have done allows, and never refuses a VM that it owns.
+bool Source::is_possible(Stage peer_stage) const {
+  if (peer_stage == kPaused) return stage() >= kPaused;
+  if (peer_stage == kHandedOver || peer_stage == kCompleted) return stage() >= kHandedOver;
+  if (stays_at_source(peer_stage)) return peer_resumed_ == kNever;
+  return peer_stage != kPausing;
 }
 
 void Source::follow_peer(const wire::Status& status, Instant now) {
@@ -109,8 +113,7 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
   if (peer_stage_ == kCompleted) {
     advance(kCompleted, now);
-  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_)) ||
-             peer_resumed_ != kNever) {
+  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
     advance(kLost, now, reason);
   } else {
     advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);

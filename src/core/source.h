@@ -66,6 +66,7 @@ class Source {
   };
 
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
+  bool is_possible(Stage peer_stage) const;
   void follow_peer(const wire::Status& status, Instant now);
   void step(Instant now);
   void step_precopy(Instant now);
