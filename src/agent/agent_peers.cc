@@ -58,6 +58,13 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
 Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
                                                          std::string_view peer) {
   PF_TRY(check_room(Role::kDestination));
+  size_t from_peer = std::ranges::count_if(under_way(), [&](const auto& migration) {
+    Record other = migration->record();
+    return other.role == Role::kDestination && other.peer.view() == peer;
+  });
+  if (from_peer >= kMaxMigrationsFromPeer) {
+    return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
+  }
   Record record{.role = Role::kDestination,
                 .id = hello.id,
                 .berth = {draw_random<uint64_t>() | 1},

@@ -25,7 +25,8 @@ inline constexpr size_t kMaxHostBytes = 253;
 inline constexpr size_t kMaxReasonBytes = 400;
 
 inline constexpr size_t kMaxVms = 512;
-inline constexpr size_t kMaxMigrations = 32;  // In each direction.
+inline constexpr size_t kMaxMigrations = 32;          // In each direction.
+inline constexpr size_t kMaxMigrationsFromPeer = 24;  // So that one leaves room for others.
 inline constexpr size_t kMaxHandshakes = 256;
 inline constexpr size_t kMaxLanesPerChannel = 8;
 inline constexpr size_t kMaxFlights = 128;    // Frames that one lane has yet to see acknowledged.
