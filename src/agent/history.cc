@@ -101,7 +101,7 @@ Result<> History::save(const v1::Migration& migration) {
   std::scoped_lock disk_lock(disk_mutex_);
   // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
   Result<> written = write_record(file_of(record.id()), find(record.id()).value_or(record));
-  forget_oldest();
+  while (std::optional<std::string> id = take_surplus()) ::unlink(file_of(*id).c_str());
   return written;
 }
 
@@ -135,19 +135,26 @@ void History::load() {
   }
 }
 
-void History::forget_oldest() {
-  std::vector<std::pair<double, std::string>> ended;
-  {
-    std::scoped_lock lock(mutex_);
-    if (records_.size() <= kept_ended_) return;
-    for (const auto& [id, record] : records_) {
-      if (record.outcome() != v1::OUTCOME_UNSPECIFIED) ended.emplace_back(ended_unix_s(record), id);
-    }
-    std::ranges::sort(ended);
-    ended.resize(ended.size() - std::min(ended.size(), kept_ended_));
-    for (const auto& [time, id] : ended) records_.erase(id);
+// A source may still need to hear an ending, so a peer with many pushes out only its own.
+std::optional<std::string> History::take_surplus() {
+  std::scoped_lock lock(mutex_);
+  if (records_.size() <= kept_ended_) return {};
+  std::vector<const v1::Migration*> ended;
+  std::map<std::string_view, size_t> by_peer;
+  for (const auto& [id, record] : records_) {
+    if (record.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    ended.push_back(&record);
+    ++by_peer[record.peer()];
   }
-  for (const auto& [time, id] : ended) ::unlink(file_of(id).c_str());
+  if (ended.size() <= kept_ended_) return {};
+  auto busiest =
+      std::ranges::max_element(by_peer, {}, [](const auto& peer) { return peer.second; });
+  auto worth = [&](const v1::Migration* record) {
+    return std::pair(record->peer() != busiest->first, ended_unix_s(*record));
+  };
+  std::string id = (*std::ranges::min_element(ended, {}, worth))->id();
+  records_.erase(id);
+  return id;
 }
 
 fs::path History::file_of(std::string_view id) const {

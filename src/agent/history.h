@@ -39,7 +39,7 @@ class History {
       : dir_(std::move(dir)), kept_ended_(kept_ended) {}
 
   void load();
-  void forget_oldest();
+  std::optional<std::string> take_surplus();
   std::filesystem::path file_of(std::string_view id) const;
 
   const std::filesystem::path dir_;

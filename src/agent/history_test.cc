@@ -37,6 +37,18 @@ TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
   EXPECT_EQ(history->find("slow")->outcome(), v1::OUTCOME_COMPLETED);
 }
 
+TEST(History, LetsNoPeerPushOutTheEndingsOfAnother) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 3);
+  ASSERT_TRUE(history->save(record("quiet", 1, 1)));
+  for (int i = 2; i < 10; ++i) {
+    v1::Migration migration = record(std::to_string(i), i, 1);
+    migration.set_peer("flooder");
+    ASSERT_TRUE(history->save(migration));
+  }
+  EXPECT_THAT(ids(*history), ElementsAre("quiet", "8", "9"));
+}
+
 TEST(History, SkipsAFileWithAnyByteChangedOrCutOff) {
   ScratchDir dir;
   ASSERT_TRUE(History::open(dir.path())->save(record("good", 1)));
