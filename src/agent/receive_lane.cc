@@ -38,6 +38,7 @@ void ReceiveLane::run() {
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
     if (served) served = serve(*greeted->connection);
     frame_ = nullptr;
+    state_ = std::vector<std::byte>();
     core_.lock(lane_)->handle_lane_down(lane_, now());
     if (!served)
       log::debug("lane down", {{"lane", lane_.value}, {"error", served.error().message}});
@@ -71,6 +72,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
     if (frame == nullptr) return false;
     PF_TRY(begin(*frame));
   }
+  if (!state_.empty()) keeps_state();
   if (!payload_read_) {
     const auto* chunk = std::get_if<wire::Chunk>(frame_);
     payload_read_ =
@@ -90,7 +92,6 @@ Result<> ReceiveLane::begin(const wire::Frame& frame) {
   filled_ = 0;
   payload_read_ =
       chunk != nullptr ? (chunk->data | chunk->zeros) == 0 : wire::payload_bytes(frame) == 0;
-  state_ = std::vector<std::byte>(chunk != nullptr ? 0 : wire::payload_bytes(frame));
   return {};
 }
 
@@ -136,18 +137,32 @@ Result<bool> ReceiveLane::read_blocks(Connection& connection, std::byte* memory,
 }
 
 Result<bool> ReceiveLane::read_state(Connection& connection) {
-  while (filled_ < state_.size()) {
-    size_t count = PF_TRY(connection.read_payload(std::span(state_).subspan(filled_)));
+  uint64_t bytes = wire::payload_bytes(*frame_);
+  std::array<std::byte, 4 * kBlockBytes> part;
+  while (filled_ < bytes) {
+    size_t wanted = std::min<uint64_t>(part.size(), bytes - filled_);
+    size_t count = PF_TRY(connection.read_payload(std::span(part).first(wanted)));
     if (count == 0) return false;
     filled_ += count;
+    if (!keeps_state()) continue;
+    state_.reserve(bytes);
+    state_.insert(state_.end(), part.begin(), part.begin() + count);
   }
   return true;
+}
+
+// Frees what this lane has read of the state, if another has overtaken it.
+bool ReceiveLane::keeps_state() {
+  bool keeps = core_.lock(lane_)->reads_state(lane_);
+  if (!keeps) state_ = std::vector<std::byte>();
+  return keeps;
 }
 
 Result<> ReceiveLane::finish() {
   const wire::Frame& frame = *std::exchange(frame_, nullptr);
   if (std::holds_alternative<wire::State>(frame)) {
-    context_.state.store(std::make_shared<const std::vector<std::byte>>(std::move(state_)));
+    auto state = std::make_shared<const std::vector<std::byte>>(std::move(state_));
+    if (keeps_state()) context_.state.store(state);
   }
   PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
   for (PageRange pages : sealed_) context_.place(pages);

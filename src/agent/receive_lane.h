@@ -50,6 +50,7 @@ class ReceiveLane {
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
   Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);
+  bool keeps_state();
   Result<> finish();
 
   Context& context_;

@@ -28,6 +28,7 @@ void Destination::handle_lane_down(LaneId lane, Instant now) {
 
 void Destination::drop(LaneId lane, Instant now) {
   receiver_.revoke(lane);
+  if (reads_state(lane)) state_lane_.reset();
   links_.handle_down(lane, now);
   // Another lane may have to lead with the requests now.
   wakeups_.everyone();
@@ -61,9 +62,27 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
 
   lanes_[lane.value].arrival = now;
   received_bytes_ += wire::link_bytes(frame);
+  if (const auto* state = std::get_if<wire::State>(&frame)) begin_state(lane, *state);
   // With no claim, the payload of a frame that comes after the end is read and dropped.
   if (chunk == nullptr || has_ended(stage())) return {};
   return receiver_.begin_chunk(lane, *chunk);
+}
+
+// The state may be large, and may come on all lanes at once. As with blocks, the later frame wins.
+void Destination::begin_state(LaneId lane, const wire::State& state) {
+  if (stage() != kCopying || has_state_) return;
+  if (state_lane_ && state.sequence < state_sequence_) return;
+  if (state_lane_) wakeups_.lanes.add(*state_lane_);
+  state_lane_ = lane;
+  state_sequence_ = state.sequence;
+}
+
+void Destination::finish_state(Instant now) {
+  state_lane_.reset();
+  has_state_ = true;
+  receiver_.freeze();
+  ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
+  wakeups_.chores = true;
 }
 
 void Destination::end_write(LaneId lane) {
@@ -86,10 +105,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     PF_TRY(receiver_.keep(*keep, sealed));
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     sequence = state->sequence;
-    receiver_.freeze();
-    has_state_ = true;
-    ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
-    wakeups_.chores = true;
+    if (reads_state(lane)) finish_state(now);
   } else {
     return {};
   }

@@ -34,6 +34,8 @@ class Destination {
   Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now);
   std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
   void end_write(LaneId lane);
+  // Once this is false, the lane drops the State payload that it is reading, and what it had of it.
+  bool reads_state(LaneId lane) const { return state_lane_ == lane; }
   // Fills `sealed` with runs of pages that have to be placed.
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
@@ -74,6 +76,8 @@ class Destination {
   };
 
   Result<> handle_status(const wire::Status& status, Instant now);
+  void begin_state(LaneId lane, const wire::State& state);
+  void finish_state(Instant now);
   void drop(LaneId lane, Instant now);
   void step(Instant now);
   void advance(Stage stage, Instant now, std::string_view reason = {});
@@ -90,6 +94,8 @@ class Destination {
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;
 
+  std::optional<LaneId> state_lane_;
+  Sequence state_sequence_;
   bool has_state_ = false;
   Instant resumed_ = kNever;
   bool vmm_gone_ = false;
