@@ -284,6 +284,10 @@ std::string Destination::waiting_for(Instant now) const {
                        peer(), source_lost_->view());
   }
   std::string outage = links_.describe_outage(peer(), now);
+  if (outage.empty() && next_chore() == Chore::kResume &&
+      ledger_.record().handed_over <= now - settings_.silence) {
+    return "the VMM here to resume the VM";
+  }
   if (outage.empty() || stage() < kPaused) return outage;
   if (stage() == kPaused) return fmt::format("{}, to say which host runs the VM", outage);
   return fmt::format("{}, which has {} of the VM's memory", outage, missing);
