@@ -104,8 +104,11 @@ class Relay:
         self._loop.call_soon_threadsafe(connection.to_source.write, data)
 
     def cut(self, channel="all"):
-        for connection in self.lanes(channel):
+        """Closes connections, and drops the cargo that they hold."""
+        struck = [c for c in self.connections if channel in ("all", c.channel)]
+        for connection in struck:
             self._loop.call_soon_threadsafe(connection.to_source.transport.abort)
+        wait_until(lambda: not any(c.open for c in struck), "connections to close")
 
     def lanes(self, channel="all"):
         """The open connections that the destination has answered."""

@@ -160,7 +160,8 @@ def test_faults_are_served_without_bulk_though_a_chunk_is_stuck_halfway(rig, bul
         move.assert_moves()
 
 
-def test_while_urgent_is_down_faults_go_first_on_bulk(rig, a, b):
+def test_while_urgent_is_down_faults_go_first_on_bulk(rig, b):
+    a = rig.host("a", {"link.rate": "1Gbit"})
     with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:
         relay = move.reach("postcopy").relay
         relay.closed_channels = ["urgent"]
@@ -168,12 +169,13 @@ def test_while_urgent_is_down_faults_go_first_on_bulk(rig, a, b):
         wait_until(lambda: relay.requested("bulk") and not relay.lanes("urgent"), "a new request")
 
         # In its own order, bulk would come to that page after 248 other chunks.
-        relay.hold(all_but(64, final_memory))
+        relay.hold(all_but(200, final_memory))
         wait_until_vcpus_run(move.arriving, 1)
         move.reach("finish").assert_moves()
 
 
-def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(rig, a, b):
+def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(rig, b):
+    a = rig.host("a", {"link.rate": "1Gbit"})
     with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:
         relay = move.reach("postcopy").relay
         arrived = set(range(15 * 8 + 4))  # Fifteen pages and a half.
@@ -183,7 +185,8 @@ def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(
         before = list(relay.connections)
         relay.cut()
         wait_until(lambda: len(set(relay.lanes()) - set(before)) == LANES["all"], "new lanes")
-        relay.hold(all_but(64, final_memory))
+        # Bulk has 124 other chunks to send before it comes to the page that the vCPU waits for.
+        relay.hold(all_but(100, final_memory))
         wait_until_vcpus_run(move.arriving, 1)
         move.assert_moves()
         since = (frame for lane in relay.connections[len(before) :] for frame in lane.delivered)

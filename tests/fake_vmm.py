@@ -1,0 +1,97 @@
+"""A VMM with no vCPUs that speaks the socket protocol of docs/vmm.md itself, and so can lie."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import platform
+import socket
+import struct
+import threading
+
+from rig.process import PATIENCE_S
+
+ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
+SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
+UFFDIO_API = 0xC018AA3F
+# Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
+FEATURES = sum(1 << bit for bit in (4, 5, 9, 10, 12, 13, 15))
+
+
+def userfaultfd(features=FEATURES):
+    fd = ctypes.CDLL(None).syscall(SYS_USERFAULTFD, os.O_CLOEXEC | os.O_NONBLOCK)
+    fcntl.ioctl(fd, UFFDIO_API, struct.pack("QQQ", 0xAA, features, 0))
+    return open(fd, "rb", buffering=0)
+
+
+def memfd(content, sealed=False):
+    file = open(os.memfd_create("fake", os.MFD_ALLOW_SEALING), "r+b", buffering=0)
+    file.write(content)
+    if sealed:
+        fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+    return file
+
+
+def message(kind, body):
+    return b"PFVM" + struct.pack("=HH", 1, kind) + body
+
+
+def connect(host):
+    connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    connection.connect(str(host.vmm_socket))
+    return connection
+
+
+class FakeVmm:
+    """It never touches its mapping, and says yes to each command, up to the one that it `hangs_at`."""
+
+    def __init__(self, content, name="fake", incoming=False, hangs_at=None, state=b"state"):
+        self.name, self.incoming, self.size = name, incoming, len(content)
+        self.memory, self.state, self.ledger = memfd(content), memfd(state, sealed=True), None
+        self.commands, self.hangs_at = [], hangs_at
+        self._mapping = mmap.mmap(self.memory.fileno(), self.size)
+        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self._mapping))
+        # What attach() tells the agent.
+        self.regions, self.files = [(self.address, self.size, 0)], [self.memory]
+        self.userfaultfd, self.pagemap = userfaultfd(), open("/proc/self/pagemap", "rb")
+        self.socket = None
+
+    def attach(self, host):
+        """Returns whether the agent has admitted it."""
+        body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
+        body += b"".join(struct.pack("=QQQ", *region) for region in self.regions)
+        body += bytes([False, self.incoming, False, self.ledger is not None])
+        files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
+        self.socket = connect(host)
+        self._send(message(ATTACH, body), files)
+        self.socket.settimeout(PATIENCE_S)
+        admitted = self.socket.recv(1000) == message(REPLY, bytes(2))
+        self.socket.settimeout(None)
+        if admitted:
+            threading.Thread(target=self._serve, args=[self.socket], daemon=True).start()
+        return admitted
+
+    def leave(self):
+        self.socket.shutdown(socket.SHUT_RDWR)
+
+    def read(self):
+        return os.pread(self.memory.fileno(), self.size, 0)
+
+    def _send(self, packet, files):
+        socket.send_fds(self.socket, [packet], [file.fileno() for file in files if file])
+
+    def _serve(self, connection):
+        with contextlib.suppress(OSError):
+            while True:
+                packet, fds, _, _ = socket.recv_fds(connection, 1000, 1)
+                if not packet:
+                    return
+                files, command = [open(fd, "r+b", buffering=0) for fd in fds], packet[6]
+                if command == BEGIN:
+                    self.ledger = files[0]
+                self.commands.append(command)
+                if command == self.hangs_at:
+                    return
+                saves = command == PAUSE
+                self._send(message(REPLY, bytes([False, saves])), [self.state] * saves)

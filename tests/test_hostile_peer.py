@@ -1,0 +1,394 @@
+"""A hostile peer reads and writes nothing, ends only its own connections, and stops no one else."""
+
+import collections
+import contextlib
+import itertools
+import os
+import random
+import socket
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import wire
+from fake_vmm import FakeVmm
+from rig import Endpoint, wait_until
+from rig.process import PATIENCE_S
+from rig.units import GiB, MiB
+from staging import SMALL, SMALL_STORM, Staged
+from support import assert_runs_on, move, spec
+from wire import CHUNK, Ack, Chunk, Hello, Keep, Lane, Reject, Request, Stage, State, Status
+
+CHUNKS, PAGES = 64, 4096  # Of a SMALL VM.
+ALL_KEPT = b"\xff" * 8
+# A migration to such a host waits for its VMM for as long as the test lasts.
+NEVER_LAUNCHES = {"launcher.command": ["true"], "launcher.timeout": "1h"}
+
+
+def poison():
+    """Frames that would fill a SMALL VM with garbage, for good."""
+    for chunk in range(CHUNKS):
+        yield wire.encode(Chunk(10**9 + chunk, chunk, final=True)) + b"\xa5" * CHUNK
+
+
+def assert_undisturbed(staged):
+    staged.reach("postcopy")
+    assert staged.a.status(staged.id).reconnects == 0
+    staged.assert_moves()
+
+
+@pytest.fixture
+def rig(rig):
+    """Lanes that a test opens need no heartbeats, and freed memory is not kept for a sanitizer."""
+    rig.config["link.silence"] = "1min"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("ASAN_OPTIONS", "quarantine_size_mb=4", prepend=":")
+        yield rig
+
+
+# Certificates.
+
+
+def test_only_the_source_of_a_migration_can_join_it(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        hello = wire.hello_for(staged.vm, b.status(staged.id))
+        other_host = rig.certificate("c")
+        impostors = {
+            "no certificate": (None, hello),
+            "another authority": (rig.certificate("a", authority="other"), hello),
+            "another host": (other_host, hello),
+            "another host, anew": (other_host, hello._replace(berth=0, may_begin=True)),
+            "another host, as an heir": (other_host, hello._replace(epoch=99)),
+            "another migration": (a.config, hello._replace(id=hello.id ^ 1)),
+            "another berth": (a.config, hello._replace(berth=hello.berth ^ 2)),
+            "a dead agent": (a.config, hello._replace(epoch=0)),
+        }
+        for who, (certificate, greeting) in impostors.items():
+            for host in (a, b):
+                lane = Lane.dial(host, certificate, greeting)
+                lane.send(Status(Stage.CANCELLED), Request(0), *poison())
+                assert all(isinstance(frame, Reject) for frame in lane.drain()), who
+        assert_undisturbed(staged)
+
+
+def test_a_new_migration_cannot_write_into_the_vmm_of_another(rig, a, b):
+    with Staged(rig, a, b) as staged:
+        staged.reach("precopy")
+        lane = Lane.dial(b, rig.certificate("c"), wire.hello_for(staged.vm, id=7))
+        lane.expect(Status, stage=Stage.FAILED)
+        lane.send(*poison())
+        lane.drain()
+        assert_undisturbed(staged)
+
+
+@contextlib.contextmanager
+def fake_destination():
+    """A listening socket, and the Endpoint by which a source takes it for the host b."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        yield server, Endpoint("b", "127.0.0.1", port, port)
+
+
+@pytest.mark.parametrize("name, authority", [("c", "ca"), ("b", "other")])
+def test_a_source_sends_nothing_to_an_impostor(rig, a, name, authority):
+    vm = rig.vm(SMALL)
+    guest = vm.boot(a)
+    with fake_destination() as (server, endpoint):
+        a.migrate(vm.name, endpoint, precopy_passes=0)
+        server.settimeout(0.01)
+
+        def is_refused():
+            with contextlib.suppress(OSError):
+                lane = Lane(server.accept()[0], rig.certificate(name, authority), server=True)
+                lane.send(Status(Stage.COPYING, berth=1), Request(0))
+                assert lane.drain() == []
+            return a.status(vm.name).outcome
+
+        assert wait_until(is_refused, "the source to give up") == "failed"
+    assert "certificate" in a.status(vm.name).reason
+    assert_runs_on(guest)
+
+
+# Frames.
+
+
+def flip(data, at):
+    return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
+
+
+def number_of(kind):
+    return wire.TYPES.index(kind)
+
+
+MALFORMED = {
+    "noise": random.Random(1).randbytes(100),
+    "a damaged length": flip(wire.encode(Request(0)), 2),
+    "a damaged body": flip(wire.encode(Status(Stage.COPYING)), 9),
+    "an unknown type": wire.wrap(len(wire.TYPES), b""),
+    "too long": wire.prefix(number_of(Status), 0xFFFF),
+    "too short": wire.wrap(number_of(Chunk), bytes(7)),
+    "an unknown stage": Status(Stage.LOST + 1),
+    "an endless reason": Status(Stage.COPYING, reason=b"x" * 401),
+    "a list longer than its frame": wire.wrap(number_of(Keep), struct.pack("<QQH", 1, 0, 500)),
+    "too many masks": Keep(1, 0, ALL_KEPT * 513),
+    "no masks": Keep(1, 0, b""),
+    "no blocks": Chunk(1, 0, blocks=0, data=0),
+    "data outside its blocks": Chunk(1, 0, blocks=1, data=3),
+    "data that is zeros too": Chunk(1, 0, zeros=1),
+    "a flag that is neither": Chunk(1, 0, final=2),
+    "too much state": State(1, wire.MAX_STATE + 1),
+    "no waiters": Request(0, waiters=0),
+    "a time before time": Ack(1, arrival=-1),
+}
+
+
+def wrong_for_a_destination(point, hello):
+    frames = {
+        "a chunk past the end": Chunk(1, CHUNKS, final=True),
+        "a chunk far past the end": Chunk(1, 2**64 - 1, final=True),
+        "a chunk whose offset wraps": Chunk(1, 2**46, final=True),
+        "kept blocks past the end": Keep(1, CHUNKS - 1, ALL_KEPT * 2),
+        "kept blocks that wrap": Keep(1, 2**64 - 1, ALL_KEPT * 2),
+        "a second hello": hello,
+        "a request": Request(0),
+        "an acknowledgement": Ack(1),
+        "a rejection": Reject(True, b"no"),
+        "completion": Status(Stage.COMPLETED),
+    }
+    if point == "precopy":
+        return frames | {"an early handover": Status(Stage.HANDED_OVER)}
+    return frames | {stage.name: Status(stage) for stage in (Stage.CANCELLED, Stage.FAILED)}
+
+
+def wrong_for_a_source(point, hello):
+    frames = {
+        "a request past the end": Request(PAGES),
+        "a request far past the end": Request(2**64 - 1),
+        "an acknowledgement of nothing": Ack(2**60),
+        "a hello": hello,
+        "a chunk": Chunk(1, 0),
+        "kept blocks": Keep(1, 0, ALL_KEPT),
+        "state": State(1, 10),
+        "another berth's promise": Status(Stage.CANCELLED, hello.berth ^ 2),
+        "a stage that only a source has": Status(Stage.PAUSING, hello.berth),
+    }
+    stages = [Stage.CANCELLED, Stage.FAILED]
+    if point == "precopy":
+        frames["an early request"] = Request(0)
+        stages = [Stage.PAUSED, Stage.HANDED_OVER, Stage.COMPLETED]
+    return frames | {stage.name: Status(stage, hello.berth) for stage in stages}
+
+
+@pytest.mark.parametrize("point", ["precopy", "postcopy"])
+def test_a_bad_frame_to_the_destination_ends_only_its_connection(rig, a, b, point):
+    with Staged(rig, a, b) as staged:
+        staged.reach(point)
+        hello = wire.hello_for(staged.vm, b.status(staged.id))
+        for what, frame in (MALFORMED | wrong_for_a_destination(point, hello)).items():
+            lane = Lane.dial(b, a.config, hello)
+            lane.expect(Status)
+            # A lane that had let the frame pass would acknowledge this one.
+            lane.send(frame, Chunk(2**62, 0, data=0))
+            assert not any(isinstance(answer, Ack) for answer in lane.drain()), what
+            assert b.status(staged.id).phase == point, what
+        assert_undisturbed(staged)
+
+
+@pytest.mark.parametrize("point", ["precopy", "postcopy"])
+def test_a_bad_frame_to_the_source_ends_only_its_connection(rig, a, b, point):
+    with Staged(rig, a, b) as staged:
+        relay = staged.reach(point).relay
+        hello = wire.hello_for(staged.vm, b.status(staged.id))
+        frames = MALFORMED | wrong_for_a_source(point, hello)
+        for count, (what, frame) in enumerate(frames.items(), 1):
+            wait_until(lambda: len(relay.lanes()) == 7, "all lanes to be up")
+            lane = relay.lanes()[-1]
+            relay.inject(lane, frame if isinstance(frame, bytes) else wire.encode(frame))
+            wait_until(lambda: not lane.open, f"the source to hang up on {what}")
+            assert a.wait(staged.id, lambda now: now.reconnects >= count).phase == point, what
+        assert a.status(staged.id).reconnects == len(frames)
+        staged.assert_moves()
+
+
+def test_a_bad_first_frame_begins_nothing(rig, a, b):
+    vm = rig.vm(SMALL)
+    hello = wire.hello_for(vm, id=7)
+    first_frames = MALFORMED | {
+        "a chunk": Chunk(1, 0),
+        "a lane out of range": hello._replace(lane=16),
+        "a name that is a path": hello._replace(vm=b"../vm"),
+        "no regions": hello._replace(shapes=b""),
+        "too many regions": hello._replace(shapes=hello.shapes * 33),
+        "an odd page size": hello._replace(shapes=struct.pack("<QQ", 8192, 8192)),
+        "a size that wraps": hello._replace(shapes=struct.pack("<QQ", 2**63, 4096) * 2),
+        "a version to come": hello._replace(version=999, oldest_version=999),
+    }
+    for what, frame in first_frames.items():
+        lane = Lane.dial(b, a.config, frame)
+        assert all(isinstance(answer, Reject) for answer in lane.drain()), what
+    assert b.migrations() == []
+    move(vm, a, b)
+
+
+def test_cargo_is_refused_until_there_is_memory_for_it(rig, a):
+    b = rig.host("b", NEVER_LAUNCHES)
+    for number, cargo in enumerate([Chunk(1, 0), Keep(1, 0, ALL_KEPT), State(1, 10)], 1):
+        lane = Lane.dial(b, a.config, wire.hello_for(rig.vm(SMALL), id=number))
+        lane.send(cargo)
+        assert {frame.stage for frame in lane.drain()} <= {Stage.PREPARING}
+
+
+# Floods.
+
+# The worst case for a neighbour: lanes keep their cores as long as they like, and outnumber them.
+FEW_CORES = {
+    "threads.realtime": True,
+    "threads.cpus": ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:])),
+}
+
+
+@contextlib.contextmanager
+def flooding(host, *floods):
+    """Repeats each of `floods` on a thread of its own, and checks what that costs `host`."""
+    before, peak, stop = host.extra_memory(), [0], threading.Event()
+
+    def measure():
+        peak[0] = max(peak[0], host.extra_memory())
+        stop.wait(0.01)
+
+    def repeat(flood):
+        flood()
+        under_way.wait()
+        while not stop.is_set():
+            flood()
+
+    under_way = threading.Barrier(len(floods) + 2)
+    with ThreadPoolExecutor(len(floods) + 1) as pool:
+        runs = [pool.submit(repeat, flood) for flood in (measure, *floods)]
+        try:
+            under_way.wait(PATIENCE_S)
+            yield
+        finally:
+            stop.set()
+    for run in runs:
+        run.result()
+    assert peak[0] - before < (1 * GiB if is_thread_sanitized(host) else 256 * MiB)
+
+
+def is_thread_sanitized(host):
+    """Such an agent keeps several bytes for each of its own, and of its guests'."""
+    return "libtsan" in Path(f"/proc/{host.process.pid}/maps").read_text()
+
+
+def endless(lane, frames):
+    """A flood that sends `frames` over and over, and never reads."""
+    data = b"".join(map(wire.encode, frames))
+    data *= max(1, 256 * 1024 // len(data))
+    return lambda: lane.socket.sendall(data)
+
+
+def test_a_flood_of_strangers_stops_no_migration(rig, a, b):
+    callers = collections.deque(maxlen=600)
+    openings = itertools.cycle([b"", b"\x16\x03\x01\x3f\xff" + bytes(8000), b"GET / HTTP/1.1\r\n"])
+
+    def call():
+        for port in b.endpoint[2:]:
+            if len(callers) == callers.maxlen:
+                callers.popleft().close()
+            callers.append(socket.create_connection((b.endpoint.address, port)))
+            with contextlib.suppress(ConnectionError):
+                callers[-1].sendall(next(openings))
+
+    with flooding(b, call):
+        wait_until(lambda: len(callers) > 550, "the flood to rise")
+        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+        assert len(os.listdir(f"/proc/{b.process.pid}/fd")) < 400
+    for caller in callers:
+        caller.close()
+
+
+def test_one_peer_cannot_take_all_the_room_for_migrations(rig, a):
+    b, certificate = rig.host("b", NEVER_LAUNCHES), rig.certificate("c")
+    largest = struct.pack("<QQ", 16 * 1024 * GiB, 4096)
+    hellos = (Hello(id=n, may_begin=True, vm=b"x%d" % n, shapes=largest) for n in itertools.count(1))
+    kept = [Lane.dial(b, certificate, next(hellos)) for _ in range(40)]
+    assert {type(lane.receive()) for lane in kept} == {Status, Reject}
+
+    with flooding(b, lambda: Lane.dial(b, certificate, next(hellos)).drain()):
+        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+
+
+def test_a_flood_of_migrations_that_fail_stops_no_other(rig, a, b):
+    certificate, ids = rig.certificate("c"), itertools.count(1)
+    hello = wire.hello_for(rig.vm(SMALL))
+    with flooding(b, lambda: Lane.dial(b, certificate, hello._replace(id=next(ids))).drain()):
+        wait_until(lambda: len(b.migrations()) > 40, "the flood to rise")
+        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+
+
+def begin_as(certificate, vm, host, lanes):
+    """Begins a migration to a VMM that waits, and returns that many of its lanes."""
+    vm.expect(host)
+    opened = [Lane.dial(host, certificate, wire.hello_for(vm, id=7, lane=n)) for n in range(lanes)]
+    for lane in opened:
+        lane.expect(Status, stage=Stage.COPYING)
+    return opened
+
+
+def test_a_source_that_floods_and_never_reads_stops_no_other(rig, a):
+    b = rig.host("b", FEW_CORES)
+    lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
+    # These cost the sender next to nothing, and the destination a chunk's worth of writing.
+    zeros = (Chunk(1, chunk, data=0, zeros=wire.ALL_BLOCKS) for chunk in range(CHUNKS))
+    floods = [endless(lane, [Status(Stage.COPYING), next(zeros)]) for lane in lanes]
+    with flooding(b, *floods):
+        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+
+
+def test_a_source_that_floods_many_migrations_stops_no_other(rig, a):
+    # These lanes share no lock, so they never have to wait for one another.
+    b, certificate = rig.host("b", FEW_CORES), rig.certificate("c")
+    lanes = []
+    for number in range(1, 11):
+        vmm = FakeVmm(bytes(CHUNK), f"flooded{number}", incoming=True)
+        assert vmm.attach(b)
+        shapes = struct.pack("<QQ", CHUNK, 4096)
+        hello = Hello(id=number, may_begin=True, vm=vmm.name.encode(), shapes=shapes)
+        lanes.append(Lane.dial(b, certificate, hello))
+        lanes[-1].expect(Status, stage=Stage.COPYING)
+    zeros = Chunk(1, 0, data=0, zeros=wire.ALL_BLOCKS)
+    with flooding(b, *(endless(lane, [zeros]) for lane in lanes)):
+        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+
+
+@pytest.mark.heavy
+def test_a_source_that_sends_a_state_on_every_lane_is_given_room_for_one(rig, a, b):
+    lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
+    unfinished = bytes(wire.MAX_STATE - 1)
+    with flooding(b):
+        for sequence, lane in enumerate(lanes, 1):
+            lane.send(State(sequence, wire.MAX_STATE), unfinished)
+        move(rig.vm(SMALL), a, b)
+
+
+def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, b):
+    a, vm = rig.host("a", FEW_CORES), rig.vm(spec("64MiB", "4KiB"))
+    guest = vm.boot(a)
+    with fake_destination() as (server, endpoint):
+        a.migrate(vm.name, endpoint, precopy_passes=0)
+        lanes = {}
+        while len(lanes) < 7:
+            lane = Lane(server.accept()[0], b.config, server=True)
+            lanes[lane.expect(Hello).lane] = lane
+            lane.send(Status(Stage.COPYING, berth=1))
+        lanes[0].expect(Status, stage=Stage.PAUSED)
+
+        requests = [Request(page, waiters=2**32 - 1) for page in range(0, 16384, 2)]
+        with flooding(a, *(endless(lane, requests) for lane in lanes.values())):
+            move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
+        a.cancel(vm.name)
+    assert a.wait(vm.name).outcome == "cancelled"
+    assert_runs_on(guest)
