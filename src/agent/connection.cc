@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace pageferry {
+namespace {
+
+// A lane that keeps up with a sound peer runs out of input after every few frames.
+constexpr Duration kLongestBurst = 10ms;
+
+}  // namespace
 
 void Connection::FreeChecksum::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }
 
@@ -22,9 +28,24 @@ std::string Connection::peer() const {
 
 Result<const wire::Frame*> Connection::receive() {
   while (size_t count = PF_TRY(stream_.read(decoder_.space()))) {
-    if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) return frame;
+    if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) {
+      note_frame();
+      return frame;
+    }
   }
+  note_break();
   return nullptr;
+}
+
+void Connection::note_frame() {
+  Instant time = now();
+  busy_since_ = std::min(busy_since_, time);
+  if (!demotion_ && time - busy_since_ > kLongestBurst) demotion_ = std::make_unique<Demotion>();
+}
+
+void Connection::note_break() {
+  busy_since_ = kNever;
+  demotion_.reset();
 }
 
 Result<size_t> Connection::read_payload(std::span<std::byte> into) {
@@ -64,6 +85,7 @@ Result<> Connection::end_payload() {
 }
 
 Result<> Connection::wait(const Doorbell& bell, Instant until, Duration patience) {
+  note_break();
   if (stream_.bytes_received() != bytes_heard_) heard_ = now();
   bytes_heard_ = stream_.bytes_received();
   pollfd socket = stream_.poll_request();

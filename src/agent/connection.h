@@ -4,6 +4,7 @@
 #include <span>
 
 #include "net/stream.h"
+#include "os/thread.h"
 #include "os/wait.h"
 #include "wire/codec.h"
 
@@ -22,7 +23,8 @@ class Connection {
   std::string peer() const;
 
   // The next frame, which is valid until the next call, or null if it has not all arrived. Its
-  // payload has to be read and checked first.
+  // payload has to be read and checked first. While frames come with no break, the calling thread
+  // is an ordinary one: a peer that floods us must not keep a core at realtime priority.
   Result<const wire::Frame*> receive();
   Result<size_t> read_payload(std::span<std::byte> into);
   // True once the whole payload is known to be sound.
@@ -48,6 +50,9 @@ class Connection {
   };
   using Checksum = std::unique_ptr<XXH3_state_s, FreeChecksum>;
 
+  void note_frame();
+  void note_break();
+
   Stream stream_;
   wire::Decoder decoder_;
   wire::FrameBuffer encoded_;
@@ -56,6 +61,9 @@ class Connection {
   Checksum sent_;
   uint64_t trailer_ = 0;
   size_t trailer_bytes_ = 0;
+
+  Instant busy_since_ = kNever;
+  std::unique_ptr<Demotion> demotion_;
 
   uint64_t bytes_heard_ = 0;
   Instant heard_ = now();

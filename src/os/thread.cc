@@ -16,6 +16,14 @@ void make_punctual(const std::string& name, bool realtime) {
   if (realtime) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
 }
 
+Demotion::Demotion() : policy_(::sched_getscheduler(0)) {
+  ::sched_getparam(0, &priority_);
+  sched_param none{};
+  ::sched_setscheduler(0, SCHED_OTHER | (policy_ & SCHED_RESET_ON_FORK), &none);
+}
+
+Demotion::~Demotion() { ::sched_setscheduler(0, policy_, &priority_); }
+
 unsigned usable_cores() {
   cpu_set_t cores;
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;

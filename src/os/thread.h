@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -10,6 +12,18 @@ namespace pageferry {
 // Names the calling thread, and makes its timers precise. With `realtime` it also runs ahead of all
 // ordinary threads from now on, if the process may do that. Threads that it starts do not.
 void make_punctual(const std::string& name, bool realtime);
+
+// While it lives, the thread that made it has no realtime priority. That thread must destroy it.
+class Demotion {
+ public:
+  Demotion();
+  Demotion(const Demotion&) = delete;
+  ~Demotion();
+
+ private:
+  int policy_;
+  sched_param priority_{};
+};
 
 // The cores that this thread may run on.
 unsigned usable_cores();
