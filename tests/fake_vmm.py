@@ -29,7 +29,9 @@ def memfd(content, sealed=False):
     file = open(os.memfd_create("fake", os.MFD_ALLOW_SEALING), "r+b", buffering=0)
     file.write(content)
     if sealed:
-        fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+        fcntl.fcntl(
+            file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL
+        )
     return file
 
 

@@ -313,7 +313,9 @@ def test_a_flood_of_strangers_stops_no_migration(rig, a, b):
 def test_one_peer_cannot_take_all_the_room_for_migrations(rig, a):
     b, certificate = rig.host("b", NEVER_LAUNCHES), rig.certificate("c")
     largest = struct.pack("<QQ", 16 * 1024 * GiB, 4096)
-    hellos = (Hello(id=n, may_begin=True, vm=b"x%d" % n, shapes=largest) for n in itertools.count(1))
+    hellos = (
+        Hello(id=n, may_begin=True, vm=b"x%d" % n, shapes=largest) for n in itertools.count(1)
+    )
     kept = [Lane.dial(b, certificate, next(hellos)) for _ in range(40)]
     assert {type(lane.receive()) for lane in kept} == {Status, Reject}
 
