@@ -46,7 +46,7 @@ def connect(host):
 
 
 class FakeVmm:
-    """It never touches its mapping, and says yes to each command, up to the one that it `hangs_at`."""
+    """It never touches its mapping, and says yes to each command until the one it `hangs_at`."""
 
     def __init__(self, content, name="fake", incoming=False, hangs_at=None, state=b"state"):
         self.name, self.incoming, self.size = name, incoming, len(content)

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 from relay import Relay, all_but, final_memory, nothing
-from rig import wait_until
+from rig import RigError, wait_until
 from support import QUERIES, assert_moved, assert_runs_on, spec
 from wire import Chunk, Stage, State
 
@@ -113,9 +113,12 @@ class Staged:
         self._held = guest
 
     def release_guest(self):
-        if self._held and self._held.process.alive:
-            self._held.release()
-        self._held = None
+        guest, self._held = self._held, None
+        try:
+            if guest:
+                guest.release()
+        except RigError:
+            guest.process.wait()  # It was killed, or is discarded and exits before it answers.
 
     def go_on(self):
         """Holds nothing back any more."""

@@ -170,7 +170,7 @@ def test_losing_the_destination_before_the_handover_leaves_the_vm_running(rig, b
             restart(a)
         if lost == "host-returns":
             b.start()
-        assert "b" in move.assert_stays("failed").reason
+        assert re.search(r"\bb\b", move.assert_stays("failed").reason)
 
 
 @pytest.mark.parametrize("destroyed", ["source", "destination"])

@@ -1,4 +1,4 @@
-"""Local callers are checked, no VMM can crash or block its agent, and guest memory stays private."""
+"""Local callers are checked, no VMM can crash or block its agent, and memory stays private."""
 
 import base64
 import contextlib

@@ -14,7 +14,7 @@ FAULTS = ["reset", "blackhole", "stall", "corrupt"]
 LANES = {"urgent": 4, "bulk": 3, "all": 7}
 GARBAGE = b"\xa5" * CHUNK
 # It writes all over the lower half of its memory, and leaves the rest alone.
-LOWER_HALF = dict(vcpus=2, range=[0, 0.5], pattern="sequential", record="64KiB", write_fraction=1)
+LOWER_HALF = dict(vcpus=1, range=[0, 0.5], pattern="sequential", record="64KiB", write_fraction=1)
 LAST_PAGE = dict(vcpus=1, range=[31 / 32, 1], record="4KiB", write_fraction=1)
 
 
@@ -138,7 +138,7 @@ def send_and_wait(host, migration, lane, part_of_a_chunk):
 def test_faults_are_served_without_bulk_though_a_chunk_is_stuck_halfway(rig, bulk, page_size):
     # No lane is ever given up for its silence, so none of this rests on that.
     a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")
-    with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF])) as move:
+    with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF]), passes=0) as move:
         relay = move.reach("resume").relay
         stuck = Lane.dial(b, a.config, wire.hello_for(move.vm, b.status(move.id), lane=15))
         stuck.expect(Status)
@@ -177,11 +177,12 @@ def test_while_urgent_is_down_faults_go_first_on_bulk(rig, b):
 def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(rig, b):
     a = rig.host("a", {"link.rate": "1Gbit"})
     with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:
-        relay = move.reach("postcopy").relay
+        relay = move.reach("resume").relay
         arrived = set(range(15 * 8 + 4))  # Fifteen pages and a half.
         relay.hold(lambda frame: frame.chunk not in arrived)
         a.wait(move.id, lambda now: now.remaining_bytes == move.vm.memory - len(arrived) * CHUNK)
 
+        move.reach("postcopy")
         before = list(relay.connections)
         relay.cut()
         wait_until(lambda: len(set(relay.lanes()) - set(before)) == LANES["all"], "new lanes")
@@ -198,6 +199,10 @@ def test_a_chunk_that_comes_twice_or_late_never_touches_a_placed_page(rig, page_
     a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")
     with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF])) as move:
         relay = move.reach("precopy").relay
+        # Like any frame, the three that get stuck are for blocks that the source has to send again.
+        relay.hold(lambda frame: frame.chunk >= 32)
+        wait_until(lambda: {2, 3, 4} <= {f.chunk for f in relay.delivered(Chunk)}, "three chunks")
+        wait_until_vcpus_run(move.leaving)
 
         def join(lane):
             joined = Lane.dial(b, a.config, wire.hello_for(move.vm, b.status(move.id), lane=lane))

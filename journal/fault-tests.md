@@ -1,0 +1,54 @@
+# Directed fault tests
+
+## How to stop a migration at an exact point
+A slow link and a sleep only make a point likely, and on a busy machine not even that. The link
+emulator can stall bytes, but then heartbeats stop too, and the agents take the lane for dead.
+
+So `tests/relay.py` sits between the agents, holds both certificates and reads their frames. It holds
+back cargo, or the news of a stage, while heartbeats pass. With the guest's holds that gives the ten
+points of `tests/staging.py`. The emulator's faults strike behind the relay. The last scan is held by
+a preloaded `ioctl`, so the shipped code has no hook for tests.
+
+## What they found
+No test of links, kills, cancels or disks found a wrong byte, a lost VM or a doubled one. Hostile
+peers found more.
+
+| what happened | the fix |
+| --- | --- |
+| Ten migrations flooded with chunks of zeros kept an agent's 8 cores at realtime priority. A 16 MiB migration beside them had not finished after 15 s | A lane that has had no break for 10 ms is an ordinary thread until its next one. The test then took 0.5 s |
+| A `State` frame on each of 16 lanes took the agent from 28 MiB to 1,058 MiB | The destination holds one state at a time, and the later frame wins |
+| One peer could hold all 32 places for incoming migrations | A peer gets 24 |
+| One peer's failed migrations could push all others out of the history, where a source may still have to read its ending (found by reading) | The peer with the most records loses its oldest |
+| A destination that said "cancelled" after "handed over" made the source discard the VM, and "pausing" was believed | Both end only the connection |
+| Status named nothing while the destination's VMM hung in `resume`, and a restarted source blamed its own VMM for a destination that was gone | Both name what is waited for |
+
+The first flood tests passed, and proved nothing. An agent with under 8 cores is never realtime, and
+lanes of one migration sleep on their shared lock. Only separate migrations showed the starvation.
+
+## Tests that were wrong
+Each was replaced by one with the same assertions.
+- A stuck chunk carried garbage for blocks that had not changed since precopy, which no source sends.
+  The source rightly called them unchanged, and the guest read 4 bad units. With a guest that never
+  writes before the pause this gave the same 4 at once. Those blocks now always have to be sent.
+- A source's file was shrunk after the relay already held all of its memory, so the VM rightly arrived.
+  The held frames are now dropped first.
+- The test of what survives a cut held the faulted page on every lane, and with it the chunks that it
+  was waiting for. They now arrive before the VM resumes.
+- A discarded guest may exit before it answers `release`.
+
+## The scenarios
+One run each, on a machine that was busy with other work. Every event fired and every answer was right.
+
+| scenario | slowest fault |
+| --- | --- |
+| cut-urgent | 190 ms |
+| cut-1g | 584 ms, where the limit is 480 |
+| stuck-bulk | 8.5 ms |
+| dark-link | 1,272 ms |
+| kill-agents | 260 ms |
+| cancel | none |
+
+## What is still open
+- A waiting VMM does not name its source, so any host of the same CA can begin a migration into it.
+- Two hostile hosts together can still fill the 32 places.
+- A VMM can forge a ledger, and so make its agent send that VM to any host of the CA (found by reading).
