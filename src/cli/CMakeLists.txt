@@ -9,9 +9,11 @@ pageferry_library(cli
     display.cc
     host_checks.cc
     migration_commands.cc
+    run_command.cc
     text.cc
     watch.cc
-  LINKS pf_agent pf_memory pf_net nlohmann_json::nlohmann_json)
+  LINKS pf_agent pf_memory pf_net pf_qemu nlohmann_json::nlohmann_json)
+target_compile_definitions(pf_cli PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/libpageferry-qemu.so")
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)

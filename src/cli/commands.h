@@ -18,6 +18,9 @@ struct Options {
 
   std::string target;  // A VM, a migration or a host, as the command has it.
 
+  std::vector<std::string> command;
+  bool incoming = false;
+
   std::string to;
   uint16_t bulk_port = 0;
   std::string destination_name;
@@ -38,6 +41,7 @@ struct Options {
 // Each command prints its own result. A Failure is left for the caller to print.
 using Exit = OrFailure<ExitCode>;
 
+Exit run(const Options& options);
 Exit migrate(const Options& options);
 Exit status(const Options& options);
 Exit list(const Options& options);

@@ -22,6 +22,7 @@ class CommandLine {
         ->envname("PAGEFERRY_SOCKET")
         ->type_name("PATH");
     app_.add_flag("--json", options_.json, "Print JSON, one object a line");
+    add_run();
     add_migrate();
     add_queries();
     add_controls();
@@ -75,6 +76,18 @@ class CommandLine {
         .add_option_function<std::string>("--patience", parse,
                                           "How long a watch waits for an absent agent [60s]")
         ->type_name("TIME");
+  }
+
+  void add_run() {
+    CLI::App& command = add(app_, "run", cli::run, "Start a QEMU whose VM can be moved");
+    command.add_option("--name", options_.target, "The VM's name, the same on every host")
+        ->envname("PAGEFERRY_VM")
+        ->required()
+        ->type_name("VM");
+    command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it");
+    command.add_option("QEMU", options_.command, "After --, QEMU's command line")
+        ->required()
+        ->type_name("");
   }
 
   void add_migrate() {

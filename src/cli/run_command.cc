@@ -1,0 +1,19 @@
+#include <cstdlib>
+
+#include "cli/commands.h"
+#include "vmm/qemu/launch.h"
+
+namespace pageferry::cli {
+
+Exit run(const Options& options) {
+  // The agent's launcher sets this, so one script can both start a VM and receive it.
+  bool incoming = options.incoming || std::getenv("PAGEFERRY_REGIONS") != nullptr;
+  std::error_code ignored;
+  std::filesystem::path programs =
+      std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
+  PF_TRY(qemu::exec_qemu(options.command, options.target, incoming,
+                         (programs / PAGEFERRY_QEMU_ADAPTER).lexically_normal()));
+  return ExitCode::kOk;
+}
+
+}  // namespace pageferry::cli

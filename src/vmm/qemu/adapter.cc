@@ -1,0 +1,105 @@
+// libpageferry-qemu, which `pageferry run` preloads into QEMU. It joins libpageferry's callbacks to
+// QEMU's monitor, and replaces none of QEMU's functions.
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "vmm/qemu/launch.h"
+#include "vmm/qemu/machine.h"
+
+namespace pageferry::qemu {
+namespace {
+
+// As docs/cli.md has them.
+constexpr int kExitError = 1;
+constexpr int kExitRefused = 5;
+
+struct Adapter {
+  Machine machine;
+  bool arriving = false;
+  std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
+};
+
+Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
+
+void say(std::string_view text) { fmt::print(stderr, "pageferry: {}\n", text); }
+
+int status_of(const Result<>& result) {
+  if (!result) say(result.error().message);
+  return result ? 0 : -1;
+}
+
+int pause(void* context) {
+  Adapter& adapter = adapter_of(context);
+  std::scoped_lock lock(adapter.starting);
+  return status_of(adapter.machine.pause());
+}
+
+int save(void* context, pageferry_state* state) {
+  return status_of(adapter_of(context).machine.save(state));
+}
+
+int load(void* context, const void* state, size_t length) {
+  return status_of(adapter_of(context).machine.load({static_cast<const char*>(state), length}));
+}
+
+int resume(void* context) {
+  Adapter& adapter = adapter_of(context);
+  int status = status_of(adapter.machine.resume());
+  if (status == 0 || !adapter.arriving) return status;
+  // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
+  say("the VM arrives stopped; mend that, and give QEMU's monitor `cont`");
+  return 0;
+}
+
+void ended(void* context, pageferry_ending ending) {
+  if (ending == PAGEFERRY_DISCARDED) {
+    // QEMU's main thread may be waiting for a page, so it cannot be asked.
+    say("this copy of the VM was discarded; `pageferry status` says why");
+    ::_exit(kExitError);
+  }
+  Adapter& adapter = adapter_of(context);
+  adapter.arriving = false;
+  if (ending == PAGEFERRY_MOVED) std::ignore = adapter.machine.quit();
+}
+
+Result<> attach(const Orders& orders) {
+  // Like the attachment, it lasts until QEMU exits.
+  auto* adapter =
+      new Adapter{PF_TRY(Machine::open(Fd(orders.monitor), orders.incoming)), orders.incoming};
+  std::span regions = adapter->machine.ram().regions();
+  pageferry_options options{
+      .size = sizeof options,
+      .name = orders.name.c_str(),
+      .regions = regions.data(),
+      .region_count = regions.size(),
+      // A disk with cache=none can be plugged in at any time, so no VM's tracking is trusted.
+      .flags = PAGEFERRY_UNTRACKED_WRITES | (orders.incoming ? unsigned{PAGEFERRY_INCOMING} : 0),
+      .callbacks = {pause, save, load, resume, ended},
+      .context = adapter};
+  std::scoped_lock lock(adapter->starting);
+  if (pageferry_attach(&options) == nullptr) return fail("{}", pageferry_last_error());
+  return orders.incoming || orders.start_paused ? Result<>() : adapter->machine.resume();
+}
+
+[[gnu::constructor]] void start() {
+  std::optional<Orders> orders = take_orders();
+  if (!orders) return;
+  // QEMU reads its signals from a signalfd, which sees only those that no thread would take.
+  sigset_t all, before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread([orders = *std::move(orders)] {
+    Result<> attached = attach(orders);
+    if (status_of(attached) == 0) return;
+    ::_exit(attached.error().kind == Error::Kind::kRefused ? kExitRefused : kExitError);
+  }).detach();
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+}  // namespace
+}  // namespace pageferry::qemu

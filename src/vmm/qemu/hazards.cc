@@ -1,0 +1,84 @@
+#include "vmm/qemu/hazards.h"
+
+#include <filesystem>
+#include <regex>
+
+namespace pageferry::qemu {
+namespace {
+
+using Error::Kind::kRefused;
+
+struct Hazard {
+  std::string_view name;
+  std::string_view why;
+};
+
+constexpr std::string_view kPunchesHoles = "it punches holes in memory that is still arriving";
+constexpr std::string_view kOtherProcess =
+    "another process maps guest memory, and would not wait for pages that are still arriving";
+constexpr std::string_view kPassthrough =
+    "a passthrough device reaches guest memory by DMA, and cannot wait for pages that are still "
+    "arriving";
+constexpr std::string_view kEncrypted = "the host cannot read an encrypted guest's memory";
+
+// By the start of the type's name.
+constexpr Hazard kTypes[] = {
+    {"virtio-balloon", "a balloon punches holes in memory that is still arriving"},
+    {"virtio-mem", kPunchesHoles},
+    {"vhost-user", kOtherProcess},
+    {"x-pci-proxy", kOtherProcess},
+    {"ivshmem", "its memory is shared with other processes, which stay behind"},
+    {"vfio", kPassthrough},
+    {"vhost-vdpa", kPassthrough},
+    {"sev-", kEncrypted},
+    {"tdx-", kEncrypted},
+};
+
+constexpr Hazard kOptions[] = {
+    {"-incoming", "pageferry brings the VM in; use `pageferry run --incoming`"},
+    {"-daemonize", "the adapter's threads would not survive the fork"},
+    {"-preconfig", "the machine must be complete before it attaches"},
+    {"-snapshot", "the disks' temporary overlays would stay behind"},
+    {"-chroot", "the adapter needs /proc and the agent's socket"},
+    {"-runas", "the adapter could not open its own /proc files; start QEMU as that user"},
+};
+
+// The type in "TYPE,key=value", in "key=value,driver=TYPE", or in the same as JSON.
+std::string type_in(const std::string& value) {
+  const std::regex keyed(R"re((?:^|[,{])\s*"?(?:driver|type|qom-type)"?\s*[=:]\s*"?([\w-]+))re");
+  std::smatch match;
+  return std::regex_search(value, match, keyed) ? match.str(1) : value.substr(0, value.find(','));
+}
+
+}  // namespace
+
+Result<> check_type(std::string_view type) {
+  for (auto [name, why] : kTypes) {
+    if (type.starts_with(name)) {
+      return fail(kRefused, "a VM with {} cannot be moved safely: {}. Remove it", type, why);
+    }
+  }
+  return {};
+}
+
+Result<> check_command(std::span<const std::string> command) {
+  if (command.empty() ||
+      !std::filesystem::path(command[0]).filename().string().starts_with("qemu")) {
+    return fail(Error::Kind::kInvalid,
+                "the command must be QEMU itself, such as qemu-system-x86_64; put wrappers before "
+                "`pageferry run`");
+  }
+  for (size_t i = 1; i < command.size(); ++i) {
+    std::string_view option = command[i];
+    if (option.starts_with("--")) option.remove_prefix(1);
+    for (auto [name, why] : kOptions) {
+      if (option == name) return fail(kRefused, "QEMU's {} cannot be used: {}", name, why);
+    }
+    bool typed =
+        option == "-device" || option == "-netdev" || option == "-nic" || option == "-object";
+    if (typed && i + 1 < command.size()) PF_TRY(check_type(type_in(command[++i])));
+  }
+  return {};
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+// What makes a QEMU unsafe to move. Each refusal says why, and what to change.
+namespace pageferry::qemu {
+
+// Checks a type of device, network backend or object, by QEMU's name for it.
+Result<> check_type(std::string_view type);
+
+// Checks a command line, program first. This catches the usual spellings before QEMU has opened
+// anything. The adapter has the last word, since it asks QEMU what was really built.
+Result<> check_command(std::span<const std::string> command);
+
+}  // namespace pageferry::qemu

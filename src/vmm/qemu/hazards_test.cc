@@ -1,0 +1,40 @@
+#include "vmm/qemu/hazards.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace pageferry::qemu {
+namespace {
+
+using testing::HasSubstr;
+
+std::string objection(std::vector<std::string> words) {
+  words.insert(words.begin(), "/usr/bin/qemu-system-x86_64");
+  Result<> checked = check_command(words);
+  return checked ? "" : checked.error().message;
+}
+
+TEST(Hazards, AreFoundInEverySpelling) {
+  for (const char* device :
+       {"virtio-balloon", "virtio-balloon-pci,id=b", "id=b,driver=virtio-balloon",
+        R"({"id": "b", "driver": "virtio-balloon-pci"})"}) {
+    EXPECT_THAT(objection({"-device", device}), HasSubstr("balloon punches holes")) << device;
+    EXPECT_THAT(objection({"--device", device}), HasSubstr("balloon punches holes")) << device;
+  }
+  EXPECT_THAT(objection({"-netdev", "type=vhost-user,id=n"}), HasSubstr("another process"));
+  EXPECT_THAT(objection({"-device", "vfio-pci,host=01:00.0"}), HasSubstr("passthrough"));
+  EXPECT_THAT(objection({"-object", "sev-guest,id=s"}), HasSubstr("encrypted"));
+  EXPECT_THAT(objection({"-m", "1G", "-daemonize"}), HasSubstr("fork"));
+}
+
+TEST(Hazards, AreNotSeenInNames) {
+  EXPECT_EQ(objection({"-name", "vfio", "-device", "virtio-net-pci,id=vhost-user", "-device"}), "");
+}
+
+TEST(Hazards, IncludeAWrapperThatWouldGetTheAdapter) {
+  EXPECT_FALSE(check_command(std::vector<std::string>{"taskset", "1", "qemu-system-x86_64"}));
+}
+
+}  // namespace
+}  // namespace pageferry::qemu

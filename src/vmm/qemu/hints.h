@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+
+#include "vmm/qemu/ram.h"
+
+namespace pageferry::qemu {
+
+// The pages that QEMU will read while it loads device state. It reads them one after another, so
+// each would add a round trip to the blackout. With these, they are all fetched at once, while QEMU
+// is still busy with its firmware. A hint that is wrong or missing costs only time.
+struct Hints {
+  uint64_t count = 0;
+  std::array<Spot, 32> pages{};
+
+  // At the source, while the VM still runs.
+  static Hints gather(Monitor& monitor, const Ram& ram);
+
+  // At the destination. Returns at once, and the pages are on their way.
+  void fetch(const Ram& ram) const;
+};
+
+}  // namespace pageferry::qemu

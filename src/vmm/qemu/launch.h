@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/fd.h"
+
+// How `pageferry run` gets the adapter into an unmodified QEMU. It has to be in that process,
+// because a userfaultfd can only be made by the process whose memory it traps.
+namespace pageferry::qemu {
+
+// What the adapter is to do. It crosses exec() in the environment.
+struct Orders {
+  std::string name;
+  bool incoming = false;
+  bool start_paused = false;  // The user's own -S.
+  int monitor = -1;           // Our end of a QMP connection.
+};
+
+// Replaces this process with QEMU, stopped, with `adapter` preloaded. It returns only on failure.
+Result<> exec_qemu(std::vector<std::string> command, std::string name, bool incoming,
+                   const std::filesystem::path& adapter);
+
+// Returns the orders, if there are any, and hides them and the adapter from QEMU's children. Call
+// it before there are other threads.
+std::optional<Orders> take_orders();
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,107 @@
+#include "vmm/qemu/ram.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <filesystem>
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+namespace pageferry::qemu {
+namespace {
+
+using Error::Kind::kRefused;
+
+uint64_t from_hex(const std::string& text) { return std::strtoull(text.c_str(), nullptr, 16); }
+
+// Zero if no RAM is there.
+Result<uintptr_t> host_address(Monitor& monitor, uint64_t guest_address) {
+  constexpr std::string_view kBefore = ") is ";
+  std::string answer = PF_TRY(monitor.human(fmt::format("gpa2hva {:#x}", guest_address)));
+  size_t at = answer.rfind(kBefore);
+  return at == std::string::npos ? 0 : from_hex(answer.substr(at + kBefore.size()));
+}
+
+// QEMU tells no backend's address, but it tells where the guest sees a part of it, in lines like
+//   0000000100000000-000000017fffffff (prio 0, ram): ram0 @00000000c0000000
+Result<uintptr_t> start_of(Monitor& monitor, const Backend& backend) {
+  const std::regex part(
+      R"((\w+)-\w+ \(prio -?\d+, (?:nv-)?ram\): (?:/objects/)?(\S+)(?: @(\w+))?)");
+  std::istringstream lines(PF_TRY(monitor.human("info mtree -f")));
+  bool in_guest_view = false;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("FlatView")) in_guest_view = false;
+    if (line.starts_with(" AS \"memory\"")) in_guest_view = true;
+    std::smatch match;
+    if (!in_guest_view || !std::regex_search(line, match, part) || match[2] != backend.id) continue;
+    uintptr_t address = PF_TRY(host_address(monitor, from_hex(match[1])));
+    if (address != 0) return address - from_hex(match[3]);
+  }
+  return fail(kRefused, "the memory backend {} is not part of the guest's RAM. Remove it",
+              backend.id);
+}
+
+// QEMU keeps a backend's file open.
+Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    uint64_t start = 0, end = 0, offset = 0, inode = 0;
+    unsigned major = 0, minor = 0;
+    char mark = 0;
+    std::string access;
+    std::istringstream(line) >> std::hex >> start >> mark >> end >> access >> offset >> major >>
+        mark >> minor >> std::dec >> inode;
+    if (start != address) continue;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      int fd = std::stoi(entry.path().filename());
+      struct stat file{};
+      if (::fstat(fd, &file) == 0 && file.st_ino == inode && file.st_dev == makedev(major, minor)) {
+        return pageferry_region{reinterpret_cast<void*>(address), backend.bytes, fd, offset};
+      }
+    }
+  }
+  return fail(kRefused,
+              "the memory backend {} has no file that the agent could map. Use "
+              "memory-backend-memfd, or memory-backend-file on hugetlbfs or tmpfs",
+              backend.id);
+}
+
+}  // namespace
+
+Result<Ram> Ram::find(Monitor& monitor, std::span<const Backend> backends) {
+  Ram ram;
+  for (const Backend& backend : backends) {
+    uintptr_t start = PF_TRY(start_of(monitor, backend));
+    pageferry_region region = PF_TRY(region_at(start, backend));
+    if (::flock(region.fd, LOCK_EX | LOCK_NB) != 0) {
+      return fail(kRefused,
+                  "the file of the memory backend {} is in use by another VM. Give mem-path a "
+                  "directory, so that each QEMU makes a file of its own",
+                  backend.id);
+    }
+    struct statfs file_system{};
+    if (::fstatfs(region.fd, &file_system) != 0) return fail_errno("examining {}", backend.id);
+    ram.regions_.push_back(region);
+    ram.page_bytes_.push_back(file_system.f_bsize);
+  }
+  return ram;
+}
+
+Result<std::optional<Spot>> Ram::page_at(Monitor& monitor, uint64_t guest_address) const {
+  uintptr_t address = PF_TRY(host_address(monitor, guest_address));
+  for (size_t i = 0; i < regions_.size(); ++i) {
+    uint64_t offset = address - reinterpret_cast<uintptr_t>(regions_[i].address);
+    if (offset < regions_[i].length) return Spot{i, offset - offset % page_bytes_[i]};
+  }
+  return std::nullopt;
+}
+
+const char* Ram::address_of(Spot spot) const {
+  if (spot.region >= regions_.size() || spot.offset >= regions_[spot.region].length) return nullptr;
+  return static_cast<const char*>(regions_[spot.region].address) + spot.offset;
+}
+
+}  // namespace pageferry::qemu

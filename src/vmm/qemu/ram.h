@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "pageferry.h"
+#include "vmm/qemu/inspection.h"
+
+namespace pageferry::qemu {
+
+// A place in guest memory, in terms that hold on both hosts.
+struct Spot {
+  uint64_t region = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const Spot&) const = default;
+};
+
+// Where QEMU, which is this process, has mapped its memory backends.
+class Ram {
+ public:
+  // Also locks each backend's file for as long as QEMU lives. An incoming VM empties its files, so
+  // two VMs must never share one.
+  static Result<Ram> find(Monitor& monitor, std::span<const Backend> backends);
+
+  std::span<const pageferry_region> regions() const { return regions_; }
+
+  // The start of the page behind a guest-physical address, if that is in a backend.
+  Result<std::optional<Spot>> page_at(Monitor& monitor, uint64_t guest_address) const;
+
+  // Null if there is no such spot.
+  const char* address_of(Spot spot) const;
+
+ private:
+  std::vector<pageferry_region> regions_;
+  std::vector<uint64_t> page_bytes_;
+};
+
+}  // namespace pageferry::qemu
