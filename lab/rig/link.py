@@ -9,7 +9,7 @@ from .process import JsonProcess
 class Link:
     """A link that leads to one host. Migrate to the link, and the VM crosses it."""
 
-    def __init__(self, program, log, to, gbit=25, delay_us=200, cores=None):
+    def __init__(self, program, log, to, gbit=25, delay_us=200, cores=None, wrapper=()):
         """Given `cores`, the link is precise, and spins on all but the first of them."""
         target = to.endpoint
         command = [program, "--gbit", gbit, "--delay-us", delay_us]
@@ -18,7 +18,7 @@ class Link:
             command += ["--precise", "--threads", len(cores) - 1]
         for channel, port in (("urgent", target.urgent_port), ("bulk", target.bulk_port)):
             command += ["--route", f"{channel}:127.0.0.1:0:{target.address}:{port}"]
-        self.process = JsonProcess(command, log)
+        self.process = JsonProcess([*wrapper, *command], log)
         self._asking = threading.Lock()
         self.endpoint = Endpoint(target.name, "127.0.0.1", *self._reply()["ports"])
 

@@ -19,13 +19,13 @@ class RigError(Exception):
     """A part of the rig did not do what it was asked."""
 
 
-def wait_until(condition, what, timeout=PATIENCE_S):
+def wait_until(condition, what, timeout=PATIENCE_S, every=0.005):
     """Polls `condition` until it returns something true, and returns that."""
     deadline = time.monotonic() + timeout
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise RigError(f"waited {timeout} s for {what}")
-        time.sleep(0.005)
+        time.sleep(every)
     return result
 
 

@@ -28,7 +28,7 @@ class Rig:
     def __init__(self, programs=PROGRAMS, tls=True, config=None, keep_logs=None):
         self.programs, self.tls, self.config = Path(programs), tls, config or {}
         self.hosts, self.links, self.vms = [], [], []
-        self._keep_logs = keep_logs
+        self._adopted, self._keep_logs = [], keep_logs
         self._janitor = Janitor()
         self.directory, self.truths = self._janitor.on_disk, self._janitor.in_memory
 
@@ -48,7 +48,13 @@ class Rig:
 
     def processes(self):
         guests = [guest for vm in self.vms for guest in vm.guests]
-        return [part.process for part in guests + self.hosts + self.links if part.process]
+        parts = guests + self.hosts + self.links
+        return self._adopted + [part.process for part in parts if part.process]
+
+    def adopt(self, process):
+        """Has `process` end with the rig, and returns it."""
+        self._adopted.append(process)
+        return process
 
     def logs(self):
         return sorted(self.directory.glob("*.log"))
@@ -75,7 +81,7 @@ class Rig:
         return host
 
     def link(self, to, **options):
-        """Adds a link that leads to the host `to`. Options are gbit, delay_us and cores."""
+        """Adds a link that leads to the host `to`. Options are those of Link."""
         link = Link(self.programs / "pageferry-link", self.directory / "link.log", to, **options)
         self.links.append(link)
         return link

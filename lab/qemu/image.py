@@ -1,0 +1,69 @@
+"""Builds the guest's kernel and initramfs from Debian's packages."""
+
+import fcntl
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+# In the order in which they need each other.
+_MODULES = """virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci failover
+    net_failover virtio_net virtio_blk""".split()
+
+
+def _output(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def _download(folder):
+    needs = _output("apt-cache", "depends", "linux-image-cloud-amd64", text=True)
+    packages = [*re.findall(r"Depends: (linux-image-\S+)", needs), "busybox-static"]
+    _output("apt-get", "-qq", "-oAPT::Sandbox::User=root", "download", *packages, cwd=folder)
+
+
+def _unpacked(cache):
+    """These packages are only unpacked: installing them would change how this machine boots."""
+    with open(cache.with_suffix(".lock"), "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not cache.exists():
+            with tempfile.TemporaryDirectory(dir=cache.parent) as folder:
+                try:
+                    _download(folder)
+                except subprocess.CalledProcessError:
+                    _output("apt-get", "-qq", "update")
+                    _download(folder)
+                for package in Path(folder).glob("*.deb"):
+                    _output("dpkg-deb", "--extract", package, f"{folder}/root")
+                Path(folder, "root").rename(cache)
+    return cache
+
+
+def _copy(file, to):
+    to.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy(file, to)
+
+
+def build(programs, directory):
+    """Returns a kernel and an initramfs. Downloads are kept beside `programs`."""
+    debian, root = _unpacked(programs.parent / "debian-guest"), directory / "root"
+    _copy(Path(__file__).parent / "guest/init", root / "init")
+    _copy(debian / "bin/busybox", root / "bin/busybox")
+    for order, module in enumerate(_MODULES):
+        _copy(next(debian.rglob(f"{module}.ko")), root / f"modules/{order}-{module}.ko")
+    # Redis is one program with several names, and redis-tools has it without starting a service.
+    for name, program in (
+        ("redis-server", "/usr/bin/redis-check-rdb"),
+        ("pageferry-load", programs / "pageferry-load"),
+    ):
+        _copy(program, root / "bin" / name)
+        for library in re.findall(r"\s/(\S+)", _output("ldd", program, text=True)):
+            _copy(f"/{library}", root / library)
+    (root / "dev").mkdir()
+    (root / "proc").mkdir()
+
+    initramfs = directory / "initramfs"
+    names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()
+    cpio = [debian / "bin/busybox", "cpio", "-o", "-H", "newc"]
+    initramfs.write_bytes(_output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
+    return next(debian.glob("boot/vmlinuz-*")), initramfs

@@ -1,0 +1,52 @@
+"""The two ways to move the guest that the benchmark compares.
+
+Each starts a source and a waiting destination, each with a Monitor, and has move(passes).
+"""
+
+from rig import Endpoint, wait_until
+
+from .monitor import Monitor, monitor_options
+
+
+class Pageferry:
+    def __init__(self, site, guest, link_options):
+        self._name, self._alpha, beta = guest.name, site.host("alpha"), site.host("beta")
+        paths = [site.rig.directory / f"{side}.qmp" for side in ("source", "destination")]
+        guest.boot(self._alpha, *monitor_options(paths[0]))
+        self.arriving = guest.start(beta, *monitor_options(paths[1]), incoming=True)
+        wait_until(beta.vms, "the destination's QEMU")
+        self.source, self.destination = map(Monitor, paths)
+        self._link = site.link(beta, **link_options)
+
+    def move(self, passes):
+        self._alpha.migrate(self._name, self._link, passes)
+        self._alpha.wait(self._name, lambda migration: migration.outcome == "completed")
+
+
+class Qemu:
+    """QEMU's own postcopy at its best. Version 7.2 cannot join it with multifd."""
+
+    def __init__(self, site, guest, link_options):
+        paths = [site.rig.directory / f"{side}.qmp" for side in ("source", "destination")]
+        guest.await_boot(guest.start_alone(*monitor_options(paths[0])))
+        self.arriving = guest.start_alone(*monitor_options(paths[1]), "-incoming", "defer")
+        self.source, self.destination = map(Monitor, paths)
+        names = ("events", "postcopy-ram", "postcopy-preempt")
+        capabilities = [{"capability": name, "state": True} for name in names]
+        for monitor in (self.source, self.destination):
+            monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
+        # With the usual downtime limit, a pass would count as over 300 ms before its end.
+        limits = {"max-bandwidth": 1 << 40, "max-postcopy-bandwidth": 0, "downtime-limit": 1}
+        self.source.execute("migrate-set-parameters", limits)
+        to = Endpoint("beta", "127.0.0.1")
+        self.destination.execute("migrate-incoming", {"uri": f"tcp:{to.address}:{to.urgent_port}"})
+        self._link = site.link(to, **link_options).endpoint
+
+    def move(self, passes):
+        self.source.execute(
+            "migrate", {"uri": f"tcp:{self._link.address}:{self._link.urgent_port}"}
+        )
+        if passes:
+            self.source.time_of("MIGRATION_PASS", {"pass": passes + 1})
+        self.source.execute("migrate-start-postcopy")
+        self.destination.time_of("MIGRATION", {"status": "completed"})

@@ -1,0 +1,94 @@
+"""A private network, with the rig's hosts and their QEMUs in it."""
+
+import ctypes
+import os
+import shlex
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from rig import RigError, wait_until
+from rig.process import PATIENCE_S, Process
+from rig.units import SMALL_PAGE, format_size
+
+from . import image
+
+GUEST_ADDRESS = "10.0.0.2"
+
+# A packet that reaches the source during the blackout is lost, so the client's retransmission
+# timer is part of what it sees. It is set as in a data centre; Linux's default is 200 ms.
+_NETWORK = """
+link set lo up
+link add br0 address 02:00:00:00:00:01 type bridge
+address add 10.0.0.1/24 dev br0 noprefixroute
+link set br0 up
+route add 10.0.0.0/24 dev br0 rto_min 10ms congctl cubic
+route replace table local local 127.0.0.0/8 dev lo congctl cubic
+route replace table local local 127.0.0.1 dev lo congctl cubic
+"""
+
+
+def write_script(path, text):
+    path.write_text(f"#!/bin/sh\n{text}\n")
+    path.chmod(0o755)
+    return path
+
+
+class Site:
+    """Namespaces for the network, for mounts and for processes. They end with the rig, and take
+    every QEMU with them, even one that an agent launched."""
+
+    def __init__(self, rig):
+        self.rig = rig
+        self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
+        unshare = "unshare --net --mount --pid --fork --kill-child sleep infinity".split()
+        holder = rig.adopt(Process(unshare, rig.directory / "site.log"))
+        children = Path(f"/proc/{holder.pid}/task/{holder.pid}/children")
+        self._init = wait_until(children.read_text, "the namespaces").split()[0]
+
+        # What hosts and links run under, and what QEMUs do. A launcher would get all cores.
+        self.in_network = ["nsenter", "--target", self._init, "--net"]
+        cores = ",".join(map(str, os.sched_getaffinity(0)))
+        self.inside = ["taskset", "-c", cores, *self.in_network, "--mount", "--pid"]
+        subprocess.run([*self.in_network, "ip", "-batch", "-"], input=_NETWORK.encode(), check=True)
+        self.tap_script = write_script(rig.directory / "tap-up", 'ip link set "$1" master br0 up')
+        self.scripts = rig.directory / "vms"
+        self.scripts.mkdir()
+
+    def host(self, name):
+        """Adds a host whose launcher runs the script that has the VM's name."""
+        launcher = ["sh", "-c", f'exec {shlex.quote(str(self.scripts))}/"$PAGEFERRY_VM"']
+        host = self.rig.host(name, {"launcher.command": launcher}, start=False)
+        host.wrapper = self.in_network
+        host.start()
+        return host
+
+    def link(self, to, **options):
+        return self.rig.link(to, wrapper=self.in_network, **options)
+
+    def memory_folder(self, page_bytes):
+        """Where QEMU finds hugetlbfs with such pages, or tmpfs."""
+        folder = self.rig.directory / f"memory-{format_size(page_bytes)}"
+        if not folder.exists():
+            folder.mkdir()
+            kind = ["hugetlbfs", "-o", f"pagesize={page_bytes}"]
+            kind = ["tmpfs"] if page_bytes == SMALL_PAGE else kind
+            subprocess.run([*self.inside, "mount", "-t", *kind, "none", folder], check=True)
+        return folder
+
+    def call(self, function):
+        """Returns function(), which is called on a thread whose sockets are in the network."""
+
+        def enter_and_call():
+            with open(f"/proc/{self._init}/ns/net") as namespace:
+                if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
+                    raise RigError("cannot enter the guests' network")
+            return function()
+
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(enter_and_call).result()
+
+    def connect(self, port, timeout=PATIENCE_S):
+        """Returns a connection to the guest."""
+        return self.call(lambda: socket.create_connection((GUEST_ADDRESS, port), timeout))

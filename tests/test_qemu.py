@@ -1,0 +1,135 @@
+"""A real Linux guest under QEMU. Each test boots one guest, and puts it through all that it can."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from qemu import FAULTS, Client, Guest, Shuttle, Site
+from qemu.guest import QEMU, NoHugePages
+from qemu.monitor import Monitor, monitor_options
+
+pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
+
+SMALL = [("192MiB", "4KiB")]
+SHARED_RAM = "-object memory-backend-memfd,id=ram,size=64M,share=on -machine memory-backend=ram"
+
+
+@pytest.fixture
+def site(rig):
+    return Site(rig)
+
+
+def define(site, memory, **options):
+    try:
+        return Guest(site, memory, **{"load_mib": 16, **options})
+    except NoHugePages as error:
+        pytest.skip(str(error))
+
+
+def test_the_demo_loses_no_write_and_keeps_its_connection():
+    command = [sys.executable, "-m", "qemu", "demo", "--small"]
+    variables = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    demo = subprocess.run(command, stdout=subprocess.PIPE, text=True, env=variables)
+    assert demo.returncode == 0 and "OK: the VM runs on beta" in demo.stdout, demo.stdout
+
+
+def test_a_guest_that_reads_its_disk_directly_survives_cancels_cuts_and_killed_agents(site):
+    guest = define(site, SMALL, disk_mib=32)
+    shuttle = Shuttle(site, guest, gbit=2)
+    guest.boot(shuttle.source)
+    troubles = [
+        ("cancel", "precopy"),
+        ("kill the source's agent", "precopy"),
+        ("cut both channels", "postcopy"),
+        ("kill both agents", "postcopy"),
+    ]
+    with Client(site) as client:
+        for fault, phase in troubles:
+            before = guest.audit()
+            # The link is too slow for the phase to end before its fault.
+            shuttle.link.fault("throttle", gbit=0.05, for_ms=600_000)
+            shuttle.begin(passes=1 if phase == "precopy" else 0)
+            assert shuttle.await_phase(phase) == phase
+            outcome = FAULTS[fault](shuttle) or "completed"
+            shuttle.link.fault("throttle", gbit=2, for_ms=1)
+            assert shuttle.finish(outcome).outcome == (
+                "cancelled" if fault == "cancel" else "completed"
+            )
+            client.await_writes(10)
+            assert guest.audit()["disk_reads"] > before["disk_reads"]
+
+
+def test_a_guest_stays_when_it_cannot_move_and_moves_once_it_can(site):
+    guest = define(site, SMALL, disk_mib=4)
+    shuttle = Shuttle(site, guest, gbit=2)
+    path = site.rig.directory / "qmp"
+    guest.boot(shuttle.source, *monitor_options(path))
+    monitor = Monitor(path)
+
+    def move(outcome):
+        shuttle.begin(passes=0)
+        shuttle.finish(outcome)
+        return guest.log.read_text()
+
+    with Client(site) as client:
+        guest.install([word for word in guest.command if word not in guest.disk_options])
+        assert "load of migration failed" in move("failed")
+        client.await_writes(10)
+        guest.install()
+
+        monitor.execute("stop")
+        assert "only a running VM can move" in move("failed")
+        assert monitor.execute("query-status")["status"] == "paused"
+        monitor.execute("cont")
+
+        monitor.execute("object-add", {"qom-type": "memory-backend-ram", "id": "x", "size": 4096})
+        assert "the memory backend x is private" in move("failed")
+        monitor.execute("object-del", {"id": "x"})
+
+        guest.install([word.replace("share=on", "share=on,prealloc=on") for word in guest.command])
+        move("completed")
+        client.await_writes(10)
+    guest.audit()
+
+
+def test_a_guest_above_4_gib_moves_on_three_kinds_of_backend(site):
+    guest = define(site, [("3GiB", "4KiB"), ("128MiB", "2MiB"), ("1GiB", "1GiB")], disk_mib=4)
+    shuttle = Shuttle(site, guest, gbit=10)
+    guest.boot(shuttle.source)
+    with Client(site) as client:
+        shuttle.begin(passes=1)
+        shuttle.finish()
+        client.await_writes(10)
+    guest.audit()
+    pages = [region.page_bytes for region in shuttle.source.vms()[guest.name].regions]
+    assert pages == [1 << 12, 1 << 21, 1 << 30]
+
+
+@pytest.mark.parametrize(
+    "options, reason",
+    [
+        ("", "pc.ram is private"),
+        (SHARED_RAM.replace("share=on", "share=off"), "ram is private"),
+        (SHARED_RAM.replace("memfd", "ram"), "has no file"),
+        (SHARED_RAM.replace("memfd", "file,mem-path=/dev/shm,discard-data=on"), "discard-data"),
+        (f"{SHARED_RAM} -object memory-backend-memfd,id=spare,size=4M", "spare is not part"),
+        (f"{SHARED_RAM} -device virtio-balloon", "a balloon punches holes"),
+        (f"{SHARED_RAM} -readconfig balloon.cfg", "a balloon punches holes"),
+        (f"{SHARED_RAM} -netdev vhost-user,id=n,chardev=c", "another process maps"),
+        (f"{SHARED_RAM} -device vfio-pci,host=01:00.0", "passthrough"),
+    ],
+)
+def test_an_unsafe_qemu_is_refused_with_the_reason(rig, a, options, reason):
+    (rig.directory / "balloon.cfg").write_text('[device]\ndriver = "virtio-balloon-pci"\n')
+    qemu = [QEMU, "-m", "64M", "-nodefaults", "-display", "none", *options.split()]
+    refusal = subprocess.run(
+        a.cli_command("run", "--name", "db1", "--", *qemu),
+        cwd=rig.directory,
+        env={**os.environ, "PAGEFERRY_VMM_SOCKET": a.vmm_socket},
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    assert refusal.returncode == 5 and reason in refusal.stderr, refusal.stderr
+    assert not a.vms()
