@@ -31,22 +31,26 @@ Socket::~Socket() {
 
 bool Socket::is_full() const { return out_->unread_bytes > kSocketBufferBytes; }
 
-void Socket::send(const wire::Frame& frame, std::span<const Content> blocks) {
+void Socket::send(const wire::Frame& frame, std::span<const Content> blocks, bool bulk) {
   wire::FrameBuffer buffer;
   std::span encoded = wire::encode(frame, buffer);
-  send_segment({.bytes = encoded.size() + 22, .frame = {encoded.begin(), encoded.end()}});
+  send_segment(
+      {.bytes = encoded.size() + 22, .frame = {encoded.begin(), encoded.end()}, .bulk = bulk});
 
   uint64_t left = wire::payload_bytes(frame);
   while (!blocks.empty() && network_.dice_.one_in(3)) {
     std::span part = blocks.first(network_.dice_.below(blocks.size()));
-    send_segment(
-        {.bytes = on_the_link(part.size() * kBlockBytes), .blocks = {part.begin(), part.end()}});
+    send_segment({.bytes = on_the_link(part.size() * kBlockBytes),
+                  .blocks = {part.begin(), part.end()},
+                  .bulk = bulk});
     blocks = blocks.subspan(part.size());
     left -= part.size() * kBlockBytes;
   }
   if (left == 0) return;
-  send_segment(
-      {.bytes = on_the_link(left), .blocks = {blocks.begin(), blocks.end()}, .ends_payload = true});
+  send_segment({.bytes = on_the_link(left),
+                .blocks = {blocks.begin(), blocks.end()},
+                .bulk = bulk,
+                .ends_payload = true});
 }
 
 void Socket::send_segment(Segment segment) { network_.carry(out_, std::move(segment)); }
@@ -132,7 +136,7 @@ void Network::apply(const Outage& outage, Pipe& pipe) {
 }
 
 void Network::carry(const std::shared_ptr<Pipe>& pipe, Segment segment) {
-  Instant sent = pipe->forward ? pace_.enqueue(segment.bytes, pipe->channel) : timeline_.now();
+  Instant sent = pipe->forward ? pace_.enqueue(segment.bytes, segment.bulk) : timeline_.now();
   segment.due = sent + plan_.delay;
   pipe->unread_bytes += segment.bytes;
   timeline_.at(segment.due, [this, pipe] { deliver(pipe); });

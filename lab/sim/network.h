@@ -20,6 +20,7 @@ struct Segment {
   uint64_t bytes = 0;
   std::vector<std::byte> frame;
   std::vector<Content> blocks;
+  bool bulk = false;
   bool ends_payload = false;
   bool closes = false;
   bool damaged = false;
@@ -61,8 +62,8 @@ class Socket {
   Instant last_heard() const { return heard_; }
 
   void send_handshake() { send_segment({.bytes = 100}); }
-  // `blocks` is the payload of a chunk.
-  void send(const wire::Frame& frame, std::span<const Content> blocks = {});
+  // `blocks` is the payload of a chunk, and `bulk` is true if no vCPU waits for it.
+  void send(const wire::Frame& frame, std::span<const Content> blocks = {}, bool bulk = false);
 
   // These give nothing if nothing has arrived, or if the connection is or turns out broken.
   std::optional<Segment> read();

@@ -14,7 +14,8 @@ Settings settings_for(const Plan& plan, const Guest& guest) {
 }  // namespace
 
 Outgoing::Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm& vmm)
-    : Driver(host, vmm.guest(), file, &vmm, link, settings_for(host.world().plan, vmm.guest())) {
+    : Driver(host, vmm.guest(), file, &vmm, link, settings_for(host.world().plan, vmm.guest())),
+      requested_(guest_.layout().chunk_limit().value) {
   for (auto [channel, count] : {std::pair(Channel::kUrgent, world_.plan.urgent_lanes),
                                 {Channel::kBulk, world_.plan.bulk_lanes}}) {
     for (unsigned index = 0; index < count; ++index) {
@@ -146,6 +147,7 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
       world_.timeline.trace("  refused: {}", taken.error().message);
       co_return false;
     }
+    if (const auto* request = std::get_if<wire::Request>(frame)) note_requested(request->page);
     lane.attempts = 0;
     set_missing(lane, false);
     co_await threads_->yield();
@@ -176,17 +178,28 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
   note_work();
   std::array<Content, kChunkBlocks> payload;
   size_t count = 0;
+  bool bulk = std::holds_alternative<wire::Keep>(frame);
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     const Content* from =
         chunk->final ? &vmm_->memory()[chunk->chunk.value * kChunkBlocks] : lane.copy.data();
     for (BlockMask left = chunk->data; left != 0; left &= left - 1) {
       payload[count++] = from[std::countr_zero(left)];
     }
-    world_.pace.handle_cargo(lane.id.channel(), bytes_of(chunk->blocks));
+    // Urgent data takes a bulk lane when no urgent one is fit.
+    bulk = lane.id.channel() == Channel::kBulk &&
+           (chunk->blocks & requested_[chunk->chunk.value]) == 0;
+    world_.pace.handle_cargo(!bulk, bytes_of(chunk->blocks));
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
-    world_.pace.handle_cargo(lane.id.channel(), state->bytes);
+    world_.pace.handle_cargo(true, state->bytes);
   }
-  socket.send(frame, std::span(payload).first(count));
+  socket.send(frame, std::span(payload).first(count), bulk);
+}
+
+void Outgoing::note_requested(PageIndex page) {
+  auto [chunks, mask] = guest_.layout().footprint(page);
+  if ((requested_[chunks.first.value] & mask) == mask) return;
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk)
+    requested_[chunk.value] |= mask;
 }
 
 void Outgoing::set_missing(Lane& lane, bool missing) {

@@ -32,9 +32,11 @@ class Outgoing : public Driver<Source> {
   Task<> examine(Lane& lane, Piece piece);
   void send(Lane& lane, Socket& socket, const wire::Frame& frame);
   Duration connect_patience(const Lane& lane) const;
+  void note_requested(PageIndex page);
   void set_missing(Lane& lane, bool missing);
 
   std::deque<Lane> lanes_;
+  std::vector<BlockMask> requested_;  // By chunk.
 };
 
 }  // namespace pageferry::sim

@@ -4,11 +4,12 @@ namespace pageferry::sim {
 namespace {
 
 constexpr Duration kFaultSlack = 5ms;
+constexpr double kPayloadShare = 0.995;  // Framing and the pacer's headroom take the rest.
 constexpr double kLeastBusyShare = 0.85;
 
 }  // namespace
 
-Instant Pace::enqueue(uint64_t bytes, Channel channel) {
+Instant Pace::enqueue(uint64_t bytes, bool bulk) {
   Instant now = timeline_.now();
   while (!queue_.empty() && queue_.front().ends <= now) queue_.pop_front();
   Instant starts = std::max(now, idle_at_);
@@ -19,18 +20,20 @@ Instant Pace::enqueue(uint64_t bytes, Channel channel) {
     steady_busy_ += length;
   }
   idle_at_ = starts + length;
-  queue_.push_back({starts, idle_at_, channel == Channel::kBulk ? bytes : 0});
+  queue_.push_back({starts, idle_at_, bulk ? bytes : 0});
   return idle_at_;
 }
 
 void Pace::set_rate(Rate rate) {
   rate_ = rate;
-  disturb(timeline_.now());
+  slowest_ = std::min(slowest_, rate);
+  // What is queued already leaves at the old rate.
+  disturb(std::max(timeline_.now(), idle_at_));
 }
 
-void Pace::handle_cargo(Channel channel, uint64_t covered_bytes) {
+void Pace::handle_cargo(bool urgent, uint64_t covered_bytes) {
   last_cargo_ = timeline_.now();
-  if (channel != Channel::kUrgent) return;
+  if (!urgent) return;
   urgent_bytes_ += covered_bytes;
   if (!steady_since(last_cargo_)) return;
   uint64_t ahead = bulk_queued();
@@ -43,7 +46,7 @@ void Pace::check_wait(Mark since, uint64_t page_bytes) const {
   if (!steady_since(since.time)) return;
   // The slack is for the target's link. A slower or longer one takes what it must on top.
   uint64_t bytes = std::max(page_bytes, urgent_bytes_ - since.urgent_bytes) + Plan::kBulkBound;
-  Duration allowed = rate_.time_for(bytes) + 2 * plan_.delay + kFaultSlack;
+  Duration allowed = (slowest_ * kPayloadShare).time_for(bytes) + 2 * plan_.delay + kFaultSlack;
   Duration waited = timeline_.now() - since.time;
   if (waited <= allowed) return;
   timeline_.require(false, "fault service", "a vCPU waited {} for a page of {}, and {} would do",
@@ -58,7 +61,10 @@ void Pace::check_busy_share() const {
                     100 * share, format_duration(steady));
 }
 
-void Pace::disturb(Instant until) { steady_from_ = std::max(steady_from_, until + kSettleTime); }
+void Pace::disturb(Instant until) {
+  Duration settling = plan_.rate.time_for(Rate::gbit(25).bytes_in(kSettleTime));
+  steady_from_ = std::max(steady_from_, until + std::max(kSettleTime, settling));
+}
 
 void Pace::count_missing_lanes(int change) {
   missing_lanes_ += change;

@@ -9,7 +9,7 @@ namespace pageferry::sim {
 
 // The link's one first-in-first-out queue toward the destinations, and the promises about time.
 // Those apply while the system is steady: threads are punctual, all lanes are up, and the last
-// mishap has been over for kSettleTime.
+// mishap has been over for kSettleTime, or on a link slower than the target's, for as many bytes.
 class Pace {
  public:
   static constexpr Duration kSettleTime = 50ms;
@@ -23,11 +23,11 @@ class Pace {
   Pace(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan), rate_(plan.rate) {}
 
   // Returns when the last byte will have left the queue.
-  Instant enqueue(uint64_t bytes, Channel channel);
+  Instant enqueue(uint64_t bytes, bool bulk);
   void set_rate(Rate rate);
 
   // Some of a VM's memory or state is about to be queued, as the sign of work being done.
-  void handle_cargo(Channel channel, uint64_t covered_bytes);
+  void handle_cargo(bool urgent, uint64_t covered_bytes);
   Instant last_cargo() const { return last_cargo_; }
 
   Mark mark() const { return {timeline_.now(), urgent_bytes_}; }
@@ -52,6 +52,7 @@ class Pace {
   Timeline& timeline_;
   const Plan& plan_;
   Rate rate_;
+  Rate slowest_ = rate_;  // How soon a link that has recovered is used in full is not promised.
   std::deque<Queued> queue_;
   Instant idle_at_;
 
