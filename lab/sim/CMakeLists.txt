@@ -9,3 +9,12 @@ target_link_libraries(sim PUBLIC pf_core CLI11::CLI11)
 
 add_executable(pageferry-sim)
 target_link_libraries(pageferry-sim PRIVATE sim)
+
+# Fresh seeds each time. A failure prints its seed.
+if(PAGEFERRY_SANITIZE)
+  add_test(NAME sim COMMAND pageferry-sim --seeds 300)
+else()
+  add_test(NAME sim COMMAND pageferry-sim --seeds 5000)
+  add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
+  include(planted_bugs.cmake)
+endif()

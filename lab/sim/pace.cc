@@ -46,7 +46,9 @@ void Pace::check_wait(Mark since, uint64_t page_bytes) const {
   if (!steady_since(since.time)) return;
   // The slack is for the target's link. A slower or longer one takes what it must on top.
   uint64_t bytes = std::max(page_bytes, urgent_bytes_ - since.urgent_bytes) + Plan::kBulkBound;
-  Duration allowed = (slowest_ * kPayloadShare).time_for(bytes) + 2 * plan_.delay + kFaultSlack;
+  // A rate that the pacer has to find out is not used in full.
+  double share = slowest_ < plan_.rate ? kLeastBusyShare : kPayloadShare;
+  Duration allowed = (slowest_ * share).time_for(bytes) + 2 * plan_.delay + kFaultSlack;
   Duration waited = timeline_.now() - since.time;
   if (waited <= allowed) return;
   timeline_.require(false, "fault service", "a vCPU waited {} for a page of {}, and {} would do",

@@ -1,0 +1,13 @@
+# cmake -DFILE=... -DRIGHT=... -DWRONG=... -DOUT=... -P plant.cmake
+# Writes a copy of FILE with RIGHT replaced by WRONG. If the code has moved on, so that RIGHT is not
+# there exactly once, the copy says so when it is run. That fails one test, and not the whole build.
+file(READ ${FILE} code)
+string(FIND "${code}" "${RIGHT}" first)
+string(FIND "${code}" "${RIGHT}" last REVERSE)
+if(first EQUAL -1 OR NOT first EQUAL last)
+  string(APPEND code "#include \"base/check.h\"\n"
+         "static int stale = (PF_CHECK(!\"this bug no longer applies: see planted_bugs.cmake\"), 0);\n")
+else()
+  string(REPLACE "${RIGHT}" "${WRONG}" code "${code}")
+endif()
+file(WRITE ${OUT} "${code}")

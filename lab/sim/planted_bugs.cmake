@@ -1,0 +1,55 @@
+# plant(NAME PROMISE FILE RIGHT WRONG) builds a simulator whose copy of src/core/FILE has a bug, and
+# a test that passes only if that simulator finds PROMISE broken. The texts hold no semicolon.
+function(plant name promise file right wrong)
+  set(original ${PROJECT_SOURCE_DIR}/src/core/${file})
+  set(script ${CMAKE_CURRENT_LIST_DIR}/plant.cmake)
+  set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  add_custom_command(OUTPUT ${copy} DEPENDS ${original} ${script} VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DFILE=${original} -DRIGHT=${right} -DWRONG=${wrong} -DOUT=${copy}
+            -P ${script})
+  # The copy defines all that the original does, so the linker leaves that one in the library.
+  add_executable(sim_${name} ${copy})
+  target_compile_options(sim_${name} PRIVATE -w)
+  target_link_libraries(sim_${name} PRIVATE sim)
+  set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  add_test(NAME sim_catches_${name} COMMAND sim_${name} --seed 1 --seeds 100000 --failures 3)
+  set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "breaks \"(${promise})\"")
+endfunction()
+
+plant(double_placement "placed once" receiver.cc
+      "ledger_.is_sealed(page) || " "")
+plant(write_to_a_placed_page "no write after sealing" receiver.cc
+      "? ledger_.settled()[frame.chunk] :" "? 0 :")
+plant(late_precopy_frame "right memory|no write after sealing" receiver.cc
+      "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
+      "frame.final ? ledger_.settled()[frame.chunk] : 0")
+plant(precopy_frame_given_up_early "right memory" sender.cc
+      "if (stock_.frozen()) release_lane" "release_lane")
+plant(dead_agent_heard "right memory" destination.cc
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false")
+plant(dropped_request "fault service" faults.cc
+      "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
+plant(lost_wakeup "fault service" destination.cc
+      "if (!links_.up().empty()) wakeups_" "if (false) wakeups_")
+plant(skipped_last_scan "right memory" stock.cc
+      "if (!any_clean_) scanned_ = kept_ =" "scanned_ =")
+plant(forgotten_scan "right memory" stock.cc
+      "std::ranges::for_each(found, doubt)" "")
+plant(stale_fingerprint "right memory" stock.cc
+      "if (!frozen_) fingerprinted" "if (false) fingerprinted")
+plant(resume_after_handover "one runner" source.cc
+      "(stage() == kHandedOver && !stays_at_source(peer_stage_)) ||" "")
+plant(cancel_after_handover "cancel holds" source.cc
+      "if (stage() == kHandedOver) {" "if (false) {")
+plant(run_before_handover "one runner" destination.cc
+      "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
+plant(state_sent_once "it completes" source.cc
+      "state_bytes_ && std::max(status.stage, peer_stage_) < kPaused" "false")
+plant(frames_lost_with_their_lane "it ends" stock.cc
+      "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
+plant(spinning_lane "no spinning" sender.cc
+      "more ? now : next_rescue(now)" "now")
+plant(unpaced_bulk "bulk ahead" link_scheduler.cc
+      "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
+plant(idle_link "busy link" pacer.cc
+      "nominal * kHeadroom" "nominal * 0.8")
