@@ -22,7 +22,7 @@ constexpr int64_t kPrecopyCost = 4;
 }  // namespace
 
 LinkScheduler::LinkScheduler(Rate nominal, uint64_t bulk_bound)
-    : bulk_bound_(bulk_bound), pacer_(nominal, bulk_bound / 2) {
+    : bulk_bound_(bulk_bound), pacer_(nominal, bulk_bound / 8) {
   waiters_.reserve(kMaxMigrations * LaneId::kCount);
 }
 
@@ -81,7 +81,10 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 Duration LinkScheduler::lead(const Waiter& waiter) const {
   if (waiter.channel == Channel::kUrgent) return kUrgentLead;
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
-  return std::min(kBulkLead, rate().time_for(room));
+  // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is
+  // slower than it should be, errors in the estimate of its rate need most of it.
+  Duration lead = std::min(kBulkLead, rate().time_for(room - room / 16));
+  return from_seconds(to_seconds(lead) * pacer_.share() * pacer_.share());
 }
 
 }  // namespace pageferry

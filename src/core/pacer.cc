@@ -2,13 +2,20 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
+
 namespace pageferry {
 namespace {
 
 // A little under the link's rate, so that a queue that did build up drains again.
 constexpr double kHeadroom = 0.998;
 constexpr double kSlowDown = 0.97;
-constexpr double kSpeedUp = 1.003;
+constexpr double kUndershoot = 0.92;
+// For each chunk. Probing is gentle enough to be noticed before a queue builds up. If it has met no
+// limit for this long, the link has recovered.
+constexpr double kProbe = 0.0007;
+constexpr double kSpeedUp = 0.003;
+constexpr double kProbingChunks = 250;
 // A stall makes every frame in flight late at once, and says little about the link's rate. So
 // frames bring the rate no lower than this share of the one that they were sent at.
 constexpr double kDeepestCut = 0.75;
@@ -43,9 +50,14 @@ void Pacer::handle_report(const Slot& slot, Instant started) {
   reports_[report_count_++ % kReports] = {slot.position, started, started - slot.starts};
   Duration lateness = std::ranges::min(reports_, {}, &Report::lateness).lateness;
   if (lateness <= tolerance()) {
-    rate_ = rate_ * kSpeedUp;
-  } else if (rate_ > slot.rate * kDeepestCut) {
-    rate_ = rate_ * kSlowDown;
+    // A small frame says little about how much the link can carry.
+    double chunks = std::min(1.0, 1.0 * slot.rate.bytes_in(slot.ends - slot.starts) / kChunkBytes);
+    punctual_chunks_ += chunks;
+    rate_ = rate_ * (1 + chunks * (punctual_chunks_ < kProbingChunks ? kProbe : kSpeedUp));
+  } else {
+    punctual_chunks_ = 0;
+    Rate least = std::max(slot.rate * kDeepestCut, reported_rate() * kUndershoot);
+    if (rate_ > least) rate_ = rate_ * kSlowDown;
   }
   rate_ = std::clamp(rate_, std::min(kSlowest, nominal_), nominal_);
 }
@@ -55,6 +67,14 @@ void Pacer::reset() {
   counted_idle_at_ = {};
   reports_ = {};
   report_count_ = 0;
+}
+
+// The link has just carried this much, so there is no need to go far below it.
+Rate Pacer::reported_rate() const {
+  auto [first, last] = std::ranges::minmax(reports_, {}, &Report::position);
+  if (last.started <= first.started) return nominal_;
+  return {static_cast<double>(last.position - first.position) /
+          to_seconds(last.started - first.started)};
 }
 
 Duration Pacer::tolerance() const {

@@ -26,6 +26,8 @@ class Pacer {
   Pacer(Rate nominal, uint64_t tolerance_bytes);
 
   Rate rate() const { return rate_; }
+  // How much of the nominal rate that is.
+  double share() const { return rate_.bytes_per_second / nominal_.bytes_per_second; }
   // When all that was sent will have left the queue.
   Instant idle_at() const;
 
@@ -45,6 +47,7 @@ class Pacer {
     Duration lateness{};
   };
 
+  Rate reported_rate() const;
   Duration tolerance() const;
 
   const Rate nominal_;
@@ -54,6 +57,7 @@ class Pacer {
   Instant counted_idle_at_;
   std::array<Report, kReports> reports_;
   size_t report_count_ = 0;
+  double punctual_chunks_ = 0;  // Since the last sign of a queue.
 };
 
 // Turns times on a peer's clock into ours, less the time that the bare path takes. The quickest
