@@ -161,7 +161,9 @@ void Incoming::discard() {
   bool at_once = may_dismiss_vmm();
   if (at_once) vm_->end(PAGEFERRY_DISCARDED);
   vm_->memory().discard();
-  if (!at_once && await(Chore::kNone, may_dismiss_vmm)) vm_->end(PAGEFERRY_DISCARDED);
+  if (at_once || !await(Chore::kNone, may_dismiss_vmm)) return;
+  remember(true);
+  vm_->end(PAGEFERRY_DISCARDED);
 }
 
 void Incoming::start_serving_faults() {

@@ -98,14 +98,13 @@ class Driver : public Migration {
     v1::Migration status = write_status(ended);
     // A restarted agent knows less of an ending than the one that saw it.
     std::optional<v1::Migration> known = host_.history->find(status.id());
-    if (known && known->berth() == status.berth() && known->phase() == v1::PHASE_ENDED &&
-        known->outcome() == status.outcome()) {
-      return;
-    }
+    bool is_known = known && known->berth() == status.berth() &&
+                    known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
+    if (is_known && known->waiting_for() == status.waiting_for()) return;
     if (Result<> saved = host_.history->save(status); !saved) {
       log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
     }
-    if (ended) log_status("migration ended", status);
+    if (ended && !is_known) log_status("migration ended", status);
   }
 
   Host& host_;
