@@ -58,13 +58,6 @@ std::vector<Migration*> Host::migrations_of(const Guest& guest) const {
 
 bool Host::is_whole() const { return takes_orders() && agent_->unattached == 0; }
 
-std::optional<Stage> Host::ending_of(const Guest& guest) const {
-  if (!agent_) return {};
-  auto past = agent_->history.find(id_of(guest));
-  if (past == agent_->history.end() || !has_ended(past->second.stage)) return {};
-  return past->second.stage;
-}
-
 std::unique_ptr<Socket> Host::connect(size_t host, Channel channel) {
   Network::Ends ends = world_.network.connect(host, channel);
   Host& peer = hosts_[host];
@@ -73,8 +66,8 @@ std::unique_ptr<Socket> Host::connect(size_t host, Channel channel) {
   return std::move(ends.source);
 }
 
-void Host::remember(const Record& record) {
-  agent_->history[record.id] = record;
+void Host::remember(const Summary& summary) {
+  agent_->history[summary.record.id] = summary;
   if (!disk_full_) disk_.push_back(agent_->history);
 }
 
@@ -156,9 +149,12 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
     id_is_taken = true;
   }
   if (auto past = agent_->history.find(hello.id); past != agent_->history.end()) {
-    const Record& record = past->second;
+    const Record& record = past->second.record;
     if (is_meant(record.berth) && has_ended(record.stage)) {
-      return wire::Status{record.stage, record.berth, record.reason};
+      return wire::Status{.stage = record.stage,
+                          .berth = record.berth,
+                          .reason = record.reason,
+                          .awaits_echo = !past->second.waiting_for.empty()};
     }
     id_is_taken = true;
   }

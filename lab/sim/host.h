@@ -31,12 +31,10 @@ class Host {
   bool is_whole() const;
   bool takes_orders() const { return agent_ && world_.timeline.now() >= process_.stopped_until; }
   bool destroyed() const { return destroyed_; }
-  // How the VM's migration ended here, if the history knows.
-  std::optional<Stage> ending_of(const Guest& guest) const;
 
   // For its migrations.
   std::unique_ptr<Socket> connect(size_t host, Channel channel);
-  void remember(const Record& record);
+  void remember(const Summary& summary);
   void remove_later(Migration& migration);
 
   // Mishaps. A restarted agent's VMMs attach within `attach_time`.
@@ -47,7 +45,7 @@ class Host {
   void destroy();
 
  private:
-  using History = std::map<MigrationId, Record>;
+  using History = std::map<MigrationId, Summary>;
 
   struct Agent {
     explicit Agent(Host& host);

@@ -52,9 +52,18 @@ Task<> Incoming::wind_up() {
   co_await threads_->yield();
   remember();
   co_await threads_->yield();
-  if (vmm_ != nullptr) vmm_->end(arrived ? PAGEFERRY_ARRIVED : PAGEFERRY_DISCARDED);
+  if (arrived) vmm_->end(PAGEFERRY_ARRIVED);
   co_await threads_->yield();
   core()->handle_wound_up();
+  if (arrived || vmm_ == nullptr) co_return;
+
+  co_await threads_->yield();
+  std::function<bool()> may_dismiss_vmm = [this] { return !core()->awaits_echo(); };
+  bool dismiss = co_await await(Chore::kNone, may_dismiss_vmm);
+  if (!dismiss) co_return;
+  remember();
+  co_await threads_->yield();
+  vmm_->end(PAGEFERRY_DISCARDED);
 }
 
 Task<> Incoming::serve_faults() {

@@ -90,7 +90,7 @@ void Migration::trace(LaneId lane, std::string_view verb, const wire::Frame& fra
                         lane.value, verb, describe(frame));
 }
 
-void Migration::remember() { host_.remember(record()); }
+void Migration::remember() { host_.remember(summary()); }
 
 void Migration::leave() { host_.remove_later(*this); }
 

@@ -78,6 +78,9 @@ bool Run::has_settled(size_t vm) {
     if (!host.is_whole() && !host.destroyed()) return false;
     for (Migration* migration : host.migrations_of(guests_[vm])) {
       if (!has_ended(migration->record().stage) || !migration->summary().wound_up) return false;
+      // A cancelled destination keeps its VMM until the source has heard, if that can still hear.
+      Vmm* vmm = migration->vmm();
+      if (vmm != nullptr && vmm->alive() && !vmm->ending() && !has_lost_a_ledger(vm)) return false;
     }
   }
   return fates_[vm].started;
@@ -88,10 +91,10 @@ bool Run::has_lost_a_ledger(size_t vm) const {
   const Fate& fate = fates_[vm];
   // A VMM also exits by itself, when the ending is on disk or the VM was given up.
   bool source_gone = fate.vmm_killed[kAtSource] || fate.furthest[kAtSource] == kLost;
+  bool destination_gone = fate.vmm_killed[kAtDestination] ||
+                          (fate.disk_harmed && fate.furthest[kAtDestination] >= kFailed);
   return (source_gone && (fate.agent_killed[kAtSource] || fate.destination_destroyed)) ||
-         ((fate.vmm_killed[kAtDestination] || fate.disk_harmed) &&
-          fate.agent_killed[kAtDestination]) ||
-         fate.may_be_lost;
+         (destination_gone && fate.agent_killed[kAtDestination]) || fate.may_be_lost;
 }
 
 void Run::call_operator(size_t vm) {
@@ -116,8 +119,9 @@ void Run::judge(size_t vm, Tally& tally) {
       fate.may_be_lost || has_lost_a_ledger(vm) || fate.source->has_failed_to_resume();
   for (Vmm* vmm : host_of(vm, Role::kDestination).vmms_of(guest)) {
     may_be_lost |= vmm->has_failed_to_resume();
-    timeline.require(vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending(),
-                     "memory is freed", "the destination of VM {} still holds a copy", vm);
+    timeline.require(
+        vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending() || has_lost_a_ledger(vm),
+        "memory is freed", "the destination of VM {} still holds a copy", vm);
   }
   // Short outages must not even end the migration. Long ones may, before the handover.
   bool may_stay = fate.may_stay || outages_ > world_.plan.settings.pause_timeout / 4;
