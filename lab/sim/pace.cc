@@ -20,7 +20,7 @@ Instant Pace::enqueue(uint64_t bytes, bool bulk) {
     steady_busy_ += length;
   }
   idle_at_ = starts + length;
-  queue_.push_back({starts, idle_at_, bulk ? bytes : 0});
+  queue_.push_back({starts, idle_at_, bytes, bulk});
   return idle_at_;
 }
 
@@ -36,7 +36,7 @@ void Pace::handle_cargo(bool urgent, uint64_t covered_bytes) {
   if (!urgent) return;
   urgent_bytes_ += covered_bytes;
   if (!steady_since(last_cargo_)) return;
-  uint64_t ahead = bulk_queued();
+  uint64_t ahead = queued(true);
   timeline_.require(ahead <= Plan::kBulkBound, "bulk ahead",
                     "urgent data joined the queue behind {} KiB of bulk, at {:.1f} Gbit/s",
                     ahead / kKiB, rate_.as_gbit());
@@ -77,16 +77,14 @@ bool Pace::steady_since(Instant time) const {
   return plan_.punctual && missing_lanes_ == 0 && time >= steady_from_;
 }
 
-uint64_t Pace::bulk_queued() const {
-  uint64_t bytes = 0;
+uint64_t Pace::queued(bool bulk) const {
+  uint64_t total = 0;
   Instant now = timeline_.now();
-  for (const Queued& queued : queue_) {
-    if (queued.ends <= now) continue;
-    bytes += queued.starts >= now
-                 ? queued.bulk_bytes
-                 : queued.bulk_bytes * (queued.ends - now) / (queued.ends - queued.starts);
+  for (const auto& [starts, ends, bytes, is_bulk] : queue_) {
+    if (ends <= now || is_bulk != bulk) continue;
+    total += starts >= now ? bytes : bytes * (ends - now) / (ends - starts);
   }
-  return bytes;
+  return total;
 }
 
 }  // namespace pageferry::sim

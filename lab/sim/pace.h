@@ -17,7 +17,7 @@ class Pace {
   // A moment at which a vCPU began to wait.
   struct Mark {
     Instant time;
-    uint64_t urgent_bytes = 0;
+    uint64_t urgent_bytes = 0;  // That had left the queue by then.
   };
 
   Pace(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan), rate_(plan.rate) {}
@@ -30,7 +30,9 @@ class Pace {
   void handle_cargo(bool urgent, uint64_t covered_bytes);
   Instant last_cargo() const { return last_cargo_; }
 
-  Mark mark() const { return {timeline_.now(), urgent_bytes_}; }
+  Mark mark() const {
+    return {timeline_.now(), urgent_bytes_ - std::min(urgent_bytes_, queued(false))};
+  }
   // A wait is excused for as long as the link needs for the pages that were urgent meanwhile.
   void check_wait(Mark since, uint64_t page_bytes) const;
   void check_busy_share() const;
@@ -43,11 +45,12 @@ class Pace {
   struct Queued {
     Instant starts;
     Instant ends;
-    uint64_t bulk_bytes;
+    uint64_t bytes;
+    bool bulk;
   };
 
   bool steady_since(Instant time) const;
-  uint64_t bulk_queued() const;
+  uint64_t queued(bool bulk) const;
 
   Timeline& timeline_;
   const Plan& plan_;

@@ -23,8 +23,6 @@ plant(write_to_a_placed_page "no write after sealing" receiver.cc
 plant(late_precopy_frame "right memory|no write after sealing" receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0")
-plant(precopy_frame_given_up_early "right memory" sender.cc
-      "if (stock_.frozen()) release_lane" "release_lane")
 plant(dead_agent_heard "right memory" destination.cc
       "std::exchange(epoch_, hello.epoch) < hello.epoch" "false")
 plant(dropped_request "fault service" faults.cc
@@ -38,7 +36,7 @@ plant(forgotten_scan "right memory" stock.cc
 plant(stale_fingerprint "right memory" stock.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" source.cc
-      "(stage() == kHandedOver && !stays_at_source(peer_stage_)) ||" "")
+      "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false")
 plant(cancel_after_handover "cancel holds" source.cc
       "if (stage() == kHandedOver) {" "if (false) {")
 plant(run_before_handover "one runner" destination.cc

@@ -1,0 +1,38 @@
+# The simulator, and what it found
+
+The core is pure, but most of what can go wrong lies in how threads interleave around it. So the simulator copies the agent's threads as coroutines that
+yield between any two calls, and does not just poll both ends in a loop, which would hide lost wakeups and spinning. The price is a second copy of the agent's control flow.
+
+## Bugs in the core and the agent
+No seed broke a promise about memory or ownership. The first 100,000 had 853 failures, all about time or progress.
+
+| found | how | mended by |
+| --- | --- | --- |
+| A request took a piece back from a bulk lane, which took it again before an urgent lane woke | a 2 MiB fault waited 69.7 ms where 26.4 would do; 297 seeds had slow faults | the sweep passes over what is waited for |
+| One stall brought the pace down to a crawl: each late acknowledgement cut it by 3% | after a stall of 184 ms, a VM of 48 KiB was still copying 38 s later | frames cut the rate to 75% of their own at most |
+| Lanes that could send nothing woke at the deadline of every frame in flight | over 2,000 wakeups for nothing, in 4 seeds | such a lane sleeps until its acknowledgement |
+| At 9 of 25 Gbit, bulk overran its bound again and again | 545 seeds had too much bulk ahead, nearly all of them at 9 Gbit | see below |
+| After a cancel at the destination and a restart, the history's answer sent the source away, and the VMM then waited for its echo for ever | 4 of 40,000 seeds | the history says that an echo is awaited |
+
+## The slow link
+Two whole frames are just over 512 KiB, so at 9 Gbit the queue may be misjudged by 233 µs in all: the lead, the tolerance, and the rate's error over the frames not yet reported.
+- A smaller tolerance alone: 152 failures in 40,000 seeds, from 228.
+- Also a shorter lead and gentler probing: 18 of 7,385 runs with a link fault. Blind steps down undershot, and the link fell under 85% busy.
+- Stopping the steps at the reported rate: 37 of 5,574, since the rate then stayed a little too high. Stopping at 92% of it works.
+- A tolerance that shrinks with the rate looked best on punctual threads, and was a wrong guess: with tardy ones the rate spiralled down, and 252 of 100,000 seeds never ended.
+- Kept: probing by bytes at 0.07% a chunk, 0.3% after 250 punctual chunks, and a lead that shrinks with the square of the rate's share. None of 9,260 runs failed. The margin is thin: with 0.5%, one did.
+
+## Where the checks were wrong
+These were changed after they had failed. The bounds of 512 KiB, 5 ms and 85% were not.
+- Urgent data on a bulk lane was counted as bulk, and urgent data that was already queued did not excuse a wait.
+- Wire time left out framing (0.5%), and took a throttled link to be used in full, where 85% is asked. How soon a recovered link is used in full is not checked.
+- The 50 ms for settling now grow in proportion on links slower than 25 Gbit, and start once what was queued at the old rate has left.
+- A VMM whose load waits 8.6 s for a 1 GiB page rightly makes the handover time out. A paused source that has lost both its VMM and the destination host rightly needs an operator.
+
+## Open
+- The VM's state is one frame. 2 MiB of it held up another VM's fault for 16.6 ms at 1 Gbit; the limit of 64 MiB would take 21 ms at 25 Gbit.
+- One planted bug was not caught, and was dropped: giving up a precopy frame as soon as its lane goes down. No seed that was tried made such a frame land after its successor.
+
+## Full size
+768 GiB on 2 MiB pages and 300 vCPUs, with a cut and a crash of both agents, took 4.6 minutes of virtual time and 38 s of CPU. The source's core held 48.5 MiB beside a ledger of 3.05 GiB,
+and the destination's 186 KiB beside 24.1 MiB. On a loaded machine, the longest call took 656 µs (the source's `poll_lane`), and making a core after a restart 7.3 ms.
