@@ -28,11 +28,10 @@ class FaultTrace:
         log = rig.directory / "perf.log"
         self._perf = rig.adopt(Process(command, log, pass_fds=(commands, answers)))
         os.close(answers)
+        # perf gives up when one of these is closed.
+        self._pipes = [open(fd, "rb") for fd in (commands, ask, hear)]
         os.write(ask, b"enable\n")
-        is_recording = os.read(hear, 16)
-        for fd in (commands, ask, hear):
-            os.close(fd)
-        if not is_recording:
+        if not os.read(hear, 16):
             raise self._perf.failure("cannot record faults")
 
     def finish(self, since):
@@ -40,7 +39,7 @@ class FaultTrace:
         self._perf.signal(signal.SIGINT)
         self._perf.wait()
         script = ["perf", "script", "-i", self._file, "--ns", "-F", "tid,time,event,addr"]
-        lines = subprocess.run(script, check=True, capture_output=True, text=True).stdout
+        lines = subprocess.run(script, check=True, stdout=subprocess.PIPE, text=True).stdout
         return list(self._pair(map(_SAMPLE.match, lines.splitlines()), since))
 
     def _pair(self, samples, since):
