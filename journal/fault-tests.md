@@ -34,6 +34,7 @@ Each was replaced by one with the same assertions.
   The held frames are now dropped first.
 - The test of what survives a cut held the faulted page on every lane, and with it the chunks that it
   was waiting for. They now arrive before the VM resumes.
+- A migration may fail before its first lane is served. The intruder now asks again, as a source does.
 - A discarded guest may exit before it answers `release`.
 
 ## The scenarios

@@ -77,10 +77,16 @@ def test_only_the_source_of_a_migration_can_join_it(rig, a, b):
 def test_a_new_migration_cannot_write_into_the_vmm_of_another(rig, a, b):
     with Staged(rig, a, b) as staged:
         staged.reach("precopy")
-        lane = Lane.dial(b, rig.certificate("c"), wire.hello_for(staged.vm, id=7))
-        lane.expect(Status, stage=Stage.FAILED)
-        lane.send(*poison())
-        lane.drain()
+
+        def is_told_that_it_failed():
+            # A migration may end before its first lane is served. Like a source, we then ask again.
+            lane = Lane.dial(b, rig.certificate("c"), wire.hello_for(staged.vm, id=7))
+            lane.send(*poison())
+            stages = {frame.stage for frame in lane.drain()}
+            assert stages <= {Stage.PREPARING, Stage.FAILED}
+            return Stage.FAILED in stages
+
+        wait_until(is_told_that_it_failed, "the intruder's migration to fail")
         assert_undisturbed(staged)
 
 
