@@ -20,7 +20,8 @@ Two whole frames are just over 512 KiB, so at 9 Gbit the queue may be misjudged 
 - Also a shorter lead and gentler probing: 18 of 7,385 runs with a link fault. Blind steps down undershot, and the link fell under 85% busy.
 - Stopping the steps at the reported rate: 37 of 5,574, since the rate then stayed a little too high. Stopping at 92% of it works.
 - A tolerance that shrinks with the rate looked best on punctual threads, and was a wrong guess: with tardy ones the rate spiralled down, and 252 of 100,000 seeds never ended.
-- Kept: probing by bytes at 0.07% a chunk, 0.3% after 250 punctual chunks, and a lead that shrinks with the square of the rate's share. None of 9,260 runs failed. The margin is thin: with 0.5%, one did.
+- Probing by bytes was another: with mostly empty frames and tardy threads the rate sank and stayed down, and 1 of 100,000 handovers timed out.
+- Kept: probing by time on the link at 0.07% a chunk, 0.3% after 250 punctual chunks, and a lead that shrinks with the square of the rate's share. The margin is thin: with 0.5%, one of 9,260 runs failed.
 
 ## Where the checks were wrong
 These were changed after they had failed. The bounds of 512 KiB, 5 ms and 85% were not.

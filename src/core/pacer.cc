@@ -50,8 +50,8 @@ void Pacer::handle_report(const Slot& slot, Instant started) {
   reports_[report_count_++ % kReports] = {slot.position, started, started - slot.starts};
   Duration lateness = std::ranges::min(reports_, {}, &Report::lateness).lateness;
   if (lateness <= tolerance()) {
-    // A small frame says little about how much the link can carry.
-    double chunks = std::min(1.0, 1.0 * slot.rate.bytes_in(slot.ends - slot.starts) / kChunkBytes);
+    // A frame that holds the link only briefly says little about how much it can carry.
+    double chunks = std::min(1.0, 1.0 * nominal_.bytes_in(slot.ends - slot.starts) / kChunkBytes);
     punctual_chunks_ += chunks;
     rate_ = rate_ * (1 + chunks * (punctual_chunks_ < kProbingChunks ? kProbe : kSpeedUp));
   } else {
