@@ -151,7 +151,10 @@ def hosts_tell_the_truth(story):
         allowed = {"completed"}
     for side in SIDES:
         outcomes = story.outcomes(side)
-        if len(outcomes) > 1 or outcomes - allowed:
+        # A source that never heard of the end is abandoned once the destination has been destroyed.
+        abandoned = any("reply" in call for call in story.calls("abandon", side))
+        expected = {"lost"} if abandoned and not story.keepers else allowed
+        if len(outcomes) > 1 or outcomes - expected:
             yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))
         has_no_witness = story.vmm_gone_ns(side) < math.inf and bad_disk
