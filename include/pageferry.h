@@ -69,7 +69,12 @@ enum {
   /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads, through
    * a second mapping, or when a balloon punches holes. Every page is then compared after the pause,
    * rather than trusted. */
-  PAGEFERRY_UNTRACKED_WRITES = 1 << 1
+  PAGEFERRY_UNTRACKED_WRITES = 1 << 1,
+  /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
+   * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the
+   * VMM must not pin guest memory for long, nor change its mappings in any way. Afterwards it has
+   * to repeat any madvise(), mbind() or mlock(). See docs/lending.md. */
+  PAGEFERRY_ALLOW_LENDING = 1 << 2
 };
 
 typedef struct pageferry_options {

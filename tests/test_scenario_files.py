@@ -27,15 +27,11 @@ def load_with(tmp_path):
     return load_changed
 
 
-def test_all_our_scenarios_load_and_only_page_lending_is_refused():
+def test_all_our_scenarios_load():
     files = sorted(SCENARIOS.glob("*.json"))
     assert files
     for file in files:
-        if file.stem.startswith("lend-"):
-            with pytest.raises(ScenarioError, match=r"vms\[0\]\.lend_pages: .*not yet supported"):
-                load(file)
-        else:
-            assert load(file)["name"] == file.stem
+        assert load(file)["name"] == file.stem
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,12 @@ def _vm_lines(vm):
         f"  faults {_faults(vm['faults'])}; local {_faults(vm['local_faults'])}; "
         f"stall {vm['stall_s']:.2f} s"
     )
+    if lending := vm.get("lending"):
+        yield (
+            f"  with page lending: {lending['peak_bytes'] / 2**20:.0f} MiB at most, "
+            f"{lending['over_budget']} faults over budget, "
+            f"{lending['take_back_stall_s']:.2f} s of the stall in taking back"
+        )
 
 
 def report_lines(scenario, report):

@@ -22,6 +22,8 @@ class Move:
         self.cancel_accepted = False
         # The source agent's latest account of the migration.
         self.status = None
+        # The most that the destination's agents have said of lending.
+        self.lending = dict(peak_bytes=0, over_budget=0, take_back_stall_s=0.0)
         self._started, self._accepted = threading.Event(), threading.Event()
         self._seen_ended_ns = None
 
@@ -38,7 +40,7 @@ class Move:
         def migrate():
             # An event may have killed the agent, which then needs a moment to know its VMs again.
             try:
-                return self.source.migrate(self.vm.name, link, passes)
+                return self.source.migrate(self.vm.name, link, passes, self.vm.spec["lend_pages"])
             except ApiError as error:
                 if error.code not in (*_AGENT_IS_DOWN, "NOT_FOUND"):
                     self.poll()
@@ -74,6 +76,8 @@ class Move:
         with contextlib.suppress(ApiError):
             self.status = self.source.status(self.vm.name, timeout=0.2)
         status = self.status
+        if status:
+            self.lending = {k: max(v, getattr(status.lending, k)) for k, v in self.lending.items()}
         if status and status.outcome and not self._seen_ended_ns:
             self._seen_ended_ns = time.monotonic_ns()
         return status and (status.phase, status.passes, status.progress, status.remaining_bytes)

@@ -89,8 +89,9 @@ class Run:
                 last_state, last_change = state, time.monotonic()
             elif time.monotonic() - last_change > _STALL_S:
                 self._problems.append(f"nothing has moved for {_STALL_S} s")
-            memory = (host.extra_memory() for host in self._hosts.values())
-            self._peak_memory = max(self._peak_memory, *memory)
+            source, destination = (host.extra_memory() for host in self._hosts.values())
+            lent = sum(move.lending["peak_bytes"] for move in self._moves)
+            self._peak_memory = max(self._peak_memory, source, destination + lent)
             self._problems += map(str, self._timeline.errors + self._crashes())
 
     def _crashes(self):
@@ -137,6 +138,8 @@ class Run:
             "passes": move.status.passes if move.status else 0,
             "reconnects": move.status.reconnects if move.status else 0,
         }
+        if move.vm.spec["lend_pages"]:
+            report["lending"] = move.lending
         self._problems += (f"{move.vm.name} {fault}" for fault in _faults_of(move, report))
         return report
 

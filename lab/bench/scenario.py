@@ -46,7 +46,6 @@ _GROUP = table(
 def _check_vm(vm, at):
     memory = parse_size(vm["memory"])
     require(memory % parse_size(vm["page_size"]) == 0, at + "memory", "must be whole pages")
-    require(not vm["lend_pages"], at + "lend_pages", "page lending is not yet supported")
     for index, group in enumerate(vm["groups"]):
         fits = (group["range"][1] - group["range"][0]) * memory >= parse_size(group["record"])
         require(fits, f"{at}groups[{index}].range", "is smaller than one record")

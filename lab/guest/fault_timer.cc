@@ -21,14 +21,17 @@ long faults_of_this_thread() {
   [[maybe_unused]] std::byte value = *static_cast<const volatile std::byte*>(address);
 }
 
-// How long the load took, if it trapped.
-[[gnu::noinline]] std::optional<Duration> time_load(const std::byte* address) {
+std::optional<Duration> time_if_trapped(const auto& access) {
   long faults = faults_of_this_thread();
   Instant start = now();
-  load(address);
+  access();
   Instant end = now();
   if (faults_of_this_thread() == faults) return std::nullopt;
   return end - start;
+}
+
+[[gnu::noinline]] std::optional<Duration> time_load(const std::byte* address) {
+  return time_if_trapped([&] { load(address); });
 }
 
 }  // namespace
@@ -42,11 +45,30 @@ void FaultTimer::warm_up() {
   time_load(const_cast<std::byte*>(stack));
 }
 
-std::optional<Fault> FaultTimer::probe(uint64_t offset, uint64_t bytes) {
-  bool network = false;
-  for (uint64_t at = offset; at < offset + bytes && !network; at += kStrideBytes) {
-    network = !mapped(at) && !page_is_here_(memory_.for_reading(at));
+std::optional<Fault> FaultTimer::touch(uint64_t offset, uint64_t bytes,
+                                       const std::function<void()>& access) {
+  if (!lending_) {
+    std::optional<Fault> fault = touch(offset, bytes);
+    access();
+    return fault;
   }
+  bool network = is_missing(offset, bytes);
+  std::optional<Fault> fault = probe(offset, bytes);
+  if (std::optional<Duration> time = time_if_trapped(access)) {
+    fault = Fault{*time + (fault ? fault->time : 0s), network};
+  }
+  return fault;
+}
+
+bool FaultTimer::is_missing(uint64_t offset, uint64_t bytes) {
+  for (uint64_t at = offset; at < offset + bytes; at += kStrideBytes) {
+    if (!mapped(at) && !page_is_here_(memory_.for_reading(at))) return true;
+  }
+  return false;
+}
+
+std::optional<Fault> FaultTimer::probe(uint64_t offset, uint64_t bytes) {
+  bool network = is_missing(offset, bytes);
   if (network) ++waiting_;
   std::optional<Fault> fault;
   for (uint64_t at = offset; at < offset + bytes; at += kStrideBytes) {

@@ -32,6 +32,11 @@ class FaultTimer {
     return all_mapped_ ? std::nullopt : probe(offset, bytes);
   }
 
+  // While pages are lent, a range that has been read may trap again at any time, because its page
+  // is being taken back. Then all of `access()` is timed too, and counts if it trapped.
+  void expect_lending(bool lending) { lending_ = lending; }
+  std::optional<Fault> touch(uint64_t offset, uint64_t bytes, const std::function<void()>& access);
+
   // How many threads are in a load of a page that was not here.
   int waiting() const { return waiting_; }
 
@@ -39,12 +44,14 @@ class FaultTimer {
   static void warm_up();
 
  private:
+  bool is_missing(uint64_t offset, uint64_t bytes);
   std::optional<Fault> probe(uint64_t offset, uint64_t bytes);
   std::atomic<bool>& mapped(uint64_t offset) { return mapped_[memory_.page_at(offset)]; }
 
   const Memory& memory_;
   const PageIsHere page_is_here_;
   bool all_mapped_ = false;
+  std::atomic<bool> lending_ = false;
   std::vector<std::atomic<bool>> mapped_;  // Pages that were seen whole and mapped.
   std::atomic<int> waiting_ = 0;
 };

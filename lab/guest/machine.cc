@@ -95,6 +95,7 @@ std::vector<std::byte> Machine::save(size_t min_bytes) {
 
 Result<> Machine::load(std::span<const std::byte> state) {
   std::lock_guard lock(mutex_);
+  board_.fault_timer.expect_lending(board_.workload.lend_pages);
   PF_CHECK(stage_ == Stage::kEmpty || stage_ == Stage::kLoaded);
   SavedHeader header{};
   std::vector<uint64_t> pages_taken(patterns_.size());
@@ -142,6 +143,7 @@ void Machine::resume() {
 
 void Machine::end_migration() {
   std::lock_guard lock(mutex_);
+  board_.fault_timer.expect_lending(false);
   if (stage_ == Stage::kRunning) board_.timeline().enter(kAfter, board_.clock());
 }
 

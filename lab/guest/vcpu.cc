@@ -59,14 +59,16 @@ Instant Vcpu::work() {
 bool Vcpu::touch(Duration age) {
   std::optional<uint64_t> offset = pattern_.next(state_.walk, age);
   if (!offset) return false;
-  if (std::optional<Fault> fault = board_.fault_timer.touch(*offset, group_.record_bytes)) {
+  auto access = [&] {
+    bool writes = state_.walk.random.fraction() < group_.write_fraction;
+    bool good = writes ? board_.checker.rewrite(*offset, group_.record_bytes)
+                       : board_.checker.read(*offset, group_.record_bytes);
+    if (!good) ++board_.truth.ledger().bad_reads;
+  };
+  if (std::optional<Fault> fault = board_.fault_timer.touch(*offset, group_.record_bytes, access)) {
     std::lock_guard lock(faults_mutex_);
     faults_.push_back(*fault);
   }
-  bool writes = state_.walk.random.fraction() < group_.write_fraction;
-  bool good = writes ? board_.checker.rewrite(*offset, group_.record_bytes)
-                     : board_.checker.read(*offset, group_.record_bytes);
-  if (!good) ++board_.truth.ledger().bad_reads;
   return true;
 }
 

@@ -80,7 +80,9 @@ Result<> Vmm::attach() {
                             .callbacks = callbacks(),
                             .context = this};
   if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
-  if (options_.memory.untracked_writes) options.flags |= PAGEFERRY_UNTRACKED_WRITES;
+  // A second mapping would write past the pages that are lent.
+  options.flags |=
+      options_.memory.untracked_writes ? PAGEFERRY_UNTRACKED_WRITES : PAGEFERRY_ALLOW_LENDING;
   vm_ = pageferry_attach(&options);
   if (vm_ == nullptr) return fail("attaching {}: {}", options_.name, pageferry_last_error());
   return {};

@@ -41,6 +41,7 @@ struct Workload {
   uint64_t seed = 1;
   std::vector<RegionShape> regions;
   double zero_fraction = 0;
+  bool lend_pages = false;  // It only changes how traps are looked for.
   std::vector<Group> groups;
 
   uint64_t seed_for(Draw draw) const { return derive(seed, static_cast<uint64_t>(draw)); }

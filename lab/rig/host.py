@@ -120,7 +120,7 @@ class Host:
 
     # The agent's API. `vm` may also be a migration's id.
 
-    def migrate(self, vm, to, precopy_passes=None):
+    def migrate(self, vm, to, precopy_passes=None, lend_pages=False):
         """Starts moving a VM to a Host, a Link or an Endpoint."""
         to = to.endpoint
         return self.api.call(
@@ -130,6 +130,7 @@ class Host:
             bulk_port=to.bulk_port,
             destination_name=to.name,
             precopy_passes=precopy_passes,
+            lend_pages=lend_pages,
         )
 
     def status(self, vm, **options):

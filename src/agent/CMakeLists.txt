@@ -18,6 +18,7 @@ pageferry_library(agent
     incoming.cc
     launcher.cc
     ledger_file.cc
+    lender.cc
     log.cc
     outgoing.cc
     printable.cc

@@ -23,6 +23,7 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
       .role = Role::kSource,
       .id = draw_random<MigrationId>(),
       .peer = std::string_view(peer),
+      .lend_pages = request.lend_pages(),
       .address = std::string_view(address),
       .urgent_port = port,
       .bulk_port = static_cast<uint16_t>(bulk_port),

@@ -68,7 +68,8 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
   Record record{.role = Role::kDestination,
                 .id = hello.id,
                 .berth = {draw_random<uint64_t>() | 1},
-                .peer = peer};
+                .peer = peer,
+                .lend_pages = hello.lend_pages};
   auto file = PF_TRY(LedgerFile::create(hello.shapes, record));
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);

@@ -34,6 +34,10 @@ void read_keys(ConfigReader& in, Config& config) {
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);
 
+  in.number("lending.budget_percent", config.lending.budget_percent, 0, 100);
+  in.size("lending.least_budget", config.lending.least_budget, 0, 1024 * kGiB);
+  in.number("lending.mappings", config.lending.mappings, 1, 1 << 20);
+
   in.words("launcher.command", config.launcher.command);
   in.time("launcher.timeout", config.launcher.timeout, 10ms, 1h);
 

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "core/settings.h"
 
 namespace pageferry {
 
@@ -59,6 +60,8 @@ struct Config {
     // Before the handover, it also fails when the VM has been paused for this long.
     Duration pause_timeout = 5s;
   } migration;
+
+  Settings::Lending lending;
 
   struct Launcher {
     // Starts the VMM for a VM that none is waiting for. Empty: there is no launcher.

@@ -24,7 +24,7 @@ struct Host {
 
   Settings settings() const {
     return {config.link.silence, config.migration.max_blackout, config.migration.peer_timeout,
-            config.migration.pause_timeout};
+            config.migration.pause_timeout, config.lending};
   }
   const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }
 

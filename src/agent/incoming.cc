@@ -12,11 +12,17 @@ constexpr unsigned kAllocatingThreads = 4;
 
 Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
-      lane_context_{host, core_, file_->layout(), vm_} {}
+      lane_context_{host, core_, file_->layout(), vm_} {
+  if (file_->ledger().record().lend_pages != 0)
+    lane_context_.lender.emplace(core_, file_->layout(), vm_);
+}
 
 void Incoming::run() {
   Stage stage = core_.lock()->stage();
-  if (stage != Stage::kPreparing && !has_ended(stage)) start_serving_faults();
+  if (stage != Stage::kPreparing && !has_ended(stage)) {
+    if (lane_context_.lender) start_lending([](const Result<>&) {});
+    start_serving_faults();
+  }
   do_chores();
   fault_bell_.ring();
   // No lane is started once the core is stopped.
@@ -53,6 +59,9 @@ void Incoming::prepare() {
   if (result && *result) {
     uint64_t seals = file_->ledger().seals_offset();
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), seals, done); });
+  }
+  if (result && *result && lane_context_.lender) {
+    result = ask_vmm(Chore::kPrepare, [&](auto done) { start_lending(done); });
   }
   if (result && *result) {
     remember(false);
@@ -160,10 +169,23 @@ void Incoming::discard() {
   auto may_dismiss_vmm = [&] { return !core_.lock()->awaits_echo(); };
   bool at_once = may_dismiss_vmm();
   if (at_once) vm_->end(PAGEFERRY_DISCARDED);
-  vm_->memory().discard();
+  // Pages that were taken back no longer trap, so a VM that may have run would read zeros.
+  if (!lane_context_.lender || record().paused == kNever) vm_->memory().discard();
   if (at_once || !await(Chore::kNone, may_dismiss_vmm)) return;
   remember(true);
   vm_->end(PAGEFERRY_DISCARDED);
+}
+
+void Incoming::start_lending(const VmmSession::Done& done) {
+  Result<Fd> channel = vm_->lend(host_.realtime(), done);
+  if (!channel) {
+    log::warn("cannot lend pages", {{"vm", vm_name_}, {"error", channel.error().message}});
+    return done(std::unexpected(channel.error()));
+  }
+  threads_.spawn([this, channel = *std::move(channel)] {
+    make_punctual("recalls", host_.realtime());
+    lane_context_.lender->serve_recalls(channel, fault_bell_);
+  });
 }
 
 void Incoming::start_serving_faults() {
@@ -186,9 +208,11 @@ void Incoming::serve_faults() {
     if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
     for (Fault fault : std::span(faults).first(count.value_or(0))) {
       PageIndex page = file_->layout().page_at(fault.region, fault.offset);
-      bool sealed = core_.lock()->handle_fault(page, now());
+      uint64_t offset = fault.offset % file_->layout().shapes()[fault.region].page_bytes;
+      bool sealed = core_.lock()->handle_fault(page, now(), offset);
       if (sealed) lane_context_.place({page, page + 1});
     }
+    if (lane_context_.lender) lane_context_.lender->lend();
   }
 }
 

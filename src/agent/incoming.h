@@ -30,6 +30,7 @@ class Incoming : public Driver<Destination> {
   void resume();
   void wind_up();
   void discard();
+  void start_lending(const VmmSession::Done& done);
   void start_serving_faults();
   void serve_faults();
 

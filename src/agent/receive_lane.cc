@@ -166,6 +166,7 @@ Result<> ReceiveLane::finish() {
   }
   PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
   for (PageRange pages : sealed_) context_.place(pages);
+  if (context_.lender) context_.lender->lend();
   return {};
 }
 

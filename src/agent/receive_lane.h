@@ -6,6 +6,7 @@
 
 #include "agent/connection.h"
 #include "agent/host.h"
+#include "agent/lender.h"
 #include "agent/shared_core.h"
 #include "core/destination.h"
 
@@ -29,6 +30,7 @@ class ReceiveLane {
     // Set before the core lets a lane write or place anything.
     const Vm& vm;
     Synchronized<std::shared_ptr<const std::vector<std::byte>>> state;
+    std::optional<Lender> lender;  // Only if the migration lends pages.
 
     // Maps sealed pages into the VM, and wakes the vCPUs that wait for them.
     void place(PageRange pages) const;

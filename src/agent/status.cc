@@ -33,6 +33,13 @@ void write_times(const Summary& summary, Instant now, v1::Migration& status) {
   status.set_total_s(to_seconds(end - record.started));
 }
 
+void write_lending(const wire::LendingFigures& figures, v1::Lending& lending) {
+  lending.set_lent_bytes(figures.lent_bytes);
+  lending.set_peak_bytes(figures.peak_bytes);
+  lending.set_over_budget(figures.over_budget);
+  lending.set_take_back_stall_s(to_seconds(figures.take_back_stall));
+}
+
 }  // namespace
 
 std::string to_string(MigrationId id) { return fmt::format("{:016x}", id.value); }
@@ -76,6 +83,7 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   faults.set_max_ms(to_ms(summary.faults.max));
   status.set_reconnects(summary.reconnects);
   status.set_placed_twice(summary.placed_twice);
+  if (summary.lending) write_lending(*summary.lending, *status.mutable_lending());
   return printable(std::move(status));
 }
 

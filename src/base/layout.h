@@ -14,6 +14,7 @@ struct Footprint {
   ChunkRange chunks;
   BlockMask mask = 0;
 
+  bool operator==(const Footprint&) const = default;
   bool overlaps(ChunkIndex chunk, BlockMask blocks) const {
     return chunks.contains(chunk) && (mask & blocks) != 0;
   }

@@ -25,6 +25,7 @@ struct Options {
   uint16_t bulk_port = 0;
   std::string destination_name;
   std::optional<uint32_t> precopy_passes;
+  bool lend_pages = false;
   bool detach = false;
   bool watch = false;
   Duration patience = 60s;

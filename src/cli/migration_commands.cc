@@ -44,6 +44,7 @@ v1::MigrateRequest request_for(const Options& options) {
   request.set_bulk_port(options.bulk_port);
   request.set_destination_name(options.destination_name);
   if (options.precopy_passes) request.set_precopy_passes(*options.precopy_passes);
+  request.set_lend_pages(options.lend_pages);
   return request;
 }
 

@@ -74,6 +74,12 @@ std::string postcopy_of(const v1::Migration& m) {
   return m.outcome() == v1::OUTCOME_COMPLETED ? "not needed" : "";
 }
 
+std::string lending_of(const v1::Lending& lending) {
+  return fmt::format("{} at most, {} faults over budget, {} of stall in taking back",
+                     format_size(lending.peak_bytes()), lending.over_budget(),
+                     seconds(lending.take_back_stall_s()));
+}
+
 std::string transferred_of(const v1::Migration& m) {
   if (m.transferred_bytes() == 0) return "";
   std::string text = format_size(m.transferred_bytes());
@@ -128,6 +134,7 @@ std::string summary(const v1::Migration& m) {
   add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
   add("postcopy", postcopy_of(m));
   add("faults", faults_of(m));
+  add("lending", lending_of(m.lending()), m.has_lending());
   add("reconnects", std::to_string(m.reconnects()), m.reconnects() > 0);
   add("BUG", fmt::format("{} pages were placed twice: please report this", m.placed_twice()),
       m.placed_twice() > 0);

@@ -5,12 +5,14 @@ pageferry_library(core
     destination.cc
     faults.cc
     ledger.cc
+    lending.cc
     link_scheduler.cc
     links.cc
     pacer.cc
     receiver.cc
     sender.cc
     source.cc
+    spans.cc
     stock.cc
   LINKS pf_base pf_wire)
 

@@ -19,7 +19,7 @@ Demand::Demand(Stock& stock) : stock_(stock) { pages_.reserve(kMaxRequests); }
 void Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
   Duration leeway = link.time_for(footprint.bytes()) * kLeeway / waiters;
   for (Page& page : pages_) {
-    if (!page.footprint.overlaps(footprint.chunks.first, footprint.mask)) continue;
+    if (page.footprint != footprint) continue;
     page.due = std::min(page.due, page.asked + leeway);
     return;
   }

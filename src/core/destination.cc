@@ -8,6 +8,7 @@ using Error::Kind::kRefused;
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
     : ledger_(ledger), settings_(settings), links_(settings, now), receiver_(ledger) {
   if (stage() != kPreparing) mapped_.resize(ledger.layout().page_limit().value);
+  if (ledger.record().lend_pages != 0) lending_.emplace(ledger, settings.lending, faults_);
 }
 
 Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
@@ -17,6 +18,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   }
   links_.handle_up(hello.lane);
   faults_.handle_lane_up(hello.lane);
+  if (lending_) lending_->handle_lane_up(hello.lane);
   lanes_[hello.lane.value] = {};
   return {};
 }
@@ -40,12 +42,14 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
   if (links_.take_status_turn(lane, told, now)) {
     const Record& record = ledger_.record();
-    return wire::Status{told, record.berth, record.reason, {}, faults_.times(), awaits_echo()};
+    return wire::Status{told,          record.berth,     record.reason, {}, faults_.times(),
+                        awaits_echo(), lending_figures()};
   }
   if (wound_up_)
     return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane)) return *request;
+    if (auto frame = lending_ ? lending_->poll_lane(lane) : std::nullopt) return *frame;
   }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   return Wait{links_.next_heartbeat(lane)};
@@ -100,9 +104,12 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     sequence = chunk->sequence;
     receiver_.finish_chunk(lane, sealed);
+    if (lending_) lending_->handle_settled({chunk->chunk, chunk->chunk + 1}, sealed, now);
   } else if (const auto* keep = std::get_if<wire::Keep>(&frame)) {
     sequence = keep->sequence;
     PF_TRY(receiver_.keep(*keep, sealed));
+    if (lending_)
+      lending_->handle_settled({keep->first, keep->first + keep->masks.size()}, sealed, now);
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     sequence = state->sequence;
     if (reads_state(lane)) finish_state(now);
@@ -138,8 +145,13 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   return {};
 }
 
-bool Destination::handle_fault(PageIndex page, Instant now) {
+bool Destination::handle_fault(PageIndex page, Instant now, uint64_t offset) {
   if (has_ended(stage())) return false;
+  if (lending_ && lending_->covers(page)) {
+    bool asks = is_lending() && lending_->handle_fault(page, offset, now);
+    if (asks && !links_.up().empty()) wakeups_.lanes.add(*links_.up());
+    return false;
+  }
   // Only a VMM's scribbling can have sealed a page before its memory is ready.
   if (stage() != kPreparing && ledger_.is_sealed(page)) {
     ++placing_;
@@ -158,6 +170,11 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   }
   --placing_;
   wakeups_.chores |= has_ended(stage());
+  step(now);
+}
+
+void Destination::handle_taken_back(PageRange pages, Instant now) {
+  lending_->handle_taken_back(pages, now);
   step(now);
 }
 
@@ -220,7 +237,7 @@ Instant Destination::handle_time(Instant now) {
 
 void Destination::step(Instant now) {
   if (stage() == kHandedOver && resumed_ != kNever && receiver_.missing_bytes() == 0 &&
-      placing_ == 0) {
+      placing_ == 0 && (!lending_ || lending_->all_taken_back())) {
     advance(kCompleted, now);
   }
 }
@@ -268,16 +285,25 @@ Summary Destination::summary(Instant now) const {
           .waiting_for = waiting_for(now),
           .progress = progress,
           .faults = faults_.times(),
+          .lending = lending_figures(),
           .resumed = resumed_,
           .transferred_bytes = received_bytes_,
           .reconnects = links_.reconnects(),
           .placed_twice = placed_twice_};
 }
 
+std::optional<wire::LendingFigures> Destination::lending_figures() const {
+  return lending_ ? std::optional(lending_->figures()) : std::nullopt;
+}
+
 std::string Destination::waiting_for(Instant now) const {
   if (awaits_echo())
     return fmt::format("{} to hear of the cancel; the VMM stays till then", peer());
   if (has_ended(stage())) return {};
+  if (stage() == kHandedOver && receiver_.missing_bytes() == 0 && lending_ &&
+      !lending_->all_taken_back()) {
+    return "the VMM to take back lent pages, which it cannot while they are pinned for I/O";
+  }
   std::string missing = format_size(receiver_.missing_bytes());
   if (source_lost_) {
     return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/faults.h"
+#include "core/lending.h"
 #include "core/links.h"
 #include "core/receiver.h"
 #include "core/summary.h"
@@ -40,10 +41,21 @@ class Destination {
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
 
-  // Returns true if the page is sealed already. Then it only has to be placed.
-  bool handle_fault(PageIndex page, Instant now);
+  // Returns true if the page is sealed already. Then it only has to be placed. Where in the page a
+  // thread waits matters only to lending.
+  bool handle_fault(PageIndex page, Instant now, uint64_t offset = 0);
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
+
+  // A migration that lends pages has loans and recalls to see to after each fault and frame. See
+  // core/lending.h.
+  std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
+  void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
+  bool has_recall() const { return is_lending() && lending_->has_recall(); }
+  std::optional<Recall> poll_recall() {
+    return has_recall() ? lending_->poll_recall() : std::nullopt;
+  }
+  void handle_taken_back(PageRange pages, Instant now);
 
   // Chores.
   Chore next_chore() const;
@@ -83,6 +95,10 @@ class Destination {
   void advance(Stage stage, Instant now, std::string_view reason = {});
   void give_up(std::string_view reason, Instant now);
   std::string waiting_for(Instant now) const;
+  bool is_lending() const {
+    return lending_ && stage() != Stage::kPreparing && !has_ended(stage());
+  }
+  std::optional<wire::LendingFigures> lending_figures() const;
   std::string_view peer() const { return ledger_.record().peer.view(); }
 
   Ledger& ledger_;
@@ -91,6 +107,7 @@ class Destination {
   Links links_;
   Receiver receiver_;
   Faults faults_;
+  std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;
 

@@ -20,6 +20,8 @@ class Faults {
 
   void add(PageIndex page, Instant now);
   void handle_placed(PageRange pages, Instant now);
+  // For a fault that was served in another way.
+  void add_time(Duration time) { times_.add(time); }
 
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   std::optional<wire::Request> poll(LaneId lane);

@@ -6,7 +6,7 @@ namespace pageferry {
 namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
-constexpr uint64_t kMagic = 0x31'52'45'47'44'45'4c'50;  // "PLEDGER1"
+constexpr uint64_t kMagic = 0x32'52'45'47'44'45'4c'50;  // "PLEDGER2"
 constexpr uint64_t kHeaderBytes = 4 * kKiB;
 
 bool is_sound(const Record& record) {
@@ -14,6 +14,10 @@ bool is_sound(const Record& record) {
   return record.role <= Role::kDestination && record.stage <= Stage::kLost &&
          is_time(record.started) && is_time(record.paused) && is_time(record.handed_over) &&
          is_time(record.ended);
+}
+
+uint64_t seal_bytes(const Layout& layout) {
+  return divide_up(layout.page_limit().value, 64) * sizeof(uint64_t);
 }
 
 }  // namespace
@@ -30,7 +34,7 @@ uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
   static_assert(sizeof(Header) <= kHeaderBytes && std::is_trivially_copyable_v<Header>);
   uint64_t map_bytes = layout.chunk_limit().value * sizeof(BlockMask);
   if (role == Role::kDestination) {
-    return kHeaderBytes + map_bytes + divide_up(layout.page_limit().value, 64) * sizeof(uint64_t);
+    return kHeaderBytes + 2 * map_bytes + seal_bytes(layout);
   }
   return kHeaderBytes + 2 * map_bytes +
          layout.chunk_limit().value * kChunkBlocks * sizeof(Fingerprint);
@@ -97,6 +101,10 @@ bool Ledger::is_sealed(PageIndex page) const { return (seal_word(page) >> page.v
 void Ledger::seal(PageIndex page) {
   uint64_t& word = seal_word(page);
   std::atomic_ref(word).store(word | uint64_t{1} << page.value % 64, std::memory_order_release);
+}
+
+BlockMap Ledger::lent() const {
+  return BlockMap(words(seals_offset() + seal_bytes(*layout_), chunk_count()));
 }
 
 void Ledger::store() {

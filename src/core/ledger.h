@@ -33,6 +33,8 @@ struct Record {
   Instant handed_over = kNever;
   Instant ended = kNever;
   uint8_t source_has_ended = 0;  // As far as the destination has heard.
+  uint8_t lend_pages = 0;
+  uint64_t span_bytes = 0;  // Chosen by the first destination that lends.
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;
@@ -94,6 +96,8 @@ class Ledger {
   bool is_sealed(PageIndex page) const;
   void seal(PageIndex page);
   uint64_t seals_offset() const { return second_map_offset(); }
+  // Destination: the blocks that count against the budget for lending.
+  BlockMap lent() const;
 
  private:
   struct Header;

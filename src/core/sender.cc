@@ -109,6 +109,7 @@ std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
+  if (auto piece = read_ahead_.take(stock_, demand_)) return Flight{*piece, priority};
   // What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
   if (auto piece = stock_.take_next(demand_.wanted(stock_.sweep())))
     return Flight{*piece, priority};

@@ -8,6 +8,7 @@
 #include "core/ack_timer.h"
 #include "core/demand.h"
 #include "core/link_scheduler.h"
+#include "core/read_ahead.h"
 #include "core/stock.h"
 
 namespace pageferry {
@@ -44,6 +45,7 @@ class Sender {
   void stop();
 
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
+  void handle_hurry(const wire::Hurry& hurry) { read_ahead_.add(hurry); }
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
   void handle_examined(LaneId lane, Changes changes);
   SourceStep poll(LaneId lane, Instant now);
@@ -92,6 +94,7 @@ class Sender {
   LinkScheduler& link_;
   Wakeups& wakeups_;
   Demand demand_;
+  ReadAhead read_ahead_;
   PathClock clock_;
   AckTimer ack_timer_;
 

@@ -13,6 +13,16 @@ struct Settings {
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;
 
+  struct Lending {
+    uint64_t budget_percent = 2;
+    uint64_t least_budget = 256 * kMiB;
+    uint64_t mappings = 32768;  // Half of what the kernel allows a process by default.
+
+    uint64_t budget_for(uint64_t vm_bytes) const {
+      return std::max(least_budget, vm_bytes * budget_percent / 100);
+    }
+  } lending;
+
   Duration heartbeat() const { return silence / 5; }
   // A wait this long is reported. It comes before any timeout, whose reason has to name the wait.
   Duration notable_wait() const { return std::min({silence, peer_timeout, pause_timeout}); }

@@ -38,7 +38,8 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .lane = lane,
           .may_begin = record.berth == Berth{} && !has_ended(stage()),
           .vm = vm,
-          .shapes = {shapes.begin(), shapes.end()}};
+          .shapes = {shapes.begin(), shapes.end()},
+          .lend_pages = record.lend_pages != 0};
 }
 
 Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now) {
@@ -57,10 +58,25 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
   } else if (request != nullptr && carrying && stock_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);
+  } else if (ledger_.record().lend_pages != 0 && carrying && stock_.frozen()) {
+    PF_TRY(handle_lending(frame, now));
   } else {
     return fail("the destination sent a frame that is out of place");
   }
   step(now);
+  return {};
+}
+
+Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
+  const auto* borrow = std::get_if<wire::Borrow>(&frame);
+  const auto* hurry = std::get_if<wire::Hurry>(&frame);
+  if (borrow != nullptr && ledger_.layout().contains(borrow->chunk, borrow->blocks)) {
+    sender_.handle_request({{borrow->chunk, borrow->chunk + 1}, borrow->blocks}, 1, now);
+  } else if (hurry != nullptr && ledger_.layout().contains(hurry->chunks)) {
+    sender_.handle_hurry(*hurry);
+  } else {
+    return fail("the destination sent a frame that is out of place or out of range");
+  }
   return {};
 }
 
@@ -100,6 +116,7 @@ bool Source::is_possible(Stage peer_stage) const {
 
 void Source::follow_peer(const wire::Status& status, Instant now) {
   if (status.faults.count >= faults_.count) faults_ = status.faults;
+  if (status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
   if (has_ended(status.stage) && !status.awaits_echo && std::exchange(owes_farewell_, false)) {
     wakeups_.everyone();
   }
@@ -323,6 +340,7 @@ Summary Source::summary(Instant now) const {
           .waiting_for = waiting_for(now),
           .progress = progress(),
           .faults = faults_,
+          .lending = lending_,
           .resumed = peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
           .reconnects = links_.reconnects()};

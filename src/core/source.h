@@ -65,6 +65,7 @@ class Source {
     uint64_t sent_bytes;
   };
 
+  Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   bool is_possible(Stage peer_stage) const;
   void follow_peer(const wire::Status& status, Instant now);
@@ -98,6 +99,7 @@ class Source {
   Stage peer_stage_ = Stage::kPreparing;
   Instant peer_resumed_ = kNever;
   wire::FaultTimes faults_;
+  std::optional<wire::LendingFigures> lending_;
   std::string last_trouble_;
   unsigned refusals_ = 0;
 };

@@ -13,6 +13,7 @@ struct Summary {
   std::string waiting_for;
   wire::Progress progress;
   wire::FaultTimes faults;
+  std::optional<wire::LendingFigures> lending;
   Instant resumed = kNever;  // At the destination, as far as this side knows.
   uint64_t transferred_bytes = 0;
   uint32_t reconnects = 0;

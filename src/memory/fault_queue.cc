@@ -44,10 +44,7 @@ Result<size_t> FaultQueue::read(std::span<Fault> faults) const {
   size_t count = 0;
   for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
     if (message.event != UFFD_EVENT_PAGEFAULT) continue;
-    if (auto fault = layout_.locate(message.arg.pagefault.address)) {
-      fault->offset -= fault->offset % layout_.shapes()[fault->region].page_bytes;
-      faults[count++] = *fault;
-    }
+    if (auto fault = layout_.locate(message.arg.pagefault.address)) faults[count++] = *fault;
   }
   return count;
 }
@@ -78,6 +75,11 @@ Result<uint64_t> FaultQueue::place(Extent pages) const {
   // The kernel wakes only those who wait for the pages that it has just mapped.
   if (mapped < pages.bytes) userfaultfd_.wake(start, pages.bytes);
   return mapped;
+}
+
+void FaultQueue::lend(Extent blocks, const std::byte* from) const {
+  uint64_t region = layout_.address_of(layout_.whole(blocks.region));
+  userfaultfd_.fill(region + blocks.offset, from, blocks.bytes);
 }
 
 void FaultQueue::wake_all() const {

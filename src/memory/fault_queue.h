@@ -18,14 +18,18 @@ class FaultQueue {
   int fd() const { return userfaultfd_.fd(); }
 
   // Takes waiting faults off the queue, up to 64 at a time, and returns how many; it never blocks.
-  // Each waiting thread gives one fault, at the start of its page, and is not reported again until
-  // it is woken. Faults outside the regions are dropped.
+  // Each waiting thread gives one fault, at the start of the page that it lacks, and is not
+  // reported again until it is woken. Faults outside the regions are dropped.
   Result<size_t> read(std::span<Fault> faults) const;
 
   // Maps a run of whole, allocated pages into the VMM as they stand, and wakes those who wait for
   // them. Pages that are already mapped, or released, are left alone. Returns the bytes newly
   // mapped.
   Result<uint64_t> place(Extent pages) const;
+
+  // Where the VMM has backed a region with small pages, fills those that are absent with a copy of
+  // `from`, and wakes those who wait for them. It may fail, and then they go on waiting.
+  void lend(Extent blocks, const std::byte* from) const;
 
   // Makes every waiting thread fault again, which recovers the faults that a dead agent had read.
   void wake_all() const;

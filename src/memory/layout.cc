@@ -9,6 +9,13 @@ void VmmLayout::add(uint64_t address, RegionShape shape) {
   shapes_.push_back(shape);
 }
 
+bool VmmLayout::has_pages(Extent pages) const {
+  if (pages.region >= shapes_.size()) return false;
+  auto [bytes, page_bytes] = shapes_[pages.region];
+  return pages.offset < bytes && pages.bytes > 0 && pages.bytes <= bytes - pages.offset &&
+         pages.offset % page_bytes == 0 && pages.bytes % page_bytes == 0;
+}
+
 uint64_t VmmLayout::address_of(Extent pages) const {
   PF_CHECK(pages.region < shapes_.size());
   auto [bytes, page_bytes] = shapes_[pages.region];

@@ -26,6 +26,8 @@ class VmmLayout {
   std::span<const RegionShape> shapes() const { return shapes_; }
   Extent whole(size_t region) const { return {region, 0, shapes_[region].bytes}; }
 
+  // Whether `pages` is a run of one or more whole pages inside its region.
+  bool has_pages(Extent pages) const;
   // Where `pages` starts. It must be a run of whole pages inside its region.
   uint64_t address_of(Extent pages) const;
 

@@ -43,5 +43,20 @@ inline constexpr uint64_t kScanOnlyIfTracked = 1 << 1;
 inline constexpr uint64_t kPageIsTracked = 1 << 0;
 inline constexpr uint64_t kPageIsWritten = 1 << 1;
 inline constexpr uint64_t kPageIsPresent = 1 << 3;
+inline constexpr uint64_t kPageIsSwapped = 1 << 4;
+
+inline constexpr int kDontNeedEvenIfLocked = 24;  // MADV_DONTNEED_LOCKED
+
+// struct uffdio_move, of Linux 6.8
+struct MoveRequest {
+  uint64_t dst = 0;
+  uint64_t src = 0;
+  uint64_t len = 0;
+  uint64_t mode = 0;
+  int64_t move = 0;
+};
+
+inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 5, MoveRequest);
+inline constexpr uint64_t kMoveWithoutWaking = 1 << 0;
 
 }  // namespace pageferry::linux_abi

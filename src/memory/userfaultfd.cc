@@ -7,6 +7,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "base/limits.h"
 #include "memory/linux_abi.h"
 #include "os/descriptor.h"
 
@@ -97,6 +98,35 @@ Result<> Userfaultfd::unwatch(const VmmLayout& layout) const {
     }
   }
   return {};
+}
+
+Result<> Userfaultfd::watch_small_pages(uint64_t address, uint64_t bytes) const {
+  uffdio_register request{.range = {address, bytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(fd(), UFFDIO_REGISTER, &request) == 0) return {};
+  return fail_errno("registering small pages with the VMM's userfaultfd");
+}
+
+void Userfaultfd::fill(uint64_t address, const std::byte* from, uint64_t bytes) const {
+  for (uint64_t done = 0; done < bytes;) {
+    uffdio_copy request{address + done, reinterpret_cast<uintptr_t>(from + done), bytes - done};
+    ::ioctl(fd(), UFFDIO_COPY, &request);
+    // The kernel wakes only those who wait for the pages that it has just filled.
+    if (request.copy == -EEXIST) {
+      wake(address + done, kBlockBytes);
+    } else if (request.copy <= 0) {
+      return;
+    }
+    done += request.copy > 0 ? request.copy : kBlockBytes;
+  }
+}
+
+bool Userfaultfd::move(uint64_t from, uint64_t to, uint64_t bytes) const {
+  linux_abi::MoveRequest request{to, from, bytes, linux_abi::kMoveWithoutWaking};
+  return ::ioctl(fd(), linux_abi::kUffdioMove, &request) == 0;
+}
+
+bool Userfaultfd::can_move(uint64_t absent) const {
+  return !move(absent, absent + kBlockBytes, kBlockBytes) && errno == ENOENT;
 }
 
 void Userfaultfd::wake(uint64_t address, uint64_t bytes) const {

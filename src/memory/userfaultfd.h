@@ -29,6 +29,15 @@ class Userfaultfd {
   Result<> watch(const VmmLayout& layout, Watch what) const;
   Result<> unwatch(const VmmLayout& layout) const;
 
+  // The next four are for lending, in ranges of anonymous small pages.
+  Result<> watch_small_pages(uint64_t address, uint64_t bytes) const;
+  // Copies into those pages of the range that are absent, and wakes all who wait in it.
+  void fill(uint64_t address, const std::byte* from, uint64_t bytes) const;
+  // Moves pages of this process to a watched range. If it returns false, some may have moved.
+  bool move(uint64_t from, uint64_t to, uint64_t bytes) const;
+  // Whether the kernel can do that. It is tried on two absent pages that are watched.
+  bool can_move(uint64_t absent) const;
+
   // Makes the threads that wait in this range try again.
   void wake(uint64_t address, uint64_t bytes) const;
 

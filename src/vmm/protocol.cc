@@ -112,6 +112,17 @@ void fields(auto&, Pause&) {}
 void fields(auto&, Load&) {}
 void fields(auto&, Resume&) {}
 void fields(auto& io, End& end) { io(end.ending); }
+void fields(auto& io, Lend& lend) { io(lend.realtime); }
+void fields(auto& io, Extent& pages) {
+  io(pages.region);
+  io(pages.offset);
+  io(pages.bytes);
+}
+void fields(auto& io, TakeBack& recall) {
+  fields(io, recall.pages);
+  io(recall.wanted);
+}
+void fields(auto& io, TakenBack& answer) { fields(io, answer.pages); }
 
 // An empty message of the given type.
 template <size_t kType = 0>
@@ -127,6 +138,7 @@ size_t descriptors_of(const Message& message) {
     return attach->regions.size() + 2 + (attach->has_ledger ? 1 : 0);
   }
   if (const auto* reply = std::get_if<Reply>(&message)) return reply->has_state ? 1 : 0;
+  if (std::holds_alternative<Lend>(message)) return 1;
   return std::holds_alternative<Begin>(message) || std::holds_alternative<Load>(message) ? 1 : 0;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/vm_spec.h"
 #include "pageferry.h"
 
 // The messages between libpageferry and the agent, one to a packet. docs/vmm.md has the format.
@@ -62,8 +63,27 @@ struct End {
   bool operator==(const End&) const = default;
 };
 
+// It carries a socket of the same kind, on which only the two messages below travel. They need one
+// of their own, because a Load may be waiting for them.
+struct Lend {
+  bool realtime = false;
+  bool operator==(const Lend&) const = default;
+};
+
+// The agent lends from these pages no more. It is answered, in any order, when they are mapped.
+struct TakeBack {
+  Extent pages;
+  std::optional<uint64_t> wanted;  // The offset in the region at which a thread waits.
+  bool operator==(const TakeBack&) const = default;
+};
+struct TakenBack {
+  Extent pages;
+  bool operator==(const TakenBack&) const = default;
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
-using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End>;
+using Message =
+    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -130,6 +130,16 @@ void VmmSession::end(pageferry_ending ending) {
   if (!send(vmm::End{ending}, {}, [](Result<Fd>) {})) close();
 }
 
+Result<Fd> VmmSession::lend(bool realtime, Done done) {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {
+    return fail_errno("making a channel for recalling lent pages");
+  }
+  Fd ours(ends[0]), theirs(ends[1]);
+  send(vmm::Lend{realtime}, std::array{theirs.get()}, without_state(std::move(done)));
+  return ours;
+}
+
 bool VmmSession::send(const vmm::Message& command, std::span<const int> fds, Answered answered) {
   std::lock_guard lock(mutex_);
   if (!alive_) return false;

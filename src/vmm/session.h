@@ -69,6 +69,9 @@ class VmmSession {
   void load(std::span<const std::byte> state, Done done);
   void resume(Done done);
   void end(pageferry_ending ending);
+  // Follows begin(). Returns our end of the channel for recalls, which the VMM closes if it
+  // refuses.
+  Result<Fd> lend(bool realtime, Done done);
 
  private:
   // Gets the descriptor that came with the reply, if any.

@@ -16,16 +16,20 @@ static_assert(std::endian::native == std::endian::little, "numbers are copied as
 // the end, which an older Reader skips.
 void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
+  io.trailing(f.lend_pages);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.berth, f.reason, f.progress, f.faults, f.awaits_echo);
+  io.trailing(f.lending);
 }
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
 void fields(auto& io, Ack& f) { io(f.sequence, f.arrival); }
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
+void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
+void fields(auto& io, Hurry& f) { io(f.chunks, f.weight); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -45,6 +49,13 @@ class Writer {
   explicit Writer(std::span<std::byte> space) : space_(space) {}
 
   void operator()(const auto&... values) { (put(values), ...); }
+  // A last field, which is left out unless it is set.
+  void trailing(bool flag) {
+    if (flag) put(flag);
+  }
+  void trailing(const std::optional<LendingFigures>& figures) {
+    if (figures) put(*figures);
+  }
   size_t written() const { return written_; }
 
  private:
@@ -77,6 +88,12 @@ class Reader {
       : rest_(body), masks_(masks) {}
 
   void operator()(auto&... values) { (get(values), ...); }
+  void trailing(bool& flag) {
+    if (!rest_.empty()) get(flag);
+  }
+  void trailing(std::optional<LendingFigures>& figures) {
+    if (!rest_.empty()) get(figures.emplace());
+  }
   bool ok() const { return ok_; }
 
  private:
@@ -131,6 +148,8 @@ bool is_sound(const Keep& f) { return !f.masks.empty(); }
 bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
 bool is_sound(const Ack& f) { return is_plausible(f.arrival); }
 bool is_sound(const Request& f) { return f.waiters > 0; }
+bool is_sound(const Borrow& f) { return f.blocks != 0; }
+bool is_sound(const Hurry& f) { return f.chunks.first < f.chunks.limit; }
 
 template <size_t kType = 0>
 void start_frame(Frame& frame, size_t type) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -50,6 +51,7 @@ struct Hello {
   bool may_begin = false;  // The destination may begin this migration if it does not know it.
   Text<kMaxNameBytes> vm;
   std::vector<RegionShape> shapes;
+  bool lend_pages = false;
 
   bool operator==(const Hello&) const = default;
 };
@@ -62,7 +64,7 @@ struct Reject {
   bool operator==(const Reject&) const = default;
 };
 
-// For the operator on the other host. No decision rests on these two.
+// For the operator on the other host. No decision rests on these three.
 struct Progress {
   uint32_t millionths = 0;
   uint32_t passes = 0;
@@ -78,6 +80,14 @@ struct FaultTimes {
 
   bool operator==(const FaultTimes&) const = default;
 };
+struct LendingFigures {
+  uint64_t lent_bytes = 0;
+  uint64_t peak_bytes = 0;
+  uint64_t over_budget = 0;    // Faults that had to wait for whole pages.
+  Duration take_back_stall{};  // Summed over the threads that waited.
+
+  bool operator==(const LendingFigures&) const = default;
+};
 
 // Both ways, on every lane: whenever the stage changes, and as the heartbeat.
 struct Status {
@@ -88,6 +98,7 @@ struct Status {
   FaultTimes faults;  // From the destination.
   // The destination has cancelled, and keeps its VMM until the source says that it has ended too.
   bool awaits_echo = false;
+  std::optional<LendingFigures> lending;  // From a destination that lends pages.
 
   bool operator==(const Status&) const = default;
 };
@@ -143,8 +154,25 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
+// The next two come only if the Hello asked for lending. A vCPU waits for these blocks, and not for
+// the rest of their page. It may be repeated, on any lane.
+struct Borrow {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+
+  bool operator==(const Borrow&) const = default;
+};
+
+// Bulk should bring these chunks before all that have less weight. Nobody waits for them.
+struct Hurry {
+  ChunkRange chunks;
+  uint64_t weight = 0;  // The bytes that are lent from each, on average, or soon would be.
+
+  bool operator==(const Hurry&) const = default;
+};
+
 // The order gives each its type number on the wire: add only at the end.
-using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request>;
+using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

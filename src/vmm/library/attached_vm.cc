@@ -40,6 +40,7 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
     : socket_path_(socket_path(options)),
       name_(options.name),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
+      allows_lending_((options.flags & PAGEFERRY_ALLOW_LENDING) != 0),
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       standing_((options.flags & PAGEFERRY_INCOMING) != 0),
@@ -63,6 +64,7 @@ void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   vm->detaching_ = true;
   vm->detach_bell_.ring();
   vm->socket_thread_.join();
+  vm->lending_.reset();
   if (!vm->standing_.incoming()) return;
 
   vm->memory_.forbid_access();
@@ -133,6 +135,9 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     return [this] { return without_state(steps_.resume()); };
   }
   if (const auto* body = std::get_if<End>(&message)) return end(body->ending);
+  if (const auto* body = std::get_if<Lend>(&message)) {
+    return lend(std::move(command.fds[0]), body->realtime);
+  }
   return fail(Error::Kind::kInvalid, "the agent's message is not a command");
 }
 
@@ -140,6 +145,9 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
   PF_TRY(memfd_size(ledger));
   if (FileId id = PF_TRY(FileId::of(ledger)); id != ledger_id_) {
     PF_TRY(standing_.may_begin());
+    if (lending_)
+      return fail(Error::Kind::kRefused,
+                  "the VMM was to be lent pages by an earlier migration; start a new one");
     if (standing_.incoming()) {
       if (!bitmap_offset) return fail(Error::Kind::kRefused, "the VMM has no VM yet to send");
       PF_TRY(here_.follow(ledger, *bitmap_offset));
@@ -154,9 +162,28 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
   return [this] { return without_state(memory_.populate([&] { return detaching_.load(); })); };
 }
 
+// This is not left to the callback thread, where a load may be waiting for a page to be taken back.
+Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
+  if (!allows_lending_) {
+    return fail(
+        Error::Kind::kRefused,
+        "the VMM does not allow page lending (PAGEFERRY_ALLOW_LENDING); migrate without it");
+  }
+  if (!lending_) {
+    PF_TRY(standing_.may_lend());
+    lending_ = TakeBackThread::start(memory_, realtime);
+  }
+  if (!*lending_) return std::unexpected(lending_->error());
+  (**lending_)->listen_to(std::move(channel));
+  return [] { return kNoState; };
+}
+
 Result<AttachedVm::Work> AttachedVm::end(pageferry_ending ending) {
   if (!PF_TRY(standing_.end(ending))) return [] { return kNoState; };
-  if (ending == PAGEFERRY_ARRIVED) here_.set_all_here();
+  if (ending == PAGEFERRY_ARRIVED) {
+    here_.set_all_here();
+    lending_.reset();
+  }
   if (ending == PAGEFERRY_DISCARDED) {
     here_.stop_following();
     if (steps_.forbid()) {  // The callback thread may never get this far.

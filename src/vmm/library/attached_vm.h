@@ -13,6 +13,7 @@
 #include "vmm/library/own_memory.h"
 #include "vmm/library/standing.h"
 #include "vmm/library/steps.h"
+#include "vmm/library/take_back.h"
 #include "vmm/socket.h"
 
 // What the C API calls an AttachedVm.
@@ -44,16 +45,19 @@ class AttachedVm : public pageferry_vm {
   Result<Work> take_note(Received command);
   Result<Work> begin(Fd ledger, std::optional<uint64_t> bitmap_offset);
   Result<Work> end(pageferry_ending ending);
+  Result<Work> lend(Fd channel, bool realtime);
 
   const std::string socket_path_;
   const std::string name_;
   const bool untracked_writes_;
+  const bool allows_lending_;
   const OwnMemory memory_;
   HereMap here_;
   Standing standing_;
   Fd ledger_;
   std::optional<FileId> ledger_id_;
   Steps steps_;
+  std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   std::atomic<bool> detaching_ = false;
   Doorbell detach_bell_;

@@ -20,7 +20,8 @@ Result<> validate(const pageferry_options* options) {
   // A VMM that was built with a newer header is welcome, unless it uses what is new.
   std::string_view all(reinterpret_cast<const char*>(options), options->size);
   if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
-      (options->flags & ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES}) != 0) {
+      (options->flags &
+       ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES | PAGEFERRY_ALLOW_LENDING}) != 0) {
     return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
   }
   if (options->regions == nullptr || options->region_count == 0 ||

@@ -7,6 +7,7 @@
 #include "memory/region_file.h"
 #include "memory/userfaultfd.h"
 #include "pageferry.h"
+#include "vmm/library/lent_region.h"
 #include "vmm/protocol.h"
 
 namespace pageferry::vmm {
@@ -26,6 +27,12 @@ class OwnMemory {
 
   // Empties the regions, and makes every touch wait until an agent has placed its page.
   Result<> expect_vm() const;
+
+  // For a region of huge pages that is to be lent from. This object outlives the result.
+  Result<LentRegion> back_with_small_pages(size_t region) const {
+    return LentRegion::open(files_[region], layout_.shapes()[region].page_bytes, userfaultfd_,
+                            pagemap_);
+  }
 
   // Maps every page for reading, in steps, unless `give_up` says so between two of them.
   Result<> populate(const std::function<bool()>& give_up) const;

@@ -18,6 +18,11 @@ void Standing::begin() {
   loaded_ = false;
 }
 
+Result<> Standing::may_lend() const {
+  if (phase_ == Phase::kMigrating && incoming_ && !loaded_) return {};
+  return fail(kRefused, "lending can begin only in a VMM that has yet to load its VM");
+}
+
 Result<> Standing::pause() {
   if (!paused_ && !precopying()) return fail(kRefused, "no migration from this VMM is under way");
   paused_ = true;

@@ -21,6 +21,9 @@ class Standing {
   Result<> may_begin() const;
   void begin();
 
+  // For the first Lend of a migration.
+  Result<> may_lend() const;
+
   Result<> pause();
   Result<> load();
   Result<> resume();

@@ -1,0 +1,70 @@
+#include "agent/lender.h"
+
+#include "vmm/socket.h"
+
+namespace pageferry {
+
+void Lender::lend() {
+  std::optional<Loan> loan;
+  do {
+    bool recall = false;
+    {
+      auto core = core_.lock();
+      if (loan) core->handle_lent(*loan);
+      loan = core->poll_loan();
+      recall = core->has_recall();
+    }
+    if (loan) copy(*loan);
+    if (recall) recall_bell_.ring();
+  } while (loan);
+}
+
+// If this fails, the vCPU waits for the whole page.
+void Lender::copy(const Loan& loan) const {
+  Extent chunk = layout_.extent(ChunkRange{loan.chunk, loan.chunk + 1});
+  for (BlockMask left = loan.blocks; left != 0;) {
+    BlockRun run = first_run(left);
+    Extent blocks{chunk.region, chunk.offset + run.offset(), run.bytes()};
+    vm_->faults().lend(blocks, vm_->memory().at(blocks.region, blocks.offset));
+    left &= ~run.mask();
+  }
+}
+
+void Lender::serve_recalls(const Fd& channel, const Doorbell& stop) {
+  for (std::optional<Recall> unsent; read_answers(channel);) {
+    unsent = send_recalls(channel, unsent);
+    pollfd events[] = {{stop.fd(), POLLIN},
+                       {recall_bell_.fd(), POLLIN},
+                       {channel.get(), static_cast<short>(POLLIN | (unsent ? POLLOUT : 0))}};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+    if (events[1].revents != 0) recall_bell_.clear();
+  }
+}
+
+// Returns the recall that the channel had no room for, if any.
+std::optional<Recall> Lender::send_recalls(const Fd& channel, std::optional<Recall> unsent) {
+  while (unsent || (unsent = core_.lock()->poll_recall())) {
+    if (!vmm::send(channel, vmm::TakeBack{layout_.extent(unsent->pages), unsent->wanted})) break;
+    unsent.reset();
+  }
+  return unsent;
+}
+
+// Returns false once the VMM has hung up.
+bool Lender::read_answers(const Fd& channel) {
+  for (size_t count = 0; count < kMaxRequests; ++count) {
+    vmm::Received received = vmm::receive(channel);
+    if (received.status == vmm::Received::Status::kClosed) return false;
+    if (received.status == vmm::Received::Status::kNothing) break;
+    const auto* answer =
+        received.message ? std::get_if<vmm::TakenBack>(&*received.message) : nullptr;
+    if (answer == nullptr || !vm_->memory().layout().has_pages(answer->pages)) continue;
+    auto [region, offset, bytes] = answer->pages;
+    core_.lock()->handle_taken_back(
+        {layout_.page_at(region, offset), layout_.page_at(region, offset + bytes)}, now());
+  }
+  return true;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,224 @@
+#include "core/lending.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// A record of a database is often two blocks. More than that in a row looks like a scan, which is
+// lent this many times as much as it has had.
+constexpr unsigned kRecordBlocks = 2;
+constexpr unsigned kGrowth = 7;
+// What follows a scan is hurried this far.
+constexpr uint64_t kReadAheadChunks = 8 * kMiB / kChunkBytes;
+// A span is hurried when this much is lent from it, and again whenever that has doubled.
+constexpr uint64_t kFirstHurryBytes = 4 * kBlockBytes;
+
+template <typename T>
+T take_front(std::deque<T>& queue) {
+  T front = queue.front();
+  queue.pop_front();
+  return front;
+}
+
+}  // namespace
+
+Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults)
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      faults_(faults),
+      budget_bytes_(settings.budget_for(layout_.bytes())) {
+  // An agent with other settings must not lend from a span that this one has recalled.
+  if (ledger.record().span_bytes == 0) {
+    ledger.update([&](Record& r) { r.span_bytes = span_bytes_for(layout_, settings.mappings); });
+  }
+  for (Span span : cut_into_spans(layout_, ledger.record().span_bytes)) {
+    accounts_.push_back({.span = span, .unsealed = span.pages.first});
+  }
+  if (ledger.stage() == Stage::kPreparing) return;
+  for (Account& account : accounts_) {
+    for (ChunkIndex chunk = account.span.chunks.first; chunk < account.span.chunks.limit; ++chunk) {
+      account.lent_bytes += bytes_of(ledger.lent()[chunk]);
+    }
+    figures_.lent_bytes += account.lent_bytes;
+    step(account);
+  }
+}
+
+bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
+
+bool Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
+  ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
+  Account& account = account_of(chunk);
+  if (account.state == State::kOpen) {
+    return borrow(account, chunk, offset % kChunkBytes / kBlockBytes, now);
+  }
+  // A fault that is read after its span came back has been woken already.
+  if (account.state == State::kTakenBack) return false;
+
+  count_stall(account, now);
+  ++account.waiters;
+  if (wanted_.size() < kMaxRequests) {
+    wanted_.push_back({&account, layout_.extent(PageRange{page, page + 1}).offset + offset});
+  }
+  return false;
+}
+
+bool Lending::borrow(Account& account, ChunkIndex chunk, unsigned block, Instant now) {
+  unsigned streak = streak_before(account, chunk, block);
+  BlockMask touched = BlockMask{1} << block;
+  BlockMask promised = first_blocks(streak < kRecordBlocks ? 1 : kGrowth * streak) << block;
+  if (!promise(account, chunk, promised) && !promise(account, chunk, promised = touched)) {
+    ++figures_.over_budget;
+    for (PageIndex page = account.unsealed; page < account.span.pages.limit; ++page) {
+      if (!ledger_.is_sealed(page)) faults_.add(page, now);
+    }
+    return true;
+  }
+  hurry(account, chunk, streak >= kChunkBlocks);
+
+  BlockMask settled = ledger_.settled()[chunk];
+  if ((settled & touched) != 0) {
+    lend({chunk, promised & settled});
+    return !hurries_.empty();
+  }
+  BlockMask record = first_blocks(kRecordBlocks) << (block - block % kRecordBlocks);
+  borrowers_.add({chunk, touched, promised, promised | record, now});
+  return true;
+}
+
+// How many blocks in a row the guest seems to have come through, up to a chunk or a little more.
+unsigned Lending::streak_before(const Account& account, ChunkIndex chunk, unsigned block) const {
+  unsigned streak = block == 0 ? 0 : std::countl_one(ledger_.lent()[chunk] << (64 - block));
+  if (streak < block || chunk == ChunkIndex{}) return streak;
+  bool from_whole_page = chunk == account.span.chunks.first && &account != accounts_.data() &&
+                         (&account - 1)->state != State::kOpen;
+  if (from_whole_page) return kChunkBlocks;
+  return streak + std::countl_one(ledger_.lent()[{chunk.value - 1}]);
+}
+
+// Blocks count against the budget from now on, so that it holds however many are on their way.
+bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
+  BlockMask& lent = ledger_.lent()[chunk];
+  uint64_t bytes = bytes_of(blocks & ~lent);
+  if (bytes > 0 && figures_.lent_bytes + bytes > budget_bytes_) return false;
+  lent |= blocks;
+  account.lent_bytes += bytes;
+  figures_.lent_bytes += bytes;
+  figures_.peak_bytes = std::max(figures_.peak_bytes, figures_.lent_bytes);
+  return true;
+}
+
+void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
+  if (hurries_.size() >= kMaxRequests) return;
+  if (scanning) hurries_.push_back({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
+  if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
+  account.hurried_at = account.lent_bytes;
+  hurries_.push_back({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
+}
+
+void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now) {
+  // Loans come first, because none may follow a recall.
+  borrowers_.serve_settled(chunks, ledger_.settled(), [&](const Borrowers::Borrower& borrower) {
+    faults_.add_time(now - borrower.since);
+    lend({borrower.chunk, borrower.promised & ledger_.settled()[borrower.chunk]});
+  });
+  std::erase_if(sealed, [&](PageRange pages) {
+    if (!covers(pages.first)) return false;
+    auto account = first_from(pages.first);
+    for (; account != accounts_.end() && account->span.pages.first < pages.limit; ++account) {
+      step(*account);
+    }
+    return true;
+  });
+}
+
+std::optional<wire::Frame> Lending::poll_lane(LaneId lane) {
+  if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane)) return *borrow;
+  if (!hurries_.empty()) return take_front(hurries_);
+  return {};
+}
+
+void Lending::lend(Loan loan) {
+  Account& account = account_of(loan.chunk);
+  if (account.state != State::kOpen) return;
+  ++account.loans;
+  loans_.push_back(loan);
+}
+
+std::optional<Loan> Lending::poll_loan() {
+  if (loans_.empty()) return {};
+  return take_front(loans_);
+}
+
+void Lending::handle_lent(const Loan& loan) {
+  Account& account = account_of(loan.chunk);
+  PF_CHECK(account.loans > 0);
+  --account.loans;
+  step(account);
+}
+
+void Lending::step(Account& account) {
+  PageIndex limit = account.span.pages.limit;
+  while (account.unsealed < limit && ledger_.is_sealed(account.unsealed)) ++account.unsealed;
+  if (account.state == State::kOpen && account.unsealed == limit) account.state = State::kSealed;
+  if (account.state == State::kSealed && account.loans == 0) {
+    account.state = State::kRecalled;
+    recalls_.push_back(&account);
+  }
+}
+
+bool Lending::has_recall() const {
+  return !recalls_.empty() || (!wanted_.empty() && wanted_.front().account->loans == 0);
+}
+
+std::optional<Recall> Lending::poll_recall() {
+  if (!wanted_.empty() && wanted_.front().account->loans == 0) {
+    Wanted wanted = take_front(wanted_);
+    return Recall{wanted.account->span.pages, wanted.offset};
+  }
+  if (recalls_.empty()) return {};
+
+  // Neighbours that have lent nothing cost the VMM one mapping together.
+  const Account* first = take_front(recalls_);
+  const Account* last = first;
+  ChunkIndex limit = layout_.clip(first->span.chunks.first, kWindowChunks).limit;
+  while (!recalls_.empty() && recalls_.front() == last + 1 && (last + 1)->lent_bytes == 0 &&
+         first->lent_bytes == 0 && (last + 1)->span.chunks.limit <= limit) {
+    last = take_front(recalls_);
+  }
+  return Recall{{first->span.pages.first, last->span.pages.limit}};
+}
+
+void Lending::handle_taken_back(PageRange pages, Instant now) {
+  auto account = first_from(pages.first);
+  for (; account != accounts_.end() && account->span.pages.limit <= pages.limit; ++account) {
+    if (account->state != State::kRecalled) continue;
+    account->state = State::kTakenBack;
+    ++taken_back_;
+    count_stall(*account, now);
+    faults_.handle_placed(account->span.pages, now);
+    if (account->lent_bytes == 0) continue;
+    figures_.lent_bytes -= account->lent_bytes;
+    ChunkRange chunks = account->span.chunks;
+    for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
+  }
+}
+
+void Lending::count_stall(Account& account, Instant now) {
+  figures_.take_back_stall += account.waiters * (now - std::exchange(account.counted_until, now));
+}
+
+auto Lending::first_from(PageIndex page) -> std::vector<Account>::iterator {
+  return std::ranges::upper_bound(accounts_, page, {},
+                                  [](const Account& a) { return a.span.pages.limit; });
+}
+
+Lending::Account& Lending::account_of(ChunkIndex chunk) {
+  auto account = std::ranges::upper_bound(accounts_, chunk, {},
+                                          [](const Account& a) { return a.span.chunks.limit; });
+  PF_CHECK(account != accounts_.end() && account->span.chunks.contains(chunk));
+  return *account;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/borrowers.h"
+#include "core/faults.h"
+#include "core/ledger.h"
+#include "core/settings.h"
+#include "core/spans.h"
+
+namespace pageferry {
+
+// Settled blocks of one chunk, to be copied into small pages of the VM unless it has them already.
+struct Loan {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+};
+
+// Sealed pages that the VMM has to take back: to fold in what was lent, and map them whole.
+struct Recall {
+  PageRange pages;
+  std::optional<uint64_t> wanted;  // The offset in their region at which a thread waits.
+};
+
+// The destination's decisions on page lending, which docs/lending.md describes.
+//
+// A span belongs to the agent, which lends from it, until all its pages are sealed. From then on it
+// belongs to the VMM, and is recalled as soon as no loan from it is under way. A loan after that
+// could replace a lent page that the VMM has just removed, and so undo the guest's writes. Seals
+// outlive the agent and loans under way do not, so the rule holds across a restart.
+class Lending {
+ public:
+  // Carries on from the ledger, and recalls again every span that is sealed. Faults that the budget
+  // has no room for are added to `faults`.
+  Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults);
+
+  // False in a region of small pages, which are placed as ever.
+  bool covers(PageIndex page) const;
+  // A thread waits at this offset in a page that is covered. Returns true if the source has to be
+  // asked for something.
+  bool handle_fault(PageIndex page, uint64_t offset, Instant now);
+  // A frame may have settled blocks of `chunks`. Takes the pages that are covered out of `sealed`.
+  void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now);
+
+  void handle_lane_up(LaneId lane) { borrowers_.handle_lane_up(lane); }
+  std::optional<wire::Frame> poll_lane(LaneId lane);
+
+  // Each loan is reported when it is over, however it went.
+  std::optional<Loan> poll_loan();
+  void handle_lent(const Loan& loan);
+
+  bool has_recall() const;
+  std::optional<Recall> poll_recall();
+  // The VMM's word, which may be repeated or false.
+  void handle_taken_back(PageRange pages, Instant now);
+
+  bool all_taken_back() const { return taken_back_ == accounts_.size(); }
+  wire::LendingFigures figures() const { return figures_; }
+
+ private:
+  enum class State : uint8_t { kOpen, kSealed, kRecalled, kTakenBack };
+
+  struct Account {
+    Span span;
+    PageIndex unsealed;  // All pages before this are sealed.
+    State state = State::kOpen;
+    uint32_t loans = 0;  // Under way.
+    uint64_t lent_bytes = 0;
+    uint64_t hurried_at = 0;  // Of lent bytes.
+    uint64_t waiters = 0;     // For the VMM,
+    Instant counted_until;    // whose time is in the figures up to here.
+  };
+  struct Wanted {
+    Account* account;
+    uint64_t offset;
+  };
+
+  std::vector<Account>::iterator first_from(PageIndex page);
+  Account& account_of(ChunkIndex chunk);
+  bool borrow(Account& account, ChunkIndex chunk, unsigned block, Instant now);
+  unsigned streak_before(const Account& account, ChunkIndex chunk, unsigned block) const;
+  bool promise(Account& account, ChunkIndex chunk, BlockMask blocks);
+  void hurry(Account& account, ChunkIndex chunk, bool scanning);
+  void lend(Loan loan);
+  void step(Account& account);
+  void count_stall(Account& account, Instant now);
+
+  Ledger& ledger_;
+  const Layout& layout_;
+  Faults& faults_;
+  const uint64_t budget_bytes_;
+  std::vector<Account> accounts_;
+  size_t taken_back_ = 0;
+
+  Borrowers borrowers_;
+  std::deque<wire::Hurry> hurries_;
+  std::deque<Loan> loans_;
+  std::deque<Account*> recalls_;
+  std::deque<Wanted> wanted_;
+  wire::LendingFigures figures_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,184 @@
+#include "vmm/library/lent_region.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "memory/linux_abi.h"
+
+namespace pageferry::vmm {
+namespace {
+
+using linux_abi::PageRun;
+
+constexpr uint64_t kTrayBlocks = 64;
+constexpr uint64_t kTrayBytes = kTrayBlocks * kBlockBytes;
+
+// Mappings of huge pages never merge by themselves. So each aligned group of this many is mapped
+// anew when it is whole, and each group of groups, and no step has many mappings to tear down.
+constexpr uint64_t kGroup = 16;
+
+constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+
+void* pointer(uint64_t address) { return reinterpret_cast<void*>(address); }
+uint64_t address_of(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer); }
+
+// Maps small pages that trap until they are filled, anywhere if `at` is null. They become
+// accessible last, or mlockall() would fill them with zeros.
+Result<std::byte*> map_empty(void* at, uint64_t bytes, const Userfaultfd& userfaultfd) {
+  int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at != nullptr ? MAP_FIXED : 0);
+  void* start = ::mmap(at, bytes, PROT_NONE, flags, -1, 0);
+  if (start == MAP_FAILED) return fail_errno("mapping small pages to lend");
+  ::munlock(start, bytes);
+  // A page that is shared, with a child or with its twin, cannot be moved. A kernel that lacks a
+  // feature refuses the advice against it.
+  for (int advice : {MADV_DONTFORK, MADV_UNMERGEABLE, MADV_NOHUGEPAGE, MADV_DONTDUMP}) {
+    ::madvise(start, bytes, advice);
+  }
+  PF_TRY(userfaultfd.watch_small_pages(address_of(start), bytes));
+  if (::mprotect(start, bytes, kReadWrite) != 0) return fail_errno("opening small pages to lend");
+  return static_cast<std::byte*>(start);
+}
+
+// The kernel's word on which small pages exist, up to a tray of them.
+struct Found {
+  std::array<PageRun, kTrayBlocks> runs;
+  int count = -1;  // Negative if the scan failed.
+
+  Found(const Fd& pagemap, uint64_t address, uint64_t bytes) {
+    linux_abi::ScanRequest request{
+        .start = address,
+        .end = address + bytes,
+        .vec = address_of(runs.data()),
+        .vec_len = runs.size(),
+        .max_pages = kTrayBlocks,
+        .category_anyof_mask = linux_abi::kPageIsPresent | linux_abi::kPageIsSwapped,
+        .return_mask = linux_abi::kPageIsTracked};
+    count = ::ioctl(pagemap.get(), linux_abi::kPagemapScan, &request);
+  }
+
+  auto begin() const { return runs.begin(); }
+  auto end() const { return runs.begin() + std::max(count, 0); }
+};
+
+}  // namespace
+
+void LentRegion::Unmap::operator()(std::byte* address) const { ::munmap(address, bytes); }
+
+LentRegion::LentRegion(const RegionFile& file, uint64_t page_bytes, const Userfaultfd& userfaultfd,
+                       const Fd& pagemap)
+    : file_(file),
+      page_bytes_(page_bytes),
+      userfaultfd_(userfaultfd),
+      pagemap_(pagemap),
+      whole_(nullptr, Unmap{file.bytes}),
+      tray_(nullptr, Unmap{kTrayBytes}),
+      taken_back_(file.bytes / page_bytes) {}
+
+Result<LentRegion> LentRegion::open(const RegionFile& file, uint64_t page_bytes,
+                                    const Userfaultfd& userfaultfd, const Fd& pagemap) {
+  LentRegion region(file, page_bytes, userfaultfd, pagemap);
+  region.tray_.reset(PF_TRY(map_empty(nullptr, kTrayBytes, userfaultfd)));
+  if (!userfaultfd.can_move(address_of(region.tray_.get()))) {
+    return fail("this kernel cannot take lent pages back; upgrade to Linux 6.8 or later");
+  }
+  void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
+                       static_cast<off_t>(file.offset));
+  if (whole == MAP_FAILED) return fail_errno("mapping guest memory a second time");
+  region.whole_.reset(static_cast<std::byte*>(whole));
+  for (int advice : {MADV_DONTFORK, MADV_DONTDUMP}) ::madvise(whole, file.bytes, advice);
+  PF_TRY(map_empty(pointer(file.vmm_address), file.bytes, userfaultfd));
+  return region;
+}
+
+LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes) {
+  auto limit = taken_back_.begin() + static_cast<ptrdiff_t>((offset + bytes) / page_bytes_);
+  auto first = std::find(limit - static_cast<ptrdiff_t>(bytes / page_bytes_), limit, false);
+  if (first == limit) return Progress::kDone;
+  auto last = std::find(first, limit, true);
+
+  uint64_t first_page = first - taken_back_.begin(), page_limit = last - taken_back_.begin();
+  Progress folded = fold(first_page * page_bytes_, (page_limit - first_page) * page_bytes_);
+  if (folded != Progress::kDone) return folded;
+  if (!map_whole(first_page, page_limit)) return Progress::kStuck;
+  return last == limit ? Progress::kDone : Progress::kMore;
+}
+
+// Moves up to a tray of small pages out of the guest's reach, and only then copies them into the
+// file. The kernel refuses to move a page that a device may still write to. It is done only when a
+// scan finds none.
+LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
+  Found lent(pagemap_, file_.vmm_address + offset, bytes);
+  if (lent.count <= 0) return lent.count == 0 ? Progress::kDone : Progress::kStuck;
+
+  const uint64_t tray = address_of(tray_.get());
+  std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
+  uint64_t used = 0;
+  bool all_moved = true;
+  for (const PageRun& run : lent) {
+    all_moved &= userfaultfd_.move(run.start, tray + used * kBlockBytes, run.end - run.start);
+    for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
+      origins.at(used++) = at - file_.vmm_address;
+    }
+  }
+
+  // After a failure, only the tray itself is a sure account of what was moved.
+  Found moved(pagemap_, tray, kTrayBytes);
+  while (moved.count < 0) moved = Found(pagemap_, tray, kTrayBytes);
+  for (const PageRun& run : moved) {
+    for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
+      std::memcpy(whole_.get() + origins[(at - tray) / kBlockBytes], pointer(at), kBlockBytes);
+    }
+  }
+  PF_CHECK(::madvise(tray_.get(), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
+  return all_moved ? Progress::kMore : Progress::kStuck;
+}
+
+// The kernel swaps mappings in one step, after every fault on the old one has been queued. So a
+// thread either finds the huge page, or is woken here and finds it then.
+bool LentRegion::map_whole(uint64_t first_page, uint64_t page_limit) {
+  auto mark = [&](bool value) {
+    for (uint64_t page = first_page; page < page_limit; ++page) taken_back_[page] = value;
+  };
+  mark(true);
+  uint64_t offset = std::min(first_page, largest_whole_group(first_page).first) * page_bytes_;
+  uint64_t limit = std::max(page_limit, largest_whole_group(page_limit - 1).second) * page_bytes_;
+  void* start = pointer(file_.vmm_address + offset);
+  if (::mmap(start, limit - offset, kReadWrite, MAP_SHARED | MAP_NORESERVE | MAP_FIXED,
+             file_.fd.get(), static_cast<off_t>(file_.offset + offset)) == MAP_FAILED) {
+    mark(false);
+    return false;
+  }
+  wake(first_page * page_bytes_, (page_limit - first_page) * page_bytes_);
+  ::madvise(start, limit - offset, MADV_POPULATE_WRITE);  // It only spares the guest a short trap.
+  return true;
+}
+
+std::pair<uint64_t, uint64_t> LentRegion::largest_whole_group(uint64_t page) const {
+  std::pair<uint64_t, uint64_t> whole{page, page + 1};
+  for (uint64_t size = kGroup; whole.second - whole.first < taken_back_.size(); size *= kGroup) {
+    uint64_t first = page - page % size;
+    uint64_t limit = std::min<uint64_t>(first + size, taken_back_.size());
+    for (uint64_t other = first; other < limit; ++other) {
+      if (!taken_back_[other]) return whole;
+    }
+    whole = {first, limit};
+  }
+  return whole;
+}
+
+void LentRegion::lend(uint64_t offset) const {
+  if (taken_back_[offset / page_bytes_]) return;
+  offset -= offset % kChunkBytes;
+  userfaultfd_.fill(file_.vmm_address + offset, whole_.get() + offset, kChunkBytes);
+}
+
+void LentRegion::wake(uint64_t offset, uint64_t bytes) const {
+  userfaultfd_.wake(file_.vmm_address + offset, bytes);
+}
+
+}  // namespace pageferry::vmm

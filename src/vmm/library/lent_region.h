@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "memory/region_file.h"
+#include "memory/userfaultfd.h"
+
+namespace pageferry::vmm {
+
+// A region of huge pages while it is backed by small ones, which the agent lends to the guest.
+//
+// What a block holds is in its small page if it has one, and otherwise in the file. Every method
+// keeps that true, so work may stop between any two calls. All but the first two are only for
+// pages that the agent has recalled, and belong to one thread.
+class LentRegion {
+ public:
+  // Replaces the region's mapping with an empty one, in which every touch traps. Nothing may touch
+  // the region meanwhile. The descriptors outlive the result.
+  static Result<LentRegion> open(const RegionFile& file, uint64_t page_bytes,
+                                 const Userfaultfd& userfaultfd, const Fd& pagemap);
+
+  enum class Progress {
+    kDone,
+    kMore,
+    kStuck,  // A small page is pinned for I/O, or the kernel is out of something. Try again later.
+  };
+
+  // Takes a short step toward having whole pages mapped there, and wakes their waiters at the end.
+  Progress take_back(uint64_t offset, uint64_t bytes);
+
+  // Lends the chunk around `offset` again, unless its page has been taken back.
+  void lend(uint64_t offset) const;
+  void wake(uint64_t offset, uint64_t bytes) const;
+
+ private:
+  struct Unmap {
+    size_t bytes;
+    void operator()(std::byte* address) const;
+  };
+  using Mapping = std::unique_ptr<std::byte, Unmap>;
+
+  LentRegion(const RegionFile& file, uint64_t page_bytes, const Userfaultfd& userfaultfd,
+             const Fd& pagemap);
+
+  Progress fold(uint64_t offset, uint64_t bytes);
+  bool map_whole(uint64_t first_page, uint64_t page_limit);
+  std::pair<uint64_t, uint64_t> largest_whole_group(uint64_t page) const;
+
+  const RegionFile& file_;
+  const uint64_t page_bytes_;
+  const Userfaultfd& userfaultfd_;
+  const Fd& pagemap_;
+  Mapping whole_;                 // The file, apart from the guest's range.
+  Mapping tray_;                  // Where small pages are moved to, out of the guest's reach.
+  std::vector<bool> taken_back_;  // By page.
+};
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "os/wait.h"
+#include "vmm/library/lent_region.h"
+#include "vmm/library/own_memory.h"
+
+namespace pageferry::vmm {
+
+// The thread that takes lent pages back when the agent recalls them. It needs the agent for nothing
+// else, so it finishes what it was told even if the agent dies.
+//
+// Threads that touch a page wait while it is being taken back. But one of them may hold the very
+// pin that keeps a small page from being moved. So work that does not finish in time rests for as
+// long again, and meanwhile lends whatever is asked for. Each try gets longer than the last.
+class TakeBackThread {
+ public:
+  // Backs all regions of huge pages with small ones. `memory` outlives the result.
+  static Result<std::unique_ptr<TakeBackThread>> start(const OwnMemory& memory, bool realtime);
+  ~TakeBackThread();
+
+  // From now on recalls come from `channel`, whose agent repeats all that are not done.
+  void listen_to(Fd channel);
+
+ private:
+  struct Job {
+    Extent pages;
+    std::vector<uint64_t> wanted;  // Offsets at which threads wait.
+    Duration patience;
+    Instant rest_at = kNever;  // Set when a try begins.
+    bool resting = false;
+    Instant due;
+  };
+
+  explicit TakeBackThread(const VmmLayout& layout) : layout_(layout) {}
+
+  void run();
+  void read_recalls();
+  void accept(const TakeBack& recall);
+  Instant work();
+  bool advance(Job& job);
+  void lend_wanted(Job& job);
+  void send_answers();
+
+  const VmmLayout& layout_;
+  std::vector<std::optional<LentRegion>> regions_;
+  Fd channel_;
+  std::deque<Job> jobs_;  // Those that threads wait for come first.
+  std::deque<Extent> answers_;
+
+  std::mutex mutex_;
+  Fd next_channel_;
+  std::atomic<bool> stopped_ = false;
+  Doorbell bell_;
+  std::thread thread_;
+};
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,253 @@
+#include <fcntl.h>
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/limits.h"
+#include "vmm/library/test_vmm.h"
+#include "vmm/socket.h"
+
+namespace pageferry {
+namespace {
+
+constexpr uint64_t kPageBytes = 2 * kMiB, kPages = 20;
+constexpr uint64_t kPageWords = kPageBytes / 8, kBlockWords = kBlockBytes / 8;
+
+// A VM on huge pages, each word of which arrives holding its own index, and an agent that lends
+// from each page until it recalls it.
+class TakeBackTest : public LibraryTest {
+ protected:
+  void SetUp() override {
+    region_ = TestRegion::create(kPageBytes, kPages);
+    if (!region_) GTEST_SKIP() << "huge pages cannot be had";
+    regions_ = {{region_->page(0), region_->bytes(), region_->fd(), 0}};
+    words_ = reinterpret_cast<uint64_t*>(region_->page(0));
+  }
+
+  Result<> begin(unsigned flags = PAGEFERRY_ALLOW_LENDING) {
+    attach(PAGEFERRY_INCOMING | flags);
+    must(agent_->begin(ledger_, 0).get());
+    auto* arrived = reinterpret_cast<uint64_t*>(session().memory().at(0, 0));
+    for (uint64_t word = 0; word < kPages * kPageWords; ++word) arrived[word] = word;
+    return lend();
+  }
+
+  Result<> lend() {
+    std::promise<Result<>> answer;
+    channel_ = must(session().lend(false, [&](Result<> result) { answer.set_value(result); }));
+    PF_TRY(answer.get_future().get());
+    faults_ = std::jthread([this](const std::stop_token& stop) {
+      for (session().faults().wake_all(); !stop.stop_requested();) serve_fault();
+    });
+    return {};
+  }
+
+  void recall(uint64_t page) {
+    std::scoped_lock lock(mutex_);
+    recalled_[page] = true;
+    send(page, {});
+  }
+
+  bool is_answered(uint64_t page, Duration within = 1h) {
+    for (Instant deadline = now() + within; !answered_[page] && now() < deadline;) {
+      pollfd readable{channel_.get(), POLLIN};
+      wait_for({&readable, 1}, deadline);
+      vmm::Received received = vmm::receive(channel_);
+      if (received.status != vmm::Received::Status::kMessage) continue;
+      answered_.at(std::get<vmm::TakenBack>(*received.message).pages.offset / kPageBytes) = true;
+    }
+    return answered_[page];
+  }
+
+  // Recalls each page while threads call `work(thread, page, round)` on it, round after round.
+  void take_back_under(unsigned threads, auto work) {
+    for (uint64_t page = 0; page < kPages; ++page) {
+      std::atomic<unsigned> under_way = 0;
+      std::vector<std::jthread> workers;
+      for (unsigned thread = 0; thread < threads; ++thread) {
+        workers.emplace_back([&, thread](const std::stop_token& stop) {
+          for (uint64_t round = 0; !stop.stop_requested(); ++round) {
+            work(thread, page, round);
+            if (round == 2) ++under_way;
+          }
+        });
+      }
+      while (under_way < threads) std::this_thread::sleep_for(100us);
+      recall(page);
+      is_answered(page);
+      for (std::jthread& worker : workers) worker.request_stop();
+    }
+  }
+
+  // Reads a file into lent pages while they are taken back. Each read brings new data.
+  void expect_reads_to_land(int open_flags) {
+    constexpr uint64_t kReadWords = 16 * kBlockWords, kVersions = 7;
+    std::vector<uint64_t> data(kVersions * kReadWords);
+    for (uint64_t word = 0; word < data.size(); ++word) data[word] = ~word;
+    Fd file(::open("/var/tmp", O_TMPFILE | O_RDWR, 0600));
+    ASSERT_EQ(::write(file.get(), data.data(), 8 * data.size()), 8 * data.size());
+    if (::fcntl(file.get(), F_SETFL, open_flags) != 0) GTEST_SKIP() << "/var/tmp has no O_DIRECT";
+
+    must(begin());
+    std::atomic<uint64_t> wrong = 0;
+    take_back_under(3, [&](uint64_t thread, uint64_t page, uint64_t round) {
+      uint64_t* into = words_ + page * kPageWords + (thread * 4 + round % 4) * kReadWords;
+      uint64_t from = round % kVersions * kReadWords;
+      wrong += ::pread(file.get(), into, 8 * kReadWords, 8 * from) != 8 * kReadWords ||
+               !std::equal(into, into + kReadWords, &data[from]);
+    });
+    EXPECT_EQ(wrong, 0);
+  }
+
+  // The lines of /proc/self/maps that lie in the region.
+  std::vector<std::string> mappings() const {
+    std::vector<std::string> lines;
+    std::ifstream maps("/proc/self/maps");
+    for (std::string line; std::getline(maps, line);) {
+      uint64_t offset = std::stoull(line, nullptr, 16) - reinterpret_cast<uintptr_t>(words_);
+      if (offset < region_->bytes()) lines.push_back(line);
+    }
+    return lines;
+  }
+
+  uint64_t in_file(uint64_t word) {
+    return *reinterpret_cast<uint64_t*>(session().memory().at(0, 8 * word));
+  }
+
+  uint64_t* words_ = nullptr;
+  Fd channel_;
+  std::mutex mutex_;  // Keeps loans and recalls apart.
+  std::array<bool, kPages> recalled_{};
+  std::array<bool, kPages> answered_{};
+  std::jthread faults_;
+
+ private:
+  void send(uint64_t page, std::optional<uint64_t> wanted) {
+    must(vmm::send(channel_, vmm::TakeBack{region_->pages(page, 1), wanted}));
+  }
+
+  void serve_fault() {
+    pollfd readable{session().faults().fd(), POLLIN};
+    wait_for({&readable, 1}, now() + 5ms);
+    Fault fault;
+    if (must(session().faults().read({&fault, 1})) == 0) return;
+    std::scoped_lock lock(mutex_);
+    if (recalled_[fault.offset / kPageBytes]) return send(fault.offset / kPageBytes, fault.offset);
+    session().faults().lend({0, fault.offset, kBlockBytes}, session().memory().at(0, fault.offset));
+  }
+};
+
+TEST_F(TakeBackTest, NeedsTheVmmsPermission) {
+  EXPECT_THAT(begin(0), FailsWith("does not allow page lending"));
+  EXPECT_THAT(mappings(), testing::ElementsAre(testing::HasSubstr("test-region")));
+}
+
+TEST_F(TakeBackTest, FoldsInWhatWasWrittenAndKeepsTheRest) {
+  must(begin());
+  for (uint64_t word = 0; word < kPageWords; word += 3 * kBlockWords) ++words_[word];
+  EXPECT_EQ(in_file(0), 0);
+  recall(0);
+  is_answered(0);
+  for (uint64_t word = 0; word < kPageWords; ++word) {
+    ASSERT_EQ(in_file(word), word + (word % (3 * kBlockWords) == 0 ? 1 : 0)) << word;
+  }
+}
+
+TEST_F(TakeBackTest, LosesNoWriteOfAThread) {
+  constexpr unsigned kThreads = 4, kBlocks = 150;
+  must(begin());
+  std::array<std::array<uint64_t, kThreads>, kPages> rounds{};
+  take_back_under(kThreads, [&](uint64_t thread, uint64_t page, uint64_t round) {
+    for (uint64_t block = 0; block < 2 * kBlocks; block += 2) {
+      ++std::atomic_ref(words_[page * kPageWords + block * kBlockWords + thread]);
+    }
+    rounds[page][thread] = round + 1;
+  });
+  for (uint64_t word = 0; word < kPages * kPageWords; ++word) {
+    uint64_t block = word % kPageWords / kBlockWords, thread = word % kBlockWords;
+    bool counter = block < 2 * kBlocks && block % 2 == 0 && thread < kThreads;
+    ASSERT_EQ(words_[word], word + (counter ? rounds[word / kPageWords][thread] : 0)) << word;
+  }
+}
+
+TEST_F(TakeBackTest, LosesNoWriteOfASystemCall) { expect_reads_to_land(0); }
+TEST_F(TakeBackTest, LosesNoWriteOfADevice) { expect_reads_to_land(O_DIRECT); }
+
+TEST_F(TakeBackTest, WaitsForAPinAndMeanwhileLendsTheRestOfItsPage) {
+  io_uring_params params{};
+  Fd ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &params)));
+  if (!ring) GTEST_SKIP() << "there is no io_uring to pin a page with";
+  must(begin());
+  iovec pinned{words_ + kBlockWords, kBlockBytes};
+  ASSERT_EQ(::syscall(SYS_io_uring_register, ring.get(), IORING_REGISTER_BUFFERS, &pinned, 1), 0);
+  ++words_[0];
+  recall(0);
+  recall(1);
+  is_answered(1);
+  EXPECT_FALSE(is_answered(0, 20ms));
+  EXPECT_EQ(++words_[0], 2);
+  EXPECT_EQ(++words_[kBlockWords], kBlockWords + 1);
+  EXPECT_EQ(++words_[kPageWords - 1], kPageWords);
+
+  ::syscall(SYS_io_uring_register, ring.get(), IORING_UNREGISTER_BUFFERS, nullptr, 0);
+  is_answered(0);
+  EXPECT_EQ(in_file(0), 2);
+  EXPECT_EQ(in_file(kBlockWords), kBlockWords + 1);
+  EXPECT_EQ(in_file(kPageWords - 1), kPageWords);
+}
+
+TEST_F(TakeBackTest, IsNotHeldUpByAChild) {
+  must(begin());
+  ++words_[0];
+  pid_t child = ::fork();
+  if (child == 0) ::_exit(::pause());
+  recall(0);
+  EXPECT_TRUE(is_answered(0, 20s));
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+}
+
+TEST_F(TakeBackTest, FinishesWithoutTheAgentAndAnswersTheNextOneToo) {
+  must(begin());
+  ++words_[0];
+  ++words_[kPageWords];
+  recall(0);
+  faults_ = {};
+  channel_ = {};
+  EXPECT_EQ(words_[kPageWords - 1], kPageWords - 1);
+
+  restart_agent();
+  must(lend());
+  recall(0);
+  is_answered(0);
+  EXPECT_EQ(words_[0], 1);
+  EXPECT_EQ(words_[kPageWords], kPageWords + 1);
+}
+
+TEST_F(TakeBackTest, EndsInOneMappingOfHugePagesThatCanMoveAgain) {
+  must(begin());
+  for (uint64_t turn = 0; turn < kPages; ++turn) {
+    uint64_t page = turn * 7 % kPages;
+    ++words_[page * kPageWords];
+    recall(page);
+    is_answered(page);
+  }
+  EXPECT_THAT(mappings(), testing::ElementsAre(testing::HasSubstr("test-region")));
+  must(session().faults().release());
+  session().end(PAGEFERRY_ARRIVED);
+
+  must(session().writes().start());
+  must(agent_->begin(new_ledger()).get());
+  must(session().writes().protect(region_->pages(0, kPages), [](Extent) {}));
+  ++words_[3 * kPageWords];
+  std::vector<Extent> written;
+  must(session().writes().protect(region_->pages(0, kPages),
+                                  [&](Extent e) { written.push_back(e); }));
+  EXPECT_THAT(written, testing::ElementsAre(region_->pages(3, 1)));
+}
+
+}  // namespace
+}  // namespace pageferry
