@@ -13,6 +13,7 @@ No seed broke a promise about memory or ownership. The first 100,000 had 853 fai
 | Lanes that could send nothing woke at the deadline of every frame in flight | over 2,000 wakeups for nothing, in 4 seeds | such a lane sleeps until its acknowledgement |
 | At 9 of 25 Gbit, bulk overran its bound again and again | 545 seeds had too much bulk ahead, nearly all of them at 9 Gbit | see below |
 | After a cancel at the destination and a restart, the history's answer sent the source away, and the VMM then waited for its echo for ever | 4 of 40,000 seeds | the history says that an echo is awaited |
+| A berth that the source never chose attached late, and overwrote the history's word that the VM had arrived | seed 2709739361: the source waited for ever | that word is never overwritten |
 
 ## The slow link
 Two whole frames are just over 512 KiB, so at 9 Gbit the queue may be misjudged by 233 µs in all: the lead, the tolerance, and the rate's error over the frames not yet reported.
@@ -31,6 +32,11 @@ These were changed after they had failed. The bounds of 512 KiB, 5 ms and 85% we
 - A VMM whose load waits 8.6 s for a 1 GiB page rightly makes the handover time out. A paused source that has lost both its VMM and the destination host rightly needs an operator.
 
 ## Open
+Seeds 1 to 100,000 pass. Five of 195,000 others fail, and their causes have yet to be found.
+- At 100 Gbit and 1 ms each way, a 1 GiB fault takes up to 253 ms where 93.4 would do: seeds 2709700846, 2709710367, 2709712029 and 2709726316.
+- With 16 lanes, a 1 GiB page and the bulk channel dark, the source wakes over 2,000 times for nothing: seed 2709744352.
+
+Besides:
 - The VM's state is one frame. 2 MiB of it held up another VM's fault for 16.6 ms at 1 Gbit; the limit of 64 MiB would take 21 ms at 25 Gbit.
 - One planted bug was not caught, and was dropped: giving up a precopy frame as soon as its lane goes down. No seed that was tried made such a frame land after its successor.
 

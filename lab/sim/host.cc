@@ -67,7 +67,9 @@ std::unique_ptr<Socket> Host::connect(size_t host, Channel channel) {
 }
 
 void Host::remember(const Summary& summary) {
-  agent_->history[summary.record.id] = summary;
+  Summary& known = agent_->history[summary.record.id];
+  if (known.record.stage == Stage::kCompleted) return;
+  known = summary;
   if (!disk_full_) disk_.push_back(agent_->history);
 }
 

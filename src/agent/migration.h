@@ -98,6 +98,8 @@ class Driver : public Migration {
     v1::Migration status = write_status(ended);
     // A restarted agent knows less of an ending than the one that saw it.
     std::optional<v1::Migration> known = host_.history->find(status.id());
+    // A berth that the source never chose must not erase the word that the VM has arrived.
+    if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
     bool is_known = known && known->berth() == status.berth() &&
                     known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
     if (is_known && known->waiting_for() == status.waiting_for()) return;
