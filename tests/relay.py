@@ -120,6 +120,9 @@ class Relay:
         lanes = [c for c in self.connections if channel in ("all", c.channel)]
         return [frame for c in lanes for frame in c.delivered if isinstance(frame, kind)]
 
+    def answered(self, kind):
+        return [frame for c in self.connections for frame in c.answers if isinstance(frame, kind)]
+
     def requested(self, channel="all"):
         """The pages that have been asked for on the connections that are open now."""
         answers = (frame for c in self.lanes(channel) for frame in c.answers)

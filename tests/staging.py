@@ -6,7 +6,7 @@ from pathlib import Path
 from relay import Relay, all_but, final_memory, nothing
 from rig import RigError, wait_until
 from support import QUERIES, assert_moved, assert_runs_on, spec
-from wire import Chunk, Stage, State
+from wire import Borrow, Chunk, Stage, State
 
 STORM = dict(
     vcpus=64, pattern="distinct", record="4KiB", write_fraction=1, phase="after_switchover"
@@ -58,7 +58,7 @@ class Staged:
         relay = self.relay
         relay.let_hear(source=Stage.PREPARING)
         relay.hold(all_but(16, lambda frame: isinstance(frame, Chunk)))
-        self.id = self.a.migrate(self.vm.name, relay, passes).id
+        self.id = self.a.migrate(self.vm.name, relay, passes, self.vm.spec.get("lend_pages")).id
         wait_until(lambda: relay.destination_stage == Stage.COPYING, "the destination to be ready")
         yield "prepare"
 
@@ -97,7 +97,7 @@ class Staged:
 
         self.release_guest()
         self.arriving.wait("resumed")
-        wait_until(relay.requested, "a vCPU to ask for a page")
+        wait_until(lambda: relay.requested() or relay.answered(Borrow), "a vCPU to ask for a page")
         yield "postcopy"
 
         relay.hold(nothing)

@@ -34,6 +34,7 @@ class Hello(NamedTuple):
     may_begin: bool = False
     vm: bytes = b""
     shapes: bytes = b""
+    trailing: bytes = b""
 
 
 class Reject(NamedTuple):
@@ -47,6 +48,7 @@ class Status(NamedTuple):
     reason: bytes = b""
     figures: bytes = bytes(48)
     awaits_echo: bool = False
+    trailing: bytes = b""
 
 
 class Chunk(NamedTuple):
@@ -79,6 +81,17 @@ class Request(NamedTuple):
     waiters: int = 1
 
 
+class Borrow(NamedTuple):
+    chunk: int
+    blocks: int
+
+
+class Hurry(NamedTuple):
+    first: int
+    limit: int
+    weight: int = 1
+
+
 # In the order of their type numbers. A field is a struct code, or the size of a list's items.
 _FIELDS = {
     Hello: (*"HHQQQBB", 1, 16),
@@ -89,6 +102,8 @@ _FIELDS = {
     State: "QQ",
     Ack: "Qq",
     Request: "QI",
+    Borrow: "QQ",
+    Hurry: "QQQ",
 }
 TYPES = list(_FIELDS)
 CARGO = (Chunk, Keep, State)
@@ -116,7 +131,7 @@ def encode(frame):
             body += struct.pack("<H", len(value) // field) + value
         else:
             body += struct.pack("<" + field, value)
-    return wrap(TYPES.index(type(frame)), body)
+    return wrap(TYPES.index(type(frame)), body + getattr(frame, "trailing", b""))
 
 
 def bytes_after(head):
@@ -132,7 +147,7 @@ def decode(raw):
             field, at = f"{struct.unpack_from('<H', raw, at)[0] * field}s", at + 2
         values += struct.unpack_from("<" + field, raw, at)
         at += struct.calcsize(field)
-    return kind(*values)
+    return kind(*values, *[raw[at:-CHECKSUM]] * ("trailing" in kind._fields))
 
 
 def payload_bytes(frame):

@@ -118,15 +118,14 @@ LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
   const uint64_t tray = address_of(tray_.get());
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
   uint64_t used = 0;
-  bool all_moved = true;
   for (const PageRun& run : lent) {
-    all_moved &= userfaultfd_.move(run.start, tray + used * kBlockBytes, run.end - run.start);
+    userfaultfd_.move(run.start, tray + used * kBlockBytes, run.end - run.start);
     for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
       origins.at(used++) = at - file_.vmm_address;
     }
   }
 
-  // After a failure, only the tray itself is a sure account of what was moved.
+  // A move may stop halfway, and only the tray itself is a sure account of what was moved.
   Found moved(pagemap_, tray, kTrayBytes);
   while (moved.count < 0) moved = Found(pagemap_, tray, kTrayBytes);
   for (const PageRun& run : moved) {
@@ -135,7 +134,7 @@ LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
     }
   }
   PF_CHECK(::madvise(tray_.get(), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
-  return all_moved ? Progress::kMore : Progress::kStuck;
+  return moved.count > 0 ? Progress::kMore : Progress::kStuck;
 }
 
 // The kernel swaps mappings in one step, after every fault on the old one has been queued. So a

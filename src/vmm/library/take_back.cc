@@ -104,12 +104,15 @@ Instant TakeBackThread::work() {
 bool TakeBackThread::advance(Job& job) {
   LentRegion& region = *regions_[job.pages.region];
   job.resting = false;
-  if (job.rest_at == kNever) job.rest_at = now() + job.patience;
   LentRegion::Progress progress = region.take_back(job.pages.offset, job.pages.bytes);
-  if (progress == LentRegion::Progress::kDone) return true;
+  if (progress != LentRegion::Progress::kStuck) {
+    job.rest_at = kNever;
+    return progress == LentRegion::Progress::kDone;
+  }
 
+  job.rest_at = std::min(job.rest_at, now() + job.patience);
   if (now() < job.rest_at) {
-    if (progress == LentRegion::Progress::kStuck) job.due = now() + kRetry;
+    job.due = now() + kRetry;
     return false;
   }
   lend_wanted(job);

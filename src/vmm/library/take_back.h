@@ -18,8 +18,8 @@ namespace pageferry::vmm {
 // else, so it finishes what it was told even if the agent dies.
 //
 // Threads that touch a page wait while it is being taken back. But one of them may hold the very
-// pin that keeps a small page from being moved. So work that does not finish in time rests for as
-// long again, and meanwhile lends whatever is asked for. Each try gets longer than the last.
+// pin that keeps a small page from being moved. So work that has been stuck for a while rests for
+// as long again, and meanwhile lends whatever is asked for. Each try gets longer than the last.
 class TakeBackThread {
  public:
   // Backs all regions of huge pages with small ones. `memory` outlives the result.
@@ -34,7 +34,7 @@ class TakeBackThread {
     Extent pages;
     std::vector<uint64_t> wanted;  // Offsets at which threads wait.
     Duration patience;
-    Instant rest_at = kNever;  // Set when a try begins.
+    Instant rest_at = kNever;  // Set while it is stuck.
     bool resting = false;
     Instant due;
   };
