@@ -1,5 +1,6 @@
 """Moves the same guest over the same link by pageferry and by QEMU's own postcopy, in turn."""
 
+import contextlib
 import json
 import os
 import statistics
@@ -14,8 +15,8 @@ from rig.units import parse_size
 from . import Client, Guest, Site
 from .client import percentile
 from .fault_trace import FaultTrace
-from .guest import qemu_pid
 from .movers import Pageferry, Qemu
+from .site import child_of
 
 CASES = {
     "2m-one": ("2MiB", 1),
@@ -33,9 +34,10 @@ def _measure(mover_type, page_size, threads, passes, link):
     with Rig(tls=False, config={"link.rate": f"{link['gbit']}Gbit"}) as rig:
         site = Site(rig)
         guest = Guest(site, [(_MEMORY, page_size)], threads, _LOAD_MIB)
-        hugepages.warm(parse_size(page_size), 2 * parse_size(_MEMORY))
+        with contextlib.suppress(OSError):
+            hugepages.warm(parse_size(page_size), 2 * parse_size(_MEMORY))
         mover = mover_type(site, guest, link)
-        trace = FaultTrace(rig, qemu_pid(mover.arriving))
+        trace = FaultTrace(rig, child_of(mover.arriving))
         with Client(site) as client:
             began = time.monotonic()
             mover.move(passes)

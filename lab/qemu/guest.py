@@ -6,7 +6,6 @@ import json
 import os
 import shlex
 import subprocess
-from pathlib import Path
 
 from rig import RigError, wait_until
 from rig.process import PATIENCE_S, Process
@@ -119,8 +118,3 @@ class Guest:
 
 class NoHugePages(RigError):
     """The guest's pages cannot be had on this machine."""
-
-
-def qemu_pid(process):
-    """The QEMU behind a process that a Guest started."""
-    return int(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text())

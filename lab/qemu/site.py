@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import RigError, wait_until
+from rig import RigError, hugepages, wait_until
 from rig.process import PATIENCE_S, Process
 from rig.units import SMALL_PAGE, format_size
 
@@ -35,6 +35,22 @@ def write_script(path, text):
     return path
 
 
+def child_of(process):
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+    return int(wait_until(children.read_text, "a child process"))
+
+
+class _Namespaces(Process):
+    def __init__(self, log):
+        super().__init__("unshare --net --mount --pid --fork --kill-child sleep inf".split(), log)
+        self.init = child_of(self)
+
+    def kill(self):
+        """Returns once every process inside has gone, and its huge pages are free."""
+        super().kill()
+        wait_until(lambda: not hugepages.identity(self.init), "every QEMU to exit")
+
+
 class Site:
     """Namespaces for the network, for mounts and for processes. They end with the rig, and take
     every QEMU with them, even one that an agent launched."""
@@ -42,13 +58,10 @@ class Site:
     def __init__(self, rig):
         self.rig = rig
         self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
-        unshare = "unshare --net --mount --pid --fork --kill-child sleep infinity".split()
-        holder = rig.adopt(Process(unshare, rig.directory / "site.log"))
-        children = Path(f"/proc/{holder.pid}/task/{holder.pid}/children")
-        self._init = wait_until(children.read_text, "the namespaces").split()[0]
+        self._init = rig.adopt(_Namespaces(rig.directory / "site.log")).init
 
         # What hosts and links run under, and what QEMUs do. A launcher would get all cores.
-        self.in_network = ["nsenter", "--target", self._init, "--net"]
+        self.in_network = ["nsenter", "--target", str(self._init), "--net"]
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         self.inside = ["taskset", "-c", cores, *self.in_network, "--mount", "--pid"]
         subprocess.run([*self.in_network, "ip", "-batch", "-"], input=_NETWORK.encode(), check=True)
