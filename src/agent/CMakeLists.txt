@@ -14,19 +14,25 @@ pageferry_library(agent
     config_reader.cc
     connection.cc
     examiner.cc
+    fleet_member.cc
+    fleet_tls.cc
     history.cc
+    host_facts.cc
     incoming.cc
     launcher.cc
     ledger_file.cc
     lender.cc
     log.cc
     outgoing.cc
+    planner_call.cc
     printable.cc
     receive_lane.cc
     reception.cc
     send_lane.cc
     status.cc
+    uplink.cc
     vm_registry.cc
+    vmm_roster.cc
   LINKS
     pf_core pf_memory pf_net pf_os pf_proto pf_vmm
     nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -27,6 +28,7 @@ class Agent : public Control {
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
+  void set_closed(bool closed) override { closed_ = closed; }
 
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
@@ -58,6 +60,7 @@ class Agent : public Control {
   std::mutex mutex_;
   Migrations migrations_;
   bool stopping_ = false;
+  std::atomic<bool> closed_ = false;
 
   Doorbell stop_;
   ThreadGroup migration_threads_;

@@ -50,6 +50,7 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
     return reject(false, "its agent has no record of this migration's VMM");
   }
 
+  if (closed_) return reject(true, "that host is being drained; uncordon it, or name another");
   Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
   if (!migration) return reject(false, migration.error().message);
   return hand_to(**migration);

@@ -45,6 +45,32 @@ void read_keys(ConfigReader& in, Config& config) {
   in.flag("threads.realtime", config.threads.realtime);
 }
 
+void read_pools(ConfigReader& in, std::string_view key, std::vector<RegionShape>& pools) {
+  std::vector<std::string> words;
+  in.words(key, words);
+  for (std::string_view word : words) {
+    size_t colon = word.find(':');
+    Result<uint64_t> bytes = parse_size(word.substr(0, colon));
+    uint64_t page = colon == word.npos ? 0 : parse_size(word.substr(colon + 1)).value_or(0);
+    if (!bytes || (page != 4 * kKiB && page != 2 * kMiB && page != kGiB)) {
+      return in.reject(key, "must list sizes with their page sizes, as in \"1536GiB:2MiB\"");
+    }
+    pools.push_back({*bytes, page});
+  }
+}
+
+void read_fleet(ConfigReader& in, Config::Fleet& fleet) {
+  in.words("fleet.planners", fleet.planners);
+  in.text("fleet.cell", fleet.cell);
+  in.text("fleet.rack", fleet.rack);
+  in.text("fleet.address", fleet.address);
+  read_pools(in, "fleet.memory", fleet.memory);
+  in.path("fleet.boot_id_file", fleet.boot_id_file);
+  if (!fleet.planners.empty() && (fleet.cell.empty() || fleet.rack.empty())) {
+    in.reject("fleet.planners", "needs fleet.cell and fleet.rack too");
+  }
+}
+
 void require_different(ConfigReader& in, bool different, std::string_view one,
                        std::string_view other) {
   if (different) return;
@@ -58,6 +84,7 @@ Result<Config> load_config(const std::filesystem::path& file) {
   ConfigReader in = PF_TRY(ConfigReader::open(file));
   Config config;
   read_keys(in, config);
+  read_fleet(in, config.fleet);
   require_different(in, config.link.bulk_port != config.link.urgent_port, "link.bulk_port",
                     "link.urgent_port");
   require_different(in, config.local.vmm_socket != config.local.api_socket, "local.vmm_socket",

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "base/vm_spec.h"
 #include "core/settings.h"
 
 namespace pageferry {
@@ -75,6 +76,18 @@ struct Config {
     // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
     bool realtime = true;
   } threads;
+
+  struct Fleet {
+    // The planners of this host's cell, as "host" or "host:port". Empty: it is in no fleet.
+    std::vector<std::string> planners;
+    std::string cell;
+    std::string rack;
+    // Where other hosts reach this one. Empty: at the name in its certificate.
+    std::string address;
+    // What VMs may have of each page size, as in "1536GiB:2MiB". Empty: what the kernel has.
+    std::vector<RegionShape> memory;
+    std::filesystem::path boot_id_file = "/proc/sys/kernel/random/boot_id";
+  } fleet;
 };
 
 // An unknown key or a bad value is an error that names the file, the line and the key.

@@ -21,6 +21,8 @@ class Control {
   virtual Result<v1::Migration> abandon(std::string_view id_or_vm) = 0;
   virtual std::vector<v1::Migration> migrations() = 0;
   virtual std::vector<v1::Vm> vms() = 0;
+  // A closed host refuses migrations that have not yet reached it. It is open when it starts.
+  virtual void set_closed(bool closed) = 0;
 };
 
 }  // namespace pageferry

@@ -46,6 +46,7 @@ class FakeControl final : public Control {
     vm.set_state(v1::Vm::STATE_RUNNING);
     return {vm};
   }
+  void set_closed(bool closed) override { std::ignore = answer("closed", closed ? "yes" : "no"); }
 
  private:
   Result<v1::Migration> answer(std::string_view verb, std::string_view argument) {

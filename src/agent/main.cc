@@ -7,6 +7,7 @@
 
 #include "agent/agent.h"
 #include "agent/api_server.h"
+#include "agent/fleet_member.h"
 #include "agent/log.h"
 #include "memory/probe.h"
 #include "net/tls_context.h"
@@ -79,6 +80,7 @@ Result<> serve(const Options& options) {
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   std::unique_ptr<Agent> agent = PF_TRY(Agent::start(config));
   std::unique_ptr<ApiServer> api = PF_TRY(ApiServer::start(config.local, *agent));
+  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, *agent));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},

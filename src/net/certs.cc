@@ -16,6 +16,7 @@ namespace {
 using openssl::Owned;
 using std::filesystem::path;
 constexpr auto kInvalid = Error::Kind::kInvalid;
+constexpr std::string_view kReservedDomain = "pageferry.invalid";
 
 struct Identity {
   Owned<X509> certificate;
@@ -116,6 +117,30 @@ Result<std::string> alternative_name(const std::string& name) {
   return fail(kInvalid, "'{}' cannot name a host: give a DNS name or an IP address", name);
 }
 
+Result<> check_host_name(const std::string& name) {
+  PF_TRY(alternative_name(name));
+  if (is_host_name(name)) return {};
+  return fail(kInvalid, "names in {} are kept for operators and planners", kReservedDomain);
+}
+
+Result<> issue(const path& dir, const std::string& stem, const std::string& name,
+               const std::vector<std::string>& extra_names, std::chrono::days lifetime) {
+  std::string names = PF_TRY(alternative_name(name));
+  for (const std::string& extra : extra_names) {
+    PF_TRY(check_host_name(extra));
+    names += "," + PF_TRY(alternative_name(extra));
+  }
+  Identity ca = PF_TRY(load_ca(dir));
+  Identity holder = PF_TRY(make_identity(name, lifetime));
+  PF_TRY(sign(holder.certificate.get(), ca,
+              {{NID_basic_constraints, "critical,CA:FALSE"},
+               {NID_key_usage, "critical,digitalSignature"},
+               {NID_ext_key_usage, "serverAuth,clientAuth"},
+               {NID_authority_key_identifier, "keyid"},
+               {NID_subject_alt_name, names}}));
+  return save(holder, dir, stem);
+}
+
 }  // namespace
 
 Result<> make_ca(const path& dir) {
@@ -133,19 +158,33 @@ Result<> make_ca(const path& dir) {
 Result<> make_host_certificate(const path& dir, const std::string& name,
                                const std::vector<std::string>& extra_names,
                                std::chrono::days lifetime) {
-  std::string names = PF_TRY(alternative_name(name));
-  for (const std::string& extra : extra_names) names += "," + PF_TRY(alternative_name(extra));
+  PF_TRY(check_host_name(name));
   if (name == "ca") return fail(kInvalid, "'ca' names the CA's own files: choose another name");
+  return issue(dir, name, name, extra_names, lifetime);
+}
 
-  Identity ca = PF_TRY(load_ca(dir));
-  Identity host = PF_TRY(make_identity(name, lifetime));
-  PF_TRY(sign(host.certificate.get(), ca,
-              {{NID_basic_constraints, "critical,CA:FALSE"},
-               {NID_key_usage, "critical,digitalSignature"},
-               {NID_ext_key_usage, "serverAuth,clientAuth"},
-               {NID_authority_key_identifier, "keyid"},
-               {NID_subject_alt_name, names}}));
-  return save(host, dir, name);
+Result<> make_operator_certificate(const path& dir, const std::string& name) {
+  return issue(dir, name + ".operator", operator_name(name), {}, std::chrono::days(90));
+}
+
+Result<> make_planner_certificate(const path& dir, const std::string& cell,
+                                  const std::vector<std::string>& extra_names) {
+  return issue(dir, cell + ".planner", planner_name(cell), extra_names, std::chrono::days(730));
+}
+
+std::string operator_name(std::string_view name) {
+  return fmt::format("{}.operator.{}", name, kReservedDomain);
+}
+
+std::string planner_name(std::string_view cell) {
+  return fmt::format("{}.planner.{}", cell, kReservedDomain);
+}
+
+bool is_operator_name(std::string_view name) { return name.ends_with(operator_name("")); }
+
+bool is_host_name(std::string_view name) {
+  auto lower = [](unsigned char c) { return std::tolower(c); };
+  return !name.empty() && std::ranges::search(name, kReservedDomain, {}, lower).empty();
 }
 
 }  // namespace pageferry

@@ -20,4 +20,16 @@ Result<> make_host_certificate(const std::filesystem::path& dir, const std::stri
                                const std::vector<std::string>& extra_names = {},
                                std::chrono::days lifetime = std::chrono::days(730));
 
+// An operator, and the planners of a cell, are known by names that no host can be given.
+std::string operator_name(std::string_view name);
+std::string planner_name(std::string_view cell);
+bool is_operator_name(std::string_view name);
+bool is_host_name(std::string_view name);
+
+// These write dir/NAME.operator.crt and dir/CELL.planner.crt, each with its key. All planners of a
+// cell share one certificate. FleetLock clients may reach them by any of `extra_names`.
+Result<> make_operator_certificate(const std::filesystem::path& dir, const std::string& name);
+Result<> make_planner_certificate(const std::filesystem::path& dir, const std::string& cell,
+                                  const std::vector<std::string>& extra_names = {});
+
 }  // namespace pageferry

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "agent/config.h"
+#include "agent/control.h"
+#include "agent/vmm_roster.h"
+#include "os/wait.h"
+
+namespace pageferry {
+
+class Uplink;
+
+// Keeps this host in touch with its cell's planner, on a thread of its own, until it is destroyed.
+class FleetMember {
+ public:
+  // Returns null if `config` names no planner. `control` must outlive the member.
+  static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control);
+  ~FleetMember();
+
+ private:
+  FleetMember(const Config& config, Control& control);
+
+  void run(std::stop_token stop);
+
+  Control& control_;
+  VmmRoster roster_;
+  Doorbell bell_;
+  std::unique_ptr<Uplink> uplink_;
+  std::jthread thread_;
+};
+
+}  // namespace pageferry

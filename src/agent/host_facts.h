@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "base/vm_spec.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// What VMs may have in all of each page size: what the kernel has free, and what `vms` hold.
+// `root` is where proc and sys are mounted.
+std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms,
+                                        const std::filesystem::path& root = "/");
+
+}  // namespace pageferry

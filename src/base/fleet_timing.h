@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/units.h"
+
+// The times that agents and planners must agree on. docs/fleet.md shows how they fence a planner.
+namespace pageferry {
+
+// An agent reports at least this often, and is answered about as often.
+inline constexpr Duration kReportInterval = 1s;
+// Either side gives the other up after this long without a word.
+inline constexpr Duration kFleetSilence = 3s;
+// Orders are void this long after the report that they answer was written.
+inline constexpr Duration kOrderLife = 2s;
+// A planner's lease in etcd. It gives orders only while at least kOrderLife of it is left.
+inline constexpr Duration kPlannerLease = 4s;
+
+}  // namespace pageferry

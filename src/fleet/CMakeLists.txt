@@ -1,0 +1,9 @@
+pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+find_package(CLI11 REQUIRED)
+
+# The decisions. They have no sockets, threads or clock.
+pageferry_library(fleet
+  SOURCES board.cc cell.cc cell_marks.cc cell_moves.cc cell_rollout.cc cell_status.cc host.cc
+  LINKS pf_base pf_proto)
+
+add_subdirectory(planner)

@@ -1,0 +1,108 @@
+#include "fleet/cell.h"
+
+#include <algorithm>
+
+#include "base/fleet_timing.h"
+#include "fleet/marks.h"
+
+namespace pageferry::fleet {
+namespace {
+
+// Looking for room takes much longer than starting what has been planned.
+constexpr Duration kSurveyInterval = 100ms;
+// These hosts are given every version of the intent. The others' copies may be this old.
+constexpr size_t kWitnesses = 5;
+constexpr uint64_t kCopyLagMs = 30'000;
+
+}  // namespace
+
+// An earlier planner's lease may have vanished with etcd's data, unknown to it. So the roll call
+// outlasts any lease, and gives each agent time to leave a silent planner and find this one.
+Cell::Cell(std::string name, Policy policy, Instant now, int64_t unix_ms)
+    : name_(std::move(name)),
+      policy_(std::move(policy)),
+      began_(now),
+      began_unix_ms_(unix_ms),
+      roll_call_ends_(now + kPlannerLease),
+      now_(now) {}
+
+void Cell::recall(v1::Intent intent) {
+  if (intent.version() > intent_.version()) intent_ = std::move(intent);
+}
+
+void Cell::handle_report(const std::string& name, const v1::Report& report, Instant now) {
+  Host& host = hosts_[name];
+  host.name = name;
+  if (report.number() == 1) host.rejoin();
+  for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
+  if (now >= host.told + kReportInterval / 2) host.outbox_due = true;
+}
+
+void Cell::handle_hang_up(const std::string& name) {
+  if (auto host = hosts_.find(name); host != hosts_.end()) host->second.present = false;
+}
+
+std::vector<Cell::Dispatch> Cell::poll(Instant now) {
+  now_ = now;
+  for (auto& [name, host] : hosts_) {
+    if (now > host.heard + kFleetSilence) host.present = false;
+  }
+  if (in_roll_call()) return take_orders();
+
+  tend_copies();
+  take_back_rebooted();
+  bool surveys = now >= next_survey_;
+  if (surveys) drop_stale_plans();
+  Board board(hosts_, intent_, policy_);
+  start_moves(board);
+  if (surveys) {
+    next_survey_ = now + kSurveyInterval;
+    plan_drains(board);
+    advance_rollout(board);
+  }
+  tend_doors(board);
+  return take_orders();
+}
+
+int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }
+
+// With the time in it, a version also outranks those of a history that has been lost.
+void Cell::touch() { intent_.set_version(std::max<uint64_t>(intent_.version() + 1, unix_ms())); }
+
+void Cell::tend_copies() {
+  std::vector<std::pair<std::pair<bool, size_t>, Host*>> ranked;
+  for (auto& [name, host] : hosts_) {
+    // Hashing spreads the witnesses over the racks.
+    if (host.present) ranked.push_back({{host.closed, std::hash<std::string>()(name)}, &host});
+  }
+  size_t witnesses = std::min(kWitnesses, ranked.size());
+  std::ranges::nth_element(ranked, ranked.begin() + static_cast<ptrdiff_t>(witnesses));
+
+  std::vector<uint64_t> witnessed;
+  for (size_t i = 0; i < ranked.size(); ++i) {
+    Host& host = *ranked[i].second;
+    if (i < witnesses) witnessed.push_back(host.copy_version);
+    uint64_t lag = i < witnesses ? 0 : kCopyLagMs;
+    if (std::max(host.copy_version, host.copy_sent) + lag >= stored_) continue;
+    host.outbox.mutable_copy();
+    host.copy_sent = stored_;
+    if (i < witnesses) host.ask();
+  }
+  std::ranges::sort(witnessed, std::greater());
+  uint64_t with_most = witnessed.empty() ? stored_ : witnessed[witnessed.size() / 2];
+  safe_ = std::max(safe_, std::min(stored_, with_most));
+}
+
+std::vector<Cell::Dispatch> Cell::take_orders() {
+  std::vector<Dispatch> dispatches;
+  for (auto& [name, host] : hosts_) {
+    if (!host.present || !std::exchange(host.outbox_due, false)) continue;
+    host.outbox.set_number(host.next_orders++);
+    host.outbox.set_answers(host.report_number);
+    host.told = now_;
+    dispatches.push_back({name, std::exchange(host.outbox, {})});
+  }
+  return dispatches;
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "fleet/board.h"
+#include "fleet/host.h"
+
+namespace pageferry::fleet {
+
+// Every decision of one planner's term of office. It has no sockets, threads or clock.
+//
+// What operators and reboot agents want is the intent, which the caller stores. What is where comes
+// from the hosts' reports. A term begins with a roll call, during which it only listens. A change
+// of intent is acted on once it is safe: stored, and copied to some hosts in case the store is
+// lost.
+class Cell {
+ public:
+  struct Dispatch {
+    std::string host;
+    // If they have a `copy`, the caller is to put in it the latest intent that it has stored.
+    v1::Orders orders;
+  };
+
+  // `unix_ms` is the wall time at `now`. The caller has yet to store any intent.
+  Cell(std::string name, Policy policy, Instant now, int64_t unix_ms);
+
+  // Takes an intent that the store or a host had, if it is the latest yet.
+  void recall(v1::Intent intent);
+  const v1::Intent& intent() const { return intent_; }
+  void handle_stored(uint64_t version) { stored_ = version; }
+  uint64_t safe_version() const { return safe_; }
+  bool in_roll_call() const { return now_ < roll_call_ends_; }
+
+  void handle_report(const std::string& name, const v1::Report& report, Instant now);
+  void handle_hang_up(const std::string& name);
+  // Decides, and returns what to tell the hosts. Call it often, but only while the lease holds.
+  std::vector<Dispatch> poll(Instant now);
+  // What happened that is worth a line in a log.
+  std::vector<std::string> take_news() { return std::exchange(news_, {}); }
+
+  // For operators, once the roll call is over. fleet.proto has the contracts.
+  v1::ListHostsResponse list() const;
+  Result<v1::HostStatus> status(const std::string& name) const;
+  Result<v1::HostStatus> cordon(const std::string& name);
+  Result<v1::HostStatus> uncordon(const std::string& name);
+  Result<v1::HostStatus> drain(const v1::DrainRequest& request);
+  v1::RolloutStatus rollout() const;
+  Result<v1::RolloutStatus> start_rollout(const v1::RolloutPlan& plan);
+  Result<v1::RolloutStatus> pause_rollout(std::string_view why);
+  Result<v1::RolloutStatus> resume_rollout();
+  Result<v1::RolloutStatus> abort_rollout();
+
+  // For reboot agents, once the roll call is over. ask_to_reboot() returns a ticket for
+  // grant_reboot(), which says false until it can tell. A refusal says what the host waits for.
+  Result<uint64_t> ask_to_reboot(const std::string& name);
+  Result<bool> grant_reboot(const std::string& name, uint64_t ticket);
+  void handle_steady(const std::string& name);
+
+ private:
+  // cell.cc
+  int64_t unix_ms() const;
+  void touch();
+  void tend_copies();
+  std::vector<Dispatch> take_orders();
+
+  // cell_marks.cc
+  Result<> check_known(const std::string& name) const;
+  Result<Host*> find_present(const std::string& name);
+  void set_mark(const std::string& name, v1::Mark mark);
+  void take_back_rebooted();
+  bool is_to_be_emptied(const Host& host) const;
+
+  // cell_moves.cc
+  void handle_ending(Host& from, const Ending& ending);
+  void drop_stale_plans();
+  void plan_drains(Board& board);
+  void plan(Host& host, const std::vector<Placement>& placements);
+  void start_moves(Board& board);
+  void start_move(Host& from, Move& move);
+  void hurry(Host& host);
+  void tend_doors(const Board& board);
+  Duration time_to_empty(const Host& host) const;
+
+  // cell_rollout.cc
+  void restart_rollout();
+  void advance_rollout(Board& board);
+  std::vector<Host*> candidates(const Board& board);
+  void give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice);
+  bool has_turn_in_progress() const;
+  void judge(const Host& from, const Ending& ending);
+
+  // cell_status.cc
+  v1::HostStatus describe(const std::string& name) const;
+  v1::HostStatus rehearse_drain(const Host& host) const;
+
+  const std::string name_;
+  const Policy policy_;
+  const Instant began_;
+  const int64_t began_unix_ms_;
+  const Instant roll_call_ends_;
+  Instant now_;
+  Instant next_survey_;
+
+  Hosts hosts_;
+  v1::Intent intent_;
+  uint64_t stored_ = 0;
+  uint64_t safe_ = 0;
+  std::deque<bool> latest_failed_;
+  std::vector<std::string> news_;
+};
+
+}  // namespace pageferry::fleet

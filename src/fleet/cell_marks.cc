@@ -1,0 +1,165 @@
+// How a host leaves service and returns to it: cordons, drains and reboots.
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "fleet/cell.h"
+#include "fleet/marks.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using enum Error::Kind;
+
+constexpr double kLongestDeadlineS = 365 * 86400;
+
+Result<> check_empty(const Host& host) {
+  if (!host.migrations.empty()) {
+    return fail(kRefused, "{} migrations are under way on it", host.migrations.size());
+  }
+  if (!host.is_empty()) return fail(kRefused, "it still has VMs");
+  return {};
+}
+
+}  // namespace
+
+Result<> Cell::check_known(const std::string& name) const {
+  if (hosts_.contains(name) || intent_.marks().contains(name)) return {};
+  if (awaits_rollout(intent_, name)) return {};
+  return fail(kNotFound, "no host named {} has reported; see `pageferry hosts`", name);
+}
+
+Result<Host*> Cell::find_present(const std::string& name) {
+  auto found = hosts_.find(name);
+  if (found != hosts_.end() && found->second.present) return &found->second;
+  return fail(kRefused, "its agent is not reporting");
+}
+
+void Cell::set_mark(const std::string& name, v1::Mark mark) {
+  if (google::protobuf::util::MessageDifferencer::Equals(mark, mark_of(intent_, name))) return;
+  touch();
+  if (!mark.cordoned() && !is_out(mark) && mark.granted_boot().empty()) {
+    intent_.mutable_marks()->erase(name);
+    return;
+  }
+  if (auto host = hosts_.find(name); host != hosts_.end()) mark.set_rack(host->second.facts.rack());
+  mark.set_version(intent_.version());
+  (*intent_.mutable_marks())[name] = std::move(mark);
+}
+
+Result<v1::HostStatus> Cell::cordon(const std::string& name) {
+  PF_TRY(check_known(name));
+  v1::Mark mark = mark_of(intent_, name);
+  mark.set_cordoned(true);
+  set_mark(name, mark);
+  return describe(name);
+}
+
+Result<v1::HostStatus> Cell::uncordon(const std::string& name) {
+  PF_TRY(check_known(name));
+  v1::Mark mark = mark_of(intent_, name);
+  // A grant cannot be taken back, so its host stays out. But one that is silent may be gone for
+  // good, and this is how an operator frees its place.
+  mark.set_turn(find_present(name) && (mark.turn() || !mark.granted_boot().empty()));
+  mark.clear_cordoned();
+  mark.clear_drain();
+  mark.clear_deadline_unix_ms();
+  set_mark(name, mark);
+  return describe(name);
+}
+
+Result<v1::HostStatus> Cell::drain(const v1::DrainRequest& request) {
+  const std::string& name = request.host();
+  PF_TRY(check_known(name));
+  if (!(request.deadline_s() >= 0 && request.deadline_s() <= kLongestDeadlineS)) {
+    return fail(kInvalid, "the deadline must be within a year from now");
+  }
+  if (request.dry_run()) return rehearse_drain(*PF_TRY(find_present(name)));
+
+  v1::Mark mark = mark_of(intent_, name);
+  mark.set_cordoned(true);
+  mark.set_drain(true);
+  // Repeating the command must not put the deadline off.
+  int64_t deadline = unix_ms() + static_cast<int64_t>(request.deadline_s() * 1e3);
+  if (request.deadline_s() > 0 &&
+      (mark.deadline_unix_ms() == 0 || deadline < mark.deadline_unix_ms())) {
+    mark.set_deadline_unix_ms(deadline);
+  }
+  set_mark(name, mark);
+  return describe(name);
+}
+
+bool Cell::is_to_be_emptied(const Host& host) const {
+  const v1::Mark& mark = mark_of(intent_, host.name);
+  bool is_paused = intent_.rollout().state() == v1::Rollout::STATE_PAUSED;
+  return mark.drain() || (mark.turn() && !is_paused);
+}
+
+Result<uint64_t> Cell::ask_to_reboot(const std::string& name) {
+  Host& host = *PF_TRY(find_present(name));
+  v1::Mark mark = mark_of(intent_, name);
+  if (!is_out(mark) && !may_reboot(mark, host)) {
+    if (is_active(intent_.rollout())) return fail(kRefused, "the rollout has not given it a turn");
+    auto out = std::ranges::count_if(intent_.marks(), [](auto& m) { return m.second.turn(); });
+    if (out >= policy_.unplanned_reboots) {
+      return fail(kRefused, "there is no rollout, and {} hosts have a turn already", out);
+    }
+    mark.set_turn(true);
+    mark.clear_steady();
+    set_mark(name, mark);
+    news_.push_back(fmt::format("{} has asked for a turn, and is given it", name));
+  }
+  return host.ask();
+}
+
+// The answer rests on a report that was written after the question, by a host that was closed.
+Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
+  Host& host = *PF_TRY(find_present(name));
+  if (host.obeyed < ticket) return false;
+  PF_TRY(check_empty(host));
+  v1::Mark mark = mark_of(intent_, name);
+  if (may_reboot(mark, host)) return host.closed && mark.version() <= safe_;
+
+  if (!is_to_be_emptied(host)) return fail(kRefused, "the rollout is paused or was aborted");
+  if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
+  if (!host.closed) return false;
+  mark.set_granted_boot(host.facts.boot_id());
+  mark.clear_steady();
+  set_mark(name, mark);
+  news_.push_back(fmt::format("{} may reboot", name));
+  return false;
+}
+
+void Cell::handle_steady(const std::string& name) {
+  v1::Mark mark = mark_of(intent_, name);
+  if (!mark.granted_boot().empty()) {
+    mark.set_steady(true);
+  } else if (!awaits_rollout(intent_, name)) {
+    mark.clear_turn();
+  }
+  set_mark(name, mark);
+}
+
+// Reboot agents also say "steady" whenever they start, so only a new boot id proves a reboot.
+void Cell::take_back_rebooted() {
+  std::vector<std::string> steady;
+  for (const auto& [name, mark] : intent_.marks()) {
+    if (mark.steady()) steady.push_back(name);
+  }
+  for (const std::string& name : steady) {
+    Result<Host*> host = find_present(name);
+    if (!host) continue;
+    v1::Mark mark = mark_of(intent_, name);
+    bool rebooted = (*host)->facts.boot_id() != mark.granted_boot();
+    if (!rebooted && awaits_rollout(intent_, name)) continue;
+    if (rebooted) intent_.mutable_unpatched()->erase(name);
+    if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
+    mark.clear_turn();
+    mark.clear_granted_boot();
+    mark.clear_steady();
+    set_mark(name, mark);
+  }
+}
+
+}  // namespace pageferry::fleet

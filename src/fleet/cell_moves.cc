@@ -1,0 +1,138 @@
+// How the hosts that are out get emptied.
+
+#include <algorithm>
+
+#include "fleet/cell.h"
+#include "fleet/marks.h"
+
+namespace pageferry::fleet {
+namespace {
+
+constexpr Duration kFirstRetry = 500ms;
+constexpr int kMostDoublings = 8;
+// By then a move has reached its destination, whose own reports count it, or has failed.
+constexpr Duration kLongSilence = 1min;
+// How much longer than its wire time a move is expected to take.
+constexpr double kMoveOverhead = 1.5;
+
+bool is_planned(const std::pair<const std::string, Move>& entry) {
+  return entry.second.stage == Move::Stage::kPlanned;
+}
+
+}  // namespace
+
+void Cell::handle_ending(Host& from, const Ending& ending) {
+  const auto& [move, migration] = ending;
+  if (auto to = hosts_.find(move.to); to != hosts_.end()) {
+    to->second.landings.push_back({move.vm, to->second.ask()});
+  }
+  if (migration.outcome() == v1::OUTCOME_UNSPECIFIED) return;
+  if (migration.outcome() != v1::OUTCOME_COMPLETED) {
+    Setback& setback = from.setbacks[move.vm.name];
+    setback.retry = from.heard + kFirstRetry * (1 << std::min(setback.count++, kMostDoublings));
+    setback.at = move.to;
+    setback.reason =
+        fmt::format("its move to {} did not complete: {}", move.to, migration.reason());
+    news_.push_back(fmt::format("{} on {}: {}", move.vm.name, from.name, setback.reason));
+  }
+  judge(from, ending);
+}
+
+void Cell::drop_stale_plans() {
+  std::vector<std::pair<Host*, std::string>> stale;
+  std::vector<Host*> forsaken;
+  Board board(hosts_, intent_, policy_);
+  for (auto& [name, host] : hosts_) {
+    host.homeless.clear();
+    if (now_ > host.heard + kLongSilence) forsaken.push_back(&host);
+    bool is_wanted = !host.leaving.empty() && host.present && is_to_be_emptied(host);
+    for (const auto& entry : host.leaving) {
+      if (!is_planned(entry) || (is_wanted && board.still_fits(entry.second))) continue;
+      stale.emplace_back(&host, entry.first);
+    }
+  }
+  for (const auto& [host, vm] : stale) host->leaving.erase(vm);
+  for (Host* host : forsaken) host->leaving.clear();
+}
+
+void Cell::plan_drains(Board& board) {
+  for (auto& [name, host] : hosts_) {
+    if (!host.present || !is_to_be_emptied(host)) continue;
+    std::vector<const Vm*> vms = unplaced_vms(host);
+    std::erase_if(vms, [&](const Vm* vm) {
+      auto setback = host.setbacks.find(vm->name);
+      return setback != host.setbacks.end() && now_ < setback->second.retry;
+    });
+    plan(host, board.place(host, vms));
+    hurry(host);
+  }
+}
+
+void Cell::plan(Host& host, const std::vector<Placement>& placements) {
+  for (const auto& [vm, to, problem] : placements) {
+    if (!to.empty()) host.leaving[vm->name] = {*vm, to};
+    if (!problem.empty()) host.homeless[vm->name] = problem;
+  }
+}
+
+void Cell::start_moves(Board& board) {
+  for (auto& [name, host] : hosts_) {
+    if (host.leaving.empty() || !host.present || !is_to_be_emptied(host)) continue;
+    if (mark_of(intent_, name).version() > safe_) continue;
+    for (const Vm& vm : host.vms) {
+      auto entry = host.leaving.find(vm.name);
+      if (entry == host.leaving.end() || !is_planned(*entry)) continue;
+      Move& move = entry->second;
+      if (board.still_fits(move) && board.take_links(host, move)) start_move(host, move);
+    }
+  }
+}
+
+void Cell::start_move(Host& from, Move& move) {
+  const v1::HostFacts& to = hosts_.at(move.to).facts;
+  v1::MigrateRequest& request = *from.outbox.add_migrate();
+  request.set_vm(move.vm.name);
+  request.set_destination(to.address());
+  request.set_bulk_port(to.bulk_port());
+  request.set_destination_name(move.to);
+  if (move.hurried) request.set_precopy_passes(0);
+  move.stage = Move::Stage::kOrdered;
+  move.orders = from.ask();
+}
+
+// Without precopy each page crosses the link once, which is the least time that a move can take.
+void Cell::hurry(Host& host) {
+  int64_t deadline = mark_of(intent_, host.name).deadline_unix_ms();
+  if (deadline == 0 || unix_ms() + time_to_empty(host) / 1ms < deadline) return;
+  for (auto& [name, move] : host.leaving) {
+    if (move.stage == Move::Stage::kPlanned) move.hurried = true;
+    if (move.phase != v1::PHASE_PRECOPY || std::exchange(move.hurried, true)) continue;
+    host.outbox.add_switch_over(name);
+    host.ask();
+  }
+}
+
+Duration Cell::time_to_empty(const Host& host) const {
+  double bytes = 0;
+  for (const Vm& vm : host.vms) {
+    if (vm.state != v1::Vm::STATE_GONE) bytes += static_cast<double>(vm.memory.total());
+  }
+  for (const v1::Migration& m : host.migrations) {
+    if (m.role() == v1::ROLE_SOURCE) bytes -= m.progress() * static_cast<double>(m.memory_bytes());
+  }
+  return host.link().time_for(static_cast<uint64_t>(std::max(0.0, bytes) * kMoveOverhead));
+}
+
+// A host that is out is closed once what was on its way there has got in.
+void Cell::tend_doors(const Board& board) {
+  for (auto& [name, host] : hosts_) {
+    const v1::Mark& mark = mark_of(intent_, name);
+    bool closed = is_out(mark) || may_reboot(mark, host);
+    if (!host.present || closed == host.closed || host.obeyed < host.door_orders) continue;
+    if (mark.version() > safe_ || (closed && board.expects_arrivals(host))) continue;
+    host.outbox.set_closed(closed);
+    host.door_orders = host.ask();
+  }
+}
+
+}  // namespace pageferry::fleet

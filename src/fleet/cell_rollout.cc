@@ -1,0 +1,175 @@
+// How a rollout gives each host its turn.
+
+#include <algorithm>
+
+#include "fleet/cell.h"
+#include "fleet/marks.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using enum Error::Kind;
+using enum Board::Choice;
+
+constexpr size_t kJudgedMoves = 100;
+
+Result<> validate(const v1::RolloutPlan& plan) {
+  if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
+  if (plan.max_out_per_cell() == 0 || plan.max_out_per_rack() == 0 || plan.max_failures() == 0 ||
+      !(plan.max_fault_p99_ms() > 0)) {
+    return fail(kInvalid, "each limit of a rollout must be above 0");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
+  PF_TRY(validate(plan));
+  v1::Rollout& current = *intent_.mutable_rollout();
+  bool is_new = current.plan().name() != plan.name();
+  if (is_new && is_active(current)) {
+    return fail(kRefused, "the rollout {} is under way; wait for it, or abort it",
+                current.plan().name());
+  }
+  if (is_new) {
+    auto& unpatched = *intent_.mutable_unpatched();
+    unpatched.clear();
+    for (const auto& [name, mark] : intent_.marks()) unpatched[name] = mark.rack();
+    for (const auto& [name, host] : hosts_) unpatched[name] = host.facts.rack();
+    current.Clear();
+    current.set_hosts(unpatched.size());
+  }
+  *current.mutable_plan() = plan;
+  if (is_new || current.state() == v1::Rollout::STATE_ABORTED) restart_rollout();
+  touch();
+  return rollout();
+}
+
+void Cell::restart_rollout() {
+  v1::Rollout& current = *intent_.mutable_rollout();
+  current.set_state(v1::Rollout::STATE_RUNNING);
+  current.clear_paused_because();
+  current.set_resumed_unix_ms(unix_ms());
+  current.set_patched_at_resume(current.hosts() - intent_.unpatched().size());
+  latest_failed_.clear();
+  touch();
+}
+
+Result<v1::RolloutStatus> Cell::pause_rollout(std::string_view why) {
+  if (intent_.rollout().state() == v1::Rollout::STATE_RUNNING) {
+    intent_.mutable_rollout()->set_state(v1::Rollout::STATE_PAUSED);
+    intent_.mutable_rollout()->set_paused_because(std::string(why));
+    news_.push_back(fmt::format("the rollout is paused: {}", why));
+    touch();
+  }
+  return rollout();
+}
+
+Result<v1::RolloutStatus> Cell::resume_rollout() {
+  if (intent_.rollout().state() == v1::Rollout::STATE_PAUSED) restart_rollout();
+  return rollout();
+}
+
+Result<v1::RolloutStatus> Cell::abort_rollout() {
+  if (!is_active(intent_.rollout())) return rollout();
+  intent_.mutable_rollout()->set_state(v1::Rollout::STATE_ABORTED);
+  touch();
+  for (auto [name, mark] : std::map(intent_.marks().begin(), intent_.marks().end())) {
+    if (mark.granted_boot().empty()) mark.clear_turn();
+    set_mark(name, mark);
+  }
+  return rollout();
+}
+
+// A VM that lands on an unpatched host must move again. So a host gets its turn only when all its
+// VMs fit on patched ones, unless nothing else is happening that could make room.
+void Cell::advance_rollout(Board& board) {
+  if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
+  auto is_left_alone = [&](const auto& entry) { return mark_of(intent_, entry.first).cordoned(); };
+  if (std::ranges::all_of(intent_.unpatched(), is_left_alone) && !has_turn_in_progress()) {
+    intent_.mutable_rollout()->set_state(v1::Rollout::STATE_DONE);
+    news_.emplace_back("the rollout is done");
+    return touch();
+  }
+  std::vector<Host*> hosts = candidates(board);
+  give_turns(board, hosts, kPatchedOnly);
+  if (!has_turn_in_progress()) give_turns(board, hosts, kAnyHost);
+}
+
+// Empty hosts come first, since they cost no move. Then those whose VMs are the hardest to place.
+std::vector<Host*> Cell::candidates(const Board& board) {
+  std::vector<Host*> hosts;
+  for (auto& [name, host] : hosts_) {
+    if (host.present && awaits_rollout(intent_, name) && !intent_.marks().contains(name) &&
+        !board.expects_arrivals(host)) {
+      hosts.push_back(&host);
+    }
+  }
+  std::ranges::stable_sort(hosts, std::greater(), [](const Host* host) {
+    return host->is_empty() || host->vms.empty() ? UINT64_MAX : host->vms.front().memory.total();
+  });
+  return hosts;
+}
+
+void Cell::give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice) {
+  const v1::RolloutPlan& limits = intent_.rollout().plan();
+  uint32_t out = 0;
+  std::map<std::string, uint32_t> out_of_rack;
+  for (const auto& [name, mark] : intent_.marks()) {
+    if (is_out(mark)) ++out, ++out_of_rack[mark.rack()];
+  }
+  for (Host* host : hosts) {
+    if (out >= limits.max_out_per_cell()) return;
+    if (out_of_rack[host->facts.rack()] >= limits.max_out_per_rack()) continue;
+    std::vector<Placement> placements = board.place_all(*host, unplaced_vms(*host), choice);
+    plan(*host, placements);
+    if (!placements.empty() && placements.front().to.empty()) continue;
+
+    v1::Mark mark;
+    mark.set_turn(true);
+    set_mark(host->name, mark);
+    board.close(*host);
+    news_.push_back(fmt::format("{} has its turn", host->name));
+    if (choice == kAnyHost) return;
+    ++out, ++out_of_rack[host->facts.rack()];
+  }
+}
+
+bool Cell::has_turn_in_progress() const {
+  return std::ranges::any_of(intent_.marks(), [&](const auto& entry) {
+    auto host = hosts_.find(entry.first);
+    bool is_stuck = host != hosts_.end() && !host->second.homeless.empty();
+    return entry.second.turn() && !entry.second.cordoned() && !is_stuck;
+  });
+}
+
+void Cell::judge(const Host& from, const Ending& ending) {
+  const auto& [move, migration] = ending;
+  if (!is_active(intent_.rollout()) || migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  v1::Rollout& current = *intent_.mutable_rollout();
+  bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
+  // These two are stored with the next change, and are not worth a write of their own.
+  current.set_moves_failed(current.moves_failed() + (failed ? 1 : 0));
+  current.set_moves_completed(current.moves_completed() + (failed ? 0 : 1));
+  latest_failed_.push_back(failed);
+  if (latest_failed_.size() > kJudgedMoves) latest_failed_.pop_front();
+
+  size_t failures = std::ranges::count(latest_failed_, true);
+  double limit_ms = current.plan().max_fault_p99_ms() +
+                    to_seconds(from.link().time_for(move.vm.memory.largest_page())) * 1e3;
+  std::string route = fmt::format("{} from {} to {}", move.vm.name, from.name, move.to);
+  std::string why;
+  if (migration.outcome() == v1::OUTCOME_LOST) {
+    why = fmt::format("the move of {} LOST the VM", route);
+  } else if (failed && failures >= current.plan().max_failures()) {
+    why = fmt::format("{} of the latest {} moves failed, last that of {}: {}", failures,
+                      latest_failed_.size(), route, migration.reason());
+  } else if (migration.faults().p99_ms() > limit_ms) {
+    why = fmt::format("the move of {} had a fault p99 of {:.1f} ms, and its limit is {:.1f} ms",
+                      route, migration.faults().p99_ms(), limit_ms);
+  }
+  if (!why.empty()) std::ignore = pause_rollout(why);
+}
+
+}  // namespace pageferry::fleet

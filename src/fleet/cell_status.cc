@@ -1,0 +1,137 @@
+// What operators are told.
+
+#include <algorithm>
+#include <set>
+
+#include "fleet/cell.h"
+#include "fleet/marks.h"
+
+namespace pageferry::fleet {
+namespace {
+
+v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host) {
+  bool has_rebooted = host.present && host.facts.boot_id() != mark.granted_boot();
+  if (!mark.granted_boot().empty() && (!mark.steady() || has_rebooted || !host.present)) {
+    return v1::HostStatus::STATE_REBOOTING;
+  }
+  if (!is_out(mark)) {
+    return mark.cordoned() ? v1::HostStatus::STATE_CORDONED : v1::HostStatus::STATE_READY;
+  }
+  return host.present && host.closed && host.is_empty() ? v1::HostStatus::STATE_DRAINED
+                                                        : v1::HostStatus::STATE_DRAINING;
+}
+
+void add_departures(const Host& host, bool all, v1::HostStatus& status) {
+  for (const Vm& vm : host.vms) {
+    auto move = host.leaving.find(vm.name);
+    auto homeless = host.homeless.find(vm.name);
+    if (vm.state == v1::Vm::STATE_GONE) continue;
+    if (!all && move == host.leaving.end() && homeless == host.homeless.end()) continue;
+
+    v1::Departure& departure = *status.add_departures();
+    departure.set_vm(vm.name);
+    departure.set_bytes(vm.memory.total());
+    if (move != host.leaving.end()) {
+      departure.set_to(move->second.to);
+      departure.set_phase(move->second.phase);
+    }
+    if (homeless != host.homeless.end()) {
+      departure.set_problem(homeless->second);
+    } else if (auto setback = host.setbacks.find(vm.name); setback != host.setbacks.end()) {
+      departure.set_problem(setback->second.reason);
+    }
+  }
+}
+
+}  // namespace
+
+v1::HostStatus Cell::describe(const std::string& name) const {
+  const Host unheard;
+  const Host& host = hosts_.contains(name) ? hosts_.at(name) : unheard;
+  const v1::Mark& mark = mark_of(intent_, name);
+  bool is_unpatched = intent_.unpatched().contains(name);
+
+  v1::HostStatus status;
+  status.set_name(name);
+  status.set_cell(name_);
+  status.set_rack(&host != &unheard ? host.facts.rack()
+                  : is_unpatched    ? intent_.unpatched().at(name)
+                                    : mark.rack());
+  status.set_state(state_of(mark, host));
+  status.set_silent(!host.present);
+  status.set_unpatched(is_unpatched);
+  status.set_vms(host.vms.size() - std::ranges::count(host.vms, v1::Vm::STATE_GONE, &Vm::state));
+  for (uint64_t page : Memory::kPageSizes) {
+    if (host.free.on(page) <= 0) continue;
+    v1::Pool& pool = *status.add_free();
+    pool.set_page_bytes(page);
+    pool.set_bytes(host.free.on(page));
+  }
+  add_departures(host, is_out(mark), status);
+  if (status.state() == v1::HostStatus::STATE_DRAINING) {
+    status.set_time_left_s(to_seconds(time_to_empty(host)));
+    status.set_overdue(mark.deadline_unix_ms() != 0 && unix_ms() > mark.deadline_unix_ms());
+  }
+  return status;
+}
+
+v1::HostStatus Cell::rehearse_drain(const Host& host) const {
+  Host imagined = host;
+  imagined.homeless.clear();
+  for (auto [vm, to, problem] : Board(hosts_, intent_, policy_).place(host, unplaced_vms(host))) {
+    if (to.empty()) imagined.homeless[vm->name] = problem;
+    if (!to.empty()) imagined.leaving[vm->name] = {*vm, to};
+  }
+  v1::HostStatus status = describe(host.name);
+  status.clear_departures();
+  add_departures(imagined, true, status);
+  status.set_time_left_s(to_seconds(time_to_empty(host)));
+  return status;
+}
+
+Result<v1::HostStatus> Cell::status(const std::string& name) const {
+  PF_TRY(check_known(name));
+  return describe(name);
+}
+
+v1::ListHostsResponse Cell::list() const {
+  std::set<std::string> names;
+  for (const auto& entry : hosts_) names.insert(entry.first);
+  for (const auto& entry : intent_.marks()) names.insert(entry.first);
+  for (const auto& entry : intent_.unpatched()) {
+    if (is_active(intent_.rollout())) names.insert(entry.first);
+  }
+  v1::ListHostsResponse list;
+  for (const std::string& name : names) *list.add_hosts() = describe(name);
+  return list;
+}
+
+v1::RolloutStatus Cell::rollout() const {
+  const v1::Rollout& current = intent_.rollout();
+  v1::RolloutStatus status;
+  status.set_cell(name_);
+  *status.mutable_rollout() = current;
+  status.set_patched(current.hosts() - intent_.unpatched().size());
+
+  uint32_t since_resume = status.patched() - current.patched_at_resume();
+  if (current.state() == v1::Rollout::STATE_RUNNING && since_resume > 0) {
+    double seconds = static_cast<double>(unix_ms() - current.resumed_unix_ms()) / 1e3;
+    status.set_time_left_s(seconds / since_resume *
+                           static_cast<double>(intent_.unpatched().size()));
+  }
+  for (const auto& [name, mark] : intent_.marks()) {
+    if (is_out(mark)) *status.add_out() = describe(name);
+  }
+  for (const auto& [name, rack] : intent_.unpatched()) {
+    const v1::Mark& mark = mark_of(intent_, name);
+    auto host = hosts_.find(name);
+    bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty();
+    if (!is_out(mark) && (mark.cordoned() || !is_fit)) *status.add_held_up() = describe(name);
+  }
+  for (auto* hosts : {status.mutable_out(), status.mutable_held_up()}) {
+    std::sort(hosts->begin(), hosts->end(), [](auto& a, auto& b) { return a.name() < b.name(); });
+  }
+  return status;
+}
+
+}  // namespace pageferry::fleet

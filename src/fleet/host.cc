@@ -1,0 +1,105 @@
+#include "fleet/host.h"
+
+#include <algorithm>
+
+namespace pageferry::fleet {
+namespace {
+
+bool has_ended(const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPECIFIED; }
+
+std::vector<Vm> vms_of(const v1::Report& report, const Policy& policy) {
+  std::vector<Vm> vms;
+  for (const v1::Vm& vm : report.vms()) {
+    if (vm.state() == v1::Vm::STATE_WAITING) continue;
+    size_t separator = vm.name().find_last_of(policy.group_separators);
+    std::string group =
+        vm.name().substr(0, separator == std::string::npos ? separator : separator + 1);
+    vms.push_back({vm.name(), std::move(group), Memory::of(vm.regions()), vm.state()});
+  }
+  std::ranges::stable_sort(vms, std::greater(), [](const Vm& vm) { return vm.memory.total(); });
+  return vms;
+}
+
+// The latest migration of `vm` off the host that has, or has not, ended.
+const v1::Migration* departure_of(const v1::Report& report, const std::string& vm, bool ended) {
+  const v1::Migration* latest = nullptr;
+  for (const v1::Migration& m : report.migrations()) {
+    if (m.role() == v1::ROLE_SOURCE && m.vm() == vm && has_ended(m) == ended) latest = &m;
+  }
+  return latest;
+}
+
+// Whoever started a migration, an earlier planner or a person, it is a move like any other.
+void follow_departures(Host& host) {
+  for (const v1::Migration& m : host.migrations) {
+    if (m.role() != v1::ROLE_SOURCE) continue;
+    Move& move = host.leaving[m.vm()];
+    if (const Vm* vm = host.find(m.vm())) move.vm = *vm;
+    move.vm.name = m.vm();
+    move.to = m.peer();
+    move.stage = Move::Stage::kUnderWay;
+    move.phase = m.phase();
+  }
+}
+
+std::vector<Ending> take_endings(Host& host, const v1::Report& report) {
+  std::vector<Ending> endings;
+  std::erase_if(host.leaving, [&](const auto& entry) {
+    const auto& [name, move] = entry;
+    if (move.stage == Move::Stage::kPlanned) return host.find(name) == nullptr;
+    if (host.obeyed < move.orders || departure_of(report, name, false) != nullptr) return false;
+    const v1::Migration* ended = departure_of(report, name, true);
+    endings.push_back({move, ended != nullptr ? *ended : v1::Migration()});
+    return true;
+  });
+  return endings;
+}
+
+}  // namespace
+
+void Host::rejoin() {
+  obeyed = next_orders++;
+  outbox.Clear();
+  told = {};
+  copy_sent = 0;
+}
+
+std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy, Instant now) {
+  present = true;
+  heard = now;
+  report_number = report.number();
+  obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
+  facts = report.facts();
+  closed = report.closed();
+  copy_version = report.copy().version();
+
+  vms = vms_of(report, policy);
+  free = Memory::of(facts.pools());
+  for (const Vm& vm : vms) free -= vm.memory;
+  migrations.clear();
+  std::ranges::remove_copy_if(report.migrations(), std::back_inserter(migrations), has_ended);
+
+  std::erase_if(landings, [&](const Landing& landing) { return landing.orders <= obeyed; });
+  std::erase_if(setbacks, [&](const auto& entry) { return find(entry.first) == nullptr; });
+  follow_departures(*this);
+  return take_endings(*this, report);
+}
+
+uint64_t Host::ask() {
+  outbox.set_report_now(true);
+  outbox_due = true;
+  return next_orders;
+}
+
+const Vm* Host::find(std::string_view vm) const {
+  auto found = std::ranges::find_if(
+      vms, [&](const Vm& one) { return one.name == vm && one.state != v1::Vm::STATE_GONE; });
+  return found == vms.end() ? nullptr : &*found;
+}
+
+bool Host::is_empty() const {
+  auto is_gone = [](const Vm& vm) { return vm.state == v1::Vm::STATE_GONE; };
+  return migrations.empty() && landings.empty() && std::ranges::all_of(vms, is_gone);
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "fleet/memory.h"
+#include "fleet/policy.h"
+#include "pageferry/v1/fleet.pb.h"
+
+namespace pageferry::fleet {
+
+struct Vm {
+  std::string name;
+  // Two VMs of one group cannot share a host. A VM in no group is alone in one of its own name.
+  std::string group;
+  Memory memory;
+  v1::Vm::State state = v1::Vm::STATE_UNSPECIFIED;
+};
+
+// A VM's way off its host. From the start it holds room at the destination.
+struct Move {
+  enum class Stage { kPlanned, kOrdered, kUnderWay };
+
+  Vm vm;
+  std::string to;
+  Stage stage = Stage::kPlanned;
+  uint64_t orders = 0;  // The number of the source's orders that started it.
+  v1::Phase phase = v1::PHASE_UNSPECIFIED;
+  bool hurried = false;
+};
+
+// A move that is over for its source. It holds its room until the destination has reported again.
+struct Landing {
+  Vm vm;
+  uint64_t orders = 0;
+};
+
+// What became of a VM's latest moves, if they failed.
+struct Setback {
+  int count = 0;
+  std::string at;
+  std::string reason;
+  Instant retry;
+};
+
+// A move that has ended, and its migration if the source told of that.
+struct Ending {
+  Move move;
+  v1::Migration migration;
+};
+
+// What a planner knows of one host. All of it comes from that host's reports, or can be forgotten.
+struct Host {
+  // The agent has begun a new call, so orders that it has not obeyed by now never will be.
+  void rejoin();
+  // Takes in a report, and returns the moves off this host that it shows to be over.
+  std::vector<Ending> absorb(const v1::Report& report, const Policy& policy, Instant now);
+
+  // Asks for a report. It has come once `obeyed` reaches the number that this returns.
+  uint64_t ask();
+
+  const Vm* find(std::string_view vm) const;
+  // It runs no VM, serves no pages, and is owed none.
+  bool is_empty() const;
+  Rate link() const { return Rate::gbit(std::max(facts.link_gbit(), 0.001)); }
+
+  std::string name;
+  bool present = false;
+  Instant heard;
+  uint64_t report_number = 0;
+  uint64_t obeyed = 0;
+  v1::HostFacts facts;
+  Memory free;
+  std::vector<Vm> vms;                    // Those that hold memory, biggest first.
+  std::vector<v1::Migration> migrations;  // Those under way, in either direction.
+  bool closed = false;
+  uint64_t copy_version = 0;
+
+  std::map<std::string, Move> leaving;
+  std::vector<Landing> landings;
+  std::map<std::string, Setback> setbacks;
+  std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.
+
+  v1::Orders outbox;
+  uint64_t next_orders = 1;
+  bool outbox_due = false;
+  Instant told;
+  uint64_t copy_sent = 0;
+  uint64_t door_orders = 0;  // The latest that opened or closed it.
+};
+
+using Hosts = std::map<std::string, Host, std::less<>>;
+
+}  // namespace pageferry::fleet

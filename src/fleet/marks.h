@@ -1,0 +1,31 @@
+#pragma once
+
+#include "fleet/host.h"
+
+// What the intent says of a host.
+namespace pageferry::fleet {
+
+inline const v1::Mark& mark_of(const v1::Intent& intent, const std::string& host) {
+  auto found = intent.marks().find(host);
+  return found == intent.marks().end() ? v1::Mark::default_instance() : found->second;
+}
+
+// It is being emptied, is empty, or is rebooting.
+inline bool is_out(const v1::Mark& mark) { return mark.drain() || mark.turn(); }
+
+// It has been allowed to reboot, and may yet do so.
+inline bool may_reboot(const v1::Mark& mark, const Host& host) {
+  return !mark.granted_boot().empty() && mark.granted_boot() == host.facts.boot_id() &&
+         !mark.steady();
+}
+
+inline bool is_active(const v1::Rollout& rollout) {
+  return rollout.state() == v1::Rollout::STATE_RUNNING ||
+         rollout.state() == v1::Rollout::STATE_PAUSED;
+}
+
+inline bool awaits_rollout(const v1::Intent& intent, const std::string& host) {
+  return is_active(intent.rollout()) && intent.unpatched().contains(host);
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,7 @@
+pageferry_library(planner
+  SOURCES config.cc etcd.cc fleet_lock.cc office.cc seal.cc seat.cc server.cc session.cc
+  LINKS pf_agent pf_fleet PkgConfig::HTTPLIB)
+
+add_executable(pageferry-planner main.cc)
+target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_link_libraries(pageferry-planner PRIVATE pf_planner CLI11::CLI11)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "agent/config.h"
+#include "agent/fleet_tls.h"
+#include "fleet/policy.h"
+
+namespace pageferry::fleet {
+
+// A planner's configuration. Each member is the TOML key or table of the same name.
+struct PlannerConfig {
+  std::string cell;
+  std::string log_level = "info";
+  std::string listen = "0.0.0.0";
+  uint16_t port = kPlannerPort;
+  uint16_t fleetlock_port = kPlannerPort + 1;
+
+  Config::Tls tls = {"/etc/pageferry/ca.crt", "/etc/pageferry/planner.crt",
+                     "/etc/pageferry/planner.key"};
+
+  struct Etcd : Config::Tls {
+    std::vector<std::string> members;
+  } etcd = {{"/etc/pageferry/etcd/ca.crt", "/etc/pageferry/etcd/client.crt",
+             "/etc/pageferry/etcd/client.key"}};
+
+  Policy limits;
+};
+
+Result<PlannerConfig> load_planner_config(const std::filesystem::path& file);
+
+}  // namespace pageferry::fleet

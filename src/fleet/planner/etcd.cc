@@ -1,0 +1,76 @@
+#include "fleet/planner/etcd.h"
+
+#include <grpcpp/grpcpp.h>
+
+namespace pageferry::fleet {
+namespace {
+
+constexpr uint16_t kEtcdPort = 2379;
+constexpr Duration kTimeout = 1s;
+
+etcd::LeaseRef ref_to(int64_t lease) {
+  etcd::LeaseRef ref;
+  ref.set_id(lease);
+  return ref;
+}
+
+}  // namespace
+
+Result<Etcd> Etcd::connect(const Credentials& credentials,
+                           const std::vector<std::string>& members) {
+  Etcd client;
+  for (const std::string& address : members) {
+    auto channel = PF_TRY(dial(credentials, address, kEtcdPort, ""));
+    client.members_.push_back({address, etcd::KV::NewStub(channel), etcd::Lease::NewStub(channel)});
+  }
+  return client;
+}
+
+template <typename Reply>
+Result<Reply> Etcd::call(auto attempt) {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kTimeout);
+  // A member that is cut off from the others then refuses at once.
+  context.AddMetadata("hasleader", "true");
+  Member& member = members_[current_];
+  Reply reply;
+  grpc::Status status = attempt(member, &context, &reply);
+  if (status.ok()) return reply;
+  current_ = (current_ + 1) % members_.size();
+  return fail("asking etcd at {}: {}", member.address, status.error_message());
+}
+
+Result<int64_t> Etcd::grant_lease(Duration time) {
+  etcd::LeaseGrantRequest request;
+  request.set_ttl(time / 1s);
+  auto grant = [&](Member& member, auto* context, auto* reply) {
+    return member.leases->LeaseGrant(context, request, reply);
+  };
+  return PF_TRY(call<etcd::LeaseResponse>(grant)).id();
+}
+
+Result<bool> Etcd::renew_lease(int64_t lease) {
+  auto renew = [&](Member& member, auto* context, auto* reply) {
+    auto stream = member.leases->LeaseKeepAlive(context);
+    stream->WriteLast(ref_to(lease), {});
+    stream->Read(reply);
+    return stream->Finish();
+  };
+  return PF_TRY(call<etcd::LeaseResponse>(renew)).ttl() > 0;
+}
+
+Result<> Etcd::revoke_lease(int64_t lease) {
+  auto revoke = [&](Member& member, auto* context, auto* reply) {
+    return member.leases->LeaseRevoke(context, ref_to(lease), reply);
+  };
+  PF_TRY(call<etcd::LeaseResponse>(revoke));
+  return {};
+}
+
+Result<etcd::TxnResponse> Etcd::transact(const etcd::TxnRequest& request) {
+  return call<etcd::TxnResponse>([&](Member& member, auto* context, auto* reply) {
+    return member.keys->Txn(context, request, reply);
+  });
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/fleet_tls.h"
+#include "etcd/rpc.grpc.pb.h"
+
+namespace pageferry::fleet {
+
+namespace etcd = ::etcdserverpb;
+
+// A client of etcd, for one thread. A call takes a second at most. One that fails may still take
+// effect later, and makes the next call go to another member.
+class Etcd {
+ public:
+  static Result<Etcd> connect(const Credentials& credentials,
+                              const std::vector<std::string>& members);
+
+  Result<int64_t> grant_lease(Duration time);
+  // Returns false if etcd has no such lease.
+  Result<bool> renew_lease(int64_t lease);
+  Result<> revoke_lease(int64_t lease);
+  Result<etcd::TxnResponse> transact(const etcd::TxnRequest& request);
+
+ private:
+  struct Member {
+    std::string address;
+    std::unique_ptr<etcd::KV::Stub> keys;
+    std::unique_ptr<etcd::Lease::Stub> leases;
+  };
+
+  template <typename Reply>
+  Result<Reply> call(auto attempt);
+
+  std::vector<Member> members_;
+  size_t current_ = 0;
+};
+
+}  // namespace pageferry::fleet

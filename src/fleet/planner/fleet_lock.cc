@@ -1,0 +1,85 @@
+#include "fleet/planner/fleet_lock.h"
+
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/certs.h"
+#include "net/openssl.h"
+#include "os/fd.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+// A request keeps its thread while it waits for the host's agent.
+constexpr size_t kThreads = 32;
+
+void refuse(Response& response, int status, std::string_view kind, std::string_view why) {
+  response.status = status;
+  nlohmann::json body = {{"kind", kind}, {"value", why}};
+  response.set_content(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                       "application/json");
+}
+
+// Clients take any 2xx as permission, so nothing but the last line may give one.
+void serve(const Request& request, Response& response, auto action) {
+  const X509* certificate = SSL_get0_peer_certificate(request.ssl);
+  std::string host = certificate != nullptr ? openssl::first_name(certificate) : "";
+  if (!is_host_name(host)) return refuse(response, 403, "no_host", "use the host's certificate");
+  if (request.get_header_value("fleet-lock-protocol") != "true") {
+    return refuse(response, 400, "bad_request", "send the header fleet-lock-protocol: true");
+  }
+  Result<> result = action(host);
+  if (!result && result.error().kind == Error::Kind::kFailed) {
+    return refuse(response, 503, "unavailable", result.error().message);
+  }
+  if (!result) return refuse(response, 409, "not_yet", result.error().message);
+  response.status = 200;
+}
+
+bool require_certificates(SSL_CTX& context, const Config::Tls& files) {
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
+  return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_num_tickets(&context, 0) == 1 &&
+         SSL_CTX_load_verify_file(&context, files.ca.c_str()) == 1 &&
+         SSL_CTX_use_certificate_chain_file(&context, files.certificate.c_str()) == 1 &&
+         SSL_CTX_use_PrivateKey_file(&context, files.key.c_str(), SSL_FILETYPE_PEM) == 1;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config, Office& office) {
+  auto server = std::make_unique<httplib::SSLServer>(
+      [&](SSL_CTX& context) { return require_certificates(context, config.tls); });
+  if (!server->is_valid()) return fail("setting up TLS for FleetLock: {}", openssl::take_error());
+  server->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
+  server->set_payload_max_length(4 * kKiB);
+  server->set_keep_alive_max_count(1);
+  server->set_tcp_nodelay(true);
+  server->Post("/v1/pre-reboot", [&office](const Request& request, Response& response) {
+    serve(request, response, [&](const std::string& host) { return office.grant_reboot(host); });
+  });
+  server->Post("/v1/steady-state", [&office](const Request& request, Response& response) {
+    serve(request, response, [&](const std::string& host) {
+      return office.change([&](Cell& cell) { return cell.handle_steady(host), Result<>(); });
+    });
+  });
+  if (!server->bind_to_port(config.listen, config.fleetlock_port)) {
+    return fail_errno("listening on {}", join_host_port(config.listen, config.fleetlock_port));
+  }
+  return std::unique_ptr<FleetLock>(new FleetLock(std::move(server)));
+}
+
+FleetLock::FleetLock(std::unique_ptr<httplib::SSLServer> server)
+    : server_(std::move(server)), thread_([this] { server_->listen_after_bind(); }) {
+  // Until it runs, stop() would do nothing.
+  while (!server_->is_running()) std::this_thread::sleep_for(1ms);
+}
+
+FleetLock::~FleetLock() { server_->stop(); }
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "fleet/planner/office.h"
+
+namespace httplib {
+class SSLServer;
+}
+
+namespace pageferry::fleet {
+
+// Serves the FleetLock protocol over HTTPS until it is destroyed. A caller must have a host's
+// certificate, and speaks for that host alone, whatever id it sends.
+class FleetLock {
+ public:
+  // `office` must outlive the server.
+  static Result<std::unique_ptr<FleetLock>> start(const PlannerConfig& config, Office& office);
+  ~FleetLock();
+
+ private:
+  explicit FleetLock(std::unique_ptr<httplib::SSLServer> server);
+
+  std::unique_ptr<httplib::SSLServer> server_;
+  std::jthread thread_;
+};
+
+}  // namespace pageferry::fleet

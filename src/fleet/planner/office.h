@@ -1,0 +1,76 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "fleet/cell.h"
+#include "fleet/planner/config.h"
+#include "fleet/planner/seat.h"
+
+namespace pageferry::fleet {
+
+// The planner's end of one agent's call. Neither method waits, or calls back.
+class Line {
+ public:
+  virtual ~Line() = default;
+  virtual void send(v1::Orders orders) = 0;
+  virtual void hang_up(std::string_view why) = 0;
+};
+
+// Stands for election, and during each term of office joins a Cell to etcd, the agents and the
+// callers. Any thread may use it. An error of kind kFailed means "ask again, or ask another".
+class Office {
+ public:
+  // `secret` seals the hosts' copies of the intent.
+  Office(PlannerConfig config, Etcd store, std::string secret);
+
+  // Ends the term, if there is one, and stands no more.
+  void resign();
+
+  // A line must be forgotten before it is destroyed.
+  void hear(const std::string& host, Line& line, v1::Report& report);
+  void forget(const std::string& host, const Line& line);
+
+  // Runs `action` on the cell, if this planner may act. change() then waits until the intent is
+  // safe.
+  Result<> look(const std::function<Result<>(Cell&)>& action);
+  Result<> change(const std::function<Result<>(Cell&)>& action);
+
+  // Succeeds only if the host may reboot now.
+  Result<> grant_reboot(const std::string& host);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void stand_for_election(std::stop_token stop);
+  void serve_term(Seat& seat, std::stop_token stop);
+  void end_term();
+  void complain(const Error& error);
+  void give_orders(std::stop_token stop);
+  bool holds_lease() const;
+  Result<> check_active() const;
+  // Waits a moment for `settled` to return true or fail, all within the present term.
+  Result<> await(Lock& lock, std::string_view what, const std::function<Result<bool>()>& settled);
+
+  const PlannerConfig config_;
+  const std::string secret_;
+  Etcd store_;
+  Instant next_complaint_;
+
+  std::mutex mutex_;
+  std::condition_variable_any polled_;
+  uint64_t terms_ = 0;
+  std::optional<Cell> cell_;
+  Instant lease_expiry_;
+  v1::SealedIntent stored_;
+  std::map<std::string, Line*> lines_;
+
+  std::jthread keeper_;
+  std::jthread dispatcher_;
+};
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,138 @@
+#include "fleet/planner/server.h"
+
+#include "agent/log.h"
+#include "agent/printable.h"
+#include "fleet/planner/session.h"
+#include "net/certs.h"
+#include "pageferry/v1/fleet.grpc.pb.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using grpc::Status;
+using Context = grpc::ServerContext;
+
+std::string caller_of(const grpc::ServerContextBase& context) {
+  auto names = context.auth_context()->FindPropertyValues("x509_subject_alternative_name");
+  return names.empty() ? "" : std::string(names[0].data(), names[0].size());
+}
+
+Status status_of(const Result<>& result) {
+  if (result) return Status::OK;
+  Error::Kind kind = result.error().kind;
+  return {kind == Error::Kind::kInvalid    ? grpc::INVALID_ARGUMENT
+          : kind == Error::Kind::kNotFound ? grpc::NOT_FOUND
+          : kind == Error::Kind::kRefused  ? grpc::FAILED_PRECONDITION
+                                           : grpc::UNAVAILABLE,
+          printable(result.error().message)};
+}
+
+class OperatorService final : public v1::Fleet::Service {
+ public:
+  explicit OperatorService(Office& office) : office_(office) {}
+
+  Status ListHosts(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
+    return serve(call, "", reply, [](Cell& cell) { return cell.list(); });
+  }
+  Status GetHost(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
+    return serve(call, "", reply, [&](Cell& cell) { return cell.status(ref->host()); });
+  }
+  Status Cordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
+    return serve(call, "cordon " + ref->host(), reply,
+                 [&](Cell& cell) { return cell.cordon(ref->host()); });
+  }
+  Status Uncordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
+    return serve(call, "uncordon " + ref->host(), reply,
+                 [&](Cell& cell) { return cell.uncordon(ref->host()); });
+  }
+  Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
+    return serve(call, request->dry_run() ? "" : "drain " + request->host(), reply,
+                 [&](Cell& cell) { return cell.drain(*request); });
+  }
+
+  Status StartRollout(Context* call, const v1::RolloutPlan* plan,
+                      v1::RolloutStatus* reply) override {
+    return serve(call, "rollout start " + plan->ShortDebugString(), reply,
+                 [&](Cell& cell) { return cell.start_rollout(*plan); });
+  }
+  Status GetRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
+    return serve(call, "", reply, [](Cell& cell) { return cell.rollout(); });
+  }
+  Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
+    return serve(call, "rollout pause", reply,
+                 [](Cell& cell) { return cell.pause_rollout("an operator paused it"); });
+  }
+  Status ResumeRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
+    return serve(call, "rollout resume", reply, [](Cell& cell) { return cell.resume_rollout(); });
+  }
+  Status AbortRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
+    return serve(call, "rollout abort", reply, [](Cell& cell) { return cell.abort_rollout(); });
+  }
+
+ private:
+  // `order` is for the log. It is empty for a call that changes nothing.
+  template <typename Reply>
+  Status serve(Context* call, const std::string& order, Reply* reply, auto ask) {
+    std::string caller = caller_of(*call);
+    if (!is_operator_name(caller)) {
+      log::warn("turned away a caller who is no operator", {{"caller", caller}, {"order", order}});
+      return {grpc::PERMISSION_DENIED,
+              "this needs an operator's certificate; make one with `pageferry certs operator`"};
+    }
+    auto action = [&](Cell& cell) -> Result<> {
+      *reply = PF_TRY(Result<Reply>(ask(cell)));
+      if (!order.empty()) log::info("order", {{"operator", caller}, {"order", order}});
+      return {};
+    };
+    return status_of(order.empty() ? office_.look(action) : office_.change(action));
+  }
+
+  Office& office_;
+};
+
+class HostService final : public v1::Hosts::CallbackService {
+ public:
+  explicit HostService(Office& office) : office_(office) {}
+
+  Session* Attend(grpc::CallbackServerContext* call) override {
+    std::string caller = caller_of(*call);
+    return new Session(*call, office_, is_host_name(caller) ? caller : "");
+  }
+
+ private:
+  Office& office_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
+                                              const Credentials& credentials, Office& office) {
+  grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  tls.pem_root_certs = credentials.ca;
+  tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
+  std::string address = join_host_port(config.listen, config.port);
+
+  std::unique_ptr<Server> server(new Server(office));
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 10'000);
+  builder.SetMaxReceiveMessageSize(kMiB);
+  builder.RegisterService(server->operators_.get());
+  builder.RegisterService(server->hosts_.get());
+  server->server_ = builder.BuildAndStart();
+  if (!server->server_) return fail("cannot listen on {}: is another planner there?", address);
+  return server;
+}
+
+Server::Server(Office& office)
+    : operators_(std::make_unique<OperatorService>(office)),
+      hosts_(std::make_unique<HostService>(office)) {}
+
+Server::~Server() {
+  if (server_) server_->Shutdown(std::chrono::system_clock::now() + 100ms);
+}
+
+}  // namespace pageferry::fleet

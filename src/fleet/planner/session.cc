@@ -1,0 +1,59 @@
+#include "fleet/planner/session.h"
+
+namespace pageferry::fleet {
+namespace {
+
+constexpr size_t kMostUnsent = 256;
+
+}  // namespace
+
+Session::Session(grpc::CallbackServerContext& context, Office& office, std::string host)
+    : context_(context), office_(office), host_(std::move(host)) {
+  if (host_.empty()) {
+    end({grpc::PERMISSION_DENIED, "this needs a host's certificate"});
+  } else {
+    StartRead(&arriving_);
+  }
+}
+
+void Session::send(v1::Orders orders) {
+  std::scoped_lock lock(mutex_);
+  if (ending_) return;
+  if (outbox_.size() == kMostUnsent) return end({grpc::UNAVAILABLE, "the agent does not read"});
+  outbox_.push_back(std::move(orders));
+  if (outbox_.size() == 1) StartWrite(&outbox_.front());
+}
+
+void Session::hang_up(std::string_view why) {
+  std::scoped_lock lock(mutex_);
+  end({grpc::UNAVAILABLE, std::string(why)});
+}
+
+// A call cannot finish before its write has, and that may be stuck.
+void Session::end(grpc::Status status) {
+  if (ending_) return;
+  ending_ = std::move(status);
+  outbox_.empty() ? Finish(*ending_) : context_.TryCancel();
+}
+
+void Session::OnReadDone(bool ok) {
+  if (!ok) return hang_up("the agent has hung up");
+  office_.hear(host_, *this, arriving_);
+  std::scoped_lock lock(mutex_);
+  if (!ending_) StartRead(&arriving_);
+}
+
+void Session::OnWriteDone(bool ok) {
+  std::scoped_lock lock(mutex_);
+  if (!ok && !ending_) ending_ = grpc::Status::CANCELLED;
+  if (ending_) return Finish(*ending_);
+  outbox_.pop_front();
+  if (!outbox_.empty()) StartWrite(&outbox_.front());
+}
+
+void Session::OnDone() {
+  office_.forget(host_, *this);
+  delete this;
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "fleet/planner/office.h"
+
+namespace pageferry::fleet {
+
+// One agent's call of Hosts.Attend. It takes no thread, and deletes itself when the call is over.
+class Session final : public grpc::ServerBidiReactor<v1::Report, v1::Orders>, public Line {
+ public:
+  // An empty `host` is a caller who is no host, and is turned away.
+  Session(grpc::CallbackServerContext& context, Office& office, std::string host);
+
+  void send(v1::Orders orders) override;
+  void hang_up(std::string_view why) override;
+
+ private:
+  void OnReadDone(bool ok) override;
+  void OnWriteDone(bool ok) override;
+  void OnDone() override;
+  void end(grpc::Status status);
+
+  grpc::CallbackServerContext& context_;
+  Office& office_;
+  const std::string host_;
+  v1::Report arriving_;
+
+  std::mutex mutex_;  // Never held while calling the office.
+  std::deque<v1::Orders> outbox_;
+  std::optional<grpc::Status> ending_;
+};
+
+}  // namespace pageferry::fleet
