@@ -7,12 +7,18 @@ pageferry_library(cli
     check_command.cc
     client.cc
     display.cc
+    fleet_client.cc
+    fleet_commands.cc
+    fleet_options.cc
+    fleet_text.cc
     host_checks.cc
+    live_text.cc
     migration_commands.cc
+    rollout_commands.cc
     run_command.cc
     text.cc
     watch.cc
-  LINKS pf_agent pf_memory pf_net pf_qemu nlohmann_json::nlohmann_json)
+  LINKS pf_agent pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(pf_cli PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/libpageferry-qemu.so")
 
 # The target "pageferry" would be mistaken for libpageferry.

@@ -34,4 +34,17 @@ Exit certs_host(const Options& options) {
                             options.target));
 }
 
+Exit certs_operator(const Options& options) {
+  PF_TRY(make_operator_certificate(options.dir, options.target));
+  return report(options, options.target + ".operator",
+                "They last for 90 days. Name them under [tls] in that operator's fleet.toml.");
+}
+
+Exit certs_planner(const Options& options) {
+  PF_TRY(make_planner_certificate(options.dir, options.target, options.also));
+  return report(options, options.target + ".planner",
+                "Copy them to /etc/pageferry on each of the cell's planners as planner.crt and "
+                "planner.key, along with ca.crt.");
+}
+
 }  // namespace pageferry::cli

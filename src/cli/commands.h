@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "cli/exit_code.h"
+#include "cli/fleet_options.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry::cli {
@@ -37,6 +38,8 @@ struct Options {
 
   std::filesystem::path dir;
   std::vector<std::string> also;
+
+  FleetOptions fleet;
 };
 
 // Each command prints its own result. A Failure is left for the caller to print.
@@ -52,5 +55,7 @@ Exit abandon(const Options& options);
 Exit check(const Options& options);
 Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);
+Exit certs_operator(const Options& options);
+Exit certs_planner(const Options& options);
 
 }  // namespace pageferry::cli

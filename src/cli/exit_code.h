@@ -18,6 +18,8 @@ enum class ExitCode {
   kMigrationFailed = 10,
   kMigrationCancelled = 11,
   kVmLost = 12,
+  kNotDrained = 13,
+  kRolloutStopped = 14,
   kInterrupted = 130,
 };
 

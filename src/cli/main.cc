@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/display.h"
+#include "cli/fleet_commands.h"
 #include "cli/text.h"
 
 namespace pageferry::cli {
@@ -10,8 +11,9 @@ namespace {
 
 constexpr const char* kExitCodes =
     "Exit codes:\n"
-    "  0 done    1 error    2 bad usage    3 no agent    4 not found    5 refused\n"
-    "  10 migration failed    11 migration cancelled    12 VM lost    130 stopped watching";
+    "  0 done    1 error    2 bad usage    3 no agent or planner    4 not found    5 refused\n"
+    "  10 migration failed    11 migration cancelled    12 VM lost    130 stopped watching\n"
+    "  13 drain overdue, or a VM fits nowhere    14 rollout paused or aborted";
 
 class CommandLine {
  public:
@@ -28,6 +30,7 @@ class CommandLine {
     add_controls();
     add_check();
     add_certs();
+    add_fleet_commands(app_, options_, command_);
   }
 
   ExitCode run(int argc, char** argv) {
@@ -142,10 +145,16 @@ class CommandLine {
     CLI::App& ca = add(certs, "ca", certs_ca, "Make a certificate authority");
     CLI::App& host = add(certs, "host", certs_host, "Make a host's certificate and key");
     with_target(host, "NAME", "The name by which other hosts know it");
-    host.add_option("--also", options_.also, "Another name or address of it; may be repeated")
-        ->allow_extra_args(false)
-        ->type_name("NAME_OR_IP");
-    for (CLI::App* command : {&ca, &host}) {
+    CLI::App& person = add(certs, "operator", certs_operator, "Make those of a fleet's operator");
+    with_target(person, "NAME", "The name by which planners log this person's orders");
+    CLI::App& planner = add(certs, "planner", certs_planner, "Make those of a cell's planners");
+    with_target(planner, "CELL", "The cell");
+    for (CLI::App* command : {&host, &planner}) {
+      command->add_option("--also", options_.also, "Another name or address of it; may be repeated")
+          ->allow_extra_args(false)
+          ->type_name("NAME_OR_IP");
+    }
+    for (CLI::App* command : {&ca, &host, &person, &planner}) {
       command->add_option("--dir", options_.dir, "The CA's directory")
           ->required()
           ->type_name("DIR");

@@ -14,29 +14,6 @@
 namespace pageferry::cli {
 namespace {
 
-using Row = std::vector<std::string>;
-
-std::string align(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:{}}", row[i], widths[i] + 2);
-    text.erase(text.find_last_not_of(' ') + 1);
-    text += '\n';
-  }
-  return text;
-}
-
-// "PHASE_PRECOPY" becomes "precopy". A value from a newer agent has no name here.
-std::string word_of(std::string name) {
-  name.erase(0, name.find('_') + 1);
-  for (char& c : name) c = static_cast<char>(std::tolower(c));
-  return name.empty() ? "unknown" : name;
-}
-
 std::string milliseconds(double time) { return seconds(time / 1000); }
 
 std::string started_of(const v1::Migration& m) {
@@ -91,6 +68,26 @@ std::string transferred_of(const v1::Migration& m) {
 }
 
 }  // namespace
+
+std::string align(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:{}}", row[i], widths[i] + 2);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string word_of(std::string name) {
+  name.erase(0, name.find('_') + 1);
+  for (char& c : name) c = static_cast<char>(std::tolower(c));
+  return name.empty() ? "unknown" : name;
+}
 
 std::string seconds(double time) { return format_duration(from_seconds(std::min(time, 1e9))); }
 

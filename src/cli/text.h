@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <vector>
 
 #include "pageferry/v1/agent.pb.h"
 
@@ -22,6 +23,11 @@ std::string percent_of(const v1::Migration& migration);
 std::string pace_of(const v1::Migration& migration);
 std::string faults_of(const v1::Migration& migration);
 std::string seconds(double time);
+// "PHASE_PRECOPY" becomes "precopy". A value from a newer agent has no name here.
+std::string word_of(std::string name);
+
+using Row = std::vector<std::string>;
+std::string align(const std::vector<Row>& rows);
 
 // One sentence on where the VM is, and then the figures. These all end in a newline.
 std::string summary(const v1::Migration& migration);

@@ -21,12 +21,6 @@ sigset_t interrupt() {
   return signals;
 }
 
-bool interrupted_within(Duration time) {
-  sigset_t signals = interrupt();
-  timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  return ::sigtimedwait(&signals, nullptr, &timeout) == SIGINT;
-}
-
 // A restarted agent counts from zero again, and may begin precopy anew.
 v1::Migration advance(const v1::Migration& shown, v1::Migration next) {
   next.set_phase(std::max(next.phase(), shown.phase()));
@@ -49,6 +43,12 @@ void mark_waiting(v1::Migration& migration, ExitCode why) {
 void hold_interrupts() {
   sigset_t signals = interrupt();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+bool interrupted_within(Duration time) {
+  sigset_t signals = interrupt();
+  timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+  return ::sigtimedwait(&signals, nullptr, &timeout) == SIGINT;
 }
 
 // This polls, because a stream from a stopped agent would only fall silent.

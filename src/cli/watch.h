@@ -7,6 +7,8 @@ namespace pageferry::cli {
 
 // Keeps Ctrl-C for watch() to see. Call it before the first use of a Client, which starts threads.
 void hold_interrupts();
+// Sleeps for `time`, unless a Ctrl-C that was held comes first.
+bool interrupted_within(Duration time);
 
 // Shows `migration` until it has an outcome, and returns it then. What it shows never runs
 // backwards. It rides out an agent that is away or does not know the migration for up to

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "base/units.h"
+
+namespace pageferry::cli {
+
+// Shows a state that keeps changing. A terminal gets all of its lines, redrawn in place. Other
+// output gets its first line when that has changed, once a second at most.
+class LiveText {
+ public:
+  LiveText();
+  // Leaves stdout ready for other output.
+  ~LiveText() { show(""); }
+
+  void show(const std::string& text);
+
+ private:
+  const bool is_terminal_;
+  size_t drawn_ = 0;
+  std::string printed_;
+  Instant next_line_;
+};
+
+}  // namespace pageferry::cli
