@@ -35,7 +35,8 @@ ExitCode code_of(const grpc::Status& status) {
 OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
   ConfigReader in = PF_TRY(ConfigReader::open(options.file));
   std::vector<std::string> planners;
-  Config::Tls tls{.certificate = "/etc/pageferry/operator.crt", .key = "/etc/pageferry/operator.key"};
+  Config::Tls tls{.certificate = "/etc/pageferry/operator.crt",
+                  .key = "/etc/pageferry/operator.key"};
   in.words("planners", planners);
   in.path("tls.ca", tls.ca);
   in.path("tls.certificate", tls.certificate);
@@ -52,8 +53,8 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
   for (const std::string& planner : planners) {
     std::string cell = planner.substr(0, planner.find('='));
     if (!options.cell.empty() && cell != options.cell) continue;
-    auto channel =
-        PF_TRY(dial(credentials, planner.substr(cell.size() + 1), kPlannerPort, planner_name(cell)));
+    auto channel = PF_TRY(
+        dial(credentials, planner.substr(cell.size() + 1), kPlannerPort, planner_name(cell)));
     client.cells_[cell].planners.push_back(v1::Fleet::NewStub(channel));
   }
   if (!client.cells_.empty()) return client;

@@ -36,7 +36,8 @@ void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   auto add = [&](CLI::App& parent, const char* name, Command run, const char* about) -> CLI::App& {
     CLI::App& command = *parent.add_subcommand(name, about);
     command.callback([&chosen, run] { chosen = run; });
-    command.add_option("--fleet", fleet.file, "Planners and certificates [/etc/pageferry/fleet.toml]")
+    command
+        .add_option("--fleet", fleet.file, "Planners and certificates [/etc/pageferry/fleet.toml]")
         ->envname("PAGEFERRY_FLEET")
         ->type_name("FILE");
     command.add_option("--cell", fleet.cell, "Only this cell [all]")->type_name("CELL");

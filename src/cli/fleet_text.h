@@ -5,7 +5,8 @@
 
 #include "pageferry/v1/fleet.pb.h"
 
-// Puts planners' answers into words. Each text ends in a newline, and its first line can stand alone.
+// Puts planners' answers into words. Each text ends in a newline, and its first line can stand
+// alone.
 namespace pageferry::cli {
 
 std::string table(const v1::ListHostsResponse& list);

@@ -17,7 +17,7 @@ void LiveText::show(const std::string& text) {
     std::string first = text.substr(0, text.find('\n') + 1);
     if (first == printed_ || now() < next_line_) return;
     print(printed_ = first);
-    next_line_ = now() + 1s;
+    next_line_ = now() + 2s;
     return;
   }
   // Lines that wrapped, or scrolled off the top, would spoil the count of lines to go back up.

@@ -7,7 +7,7 @@
 namespace pageferry::cli {
 
 // Shows a state that keeps changing. A terminal gets all of its lines, redrawn in place. Other
-// output gets its first line when that has changed, once a second at most.
+// output gets its first line when that has changed, every two seconds at most.
 class LiveText {
  public:
   LiveText();

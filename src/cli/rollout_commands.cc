@@ -79,7 +79,8 @@ Exit order(const Options& options, FleetClient::Method<v1::CellRef, v1::RolloutS
 Exit rollout_start(const Options& options) {
   const FleetOptions& fleet = options.fleet;
   v1::RolloutPlan plan;
-  plan.set_name(fleet.name.empty() ? fmt::format("{:%F}", fmt::gmtime(std::time(nullptr))) : fleet.name);
+  plan.set_name(fleet.name.empty() ? fmt::format("{:%F}", fmt::gmtime(std::time(nullptr)))
+                                   : fleet.name);
   plan.set_max_out_per_cell(fleet.max_out_per_cell);
   plan.set_max_out_per_rack(fleet.max_out_per_rack);
   plan.set_max_failures(fleet.max_failures);

@@ -99,6 +99,7 @@ bool Cell::is_to_be_emptied(const Host& host) const {
 Result<uint64_t> Cell::ask_to_reboot(const std::string& name) {
   Host& host = *PF_TRY(find_present(name));
   v1::Mark mark = mark_of(intent_, name);
+  if (has_rebooted(mark, host)) return fail(kRefused, "it has had its turn; send steady-state");
   if (!is_out(mark) && !may_reboot(mark, host)) {
     if (is_active(intent_.rollout())) return fail(kRefused, "the rollout has not given it a turn");
     auto out = std::ranges::count_if(intent_.marks(), [](auto& m) { return m.second.turn(); });
@@ -151,7 +152,7 @@ void Cell::take_back_rebooted() {
     Result<Host*> host = find_present(name);
     if (!host) continue;
     v1::Mark mark = mark_of(intent_, name);
-    bool rebooted = (*host)->facts.boot_id() != mark.granted_boot();
+    bool rebooted = has_rebooted(mark, **host);
     if (!rebooted && awaits_rollout(intent_, name)) continue;
     if (rebooted) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));

@@ -127,7 +127,8 @@ Duration Cell::time_to_empty(const Host& host) const {
 void Cell::tend_doors(const Board& board) {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
-    bool closed = is_out(mark) || may_reboot(mark, host);
+    bool closed =
+        mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || may_reboot(mark, host);
     if (!host.present || closed == host.closed || host.obeyed < host.door_orders) continue;
     if (mark.version() > safe_ || (closed && board.expects_arrivals(host))) continue;
     host.outbox.set_closed(closed);

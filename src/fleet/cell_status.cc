@@ -10,8 +10,8 @@ namespace pageferry::fleet {
 namespace {
 
 v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host) {
-  bool has_rebooted = host.present && host.facts.boot_id() != mark.granted_boot();
-  if (!mark.granted_boot().empty() && (!mark.steady() || has_rebooted || !host.present)) {
+  if (!mark.granted_boot().empty() &&
+      (!mark.steady() || has_rebooted(mark, host) || !host.present)) {
     return v1::HostStatus::STATE_REBOOTING;
   }
   if (!is_out(mark)) {
@@ -113,12 +113,6 @@ v1::RolloutStatus Cell::rollout() const {
   *status.mutable_rollout() = current;
   status.set_patched(current.hosts() - intent_.unpatched().size());
 
-  uint32_t since_resume = status.patched() - current.patched_at_resume();
-  if (current.state() == v1::Rollout::STATE_RUNNING && since_resume > 0) {
-    double seconds = static_cast<double>(unix_ms() - current.resumed_unix_ms()) / 1e3;
-    status.set_time_left_s(seconds / since_resume *
-                           static_cast<double>(intent_.unpatched().size()));
-  }
   for (const auto& [name, mark] : intent_.marks()) {
     if (is_out(mark)) *status.add_out() = describe(name);
   }
@@ -130,6 +124,13 @@ v1::RolloutStatus Cell::rollout() const {
   }
   for (auto* hosts : {status.mutable_out(), status.mutable_held_up()}) {
     std::sort(hosts->begin(), hosts->end(), [](auto& a, auto& b) { return a.name() < b.name(); });
+  }
+
+  uint32_t since_resume = status.patched() - current.patched_at_resume();
+  if (current.state() == v1::Rollout::STATE_RUNNING && since_resume > 0 && has_turn_in_progress()) {
+    double seconds = static_cast<double>(unix_ms() - current.resumed_unix_ms()) / 1e3;
+    status.set_time_left_s(seconds / since_resume *
+                           static_cast<double>(intent_.unpatched().size()));
   }
   return status;
 }

@@ -19,6 +19,10 @@ inline bool may_reboot(const v1::Mark& mark, const Host& host) {
          !mark.steady();
 }
 
+inline bool has_rebooted(const v1::Mark& mark, const Host& host) {
+  return !mark.granted_boot().empty() && mark.granted_boot() != host.facts.boot_id();
+}
+
 inline bool is_active(const v1::Rollout& rollout) {
   return rollout.state() == v1::Rollout::STATE_RUNNING ||
          rollout.state() == v1::Rollout::STATE_PAUSED;

@@ -1,0 +1,1 @@
+"""A fleet on one machine: etcd, planners, and hosts that are real or simulated."""

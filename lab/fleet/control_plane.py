@@ -1,0 +1,197 @@
+"""etcd and planners, each on a loopback address of its own, and an operator's view of them."""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+
+from rig import wait_until
+from rig.process import PATIENCE_S, Process
+
+
+def loopback_address():
+    return "127.{}.{}.{}".format(*(random.SystemRandom().randint(1, 254) for _ in range(3)))
+
+
+def write_toml(file, settings):
+    lines = (f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
+    file.write_text("".join(lines))
+
+
+class Authority:
+    """A CA in `folder`, which is made if it is not there."""
+
+    def __init__(self, programs, folder):
+        self._program, self.folder = programs / "pageferry", folder
+        if not (folder / "ca.crt").exists():
+            self._certs("ca")
+
+    def _certs(self, *arguments):
+        command = [self._program, "certs", *arguments, "--dir", self.folder]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def issue(self, kind, name, also=(), table="tls"):
+        """Returns the settings that use the certificate of a host, an operator or a planner."""
+        stem = name if kind == "host" else f"{name}.{kind}"
+        if not (self.folder / f"{stem}.crt").exists():
+            self._certs(kind, name, *(word for other in also for word in ("--also", other)))
+        files = {"ca": "ca.crt", "certificate": f"{stem}.crt", "key": f"{stem}.key"}
+        return {f"{table}.{key}": self.folder / file for key, file in files.items()}
+
+
+class Daemon:
+    process = None
+
+    def kill(self):
+        self.process.kill()
+
+    def pause(self):
+        self.process.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.signal(signal.SIGCONT)
+
+
+class EtcdMember(Daemon):
+    """`members` has each member's address by name. `tls` are the settings of its certificate."""
+
+    def __init__(self, rig, name, members, tls, folder):
+        self._rig, self.name, self.address, self.data = rig, name, members[name], folder / name
+        self._ca, self._certificate, self._key = tls.values()
+        self._identity = [
+            *("--name", name, "--data-dir", self.data),
+            *("--initial-advertise-peer-urls", f"https://{self.address}:2380"),
+            "--initial-cluster=" + ",".join(f"{n}=https://{a}:2380" for n, a in members.items()),
+        ]
+
+    def start(self, joining=False):
+        command = ["etcd", *self._identity, "--auto-compaction-retention=1h"]
+        command += ["--initial-cluster-state", "existing" if joining else "new"]
+        command += ["--listen-peer-urls", f"https://{self.address}:2380"]
+        for flag in ("--listen-client-urls", "--advertise-client-urls"):
+            command += [flag, f"https://{self.address}:2379"]
+        for side in ("--", "--peer-"):
+            command += [f"{side}client-cert-auth", f"{side}trusted-ca-file={self._ca}"]
+            command += [f"{side}cert-file={self._certificate}", f"{side}key-file={self._key}"]
+        self.process = self._rig.adopt(Process(command, self._rig.directory / f"{self.name}.log"))
+
+    def ctl(self, *arguments):
+        """Runs etcdctl against this member, and returns the CompletedProcess."""
+        command = ["etcdctl", f"--endpoints=https://{self.address}:2379", f"--cacert={self._ca}"]
+        command += [f"--cert={self._certificate}", f"--key={self._key}", *arguments]
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+
+    def status(self):
+        """Returns what `etcdctl endpoint status` says, or None."""
+        answer = self.ctl("endpoint", "status", "-w", "json")
+        return json.loads(answer.stdout)[0]["Status"] if answer.returncode == 0 else None
+
+    def is_leader(self):
+        status = self.process.alive and self.status()
+        return bool(status) and status.get("leader") == status["header"]["member_id"]
+
+    def wipe(self):
+        self.kill()
+        shutil.rmtree(self.data)
+
+    def restore(self, snapshot):
+        self.wipe()
+        self.ctl("snapshot", "restore", snapshot, *self._identity).check_returncode()
+
+
+class Planner(Daemon):
+    def __init__(self, rig, name, address, settings):
+        self._rig, self.address = rig, address
+        self.config_file, self.log = (rig.directory / f"{name}.{end}" for end in ("toml", "log"))
+        write_toml(self.config_file, {"listen": address, **settings})
+
+    def start(self):
+        command = [self._rig.programs / "pageferry-planner", "--config", self.config_file]
+        self.process = self._rig.adopt(Process(command, self.log))
+
+    def events(self):
+        lines = self.log.read_text().splitlines()
+        return [json.loads(line) for line in lines if line[:1] == "{" and line[-1] == "}"]
+
+    def is_active(self):
+        changes = ("ready", "elected", "active", "out of office")
+        history = [entry["event"] for entry in self.events() if entry["event"] in changes]
+        return self.process.alive and history[-1:] == ["active"]
+
+
+class ControlPlane:
+    """Starts etcd, and two planners for each of `cells`. `limits` are the planners' by key."""
+
+    def __init__(self, rig, cells, members=3, limits=None, etcd_folder=None):
+        self._rig = rig
+        self.authority = Authority(rig.programs, rig.directory / "ca")
+        etcd_authority = Authority(rig.programs, rig.directory / "etcd-ca")
+        addresses = {f"etcd-{n}": loopback_address() for n in range(members)}
+        # Over loopback, the members' calls to each other come from 127.0.0.1.
+        tls = etcd_authority.issue("host", "etcd", ["127.0.0.1", *addresses.values()])
+        folder = etcd_folder or rig.directory
+        self.etcd = [EtcdMember(rig, name, addresses, tls, folder) for name in addresses]
+        for member in self.etcd:
+            member.start()
+
+        settings = {
+            "etcd.members": list(addresses.values()),
+            **etcd_authority.issue("host", "planners", table="etcd"),
+            **{f"limits.{key}": value for key, value in (limits or {}).items()},
+        }
+        self.planners = {cell: self._start_planners(cell, settings) for cell in cells}
+        self.operator_file = self.file_for(self.authority.issue("operator", "alex"))
+
+    def _start_planners(self, cell, settings):
+        addresses = [loopback_address(), loopback_address()]
+        settings = {"cell": cell, **settings, **self.authority.issue("planner", cell, addresses)}
+        planners = [
+            Planner(self._rig, f"planner-{cell}-{n}", address, settings)
+            for n, address in enumerate(addresses)
+        ]
+        for planner in planners:
+            planner.start()
+        return planners
+
+    def addresses(self, cell):
+        return [planner.address for planner in self.planners[cell]]
+
+    def active_planner(self, cell):
+        def find():
+            return next(filter(Planner.is_active, self.planners[cell]), None)
+
+        return wait_until(find, f"an active planner of {cell}", every=0.1)
+
+    def etcd_leader(self):
+        return wait_until(lambda: next(filter(EtcdMember.is_leader, self.etcd), None), "etcd")
+
+    def file_for(self, tls):
+        """Writes a fleet.toml with that certificate."""
+        file = self._rig.directory / f"fleet-{tls['tls.key'].stem}.toml"
+        planners = [f"{cell}={at}" for cell in self.planners for at in self.addresses(cell)]
+        write_toml(file, {"planners": planners, **tls})
+        return file
+
+    def cli_command(self, *arguments, file=None):
+        options = ["--fleet", file or self.operator_file, "--patience", f"{PATIENCE_S}s"]
+        return [self._rig.programs / "pageferry", *map(str, arguments), *options]
+
+    def cli(self, *arguments, file=None):
+        command = self.cli_command(*arguments, file=file)
+        return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+
+    def ask(self, *arguments):
+        """Runs a command that must succeed, and returns the objects that it prints."""
+        answer = self.cli(*arguments, "--json")
+        assert answer.returncode == 0, answer.stderr
+        return [json.loads(line) for line in answer.stdout.splitlines()]
+
+    def hosts(self):
+        return {host["name"]: host for host in self.ask("hosts")[0]["hosts"]}
+
+    def await_hosts(self, count):
+        def are_there():
+            return sum(not host["silent"] for host in self.hosts().values()) == count
+
+        wait_until(are_there, f"{count} hosts to report", every=0.5)

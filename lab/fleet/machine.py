@@ -1,0 +1,133 @@
+"""A host of a fleet with a real agent, real stand-in VMs, and a reboot agent."""
+
+import contextlib
+import http.client
+import json
+import ssl
+import threading
+import time
+import uuid
+
+from .vmms import Vmms
+
+FLEETLOCK_PORT = 7431
+
+
+def fleetlock(planner, tls, path, headers=None):
+    """Returns the status and the body of one planner's answer. The status is 0 if there is none."""
+    context = ssl.create_default_context(cafile=tls["tls.ca"])
+    if "tls.key" in tls:
+        context.load_cert_chain(tls["tls.certificate"], tls["tls.key"])
+    body = json.dumps({"client_params": {"id": "any", "group": "default"}})
+    headers = {"fleet-lock-protocol": "true"} if headers is None else headers
+    https = http.client.HTTPSConnection(planner, FLEETLOCK_PORT, context=context, timeout=5)
+    try:
+        with contextlib.closing(https):
+            https.request("POST", f"/v1/{path}", body, headers)
+            answer = https.getresponse()
+            return answer.status, answer.read().decode()
+    except (OSError, http.client.HTTPException) as error:
+        return 0, str(error)
+
+
+class Machine:
+    """`config` adds to its agent's settings. `record` gets what it sees, with wall times."""
+
+    def __init__(self, rig, name, cell, rack, planners, memory, config=None, alone=False):
+        self.name, self.rack, self.record, self._planners = name, rack, [], planners
+        self.host = rig.host(name, config, start=False)
+        self.vmms = Vmms(rig, self.host, self._note, None if alone else rig.truths)
+        self._boot_id = self.host.directory / "boot_id"
+        self._boot_id.write_text(str(uuid.uuid4()))
+        self.host.config = {
+            "fleet.planners": planners,
+            "fleet.cell": cell,
+            "fleet.rack": rack,
+            "fleet.address": self.host.endpoint.address,
+            "fleet.memory": [f"{memory}:4KiB"],
+            "fleet.boot_id_file": self._boot_id,
+            "launcher.command": self.vmms.command,
+            **self.host.config,
+        }
+        # Whoever restarts the agent holds this.
+        self.power = threading.Lock()
+        self._stopping = threading.Event()
+        self._reboot_agent = None
+        self.host.start()
+
+    def _note(self, event, **details):
+        self.record.append(dict(event=event, host=self.name, time=time.time(), **details))
+
+    def ask(self, path):
+        """Asks each planner until one decides, and returns its answer as fleetlock() does."""
+        for planner in self._planners:
+            status, body = fleetlock(planner, self.host.config, path)
+            if status not in (0, 503):
+                break
+        return status, body
+
+    def reboot(self, seconds=0):
+        """Ends the agent and every VMM, as a real reboot would."""
+        with self.power:
+            self._note("reboot", vms=sorted(self.vmms.needed()))
+            self.host.kill()
+            self.vmms.end_all()
+            time.sleep(seconds)
+            self._boot_id.write_text(str(uuid.uuid4()))
+            self.host.start()
+            self._note("up")
+
+    def start_reboot_agent(self, reboot_s):
+        """Keeps asking for a turn, takes the first 2xx for permission, and reboots once."""
+
+        def insist(path):
+            while not self._stopping.wait(0.25):
+                if self.ask(path)[0] // 100 == 2:
+                    return True
+
+        def run():
+            if insist("pre-reboot"):
+                self.reboot(reboot_s)
+                insist("steady-state")
+
+        self._reboot_agent = threading.Thread(target=run, daemon=True)
+        self._reboot_agent.start()
+
+    def stop_reboot_agent(self):
+        self._stopping.set()
+        if self._reboot_agent:
+            self._reboot_agent.join()
+
+    def verify(self):
+        """Has each of its VMs compare every byte, and records the answers."""
+        for name, vmm in self.vmms.needed().items():
+            report = vmm.verify()
+            wrong = not report.get("identical") or report["bad_reads"] or report["double_runs"]
+            self._note("verified", vm=name, right=not wrong)
+
+
+def mistakes(record, racks, vms, max_out_per_cell, max_out_per_rack):
+    """Checks the joined records of one cell's machines, after a rollout and verify().
+
+    `racks` has each host's rack. A host counts as out from its first VM's pause until it is up again.
+    """
+    found, out, rebooted, running, verified = [], set(), [], {}, {}
+    for entry in sorted(record, key=lambda entry: entry["time"]):
+        event, host, vm = entry["event"], entry["host"], entry.get("vm")
+        if event in ("paused", "reboot") and host not in out:
+            out.add(host)
+            in_rack = sum(racks[other] == racks[host] for other in out)
+            if len(out) > max_out_per_cell or in_rack > max_out_per_rack:
+                found.append(f"too many hosts were out: {sorted(out)}")
+        if event == "reboot" and entry["vms"]:
+            found.append(f"{host} was let reboot with {entry['vms']}")
+        elif event == "up":
+            out.discard(host)
+            rebooted.append(host)
+        elif event == "verified":
+            verified.setdefault(vm, []).append(entry["right"])
+            running.setdefault((host, vm.rpartition(".")[0] or vm), []).append(vm)
+    found += [f"{h} rebooted {rebooted.count(h)} times" for h in racks if rebooted.count(h) != 1]
+    found += [f"{vm} is lost, doubled or wrong" for vm in vms if verified.get(vm) != [True]]
+    found += [f"{group} share {host}" for (host, _), group in running.items() if len(group) > 1]
+    return found

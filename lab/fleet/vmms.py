@@ -1,0 +1,90 @@
+"""The stand-in VMMs of one host, whether we boot them or its agent launches them."""
+
+import contextlib
+import json
+import os
+import queue
+import shlex
+import socket
+import struct
+import threading
+from pathlib import Path
+
+from rig import wait_until
+from rig.process import PATIENCE_S, Process
+
+WORKLOAD = [dict(name="queries", vcpus=2, record="4KiB", write_fraction=0.5, ops_per_s=200)]
+
+
+class Vmm:
+    """One guest, known by its control socket. It exits when that is closed."""
+
+    def __init__(self, connection, note):
+        credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        self.pid = struct.unpack("3i", credentials)[0]
+        words = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")
+        self.name, self._booted = words[words.index("--name") + 1], "--regions" in words
+        # It has memory that the VM cannot do without from when it runs it until it has moved.
+        self.is_needed = False
+        self._connection, self._note, self._reports = connection, note, queue.SimpleQueue()
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def _listen(self):
+        with contextlib.suppress(OSError):
+            for event in map(json.loads, self._connection.makefile()):
+                what = event.get("ending", event["event"])
+                if what in ("report", "error"):
+                    self._reports.put(event)
+                    continue
+                self.is_needed |= what == "resumed" or (what == "ready" and self._booted)
+                self.is_needed &= what not in ("moved", "discarded")
+                self._note(what, vm=self.name, at_ns=event["at_ns"])
+        self.is_needed = False
+
+    def verify(self):
+        self._connection.sendall(b'{"do": "verify", "resume": true}\n')
+        return self._reports.get(timeout=PATIENCE_S)
+
+    def close(self):
+        with contextlib.suppress(OSError):
+            self._connection.shutdown(socket.SHUT_RDWR)
+
+
+class Vmms:
+    """`note(event, **details)` hears of their events. Without `truths` they may leave the machine."""
+
+    def __init__(self, rig, host, note, truths):
+        self._rig, self._host, self._note, self._all = rig, host, note, []
+        self._listener = socket.create_server(str(host.directory / "vmms"), family=socket.AF_UNIX)
+        threading.Thread(target=self._accept, daemon=True).start()
+
+        spec = json.dumps(dict(memory="2MiB", page_size="4KiB", groups=WORKLOAD))
+        cores = ",".join(map(str, os.sched_getaffinity(0)))
+        words = ["taskset", "-c", cores, rig.programs / "pageferry-guest", "--vm", spec]
+        words += ["--backing", "shmem", "--control", self._listener.getsockname()]
+        script = f'exec {shlex.join(map(str, words))} --name "$PAGEFERRY_VM" "$@"'
+        script += ' --seed $(echo "$PAGEFERRY_VM" | cksum | cut -d " " -f 1)'
+        script += f' --truth {truths}/"$PAGEFERRY_VM"' if truths else ""
+        # The agent's launcher.command.
+        self.command = ["sh", "-c", script, "guest"]
+
+    def _accept(self):
+        while True:
+            connection, _ = self._listener.accept()
+            with contextlib.suppress(OSError, ValueError):
+                self._all.append(Vmm(connection, self._note))
+
+    def boot(self, name, memory):
+        command = ["env", f"PAGEFERRY_VM={name}", *self.command, "--regions", f"{memory}:4KiB"]
+        command += ["--socket", self._host.vmm_socket]
+        process = self._rig.adopt(Process(command, self._rig.directory / f"{name}.log"))
+        wait_until(lambda: name in self.needed() or not process.alive, f"{name} to boot")
+        if not process.alive:
+            raise process.failure("did not boot")
+
+    def needed(self):
+        return {vmm.name: vmm for vmm in self._all if vmm.is_needed}
+
+    def end_all(self):
+        for vmm in self._all:
+            vmm.close()
