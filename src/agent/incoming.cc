@@ -14,7 +14,7 @@ Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
       lane_context_{host, core_, file_->layout(), vm_} {
   if (file_->ledger().record().lend_pages != 0)
-    lane_context_.lender.emplace(core_, file_->layout(), vm_);
+    lane_context_.lender.emplace(host, core_, file_->layout(), vm_);
 }
 
 void Incoming::run() {
@@ -182,10 +182,8 @@ void Incoming::start_lending(const VmmSession::Done& done) {
     log::warn("cannot lend pages", {{"vm", vm_name_}, {"error", channel.error().message}});
     return done(std::unexpected(channel.error()));
   }
-  threads_.spawn([this, channel = *std::move(channel)] {
-    make_punctual("recalls", host_.realtime());
-    lane_context_.lender->serve_recalls(channel, fault_bell_);
-  });
+  threads_.spawn(
+      [this, channel = *std::move(channel)] { lane_context_.lender->run(channel, fault_bell_); });
 }
 
 void Incoming::start_serving_faults() {
@@ -208,11 +206,9 @@ void Incoming::serve_faults() {
     if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
     for (Fault fault : std::span(faults).first(count.value_or(0))) {
       PageIndex page = file_->layout().page_at(fault.region, fault.offset);
-      uint64_t offset = fault.offset % file_->layout().shapes()[fault.region].page_bytes;
-      bool sealed = core_.lock()->handle_fault(page, now(), offset);
+      bool sealed = core_.lock()->handle_fault(page, now());
       if (sealed) lane_context_.place({page, page + 1});
     }
-    if (lane_context_.lender) lane_context_.lender->lend();
   }
 }
 

@@ -1,8 +1,55 @@
 #include "agent/lender.h"
 
+#include "agent/log.h"
 #include "vmm/socket.h"
+#include "vmm/stripes.h"
 
 namespace pageferry {
+
+void Lender::run(const Fd& channel, const Doorbell& stop) {
+  make_punctual("recalls", host_.realtime());
+  if (Result<> had = await_queues(channel, stop); !had) {
+    return log::warn("cannot lend pages", {{"vm", vm_->name()}, {"error", had.error().message}});
+  }
+  ThreadGroup readers;
+  for (const FaultQueue& queue : queues_) readers.spawn([&] { serve_faults(queue, stop); });
+  serve_recalls(channel, stop);
+}
+
+Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
+  vmm::Received received;
+  while ((received = vmm::receive(channel)).status == vmm::Received::Status::kNothing) {
+    pollfd events[] = {{stop.fd(), POLLIN}, {channel.get(), POLLIN}};
+    wait_for(events);
+    if (events[0].revents != 0) return fail("the migration has ended");
+  }
+  if (!std::holds_alternative<vmm::Queues>(PF_TRY(std::move(received.message)))) {
+    return fail("the VMM has refused");
+  }
+  for (const Fd& fd : received.fds) {
+    queues_.push_back(PF_TRY(FaultQueue::open(fd, vm_->memory().layout())));
+  }
+  return {};
+}
+
+void Lender::serve_faults(const FaultQueue& queue, const Doorbell& stop) {
+  make_punctual("loans", host_.realtime());
+  queue.wake_all();
+  std::array<Fault, 64> faults;
+  for (;;) {
+    pollfd events[] = {{stop.fd(), POLLIN}, {queue.fd(), POLLIN}};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+
+    Result<size_t> count = queue.read(faults);
+    if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
+    for (auto [region, offset] : std::span(faults).first(count.value_or(0))) {
+      uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
+      core_.lock()->handle_block_fault(layout_.page_at(region, offset), in_page, now());
+    }
+    lend();
+  }
+}
 
 void Lender::lend() {
   std::optional<Loan> loan;
@@ -22,10 +69,11 @@ void Lender::lend() {
 // If this fails, the vCPU waits for the whole page.
 void Lender::copy(const Loan& loan) const {
   Extent chunk = layout_.extent(ChunkRange{loan.chunk, loan.chunk + 1});
+  const FaultQueue& queue = queues_[vmm::queue_at(layout_.shapes()[chunk.region], chunk.offset)];
   for (BlockMask left = loan.blocks; left != 0;) {
     BlockRun run = first_run(left);
     Extent blocks{chunk.region, chunk.offset + run.offset(), run.bytes()};
-    vm_->faults().lend(blocks, vm_->memory().at(blocks.region, blocks.offset));
+    queue.lend(blocks, vm_->memory().at(blocks.region, blocks.offset));
     left &= ~run.mask();
   }
 }

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "core/driving.h"
+#include "os/thread.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -22,7 +23,7 @@ class SharedCore {
   class Access {
    public:
     Access(SharedCore& shared, std::optional<LaneId> awake)
-        : shared_(shared), lock_(shared.mutex_) {
+        : shared_(shared), lock_(lock_eagerly(shared.mutex_)) {
       if (awake) shared_.asleep_.remove(*awake);
     }
     Access(const Access&) = delete;

@@ -10,7 +10,10 @@
 
 namespace pageferry {
 
-// The single blocks that vCPUs wait to be lent. As with Faults, every lane asks for every one.
+// The single blocks that vCPUs wait to be lent.
+//
+// They are too many for every lane to ask for each, as with Faults. So one lane asks at once, and
+// all ask for what is still missing a little later. Then no request is lost with a lane either.
 class Borrowers {
  public:
   struct Borrower {
@@ -42,17 +45,26 @@ class Borrowers {
   }
 
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
-  std::optional<wire::Borrow> poll(LaneId lane) {
-    auto next = std::ranges::upper_bound(waiting_, asked_[lane.value], {}, &Borrower::serial);
-    if (next == waiting_.end()) return {};
-    asked_[lane.value] = next->serial;
-    return wire::Borrow{next->chunk, next->fetched};
+  // Only a lane that `leads` asks for what nobody has yet.
+  std::optional<wire::Borrow> poll(LaneId lane, bool leads, Instant now) {
+    std::optional<wire::Borrow> fresh = leads ? take_next(led_, now) : std::nullopt;
+    return fresh ? fresh : take_next(asked_[lane.value], now - kRepeatAfter);
   }
 
  private:
+  static constexpr Duration kRepeatAfter = 3ms;
+
+  std::optional<wire::Borrow> take_next(uint64_t& last_serial, Instant since) {
+    auto next = std::ranges::upper_bound(waiting_, last_serial, {}, &Borrower::serial);
+    if (next == waiting_.end() || next->since > since) return {};
+    last_serial = next->serial;
+    return wire::Borrow{next->chunk, next->fetched};
+  }
+
   std::vector<Borrower> waiting_;  // By serial.
   uint64_t serial_ = 0;
-  std::array<uint64_t, LaneId::kCount> asked_{};  // The last serial that each lane has sent.
+  uint64_t led_ = 0;                              // The last serial that has been sent at all,
+  std::array<uint64_t, LaneId::kCount> asked_{};  // and that each lane has repeated.
 };
 
 }  // namespace pageferry

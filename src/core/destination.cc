@@ -49,7 +49,8 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
     return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane)) return *request;
-    if (auto frame = lending_ ? lending_->poll_lane(lane) : std::nullopt) return *frame;
+    if (auto frame = lending_ ? lending_->poll_lane(lane, links_.up(), now) : std::nullopt)
+      return *frame;
   }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   return Wait{links_.next_heartbeat(lane)};
@@ -145,13 +146,8 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   return {};
 }
 
-bool Destination::handle_fault(PageIndex page, Instant now, uint64_t offset) {
+bool Destination::handle_fault(PageIndex page, Instant now) {
   if (has_ended(stage())) return false;
-  if (lending_ && lending_->covers(page)) {
-    bool asks = is_lending() && lending_->handle_fault(page, offset, now);
-    if (asks && !links_.up().empty()) wakeups_.lanes.add(*links_.up());
-    return false;
-  }
   // Only a VMM's scribbling can have sealed a page before its memory is ready.
   if (stage() != kPreparing && ledger_.is_sealed(page)) {
     ++placing_;
@@ -171,6 +167,11 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   --placing_;
   wakeups_.chores |= has_ended(stage());
   step(now);
+}
+
+void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant now) {
+  bool asks = is_lending() && lending_->covers(page) && lending_->handle_fault(page, offset, now);
+  if (LaneSet up = links_.up(); asks && !up.empty()) wakeups_.lanes.add(*up);
 }
 
 void Destination::handle_taken_back(PageRange pages, Instant now) {

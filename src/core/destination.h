@@ -41,14 +41,15 @@ class Destination {
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
 
-  // Returns true if the page is sealed already. Then it only has to be placed. Where in the page a
-  // thread waits matters only to lending.
-  bool handle_fault(PageIndex page, Instant now, uint64_t offset = 0);
+  // Returns true if the page is sealed already. Then it only has to be placed.
+  bool handle_fault(PageIndex page, Instant now);
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
 
-  // A migration that lends pages has loans and recalls to see to after each fault and frame. See
-  // core/lending.h.
+  // Only if the migration lends pages; see core/lending.h. Faults on huge pages then come here,
+  // with their offset in the page. After each fault and frame there may be loans and recalls to see
+  // to.
+  void handle_block_fault(PageIndex page, uint64_t offset, Instant now);
   std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
   void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
   bool has_recall() const { return is_lending() && lending_->has_recall(); }

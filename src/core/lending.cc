@@ -133,8 +133,9 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
   });
 }
 
-std::optional<wire::Frame> Lending::poll_lane(LaneId lane) {
-  if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane)) return *borrow;
+std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
+  bool leads = lane.channel() == Channel::kUrgent || lane == *up;
+  if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane, leads, now)) return *borrow;
   if (!hurries_.empty()) return take_front(hurries_);
   return {};
 }

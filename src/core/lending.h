@@ -45,7 +45,7 @@ class Lending {
   void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now);
 
   void handle_lane_up(LaneId lane) { borrowers_.handle_lane_up(lane); }
-  std::optional<wire::Frame> poll_lane(LaneId lane);
+  std::optional<wire::Frame> poll_lane(LaneId lane, LaneSet up, Instant now);
 
   // Each loan is reported when it is over, however it went.
   std::optional<Loan> poll_loan();

@@ -29,6 +29,14 @@ unsigned usable_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex) {
+  for (int tries = 0; tries < 100; ++tries) {
+    if (mutex.try_lock()) return {mutex, std::adopt_lock};
+    for (int i = 0; i < 8; ++i) __builtin_ia32_pause();
+  }
+  return std::unique_lock(mutex);
+}
+
 void ThreadGroup::spawn(std::move_only_function<void()> work) {
   std::scoped_lock lock(mutex_);
   ++running_;

@@ -28,6 +28,10 @@ class Demotion {
 // The cores that this thread may run on.
 unsigned usable_cores();
 
+// For a mutex that is held for a microsecond at a time. It tries for a while before it sleeps,
+// because being woken takes some tens of them.
+std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex);
+
 // A value that any thread may copy or replace.
 template <typename T>
 class Synchronized {

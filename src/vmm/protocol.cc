@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/vm_spec.h"
+#include "vmm/stripes.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -113,6 +114,7 @@ void fields(auto&, Load&) {}
 void fields(auto&, Resume&) {}
 void fields(auto& io, End& end) { io(end.ending); }
 void fields(auto& io, Lend& lend) { io(lend.realtime); }
+void fields(auto&, Queues&) {}
 void fields(auto& io, Extent& pages) {
   io(pages.region);
   io(pages.offset);
@@ -139,6 +141,7 @@ size_t descriptors_of(const Message& message) {
   }
   if (const auto* reply = std::get_if<Reply>(&message)) return reply->has_state ? 1 : 0;
   if (std::holds_alternative<Lend>(message)) return 1;
+  if (std::holds_alternative<Queues>(message)) return kLendingQueues;
   return std::holds_alternative<Begin>(message) || std::holds_alternative<Load>(message) ? 1 : 0;
 }
 

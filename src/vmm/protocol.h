@@ -63,11 +63,16 @@ struct End {
   bool operator==(const End&) const = default;
 };
 
-// It carries a socket of the same kind, on which only the two messages below travel. They need one
-// of their own, because a Load may be waiting for them.
+// It carries a socket of the same kind, on which only the three messages below travel. They need
+// one of their own, because a Load may be waiting for them.
 struct Lend {
   bool realtime = false;
   bool operator==(const Lend&) const = default;
+};
+
+// The library's first message there. It carries the userfaultfds of vmm/stripes.h.
+struct Queues {
+  bool operator==(const Queues&) const = default;
 };
 
 // The agent lends from these pages no more. It is answered, in any order, when they are mapped.
@@ -83,7 +88,7 @@ struct TakenBack {
 
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message =
-    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack>;
+    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack, Queues>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -40,7 +40,6 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
     : socket_path_(socket_path(options)),
       name_(options.name),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
-      allows_lending_((options.flags & PAGEFERRY_ALLOW_LENDING) != 0),
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       standing_((options.flags & PAGEFERRY_INCOMING) != 0),
@@ -48,6 +47,9 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
 
 Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& options) {
   OwnMemory memory = PF_TRY(OwnMemory::open({options.regions, options.region_count}));
+  if ((options.flags & PAGEFERRY_INCOMING) != 0 && (options.flags & PAGEFERRY_ALLOW_LENDING) != 0) {
+    PF_TRY(memory.allow_lending());
+  }
   std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory)));
   if (vm->standing_.incoming()) PF_TRY(vm->memory_.expect_vm());
   Fd socket = PF_TRY(vm->dial(now() + kAttachTimeout));
@@ -164,7 +166,8 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
 
 // This is not left to the callback thread, where a load may be waiting for a page to be taken back.
 Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
-  if (!allows_lending_) {
+  std::vector<int> queues = memory_.lending_descriptors();
+  if (queues.empty()) {
     return fail(
         Error::Kind::kRefused,
         "the VMM does not allow page lending (PAGEFERRY_ALLOW_LENDING); migrate without it");
@@ -174,6 +177,7 @@ Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
     lending_ = TakeBackThread::start(memory_, realtime);
   }
   if (!*lending_) return std::unexpected(lending_->error());
+  PF_TRY(send(channel, Queues{}, queues));
   (**lending_)->listen_to(std::move(channel));
   return [] { return kNoState; };
 }

@@ -50,7 +50,6 @@ class AttachedVm : public pageferry_vm {
   const std::string socket_path_;
   const std::string name_;
   const bool untracked_writes_;
-  const bool allows_lending_;
   const OwnMemory memory_;
   HereMap here_;
   Standing standing_;

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "memory/linux_abi.h"
+#include "vmm/stripes.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -69,21 +70,21 @@ struct Found {
 
 void LentRegion::Unmap::operator()(std::byte* address) const { ::munmap(address, bytes); }
 
-LentRegion::LentRegion(const RegionFile& file, uint64_t page_bytes, const Userfaultfd& userfaultfd,
-                       const Fd& pagemap)
+LentRegion::LentRegion(const RegionFile& file, RegionShape shape,
+                       std::span<const Userfaultfd> queues, const Fd& pagemap)
     : file_(file),
-      page_bytes_(page_bytes),
-      userfaultfd_(userfaultfd),
+      shape_(shape),
+      queues_(queues),
       pagemap_(pagemap),
       whole_(nullptr, Unmap{file.bytes}),
       tray_(nullptr, Unmap{kTrayBytes}),
-      taken_back_(file.bytes / page_bytes) {}
+      taken_back_(shape.bytes / shape.page_bytes) {}
 
-Result<LentRegion> LentRegion::open(const RegionFile& file, uint64_t page_bytes,
-                                    const Userfaultfd& userfaultfd, const Fd& pagemap) {
-  LentRegion region(file, page_bytes, userfaultfd, pagemap);
-  region.tray_.reset(PF_TRY(map_empty(nullptr, kTrayBytes, userfaultfd)));
-  if (!userfaultfd.can_move(address_of(region.tray_.get()))) {
+Result<LentRegion> LentRegion::open(const RegionFile& file, RegionShape shape,
+                                    std::span<const Userfaultfd> queues, const Fd& pagemap) {
+  LentRegion region(file, shape, queues, pagemap);
+  region.tray_.reset(PF_TRY(map_empty(nullptr, kTrayBytes, queues[0])));
+  if (!queues[0].can_move(address_of(region.tray_.get()))) {
     return fail("this kernel cannot take lent pages back; upgrade to Linux 6.8 or later");
   }
   void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
@@ -91,18 +92,27 @@ Result<LentRegion> LentRegion::open(const RegionFile& file, uint64_t page_bytes,
   if (whole == MAP_FAILED) return fail_errno("mapping guest memory a second time");
   region.whole_.reset(static_cast<std::byte*>(whole));
   for (int advice : {MADV_DONTFORK, MADV_DONTDUMP}) ::madvise(whole, file.bytes, advice);
-  PF_TRY(map_empty(pointer(file.vmm_address), file.bytes, userfaultfd));
+  for (uint64_t offset = 0; offset < shape.bytes; offset += stripe_bytes(shape)) {
+    PF_TRY(map_empty(pointer(file.vmm_address + offset),
+                     std::min(stripe_bytes(shape), shape.bytes - offset),
+                     queues[queue_at(shape, offset)]));
+  }
   return region;
 }
 
 LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes) {
-  auto limit = taken_back_.begin() + static_cast<ptrdiff_t>((offset + bytes) / page_bytes_);
-  auto first = std::find(limit - static_cast<ptrdiff_t>(bytes / page_bytes_), limit, false);
+  auto limit = taken_back_.begin() + static_cast<ptrdiff_t>((offset + bytes) / shape_.page_bytes);
+  auto first = std::find(limit - static_cast<ptrdiff_t>(bytes / shape_.page_bytes), limit, false);
   if (first == limit) return Progress::kDone;
   auto last = std::find(first, limit, true);
 
   uint64_t first_page = first - taken_back_.begin(), page_limit = last - taken_back_.begin();
-  Progress folded = fold(first_page * page_bytes_, (page_limit - first_page) * page_bytes_);
+  Progress folded = Progress::kDone;
+  // Each stripe is a mapping of its own, and no move may cross into the next.
+  for_each_stripe(shape_, first_page * shape_.page_bytes,
+                  (page_limit - first_page) * shape_.page_bytes, [&](uint64_t at, uint64_t count) {
+                    if (folded == Progress::kDone) folded = fold(at, count);
+                  });
   if (folded != Progress::kDone) return folded;
   if (!map_whole(first_page, page_limit)) return Progress::kStuck;
   return last == limit ? Progress::kDone : Progress::kMore;
@@ -119,7 +129,7 @@ LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
   uint64_t used = 0;
   for (const PageRun& run : lent) {
-    userfaultfd_.move(run.start, tray + used * kBlockBytes, run.end - run.start);
+    queues_[0].move(run.start, tray + used * kBlockBytes, run.end - run.start);
     for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
       origins.at(used++) = at - file_.vmm_address;
     }
@@ -144,15 +154,16 @@ bool LentRegion::map_whole(uint64_t first_page, uint64_t page_limit) {
     for (uint64_t page = first_page; page < page_limit; ++page) taken_back_[page] = value;
   };
   mark(true);
-  uint64_t offset = std::min(first_page, largest_whole_group(first_page).first) * page_bytes_;
-  uint64_t limit = std::max(page_limit, largest_whole_group(page_limit - 1).second) * page_bytes_;
+  uint64_t offset = std::min(first_page, largest_whole_group(first_page).first) * shape_.page_bytes;
+  uint64_t limit =
+      std::max(page_limit, largest_whole_group(page_limit - 1).second) * shape_.page_bytes;
   void* start = pointer(file_.vmm_address + offset);
   if (::mmap(start, limit - offset, kReadWrite, MAP_SHARED | MAP_NORESERVE | MAP_FIXED,
              file_.fd.get(), static_cast<off_t>(file_.offset + offset)) == MAP_FAILED) {
     mark(false);
     return false;
   }
-  wake(first_page * page_bytes_, (page_limit - first_page) * page_bytes_);
+  wake(first_page * shape_.page_bytes, (page_limit - first_page) * shape_.page_bytes);
   ::madvise(start, limit - offset, MADV_POPULATE_WRITE);  // It only spares the guest a short trap.
   return true;
 }
@@ -171,13 +182,16 @@ std::pair<uint64_t, uint64_t> LentRegion::largest_whole_group(uint64_t page) con
 }
 
 void LentRegion::lend(uint64_t offset) const {
-  if (taken_back_[offset / page_bytes_]) return;
+  if (taken_back_[offset / shape_.page_bytes]) return;
   offset -= offset % kChunkBytes;
-  userfaultfd_.fill(file_.vmm_address + offset, whole_.get() + offset, kChunkBytes);
+  queues_[queue_at(shape_, offset)].fill(file_.vmm_address + offset, whole_.get() + offset,
+                                         kChunkBytes);
 }
 
 void LentRegion::wake(uint64_t offset, uint64_t bytes) const {
-  userfaultfd_.wake(file_.vmm_address + offset, bytes);
+  for_each_stripe(shape_, offset, bytes, [&](uint64_t at, uint64_t count) {
+    queues_[queue_at(shape_, at)].wake(file_.vmm_address + at, count);
+  });
 }
 
 }  // namespace pageferry::vmm

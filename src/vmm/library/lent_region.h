@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "memory/region_file.h"
@@ -17,8 +18,8 @@ class LentRegion {
  public:
   // Replaces the region's mapping with an empty one, in which every touch traps. Nothing may touch
   // the region meanwhile. The descriptors outlive the result.
-  static Result<LentRegion> open(const RegionFile& file, uint64_t page_bytes,
-                                 const Userfaultfd& userfaultfd, const Fd& pagemap);
+  static Result<LentRegion> open(const RegionFile& file, RegionShape shape,
+                                 std::span<const Userfaultfd> queues, const Fd& pagemap);
 
   enum class Progress {
     kDone,
@@ -40,7 +41,7 @@ class LentRegion {
   };
   using Mapping = std::unique_ptr<std::byte, Unmap>;
 
-  LentRegion(const RegionFile& file, uint64_t page_bytes, const Userfaultfd& userfaultfd,
+  LentRegion(const RegionFile& file, RegionShape shape, std::span<const Userfaultfd> queues,
              const Fd& pagemap);
 
   Progress fold(uint64_t offset, uint64_t bytes);
@@ -48,8 +49,8 @@ class LentRegion {
   std::pair<uint64_t, uint64_t> largest_whole_group(uint64_t page) const;
 
   const RegionFile& file_;
-  const uint64_t page_bytes_;
-  const Userfaultfd& userfaultfd_;
+  const RegionShape shape_;
+  const std::span<const Userfaultfd> queues_;  // The first also has the tray.
   const Fd& pagemap_;
   Mapping whole_;                 // The file, apart from the guest's range.
   Mapping tray_;                  // Where small pages are moved to, out of the guest's reach.

@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "os/descriptor.h"
+#include "vmm/stripes.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -85,6 +86,19 @@ Result<> OwnMemory::expect_vm() const {
   return {};
 }
 
+Result<> OwnMemory::allow_lending() {
+  while (lending_queues_.size() < kLendingQueues) {
+    lending_queues_.push_back(PF_TRY(Userfaultfd::create()));
+  }
+  return {};
+}
+
+std::vector<int> OwnMemory::lending_descriptors() const {
+  std::vector<int> fds;
+  for (const Userfaultfd& queue : lending_queues_) fds.push_back(queue.fd());
+  return fds;
+}
+
 Result<> OwnMemory::populate(const std::function<bool()>& give_up) const {
   for (const RegionFile& file : files_) {
     for (uint64_t done = 0; done < file.bytes && !give_up(); done += kPopulateStepBytes) {
@@ -103,6 +117,9 @@ void OwnMemory::forbid_access() const {
 
 void OwnMemory::trap_for_ever() const {
   if (auto copy = duplicate(userfaultfd_.fd())) copy->release();
+  for (int fd : lending_descriptors()) {
+    if (auto copy = duplicate(fd)) copy->release();
+  }
 }
 
 }  // namespace pageferry::vmm

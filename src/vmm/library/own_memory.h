@@ -28,10 +28,13 @@ class OwnMemory {
   // Empties the regions, and makes every touch wait until an agent has placed its page.
   Result<> expect_vm() const;
 
+  // Makes the userfaultfds that lending needs, while the VMM still has the right to.
+  Result<> allow_lending();
+  // Empty unless lending is allowed.
+  std::vector<int> lending_descriptors() const;
   // For a region of huge pages that is to be lent from. This object outlives the result.
   Result<LentRegion> back_with_small_pages(size_t region) const {
-    return LentRegion::open(files_[region], layout_.shapes()[region].page_bytes, userfaultfd_,
-                            pagemap_);
+    return LentRegion::open(files_[region], layout_.shapes()[region], lending_queues_, pagemap_);
   }
 
   // Maps every page for reading, in steps, unless `give_up` says so between two of them.
@@ -53,6 +56,7 @@ class OwnMemory {
   std::vector<RegionFile> files_;
   VmmLayout layout_;
   Userfaultfd userfaultfd_;
+  std::vector<Userfaultfd> lending_queues_;
   Fd pagemap_;
 };
 

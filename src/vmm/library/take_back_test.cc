@@ -39,9 +39,12 @@ class TakeBackTest : public LibraryTest {
     std::promise<Result<>> answer;
     channel_ = must(session().lend(false, [&](Result<> result) { answer.set_value(result); }));
     PF_TRY(answer.get_future().get());
-    faults_ = std::jthread([this](const std::stop_token& stop) {
-      for (session().faults().wake_all(); !stop.stop_requested();) serve_fault();
-    });
+    for (const Fd& fd : vmm::receive(channel_).fds) {
+      faults_.emplace_back([this, queue = must(FaultQueue::open(fd, session().memory().layout()))](
+                               const std::stop_token& stop) {
+        for (queue.wake_all(); !stop.stop_requested();) serve_fault(queue);
+      });
+    }
     return {};
   }
 
@@ -122,21 +125,21 @@ class TakeBackTest : public LibraryTest {
   std::mutex mutex_;  // Keeps loans and recalls apart.
   std::array<bool, kPages> recalled_{};
   std::array<bool, kPages> answered_{};
-  std::jthread faults_;
+  std::vector<std::jthread> faults_;
 
  private:
   void send(uint64_t page, std::optional<uint64_t> wanted) {
     must(vmm::send(channel_, vmm::TakeBack{region_->pages(page, 1), wanted}));
   }
 
-  void serve_fault() {
-    pollfd readable{session().faults().fd(), POLLIN};
+  void serve_fault(const FaultQueue& queue) {
+    pollfd readable{queue.fd(), POLLIN};
     wait_for({&readable, 1}, now() + 5ms);
     Fault fault;
-    if (must(session().faults().read({&fault, 1})) == 0) return;
+    if (must(queue.read({&fault, 1})) == 0) return;
     std::scoped_lock lock(mutex_);
     if (recalled_[fault.offset / kPageBytes]) return send(fault.offset / kPageBytes, fault.offset);
-    session().faults().lend({0, fault.offset, kBlockBytes}, session().memory().at(0, fault.offset));
+    queue.lend({0, fault.offset, kBlockBytes}, session().memory().at(0, fault.offset));
   }
 };
 
@@ -215,7 +218,7 @@ TEST_F(TakeBackTest, FinishesWithoutTheAgentAndAnswersTheNextOneToo) {
   ++words_[0];
   ++words_[kPageWords];
   recall(0);
-  faults_ = {};
+  faults_.clear();
   channel_ = {};
   EXPECT_EQ(words_[kPageWords - 1], kPageWords - 1);
 
