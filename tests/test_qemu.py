@@ -3,11 +3,13 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from qemu import FAULTS, Client, Guest, Shuttle, Site
 from qemu.guest import QEMU, NoHugePages
 from qemu.monitor import Monitor, monitor_options
+from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
@@ -104,6 +106,41 @@ def test_a_guest_above_4_gib_moves_on_three_kinds_of_backend(site):
     guest.audit()
     pages = [region.page_bytes for region in shuttle.source.vms()[guest.name].regions]
     assert pages == [1 << 12, 1 << 21, 1 << 30]
+
+
+def test_a_write_that_tracking_misses_arrives(site):
+    """A disk must be very slow for its read to land after the page was copied. A write through the
+    file does the same for certain. The guest is only firmware, on QEMU's default devices."""
+    guest = define(site, SMALL)
+    guest.install([QEMU, *"-M q35 -m 64M -display none -nic none".split(), *SHARED_RAM.split()])
+    shuttle = Shuttle(site, guest, gbit=2)
+    guest.start(shuttle.source)
+
+    def memory():
+        pid = wait_until(shuttle.source.vms, "QEMU to attach")[guest.name].pid
+        files = Path(f"/proc/{pid}/fd").iterdir()
+        return open(next(f for f in files if "memory-backend" in str(f.resolve())), "r+b", 0)
+
+    with memory() as file:
+        shuttle.begin(passes=1_000_000_000)
+        shuttle.source.wait(guest.name, lambda migration: migration.passes >= 2)
+        os.pwrite(file.fileno(), b"unseen", 32 << 20)
+    shuttle.source.switch_over(guest.name)
+    shuttle.finish()
+    with memory() as file:
+        assert os.pread(file.fileno(), 6, 32 << 20) == b"unseen"
+
+
+def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
+    guest = define(site, SMALL)
+    ram = SHARED_RAM.replace("memfd", f"file,mem-path={site.memory_folder(4096)}/ram")
+    guest.install([QEMU, *"-m 64M -nodefaults -display none".split(), *ram.split()])
+    shuttle = Shuttle(site, guest, gbit=2)
+    guest.start(shuttle.source)
+    wait_until(shuttle.source.vms, "QEMU to attach")
+    shuttle.begin()
+    shuttle.finish("failed")
+    assert "in use by another VM" in guest.log.read_text()
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,7 @@ def _parser():
     option("--case", action="append", choices=bench.CASES, help="may be repeated [all]")
     option("--runs", type=int, default=3, help="of each mover in each case [3]")
     option("--passes", type=int, default=1, help="of precopy, for both [1]")
+    option("--tls", action="store_true", help="for both [off for both]")
     option("--report", metavar="FILE", help="write all figures there, as JSON")
     return parser
 

@@ -29,9 +29,9 @@ _MEMORY, _LOAD_MIB = "4GiB", 3072
 _FIGURES = "faults p50_ms p99_ms max_ms stall_s blackout_ms total_s client_p99_ms client_max_ms"
 
 
-def _measure(mover_type, page_size, threads, passes, link):
+def _measure(mover_type, page_size, threads, passes, tls, link):
     """One move of a freshly booted guest."""
-    with Rig(tls=False, config={"link.rate": f"{link['gbit']}Gbit"}) as rig:
+    with Rig(tls=tls, config={"link.rate": f"{link['gbit']}Gbit"}) as rig:
         site = Site(rig)
         guest = Guest(site, [(_MEMORY, page_size)], threads, _LOAD_MIB)
         with contextlib.suppress(OSError):
@@ -61,12 +61,12 @@ def _line(label, figures):
     return f"{label:18} {'  '.join(cells)}"
 
 
-def _compare(name, runs, passes, link):
+def _compare(name, runs, passes, tls, link):
     page_size, threads = CASES[name]
     results = {mover: [] for mover in _MOVERS}
     for _ in range(runs):
         for mover, mover_type in _MOVERS.items():
-            results[mover].append(_measure(mover_type, page_size, threads, passes, link))
+            results[mover].append(_measure(mover_type, page_size, threads, passes, tls, link))
             print(_line(f"{name} {mover}", results[mover][-1]), file=sys.stderr, flush=True)
     case = dict(name=name, page_size=page_size, threads=threads)
     for mover, all_runs in results.items():
@@ -75,13 +75,13 @@ def _compare(name, runs, passes, link):
     return case
 
 
-def run(case, runs, passes, report):
+def run(case, runs, passes, tls, report):
     link = dict(gbit=25, delay_us=200)
-    setup = dict(link, memory=_MEMORY, passes=passes, tls=False, cores=len(os.sched_getaffinity(0)))
+    setup = dict(link, memory=_MEMORY, passes=passes, tls=tls, cores=len(os.sched_getaffinity(0)))
     link["cores"] = set_link_cores_aside()
     heading = f"{'':18} {'  '.join(_FIGURES.split())}"
     print(heading, file=sys.stderr)
-    cases = [_compare(name, runs, passes, link) for name in case or CASES]
+    cases = [_compare(name, runs, passes, tls, link) for name in case or CASES]
 
     print(f"\nMedians of {runs} runs:\n{heading}")
     for result in cases:

@@ -43,8 +43,8 @@ class Guest:
         self.log = self._rig.directory / "qemu.log"
         self.memory = [(parse_size(size), parse_size(page)) for size, page in memory]
         kernel_line = (
-            f"console=ttyS0 quiet panic=-1 no_timer_check address={GUEST_ADDRESS} "
-            f"threads={threads} load_mib={load_mib} disk_mib={disk_mib}"
+            f"console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp "
+            f"address={GUEST_ADDRESS} threads={threads} load_mib={load_mib} disk_mib={disk_mib}"
         )
         self.disk_options = self._make_disk() if disk_mib else []
         self.command = [

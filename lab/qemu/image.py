@@ -59,8 +59,8 @@ def build(programs, directory):
         _copy(program, root / "bin" / name)
         for library in re.findall(r"\s/(\S+)", _output("ldd", program, text=True)):
             _copy(f"/{library}", root / library)
-    (root / "dev").mkdir()
-    (root / "proc").mkdir()
+    for folder in ("dev", "proc", "sys"):
+        (root / folder).mkdir()
 
     initramfs = directory / "initramfs"
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()

@@ -23,6 +23,17 @@ class Pageferry:
         self._alpha.wait(self._name, lambda migration: migration.outcome == "completed")
 
 
+def _use_tls(rig, monitor, host, role):
+    """Gives QEMU the certificate that an agent would have, under the names that it expects."""
+    folder, files = rig.directory / f"{role}-tls", rig.certificate(host)
+    folder.mkdir()
+    for key, name in (("ca", "ca-cert"), ("certificate", f"{role}-cert"), ("key", f"{role}-key")):
+        (folder / f"{name}.pem").symlink_to(files[f"tls.{key}"])
+    credentials = {"qom-type": "tls-creds-x509", "id": "tls", "endpoint": role, "dir": str(folder)}
+    monitor.execute("object-add", {**credentials, "sanity-check": False})
+    monitor.execute("migrate-set-parameters", {"tls-creds": "tls", "tls-hostname": "beta"})
+
+
 class Qemu:
     """QEMU's own postcopy at its best. Version 7.2 cannot join it with multifd."""
 
@@ -38,6 +49,9 @@ class Qemu:
         # With the usual downtime limit, a pass would count as over 300 ms before its end.
         limits = {"max-bandwidth": 1 << 40, "max-postcopy-bandwidth": 0, "downtime-limit": 1}
         self.source.execute("migrate-set-parameters", limits)
+        if site.rig.tls:
+            _use_tls(site.rig, self.source, "alpha", "client")
+            _use_tls(site.rig, self.destination, "beta", "server")
         to = Endpoint("beta", "127.0.0.1")
         self.destination.execute("migrate-incoming", {"uri": f"tcp:{to.address}:{to.urgent_port}"})
         self._link = site.link(to, **link_options).endpoint
