@@ -75,6 +75,7 @@ def brief_lines(scenario, report):
             f"out {vm['blackout_ms']:.1f}ms post {vm['postcopy_s']:.2f}/{vm['total_s']:.1f}s",
             f"busy {100 * link['postcopy_busy_share']:.1f}",
             f"ahead {link['bulk_ahead_p99_kib']:.0f}/{link['bulk_ahead_max_kib']:.0f}",
+            f"late {link['late_max_us'] / 1000:.1f}",
             f"cores {agents['source_cores']:.1f}/{agents['destination_cores']:.1f}",
             *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in missed),
             *(f"FAILED: {problem}" for problem in report["problems"]),

@@ -7,7 +7,10 @@ namespace {
 
 using enum Mishap::Kind;
 
-constexpr uint64_t kSocketBufferBytes = 4 * kMiB;
+// As an operator would set it: a lane with less than a round trip's worth cannot fill the link.
+uint64_t socket_buffer_bytes(const Plan& plan) {
+  return std::max(4 * kMiB, plan.rate.bytes_in(2 * plan.delay));
+}
 
 // With the overhead of TLS records.
 uint64_t on_the_link(uint64_t bytes) { return bytes + bytes / (16 * kKiB) * 22; }
@@ -29,7 +32,7 @@ Socket::~Socket() {
   send_segment({.closes = true});
 }
 
-bool Socket::is_full() const { return out_->unread_bytes > kSocketBufferBytes; }
+bool Socket::is_full() const { return out_->unread_bytes > socket_buffer_bytes(network_.plan_); }
 
 void Socket::send(const wire::Frame& frame, std::span<const Content> blocks, bool bulk) {
   wire::FrameBuffer buffer;
@@ -61,7 +64,7 @@ std::optional<Segment> Socket::read() {
   in_->segments.pop_front();
   --in_->arrived;
   heard_ = network_.timeline_.now();
-  if (in_->unread_bytes > kSocketBufferBytes) in_->writer.nudge();
+  if (in_->unread_bytes > socket_buffer_bytes(network_.plan_)) in_->writer.nudge();
   in_->unread_bytes -= segment.bytes;
 
   // Without TLS, damage to a payload is found only after it has been written.

@@ -39,8 +39,8 @@ struct Config {
     // The most bulk that may be queued on the link ahead of a fault.
     uint64_t bulk_ahead = 512 * kKiB;
     // Connections for each migration, from 1 to 8.
-    unsigned urgent_lanes = 4;
-    unsigned bulk_lanes = 3;
+    unsigned urgent_lanes = 8;
+    unsigned bulk_lanes = 6;
     // A silent lane is noticed within this time.
     Duration silence = 250ms;
   } link;

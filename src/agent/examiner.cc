@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "core/trial.h"
+
 namespace pageferry {
 namespace {
 
@@ -35,18 +37,35 @@ Changes Examiner::examine(const Piece& piece, const std::byte* chunk,
                           std::span<Fingerprint, kChunkBlocks> fingerprints) {
   examined_ = piece.final ? chunk : workspace_->copy;
   Changes changes;
-  for (BlockMask left = piece.blocks & ~piece.unchanged; left != 0; left &= left - 1) {
+  if (uint64_t group = trial.fingerprint_blocks; group > 1) {
+    for (uint64_t index = 0; index < kChunkBlocks; index += group) {
+      BlockMask bits = first_blocks(group) << index & piece.blocks & ~piece.unchanged;
+      uint64_t offset = index * kBlockBytes, bytes = group * kBlockBytes;
+      if (!piece.final) std::memcpy(workspace_->copy + offset, chunk + offset, bytes);
+      Fingerprint fingerprint{};
+      workspace_->ghash(&workspace_->key, examined_ + offset, bytes, fingerprint.data(), 16);
+      if ((piece.comparable & bits) == bits && fingerprint == fingerprints[index]) continue;
+      if (!piece.final) fingerprints[index] = fingerprint;
+      changes.data |= bits;
+    }
+    return changes;
+  }
+  BlockMask doubtful = piece.blocks & ~piece.unchanged;
+  // Most blocks are seen not to be zero by their first bytes, so fetch all of those at once.
+  for (BlockMask left = doubtful; left != 0; left &= left - 1) {
+    __builtin_prefetch(chunk + std::countr_zero(left) * kBlockBytes);
+  }
+  for (BlockMask left = doubtful; left != 0; left &= left - 1) {
     unsigned index = std::countr_zero(left);
     BlockMask bit = BlockMask{1} << index;
     uint64_t offset = index * kBlockBytes;
-    if (!piece.final) std::memcpy(workspace_->copy + offset, chunk + offset, kBlockBytes);
+    // If the guest is writing the block right now, the next scan says so.
+    if ((piece.comparable & bit) != 0 && hash(chunk + offset) == fingerprints[index]) continue;
 
     const std::byte* block = examined_ + offset;
-    bool comparable = (piece.comparable & bit) != 0;
-    if (comparable || !piece.final) {
-      Fingerprint fingerprint = hash(block);
-      if (comparable && fingerprint == fingerprints[index]) continue;
-      if (!piece.final) fingerprints[index] = fingerprint;
+    if (!piece.final) {
+      std::memcpy(workspace_->copy + offset, chunk + offset, kBlockBytes);
+      fingerprints[index] = hash(block);
     }
     (is_zero(block) ? changes.zeros : changes.data) |= bit;
   }

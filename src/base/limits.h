@@ -29,7 +29,7 @@ inline constexpr size_t kMaxMigrations = 32;          // In each direction.
 inline constexpr size_t kMaxMigrationsFromPeer = 24;  // So that one leaves room for others.
 inline constexpr size_t kMaxHandshakes = 256;
 inline constexpr size_t kMaxLanesPerChannel = 8;
-inline constexpr size_t kMaxFlights = 128;    // Frames that one lane has yet to see acknowledged.
+inline constexpr size_t kMaxFlights = 512;    // Frames that one lane has yet to see acknowledged.
 inline constexpr size_t kMaxRequests = 4096;  // Pages that one VM waits for at once.
 
 }  // namespace pageferry

@@ -9,6 +9,7 @@ pageferry_library(core
     link_scheduler.cc
     links.cc
     pacer.cc
+    read_ahead.cc
     receiver.cc
     sender.cc
     source.cc

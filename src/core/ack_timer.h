@@ -18,6 +18,8 @@ class AckTimer {
     usual_lateness_ += (lateness - usual_lateness_) / (lateness > usual_lateness_ ? 4 : 32);
   }
 
+  Duration usual() const { return round_trip_ + usual_lateness_; }
+
   // Counted from when the frame should have left a link of this rate. The frames of other lanes
   // may be mixed in with it.
   Duration timeout(Rate rate) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/trial.h"
+
 namespace pageferry {
 namespace {
 
@@ -16,16 +18,19 @@ constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
 
 Demand::Demand(Stock& stock) : stock_(stock) { pages_.reserve(kMaxRequests); }
 
-void Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
+bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
   Duration leeway = link.time_for(footprint.bytes()) * kLeeway / waiters;
+  if (trial.order == "fifo") leeway = {};
+  if (trial.order == "waiters") leeway = Duration(1h) / waiters;
   for (Page& page : pages_) {
     if (page.footprint != footprint) continue;
     page.due = std::min(page.due, page.asked + leeway);
-    return;
+    return false;
   }
   // A request that finds no room is not lost: bulk brings every page.
-  if (pages_.size() == kMaxRequests || stock_.is_settled(footprint)) return;
+  if (pages_.size() == kMaxRequests || stock_.is_settled(footprint)) return false;
   pages_.push_back({footprint, footprint.chunks.first, now, now + leeway});
+  return true;
 }
 
 bool Demand::is_open() const { return std::ranges::any_of(pages_, &Page::is_open); }
@@ -87,8 +92,9 @@ std::optional<Piece> Demand::take_from(Page& page) {
   for (; page.is_open(); ++page.next) {
     std::optional<Piece> piece = stock_.take(page.next, page.footprint.mask);
     if (!piece) continue;
-    ++page.next;
-    page.begun = true;
+    if (trial.chunk_blocks == 64) ++page.next;
+    page.begun = trial.order != "turns";
+    if (!page.begun) page.due += 1s;
     overtaking_bytes_ += bytes_of(piece->blocks);
     return piece;
   }

@@ -16,7 +16,8 @@ class Demand {
  public:
   explicit Demand(Stock& stock);
 
-  void handle_request(const Footprint& page, uint32_t waiters, Rate link, Instant now);
+  // Returns true if the request is news.
+  bool handle_request(const Footprint& page, uint32_t waiters, Rate link, Instant now);
 
   bool empty() const { return pages_.empty(); }
   // True if take() may give something.

@@ -34,6 +34,7 @@ class LaneSet {
   void add(LaneId lane) { bits_ |= 1U << lane.value; }
   void remove(LaneId lane) { bits_ &= ~(1U << lane.value); }
   bool contains(LaneId lane) const { return (bits_ >> lane.value & 1) != 0; }
+  size_t size() const { return std::popcount(bits_); }
   bool empty() const { return bits_ == 0; }
   LaneSet operator&(LaneSet other) const { return LaneSet(bits_ & other.bits_); }
   LaneSet operator|(LaneSet other) const { return LaneSet(bits_ | other.bits_); }

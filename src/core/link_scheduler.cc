@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "core/trial.h"
+
 namespace pageferry {
 namespace {
 
 // Urgent frames may queue deeper than bulk. That keeps bulk out between them and the link busy
 // while a thread is late, and is short enough for a newer fault to be put first.
-constexpr Duration kUrgentLead = 500us;
-constexpr Duration kBulkLead = 100us;
 
 // No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
 constexpr Duration kAbsence = 10ms;
@@ -35,6 +35,13 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
     if (now < other->expected + kAbsence) ahead += other->bid.bytes;
   }
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
+  if (trial.bound == "none") turn = now;
+  if (trial.bound == "credit") {
+    uint64_t credit =
+        rate().bytes_in(500us) + bulk_bound_ * (waiter->channel == Channel::kUrgent ? 3 : 1);
+    turn = pacer_.in_flight() + ahead + bid.bytes <= credit ? now : now + 40us;
+    if (now > pacer_.idle_at() + 5ms) turn = now;
+  }
   waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
 
@@ -55,6 +62,12 @@ void LinkScheduler::forget(MigrationId migration) {
   // What a slow or lying peer has reported must not hold back the migrations that come after it.
   auto is_unused = [](const Fairness& fairness) { return fairness.next_turn.empty(); };
   if (std::ranges::all_of(fairness_, is_unused)) pacer_.reset();
+}
+
+// On a link that is slower than it should be, smaller frames leave room for errors in its rate.
+uint64_t LinkScheduler::bulk_blocks() const {
+  double share = pacer_.share();
+  return share > 0.75 ? kChunkBlocks : share > 0.25 ? kChunkBlocks / 2 : kChunkBlocks / 4;
 }
 
 auto LinkScheduler::find(MigrationId migration, LaneId lane) -> std::vector<Waiter>::iterator {
@@ -79,11 +92,11 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 
 // How long the queue may still be when the frame joins it.
 Duration LinkScheduler::lead(const Waiter& waiter) const {
-  if (waiter.channel == Channel::kUrgent) return kUrgentLead;
+  if (waiter.channel == Channel::kUrgent) return trial.urgent_lead_us * 1us;
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
   // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is
   // slower than it should be, errors in the estimate of its rate need most of it.
-  Duration lead = std::min(kBulkLead, rate().time_for(room - room / 16));
+  Duration lead = std::min<Duration>(trial.bulk_lead_us * 1us, rate().time_for(room - room / 16));
   return from_seconds(to_seconds(lead) * pacer_.share() * pacer_.share());
 }
 

@@ -37,6 +37,10 @@ class LinkScheduler {
   void forget(MigrationId migration);
 
   void handle_report(const Slot& slot, Instant started) { pacer_.handle_report(slot, started); }
+  // How long the link will be busy with what it has. Negative if it has been idle.
+  Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
+  // The most blocks that a frame of bulk should have.
+  uint64_t bulk_blocks() const;
   Rate rate() const { return pacer_.rate(); }
 
  private:

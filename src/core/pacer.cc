@@ -3,26 +3,34 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "core/trial.h"
 
 namespace pageferry {
 namespace {
 
 // A little under the link's rate, so that a queue that did build up drains again.
 constexpr double kHeadroom = 0.998;
-constexpr double kSlowDown = 0.97;
-constexpr double kUndershoot = 0.92;
-// For each chunk. Probing is gentle enough to be noticed before a queue builds up. If it has met no
-// limit for this long, the link has recovered.
+constexpr double kUndershoot = 0.95;
+// About how far ahead the estimate looks. A rate that is wrong by some share makes frames late by
+// at least that share of this time.
+constexpr Duration kHorizon = 500us;
+
+// How much the rate grows with each punctual chunk: at first so gently that a limit is noticed
+// before a queue builds up, and faster once the link seems to have recovered. On a link so slow
+// that chunks are rare, it grows with time instead.
 constexpr double kProbe = 0.0007;
 constexpr double kSpeedUp = 0.003;
 constexpr double kProbingChunks = 250;
-// A stall makes every frame in flight late at once, and says little about the link's rate. So
-// frames bring the rate no lower than this share of the one that they were sent at.
-constexpr double kDeepestCut = 0.75;
+constexpr Duration kRecoveryTime = 1s;
+
 constexpr Rate kSlowest = Rate::gbit(0.01);
-// Threads are not more punctual than this, however fast the link is.
+// Threads are only so punctual, however fast the link is.
 constexpr Duration kLeastTolerance = 80us;
+
 constexpr int kDriftOneIn = 5000;
+// A large frame's first bytes are sent only once this many are encrypted, which takes a moment.
+constexpr uint64_t kLargeFrameBytes = 64 * kKiB;
+constexpr Duration kLongestStart = 60us;
 
 }  // namespace
 
@@ -30,34 +38,36 @@ Pacer::Pacer(Rate nominal, uint64_t tolerance_bytes)
     : nominal_(nominal * kHeadroom), tolerance_bytes_(tolerance_bytes), rate_(nominal_) {}
 
 Instant Pacer::idle_at() const {
-  if (report_count_ < kReports) return counted_idle_at_;
+  if (report_count_ < kWitnesses || trial.bound == "pacing") return counted_idle_at_;
   Instant reported = kNever;
-  for (const Report& report : reports_) {
-    reported = std::min(reported, report.started + rate_.time_for(position_ - report.position));
+  for (size_t age = 0; age < kWitnesses; ++age) {
+    const Report& witness = report(age);
+    reported = std::min(reported, witness.started + rate_.time_for(position_ - witness.position));
   }
-  return std::max(counted_idle_at_, reported - tolerance());
+  return std::max(counted_idle_at_, reported - trial.tolerance_us * 1us);
 }
 
 Slot Pacer::send(uint64_t bytes, Instant now) {
   Instant starts = std::max(idle_at(), now);
-  Slot slot{position_, starts, starts + rate_.time_for(bytes), rate_};
+  Slot slot{position_, starts, starts + rate_.time_for(bytes)};
   position_ += bytes;
   counted_idle_at_ = std::max(counted_idle_at_, now) + rate_.time_for(bytes);
   return slot;
 }
 
 void Pacer::handle_report(const Slot& slot, Instant started) {
-  reports_[report_count_++ % kReports] = {slot.position, started, started - slot.starts};
-  Duration lateness = std::ranges::min(reports_, {}, &Report::lateness).lateness;
+  acknowledged_ = std::max(acknowledged_, slot.position + rate_.bytes_in(slot.ends - slot.starts));
+  if (trial.bound != "both") return;
+  reports_[report_count_++ % reports_.size()] = {slot.position, started, started - slot.starts};
+  Duration lateness = Duration::max();
+  for (size_t age = 0; age < kWitnesses; ++age) lateness = std::min(lateness, report(age).lateness);
+
   if (lateness <= tolerance()) {
-    // A frame that holds the link only briefly says little about how much it can carry.
-    double chunks = std::min(1.0, 1.0 * nominal_.bytes_in(slot.ends - slot.starts) / kChunkBytes);
-    punctual_chunks_ += chunks;
-    rate_ = rate_ * (1 + chunks * (punctual_chunks_ < kProbingChunks ? kProbe : kSpeedUp));
+    late_streak_ = 0;
+    speed_up(slot.ends - slot.starts);
   } else {
     punctual_chunks_ = 0;
-    Rate least = std::max(slot.rate * kDeepestCut, reported_rate() * kUndershoot);
-    if (rate_ > least) rate_ = rate_ * kSlowDown;
+    if (++late_streak_ + kWitnesses >= reports_.size()) slow_down(lateness);
   }
   rate_ = std::clamp(rate_, std::min(kSlowest, nominal_), nominal_);
 }
@@ -67,30 +77,59 @@ void Pacer::reset() {
   counted_idle_at_ = {};
   reports_ = {};
   report_count_ = 0;
+  late_streak_ = 0;
+  acknowledged_ = position_;
 }
 
-// The link has just carried this much, so there is no need to go far below it.
-Rate Pacer::reported_rate() const {
-  auto [first, last] = std::ranges::minmax(reports_, {}, &Report::position);
-  if (last.started <= first.started) return nominal_;
-  return {static_cast<double>(last.position - first.position) /
-          to_seconds(last.started - first.started)};
+void Pacer::speed_up(Duration frame_time) {
+  // A frame that holds the link only briefly says little about how much it can carry.
+  double chunks = std::min(1.0, 1.0 * nominal_.bytes_in(frame_time) / kChunkBytes);
+  punctual_chunks_ += chunks;
+  double growth = chunks * (punctual_chunks_ < kProbingChunks ? kProbe : kSpeedUp);
+  rate_ = rate_ * (1 + std::max(growth, to_seconds(frame_time) / to_seconds(kRecoveryTime)));
+}
+
+// All recent frames met a queue, so they left as fast as the link can go. One stall also makes many
+// frames late, but leaves at least half of them bunched together: hence the faster half.
+void Pacer::slow_down(Duration lateness) {
+  size_t oldest = reports_.size() - 1;
+  Rate carried = std::max(rate_between(report(oldest), report(oldest / 2)),
+                          rate_between(report(oldest / 2), report(0)));
+  Rate explained = rate_ * (to_seconds(kHorizon) / to_seconds(kHorizon + lateness));
+  rate_ = std::min(rate_, std::max(carried * kUndershoot, explained));
+  late_streak_ = 0;
+}
+
+Rate Pacer::rate_between(const Report& older, const Report& newer) const {
+  if (newer.started <= older.started || newer.position < older.position + kChunkBytes) {
+    return nominal_;
+  }
+  return {static_cast<double>(newer.position - older.position) /
+          to_seconds(newer.started - older.started)};
+}
+
+const Pacer::Report& Pacer::report(size_t age) const {
+  return reports_[(report_count_ + reports_.size() - 1 - age) % reports_.size()];
 }
 
 Duration Pacer::tolerance() const {
   return std::max(kLeastTolerance, rate_.time_for(tolerance_bytes_));
 }
 
-Instant PathClock::started(Instant sent, Instant arrival, Instant now) {
-  Duration crept = offset_ + (now - set_at_) / kDriftOneIn;
-  if (!set_ || arrival - sent <= crept) {
-    set_ = true;
-    offset_ = arrival - sent;
-    set_at_ = now;
-    return sent;
+Instant PathClock::started(uint64_t bytes, Instant sent, Instant arrival, Instant now) {
+  Duration offset = any_.add(arrival - sent, now);
+  if (bytes >= kLargeFrameBytes) {
+    offset = std::min(large_.add(arrival - sent, now), offset + kLongestStart);
   }
   // The link cannot have got to it after we heard so, whatever the peer's clock says.
-  return std::min(arrival - crept, now);
+  return std::min(arrival - offset, now);
+}
+
+Duration PathClock::Least::add(Duration sample, Instant now) {
+  Duration crept = at == kNever ? sample : value + (now - at) / kDriftOneIn;
+  if (sample > crept) return crept;
+  *this = {sample, now};
+  return sample;
 }
 
 }  // namespace pageferry

@@ -11,15 +11,14 @@ namespace pageferry {
 struct Slot {
   uint64_t position = 0;
   Instant starts;  // When the link should get to its first byte,
-  Instant ends;    // and be done with its last,
-  Rate rate;       // at the rate that was assumed then.
+  Instant ends;    // and be done with its last.
 };
 
 // Estimates how long the link's queue is, which no socket can tell us.
 //
 // It counts what was sent and assumes that the link drains it at its rate. Receivers report when
-// the link really got to each frame. Late frames lengthen the estimate at once and lower the
-// assumed rate, and punctual ones raise it again, up to the nominal rate.
+// the link really got to each frame. Late frames lengthen the estimate at once. If they stay
+// late, the assumed rate falls to what the link was seen to carry. Punctual ones raise it again.
 class Pacer {
  public:
   // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
@@ -31,6 +30,7 @@ class Pacer {
   // When all that was sent will have left the queue.
   Instant idle_at() const;
 
+  uint64_t in_flight() const { return position_ - std::min(position_, acknowledged_); }
   Slot send(uint64_t bytes, Instant now);
   void handle_report(const Slot& slot, Instant started);
   // Forgets all that was sent and reported.
@@ -39,7 +39,7 @@ class Pacer {
  private:
   // One slow thread makes one lane's frames late, while a queue delays all. So only what the most
   // punctual of the latest reports says is believed.
-  static constexpr size_t kReports = 6;
+  static constexpr size_t kWitnesses = 6;
 
   struct Report {
     uint64_t position = 0;
@@ -47,7 +47,10 @@ class Pacer {
     Duration lateness{};
   };
 
-  Rate reported_rate() const;
+  void speed_up(Duration frame_time);
+  void slow_down(Duration lateness);
+  Rate rate_between(const Report& older, const Report& newer) const;
+  const Report& report(size_t age) const;
   Duration tolerance() const;
 
   const Rate nominal_;
@@ -55,8 +58,10 @@ class Pacer {
   Rate rate_;
   uint64_t position_ = 0;
   Instant counted_idle_at_;
-  std::array<Report, kReports> reports_;
+  std::array<Report, 3 * kWitnesses + 1> reports_;
   size_t report_count_ = 0;
+  size_t late_streak_ = 0;
+  uint64_t acknowledged_ = 0;
   double punctual_chunks_ = 0;  // Since the last sign of a queue.
 };
 
@@ -65,12 +70,18 @@ class Pacer {
 class PathClock {
  public:
   // When the link got to a frame that was sent at `sent`, and began to arrive at `arrival`.
-  Instant started(Instant sent, Instant arrival, Instant now);
+  Instant started(uint64_t bytes, Instant sent, Instant arrival, Instant now);
 
  private:
-  bool set_ = false;
-  Duration offset_{};
-  Instant set_at_;
+  struct Least {
+    Duration value{};
+    Instant at = kNever;
+
+    Duration add(Duration sample, Instant now);
+  };
+
+  Least any_;
+  Least large_;
 };
 
 }  // namespace pageferry

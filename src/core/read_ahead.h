@@ -1,38 +1,41 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <vector>
 
-#include "core/demand.h"
-#include "wire/frames.h"
+#include "base/layout.h"
 
 namespace pageferry {
 
-// What the destination would like bulk to bring first. It is only a hint: whatever is dropped here,
-// or lost on its way, is left to the sweep.
+// Steers bulk to the memory that follows recent faults, which are all that we know of what the VM
+// reads. Every page has to be sent anyway, so a wrong guess costs nothing.
+//
+// Each fault starts a short stretch. A fault in a stretch or just past it looks like a scan, and
+// doubles the stretch. Stretches share bulk in proportion to their lengths.
 class ReadAhead {
  public:
-  void add(const wire::Hurry& hurry) {
-    hurries_.insert(std::ranges::lower_bound(hurries_, hurry.weight, {}, &wire::Hurry::weight),
-                    hurry);
-    if (hurries_.size() > kMaxRequests) hurries_.erase(hurries_.begin());
-  }
+  explicit ReadAhead(ChunkIndex limit);
 
-  // Leaves to `demand` what it wants. It may give nothing although more is left, to keep each call
-  // short.
-  std::optional<Piece> take(Stock& stock, const Demand& demand) {
-    for (uint64_t tries = 0; tries < kWindowChunks && !hurries_.empty(); ++tries) {
-      ChunkRange& rest = hurries_.back().chunks;
-      ChunkIndex chunk = std::exchange(rest.first, rest.first + 1);
-      if (rest.size() == 0) hurries_.pop_back();
-      if (auto piece = stock.take(chunk, ~demand.wanted(chunk).mask)) return piece;
-    }
-    return {};
-  }
+  void handle_fault(const Footprint& page);
+
+  // The chunk that bulk should send next. It stays the same until it is done.
+  std::optional<ChunkIndex> next();
+  void handle_done(ChunkIndex chunk);
 
  private:
-  std::vector<wire::Hurry> hurries_;  // The last goes first: the heaviest, and of those the oldest.
+  struct Stretch {
+    ChunkRange chunks;
+    ChunkIndex next;
+    uint64_t page_chunks;
+
+    bool is_done() const { return next >= chunks.limit; }
+    // The share that will have been sent after the present page.
+    double rank() const;
+  };
+
+  const ChunkIndex limit_;
+  std::vector<Stretch> stretches_;  // Oldest first.
+  Stretch* current_ = nullptr;
 };
 
 }  // namespace pageferry

@@ -2,10 +2,24 @@
 
 #include <algorithm>
 
+#include "core/trial.h"
+
 namespace pageferry {
+namespace {
+
+constexpr size_t kUsualLanes = 3;
+// With this much queued, the lanes that are at work will be back before the link runs dry.
+constexpr Duration kUrgentBacklog = 200us;
+
+}  // namespace
 
 Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups)
-    : id_(id), stock_(stock), link_(link), wakeups_(wakeups), demand_(stock) {
+    : id_(id),
+      stock_(stock),
+      link_(link),
+      wakeups_(wakeups),
+      demand_(stock),
+      read_ahead_(stock.chunk_limit()) {
   for (Lane& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
@@ -47,9 +61,18 @@ void Sender::stop() {
 }
 
 void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now) {
-  demand_.handle_request(page, waiters, link_.rate(), now);
+  if (!demand_.handle_request(page, waiters, link_.rate(), now)) return;
+  if (trial.read_ahead) read_ahead_.handle_fault(page);
+  release_bulk(page);
+}
+
+void Sender::handle_borrow(const Footprint& blocks, Instant now) {
+  if (demand_.handle_request(blocks, 1, link_.rate(), now)) release_bulk(blocks);
+}
+
+// Bulk that has yet to be sent would wait behind the very fault that needs it.
+void Sender::release_bulk(const Footprint& page) {
   for (LaneId lane : up_) {
-    // Bulk that has yet to be sent would wait behind the very fault that needs it.
     const std::optional<Flight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
     const auto* piece = std::get_if<Piece>(&next->cargo);
@@ -62,7 +85,8 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   auto last = std::ranges::find(flights, ack.sequence, &Flight::sequence);
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
-  link_.handle_report(last->slot, clock_.started(last->sent, ack.arrival, now));
+  uint64_t bytes = bytes_of(last->changes.data);
+  link_.handle_report(last->slot, clock_.started(bytes, last->sent, ack.arrival, now));
   ack_timer_.handle_round_trip(now - last->sent);
   ack_timer_.handle_ack(now - last->slot.ends);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
@@ -71,7 +95,11 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {
-  if (std::optional<Flight>& next = lanes_[lane.value].next) next->changes = changes;
+  std::optional<Flight>& next = lanes_[lane.value].next;
+  if (!next) return;
+  next->changes = changes;
+  if (const auto* piece = std::get_if<Piece>(&next->cargo))
+    stock_.handle_examined(*piece, changes.data | changes.zeros);
 }
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
@@ -82,17 +110,24 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
     rescue_overdue(now);
     if (state_ || demand_.is_open()) release_next(lane);
   }
+  // So must bulk that has become too large, now that the link has turned out slower.
+  if (next && next->held && next->priority != Priority::kUrgent &&
+      bytes_of(next->changes.data) > link_.bulk_blocks() * kBlockBytes) {
+    release_next(lane);
+  }
 
   bool fresh = !next;
   if (fresh && is_fit(lane, now)) next = take(lane, now);
   if (!next && up_.contains(lane)) idle_.add(lane);
-  call_for_help(now);
+  if (state_ || (demand_.is_open() && !is_crowded(true)))
+    call_for_help(urgent_carriers(now), kUrgentBacklog, now);
+  bool more_bulk = stock_.can_sweep() && may_take_bulk(lane, now);
+  if (more_bulk && fresh && next) call_for_help(fit_lanes(Channel::kBulk, now), 0us, now);
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
     if (!is_fit(lane, now)) return Wait{};
-    bool more = lane.channel() == Channel::kBulk && stock_.can_sweep();
-    return Wait{more ? now : next_rescue(now)};
+    return Wait{more_bulk ? now : next_rescue(now)};
   }
   if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
     return *piece;
@@ -103,17 +138,29 @@ std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
   if (urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
     if (auto state = std::exchange(state_, {})) return Flight{*state, Priority::kUrgent};
+    if (is_crowded(true)) return {};
     if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
   }
-  if (lane.channel() != Channel::kBulk) return {};
+  if (!may_take_bulk(lane, now)) return {};
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
-  if (auto piece = read_ahead_.take(stock_, demand_)) return Flight{*piece, priority};
-  // What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
-  if (auto piece = stock_.take_next(demand_.wanted(stock_.sweep())))
-    return Flight{*piece, priority};
+  if (auto piece = take_bulk()) return Flight{*piece, priority};
   return {};
+}
+
+// What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
+std::optional<Piece> Sender::take_bulk() {
+  uint64_t most_blocks = link_.bulk_blocks();
+  if (auto piece = hurries_.take(stock_, demand_, most_blocks)) return piece;
+  for (uint64_t tries = 0; tries < kWindowChunks; ++tries) {
+    std::optional<ChunkIndex> chunk = read_ahead_.next();
+    if (!chunk) break;
+    std::optional<Piece> piece = stock_.take_due(*chunk, ~demand_.wanted(*chunk).mask, most_blocks);
+    if (piece) return piece;
+    read_ahead_.handle_done(*chunk);
+  }
+  return stock_.take_next(demand_.wanted(stock_.sweep()), most_blocks);
 }
 
 SourceStep Sender::launch(LaneId lane, Instant now) {
@@ -124,6 +171,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   wire::Frame frame = frame_of(flight);
   uint64_t bytes = wire::link_bytes(frame);
   std::expected<Slot, Wait> slot = link_.bid({id_, lane, flight.priority, bytes}, now);
+  flight.held = !slot;
   if (!slot) return slot.error();
 
   ++sequence_;
@@ -133,6 +181,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.slot = *slot;
   flight.sent = now;
   flight.overdue = slot->ends + ack_timer_.timeout(link_.rate());
+  if (trial.bound == "none") flight.overdue = now + 100ms;
   state.flights.push_back(flight);
   state.next.reset();
   return frame;
@@ -198,7 +247,7 @@ void Sender::rescue_overdue(Instant now) {
 // A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is sent.
 bool Sender::is_fit(LaneId lane, Instant now) const {
   const std::vector<Flight>& flights = lanes_[lane.value].flights;
-  return up_.contains(lane) && flights.size() < kMaxFlights &&
+  return up_.contains(lane) && flights.size() < (trial.bound == "none" ? 16 : kMaxFlights) &&
          (flights.empty() || now < flights.front().overdue);
 }
 
@@ -212,15 +261,39 @@ LaneSet Sender::fit_lanes(Channel channel, Instant now) const {
 
 LaneSet Sender::urgent_carriers(Instant now) const {
   LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
+  return urgent.empty() || !trial.preempt ? fit_lanes(Channel::kBulk, now) : urgent;
 }
 
-// Each lane that finds more urgent work than it can take wakes one more.
-void Sender::call_for_help(Instant now) {
-  LaneSet helpers = urgent_carriers(now) & idle_;
-  if (helpers.empty() || !(state_ || demand_.is_open())) return;
+// Lanes are many so that comparing can use many cores, but a few fill the link, and more would only
+// get in each other's way. So a lane that leaves work behind wakes one more if the link is short of
+// frames, and a lane takes nothing while others wait for the link.
+void Sender::call_for_help(LaneSet lanes, Duration enough, Instant now) {
+  LaneSet helpers = lanes & idle_;
+  if (helpers.empty()) return;
+  if (lanes.size() - helpers.size() >= kUsualLanes && link_.backlog(now) >= enough) return;
   wakeups_.lanes.add(*helpers);
   idle_.remove(*helpers);
+}
+
+// Bulk is paced, and also held to what one round trip can carry. That is all that can pile up when
+// the path stops for a moment, before anything is known to be late.
+bool Sender::may_take_bulk(LaneId lane, Instant now) const {
+  if (lane.channel() != Channel::kBulk || is_crowded(false)) return false;
+  if (is_crowded(true) && urgent_carriers(now).contains(lane)) return false;
+  Duration in_flight{};
+  for (LaneId other : fit_lanes(Channel::kBulk, now)) {
+    for (const Flight& flight : lanes_[other.value].flights) {
+      in_flight += flight.slot.ends - flight.slot.starts;
+    }
+  }
+  return in_flight < ack_timer_.usual() + trial.window_us * 1us || trial.bound != "both";
+}
+
+bool Sender::is_crowded(bool urgent) const {
+  auto waits = [&](const Lane& lane) {
+    return lane.next && lane.next->held && (lane.next->priority == Priority::kUrgent) == urgent;
+  };
+  return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
 }
 
 // When a frame that a vCPU may be waiting for will be overdue.

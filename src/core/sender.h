@@ -7,6 +7,7 @@
 
 #include "core/ack_timer.h"
 #include "core/demand.h"
+#include "core/hurries.h"
 #include "core/link_scheduler.h"
 #include "core/read_ahead.h"
 #include "core/stock.h"
@@ -45,7 +46,8 @@ class Sender {
   void stop();
 
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
-  void handle_hurry(const wire::Hurry& hurry) { read_ahead_.add(hurry); }
+  void handle_hurry(const wire::Hurry& hurry) { hurries_.add(hurry); }
+  void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
   void handle_examined(LaneId lane, Changes changes);
   SourceStep poll(LaneId lane, Instant now);
@@ -64,6 +66,7 @@ class Sender {
     Cargo cargo;
     Priority priority;
     Changes changes;
+    bool held = false;  // By the link scheduler.
     Sequence sequence;
     Slot slot;
     Instant sent;
@@ -75,18 +78,22 @@ class Sender {
   };
 
   std::optional<Flight> take(LaneId lane, Instant now);
+  std::optional<Piece> take_bulk();
   SourceStep launch(LaneId lane, Instant now);
   wire::Frame frame_of(const Flight& flight) const;
   void deliver(const Cargo& cargo);
   void release(Cargo& cargo);
   void release_lane(LaneId lane);
+  void release_bulk(const Footprint& page);
   void release_next(LaneId lane);
   void rescue_overdue(Instant now);
 
   bool is_fit(LaneId lane, Instant now) const;
   LaneSet fit_lanes(Channel channel, Instant now) const;
   LaneSet urgent_carriers(Instant now) const;
-  void call_for_help(Instant now);
+  void call_for_help(LaneSet lanes, Duration enough, Instant now);
+  bool may_take_bulk(LaneId lane, Instant now) const;
+  bool is_crowded(bool urgent) const;
   Instant next_rescue(Instant now) const;
 
   const MigrationId id_;
@@ -95,6 +102,7 @@ class Sender {
   Wakeups& wakeups_;
   Demand demand_;
   ReadAhead read_ahead_;
+  Hurries hurries_;
   PathClock clock_;
   AckTimer ack_timer_;
 

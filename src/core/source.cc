@@ -71,7 +71,7 @@ Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
   const auto* borrow = std::get_if<wire::Borrow>(&frame);
   const auto* hurry = std::get_if<wire::Hurry>(&frame);
   if (borrow != nullptr && ledger_.layout().contains(borrow->chunk, borrow->blocks)) {
-    sender_.handle_request({{borrow->chunk, borrow->chunk + 1}, borrow->blocks}, 1, now);
+    sender_.handle_borrow({{borrow->chunk, borrow->chunk + 1}, borrow->blocks}, now);
   } else if (hurry != nullptr && ledger_.layout().contains(hurry->chunks)) {
     sender_.handle_hurry(*hurry);
   } else {

@@ -50,12 +50,16 @@ class Stock {
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
   // caller sees to. It may give none although can_sweep(), to keep each call short.
-  std::optional<Piece> take_next(const Footprint& leave);
+  std::optional<Piece> take_next(const Footprint& leave, uint64_t most_blocks = kChunkBlocks);
   ChunkIndex sweep() const { return sweep_; }
   bool can_sweep() const { return sweep_ < scanned_; }
 
   // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
   std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
+
+  // The same, but only what the sweep would send.
+  std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks);
+  void handle_examined(const Piece& piece, BlockMask changed);
 
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
@@ -67,6 +71,7 @@ class Stock {
   void handle_kept(ChunkRange chunks);
   void release_keep(ChunkRange chunks) { kept_ = std::min(kept_, chunks.first); }
 
+  ChunkIndex chunk_limit() const { return layout_.chunk_limit(); }
   bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
   // What the present pass has yet to look at, or in the last pass, to settle.
   uint64_t remaining_bytes() const;
@@ -81,6 +86,8 @@ class Stock {
   const Layout& layout_;
   std::vector<BlockMask> clean_masks_;
   std::vector<BlockMask> taken_masks_;
+  std::vector<uint32_t> rewritten_in_;  // The last pass that found each chunk rewritten whole.
+  uint32_t pass_ = 0;
   BlockMap clean_;
   BlockMap taken_;
   uint64_t pieces_taken_ = 0;
