@@ -46,7 +46,7 @@ class Status(NamedTuple):
     stage: int
     berth: int = 0
     reason: bytes = b""
-    figures: bytes = bytes(48)
+    figures: bytes = bytes(56)
     awaits_echo: bool = False
     trailing: bytes = b""
 
@@ -96,7 +96,7 @@ class Hurry(NamedTuple):
 _FIELDS = {
     Hello: (*"HHQQQBB", 1, 16),
     Reject: ("B", 1),
-    Status: ("B", "Q", 1, "48s", "B"),
+    Status: ("B", "Q", 1, "56s", "B"),
     Chunk: "QQQQQB",
     Keep: ("Q", "Q", 8),
     State: "QQ",

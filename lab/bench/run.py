@@ -3,6 +3,7 @@
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 
 from rig import ApiError
 from rig.units import SMALL_PAGE, MiB
@@ -17,8 +18,9 @@ _POLL_S = 0.05
 
 
 class Run:
-    def __init__(self, rig, scenario, seed):
-        self._rig, self._scenario, self._seed = rig, scenario, seed
+    def __init__(self, rig, scenario, seed, sources=1):
+        """With more `sources`, VMs are dealt out among them. Events and figures are of the first."""
+        self._rig, self._scenario, self._seed, self._sources = rig, scenario, seed, sources
         self._timeline = clock.Timeline()
         self._problems = []
         self._peak_memory = 0
@@ -52,7 +54,9 @@ class Run:
         self._hosts = {name: rig.host(name) for name in ("source", "destination")}
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
         self._link = rig.link(self._hosts["destination"], cores=link_cores, **scenario["link"])
-        self._moves = [Move(vm, *self._hosts.values()) for vm in vms]
+        source, destination = self._hosts.values()
+        sources = [source, *(rig.host(f"source{n}") for n in range(1, self._sources))]
+        self._moves = [Move(vm, host, destination) for vm, host in zip(vms, cycle(sources))]
         for move in self._moves:
             move.wait_until_ready()
         self._events = [

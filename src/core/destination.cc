@@ -19,7 +19,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   links_.handle_up(hello.lane);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
-  lanes_[hello.lane.value] = {};
+  lanes_[hello.lane.value] = {.greeted = now};
   return {};
 }
 
@@ -42,8 +42,13 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
   if (links_.take_status_turn(lane, told, now)) {
     const Record& record = ledger_.record();
-    return wire::Status{told,          record.berth,     record.reason, {}, faults_.times(),
-                        awaits_echo(), lending_figures()};
+    return wire::Status{.stage = told,
+                        .berth = record.berth,
+                        .reason = record.reason,
+                        .faults = faults_.times(),
+                        .awaits_echo = awaits_echo(),
+                        .greeted = lanes_[lane.value].greeted,
+                        .lending = lending_figures()};
   }
   if (wound_up_)
     return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};

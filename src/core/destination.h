@@ -84,6 +84,7 @@ class Destination {
 
  private:
   struct Lane {
+    Instant greeted;
     Instant arrival;  // Of the frame that has begun.
     std::optional<wire::Ack> ack;
   };

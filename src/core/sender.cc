@@ -25,10 +25,15 @@ Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeu
 
 Sender::~Sender() { link_.forget(id_); }
 
-void Sender::handle_lane_up(LaneId lane, Duration round_trip) {
+// The path is measured before it is loaded, or a queue that is already there would pass for delay.
+void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
+  ack_timer_.handle_round_trip(now - sent);
+  if (arrival != Instant()) clock_.started(0, sent, arrival, now);
+}
+
+void Sender::handle_lane_up(LaneId lane) {
   release_lane(lane);
   up_.add(lane);
-  ack_timer_.handle_round_trip(round_trip);
 }
 
 void Sender::handle_lane_down(LaneId lane) {
@@ -301,9 +306,11 @@ Instant Sender::next_rescue(Instant now) const {
   Instant next = kNever;
   if (demand_.empty()) return next;
   for (LaneId lane : up_) {
-    for (const Flight& flight : lanes_[lane.value].flights) {
-      if (flight.overdue > now) next = std::min(next, flight.overdue);
-    }
+    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    if (flights.empty()) continue;
+    // Once a lane is held up, there is no need to look again at each of its frames in turn.
+    Instant overdue = (flights.front().overdue > now ? flights.front() : flights.back()).overdue;
+    if (overdue > now) next = std::min(next, overdue);
   }
   return next;
 }

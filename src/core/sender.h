@@ -36,7 +36,8 @@ class Sender {
   Sender(const Sender&) = delete;
   ~Sender();
 
-  void handle_lane_up(LaneId lane, Duration round_trip);
+  void handle_greeting(Instant sent, Instant arrival, Instant now);
+  void handle_lane_up(LaneId lane);
   void handle_lane_down(LaneId lane);
   // The VM is paused: what precopy still has in flight no longer counts.
   void freeze();

@@ -92,11 +92,14 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 
   if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
 
-  if (!links_.up().contains(lane)) links_.handle_up(lane);
   Lane& state = lanes_[lane.value];
+  if (!links_.up().contains(lane)) {
+    links_.handle_up(lane);
+    sender_.handle_greeting(state.greeted, status.greeted, now);
+  }
   if (ready && !state.carrying && !has_ended(stage())) {
     state.carrying = true;
-    sender_.handle_lane_up(lane, std::min(now - state.greeted, settings_.patience()));
+    sender_.handle_lane_up(lane);
     // A restarted destination may have acknowledged the state without having loaded it.
     if (state_bytes_ && std::max(status.stage, peer_stage_) < kPaused) {
       sender_.offer_state(*state_bytes_);

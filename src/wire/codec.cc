@@ -20,7 +20,7 @@ void fields(auto& io, Hello& f) {
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
-  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.awaits_echo);
+  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.awaits_echo);
   io.trailing(f.lending);
 }
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
@@ -140,7 +140,7 @@ bool is_sound(const Hello& f) {
          validate_shapes(f.shapes);
 }
 bool is_sound(const Reject&) { return true; }
-bool is_sound(const Status& f) { return f.stage <= Stage::kLost; }
+bool is_sound(const Status& f) { return f.stage <= Stage::kLost && is_plausible(f.greeted); }
 bool is_sound(const Chunk& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
 }

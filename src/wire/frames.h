@@ -98,6 +98,7 @@ struct Status {
   FaultTimes faults;  // From the destination.
   // The destination has cancelled, and keeps its VMM until the source says that it has ended too.
   bool awaits_echo = false;
+  Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
 
   bool operator==(const Status&) const = default;
