@@ -89,6 +89,8 @@ def test_a_guest_stays_when_it_cannot_move_and_moves_once_it_can(site):
         assert "the memory backend x is private" in move("failed")
         monitor.execute("object-del", {"id": "x"})
 
+        hold = {"capability": "pause-before-switchover", "state": True}
+        monitor.execute("migrate-set-capabilities", {"capabilities": [hold]})
         guest.install([word.replace("share=on", "share=on,prealloc=on") for word in guest.command])
         move("completed")
         client.await_writes(10)

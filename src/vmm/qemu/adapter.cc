@@ -28,28 +28,39 @@ Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
 
 void say(std::string_view text) { fmt::print(stderr, "pageferry: {}\n", text); }
 
-int status_of(const Result<>& result) {
+// The JSON library throws at an answer of an unexpected shape. That must fail the step, and not end
+// the process that runs the VM.
+Result<> attempt(auto step) {
+  Result<> result;
+  try {
+    result = step();
+  } catch (const std::exception& exception) {
+    result = fail("this QEMU is not understood: {}", exception.what());
+  }
   if (!result) say(result.error().message);
-  return result ? 0 : -1;
+  return result;
 }
+
+int status_of(auto step) { return attempt(step) ? 0 : -1; }
 
 int pause(void* context) {
   Adapter& adapter = adapter_of(context);
   std::scoped_lock lock(adapter.starting);
-  return status_of(adapter.machine.pause());
+  return status_of([&] { return adapter.machine.pause(); });
 }
 
 int save(void* context, pageferry_state* state) {
-  return status_of(adapter_of(context).machine.save(state));
+  return status_of([&] { return adapter_of(context).machine.save(state); });
 }
 
 int load(void* context, const void* state, size_t length) {
-  return status_of(adapter_of(context).machine.load({static_cast<const char*>(state), length}));
+  std::span bytes(static_cast<const char*>(state), length);
+  return status_of([&] { return adapter_of(context).machine.load(bytes); });
 }
 
 int resume(void* context) {
   Adapter& adapter = adapter_of(context);
-  int status = status_of(adapter.machine.resume());
+  int status = status_of([&] { return adapter.machine.resume(); });
   if (status == 0 || !adapter.arriving) return status;
   // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
   say("the VM arrives stopped; mend that, and give QEMU's monitor `cont`");
@@ -94,8 +105,8 @@ Result<> attach(const Orders& orders) {
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
   std::thread([orders = *std::move(orders)] {
-    Result<> attached = attach(orders);
-    if (status_of(attached) == 0) return;
+    Result<> attached = attempt([&] { return attach(orders); });
+    if (attached) return;
     ::_exit(attached.error().kind == Error::Kind::kRefused ? kExitRefused : kExitError);
   }).detach();
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);

@@ -36,12 +36,15 @@ Result<Machine> Machine::open(Fd socket, bool incoming) {
 }
 
 Result<> Machine::prepare_stream() {
-  Json capabilities;
-  for (const char* name : {"events", "x-ignore-shared", "late-block-activate"}) {
-    capabilities.push_back({{"capability", name}, {"state", true}});
+  // Whatever another monitor has set could keep the stream from ever ending.
+  Json capabilities = PF_TRY(monitor_.execute("query-migrate-capabilities"));
+  for (Json& entry : capabilities) {
+    std::string name = entry.value("capability", "");
+    entry["state"] = name == "events" || name == "x-ignore-shared" || name == "late-block-activate";
   }
   PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", capabilities}}));
-  PF_TRY(monitor_.execute("migrate-set-parameters", {{"max-bandwidth", 1024 * kGiB}}));
+  Json parameters = {{"max-bandwidth", 1024 * kGiB}, {"tls-creds", ""}};
+  PF_TRY(monitor_.execute("migrate-set-parameters", parameters));
   stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC));
   if (!stream_) return fail_errno("making a file for QEMU's device state");
   PF_TRY(monitor_.execute("getfd", {{"fdname", kStreamName}}, stream_.get()));
