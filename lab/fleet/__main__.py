@@ -1,20 +1,23 @@
-"""./dev demo fleet, and ./dev bench fleet."""
+"""./dev demo fleet, ./dev bench fleet and ./dev chaos fleet."""
 
 import argparse
 import sys
 
 from rig import Rig, RigError
 
-from . import bench, demo
+from . import bench, chaos, demo
+
+TOOLS = {"demo": demo, "bench": bench, "chaos": chaos}
 
 
 def _parse():
     parser = argparse.ArgumentParser(prog="./dev")
     tools = parser.add_subparsers(dest="tool", required=True)
-    for name, module in (("demo", demo), ("bench", bench)):
+    for name, module in TOOLS.items():
         tool = tools.add_parser(name, prog=f"./dev {name} fleet", description=module.__doc__)
         tool.add_argument("--keep-logs", metavar="DIR", help="copy all logs there at the end")
     bench.add_options(tools.choices["bench"])
+    chaos.add_options(tools.choices["chaos"])
     return parser.parse_args()
 
 
@@ -22,7 +25,7 @@ if __name__ == "__main__":
     options = _parse()
     try:
         with Rig(keep_logs=options.keep_logs) as rig:
-            sys.exit(demo.run(rig) if options.tool == "demo" else bench.run(rig, options))
+            sys.exit(TOOLS[options.tool].run(rig, options))
     except RigError as error:
         sys.exit(f"FAILED: {error}")
     except KeyboardInterrupt:

@@ -29,7 +29,7 @@ FAKED = (
 
 def add_options(parser):
     parser.add_argument("--hosts", type=int, default=8000, metavar="N", help="[8000]")
-    parser.add_argument("--speedup", type=float, default=500, help="of moves and reboots [500]")
+    parser.add_argument("--speedup", type=float, default=250, help="of moves and reboots [250]")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32), help="[a new one]")
     parser.add_argument("--report", type=Path, metavar="OUT.json")
 

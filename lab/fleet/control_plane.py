@@ -1,7 +1,6 @@
-"""etcd and planners, each on a loopback address of its own, and an operator's view of them."""
+"""etcd and planners, each in a place of its own, and an operator's view of them."""
 
 import json
-import random
 import shutil
 import signal
 import subprocess
@@ -9,9 +8,7 @@ import subprocess
 from rig import wait_until
 from rig.process import PATIENCE_S, Process
 
-
-def loopback_address():
-    return "127.{}.{}.{}".format(*(random.SystemRandom().randint(1, 254) for _ in range(3)))
+from .places import Loopback
 
 
 def write_toml(file, settings):
@@ -54,19 +51,20 @@ class Daemon:
 
 
 class EtcdMember(Daemon):
-    """`members` has each member's address by name. `tls` are the settings of its certificate."""
+    """`members` has each member's place by name. `tls` are the settings of its certificate."""
 
     def __init__(self, rig, name, members, tls, folder):
-        self._rig, self.name, self.address, self.data = rig, name, members[name], folder / name
+        self._rig, self.name, self.place, self.data = rig, name, members[name], folder / name
+        self.address = self.place.address
         self._ca, self._certificate, self._key = tls.values()
         self._identity = [
             *("--name", name, "--data-dir", self.data),
             *("--initial-advertise-peer-urls", f"https://{self.address}:2380"),
-            "--initial-cluster=" + ",".join(f"{n}=https://{a}:2380" for n, a in members.items()),
+            "--initial-cluster=" + ",".join(f"{n}=https://{at.address}:2380" for n, at in members.items()),
         ]
 
     def start(self, joining=False):
-        command = ["etcd", *self._identity, "--auto-compaction-retention=1h"]
+        command = [*self.place.wrapper, "etcd", *self._identity, "--auto-compaction-retention=1h"]
         command += ["--initial-cluster-state", "existing" if joining else "new"]
         command += ["--listen-peer-urls", f"https://{self.address}:2380"]
         for flag in ("--listen-client-urls", "--advertise-client-urls"):
@@ -101,14 +99,14 @@ class EtcdMember(Daemon):
 
 
 class Planner(Daemon):
-    def __init__(self, rig, name, address, settings):
-        self._rig, self.address = rig, address
+    def __init__(self, rig, name, place, settings):
+        self._rig, self.place, self.address = rig, place, place.address
         self.config_file, self.log = (rig.directory / f"{name}.{end}" for end in ("toml", "log"))
-        write_toml(self.config_file, {"listen": address, **settings})
+        write_toml(self.config_file, {"listen": place.address, **settings})
 
     def start(self):
         command = [self._rig.programs / "pageferry-planner", "--config", self.config_file]
-        self.process = self._rig.adopt(Process(command, self.log))
+        self.process = self._rig.adopt(Process([*self.place.wrapper, *command], self.log))
 
     def events(self):
         lines = self.log.read_text().splitlines()
@@ -123,20 +121,21 @@ class Planner(Daemon):
 class ControlPlane:
     """Starts etcd, and two planners for each of `cells`. `limits` are the planners' by key."""
 
-    def __init__(self, rig, cells, members=3, limits=None, etcd_folder=None):
-        self._rig = rig
+    def __init__(self, rig, cells, members=3, limits=None, etcd_folder=None, place=Loopback):
+        self._rig, self._place = rig, place
         self.authority = Authority(rig.programs, rig.directory / "ca")
         etcd_authority = Authority(rig.programs, rig.directory / "etcd-ca")
-        addresses = {f"etcd-{n}": loopback_address() for n in range(members)}
+        places = {f"etcd-{n}": place() for n in range(members)}
+        addresses = [at.address for at in places.values()]
         # Over loopback, the members' calls to each other come from 127.0.0.1.
-        tls = etcd_authority.issue("host", "etcd", ["127.0.0.1", *addresses.values()])
+        tls = etcd_authority.issue("host", "etcd", ["127.0.0.1", *addresses])
         folder = etcd_folder or rig.directory
-        self.etcd = [EtcdMember(rig, name, addresses, tls, folder) for name in addresses]
+        self.etcd = [EtcdMember(rig, name, places, tls, folder) for name in places]
         for member in self.etcd:
             member.start()
 
         settings = {
-            "etcd.members": list(addresses.values()),
+            "etcd.members": addresses,
             **etcd_authority.issue("host", "planners", table="etcd"),
             **{f"limits.{key}": value for key, value in (limits or {}).items()},
         }
@@ -144,11 +143,12 @@ class ControlPlane:
         self.operator_file = self.file_for(self.authority.issue("operator", "alex"))
 
     def _start_planners(self, cell, settings):
-        addresses = [loopback_address(), loopback_address()]
+        places = [self._place(), self._place()]
+        addresses = [place.address for place in places]
         settings = {"cell": cell, **settings, **self.authority.issue("planner", cell, addresses)}
         planners = [
-            Planner(self._rig, f"planner-{cell}-{n}", address, settings)
-            for n, address in enumerate(addresses)
+            Planner(self._rig, f"planner-{cell}-{n}", place, settings)
+            for n, place in enumerate(places)
         ]
         for planner in planners:
             planner.start()

@@ -36,7 +36,7 @@ def _kill_planner_midway(plane, machines):
     plane.active_planner(CELL).kill()
 
 
-def run(rig):
+def run(rig, _options):
     print(f"Starting 3 etcd members, 2 planners and {len(VMS)} hosts, all with mutual TLS.")
     rig.config.update({"link.rate": "0.5Gbit", "threads.realtime": False, "link.silence": "2s"})
     plane = ControlPlane(rig, [CELL], limits={"unplanned_reboots": 0})

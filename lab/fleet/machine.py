@@ -8,6 +8,9 @@ import threading
 import time
 import uuid
 
+from rig import Endpoint
+
+from .places import Loopback
 from .vmms import Vmms
 
 FLEETLOCK_PORT = 7431
@@ -33,17 +36,20 @@ def fleetlock(planner, tls, path, headers=None):
 class Machine:
     """`config` adds to its agent's settings. `record` gets what it sees, with wall times."""
 
-    def __init__(self, rig, name, cell, rack, planners, memory, config=None, alone=False):
+    def __init__(self, rig, name, cell, rack, planners, memory, config=None, place=None):
         self.name, self.rack, self.record, self._planners = name, rack, [], planners
-        self.host = rig.host(name, config, start=False)
-        self.vmms = Vmms(rig, self.host, self._note, None if alone else rig.truths)
+        self.place = place or Loopback()
+        self.host = rig.host(name, {"link.listen": self.place.address, **(config or {})}, start=False)
+        self.host.endpoint = Endpoint(name, self.place.address)
+        self.host.wrapper = list(self.place.wrapper)
+        self.vmms = Vmms(rig, self.host, self._note)
         self._boot_id = self.host.directory / "boot_id"
         self._boot_id.write_text(str(uuid.uuid4()))
         self.host.config = {
             "fleet.planners": planners,
             "fleet.cell": cell,
             "fleet.rack": rack,
-            "fleet.address": self.host.endpoint.address,
+            "fleet.address": self.place.address,
             "fleet.memory": [f"{memory}:4KiB"],
             "fleet.boot_id_file": self._boot_id,
             "launcher.command": self.vmms.command,
@@ -86,6 +92,7 @@ class Machine:
                     return True
 
         def run():
+            self.place.enter()
             if insist("pre-reboot"):
                 self.reboot(reboot_s)
                 insist("steady-state")

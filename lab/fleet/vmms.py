@@ -41,8 +41,11 @@ class Vmm:
                 self._note(what, vm=self.name, at_ns=event["at_ns"])
         self.is_needed = False
 
+    def tell(self, **command):
+        self._connection.sendall(json.dumps(command).encode() + b"\n")
+
     def verify(self):
-        self._connection.sendall(b'{"do": "verify", "resume": true}\n')
+        self.tell(do="verify", resume=True)
         return self._reports.get(timeout=PATIENCE_S)
 
     def close(self):
@@ -51,9 +54,9 @@ class Vmm:
 
 
 class Vmms:
-    """`note(event, **details)` hears of their events. Without `truths` they may leave the machine."""
+    """`note(event, **details)` hears of their events."""
 
-    def __init__(self, rig, host, note, truths):
+    def __init__(self, rig, host, note):
         self._rig, self._host, self._note, self._all = rig, host, note, []
         self._listener = socket.create_server(str(host.directory / "vmms"), family=socket.AF_UNIX)
         threading.Thread(target=self._accept, daemon=True).start()
@@ -64,7 +67,7 @@ class Vmms:
         words += ["--backing", "shmem", "--control", self._listener.getsockname()]
         script = f'exec {shlex.join(map(str, words))} --name "$PAGEFERRY_VM" "$@"'
         script += ' --seed $(echo "$PAGEFERRY_VM" | cksum | cut -d " " -f 1)'
-        script += f' --truth {truths}/"$PAGEFERRY_VM"' if truths else ""
+        script += f' --truth {rig.truths}/"$PAGEFERRY_VM"'
         # The agent's launcher.command.
         self.command = ["sh", "-c", script, "guest"]
 

@@ -1,5 +1,6 @@
 #include "agent/fleet_tls.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
 
 #include <fstream>
@@ -27,6 +28,8 @@ Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
                                             std::string_view address, uint16_t default_port,
                                             const std::string& name) {
   auto [host, port] = PF_TRY(parse_host_port(address, default_port));
+  // Debian builds gRPC's locks with a deadlock detector, which puts them all behind one more lock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::ChannelArguments arguments;
   if (!name.empty()) arguments.SetSslTargetNameOverride(name);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);

@@ -1,29 +1,28 @@
 #include "agent/planner_call.h"
 
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <utility>
 
 namespace pageferry {
 
-// It keeps itself alive until gRPC is done with it. The hold lets other threads start writes.
+// The hold lets other threads start writes.
 class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1::Orders> {
  public:
   Reactor(std::shared_ptr<grpc::Channel> planner, std::function<void()> wake)
-      : stub_(v1::Hosts::NewStub(planner)), wake_(std::move(wake)) {}
-
-  void start(std::shared_ptr<Reactor> self) {
-    self_ = std::move(self);
+      : stub_(v1::Hosts::NewStub(planner)), wake_(std::move(wake)) {
     stub_->async()->Attend(&context_, this);
     AddHold();
     StartRead(&arriving_);
     StartCall();
   }
 
-  void hang_up() {
+  // Waiting keeps the channel from being destroyed on one of gRPC's own threads, which aborts.
+  ~Reactor() override {
     context_.TryCancel();
-    std::scoped_lock lock(mutex_);
-    wake_ = [] {};
+    std::unique_lock lock(mutex_);
+    ended_.wait(lock, [&] { return ending_.has_value(); });
   }
 
   void send(v1::Report report) {
@@ -62,19 +61,19 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
   }
 
   void OnDone(const grpc::Status& status) override {
-    std::shared_ptr<Reactor> last = std::move(self_);
     std::scoped_lock lock(mutex_);
     ending_ = status.error_message();
+    ended_.notify_all();
     wake_();
   }
 
   std::unique_ptr<v1::Hosts::Stub> stub_;
   grpc::ClientContext context_;
-  std::shared_ptr<Reactor> self_;
   v1::Orders arriving_;
 
   std::mutex mutex_;
-  std::function<void()> wake_;
+  std::condition_variable ended_;
+  const std::function<void()> wake_;
   bool open_ = true;
   std::deque<v1::Report> outbox_;
   std::vector<v1::Orders> inbox_;
@@ -82,11 +81,9 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
 };
 
 PlannerCall::PlannerCall(std::shared_ptr<grpc::Channel> planner, std::function<void()> wake)
-    : reactor_(std::make_shared<Reactor>(std::move(planner), std::move(wake))) {
-  reactor_->start(reactor_);
-}
+    : reactor_(std::make_unique<Reactor>(std::move(planner), std::move(wake))) {}
 
-PlannerCall::~PlannerCall() { reactor_->hang_up(); }
+PlannerCall::~PlannerCall() = default;
 
 void PlannerCall::send(v1::Report report) { reactor_->send(std::move(report)); }
 

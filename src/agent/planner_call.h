@@ -11,7 +11,7 @@
 
 namespace pageferry {
 
-// One call of Hosts.Attend, for a thread that must not wait. Destroying it hangs up.
+// One call of Hosts.Attend, whose methods never wait for the planner. Destroying it hangs up.
 class PlannerCall {
  public:
   // `wake` is called on another thread when there is news, but never after the destructor.
@@ -27,7 +27,7 @@ class PlannerCall {
 
  private:
   class Reactor;
-  std::shared_ptr<Reactor> reactor_;
+  std::unique_ptr<Reactor> reactor_;
 };
 
 }  // namespace pageferry

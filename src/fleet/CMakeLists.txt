@@ -6,4 +6,6 @@ pageferry_library(fleet
   SOURCES board.cc cell.cc cell_marks.cc cell_moves.cc cell_rollout.cc cell_status.cc host.cc
   LINKS pf_base pf_proto)
 
+pageferry_test(fleet SOURCES drain_test.cc rollout_test.cc)
+
 add_subdirectory(planner)

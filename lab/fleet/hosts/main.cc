@@ -15,7 +15,7 @@
 namespace pageferry::hosts {
 namespace {
 
-constexpr Duration kTick = 5ms;
+constexpr Duration kTick = 10ms;
 
 Result<Credentials> enrol(const std::filesystem::path& pki, const std::string& name) {
   PF_TRY(make_host_certificate(pki, name));

@@ -1,0 +1,174 @@
+"""Rolls through real agents and VMs, each host in a network namespace, under one fault after another."""
+
+import contextlib
+import random
+import re
+import secrets
+import time
+from collections import Counter
+
+from rig import RigError, wait_until
+
+from .control_plane import ControlPlane
+from .machine import Machine, mistakes
+from .places import Network
+
+CELL = "east"
+MAX_OUT_PER_CELL, MAX_OUT_PER_RACK = 3, 1
+AGENT = {"link.rate": "0.1Gbit", "threads.realtime": False, "link.silence": "2s"}
+# Longer than a lease and a roll call, so that another planner is at work before a fault ends.
+OUTAGE_S = 10
+PATIENCE_AFTER_FAULTS_S = 300
+
+
+def add_options(parser):
+    parser.add_argument("--hosts", type=int, default=20, metavar="N", help="[20]")
+    parser.add_argument("--seed", type=int, default=secrets.randbits(32), help="[a new one]")
+
+
+class Faults:
+    """Each public method is a fault, and returns once it has been undone."""
+
+    def __init__(self, dice, network, plane, machines):
+        self._dice, self._network, self._plane, self._machines = dice, network, plane, machines
+
+    def _busy_machine(self):
+        """One that has a VM on the move, if there is one soon."""
+
+        def is_busy(machine):
+            with machine.power:
+                return any(not migration.outcome for migration in machine.host.migrations())
+
+        for _ in range(20):
+            if busy := list(filter(is_busy, self._machines)):
+                return self._dice.choice(busy)
+            time.sleep(0.25)
+        return self._dice.choice(self._machines)
+
+    def _partition(self, parts):
+        places = [part.place for part in parts]
+        self._network.cut_off(places)
+        time.sleep(OUTAGE_S)
+        self._network.heal(places)
+
+    def kill_agent(self):
+        machine = self._busy_machine()
+        with machine.power:
+            machine.host.kill()
+            time.sleep(2)
+            machine.host.start()
+
+    def pause_agent(self):
+        machine = self._busy_machine()
+        with machine.power:
+            machine.host.pause()
+            time.sleep(OUTAGE_S / 2)
+            machine.host.resume()
+
+    def cut_off_host(self):
+        self._partition([self._busy_machine()])
+
+    def kill_planner(self):
+        planner = self._plane.active_planner(CELL)
+        planner.kill()
+        time.sleep(2)
+        planner.start()
+
+    def pause_planner(self):
+        planner = self._plane.active_planner(CELL)
+        planner.pause()
+        time.sleep(OUTAGE_S)
+        planner.resume()
+
+    def cut_off_planner_and_etcd_leader_with_half_the_hosts(self):
+        half = self._dice.sample(self._machines, len(self._machines) // 2)
+        self._partition([self._plane.active_planner(CELL), self._plane.etcd_leader(), *half])
+
+    def return_etcd_member_with_empty_disk(self):
+        member = self._plane.etcd_leader()
+        other = next(other for other in self._plane.etcd if other is not member)
+        member.wipe()
+
+        def succeed(*arguments):
+            def attempt():
+                return (answer := other.ctl(*arguments)).returncode == 0 and answer.stdout
+
+            return wait_until(attempt, f"etcdctl {arguments}", every=0.5)
+
+        old = re.search(rf"^(\w+), \w+, {member.name},", succeed("member", "list"), re.M)[1]
+        succeed("member", "remove", old)
+        succeed("member", "add", member.name, f"--peer-urls=https://{member.address}:2380")
+        member.start(joining=True)
+        wait_until(member.status, "the new member", every=0.5)
+
+    def lose_all_of_etcd_and_every_planner(self):
+        planners = self._plane.planners[CELL]
+        for planner in planners:
+            planner.kill()
+        for member in self._plane.etcd:
+            member.wipe()
+        for daemon in self._plane.etcd + planners:
+            daemon.start()
+
+    def rounds(self):
+        """Yields names without end. Each round has every fault, and more of the quick one."""
+        names = [name for name in vars(Faults) if name[0] != "_" and name != "rounds"]
+        names += ["kill_agent"] * 2
+        while True:
+            yield from self._dice.sample(names, len(names))
+
+
+def _start_machines(rig, network, plane, count):
+    machines, vms = [], []
+    for n in range(count):
+        where = (CELL, f"rack-{n % 5}", plane.addresses(CELL))
+        machines.append(Machine(rig, f"host-{n}", *where, "160MiB", AGENT, network.place()))
+        sizes = {f"db{n // 3}.{n % 3}": "64MiB", f"web{n}": "32MiB", f"cache{n}": "16MiB"}
+        for name, size in sizes.items() if n >= count // 10 else ():
+            machines[-1].vmms.boot(name, size)
+            vms.append(name)
+        machines[-1].start_reboot_agent(reboot_s=3)
+    return machines, vms
+
+
+def _is_rebooted(machine):
+    return any(entry["event"] == "up" for entry in machine.record)
+
+
+def run(rig, options):
+    print(f"Seed {options.seed}. Starting etcd, planners and {options.hosts} hosts.", flush=True)
+    network = Network(rig)
+    limits = {"unplanned_reboots": 0, "big_vm": "64MiB"}
+    plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
+    machines, vms = _start_machines(rig, network, plane, options.hosts)
+    plane.await_hosts(len(machines))
+    # These faults would rightly make it pause itself.
+    start = ["rollout", "start", "--detach", "--max-failures", 100, "--max-fault-p99", "1h"]
+    plane.ask(*start, "--max-out-per-cell", MAX_OUT_PER_CELL, "--max-out-per-rack", MAX_OUT_PER_RACK)
+
+    began, faults = time.monotonic(), Faults(random.Random(options.seed), network, plane, machines)
+    for name, _ in zip(faults.rounds(), range(2 * options.hosts)):
+        time.sleep(4)
+        if (patched := sum(map(_is_rebooted, machines))) == len(machines):
+            break
+        print(f"{time.monotonic() - began:5.0f} s, {patched} rebooted: {name}", flush=True)
+        getattr(faults, name)()
+
+    def is_done():
+        return plane.ask("rollout", "status")[0]["rollout"]["state"] == "STATE_DONE"
+
+    found = ["the rollout did not finish"]
+    with contextlib.suppress(RigError):
+        wait_until(is_done, "the rollout", PATIENCE_AFTER_FAULTS_S, every=1)
+        found = []
+    print(f"{time.monotonic() - began:5.0f} s: {plane.cli('rollout', 'status').stdout}", end="")
+    for machine in machines:
+        machine.stop_reboot_agent()
+        machine.verify()
+    record = [entry for machine in machines for entry in machine.record]
+    racks = {machine.name: machine.rack for machine in machines}
+    found += mistakes(record, racks, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
+    seen = Counter(entry["event"] for entry in record)
+    print(f"The {len(vms)} VMs saw {seen['moved']} moves complete, and {seen['stayed']} fail.")
+    print("FAILED: " + "; ".join(found) if found else "OK: no promise was broken.")
+    return 1 if found else 0

@@ -1,0 +1,140 @@
+#include "fleet/testing.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Drain = CellTest;
+
+TEST_F(Drain, RespectsEachPageSizeAndSaysWhyAVmStays) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  add_pool("c", 40, kGiB);
+  add_vm("a", "fits", 30, kGiB);
+  add_vm("a", "too-many", 20, kGiB);
+  elect();
+  v1::HostStatus status = drain("a");
+  EXPECT_EQ(moving(), (Moves{{"fits", "c"}}));
+  EXPECT_THAT(status.departures(1).problem(), HasSubstr("20.0 GiB of 1.00 GiB pages"));
+
+  add_pool("b", 20, kGiB);
+  pass();
+  EXPECT_EQ(moving()["too-many"], "b");
+}
+
+TEST_F(Drain, KeepsAGroupApartEvenOnItsWay) {
+  for (const char* host : {"a", "b", "c", "d"}) add_host(host, 100);
+  add_vm("a", "db.1", 10);
+  add_vm("b", "db.2", 10);
+  add_vm("c", "db.3", 10);
+  elect();
+  drain("a");
+  EXPECT_THAT(drain("b").departures(0).problem(), HasSubstr("its group"));
+  EXPECT_EQ(moving(), (Moves{{"db.1", "d"}}));
+}
+
+TEST_F(Drain, SharesALinkBetweenEightMovesOfWhichTwoAreBig) {
+  for (const char* host : {"a", "b", "to"}) add_host(host, 4000);
+  for (int i = 0; i < 6; ++i) add_vm("a", fmt::format("small-a{}", i), 1);
+  for (int i = 0; i < 6; ++i) add_vm("b", fmt::format("small-b{}", i), 1);
+  for (int i = 0; i < 2; ++i) add_vm("a", fmt::format("big-a{}", i), 200);
+  for (int i = 0; i < 2; ++i) add_vm("b", fmt::format("big-b{}", i), 200);
+  elect();
+  std::ignore = cell_->cordon("b");
+  drain("a");
+  drain("b");
+  EXPECT_THAT(moving(), SizeIs(8));
+  end_move("a", "small-a0");
+  EXPECT_THAT(moving(), SizeIs(8));
+  EXPECT_FALSE(moving().contains("big-b0"));
+  end_move("a", "big-a0");
+  EXPECT_TRUE(moving().contains("big-b0"));
+}
+
+TEST_F(Drain, AvoidsASlowLink) {
+  add_host("a", 100);
+  add_host("fast", 100);
+  add_host("slow", 50).report.mutable_facts()->set_link_gbit(1);
+  add_vm("a", "vm", 50);
+  elect();
+  drain("a");
+  EXPECT_EQ(moving()["vm"], "fast");
+}
+
+TEST_F(Drain, HoldsRoomUntilTheDestinationHasReported) {
+  for (const char* host : {"a", "b", "to"}) add_host(host, 100);
+  add_vm("a", "first", 60);
+  add_vm("b", "second", 60);
+  elect();
+  drain("a");
+  drain("b");
+  hosts_["to"].silent = true;
+  end_move("a", "first");
+  pass();
+  EXPECT_THAT(moving(), IsEmpty());
+}
+
+TEST_F(Drain, TriesAnotherDestinationAfterAFailure) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  drain("a");
+  ASSERT_EQ(moving()["vm"], "b");
+  end_move("a", "vm", v1::OUTCOME_FAILED);
+  pass();
+  EXPECT_EQ(moving()["vm"], "c");
+}
+
+TEST_F(Drain, DryRunChangesNothing) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  EXPECT_EQ(drain("a", true).departures(0).to(), "b");
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_EQ(cell_->intent().version(), 0);
+}
+
+TEST_F(Drain, CutsPrecopyShortOnlyWhenTheDeadlineIsAtRisk) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 50);  // It is expected to take 26 s.
+  elect();
+  auto hurried = [&] {
+    return std::ranges::count(hosts_["a"].received, 1, &v1::Orders::switch_over_size);
+  };
+  drain("a", false, 30);
+  EXPECT_EQ(hurried(), 0);
+  pass(5s);
+  EXPECT_EQ(hurried(), 1);
+  pass(25s);
+  EXPECT_TRUE(drain("a", false, 30).overdue());
+}
+
+TEST_F(Drain, WaitsUntilItsOrderIsStored) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  store_works_ = false;
+  drain("a");
+  EXPECT_THAT(moving(), IsEmpty());
+  store_works_ = true;
+  pass();
+  EXPECT_THAT(moving(), SizeIs(1));
+}
+
+TEST_F(Drain, ANewPlannerTakesOverMovesAndTheRoomThatTheyHold) {
+  for (const char* host : {"a", "b", "to"}) add_host(host, 100);
+  add_vm("a", "first", 60);
+  add_vm("b", "second", 60);
+  elect();
+  drain("a");
+  drain("b");
+  elect();
+  pass();
+  EXPECT_EQ(moving(), (Moves{{"first", "to"}}));
+  end_move("a", "first");
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+}
+
+}  // namespace
+}  // namespace pageferry::fleet

@@ -1,0 +1,198 @@
+#include "fleet/testing.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Rollout : public CellTest {
+ protected:
+  void start(uint32_t per_cell, uint32_t per_rack, const char* name = "june") {
+    v1::RolloutPlan plan;
+    plan.set_name(name);
+    plan.set_max_out_per_cell(per_cell);
+    plan.set_max_out_per_rack(per_rack);
+    plan.set_max_failures(2);
+    plan.set_max_fault_p99_ms(5);
+    ASSERT_TRUE(cell_->start_rollout(plan));
+    pass();
+  }
+
+  std::vector<std::string> out() const {
+    std::vector<std::string> names;
+    v1::RolloutStatus status = cell_->rollout();
+    for (const v1::HostStatus& host : status.out()) names.push_back(host.name());
+    return names;
+  }
+
+  void patch(const std::string& host) {
+    ASSERT_TRUE(may_reboot(host));
+    reboot(host);
+  }
+
+  // Leaves "vm" on its way from "busy" to "spare", which has been patched.
+  void start_with_one_move(uint64_t page = 2 * kMiB) {
+    for (const char* host : {"busy", "spare"}) add_host(host, 100), add_pool(host, 100, kGiB);
+    add_vm("busy", "vm", 10, page);
+    elect();
+    start(1, 1);
+    patch("spare");
+  }
+
+  v1::Rollout::State state() const { return cell_->rollout().rollout().state(); }
+};
+
+TEST_F(Rollout, KeepsToItsLimitsAndCountsOperatorsDrains) {
+  for (const char* host : {"a1", "a2", "b1", "c1", "d1"}) add_host(host, 100, {host, 1});
+  elect();
+  drain("d1");
+  start(3, 1);
+  EXPECT_THAT(out(), ElementsAre("a1", "b1", "d1"));
+  EXPECT_FALSE(may_reboot("a2"));
+  patch("a1");
+  EXPECT_THAT(out(), ElementsAre("a2", "b1", "d1"));
+}
+
+TEST_F(Rollout, WaitsForAPatchedHostRatherThanMoveAVmTwice) {
+  for (const char* host : {"a", "b", "spare"}) add_host(host, 100);
+  add_vm("a", "vm-a", 20);
+  add_vm("b", "vm-b", 10);
+  elect();
+  start(3, 3);
+  EXPECT_THAT(moving(), IsEmpty());
+  patch("spare");
+  EXPECT_EQ(moving(), (Moves{{"vm-a", "spare"}, {"vm-b", "spare"}}));
+}
+
+TEST_F(Rollout, UsesUnpatchedHostsWhenNoneIsEmptyAndPassesOverWhatCannotMove) {
+  for (const char* host : {"a", "b", "full"}) add_host(host, 100);
+  add_vm("a", "vm-a", 20);
+  add_vm("b", "vm-b", 10);
+  add_vm("full", "giant", 95);
+  elect();
+  start(3, 3);
+  EXPECT_EQ(moving(), (Moves{{"vm-a", "b"}}));
+}
+
+TEST_F(Rollout, GrantsNoRebootWhileTheHostServesPages) {
+  start_with_one_move();
+  EXPECT_FALSE(may_reboot("busy"));
+  migration("busy", "vm").set_phase(v1::PHASE_POSTCOPY);
+  hosts_["busy"].report.mutable_vms(0)->set_state(v1::Vm::STATE_GONE);
+  EXPECT_FALSE(may_reboot("busy"));
+  end_move("busy", "vm");
+  patch("busy");
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(Rollout, GrantsNoRebootOnAnOldReportOrBeforeThatIsStored) {
+  add_host("a", 100);
+  elect();
+  start(1, 1);
+  hosts_["a"].silent = true;
+  EXPECT_FALSE(may_reboot("a"));
+  hosts_["a"].silent = store_works_ = false;
+  EXPECT_FALSE(may_reboot("a"));
+  store_works_ = true;
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(Rollout, GrantsNoRebootThatOnlyTheStoreKnowsOf) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  hosts_["b"].silent = hosts_["c"].silent = true;
+  EXPECT_FALSE(may_reboot("a"));
+  hosts_["b"].silent = false;
+  hosts_["b"].report.set_number(0);
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(Rollout, OnlyANewBootIdCountsAsPatched) {
+  add_host("a", 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  cell_->handle_steady("a");
+  pass();
+  EXPECT_EQ(cell_->rollout().patched(), 0);
+  patch("a");
+  EXPECT_EQ(cell_->rollout().patched(), 1);
+  start(1, 1);
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(Rollout, PausesItselfWhenMovesFail) {
+  start_with_one_move();
+  end_move("busy", "vm", v1::OUTCOME_FAILED);
+  pass(2s);
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  end_move("busy", "vm", v1::OUTCOME_FAILED);
+  pass(10s);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("2 of the latest 2"));
+  EXPECT_THAT(moving(), IsEmpty());
+  std::ignore = cell_->resume_rollout();
+  pass();
+  EXPECT_EQ(moving()["vm"], "spare");
+}
+
+TEST_F(Rollout, PausesItselfWhenFaultsAreSlowAndThenGrantsNothing) {
+  start_with_one_move();
+  migration("busy", "vm").mutable_faults()->set_p99_ms(300);
+  end_move("busy", "vm");
+  EXPECT_EQ(state(), v1::Rollout::STATE_PAUSED);
+  EXPECT_FALSE(may_reboot("busy"));
+}
+
+TEST_F(Rollout, AllowsForTheWireTimeOfAGibPage) {
+  start_with_one_move(kGiB);
+  migration("busy", "vm").mutable_faults()->set_p99_ms(345);
+  end_move("busy", "vm");
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
+TEST_F(Rollout, AbortFreesHostsButCannotTakeBackAGrant) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(2, 2);
+  ASSERT_TRUE(may_reboot("a"));
+  std::ignore = cell_->abort_rollout();
+  std::ignore = cell_->uncordon("a");
+  pass();
+  EXPECT_THAT(out(), ElementsAre("a"));
+  EXPECT_TRUE(hosts_["a"].report.closed());
+  EXPECT_FALSE(hosts_["b"].report.closed());
+}
+
+TEST_F(Rollout, WaitsForASilentHostUntilItIsCordoned) {
+  for (const char* host : {"a", "dead"}) add_host(host, 100);
+  elect();
+  hosts_["dead"].silent = true;
+  pass(kFleetSilence + 1s);
+  start(2, 2);
+  patch("a");
+  elect();
+  EXPECT_EQ(cell_->rollout().held_up(0).name(), "dead");
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  ASSERT_TRUE(cell_->cordon("dead"));
+  pass();
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(Rollout, WithoutOneHostsTakeTurnsByAsking) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  EXPECT_FALSE(may_reboot("a"));
+  pass();
+  end_move("a", "vm");
+  EXPECT_FALSE(may_reboot("b"));
+  EXPECT_THAT(out(), ElementsAre("a"));
+  patch("a");
+  EXPECT_THAT(out(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace pageferry::fleet

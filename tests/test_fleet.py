@@ -1,0 +1,155 @@
+"""Real etcd, planners, agents and guests. Each election takes seconds, so each test tells a story."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+from fleet.checker import Checker, Limits
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine, fleetlock, mistakes
+from rig import wait_until
+
+CELL = "east"
+
+
+def start_fleet(rig, vms, members=1, **config):
+    """`vms` has the names of each host's VMs. A host has room for four."""
+    plane = ControlPlane(rig, [CELL], members, {"unplanned_reboots": 0}, etcd_folder=rig.truths)
+    machines = {
+        name: Machine(rig, name, CELL, f"rack-{name}", plane.addresses(CELL), "64MiB", config)
+        for name in vms
+    }
+    for name, machine in machines.items():
+        for vm in vms[name]:
+            machine.vmms.boot(vm, "16MiB")
+    plane.await_hosts(len(vms))
+    return plane, machines
+
+
+def decision(machine, path):
+    """The status of the first answer that says something about the host's VMs or its turn."""
+
+    def ask():
+        status, body = machine.ask(path)
+        return status not in (0, 503) and "not reporting" not in body and status
+
+    return wait_until(ask, "a planner to decide", every=0.2)
+
+
+def await_grant(machine):
+    wait_until(lambda: machine.ask("pre-reboot")[0] == 200, "a grant", every=0.2)
+
+
+def test_a_rollout_reboots_each_host_empty_though_its_planner_is_paused(rig):
+    vms = {"a": ["db.1", "web"], "b": ["db.2"], "c": []}
+    plane, machines = start_fleet(rig, vms, members=3)
+    for machine in machines.values():
+        machine.start_reboot_agent(reboot_s=0)
+    plane.ask("rollout", "start", "--detach", "--max-out-per-cell", 1, "--max-fault-p99", "1h")
+    wait_until(lambda: machines["c"].vmms.needed(), "a first VM to move")
+
+    deposed = plane.active_planner(CELL)
+    deposed.pause()
+    (successor,) = set(plane.planners[CELL]) - {deposed}
+    wait_until(successor.is_active, "the other planner to take over", every=0.1)
+    deposed.resume()
+    assert fleetlock(deposed.address, machines["a"].host.config, "pre-reboot")[0] in (0, 503)
+
+    assert plane.ask("rollout", "status", "--watch")[-1]["patched"] == 3
+    for machine in machines.values():
+        machine.stop_reboot_agent()
+        machine.verify()
+    record = [entry for machine in machines.values() for entry in machine.record]
+    assert not mistakes(record, {name: name for name in vms}, ["db.1", "db.2", "web"], 1, 1)
+
+
+def test_etcd_is_corrected_before_anything_is_granted_when_it_is_empty_or_old(rig):
+    plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []})
+    (etcd,), snapshot = plane.etcd, rig.directory / "snapshot"
+    etcd.ctl("snapshot", "save", snapshot).check_returncode()
+    plane.ask("rollout", "start", "--detach", "--max-out-per-cell", 1, "--name", "in-june")
+    await_grant(machines["a"])
+    # Only the others can tell that it is out now.
+    machines["a"].host.kill()
+
+    for damage in (etcd.wipe, lambda: etcd.restore(snapshot)):
+        for planner in plane.planners[CELL]:
+            planner.kill()
+        damage()
+        etcd.start()
+        for planner in plane.planners[CELL]:
+            planner.start()
+        assert decision(machines["b"], "pre-reboot") == 409
+        assert plane.hosts()["a"]["state"] == "STATE_REBOOTING"
+        stored = ("get", f"/pageferry/{CELL}/intent", "-w", "fields")
+        wait_until(lambda: "in-june" in etcd.ctl(*stored).stdout, "etcd to be corrected", every=0.2)
+
+
+def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(rig):
+    config = {"migration.peer_timeout": "3s"}
+    plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []}, **config)
+    a, b, c = machines.values()
+    a.vmms.boot("db", "16MiB")
+    a.vmms.boot("giant", "80MiB")
+    wait_until(lambda: plane.hosts()["a"]["vms"] == 2, "a report", every=0.2)
+
+    as_host = plane.cli("drain", "a", file=plane.file_for(rig.certificate("b")))
+    assert as_host.returncode == 5 and "operator's certificate" in as_host.stderr
+    planner = plane.active_planner(CELL).address
+    assert fleetlock(planner, {"tls.ca": a.host.config["tls.ca"]}, "pre-reboot")[0] == 0
+    assert fleetlock(planner, plane.authority.issue("operator", "alex"), "pre-reboot")[0] == 403
+    posing = ["certs", "host", "x.operator.PageFerry.invalid", "--dir", plane.authority.folder]
+    assert a.host.cli(*posing).returncode == 2
+
+    rehearsal = plane.cli("drain", "a", "--dry-run")
+    assert rehearsal.returncode == 13 and "no host in service has 80.0 MiB" in rehearsal.stdout
+    assert plane.hosts()["a"]["state"] == "STATE_READY"
+
+    # This VMM holds the move up, so that b dies before the handover.
+    db = a.vmms.needed()["db"]
+    db.tell(do="on", point="pause", action="hold")
+    plane.ask("cordon", "c")
+    command = plane.cli_command("drain", "a", "--json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watch:
+        assert json.loads(watch.stdout.readline())["state"] == "STATE_DRAINING"
+        watch.send_signal(signal.SIGINT)
+        assert b"the drain goes on" in watch.communicate()[1] and watch.returncode == 130
+    wait_until(lambda: any(entry["event"] == "held" for entry in a.record), "the move to begin")
+    b.host.kill()
+    b.vmms.end_all()
+    db.tell(do="on", point="pause", action="none")
+    db.tell(do="release")
+    plane.ask("uncordon", "c")
+    wait_until(lambda: "db" in c.vmms.needed(), "db to reach another host")
+    assert decision(a, "pre-reboot") == 409
+
+    a.vmms.needed()["giant"].close()
+    assert plane.ask("drain", "a")[-1]["state"] == "STATE_DRAINED"
+    c.host.wait("db")
+    c.host.migrate("db", a.host)
+    assert "being drained" in c.host.wait("db").reason
+    await_grant(a)
+    assert c.vmms.needed()["db"].verify()["identical"]
+
+
+def simulated_host(name, *vms):
+    vms = [dict(name=vm, gib=200, page=1) for vm in vms]
+    return dict(name=name, rack="r", vms=vms, pools=[dict(gib=400, page=1)])
+
+
+@pytest.mark.parametrize(
+    "kind, record",
+    [
+        ("overcommit", ["a receiving z"]),
+        ("anti-affinity", ["b receiving db.1"]),
+        ("link", ["a sending x", "a sending db.1"]),
+        ("hosts out", ["a closed", "b closed"]),
+        ("owners", ["b resumed x"]),
+        ("early reboot", ["c sending z", "c paused z", "b resumed z", "c reboot"]),
+    ],
+)
+def test_the_benchmarks_checker_sees_each_kind_of_violation(kind, record):
+    hosts = [simulated_host("a", "db.1", "x"), simulated_host("b", "db.2"), simulated_host("c", "z")]
+    checked = Checker(hosts, Limits(5, 1, 8, 1, 128)).replay(f"0 {line}" for line in record)
+    assert {violation.partition(":")[0] for violation in checked.violations} == {kind}
