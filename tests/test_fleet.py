@@ -87,7 +87,7 @@ def test_etcd_is_corrected_before_anything_is_granted_when_it_is_empty_or_old(ri
 
 
 def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(rig):
-    config = {"migration.peer_timeout": "3s"}
+    config = {"migration.peer_timeout": "5s", "migration.pause_timeout": "5s"}
     plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []}, **config)
     a, b, c = machines.values()
     a.vmms.boot("db", "16MiB")
@@ -132,6 +132,10 @@ def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(ri
     await_grant(a)
     assert c.vmms.needed()["db"].verify()["identical"]
 
+    for planner in plane.planners[CELL]:
+        planner.process.signal(signal.SIGTERM)
+        assert planner.process.wait() == 0
+
 
 def simulated_host(name, *vms):
     vms = [dict(name=vm, gib=200, page=1) for vm in vms]
@@ -150,6 +154,10 @@ def simulated_host(name, *vms):
     ],
 )
 def test_the_benchmarks_checker_sees_each_kind_of_violation(kind, record):
-    hosts = [simulated_host("a", "db.1", "x"), simulated_host("b", "db.2"), simulated_host("c", "z")]
+    hosts = [
+        simulated_host("a", "db.1", "x"),
+        simulated_host("b", "db.2"),
+        simulated_host("c", "z"),
+    ]
     checked = Checker(hosts, Limits(5, 1, 8, 1, 128)).replay(f"0 {line}" for line in record)
     assert {violation.partition(":")[0] for violation in checked.violations} == {kind}

@@ -144,7 +144,9 @@ def run(rig, options):
     plane.await_hosts(len(machines))
     # These faults would rightly make it pause itself.
     start = ["rollout", "start", "--detach", "--max-failures", 100, "--max-fault-p99", "1h"]
-    plane.ask(*start, "--max-out-per-cell", MAX_OUT_PER_CELL, "--max-out-per-rack", MAX_OUT_PER_RACK)
+    plane.ask(
+        *start, "--max-out-per-cell", MAX_OUT_PER_CELL, "--max-out-per-rack", MAX_OUT_PER_RACK
+    )
 
     began, faults = time.monotonic(), Faults(random.Random(options.seed), network, plane, machines)
     for name, _ in zip(faults.rounds(), range(2 * options.hosts)):

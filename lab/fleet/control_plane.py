@@ -60,7 +60,8 @@ class EtcdMember(Daemon):
         self._identity = [
             *("--name", name, "--data-dir", self.data),
             *("--initial-advertise-peer-urls", f"https://{self.address}:2380"),
-            "--initial-cluster=" + ",".join(f"{n}=https://{at.address}:2380" for n, at in members.items()),
+            "--initial-cluster="
+            + ",".join(f"{n}=https://{at.address}:2380" for n, at in members.items()),
         ]
 
     def start(self, joining=False):

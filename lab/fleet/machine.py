@@ -39,7 +39,9 @@ class Machine:
     def __init__(self, rig, name, cell, rack, planners, memory, config=None, place=None):
         self.name, self.rack, self.record, self._planners = name, rack, [], planners
         self.place = place or Loopback()
-        self.host = rig.host(name, {"link.listen": self.place.address, **(config or {})}, start=False)
+        self.host = rig.host(
+            name, {"link.listen": self.place.address, **(config or {})}, start=False
+        )
         self.host.endpoint = Endpoint(name, self.place.address)
         self.host.wrapper = list(self.place.wrapper)
         self.vmms = Vmms(rig, self.host, self._note)

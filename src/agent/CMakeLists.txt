@@ -49,5 +49,5 @@ pageferry_test(agent
     examiner_test.cc
     history_test.cc
     launcher_test.cc
-    uplink_test.cc
-    log_test.cc)
+    log_test.cc
+    uplink_test.cc)

@@ -86,7 +86,9 @@ Placement Board::place_one(const Host& from, const Vm& vm, Duration drain_time, 
   auto setback = from.setbacks.find(vm.name);
   auto rank = [&](const Room& room) {
     bool failed_there = setback != from.setbacks.end() && setback->second.at == room.host->name;
-    Duration queue = room.host->link().time_for(room.coming_bytes + vm.memory.total());
+    // A scarce pool is worth waiting for a busy link.
+    uint64_t ahead = vm.memory.is_scarce() ? 0 : room.coming_bytes;
+    Duration queue = room.host->link().time_for(ahead + vm.memory.total());
     return std::tuple(failed_there, !room.patched, std::max(queue, drain_time),
                       room.free.on(vm.memory.largest_page()));
   };

@@ -90,6 +90,7 @@ class Cell {
   void advance_rollout(Board& board);
   std::vector<Host*> candidates(const Board& board);
   void give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice);
+  bool plan_all(Board& board, Host& host, Board::Choice choice);
   bool has_turn_in_progress() const;
   void judge(const Host& from, const Ending& ending);
 

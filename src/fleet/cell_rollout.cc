@@ -22,6 +22,14 @@ Result<> validate(const v1::RolloutPlan& plan) {
   return {};
 }
 
+// Pools of 1 GiB pages are few. Hosts that overtake this one must not take the last that it can
+// use.
+void keep_scarce_room(Board& board, const Host& host) {
+  for (const Vm* vm : unplaced_vms(host)) {
+    if (vm->memory.is_scarce()) board.place_all(host, {&vm, 1}, kPatchedOnly);
+  }
+}
+
 }  // namespace
 
 Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
@@ -94,7 +102,9 @@ void Cell::advance_rollout(Board& board) {
   }
   std::vector<Host*> hosts = candidates(board);
   give_turns(board, hosts, kPatchedOnly);
-  if (!has_turn_in_progress()) give_turns(board, hosts, kAnyHost);
+  if (has_turn_in_progress()) return;
+  Board with_nothing_kept(hosts_, intent_, policy_);
+  give_turns(with_nothing_kept, hosts, kAnyHost);
 }
 
 // Empty hosts come first, since they cost no move. Then those whose VMs are the hardest to place.
@@ -121,10 +131,11 @@ void Cell::give_turns(Board& board, std::span<Host* const> hosts, Board::Choice 
   }
   for (Host* host : hosts) {
     if (out >= limits.max_out_per_cell()) return;
-    if (out_of_rack[host->facts.rack()] >= limits.max_out_per_rack()) continue;
-    std::vector<Placement> placements = board.place_all(*host, unplaced_vms(*host), choice);
-    plan(*host, placements);
-    if (!placements.empty() && placements.front().to.empty()) continue;
+    bool rack_allows = out_of_rack[host->facts.rack()] < limits.max_out_per_rack();
+    if (!rack_allows || !plan_all(board, *host, choice)) {
+      if (choice == kPatchedOnly) keep_scarce_room(board, *host);
+      continue;
+    }
 
     v1::Mark mark;
     mark.set_turn(true);
@@ -134,6 +145,12 @@ void Cell::give_turns(Board& board, std::span<Host* const> hosts, Board::Choice 
     if (choice == kAnyHost) return;
     ++out, ++out_of_rack[host->facts.rack()];
   }
+}
+
+bool Cell::plan_all(Board& board, Host& host, Board::Choice choice) {
+  std::vector<Placement> placements = board.place_all(host, unplaced_vms(host), choice);
+  plan(host, placements);
+  return placements.empty() || !placements.front().to.empty();
 }
 
 bool Cell::has_turn_in_progress() const {

@@ -26,6 +26,7 @@ class Memory {
   int64_t on(uint64_t page_bytes) const { return bytes_[index_of(page_bytes)]; }
   uint64_t total() const { return bytes_[0] + bytes_[1] + bytes_[2]; }
   uint64_t largest_page() const { return kPageSizes[bytes_[2] > 0 ? 2 : bytes_[1] > 0 ? 1 : 0]; }
+  bool is_scarce() const { return largest_page() == kGiB; }
 
   bool covers(const Memory& need) const {
     for (size_t i = 0; i < bytes_.size(); ++i) {

@@ -76,6 +76,20 @@ TEST_F(Rollout, UsesUnpatchedHostsWhenNoneIsEmptyAndPassesOverWhatCannotMove) {
   EXPECT_EQ(moving(), (Moves{{"vm-a", "b"}}));
 }
 
+TEST_F(Rollout, KeepsTheOnlyBigPoolForAHostThatWaitsForItsRack) {
+  for (const char* host : {"a-empty", "a-waiting", "b-small", "c-spare"})
+    add_host(host, 0, {host, 1});
+  add_pool("c-spare", 100, kGiB);
+  add_vm("a-waiting", "big", 90, kGiB);
+  add_vm("b-small", "small", 20, kGiB);
+  elect();
+  start(3, 1);
+  patch("c-spare");
+  EXPECT_THAT(moving(), IsEmpty());
+  patch("a-empty");
+  EXPECT_EQ(moving(), (Moves{{"big", "c-spare"}}));
+}
+
 TEST_F(Rollout, GrantsNoRebootWhileTheHostServesPages) {
   start_with_one_move();
   EXPECT_FALSE(may_reboot("busy"));

@@ -83,7 +83,8 @@ class CellTest : public testing::Test {
     auto& vms = *hosts_.at(from).report.mutable_vms();
     auto vm = std::ranges::find(vms, name, &v1::Vm::name);
     vm->set_state(v1::Vm::STATE_RUNNING);
-    if (outcome == v1::OUTCOME_COMPLETED) *hosts_.at(migration(from, name).peer()).report.add_vms() = *vm;
+    if (outcome == v1::OUTCOME_COMPLETED)
+      *hosts_.at(migration(from, name).peer()).report.add_vms() = *vm;
     if (outcome != v1::OUTCOME_FAILED) vms.erase(vm);
     pass(100ms);
   }
@@ -131,7 +132,8 @@ class CellTest : public testing::Test {
     cell_->handle_report(name, host.report, now_);
     auto& migrations = *host.report.mutable_migrations();
     auto has_ended = [](const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPECIFIED; };
-    migrations.erase(std::remove_if(migrations.begin(), migrations.end(), has_ended), migrations.end());
+    migrations.erase(std::remove_if(migrations.begin(), migrations.end(), has_ended),
+                     migrations.end());
   }
 
   void obey(const std::string& name, const v1::Orders& orders) {
