@@ -1,4 +1,4 @@
-"""Real etcd, planners, agents and guests. Each election takes seconds, so each test tells a story."""
+"""Real etcd, planners, agents and guests. An election takes seconds, so each test does much."""
 
 import json
 import signal

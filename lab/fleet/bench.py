@@ -1,4 +1,4 @@
-"""Rolls through a simulated fleet with real planners and etcd, and kills some of those on the way."""
+"""Rolls through a simulated fleet with real planners and etcd, and kills some on the way."""
 
 import json
 import os
@@ -22,8 +22,8 @@ LIMITS = Limits(
 STALL_S = 60
 FAKED = (
     "The hosts are simulated. Each runs the agent's own uplink on its own TLS connection and asks "
-    "through FleetLock, but no memory is moved and nothing reboots: a move takes 1.5 times its wire "
-    "time on a shared 25 Gbit link and a reboot 15 minutes, both divided by speedup."
+    "through FleetLock, but no memory is moved and nothing reboots: a move takes 1.5 times its "
+    "wire time on a shared 25 Gbit link and a reboot 15 minutes, both divided by speedup."
 )
 
 
@@ -66,7 +66,7 @@ class _Meter:
 
 
 def _roll(plane, total, meters):
-    """Runs the rollout to its end. Returns when something was killed, and the cells it could hit."""
+    """Runs the rollout to its end. Returns when something was killed, and the cells at risk."""
     cells, first = list(plane.planners), next(iter(plane.planners))
     faults = [(0.25, ["planner"]), (0.5, ["etcd leader"]), (0.75, ["planner", "etcd leader"])]
     kills, dead, patched, progressed = [], [], 0, time.time()

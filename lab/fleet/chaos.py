@@ -1,4 +1,4 @@
-"""Rolls through real agents and VMs, each host in a network namespace, under one fault after another."""
+"""Rolls through real agents and VMs, each host in a network namespace, under faults."""
 
 import contextlib
 import random

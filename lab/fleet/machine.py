@@ -118,7 +118,7 @@ class Machine:
 def mistakes(record, racks, vms, max_out_per_cell, max_out_per_rack):
     """Checks the joined records of one cell's machines, after a rollout and verify().
 
-    `racks` has each host's rack. A host counts as out from its first VM's pause until it is up again.
+    `racks` has each host's rack. A host is out from its first VM's pause until it is up again.
     """
     found, out, rebooted, running, verified = [], set(), [], {}, {}
     for entry in sorted(record, key=lambda entry: entry["time"]):
