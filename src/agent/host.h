@@ -7,6 +7,7 @@
 #include "agent/config.h"
 #include "agent/history.h"
 #include "agent/vm_registry.h"
+#include "core/intake.h"
 #include "core/link_scheduler.h"
 #include "core/settings.h"
 #include "net/tls_context.h"
@@ -40,6 +41,7 @@ struct Host {
 
   std::mutex link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
+  Synchronized<Intake> intake;
 };
 
 }  // namespace pageferry

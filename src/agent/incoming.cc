@@ -13,9 +13,15 @@ constexpr unsigned kAllocatingThreads = 4;
 
 Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
-      lane_context_{host, core_, file_->layout(), vm_} {
+      lane_context_{host, file_->ledger().record().berth, core_, file_->layout(), vm_} {
+  std::string_view peer = file_->ledger().record().peer.view();
+  host.intake.with([&](Intake& intake) { intake.join(lane_context_.berth, peer); });
   if (file_->ledger().record().lend_pages != 0)
     lane_context_.lender.emplace(host, core_, file_->layout(), vm_);
+}
+
+Incoming::~Incoming() {
+  host_.intake.with([&](Intake& intake) { intake.leave(lane_context_.berth); });
 }
 
 void Incoming::run() {
@@ -210,7 +216,12 @@ void Incoming::serve_faults() {
     for (Fault fault : std::span(faults).first(count.value_or(0))) {
       PageIndex page = file_->layout().page_at(fault.region, fault.offset);
       bool sealed = core_.lock()->handle_fault(page, now());
-      if (sealed) lane_context_.place({page, page + 1});
+      if (sealed) {
+        lane_context_.place({page, page + 1});
+      } else {
+        uint64_t bytes = file_->layout().footprint(page).bytes();
+        host_.intake.with([&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes); });
+      }
     }
   }
 }

@@ -14,6 +14,7 @@ class Incoming : public Driver<Destination> {
  public:
   // `vm` is null for a new migration, which has yet to find or launch its VMM.
   Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm);
+  ~Incoming() override;
 
   void run() override;
   Result<> switch_over() override;

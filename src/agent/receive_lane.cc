@@ -58,7 +58,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
     // A peer that does not read is sent nothing more.
     DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
-      PF_TRY(connection.send(std::get<wire::Frame>(step)));
+      PF_TRY(send(connection, std::get<wire::Frame>(step)));
     }
     if (std::holds_alternative<HangUp>(step)) {
       connection.close(patience);
@@ -69,6 +69,14 @@ Result<> ReceiveLane::serve(Connection& connection) {
     more = PF_TRY(receive(connection));
   }
   return {};
+}
+
+Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
+  if (auto* ack = std::get_if<wire::Ack>(&frame)) {
+    ack->rivals = context_.host.intake.with(
+        [&](Intake& intake) { return intake.rivals(context_.berth, now()); });
+  }
+  return connection.send(frame);
 }
 
 // Reads up to the end of one frame. Returns false if it has run out of input.
@@ -93,6 +101,9 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
 Result<> ReceiveLane::begin(const wire::Frame& frame) {
   PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, now()));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
+  context_.host.intake.with([&](Intake& intake) {
+    intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
+  });
   frame_ = &frame;
   unread_ = chunk != nullptr ? chunk->data : 0;
   filled_ = 0;

@@ -24,7 +24,8 @@ class ReceiveLane {
  public:
   // What the lanes of a migration share.
   struct Context {
-    const Host& host;
+    Host& host;
+    const Berth berth;
     SharedCore<Destination>& core;
     const Layout& layout;
     // Set before the core lets a lane write or place anything.
@@ -47,6 +48,7 @@ class ReceiveLane {
  private:
   std::optional<Greeted> take_successor();
   Result<> serve(Connection& connection);
+  Result<> send(Connection& connection, wire::Frame& frame);
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame);
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);

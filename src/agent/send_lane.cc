@@ -1,10 +1,20 @@
 #include "agent/send_lane.h"
 
+#include <thread>
+
 #include "agent/log.h"
 #include "agent/status.h"
 #include "core/trial.h"
 
 namespace pageferry {
+namespace {
+
+// Once realtime threads have had 95% of a core for a second, Linux stops them for 50 ms. So a lane
+// that never has to wait, as when it only compares, takes short breaks.
+constexpr Duration kLongestRun = 1ms;
+constexpr Duration kBreak = 80us;
+
+}  // namespace
 
 SendLane::SendLane(Context& context, LaneId lane)
     : context_(context),
@@ -73,13 +83,18 @@ Duration SendLane::connect_patience() const {
 }
 
 Result<> SendLane::serve(Connection& connection) {
-  while (!core_.stopped()) {
+  for (Instant rested = now(); !core_.stopped();) {
+    if (now() - rested > kLongestRun) {
+      std::this_thread::sleep_for(kBreak);
+      rested = now();
+    }
     PF_TRY(receive(connection));
     SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
       Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience();
       PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
+      rested = now();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       examine(*piece);
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {

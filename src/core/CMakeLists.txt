@@ -4,6 +4,7 @@ pageferry_library(core
     demand.cc
     destination.cc
     faults.cc
+    intake.cc
     ledger.cc
     lending.cc
     link_scheduler.cc

@@ -92,7 +92,8 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 
 // How long the queue may still be when the frame joins it.
 Duration LinkScheduler::lead(const Waiter& waiter) const {
-  if (waiter.channel == Channel::kUrgent) return trial.urgent_lead_us * 1us;
+  if (waiter.channel == Channel::kUrgent)
+    return fairness_[0].next_turn.size() > 1 ? 500us : trial.urgent_lead_us * 1us;
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
   // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is
   // slower than it should be, errors in the estimate of its rate need most of it.

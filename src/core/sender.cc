@@ -92,6 +92,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 
   uint64_t bytes = bytes_of(last->changes.data);
   link_.handle_report(last->slot, clock_.started(bytes, last->sent, ack.arrival, now));
+  share_.handle_rivals(ack.rivals, link_.rate(), now);
   ack_timer_.handle_round_trip(now - last->sent);
   ack_timer_.handle_ack(now - last->slot.ends);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
@@ -156,7 +157,7 @@ std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
 
 // What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
 std::optional<Piece> Sender::take_bulk() {
-  uint64_t most_blocks = link_.bulk_blocks();
+  uint64_t most_blocks = std::min(link_.bulk_blocks(), share_.most_blocks());
   if (auto piece = hurries_.take(stock_, demand_, most_blocks)) return piece;
   for (uint64_t tries = 0; tries < kWindowChunks; ++tries) {
     std::optional<ChunkIndex> chunk = read_ahead_.next();
@@ -175,10 +176,17 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.sequence = sequence_ + 1;
   wire::Frame frame = frame_of(flight);
   uint64_t bytes = wire::link_bytes(frame);
+  Channel channel = flight.priority == Priority::kUrgent ? Channel::kUrgent : Channel::kBulk;
+  if (channel == Channel::kBulk && now < share_.next_turn()) {
+    flight.held = true;
+    link_.withdraw(id_, lane);
+    return Wait{share_.next_turn()};
+  }
   std::expected<Slot, Wait> slot = link_.bid({id_, lane, flight.priority, bytes}, now);
   flight.held = !slot;
   if (!slot) return slot.error();
 
+  share_.handle_sent(channel, bytes, link_.rate(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame))

@@ -8,6 +8,7 @@
 #include "core/ack_timer.h"
 #include "core/demand.h"
 #include "core/hurries.h"
+#include "core/intake.h"
 #include "core/link_scheduler.h"
 #include "core/read_ahead.h"
 #include "core/stock.h"
@@ -104,6 +105,7 @@ class Sender {
   Demand demand_;
   ReadAhead read_ahead_;
   Hurries hurries_;
+  BulkShare share_;
   PathClock clock_;
   AckTimer ack_timer_;
 

@@ -26,7 +26,7 @@ struct Trial {
   // Which lanes are realtime: "all", "urgent" or "none". The others are merely not nice.
   std::string realtime = "all";
   int64_t bulk_lead_us = 100;
-  int64_t urgent_lead_us = 500;
+  int64_t urgent_lead_us = 1500;
   int64_t window_us = 150;
   int64_t tolerance_us = 25;
 };

@@ -35,7 +35,7 @@ unsigned usable_cores();
 // because being woken takes some tens of them.
 std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex);
 
-// A value that any thread may copy or replace.
+// A value that any thread may use.
 template <typename T>
 class Synchronized {
  public:
@@ -48,6 +48,11 @@ class Synchronized {
   void store(T value) {
     std::scoped_lock lock(mutex_);
     std::swap(value_, value);
+  }
+  // Returns `use(value)`, during which no other thread has the value.
+  auto with(auto use) {
+    std::scoped_lock lock(mutex_);
+    return use(value_);
   }
 
  private:

@@ -26,7 +26,10 @@ void fields(auto& io, Status& f) {
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
-void fields(auto& io, Ack& f) { io(f.sequence, f.arrival); }
+void fields(auto& io, Ack& f) {
+  io(f.sequence, f.arrival);
+  io.trailing(f.rivals);
+}
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Hurry& f) { io(f.chunks, f.weight); }
@@ -53,8 +56,9 @@ class Writer {
   void trailing(bool flag) {
     if (flag) put(flag);
   }
-  void trailing(const std::optional<LendingFigures>& figures) {
-    if (figures) put(*figures);
+  template <typename T>
+  void trailing(const std::optional<T>& value) {
+    if (value) put(*value);
   }
   size_t written() const { return written_; }
 
@@ -91,8 +95,9 @@ class Reader {
   void trailing(bool& flag) {
     if (!rest_.empty()) get(flag);
   }
-  void trailing(std::optional<LendingFigures>& figures) {
-    if (!rest_.empty()) get(figures.emplace());
+  template <typename T>
+  void trailing(std::optional<T>& value) {
+    if (!rest_.empty()) get(value.emplace());
   }
   bool ok() const { return ok_; }
 
@@ -146,7 +151,10 @@ bool is_sound(const Chunk& f) {
 }
 bool is_sound(const Keep& f) { return !f.masks.empty(); }
 bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
-bool is_sound(const Ack& f) { return is_plausible(f.arrival); }
+bool is_sound(const Ack& f) {
+  uint64_t senders = f.rivals ? f.rivals->senders : 1;
+  return is_plausible(f.arrival) && senders >= 1 && senders <= kMaxMigrations;
+}
 bool is_sound(const Request& f) { return f.waiters > 0; }
 bool is_sound(const Borrow& f) { return f.blocks != 0; }
 bool is_sound(const Hurry& f) { return f.chunks.first < f.chunks.limit; }

@@ -138,11 +138,20 @@ struct State {
   bool operator==(const State&) const = default;
 };
 
+// Who else is sending to the destination.
+struct Rivals {
+  uint64_t senders = 1;       // Migrations, this one included.
+  uint64_t urgent_bytes = 0;  // That the faults of those from other hosts have taken, in all.
+
+  bool operator==(const Rivals&) const = default;
+};
+
 // The destination has dealt with this lane's frames up to `sequence`, whose first bytes came at
 // `arrival` by its own clock.
 struct Ack {
   Sequence sequence;
   Instant arrival;
+  std::optional<Rivals> rivals;
 
   bool operator==(const Ack&) const = default;
 };
