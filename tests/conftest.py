@@ -41,3 +41,9 @@ def a(rig):
 @pytest.fixture
 def b(rig):
     return rig.host("b")
+
+
+@pytest.fixture
+def seven_lanes(rig):
+    """For tests that count lanes, or pose as one that the agents leave free."""
+    rig.config |= {"link.urgent_lanes": 4, "link.bulk_lanes": 3}

@@ -21,6 +21,8 @@ from staging import SMALL, SMALL_STORM, Staged
 from support import assert_runs_on, move, spec
 from wire import CHUNK, Ack, Chunk, Hello, Keep, Lane, Reject, Request, Stage, State, Status
 
+pytestmark = pytest.mark.usefixtures("seven_lanes")
+
 CHUNKS, PAGES = 64, 4096  # Of a SMALL VM.
 ALL_KEPT = b"\xff" * 8
 # A migration to such a host waits for its VMM for as long as the test lasts.

@@ -10,6 +10,8 @@ from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
 
+pytestmark = pytest.mark.usefixtures("seven_lanes")
+
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
 LANES = {"urgent": 4, "bulk": 3, "all": 7}
 GARBAGE = b"\xa5" * CHUNK

@@ -46,7 +46,7 @@ plant(state_sent_once "it completes" source.cc
 plant(frames_lost_with_their_lane "it ends" stock.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" sender.cc
-      "more_bulk ? now : next_rescue(now)" "now")
+      "if (more_bulk) return Wait{now};" "return Wait{now};")
 plant(unpaced_bulk "bulk ahead" link_scheduler.cc
       "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
 plant(idle_link "busy link" pacer.cc

@@ -133,7 +133,9 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
     if (!is_fit(lane, now)) return Wait{};
-    return Wait{more_bulk ? now : next_rescue(now)};
+    if (more_bulk) return Wait{now};
+    bool wants_room = lane.channel() == Channel::kBulk && stock_.can_sweep() && !is_crowded(false);
+    return Wait{wants_room || !demand_.empty() ? next_overdue(now) : kNever};
   }
   if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
     return *piece;
@@ -309,10 +311,9 @@ bool Sender::is_crowded(bool urgent) const {
   return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
 }
 
-// When a frame that a vCPU may be waiting for will be overdue.
-Instant Sender::next_rescue(Instant now) const {
+// When a lane may next be found to be stuck, so that others can take over from it.
+Instant Sender::next_overdue(Instant now) const {
   Instant next = kNever;
-  if (demand_.empty()) return next;
   for (LaneId lane : up_) {
     const std::vector<Flight>& flights = lanes_[lane.value].flights;
     if (flights.empty()) continue;

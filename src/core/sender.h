@@ -96,7 +96,7 @@ class Sender {
   void call_for_help(LaneSet lanes, Duration enough, Instant now);
   bool may_take_bulk(LaneId lane, Instant now) const;
   bool is_crowded(bool urgent) const;
-  Instant next_rescue(Instant now) const;
+  Instant next_overdue(Instant now) const;
 
   const MigrationId id_;
   Stock& stock_;
