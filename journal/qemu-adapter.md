@@ -1,0 +1,34 @@
+# How an unmodified QEMU is moved
+
+## The problem
+Only the process that maps guest memory can make a userfaultfd for it, so some code of ours has to
+run inside QEMU. It needs each backend's address and file, and device state without RAM.
+
+## Choices
+- **A preloaded library that replaces nothing.** The probe before it caught `mmap64`. That gives
+  addresses but no names, so two hosts that list equal backends in a different order would swap them
+  unnoticed. The adapter asks the monitor instead (`info mtree`, `gpa2hva`), and sorts by id. The
+  price is that it parses the human monitor's text, which only 7.2 has been seen to print.
+- **Refuse by asking QEMU.** A command line has many spellings, `-readconfig` among them, and misses
+  what is plugged in later. So QEMU starts stopped, and is asked what it built, then and before each
+  pause. The command line is checked too, because QEMU gives up on a missing VFIO device first.
+- **Never trust write tracking.** It could be trusted for a VM with no `cache=none` disk, but such a
+  disk can come and go within one precopy. Comparing every page is always right. A 4 GiB guest with
+  one busy thread still moved in 1.68 s. The cost is that no QEMU VM converges without postcopy.
+- **`migrate` on a running guest**, rather than `stop` and then `migrate`, so that QEMU's set-up and
+  its firmware stay out of the guest's blackout. The agent's figure includes them: in one series it
+  said 53 ms where `STOP` to `RESUME` took 17.
+- **Hints inside the state.** QEMU reads the option ROMs and each virtio ring one after another as it
+  loads. The source lists those pages before its stream, and the destination touches them all at once
+  from threads, which needed nothing new in the C API. Median blackouts of 15 moves, with hints and
+  without: 33 and 61 ms on 2 MiB pages with no precopy, 20 and 21 ms on 4 KiB pages. The machine was
+  busy and unevenly so, and these prove little.
+
+## What we got wrong
+- **The obvious test of O_DIRECT cannot fail on a fast disk.** With tracking trusted on purpose, a
+  guest that read and checked its disk survived 20 moves of 20. Presumably a read lands long before
+  its page is copied. A write through the memory's file fails at once without the comparison, so both
+  are tests now.
+- **A guest with 9 vCPUs hung in one boot of 20,** before any move. All vCPUs spun at one address just
+  after the kernel had patched its own code, which points at TCG. It now boots on one vCPU and then
+  starts the rest: no hang in 155 boots.

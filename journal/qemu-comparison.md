@@ -1,0 +1,31 @@
+# Measuring against QEMU's own postcopy
+
+[The method](../lab/qemu/README.md) times both from outside, with `perf` and QMP's events. In one run
+`perf` gave a p99 of 2.52 ms for 519 faults, and the agent 2.49 ms for 514.
+
+## The figures
+Medians of three runs, as pageferry / QEMU, on a quiet VM with 32 EPYC cores and Linux 6.18.
+
+| case | faults | p50 ms | p99 ms | slowest ms | stall s | blackout ms | total s | client p99 ms | client's slowest ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2m-one | 175 / 247 | 0.98 / 4.32 | 2.13 / 18.7 | 3.78 / 22.5 | 0.18 / 1.37 | 17 / 31 | 1.68 / 2.92 | 9.1 / 3.8 | 179 / 298 |
+| 2m-many | 1537 / 984 | 2.99 / 8.16 | 4.25 / 26.0 | 5.86 / 32.9 | 4.48 / 8.59 | 27 / 39 | 2.25 / 3.11 | 8.1 / 6.1 | 276 / 314 |
+| 1g-one | 4 / 5 | 114 / 530 | 122 / 1694 | 122 / 1694 | 0.38 / 4.53 | 178 / 4458 | 1.70 / 7.39 | 5.6 / 3.9 | 357 / 5292 |
+| 1g-many | 17 / 12 | 230 / 299 | 383 / 1670 | 383 / 1670 | 3.46 / 5.71 | 397 / 4329 | 2.25 / 8.34 | 7.3 / 4.0 | 774 / 8636 |
+| 2m-one, TLS | 197 / 285 | 1.02 / 9.12 | 3.43 / 53.9 | 4.66 / 56.5 | 0.21 / 6.96 | 18 / 126 | 1.75 / 15.07 | 9.6 / 5.1 | 152 / 550 |
+
+Part of the lead with one thread is fewer bytes: it rewrites only some blocks of each page during the
+pass, and QEMU sends the whole page again. Eight threads rewrite nearly all of them.
+
+## Where QEMU is better
+- **The client's p99, in every case.** The client sends one write at a time, so a long stall is one
+  sample, and the rest come mostly from precopy, of which QEMU has more. Whether our precopy also
+  slows the guest more has not been looked into.
+- **Total time on a crowded machine.** With 12 cores that other work shared, QEMU finished the 2 MiB
+  cases in 2.4 to 5.9 s, and pageferry in 3.3 to 18 s. Its precopy was the slow part: in a run that
+  we traced, the link's rate kept falling from over 20 Gbit to 5. The likely cause is that the pacer
+  takes a late thread for a queue, and backs off although no vCPU is waiting. QEMU just fills the link.
+
+## A trap
+With its default downtime limit, QEMU counts a pass as over when 300 ms of it are left. The limit is
+set to 1 ms, so that one pass means the same for both.
