@@ -80,6 +80,7 @@ void Lender::copy(const Loan& loan) const {
 
 void Lender::serve_recalls(const Fd& channel, const Doorbell& stop) {
   for (std::optional<Recall> unsent; read_answers(channel);) {
+    lend();
     unsent = send_recalls(channel, unsent);
     pollfd events[] = {{stop.fd(), POLLIN},
                        {recall_bell_.fd(), POLLIN},

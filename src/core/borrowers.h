@@ -19,8 +19,7 @@ class Borrowers {
   struct Borrower {
     ChunkIndex chunk;
     BlockMask touched = 0;
-    BlockMask promised = 0;  // What it will be lent, which includes `touched`.
-    BlockMask fetched = 0;   // What the source is asked for, which includes `promised`.
+    BlockMask blocks = 0;  // What it will be lent, which includes `touched`.
     Instant since;
     uint64_t serial = 0;
   };
@@ -58,7 +57,7 @@ class Borrowers {
     auto next = std::ranges::upper_bound(waiting_, last_serial, {}, &Borrower::serial);
     if (next == waiting_.end() || next->since > since) return {};
     last_serial = next->serial;
-    return wire::Borrow{next->chunk, next->fetched};
+    return wire::Borrow{next->chunk, next->blocks};
   }
 
   std::vector<Borrower> waiting_;  // By serial.

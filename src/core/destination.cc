@@ -175,8 +175,13 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
 }
 
 void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant now) {
-  bool asks = is_lending() && lending_->covers(page) && lending_->handle_fault(page, offset, now);
-  if (LaneSet up = links_.up(); asks && !up.empty()) wakeups_.lanes.add(*up);
+  if (is_lending() && lending_->covers(page)) lending_->handle_fault(page, offset, now);
+}
+
+Wakeups Destination::poll_wakeups() {
+  LaneSet up = links_.up();
+  if (lending_ && lending_->poll_news() && !up.empty()) wakeups_.lanes.add(*up);
+  return std::exchange(wakeups_, {});
 }
 
 void Destination::handle_taken_back(PageRange pages, Instant now) {

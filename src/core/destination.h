@@ -47,8 +47,8 @@ class Destination {
   void handle_placed(PageRange pages, bool mapped, Instant now);
 
   // Only if the migration lends pages; see core/lending.h. Faults on huge pages then come here,
-  // with their offset in the page. After each fault and frame there may be loans and recalls to see
-  // to.
+  // with their offset in the page. After each of these calls and each frame there may be loans and
+  // recalls to see to.
   void handle_block_fault(PageIndex page, uint64_t offset, Instant now);
   std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
   void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
@@ -74,7 +74,7 @@ class Destination {
   Result<> abandon(Instant now);
   Summary summary(Instant now) const;
 
-  Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
+  Wakeups poll_wakeups();
   Stage stage() const { return ledger_.stage(); }
   // After a cancel here, the source may have handed the VM over, and only our word gives it back.
   // A disk can lose that word, so the VMM must keep the ledger for as long as this is true.

@@ -5,14 +5,19 @@
 namespace pageferry {
 namespace {
 
-// A record of a database is often two blocks. More than that in a row looks like a scan, which is
-// lent this many times as much as it has had.
-constexpr unsigned kRecordBlocks = 2;
-constexpr unsigned kGrowth = 7;
+// A loan is of two aligned blocks, the usual page of a database. More than that in a row looks like
+// a scan, which is lent this many times as much as it has had.
+constexpr unsigned kLeastBlocks = 2;
+constexpr unsigned kGrowth = 3;
 // What follows a scan is hurried this far.
 constexpr uint64_t kReadAheadChunks = 8 * kMiB / kChunkBytes;
 // A span is hurried when this much is lent from it, and again whenever that has doubled.
 constexpr uint64_t kFirstHurryBytes = 4 * kBlockBytes;
+// Faults wait while their span is with the VMM, so it gets only enough of them to keep it busy.
+constexpr size_t kMostFolding = 6;
+// Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
+// asked for at a time, which is enough to fill the link.
+constexpr size_t kMostRequested = 4;
 
 template <typename T>
 T take_front(std::deque<T>& queue) {
@@ -42,49 +47,80 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
     }
     figures_.lent_bytes += account.lent_bytes;
     step(account);
+    if (account.state == State::kSealed) close(account);
   }
 }
 
 bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
 
-bool Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
+void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
   ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
-  Account& account = account_of(chunk);
-  if (account.state == State::kOpen) {
-    return borrow(account, chunk, offset % kChunkBytes / kBlockBytes, now);
+  Waiter waiter{&account_of(chunk), chunk,
+                static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
+  if (waiter.account->state >= State::kClosing) {
+    await_vmm(waiter);
+  } else if (!borrow(waiter, starved_.empty())) {
+    starve(waiter);
   }
-  // A fault that is read after its span came back has been woken already.
-  if (account.state == State::kTakenBack) return false;
-
-  count_stall(account, now);
-  ++account.waiters;
-  if (wanted_.size() < kMaxRequests) {
-    wanted_.push_back({&account, layout_.extent(PageRange{page, page + 1}).offset + offset});
-  }
-  return false;
 }
 
-bool Lending::borrow(Account& account, ChunkIndex chunk, unsigned block, Instant now) {
-  unsigned streak = streak_before(account, chunk, block);
+// Returns false if the budget has no room for it, or others come first.
+bool Lending::borrow(const Waiter& waiter, bool its_turn) {
+  auto [account, chunk, block, since] = waiter;
   BlockMask touched = BlockMask{1} << block;
-  BlockMask promised = first_blocks(streak < kRecordBlocks ? 1 : kGrowth * streak) << block;
-  if (!promise(account, chunk, promised) && !promise(account, chunk, promised = touched)) {
-    ++figures_.over_budget;
+  if (!its_turn && (ledger_.lent()[chunk] & touched) == 0) return false;
+
+  unsigned streak = streak_before(*account, chunk, block);
+  BlockMask least = first_blocks(kLeastBlocks) << (block - block % kLeastBlocks);
+  BlockMask blocks = least | (streak > kLeastBlocks ? first_blocks(kGrowth * streak) << block : 0);
+  if (!promise(*account, chunk, blocks) && !promise(*account, chunk, blocks = least)) return false;
+  if (account->state == State::kOpen) hurry(*account, chunk, streak >= kChunkBlocks);
+
+  if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
+    lend({chunk, blocks & settled});
+  } else {
+    borrowers_.add({chunk, touched, blocks, since});
+    news_ = true;
+  }
+  return true;
+}
+
+// One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
+void Lending::starve(const Waiter& waiter) {
+  Account& account = *waiter.account;
+  ++figures_.over_budget;
+  account.starved = true;
+  if (account.state == State::kSealed) {
+    close(account);
+    return await_vmm(waiter);
+  }
+  if (starved_.size() < kMaxRequests) starved_.push_back(waiter);
+  feed_starved(waiter.since);
+}
+
+void Lending::feed_starved(Instant now) {
+  while (!starved_.empty() &&
+         (starved_.front().account->state >= State::kClosing || borrow(starved_.front(), true))) {
+    starved_.pop_front();
+  }
+  for (auto next = starved_.begin(); next != starved_.end() && requested_ < kMostRequested;
+       ++next) {
+    Account& account = *next->account;
+    if (account.state != State::kOpen || std::exchange(account.requested, true)) continue;
+    ++requested_;
+    news_ = true;
     for (PageIndex page = account.unsealed; page < account.span.pages.limit; ++page) {
       if (!ledger_.is_sealed(page)) faults_.add(page, now);
     }
-    return true;
   }
-  hurry(account, chunk, streak >= kChunkBlocks);
+}
 
-  BlockMask settled = ledger_.settled()[chunk];
-  if ((settled & touched) != 0) {
-    lend({chunk, promised & settled});
-    return !hurries_.empty();
-  }
-  BlockMask record = first_blocks(kRecordBlocks) << (block - block % kRecordBlocks);
-  borrowers_.add({chunk, touched, promised, promised | record, now});
-  return true;
+void Lending::await_vmm(const Waiter& waiter) {
+  // A fault that is read after its span came back has been woken already.
+  if (waiter.account->state == State::kTakenBack) return;
+  count_stall(*waiter.account, waiter.since);
+  ++waiter.account->waiters;
+  if (wanted_.size() < kMaxRequests) wanted_.push_back(waiter);
 }
 
 // How many blocks in a row the guest seems to have come through, up to a chunk or a little more.
@@ -115,13 +151,14 @@ void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
   if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
   account.hurried_at = account.lent_bytes;
   hurries_.push_back({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
+  news_ = true;
 }
 
 void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now) {
   // Loans come first, because none may follow a recall.
   borrowers_.serve_settled(chunks, ledger_.settled(), [&](const Borrowers::Borrower& borrower) {
     faults_.add_time(now - borrower.since);
-    lend({borrower.chunk, borrower.promised & ledger_.settled()[borrower.chunk]});
+    lend({borrower.chunk, borrower.blocks & ledger_.settled()[borrower.chunk]});
   });
   std::erase_if(sealed, [&](PageRange pages) {
     if (!covers(pages.first)) return false;
@@ -131,6 +168,8 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
     }
     return true;
   });
+  close_next();
+  feed_starved(now);
 }
 
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
@@ -142,7 +181,7 @@ std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant n
 
 void Lending::lend(Loan loan) {
   Account& account = account_of(loan.chunk);
-  if (account.state != State::kOpen) return;
+  if (account.state >= State::kClosing) return;
   ++account.loans;
   loans_.push_back(loan);
 }
@@ -159,11 +198,29 @@ void Lending::handle_lent(const Loan& loan) {
   step(account);
 }
 
+void Lending::close(Account& account) {
+  account.state = State::kClosing;
+  folding_ += account.lent_bytes > 0 ? 1 : 0;
+  step(account);
+}
+
+void Lending::close_next() {
+  while (folding_ < kMostFolding && !sealed_.empty()) {
+    if (Account* next = take_front(sealed_); next->state == State::kSealed) close(*next);
+  }
+}
+
 void Lending::step(Account& account) {
   PageIndex limit = account.span.pages.limit;
   while (account.unsealed < limit && ledger_.is_sealed(account.unsealed)) ++account.unsealed;
-  if (account.state == State::kOpen && account.unsealed == limit) account.state = State::kSealed;
-  if (account.state == State::kSealed && account.loans == 0) {
+  if (account.state == State::kOpen && account.unsealed == limit) {
+    account.state = State::kSealed;
+    requested_ -= account.requested ? 1 : 0;
+    // The VMM may be held up by pins that only a starved thread can let go of.
+    if (account.lent_bytes == 0 || account.starved) return close(account);
+    sealed_.push_back(&account);
+  }
+  if (account.state == State::kClosing && account.loans == 0) {
     account.state = State::kRecalled;
     recalls_.push_back(&account);
   }
@@ -175,8 +232,9 @@ bool Lending::has_recall() const {
 
 std::optional<Recall> Lending::poll_recall() {
   if (!wanted_.empty() && wanted_.front().account->loans == 0) {
-    Wanted wanted = take_front(wanted_);
-    return Recall{wanted.account->span.pages, wanted.offset};
+    auto [account, chunk, block, since] = take_front(wanted_);
+    return Recall{account->span.pages,
+                  layout_.extent(ChunkRange{chunk, chunk + 1}).offset + block * kBlockBytes};
   }
   if (recalls_.empty()) return {};
 
@@ -200,10 +258,13 @@ void Lending::handle_taken_back(PageRange pages, Instant now) {
     count_stall(*account, now);
     faults_.handle_placed(account->span.pages, now);
     if (account->lent_bytes == 0) continue;
+    --folding_;
     figures_.lent_bytes -= account->lent_bytes;
     ChunkRange chunks = account->span.chunks;
     for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
   }
+  close_next();
+  feed_starved(now);
 }
 
 void Lending::count_stall(Account& account, Instant now) {

@@ -26,25 +26,26 @@ struct Recall {
 
 // The destination's decisions on page lending, which docs/lending.md describes.
 //
-// A span belongs to the agent, which lends from it, until all its pages are sealed. From then on it
-// belongs to the VMM, and is recalled as soon as no loan from it is under way. A loan after that
-// could replace a lent page that the VMM has just removed, and so undo the guest's writes. Seals
-// outlive the agent and loans under way do not, so the rule holds across a restart.
+// The agent lends from a span until it recalls it, which it does only when all its pages are sealed
+// and no loan from it is under way. A later loan could replace a lent page that the VMM has just
+// removed, and so undo the guest's writes. A new agent cannot know what the last one recalled, so
+// it lends from no span that it finds sealed.
 class Lending {
  public:
-  // Carries on from the ledger, and recalls again every span that is sealed. Faults that the budget
-  // has no room for are added to `faults`.
+  // Carries on from the ledger, and recalls again every span that is sealed. When the budget is
+  // spent, it asks for whole pages through `faults`.
   Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults);
 
   // False in a region of small pages, which are placed as ever.
   bool covers(PageIndex page) const;
-  // A thread waits at this offset in a page that is covered. Returns true if the source has to be
-  // asked for something.
-  bool handle_fault(PageIndex page, uint64_t offset, Instant now);
+  // A thread waits at this offset in a page that is covered.
+  void handle_fault(PageIndex page, uint64_t offset, Instant now);
   // A frame may have settled blocks of `chunks`. Takes the pages that are covered out of `sealed`.
   void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now);
 
   void handle_lane_up(LaneId lane) { borrowers_.handle_lane_up(lane); }
+  // Whether there has been anything new to ask the source for since the last call.
+  bool poll_news() { return std::exchange(news_, false); }
   std::optional<wire::Frame> poll_lane(LaneId lane, LaneSet up, Instant now);
 
   // Each loan is reported when it is over, however it went.
@@ -60,30 +61,46 @@ class Lending {
   wire::LendingFigures figures() const { return figures_; }
 
  private:
-  enum class State : uint8_t { kOpen, kSealed, kRecalled, kTakenBack };
+  enum class State : uint8_t {
+    kOpen,
+    kSealed,   // It waits its turn, and still lends.
+    kClosing,  // It waits for its last loans.
+    kRecalled,
+    kTakenBack,
+  };
 
   struct Account {
     Span span;
     PageIndex unsealed;  // All pages before this are sealed.
     State state = State::kOpen;
-    uint32_t loans = 0;  // Under way.
+    bool requested = false;  // As whole pages.
+    bool starved = false;    // A fault on it has found the budget spent.
+    uint32_t loans = 0;      // Under way.
     uint64_t lent_bytes = 0;
     uint64_t hurried_at = 0;  // Of lent bytes.
     uint64_t waiters = 0;     // For the VMM,
     Instant counted_until;    // whose time is in the figures up to here.
   };
-  struct Wanted {
+  // A thread that waits.
+  struct Waiter {
     Account* account;
-    uint64_t offset;
+    ChunkIndex chunk;
+    unsigned block;
+    Instant since;
   };
 
   std::vector<Account>::iterator first_from(PageIndex page);
   Account& account_of(ChunkIndex chunk);
-  bool borrow(Account& account, ChunkIndex chunk, unsigned block, Instant now);
+  bool borrow(const Waiter& waiter, bool its_turn);
+  void starve(const Waiter& waiter);
+  void feed_starved(Instant now);
+  void await_vmm(const Waiter& waiter);
   unsigned streak_before(const Account& account, ChunkIndex chunk, unsigned block) const;
   bool promise(Account& account, ChunkIndex chunk, BlockMask blocks);
   void hurry(Account& account, ChunkIndex chunk, bool scanning);
   void lend(Loan loan);
+  void close(Account& account);
+  void close_next();
   void step(Account& account);
   void count_stall(Account& account, Instant now);
 
@@ -94,11 +111,16 @@ class Lending {
   std::vector<Account> accounts_;
   size_t taken_back_ = 0;
 
+  bool news_ = false;
   Borrowers borrowers_;
   std::deque<wire::Hurry> hurries_;
   std::deque<Loan> loans_;
+  std::deque<Waiter> starved_;  // For room in the budget, or their whole span.
+  size_t requested_ = 0;        // Spans that are still open.
+  std::deque<Account*> sealed_;
+  size_t folding_ = 0;  // Spans that have lent, and are closing or recalled.
   std::deque<Account*> recalls_;
-  std::deque<Wanted> wanted_;
+  std::deque<Waiter> wanted_;  // For the VMM.
   wire::LendingFigures figures_;
 };
 

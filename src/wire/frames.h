@@ -83,7 +83,7 @@ struct FaultTimes {
 struct LendingFigures {
   uint64_t lent_bytes = 0;
   uint64_t peak_bytes = 0;
-  uint64_t over_budget = 0;    // Faults that had to wait for whole pages.
+  uint64_t over_budget = 0;    // Faults that found the budget spent.
   Duration take_back_stall{};  // Summed over the threads that waited.
 
   bool operator==(const LendingFigures&) const = default;

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "memory/linux_abi.h"
+#include "os/thread.h"
 #include "vmm/stripes.h"
 
 namespace pageferry::vmm {
@@ -77,20 +78,21 @@ LentRegion::LentRegion(const RegionFile& file, RegionShape shape,
       queues_(queues),
       pagemap_(pagemap),
       whole_(nullptr, Unmap{file.bytes}),
-      tray_(nullptr, Unmap{kTrayBytes}),
+      trays_(nullptr, Unmap{kTrays * kTrayBytes}),
       taken_back_(shape.bytes / shape.page_bytes) {}
 
-Result<LentRegion> LentRegion::open(const RegionFile& file, RegionShape shape,
-                                    std::span<const Userfaultfd> queues, const Fd& pagemap) {
-  LentRegion region(file, shape, queues, pagemap);
-  region.tray_.reset(PF_TRY(map_empty(nullptr, kTrayBytes, queues[0])));
-  if (!queues[0].can_move(address_of(region.tray_.get()))) {
+Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, RegionShape shape,
+                                                     std::span<const Userfaultfd> queues,
+                                                     const Fd& pagemap) {
+  std::unique_ptr<LentRegion> region(new LentRegion(file, shape, queues, pagemap));
+  region->trays_.reset(PF_TRY(map_empty(nullptr, kTrays * kTrayBytes, queues[0])));
+  if (!queues[0].can_move(address_of(region->trays_.get()))) {
     return fail("this kernel cannot take lent pages back; upgrade to Linux 6.8 or later");
   }
   void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
                        static_cast<off_t>(file.offset));
   if (whole == MAP_FAILED) return fail_errno("mapping guest memory a second time");
-  region.whole_.reset(static_cast<std::byte*>(whole));
+  region->whole_.reset(static_cast<std::byte*>(whole));
   for (int advice : {MADV_DONTFORK, MADV_DONTDUMP}) ::madvise(whole, file.bytes, advice);
   for (uint64_t offset = 0; offset < shape.bytes; offset += stripe_bytes(shape)) {
     PF_TRY(map_empty(pointer(file.vmm_address + offset),
@@ -100,18 +102,20 @@ Result<LentRegion> LentRegion::open(const RegionFile& file, RegionShape shape,
   return region;
 }
 
-LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes) {
+LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes, size_t tray_number) {
+  std::unique_lock lock = lock_eagerly(mutex_);
   auto limit = taken_back_.begin() + static_cast<ptrdiff_t>((offset + bytes) / shape_.page_bytes);
   auto first = std::find(limit - static_cast<ptrdiff_t>(bytes / shape_.page_bytes), limit, false);
   if (first == limit) return Progress::kDone;
   auto last = std::find(first, limit, true);
+  lock.unlock();
 
   uint64_t first_page = first - taken_back_.begin(), page_limit = last - taken_back_.begin();
   Progress folded = Progress::kDone;
   // Each stripe is a mapping of its own, and no move may cross into the next.
   for_each_stripe(shape_, first_page * shape_.page_bytes,
                   (page_limit - first_page) * shape_.page_bytes, [&](uint64_t at, uint64_t count) {
-                    if (folded == Progress::kDone) folded = fold(at, count);
+                    if (folded == Progress::kDone) folded = fold(at, count, tray_number);
                   });
   if (folded != Progress::kDone) return folded;
   if (!map_whole(first_page, page_limit)) return Progress::kStuck;
@@ -121,11 +125,11 @@ LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes) {
 // Moves up to a tray of small pages out of the guest's reach, and only then copies them into the
 // file. The kernel refuses to move a page that a device may still write to. It is done only when a
 // scan finds none.
-LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
+LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes, size_t tray_number) {
   Found lent(pagemap_, file_.vmm_address + offset, bytes);
   if (lent.count <= 0) return lent.count == 0 ? Progress::kDone : Progress::kStuck;
 
-  const uint64_t tray = address_of(tray_.get());
+  const uint64_t tray = address_of(trays_.get()) + tray_number * kTrayBytes;
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
   uint64_t used = 0;
   for (const PageRun& run : lent) {
@@ -143,7 +147,7 @@ LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes) {
       std::memcpy(whole_.get() + origins[(at - tray) / kBlockBytes], pointer(at), kBlockBytes);
     }
   }
-  PF_CHECK(::madvise(tray_.get(), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
+  PF_CHECK(::madvise(pointer(tray), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
   return moved.count > 0 ? Progress::kMore : Progress::kStuck;
 }
 
@@ -153,6 +157,7 @@ bool LentRegion::map_whole(uint64_t first_page, uint64_t page_limit) {
   auto mark = [&](bool value) {
     for (uint64_t page = first_page; page < page_limit; ++page) taken_back_[page] = value;
   };
+  std::unique_lock lock = lock_eagerly(mutex_);
   mark(true);
   uint64_t offset = std::min(first_page, largest_whole_group(first_page).first) * shape_.page_bytes;
   uint64_t limit =
@@ -163,6 +168,7 @@ bool LentRegion::map_whole(uint64_t first_page, uint64_t page_limit) {
     mark(false);
     return false;
   }
+  lock.unlock();
   wake(first_page * shape_.page_bytes, (page_limit - first_page) * shape_.page_bytes);
   ::madvise(start, limit - offset, MADV_POPULATE_WRITE);  // It only spares the guest a short trap.
   return true;
@@ -181,8 +187,8 @@ std::pair<uint64_t, uint64_t> LentRegion::largest_whole_group(uint64_t page) con
   return whole;
 }
 
-void LentRegion::lend(uint64_t offset) const {
-  if (taken_back_[offset / shape_.page_bytes]) return;
+void LentRegion::lend(uint64_t offset) {
+  if (std::scoped_lock lock(mutex_); taken_back_[offset / shape_.page_bytes]) return;
   offset -= offset % kChunkBytes;
   queues_[queue_at(shape_, offset)].fill(file_.vmm_address + offset, whole_.get() + offset,
                                          kChunkBytes);

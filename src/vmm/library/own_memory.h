@@ -33,7 +33,7 @@ class OwnMemory {
   // Empty unless lending is allowed.
   std::vector<int> lending_descriptors() const;
   // For a region of huge pages that is to be lent from. This object outlives the result.
-  Result<LentRegion> back_with_small_pages(size_t region) const {
+  Result<std::unique_ptr<LentRegion>> back_with_small_pages(size_t region) const {
     return LentRegion::open(files_[region], layout_.shapes()[region], lending_queues_, pagemap_);
   }
 

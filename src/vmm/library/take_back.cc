@@ -15,96 +15,138 @@ constexpr Duration kLongestPatience = 128ms;
 // Between two attempts to move a page that is pinned.
 constexpr Duration kRetry = 100us;
 
+bool overlap(Extent a, Extent b) {
+  return a.region == b.region && a.offset < b.offset + b.bytes && b.offset < a.offset + a.bytes;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<TakeBackThread>> TakeBackThread::start(const OwnMemory& memory,
-                                                              bool realtime) {
-  std::unique_ptr<TakeBackThread> self(new TakeBackThread(memory.layout()));
+Result<std::unique_ptr<TakeBackCrew>> TakeBackCrew::start(const OwnMemory& memory, bool realtime) {
+  std::unique_ptr<TakeBackCrew> crew(new TakeBackCrew(memory.layout()));
   for (size_t region = 0; region < memory.layout().shapes().size(); ++region) {
-    self->regions_.emplace_back();
-    if (memory.layout().shapes()[region].page_bytes == kBlockBytes) continue;
-    self->regions_.back().emplace(PF_TRY(memory.back_with_small_pages(region)));
+    bool huge = memory.layout().shapes()[region].page_bytes > kBlockBytes;
+    crew->regions_.push_back(huge ? PF_TRY(memory.back_with_small_pages(region)) : nullptr);
   }
-  self->thread_ = start_library_thread("pf-take-back", [thread = self.get(), realtime] {
-    // Every fault in the process waits while this thread changes a mapping.
-    make_punctual("pf-take-back", realtime);
-    thread->run();
-  });
-  return self;
+  for (size_t worker = 0; worker <= LentRegion::kTrays; ++worker) {
+    const char* name = worker < LentRegion::kTrays ? "pf-take-back" : "pf-recalls";
+    crew->threads_.push_back(start_library_thread(name, [=, self = crew.get()] {
+      // Faults all over the process wait while a mapping is being changed.
+      make_punctual(name, realtime);
+      worker < LentRegion::kTrays ? self->work(worker) : self->listen();
+    }));
+  }
+  return crew;
 }
 
-TakeBackThread::~TakeBackThread() {
-  stopped_ = true;
+TakeBackCrew::~TakeBackCrew() {
+  {
+    std::scoped_lock lock(mutex_);
+    stopped_ = true;
+  }
   bell_.ring();
-  if (thread_.joinable()) thread_.join();
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
 }
 
-void TakeBackThread::listen_to(Fd channel) {
+void TakeBackCrew::listen_to(Fd channel) {
   std::scoped_lock lock(mutex_);
   next_channel_ = std::move(channel);
   bell_.ring();
 }
 
-void TakeBackThread::run() {
-  while (!stopped_) {
-    read_recalls();
-    Instant next = work();
-    send_answers();
-    if (next <= now()) continue;
-    bell_.wait(next,
-               {channel_.get(), static_cast<short>(POLLIN | (answers_.empty() ? 0 : POLLOUT))});
-  }
-}
-
-void TakeBackThread::read_recalls() {
-  if (std::scoped_lock lock(mutex_); next_channel_) {
-    channel_ = std::exchange(next_channel_, {});
-    answers_.clear();
-  }
-  while (channel_) {
-    Received received = receive(channel_);
-    if (received.status == Received::Status::kNothing) return;
-    if (received.status == Received::Status::kClosed) {
-      channel_ = {};
-    } else if (received.message && std::holds_alternative<TakeBack>(*received.message)) {
-      accept(std::get<TakeBack>(*received.message));
+// Only this thread changes the channel.
+void TakeBackCrew::listen() {
+  for (;;) {
+    Received received = channel_ ? receive(channel_) : Received{};
+    std::unique_lock lock = lock_eagerly(mutex_);
+    if (stopped_) return;
+    if (received.status == Received::Status::kMessage) {
+      const auto* recall = received.message ? std::get_if<TakeBack>(&*received.message) : nullptr;
+      if (recall != nullptr) accept(*recall);
+      lock.unlock();
+      changed_.notify_one();
+    } else if (received.status == Received::Status::kClosed || next_channel_) {
+      channel_ = std::exchange(next_channel_, {});
+      answers_.clear();
+    } else {
+      send_answers();
+      auto events = static_cast<short>(POLLIN | (answers_.empty() ? 0 : POLLOUT));
+      lock.unlock();
+      bell_.wait(kNever, {channel_.get(), events});
     }
   }
 }
 
-void TakeBackThread::accept(const TakeBack& recall) {
+void TakeBackCrew::accept(const TakeBack& recall) {
   const Extent& pages = recall.pages;
   if (!layout_.has_pages(pages) || !regions_[pages.region]) return;
-  auto job = std::ranges::find(jobs_, pages, &Job::pages);
-  if (job == jobs_.end()) job = jobs_.insert(job, {.pages = pages, .patience = kFirstPatience});
+  auto job = std::ranges::find(busy_, pages, &Job::pages);
+  bool busy = job != busy_.end();
+  if (!busy && (job = std::ranges::find(jobs_, pages, &Job::pages)) == jobs_.end()) {
+    job = jobs_.insert(job, {.pages = pages, .patience = kFirstPatience});
+  }
   if (!recall.wanted || *recall.wanted - pages.offset >= pages.bytes) return;
 
-  if (job->wanted.size() < kMaxRequests) job->wanted.push_back(*recall.wanted);
-  if (job->resting) return lend_wanted(*job);
-  auto unwanted = std::find_if(jobs_.begin(), job, [](const Job& j) { return j.wanted.empty(); });
-  std::rotate(unwanted, job, job + 1);
-}
-
-// Takes one short step, so that a recall that is waited for is soon read. Returns when to go on.
-Instant TakeBackThread::work() {
-  Instant time = now(), next = kNever;
-  for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
-    next = std::min(next, job->due);
-    if (job->due > time) continue;
-    if (advance(*job)) {
-      answers_.push_back(job->pages);
-      jobs_.erase(job);
-    }
-    break;
+  if (!busy && job->wanted.empty()) {
+    auto unwanted = std::ranges::find_if(jobs_, [](const Job& j) { return j.wanted.empty(); });
+    jobs_.splice(unwanted, jobs_, job);
   }
-  return next;
+  if (job->wanted.size() < kMaxRequests) job->wanted.push_back(*recall.wanted);
 }
 
-// Returns true if the job is done.
-bool TakeBackThread::advance(Job& job) {
+void TakeBackCrew::send_answers() {
+  if (!channel_) answers_.clear();
+  while (!answers_.empty() && send(channel_, TakenBack{answers_.front()})) answers_.pop_front();
+}
+
+void TakeBackCrew::work(size_t worker) {
+  std::unique_lock lock(mutex_);
+  while (!stopped_) {
+    Instant next = now() + 1h;
+    auto job = choose(next);
+    if (job == jobs_.end()) {
+      changed_.wait_until(lock, next);
+      continue;
+    }
+    busy_.splice(busy_.end(), jobs_, job);
+    std::vector<uint64_t> wanted = std::exchange(job->wanted, {});
+    lock.unlock();
+    bool done = advance(*job, wanted, worker);
+    lock = lock_eagerly(mutex_);
+
+    if (done) {
+      answers_.push_back(job->pages);
+      busy_.erase(job);
+      send_answers();
+      if (!answers_.empty()) bell_.ring();
+    } else {
+      job->wanted.insert(job->wanted.end(), wanted.begin(), wanted.end());
+      jobs_.splice(jobs_.begin(), busy_, job);
+      changed_.notify_one();
+    }
+  }
+}
+
+// If no job can be worked on now, brings `next` forward to when one can.
+auto TakeBackCrew::choose(Instant& next) -> Jobs::iterator {
+  return std::ranges::find_if(jobs_, [&, time = now()](const Job& job) {
+    if (std::ranges::any_of(busy_, [&](const Job& b) { return overlap(b.pages, job.pages); })) {
+      return false;
+    }
+    next = std::min(next, job.due);
+    return job.due <= time || (job.resting && !job.wanted.empty());
+  });
+}
+
+// Takes one short step. Returns true if the job is done.
+bool TakeBackCrew::advance(Job& job, std::vector<uint64_t>& wanted, size_t worker) {
   LentRegion& region = *regions_[job.pages.region];
+  if (job.resting && !wanted.empty()) {
+    for (uint64_t offset : std::exchange(wanted, {})) region.lend(offset);
+    return false;
+  }
   job.resting = false;
-  LentRegion::Progress progress = region.take_back(job.pages.offset, job.pages.bytes);
+  LentRegion::Progress progress = region.take_back(job.pages.offset, job.pages.bytes, worker);
   if (progress != LentRegion::Progress::kStuck) {
     job.rest_at = kNever;
     return progress == LentRegion::Progress::kDone;
@@ -115,7 +157,6 @@ bool TakeBackThread::advance(Job& job) {
     job.due = now() + kRetry;
     return false;
   }
-  lend_wanted(job);
   // A thread that has waited since before the recall is known only once it has trapped again.
   region.wake(job.pages.offset, job.pages.bytes);
   job.resting = true;
@@ -123,15 +164,6 @@ bool TakeBackThread::advance(Job& job) {
   job.due = now() + job.patience;
   job.patience = std::min(2 * job.patience, kLongestPatience);
   return false;
-}
-
-void TakeBackThread::lend_wanted(Job& job) {
-  for (uint64_t offset : std::exchange(job.wanted, {})) regions_[job.pages.region]->lend(offset);
-}
-
-void TakeBackThread::send_answers() {
-  if (!channel_) answers_.clear();
-  while (!answers_.empty() && send(channel_, TakenBack{answers_.front()})) answers_.pop_front();
 }
 
 }  // namespace pageferry::vmm

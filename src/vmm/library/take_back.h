@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <deque>
+#include <list>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
@@ -14,52 +14,57 @@
 
 namespace pageferry::vmm {
 
-// The thread that takes lent pages back when the agent recalls them. It needs the agent for nothing
-// else, so it finishes what it was told even if the agent dies.
+// The threads that take lent pages back when the agent recalls them. They need the agent for
+// nothing else, so they finish what they were told even if it dies.
 //
 // Threads that touch a page wait while it is being taken back. But one of them may hold the very
 // pin that keeps a small page from being moved. So work that has been stuck for a while rests for
 // as long again, and meanwhile lends whatever is asked for. Each try gets longer than the last.
-class TakeBackThread {
+class TakeBackCrew {
  public:
   // Backs all regions of huge pages with small ones. `memory` outlives the result.
-  static Result<std::unique_ptr<TakeBackThread>> start(const OwnMemory& memory, bool realtime);
-  ~TakeBackThread();
+  static Result<std::unique_ptr<TakeBackCrew>> start(const OwnMemory& memory, bool realtime);
+  ~TakeBackCrew();
 
   // From now on recalls come from `channel`, whose agent repeats all that are not done.
   void listen_to(Fd channel);
 
  private:
+  // While a worker has it, no other touches its pages or its schedule.
   struct Job {
     Extent pages;
     std::vector<uint64_t> wanted;  // Offsets at which threads wait.
+
     Duration patience;
     Instant rest_at = kNever;  // Set while it is stuck.
     bool resting = false;
     Instant due;
   };
+  using Jobs = std::list<Job>;
 
-  explicit TakeBackThread(const VmmLayout& layout) : layout_(layout) {}
+  explicit TakeBackCrew(const VmmLayout& layout) : layout_(layout) {}
 
-  void run();
-  void read_recalls();
+  void listen();
   void accept(const TakeBack& recall);
-  Instant work();
-  bool advance(Job& job);
-  void lend_wanted(Job& job);
   void send_answers();
 
+  void work(size_t worker);
+  Jobs::iterator choose(Instant& next);
+  bool advance(Job& job, std::vector<uint64_t>& wanted, size_t worker);
+
   const VmmLayout& layout_;
-  std::vector<std::optional<LentRegion>> regions_;
-  Fd channel_;
-  std::deque<Job> jobs_;  // Those that threads wait for come first.
-  std::deque<Extent> answers_;
+  std::vector<std::unique_ptr<LentRegion>> regions_;  // Null for those of small pages.
+  std::vector<std::thread> threads_;
+  Doorbell bell_;  // The listener's.
 
   std::mutex mutex_;
+  std::condition_variable changed_;  // The workers'.
+  Fd channel_;
   Fd next_channel_;
-  std::atomic<bool> stopped_ = false;
-  Doorbell bell_;
-  std::thread thread_;
+  Jobs jobs_;  // Those that threads wait for come first.
+  Jobs busy_;
+  std::deque<Extent> answers_;
+  bool stopped_ = false;
 };
 
 }  // namespace pageferry::vmm
