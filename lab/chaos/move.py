@@ -28,7 +28,14 @@ class Move:
 
     def start(self, link):
         self.guests["source"].ask("start")
-        call = self._record.call(self.hosts["source"], "migrate", self.vm.name, link, self._passes)
+        call = self._record.call(
+            self.hosts["source"],
+            "migrate",
+            self.vm.name,
+            link,
+            self._passes,
+            self.vm.spec.get("lend_pages", False),
+        )
         if "error" in call:
             raise RigError(f"{self.vm.name} could not start to move: {call['message']}")
         self.id = call["reply"]["id"]

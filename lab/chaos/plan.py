@@ -70,6 +70,10 @@ def draw_episode(seed):
         sizes = [rng.choice((16, 32, 64)) for _ in range(rng.choice((1, 1, 2, 3)))]
         vms = [_draw_vm(rng, mib, rng.choice(("4KiB", "2MiB", "2MiB"))) for mib in sizes]
         gbit = sum(sizes) / rng.choice((32, 64))
+    # Its own generator, so that a seed's other draws stay as they are.
+    lending = random.Random(f"lending {seed}")
+    for spec, flags in vms:
+        spec["lend_pages"] = "--untracked-writes" not in flags and lending.random() < 0.4
     pass_s = sum(spec["mib"] for spec, _ in vms) * 2**20 * 8 / (gbit * 1e9)
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]

@@ -57,7 +57,7 @@ PageIndex Guest::page_of(uint64_t block) const {
 
 void Guest::read(const Vmm& vmm, uint64_t block) const {
   if (has_stayed_ && vmm.role() == Role::kDestination) return;
-  Content found = vmm.memory()[block];
+  Content found = vmm.view(block);
   world_.timeline.require(found == truth_[block], "right memory",
                           "block {} of chunk {} of VM {} holds {} at the {}, and should hold {}",
                           block % kChunkBlocks, block / kChunkBlocks, number_, found,
@@ -82,7 +82,8 @@ void Guest::think() {
 void Guest::operate(uint64_t block, uint64_t run) {
   if (run != run_) return;
   PageIndex page = page_of(block);
-  if (!runner_->is_mapped(page)) return runner_->trap(page, [=, this] { operate(block, run); });
+  if (!runner_->can_touch(block))
+    return runner_->trap_at(block, [=, this] { operate(block, run); });
 
   read(*runner_, block);
   if (world_.dice.fraction() < plan_.write_share) {

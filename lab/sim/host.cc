@@ -33,6 +33,7 @@ bool Host::migrate(Vmm& vmm) {
   LedgerFile file(guest.layout(), {.id = id_of(guest),
                                    .peer = std::string_view("destination"),
                                    .started = now(),
+                                   .lend_pages = guest.plan().lend_pages,
                                    .fixed_passes = guest.plan().passes});
   vmm.begin(file, [](const Result<>&) {});
   agent_->migrations.push_back(std::make_unique<Outgoing>(*this, agent_->link, file, vmm));
@@ -166,7 +167,8 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
                                    .id = hello.id,
                                    .berth = {world_.dice.between(1, 999'999'999)},
                                    .peer = std::string_view("source"),
-                                   .started = now()});
+                                   .started = now(),
+                                   .lend_pages = hello.lend_pages});
   agent_->migrations.push_back(std::make_unique<Incoming>(*this, guest, file, nullptr));
   return hand_to(*agent_->migrations.back());
 }

@@ -7,7 +7,10 @@ namespace pageferry::sim {
 Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
     : Driver(host, guest, file, vmm, host.world().plan.settings) {
   Stage stage = record().stage;
-  if (stage != Stage::kPreparing && !has_ended(stage)) threads_->spawn(serve_faults());
+  if (stage != Stage::kPreparing && !has_ended(stage)) {
+    start_lending();
+    threads_->spawn(serve_faults());
+  }
 }
 
 void Incoming::adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello) {
@@ -37,6 +40,7 @@ Task<> Incoming::prepare() {
   std::optional<Result<>> result = co_await ask_vmm(Chore::kPrepare);
   if (!result) co_return;
   if (*result) {
+    start_lending();
     remember();
     co_await threads_->sleep(world_.dice.spread(1us, 2ms));
     threads_->spawn(serve_faults());
@@ -189,6 +193,7 @@ Task<Incoming::Input> Incoming::finish(Lane& lane) {
   if (!core(lane.id)->finish_frame(lane.id, frame, sealed, now())) co_return Input::kBad;
   for (PageRange pages : sealed) vmm_->note_sealed(pages);
   for (PageRange pages : sealed) co_await place(pages);
+  if (record().lend_pages != 0) co_await lend();
   co_return Input::kMore;
 }
 

@@ -35,6 +35,11 @@ class Incoming : public Driver<Destination> {
   Task<> serve_faults();
   Task<> place(PageRange pages);
 
+  void start_lending();
+  Task<> serve_block_faults();
+  Task<> lend();
+  Task<> serve_recalls();
+
   Task<> run_lane(Lane& lane);
   Task<> serve(Lane& lane, Socket& socket);
   Task<Input> receive(Lane& lane, Socket& socket);
@@ -44,6 +49,8 @@ class Incoming : public Driver<Destination> {
 
   std::array<std::optional<Lane>, LaneId::kCount> lanes_;
   Bell fault_bell_;
+  Bell block_fault_bell_;
+  Bell recall_bell_;
   bool serving_faults_ = true;
 };
 

@@ -28,6 +28,10 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* request = std::get_if<wire::Request>(&frame)) {
     return fmt::format("request for page {}", request->page.value);
   }
+  if (const auto* borrow = std::get_if<wire::Borrow>(&frame)) {
+    return fmt::format("borrow {:#x} of chunk {}", borrow->blocks, borrow->chunk.value);
+  }
+  if (std::holds_alternative<wire::Hurry>(frame)) return "hurry";
   return std::holds_alternative<wire::Hello>(frame) ? "hello" : "reject";
 }
 

@@ -148,6 +148,8 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
       co_return false;
     }
     if (const auto* request = std::get_if<wire::Request>(frame)) note_requested(request->page);
+    if (const auto* borrow = std::get_if<wire::Borrow>(frame))
+      requested_[borrow->chunk.value] |= borrow->blocks;
     lane.attempts = 0;
     set_missing(lane, false);
     co_await threads_->yield();

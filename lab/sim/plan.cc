@@ -91,12 +91,21 @@ void draw_saturation(Dice& dice, Plan& plan) {
   plan.mishaps.push_back(mishap);
 }
 
+// Budgets and counts of mappings are small enough to be reached.
+void draw_lending(Dice dice, Plan& plan) {
+  plan.settings.lending = {.budget_percent = 0,
+                           .least_budget = dice.pick<uint64_t>({0, 64 * kKiB, kMiB, 256 * kMiB}),
+                           .mappings = dice.pick<uint64_t>({1, 5, 32768, 32768})};
+  for (VmPlan& vm : plan.vms) vm.lend_pages = dice.one_in(3);
+}
+
 }  // namespace
 
 Plan draw_plan(uint64_t seed) {
   Dice dice(guest::derive(seed, 0));
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
+  if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
   return plan;
 }
 
@@ -113,9 +122,10 @@ std::string describe(const Plan& plan) {
                                  plan.urgent_lanes, plan.bulk_lanes, plan.tls ? "TLS" : "no TLS",
                                  plan.punctual ? "punctual" : "tardy");
   for (const VmPlan& vm : plan.vms) {
-    text += fmt::format("\n  to host {}: {}, {} vCPUs, {} passes{}", vm.host,
+    text += fmt::format("\n  to host {}: {}, {} vCPUs, {} passes{}{}", vm.host,
                         pageferry::describe(vm.shapes), vm.vcpus, vm.passes,
-                        vm.untracked_writes ? ", untracked writes" : "");
+                        vm.untracked_writes ? ", untracked writes" : "",
+                        vm.lend_pages ? ", lent pages" : "");
   }
   return text;
 }

@@ -19,6 +19,7 @@ struct VmPlan {
   double hot_share = 1;   // Of memory, for most operations.
   double zero_share = 0;  // Of memory at the start, and of writes.
   bool untracked_writes = false;
+  bool lend_pages = false;
   uint64_t state_bytes = 4 * kKiB;
 };
 

@@ -49,6 +49,7 @@ void Vmm::exit() {
   guest_.stop_on(*this);
   threads_.reset();
   waiters_.clear();
+  block_waiters_.clear();
   exit_bell_.ring();
 }
 
@@ -98,8 +99,11 @@ Task<> Vmm::touch_memory() {
   PageIndex page = guest_.page_of(block);
   // A VMM that waits for a page this long makes the handover time out, and rightly so.
   if (world_.plan.rate.time_for(guest_.layout().footprint(page).bytes()) > 500ms) co_return;
-  if (!is_mapped(page)) trap(page, [this] { command_bell_.ring(); });
-  while (!is_mapped(page)) co_await threads_->wait(command_bell_);
+  while (!can_touch(block)) {
+    if (!block_waiters_.contains(block) && !waiters_.contains(page))
+      trap_at(block, [this] { command_bell_.ring(); });
+    co_await threads_->wait(command_bell_);
+  }
   guest_.read(*this, block);
 }
 

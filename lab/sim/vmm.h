@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "core/lending.h"
 #include "sim/guest.h"
 #include "sim/ledger_file.h"
 #include "vmm/library/standing.h"
@@ -38,9 +39,11 @@ class Vmm {
   void fail_a_step() { failing_ = true; }
   bool has_failed_to_resume() const { return failed_to_resume_; }
 
-  // The guest's accesses. After a trap, `retry` is called once the page is mapped.
+  // The guest's accesses. After a trap, `retry` is called once the block is mapped or lent.
   bool is_mapped(PageIndex page) const { return !trapping_ || mapped_[page.value]; }
-  void trap(PageIndex page, std::function<void()> retry);
+  bool can_touch(uint64_t block) const;
+  void trap_at(uint64_t block, std::function<void()> retry);
+  Content view(uint64_t block) const;
   void store(PageIndex page, uint64_t block, Content content);
 
   // Write tracking at the source, as in memory/write_tracker.h. protect() forgets what it reports.
@@ -58,6 +61,13 @@ class Vmm {
   void wake_all(const Bell& bell);
   std::optional<PageIndex> read_fault();
   void release();
+
+  // The same for lending. Each agent starts it anew, and is then told of every waiting vCPU.
+  void start_lending(const Bell& fault_bell, const Bell& answer_bell);
+  std::optional<uint64_t> read_block_fault();
+  void lend(const Loan& loan);
+  void recall(PageRange pages);
+  std::optional<PageRange> read_answer();
 
  private:
   enum class Step : uint8_t { kBegin, kPause, kLoad, kResume };
@@ -77,7 +87,10 @@ class Vmm {
   Task<> touch_memory();
   Result<> unless_failing();
   std::vector<Extent> scan(ChunkRange chunks, bool wanted);
+  void trap(PageIndex page, std::function<void()> retry);
   void wake(PageRange pages);
+  Task<> take_back();
+  void wake_blocks(uint64_t first, uint64_t limit);
 
   World& world_;
   Guest& guest_;
@@ -100,6 +113,16 @@ class Vmm {
   bool trapping_;
   std::multimap<PageIndex, Waiter> waiters_;
   std::deque<PageIndex> faults_;
+
+  bool lending_ = false;
+  std::map<uint64_t, Content> lent_;  // By block.
+  std::multimap<uint64_t, std::function<void()>> block_waiters_;
+  std::deque<uint64_t> block_faults_;
+  std::deque<PageRange> recalls_;
+  std::deque<PageRange> answers_;
+  Bell block_fault_bell_;
+  Bell recall_bell_;
+  Bell answer_bell_;
 
   Bell command_bell_;
   Bell fault_bell_;

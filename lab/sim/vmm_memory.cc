@@ -11,7 +11,8 @@ void Vmm::trap(PageIndex page, std::function<void()> retry) {
 }
 
 void Vmm::store(PageIndex page, uint64_t block, Content content) {
-  memory_[block] = content;
+  auto lent = lent_.find(block);
+  (lent != lent_.end() ? lent->second : memory_[block]) = content;
   if (!guest_.plan().untracked_writes) protected_[page.value] = false;
 }
 
@@ -43,7 +44,7 @@ std::vector<Extent> Vmm::scan(ChunkRange chunks, bool wanted) {
 void Vmm::write(ChunkIndex chunk, unsigned block, Content content) {
   uint64_t index = chunk.value * kChunkBlocks + block;
   PageIndex page = guest_.page_of(index);
-  world_.timeline.require(!sealed_[page.value] && !is_mapped(page), "no write after sealing",
+  world_.timeline.require(!sealed_[page.value] && !can_touch(index), "no write after sealing",
                           "block {} of chunk {} is written", block, chunk.value);
   memory_[index] = content;
 }
