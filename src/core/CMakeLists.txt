@@ -24,6 +24,7 @@ pageferry_test(core
     faults_test.cc
     handover_test.cc
     ledger_test.cc
+    lending_test.cc
     postcopy_test.cc
     receiver_test.cc
     stock_test.cc
