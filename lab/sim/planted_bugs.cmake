@@ -51,16 +51,16 @@ plant(unpaced_bulk "bulk ahead" link_scheduler.cc
       "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
 plant(idle_link "busy link" pacer.cc
       "nominal * kHeadroom" "nominal * 0.8")
-plant(loan_after_recall "right memory" lending.cc
+plant(loan_after_recall "no loan after recall" lending.cc
       "waiter.account->state >= State::kClosing) {"
       "waiter.account->state >= State::kClosing) { if (++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
-plant(recall_during_a_loan "right memory" lending.cc
+plant(recall_during_a_loan "no loan after recall" lending.cc
       "State::kClosing && account.loans == 0" "State::kClosing")
-plant(new_agent_lends_from_a_recalled_span "right memory" lending.cc
+plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
       "if (account.state == State::kSealed) close(account)"
-      "if (account.state == State::kSealed) sealed_.pop_back(), sealed_.push_front(&account), close_next()")
+      "if (account.state == State::kSealed) account.state = State::kOpen")
 plant(loan_of_an_unsettled_block "right memory" lending.cc
-      "lend({chunk, blocks & settled})" "lend({chunk, blocks})")
+      "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
 plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
       "figures_.lent_bytes += account.lent_bytes" "")
 plant(done_before_taking_back "right memory" destination.cc

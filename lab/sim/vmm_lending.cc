@@ -44,7 +44,10 @@ std::optional<uint64_t> Vmm::read_block_fault() {
 void Vmm::lend(const Loan& loan) {
   for (BlockMask left = loan.blocks; left != 0; left &= left - 1) {
     uint64_t block = loan.chunk.value * kChunkBlocks + std::countr_zero(left);
-    if (is_mapped(guest_.page_of(block))) return;
+    PageIndex page = guest_.page_of(block);
+    bool recalled = std::ranges::any_of(recalls_, [&](PageRange r) { return r.contains(page); });
+    world_.timeline.require(!recalled && !is_mapped(page), "no loan after recall",
+                            "page {} of VM {} is lent from", page.value, guest_.number());
     lent_.emplace(block, memory_[block]);
     guest_.read(*this, block);
     wake_blocks(block, block + 1);
@@ -70,7 +73,6 @@ Task<> Vmm::take_back() {
   for (;;) {
     while (recalls_.empty()) co_await threads_->wait(recall_bell_);
     PageRange pages = recalls_.front();
-    recalls_.pop_front();
     const Layout& layout = guest_.layout();
     uint64_t first = layout.footprint(pages.first).chunks.first.value * kChunkBlocks;
     uint64_t limit = first + layout.extent(pages).bytes / kBlockBytes;
@@ -80,7 +82,7 @@ Task<> Vmm::take_back() {
     if (!tray.empty()) co_await threads_->sleep(world_.dice.spread(1us, 2ms));
     for (auto [block, content] : tray) memory_[block] = content;
     co_await threads_->yield();
-    lent_.erase(lent_.lower_bound(first), lent_.lower_bound(limit));
+    recalls_.pop_front();
     place(pages);
     wake_blocks(first, limit);
     answers_.push_back(pages);
