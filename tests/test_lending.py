@@ -41,8 +41,8 @@ def run_on_lent_pages(migration):
     migration.reach("postcopy")
     migration.relay.closed_channels = ("bulk",)
     migration.relay.cut("bulk")
-    migration.relay.hold(bulk)
     before = migration.arriving.report()["ops_done"]
+    migration.relay.hold(bulk)
     wait_until(lambda: migration.arriving.report()["ops_done"] > before + 50, "the VM to run")
 
 
@@ -104,14 +104,14 @@ def test_mappings_stay_within_their_limit_however_pages_arrive(rig, a):
 
 
 def test_beyond_the_budget_faults_wait_for_whole_pages_even_after_a_restart(rig, a):
-    b = rig.host("b", {"lending.budget_percent": 0, "lending.least_budget": "256KiB"})
+    b = rig.host("b", {"lending.budget_percent": 0, "lending.least_budget": "512KiB"})
     with staged(rig, a, b, passes=0) as migration:
         run_on_lent_pages(migration)
         wait_until(lambda: migration.relay.answered(Request), "a whole page to be asked for")
         b.kill()
         restart(b)
         wait_until(lambda: b.status(migration.id).lending.over_budget, "the vCPUs to trap again")
-        assert b.status(migration.id).lending.lent_bytes == 256 * KiB
+        assert b.status(migration.id).lending.lent_bytes == 512 * KiB
         migration.assert_moves()
 
 
