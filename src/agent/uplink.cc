@@ -50,23 +50,29 @@ Instant Uplink::step() {
 Result<> Uplink::listen() {
   for (const v1::Orders& orders : call_->take()) {
     auto answered = session_.written.find(orders.answers());
-    // The lease under which these were given may have run out by now.
-    if (answered == session_.written.end() || now() > answered->second + kOrderLife) {
-      return fail("its orders came too late");
-    }
+    if (answered == session_.written.end()) return fail("its orders answer no report");
     session_.written.erase(session_.written.begin(), answered);
     if (session_.obeyed == 0) log::info("attending a planner");
-    obey(orders);
+    // The lease under which late orders were given may have run out. The next report shows that
+    // they had no effect, and a planner that is still in office gives them again.
+    if (now() <= answered->second + kOrderLife) obey(orders);
+    if (orders.has_copy()) copy_ = orders.copy();
+    if (orders.report_now()) session_.report_due = {};
+    session_.obeyed = orders.number();
+    session_.unanswered = 0;
     session_.heard = now();
     next_complaint_ = {};
   }
   if (std::optional<std::string> ending = call_->ending()) return fail("{}", *ending);
-  if (now() > session_.heard + kFleetSilence) return fail("it is silent");
+  // If it was we who stalled, the planner has had nothing to answer.
+  if (now() > session_.heard + kFleetSilence &&
+      session_.unanswered >= kFleetSilence / kReportInterval) {
+    return fail("it is silent");
+  }
   return {};
 }
 
 void Uplink::obey(const v1::Orders& orders) {
-  if (orders.has_copy()) copy_ = orders.copy();
   if (orders.has_closed()) control_.set_closed(closed_ = orders.closed());
   for (const v1::MigrateRequest& request : orders.migrate()) {
     Result<v1::Migration> started = control_.migrate(request);
@@ -75,8 +81,6 @@ void Uplink::obey(const v1::Orders& orders) {
   }
   // This is refused only when it is no longer needed.
   for (const std::string& vm : orders.switch_over()) std::ignore = control_.switch_over(vm);
-  session_.obeyed = orders.number();
-  if (orders.report_now()) session_.report_due = {};
 }
 
 void Uplink::report() {
@@ -97,6 +101,7 @@ void Uplink::report() {
   report.mutable_copy()->set_version(copy_.version());
 
   session_.written[report.number()] = written;
+  ++session_.unanswered;
   session_.report_due = written + kReportInterval;
   session_.last_news = std::move(news);
   call_->send(std::move(report));

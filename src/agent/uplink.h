@@ -38,6 +38,7 @@ class Uplink {
     std::map<uint64_t, Instant> written;  // When each report was, of those not yet overtaken.
     uint64_t obeyed = 0;
     Instant heard;
+    int unanswered = 0;  // Reports since then.
     Instant report_due;
     std::string last_news;
   };

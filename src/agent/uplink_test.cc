@@ -19,25 +19,23 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-// On its first call it stalls between deciding and sending, as a paused process would.
+// Once it stalls between deciding and sending, as a paused process would.
 class StallingPlanner final : public v1::Hosts::Service {
   grpc::Status Attend(grpc::ServerContext*,
                       grpc::ServerReaderWriter<v1::Orders, v1::Report>* stream) override {
-    v1::Report report;
-    if (!stream->Read(&report)) return grpc::Status::OK;
-    bool stalls = calls_++ == 0;
-    v1::Orders orders;
-    orders.set_number(1);
-    orders.set_answers(report.number());
-    orders.add_migrate()->set_vm(stalls ? "late" : "timely");
-    if (stalls) std::this_thread::sleep_for(kOrderLife + 50ms);
-    stream->Write(orders);
-    while (stream->Read(&report)) {
+    for (v1::Report report; stream->Read(&report);) {
+      bool stalls = answers_++ == 0;
+      v1::Orders orders;
+      orders.set_number(report.number());
+      orders.set_answers(report.number());
+      orders.add_migrate()->set_vm(stalls ? "late" : "timely");
+      if (stalls) std::this_thread::sleep_for(kOrderLife + 50ms);
+      stream->Write(orders);
     }
     return grpc::Status::OK;
   }
 
-  std::atomic<int> calls_ = 0;
+  std::atomic<int> answers_ = 0;
 };
 
 TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {

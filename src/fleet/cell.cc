@@ -10,6 +10,8 @@ namespace {
 
 // Looking for room takes much longer than starting what has been planned.
 constexpr Duration kSurveyInterval = 100ms;
+// A roll call goes on for up to twice its time while new hosts keep coming at most this far apart.
+constexpr Duration kStragglerTime = 500ms;
 // These hosts are given every version of the intent. The others' copies may be this old.
 constexpr size_t kWitnesses = 5;
 constexpr uint64_t kCopyLagMs = 30'000;
@@ -31,6 +33,9 @@ void Cell::recall(v1::Intent intent) {
 }
 
 void Cell::handle_report(const std::string& name, const v1::Report& report, Instant now) {
+  if (in_roll_call() && !hosts_.contains(name)) {
+    roll_call_ends_ = std::clamp(now + kStragglerTime, roll_call_ends_, began_ + 2 * kPlannerLease);
+  }
   Host& host = hosts_[name];
   host.name = name;
   if (report.number() == 1) host.rejoin();

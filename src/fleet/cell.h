@@ -102,7 +102,7 @@ class Cell {
   const Policy policy_;
   const Instant began_;
   const int64_t began_unix_ms_;
-  const Instant roll_call_ends_;
+  Instant roll_call_ends_;
   Instant now_;
   Instant next_survey_;
 
