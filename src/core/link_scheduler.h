@@ -41,6 +41,7 @@ class LinkScheduler {
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
+  Rate nominal() const { return pacer_.nominal(); }
   Rate rate() const { return pacer_.rate(); }
 
  private:

@@ -19,7 +19,7 @@ constexpr Duration kHorizon = 500us;
 // before a queue builds up, and faster once the link seems to have recovered. On a link so slow
 // that chunks are rare, it grows with time instead.
 constexpr double kProbe = 0.0007;
-constexpr double kSpeedUp = 0.003;
+constexpr double kSpeedUp = 0.006;
 constexpr double kProbingChunks = 250;
 constexpr Duration kRecoveryTime = 1s;
 
@@ -49,16 +49,17 @@ Instant Pacer::idle_at() const {
 
 Slot Pacer::send(uint64_t bytes, Instant now) {
   Instant starts = std::max(idle_at(), now);
-  Slot slot{position_, starts, starts + rate_.time_for(bytes)};
+  Slot slot{position_, bytes, starts, starts + rate_.time_for(bytes)};
   position_ += bytes;
   counted_idle_at_ = std::max(counted_idle_at_, now) + rate_.time_for(bytes);
   return slot;
 }
 
 void Pacer::handle_report(const Slot& slot, Instant started) {
-  acknowledged_ = std::max(acknowledged_, slot.position + rate_.bytes_in(slot.ends - slot.starts));
+  acknowledged_ = std::max(acknowledged_, slot.position + slot.bytes);
   if (trial.bound != "both") return;
-  reports_[report_count_++ % reports_.size()] = {slot.position, started, started - slot.starts};
+  reports_[report_count_++ % reports_.size()] = {slot.position, slot.bytes, started,
+                                                 started - slot.starts};
   Duration lateness = Duration::max();
   for (size_t age = 0; age < kWitnesses; ++age) lateness = std::min(lateness, report(age).lateness);
 
@@ -92,20 +93,20 @@ void Pacer::speed_up(Duration frame_time) {
 // All recent frames met a queue, so they left as fast as the link can go. One stall also makes many
 // frames late, but leaves at least half of them bunched together: hence the faster half.
 void Pacer::slow_down(Duration lateness) {
-  size_t oldest = reports_.size() - 1;
-  Rate carried = std::max(rate_between(report(oldest), report(oldest / 2)),
-                          rate_between(report(oldest / 2), report(0)));
+  size_t half = reports_.size() / 2;
+  Rate carried = std::max(carried_rate(0, half), carried_rate(half, half));
   Rate explained = rate_ * (to_seconds(kHorizon) / to_seconds(kHorizon + lateness));
   rate_ = std::min(rate_, std::max(carried * kUndershoot, explained));
   late_streak_ = 0;
 }
 
-Rate Pacer::rate_between(const Report& older, const Report& newer) const {
-  if (newer.started <= older.started || newer.position < older.position + kChunkBytes) {
-    return nominal_;
-  }
-  return {static_cast<double>(newer.position - older.position) /
-          to_seconds(newer.started - older.started)};
+// Over `count` reports, going back from the one of that age.
+Rate Pacer::carried_rate(size_t age, size_t count) const {
+  uint64_t bytes = 0;
+  for (size_t step = 1; step <= count; ++step) bytes += report(age + step).bytes;
+  Duration time = report(age).started - report(age + count).started;
+  if (time <= 0s || bytes < kChunkBytes) return nominal_;
+  return {static_cast<double>(bytes) / to_seconds(time)};
 }
 
 const Pacer::Report& Pacer::report(size_t age) const {
@@ -117,18 +118,18 @@ Duration Pacer::tolerance() const {
 }
 
 Instant PathClock::started(uint64_t bytes, Instant sent, Instant arrival, Instant now) {
-  Duration offset = any_.add(arrival - sent, now);
+  Duration offset = any_.add(arrival - sent, sent);
   if (bytes >= kLargeFrameBytes) {
-    offset = std::min(large_.add(arrival - sent, now), offset + kLongestStart);
+    offset = std::min(large_.add(arrival - sent, sent), offset + kLongestStart);
   }
   // The link cannot have got to it after we heard so, whatever the peer's clock says.
   return std::min(arrival - offset, now);
 }
 
-Duration PathClock::Least::add(Duration sample, Instant now) {
-  Duration crept = at == kNever ? sample : value + (now - at) / kDriftOneIn;
+Duration PathClock::Least::add(Duration sample, Instant taken) {
+  Duration crept = at == kNever ? sample : value + (std::max(taken, at) - at) / kDriftOneIn;
   if (sample > crept) return crept;
-  *this = {sample, now};
+  *this = {sample, taken};
   return sample;
 }
 

@@ -10,6 +10,7 @@ namespace pageferry {
 // A frame's place in the stream of all bytes that this host has put on its link.
 struct Slot {
   uint64_t position = 0;
+  uint64_t bytes = 0;
   Instant starts;  // When the link should get to its first byte,
   Instant ends;    // and be done with its last.
 };
@@ -24,6 +25,7 @@ class Pacer {
   // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
   Pacer(Rate nominal, uint64_t tolerance_bytes);
 
+  Rate nominal() const { return nominal_; }
   Rate rate() const { return rate_; }
   // How much of the nominal rate that is.
   double share() const { return rate_.bytes_per_second / nominal_.bytes_per_second; }
@@ -43,13 +45,14 @@ class Pacer {
 
   struct Report {
     uint64_t position = 0;
+    uint64_t bytes = 0;
     Instant started;
     Duration lateness{};
   };
 
   void speed_up(Duration frame_time);
   void slow_down(Duration lateness);
-  Rate rate_between(const Report& older, const Report& newer) const;
+  Rate carried_rate(size_t age, size_t count) const;
   const Report& report(size_t age) const;
   Duration tolerance() const;
 
@@ -77,7 +80,7 @@ class PathClock {
     Duration value{};
     Instant at = kNever;
 
-    Duration add(Duration sample, Instant now);
+    Duration add(Duration sample, Instant taken);
   };
 
   Least any_;

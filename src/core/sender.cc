@@ -91,8 +91,9 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
   uint64_t bytes = bytes_of(last->changes.data);
-  link_.handle_report(last->slot, clock_.started(bytes, last->sent, ack.arrival, now));
-  share_.handle_rivals(ack.rivals, link_.rate(), now);
+  Instant started = clock_.started(bytes, last->sent, ack.arrival, now);
+  link_.handle_report(last->slot, started - share_.usual_wait(link_.nominal()));
+  share_.handle_rivals(ack.rivals, link_.nominal(), now);
   ack_timer_.handle_round_trip(now - last->sent);
   ack_timer_.handle_ack(now - last->slot.ends);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
@@ -188,7 +189,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  share_.handle_sent(channel, bytes, link_.rate(), now);
+  share_.handle_sent(channel, bytes, link_.nominal(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
