@@ -2,7 +2,6 @@
 
 #include "agent/config_reader.h"
 #include "base/limits.h"
-#include "core/trial.h"
 
 namespace pageferry {
 namespace {
@@ -44,21 +43,6 @@ void read_keys(ConfigReader& in, Config& config) {
 
   in.cpus("threads.cpus", config.threads.cpus);
   in.flag("threads.realtime", config.threads.realtime);
-
-  in.choice("trial.bound", trial.bound, {"both", "pacing", "credit", "none"});
-  in.number("trial.chunk_blocks", trial.chunk_blocks, 1, 64);
-  in.choice("trial.order", trial.order, {"due", "fifo", "waiters", "turns"});
-  in.number("trial.fingerprint_blocks", trial.fingerprint_blocks, 1, 64);
-  in.number("trial.poll_us", trial.poll_us, 0, 1000000);
-  in.choice("trial.pollers", trial.pollers, {"urgent", "all", "lead"});
-  in.flag("trial.preempt", trial.preempt);
-  in.flag("trial.read_ahead", trial.read_ahead);
-  in.flag("trial.skip_rewritten", trial.skip_rewritten);
-  in.choice("trial.realtime", trial.realtime, {"all", "urgent", "none"});
-  in.number("trial.bulk_lead_us", trial.bulk_lead_us, 0, 10000);
-  in.number("trial.urgent_lead_us", trial.urgent_lead_us, 0, 10000);
-  in.number("trial.window_us", trial.window_us, -1000, 100000);
-  in.number("trial.tolerance_us", trial.tolerance_us, 0, 10000);
 }
 
 void read_pools(ConfigReader& in, std::string_view key, std::vector<RegionShape>& pools) {

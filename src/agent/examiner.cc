@@ -4,8 +4,6 @@
 
 #include <cstring>
 
-#include "core/trial.h"
-
 namespace pageferry {
 namespace {
 
@@ -37,19 +35,6 @@ Changes Examiner::examine(const Piece& piece, const std::byte* chunk,
                           std::span<Fingerprint, kChunkBlocks> fingerprints) {
   examined_ = piece.final ? chunk : workspace_->copy;
   Changes changes;
-  if (uint64_t group = trial.fingerprint_blocks; group > 1) {
-    for (uint64_t index = 0; index < kChunkBlocks; index += group) {
-      BlockMask bits = first_blocks(group) << index & piece.blocks & ~piece.unchanged;
-      uint64_t offset = index * kBlockBytes, bytes = group * kBlockBytes;
-      if (!piece.final) std::memcpy(workspace_->copy + offset, chunk + offset, bytes);
-      Fingerprint fingerprint{};
-      workspace_->ghash(&workspace_->key, examined_ + offset, bytes, fingerprint.data(), 16);
-      if ((piece.comparable & bits) == bits && fingerprint == fingerprints[index]) continue;
-      if (!piece.final) fingerprints[index] = fingerprint;
-      changes.data |= bits;
-    }
-    return changes;
-  }
   BlockMask doubtful = piece.blocks & ~piece.unchanged;
   // Most blocks are seen not to be zero by their first bytes, so fetch all of those at once.
   for (BlockMask left = doubtful; left != 0; left &= left - 1) {

@@ -1,7 +1,6 @@
 #include "agent/incoming.h"
 
 #include "agent/launcher.h"
-#include "core/trial.h"
 
 namespace pageferry {
 namespace {
@@ -199,8 +198,6 @@ void Incoming::start_serving_faults() {
 
 void Incoming::serve_faults() {
   make_punctual("faults", host_.realtime());
-  if (trial.realtime == "none") make_eager();
-  poll_time = trial.poll_us * 1us;
   const FaultQueue& queue = vm_->faults();
   queue.wake_all();
   std::array<Fault, 64> faults;

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "agent/log.h"
-#include "core/trial.h"
 
 namespace pageferry {
 
@@ -30,11 +29,6 @@ std::optional<Greeted> ReceiveLane::take_successor() {
 
 void ReceiveLane::run() {
   make_punctual(fmt::format("receive-{}", lane_.value), context_.host.realtime());
-  bool is_urgent = lane_.channel() == Channel::kUrgent;
-  if (trial.realtime == "none" || (trial.realtime == "urgent" && !is_urgent)) make_eager();
-  if (trial.pollers == "all" || (trial.pollers == "urgent" && is_urgent) || lane_.value == 0) {
-    poll_time = trial.poll_us * 1us;
-  }
   while (!core_.stopped()) {
     std::optional<Greeted> greeted = take_successor();
     if (!greeted) {

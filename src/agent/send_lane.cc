@@ -4,7 +4,6 @@
 
 #include "agent/log.h"
 #include "agent/status.h"
-#include "core/trial.h"
 
 namespace pageferry {
 namespace {
@@ -25,11 +24,6 @@ SendLane::SendLane(Context& context, LaneId lane)
 
 void SendLane::run() {
   make_punctual(fmt::format("send-{}", lane_.value), context_.host.realtime());
-  bool is_urgent = lane_.channel() == Channel::kUrgent;
-  if (trial.realtime == "none" || (trial.realtime == "urgent" && !is_urgent)) make_eager();
-  if (trial.pollers == "all" || (trial.pollers == "urgent" && is_urgent) || lane_.value == 0) {
-    poll_time = trial.poll_us * 1us;
-  }
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
     Result<> served = connect_and_serve();
     vm_.reset();

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/trial.h"
-
 namespace pageferry {
 namespace {
 
@@ -20,8 +18,6 @@ Demand::Demand(Stock& stock) : stock_(stock) { pages_.reserve(kMaxRequests); }
 
 bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
   Duration leeway = link.time_for(footprint.bytes()) * kLeeway / waiters;
-  if (trial.order == "fifo") leeway = {};
-  if (trial.order == "waiters") leeway = Duration(1h) / waiters;
   for (Page& page : pages_) {
     if (page.footprint != footprint) continue;
     page.due = std::min(page.due, page.asked + leeway);
@@ -92,9 +88,8 @@ std::optional<Piece> Demand::take_from(Page& page) {
   for (; page.is_open(); ++page.next) {
     std::optional<Piece> piece = stock_.take(page.next, page.footprint.mask);
     if (!piece) continue;
-    if (trial.chunk_blocks == 64) ++page.next;
-    page.begun = trial.order != "turns";
-    if (!page.begun) page.due += 1s;
+    ++page.next;
+    page.begun = true;
     overtaking_bytes_ += bytes_of(piece->blocks);
     return piece;
   }

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
-#include "core/trial.h"
-
 namespace pageferry {
 namespace {
 
 // Urgent frames may queue deeper than bulk. That keeps bulk out between them and the link busy
-// while a thread is late, and is short enough for a newer fault to be put first.
+// while a thread is late, and is short enough for a newer fault to be put first. With no other VM
+// to be fair to, it can be longer.
+constexpr Duration kUrgentLead = 500us;
+constexpr Duration kLoneUrgentLead = 1500us;
+constexpr Duration kBulkLead = 100us;
 
 // No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
 constexpr Duration kAbsence = 10ms;
@@ -35,13 +37,6 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
     if (now < other->expected + kAbsence) ahead += other->bid.bytes;
   }
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
-  if (trial.bound == "none") turn = now;
-  if (trial.bound == "credit") {
-    uint64_t credit =
-        rate().bytes_in(500us) + bulk_bound_ * (waiter->channel == Channel::kUrgent ? 3 : 1);
-    turn = pacer_.in_flight() + ahead + bid.bytes <= credit ? now : now + 40us;
-    if (now > pacer_.idle_at() + 5ms) turn = now;
-  }
   waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
 
@@ -92,12 +87,14 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 
 // How long the queue may still be when the frame joins it.
 Duration LinkScheduler::lead(const Waiter& waiter) const {
-  if (waiter.channel == Channel::kUrgent)
-    return fairness_[0].next_turn.size() > 1 ? 500us : trial.urgent_lead_us * 1us;
+  if (waiter.channel == Channel::kUrgent) {
+    bool alone = fairness_[std::to_underlying(Channel::kUrgent)].next_turn.size() == 1;
+    return alone ? kLoneUrgentLead : kUrgentLead;
+  }
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
   // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is
   // slower than it should be, errors in the estimate of its rate need most of it.
-  Duration lead = std::min<Duration>(trial.bulk_lead_us * 1us, rate().time_for(room - room / 16));
+  Duration lead = std::min(kBulkLead, rate().time_for(room - room / 16));
   return from_seconds(to_seconds(lead) * pacer_.share() * pacer_.share());
 }
 

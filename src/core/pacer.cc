@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/limits.h"
-#include "core/trial.h"
 
 namespace pageferry {
 namespace {
@@ -26,6 +25,8 @@ constexpr Duration kRecoveryTime = 1s;
 constexpr Rate kSlowest = Rate::gbit(0.01);
 // Threads are only so punctual, however fast the link is.
 constexpr Duration kLeastTolerance = 80us;
+// A queue that reports show is waited out, all but this much. It would otherwise stay for good.
+constexpr Duration kIgnoredQueue = 25us;
 
 constexpr int kDriftOneIn = 5000;
 // A large frame's first bytes are sent only once this many are encrypted, which takes a moment.
@@ -38,13 +39,13 @@ Pacer::Pacer(Rate nominal, uint64_t tolerance_bytes)
     : nominal_(nominal * kHeadroom), tolerance_bytes_(tolerance_bytes), rate_(nominal_) {}
 
 Instant Pacer::idle_at() const {
-  if (report_count_ < kWitnesses || trial.bound == "pacing") return counted_idle_at_;
+  if (report_count_ < kWitnesses) return counted_idle_at_;
   Instant reported = kNever;
   for (size_t age = 0; age < kWitnesses; ++age) {
     const Report& witness = report(age);
     reported = std::min(reported, witness.started + rate_.time_for(position_ - witness.position));
   }
-  return std::max(counted_idle_at_, reported - trial.tolerance_us * 1us);
+  return std::max(counted_idle_at_, reported - kIgnoredQueue);
 }
 
 Slot Pacer::send(uint64_t bytes, Instant now) {
@@ -56,8 +57,6 @@ Slot Pacer::send(uint64_t bytes, Instant now) {
 }
 
 void Pacer::handle_report(const Slot& slot, Instant started) {
-  acknowledged_ = std::max(acknowledged_, slot.position + slot.bytes);
-  if (trial.bound != "both") return;
   reports_[report_count_++ % reports_.size()] = {slot.position, slot.bytes, started,
                                                  started - slot.starts};
   Duration lateness = Duration::max();
@@ -79,7 +78,6 @@ void Pacer::reset() {
   reports_ = {};
   report_count_ = 0;
   late_streak_ = 0;
-  acknowledged_ = position_;
 }
 
 void Pacer::speed_up(Duration frame_time) {

@@ -32,7 +32,6 @@ class Pacer {
   // When all that was sent will have left the queue.
   Instant idle_at() const;
 
-  uint64_t in_flight() const { return position_ - std::min(position_, acknowledged_); }
   Slot send(uint64_t bytes, Instant now);
   void handle_report(const Slot& slot, Instant started);
   // Forgets all that was sent and reported.
@@ -64,7 +63,6 @@ class Pacer {
   std::array<Report, 3 * kWitnesses + 1> reports_;
   size_t report_count_ = 0;
   size_t late_streak_ = 0;
-  uint64_t acknowledged_ = 0;
   double punctual_chunks_ = 0;  // Since the last sign of a queue.
 };
 

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "core/trial.h"
-
 namespace pageferry {
 namespace {
 
 constexpr size_t kUsualLanes = 3;
 // With this much queued, the lanes that are at work will be back before the link runs dry.
 constexpr Duration kUrgentBacklog = 200us;
+constexpr Duration kWindowSlack = 150us;
 
 }  // namespace
 
@@ -67,7 +66,7 @@ void Sender::stop() {
 
 void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now) {
   if (!demand_.handle_request(page, waiters, link_.rate(), now)) return;
-  if (trial.read_ahead) read_ahead_.handle_fault(page);
+  read_ahead_.handle_fault(page);
   release_bulk(page);
 }
 
@@ -102,11 +101,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {
-  std::optional<Flight>& next = lanes_[lane.value].next;
-  if (!next) return;
-  next->changes = changes;
-  if (const auto* piece = std::get_if<Piece>(&next->cargo))
-    stock_.handle_examined(*piece, changes.data | changes.zeros);
+  if (std::optional<Flight>& next = lanes_[lane.value].next) next->changes = changes;
 }
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
@@ -197,7 +192,6 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.slot = *slot;
   flight.sent = now;
   flight.overdue = slot->ends + ack_timer_.timeout(link_.rate());
-  if (trial.bound == "none") flight.overdue = now + 100ms;
   state.flights.push_back(flight);
   state.next.reset();
   return frame;
@@ -263,7 +257,7 @@ void Sender::rescue_overdue(Instant now) {
 // A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is sent.
 bool Sender::is_fit(LaneId lane, Instant now) const {
   const std::vector<Flight>& flights = lanes_[lane.value].flights;
-  return up_.contains(lane) && flights.size() < (trial.bound == "none" ? 16 : kMaxFlights) &&
+  return up_.contains(lane) && flights.size() < kMaxFlights &&
          (flights.empty() || now < flights.front().overdue);
 }
 
@@ -277,7 +271,7 @@ LaneSet Sender::fit_lanes(Channel channel, Instant now) const {
 
 LaneSet Sender::urgent_carriers(Instant now) const {
   LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.empty() || !trial.preempt ? fit_lanes(Channel::kBulk, now) : urgent;
+  return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
 }
 
 // Lanes are many so that comparing can use many cores, but a few fill the link, and more would only
@@ -302,7 +296,7 @@ bool Sender::may_take_bulk(LaneId lane, Instant now) const {
       in_flight += flight.slot.ends - flight.slot.starts;
     }
   }
-  return in_flight < ack_timer_.usual() + trial.window_us * 1us || trial.bound != "both";
+  return in_flight < ack_timer_.usual() + kWindowSlack;
 }
 
 bool Sender::is_crowded(bool urgent) const {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/trial.h"
-
 namespace pageferry {
 
 Stock::Stock(Ledger& ledger)
@@ -11,7 +9,6 @@ Stock::Stock(Ledger& ledger)
       layout_(ledger.layout()),
       clean_masks_(layout_.chunk_limit().value),
       taken_masks_(layout_.chunk_limit().value),
-      rewritten_in_(layout_.chunk_limit().value),
       clean_(clean_masks_),
       taken_(taken_masks_),
       settled_bytes_(ledger.settled().bytes()) {}
@@ -19,7 +16,6 @@ Stock::Stock(Ledger& ledger)
 void Stock::begin_pass() {
   PF_CHECK(pieces_taken_ == 0 && !frozen_);
   sweeping_ = true;
-  ++pass_;
   scanned_ = sweep_ = {};
 }
 
@@ -73,15 +69,8 @@ std::optional<Piece> Stock::take_due(ChunkIndex chunk, BlockMask blocks, uint64_
   return take(chunk, blocks & first_blocks(std::countr_zero(blocks) + most_blocks));
 }
 
-void Stock::handle_examined(const Piece& piece, BlockMask changed) {
-  if (piece.comparable == kAllBlocks && std::popcount(changed) >= 56) {
-    rewritten_in_[piece.chunk.value] = pass_;
-  }
-}
-
 std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
   blocks &= available(chunk);
-  blocks &= first_blocks(std::countr_zero(blocks) + trial.chunk_blocks);
   if (blocks == 0) return {};
 
   // Out of turn, before the last scan has come by, nothing vouches for a clean block.
@@ -138,12 +127,7 @@ BlockMask Stock::available(ChunkIndex chunk) const {
 
 void Stock::skip_idle_chunks() {
   ChunkIndex limit = std::min(scanned_, sweep_ + kGiB / kChunkBytes);
-  for (; sweep_ < limit; ++sweep_) {
-    if (due(sweep_) == 0) continue;
-    uint32_t& rewritten = rewritten_in_[sweep_.value];
-    if (frozen_ || !trial.skip_rewritten || rewritten == 0 || rewritten + 1 < pass_) break;
-    rewritten = pass_;
-  }
+  while (sweep_ < limit && due(sweep_) == 0) ++sweep_;
 }
 
 void Stock::settle(ChunkIndex chunk, BlockMask blocks) {

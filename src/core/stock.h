@@ -57,9 +57,8 @@ class Stock {
   // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
   std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
 
-  // The same, but only what the sweep would send.
+  // The same, but only what the sweep would send, and no more than `most_blocks`.
   std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks);
-  void handle_examined(const Piece& piece, BlockMask changed);
 
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
@@ -86,8 +85,6 @@ class Stock {
   const Layout& layout_;
   std::vector<BlockMask> clean_masks_;
   std::vector<BlockMask> taken_masks_;
-  std::vector<uint32_t> rewritten_in_;  // The last pass that found each chunk rewritten whole.
-  uint32_t pass_ = 0;
   BlockMap clean_;
   BlockMap taken_;
   uint64_t pieces_taken_ = 0;

@@ -3,8 +3,6 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <thread>
 #include <utility>
@@ -16,17 +14,6 @@ void make_punctual(const std::string& name, bool realtime) {
   ::prctl(PR_SET_TIMERSLACK, 1);
   sched_param priority{.sched_priority = 5};
   if (realtime) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
-}
-
-void make_eager() {
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t slice, deadline, period;
-  } attributes{sizeof attributes, SCHED_OTHER, 1, -20, 0, 300'000, 0, 0};
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Demotion::Demotion() : policy_(::sched_getscheduler(0)) {

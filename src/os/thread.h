@@ -13,9 +13,6 @@ namespace pageferry {
 // ordinary threads from now on, if the process may do that. Threads that it starts do not.
 void make_punctual(const std::string& name, bool realtime);
 
-// The least nice that an ordinary thread can be, with short slices.
-void make_eager();
-
 // While it lives, the thread that made it has no realtime priority. That thread must destroy it.
 class Demotion {
  public:

@@ -9,9 +9,6 @@
 namespace pageferry {
 
 void wait_for(std::span<pollfd> fds, Instant deadline) {
-  for (Instant until = std::min(deadline, now() + poll_time); now() < until;) {
-    if (::poll(fds.data(), fds.size(), 0) > 0) return;
-  }
   Instant start = now();
   Duration left = std::max(deadline, start) - start;
   timespec timeout{.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};

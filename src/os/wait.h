@@ -11,9 +11,6 @@ namespace pageferry {
 
 inline Instant now() { return std::chrono::steady_clock::now(); }
 
-// How long this thread polls before it sleeps.
-inline thread_local Duration poll_time{};
-
 // Sleeps until one of `fds` is ready or `deadline` has passed. It may return early.
 void wait_for(std::span<pollfd> fds, Instant deadline = kNever);
 
