@@ -71,9 +71,11 @@ Result<Connection> SendLane::connect() {
 }
 
 // A connection that was opened during an outage may stay silent for good, so most attempts are
-// short. Every fourth is long enough for a slow network or a busy host, and lanes take turns at it.
+// short. Some are long enough for a slow network or a busy host. Each lane of a channel makes those
+// half as often as the one before, so they are never all waiting when the outage ends.
 Duration SendLane::connect_patience() const {
-  return (attempts_ + lane_.value) % 4 == 0 ? 4 * settings_.silence : settings_.heartbeat();
+  uint64_t period = uint64_t{2} << lane_.value % kMaxLanesPerChannel;
+  return attempts_ % period == 0 ? 4 * settings_.silence : settings_.heartbeat();
 }
 
 Result<> SendLane::serve(Connection& connection) {

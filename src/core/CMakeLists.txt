@@ -23,9 +23,13 @@ pageferry_test(core
     demand_test.cc
     faults_test.cc
     handover_test.cc
+    intake_test.cc
     ledger_test.cc
     lending_test.cc
+    link_scheduler_test.cc
+    pacer_test.cc
     postcopy_test.cc
+    read_ahead_test.cc
     receiver_test.cc
     stock_test.cc
     switchover_test.cc)

@@ -1,0 +1,76 @@
+#include "core/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/limits.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Rate kNominal = Rate::gbit(25);
+constexpr Duration kRoundTrip = 400us;
+
+// A sender that always has a chunk ready, and a link of which the pacer knows only the reports.
+class PacerTest : public testing::Test {
+ protected:
+  void run(Duration length, Rate link) {
+    for (Instant end = now_ + length; now_ < end; now_ += 5us) {
+      for (; !flights_.empty() && flights_.front().second + kRoundTrip <= now_;
+           flights_.pop_front()) {
+        pacer_.handle_report(flights_.front().first, flights_.front().second);
+      }
+      if (pacer_.idle_at() > now_ + 50us || flights_.size() == 16) continue;
+      Instant starts = std::max(now_, link_idle_at_);
+      flights_.emplace_back(pacer_.send(kChunkBytes, now_), starts);
+      link_idle_at_ = starts + link.time_for(kChunkBytes);
+      longest_wait_ = std::max(longest_wait_, starts - now_);
+    }
+  }
+
+  Pacer pacer_{kNominal, 64 * kKiB};
+  Instant now_{1h};
+  Instant link_idle_at_;
+  Duration longest_wait_{};
+  std::deque<std::pair<Slot, Instant>> flights_;
+};
+
+TEST_F(PacerTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
+  run(50ms, Rate::gbit(9));
+  longest_wait_ = {};
+  run(500ms, Rate::gbit(9));
+  EXPECT_NEAR(pacer_.rate().as_gbit(), 9, 1);
+  EXPECT_LT(longest_wait_, Rate::gbit(9).time_for(2 * kChunkBytes));
+}
+
+TEST_F(PacerTest, ComesBackFromAVerySlowLink) {
+  run(5s, Rate::gbit(0.05));
+  EXPECT_LT(pacer_.rate().as_gbit(), 0.1);
+  run(5s, kNominal);
+  EXPECT_EQ(pacer_.rate(), pacer_.nominal());
+}
+
+TEST_F(PacerTest, DoesNotTakeOneStallForASlowerLink) {
+  run(10ms, kNominal);
+  link_idle_at_ += 20ms;
+  run(30ms, kNominal);
+  EXPECT_GT(pacer_.rate().as_gbit(), 22);
+}
+
+TEST(PathClock, TellsAQueueFromThePathWhateverThePeersClockSays) {
+  PathClock clock;
+  Instant sent(1h);
+  EXPECT_EQ(clock.started(0, sent, sent + 7h, sent + 1ms), sent);
+  EXPECT_EQ(clock.started(0, sent, sent + 7h + 300us, sent + 1ms), sent + 300us);
+}
+
+TEST(PathClock, AllowsForDriftSinceAFrameWasSentAndNotSinceItWasHeardOf) {
+  PathClock clock;
+  Instant sent(1h), later = sent + 10s;
+  clock.started(0, sent, sent + 7h, later);
+  EXPECT_EQ(clock.started(0, later, later + 7h + 1ms, later + 2ms), later);
+}
+
+}  // namespace
+}  // namespace pageferry
