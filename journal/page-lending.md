@@ -35,13 +35,32 @@ fact 88% of its samples were at the userfaultfd's lock, under which the kernel w
 The first version recalled each page as soon as it was sealed, and took pages back on one thread. In
 lend-database-2m, `faults` had a p99 of 3.9 ms, but `local_faults` had 22 ms, and 99 s of 186 s of stall
 were spent waiting for that thread. Each `UFFDIO_MOVE` takes 20 µs or more, and a page had about seven
-runs to move. So four threads now share the work, a sealed page goes on lending until it is one of six
-that are with the VMM, and a fault that finds the budget spent takes the first room that comes free.
+runs to move. So four threads now share the work, a loan is of two blocks, and a fault that finds the
+budget spent takes the first room that comes free.
 
 ## Against whole pages
-This has not yet been measured on a quiet machine.
+These were taken at a load of 90 to 160 on 32 cores, so the tails are upper bounds.
+
+| | storm-2m | lent | 1 GiB storm, lent | database-2m | lent |
+| --- | --- | --- | --- | --- | --- |
+| `faults`, p50 and p99 | 70.5, 193 ms | 2.0, 5.4 ms | 1.6, 4.8 ms | 4.1, 8.0 ms | 3.2, 19 ms |
+| `local_faults`, p99 | none | none | none | none | 58 ms |
+| stall | 88 s | 2.4 s | 2.2 s | 30 s | 130 s, 119 of them in taking back |
+| operations in postcopy, p99 | 191 ms | 7.0 ms | 6.0 ms | 424 ms | 5,302 ms |
+| operations a second there | 644 | 626 | 628 | 224,000 | 120,000 |
+| postcopy, and total | 2.8, 3.0 s | 2.9, 3.1 s | 2.9, 3.0 s | 0.7, 10.1 s | 2.2, 12.2 s |
+| cores of the two agents | 2.2, 1.7 | 2.1, 1.7 | 2.1, 1.5 | 3.3, 2.3 | 2.8, 2.0 |
+| extra memory | 34 MiB | 36 MiB | 38 MiB | 100 MiB | 99 MiB |
+
+Lending wins a storm by a factor of 35. **On the database it loses**, and misses that scenario's limits.
+There, patching brings whole pages in under a second, and the VMM cannot map 8,192 of them as fast: each
+takes an `mmap()` under the process's lock, and only 8 MiB had been lent. Why that was so slow was not
+traced; the likely cause is that the lock waits for vCPUs that have lost their core.
 
 ## What went wrong
+- To spare vCPUs the queue for taking back, a sealed page went on lending until it was one of six that
+  were with the VMM. Postcopy then took 30 s, with the budget full. Probably all room that came free was
+  lent again at once, and had to be taken back too. It was undone.
 - Taking back paused every few milliseconds to lend again, so that no vCPU would wait long. Under a
   guest that wrote flat out, a 1 GiB page was still not back after 120 s. It now pauses only for a pin.
 - Never lending from a recalled page would deadlock: one `O_DIRECT` read can pin a block and then

@@ -52,13 +52,10 @@ plant(unpaced_bulk "bulk ahead" link_scheduler.cc
 plant(idle_link "busy link" pacer.cc
       "nominal * kHeadroom" "nominal * 0.8")
 plant(loan_after_recall "no loan after recall" lending.cc
-      "waiter.account->state >= State::kClosing) {"
-      "waiter.account->state >= State::kClosing) { if (++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
+      "waiter.account->state != State::kOpen) {"
+      "waiter.account->state != State::kOpen) { if (++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
 plant(recall_during_a_loan "no loan after recall" lending.cc
-      "State::kClosing && account.loans == 0" "State::kClosing")
-plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
-      "if (account.state == State::kSealed) close(account)"
-      "if (account.state == State::kSealed) account.state = State::kOpen")
+      "State::kSealed && account.loans == 0" "State::kSealed")
 plant(loan_of_an_unsettled_block "right memory" lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
 plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc

@@ -13,8 +13,6 @@ constexpr unsigned kGrowth = 3;
 constexpr uint64_t kReadAheadChunks = 8 * kMiB / kChunkBytes;
 // A span is hurried when this much is lent from it, and again whenever that has doubled.
 constexpr uint64_t kFirstHurryBytes = 4 * kBlockBytes;
-// Faults wait while their span is with the VMM, so it gets only enough of them to keep it busy.
-constexpr size_t kMostFolding = 6;
 // Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
 // asked for at a time, which is enough to fill the link.
 constexpr size_t kMostRequested = 4;
@@ -47,7 +45,6 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
     }
     figures_.lent_bytes += account.lent_bytes;
     step(account);
-    if (account.state == State::kSealed) close(account);
   }
 }
 
@@ -57,7 +54,7 @@ void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
   ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
   Waiter waiter{&account_of(chunk), chunk,
                 static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
-  if (waiter.account->state >= State::kClosing) {
+  if (waiter.account->state != State::kOpen) {
     await_vmm(waiter);
   } else if (!borrow(waiter, starved_.empty())) {
     starve(waiter);
@@ -74,7 +71,7 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn) {
   BlockMask least = first_blocks(kLeastBlocks) << (block - block % kLeastBlocks);
   BlockMask blocks = least | (streak > kLeastBlocks ? first_blocks(kGrowth * streak) << block : 0);
   if (!promise(*account, chunk, blocks) && !promise(*account, chunk, blocks = least)) return false;
-  if (account->state == State::kOpen) hurry(*account, chunk, streak >= kChunkBlocks);
+  hurry(*account, chunk, streak >= kChunkBlocks);
 
   if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
     lend({chunk, blocks & settled});
@@ -87,20 +84,14 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn) {
 
 // One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
 void Lending::starve(const Waiter& waiter) {
-  Account& account = *waiter.account;
   ++figures_.over_budget;
-  account.starved = true;
-  if (account.state == State::kSealed) {
-    close(account);
-    return await_vmm(waiter);
-  }
   if (starved_.size() < kMaxRequests) starved_.push_back(waiter);
   feed_starved(waiter.since);
 }
 
 void Lending::feed_starved(Instant now) {
   while (!starved_.empty() &&
-         (starved_.front().account->state >= State::kClosing || borrow(starved_.front(), true))) {
+         (starved_.front().account->state != State::kOpen || borrow(starved_.front(), true))) {
     starved_.pop_front();
   }
   for (auto next = starved_.begin(); next != starved_.end() && requested_ < kMostRequested;
@@ -168,7 +159,6 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
     }
     return true;
   });
-  close_next();
   feed_starved(now);
 }
 
@@ -181,7 +171,7 @@ std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant n
 
 void Lending::lend(Loan loan) {
   Account& account = account_of(loan.chunk);
-  if (account.state >= State::kClosing) return;
+  if (account.state != State::kOpen) return;
   ++account.loans;
   loans_.push_back(loan);
 }
@@ -198,29 +188,14 @@ void Lending::handle_lent(const Loan& loan) {
   step(account);
 }
 
-void Lending::close(Account& account) {
-  account.state = State::kClosing;
-  folding_ += account.lent_bytes > 0 ? 1 : 0;
-  step(account);
-}
-
-void Lending::close_next() {
-  while (folding_ < kMostFolding && !sealed_.empty()) {
-    if (Account* next = take_front(sealed_); next->state == State::kSealed) close(*next);
-  }
-}
-
 void Lending::step(Account& account) {
   PageIndex limit = account.span.pages.limit;
   while (account.unsealed < limit && ledger_.is_sealed(account.unsealed)) ++account.unsealed;
   if (account.state == State::kOpen && account.unsealed == limit) {
     account.state = State::kSealed;
     requested_ -= account.requested ? 1 : 0;
-    // The VMM may be held up by pins that only a starved thread can let go of.
-    if (account.lent_bytes == 0 || account.starved) return close(account);
-    sealed_.push_back(&account);
   }
-  if (account.state == State::kClosing && account.loans == 0) {
+  if (account.state == State::kSealed && account.loans == 0) {
     account.state = State::kRecalled;
     recalls_.push_back(&account);
   }
@@ -258,12 +233,10 @@ void Lending::handle_taken_back(PageRange pages, Instant now) {
     count_stall(*account, now);
     faults_.handle_placed(account->span.pages, now);
     if (account->lent_bytes == 0) continue;
-    --folding_;
     figures_.lent_bytes -= account->lent_bytes;
     ChunkRange chunks = account->span.chunks;
     for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
   }
-  close_next();
   feed_starved(now);
 }
 

@@ -26,10 +26,10 @@ struct Recall {
 
 // The destination's decisions on page lending, which docs/lending.md describes.
 //
-// The agent lends from a span until it recalls it, which it does only when all its pages are sealed
-// and no loan from it is under way. A later loan could replace a lent page that the VMM has just
-// removed, and so undo the guest's writes. A new agent cannot know what the last one recalled, so
-// it lends from no span that it finds sealed.
+// The agent lends from a span until all its pages are sealed, and recalls it as soon as no loan
+// from it is under way. A later loan could replace a lent page that the VMM has just removed, and
+// so undo the guest's writes. Seals outlive the agent and loans under way do not, so this holds
+// across a restart.
 class Lending {
  public:
   // Carries on from the ledger, and recalls again every span that is sealed. When the budget is
@@ -61,20 +61,14 @@ class Lending {
   wire::LendingFigures figures() const { return figures_; }
 
  private:
-  enum class State : uint8_t {
-    kOpen,
-    kSealed,   // It waits its turn, and still lends.
-    kClosing,  // It waits for its last loans.
-    kRecalled,
-    kTakenBack,
-  };
+  // A span that is sealed waits for its last loans, and is then recalled.
+  enum class State : uint8_t { kOpen, kSealed, kRecalled, kTakenBack };
 
   struct Account {
     Span span;
     PageIndex unsealed;  // All pages before this are sealed.
     State state = State::kOpen;
     bool requested = false;  // As whole pages.
-    bool starved = false;    // A fault on it has found the budget spent.
     uint32_t loans = 0;      // Under way.
     uint64_t lent_bytes = 0;
     uint64_t hurried_at = 0;  // Of lent bytes.
@@ -99,8 +93,6 @@ class Lending {
   bool promise(Account& account, ChunkIndex chunk, BlockMask blocks);
   void hurry(Account& account, ChunkIndex chunk, bool scanning);
   void lend(Loan loan);
-  void close(Account& account);
-  void close_next();
   void step(Account& account);
   void count_stall(Account& account, Instant now);
 
@@ -117,8 +109,6 @@ class Lending {
   std::deque<Loan> loans_;
   std::deque<Waiter> starved_;  // For room in the budget, or their whole span.
   size_t requested_ = 0;        // Spans that are still open.
-  std::deque<Account*> sealed_;
-  size_t folding_ = 0;  // Spans that have lent, and are closing or recalled.
   std::deque<Account*> recalls_;
   std::deque<Waiter> wanted_;  // For the VMM.
   wire::LendingFigures figures_;
