@@ -19,7 +19,7 @@ _POLL_S = 0.05
 
 class Run:
     def __init__(self, rig, scenario, seed, sources=1):
-        """With more `sources`, VMs are dealt out among them. Events and figures are of the first."""
+        """VMs are dealt out among the `sources`. Events and figures are of the first."""
         self._rig, self._scenario, self._seed, self._sources = rig, scenario, seed, sources
         self._timeline = clock.Timeline()
         self._problems = []
