@@ -91,10 +91,24 @@ def identity(pid):
 
 
 def _give_back(entries, is_over):
-    for entry in [entry for entry in entries if is_over(entry["owner"])]:
-        if entry["added"]:
-            Pool(entry["page_bytes"]).resize_by(-entry["added"])
-        entries.remove(entry)
+    over = [entry for entry in entries if not entry["pages"] or is_over(entry["owner"])]
+    for entry in over:
+        entry["pages"] = 0
+    for entry in over:
+        pool, surplus = Pool(entry["page_bytes"]), entry["added"]
+        # The kernel takes back free pages first, and others may be counting on those.
+        if claimed := _claimed(entries, entry["page_bytes"]):
+            surplus = min(surplus, max(0, pool.unused() - claimed))
+        if surplus:
+            pool.resize_by(-surplus)
+        entry["added"] -= surplus
+        if not entry["added"]:
+            entries.remove(entry)
+
+
+def _claimed(entries, page_bytes):
+    # Pages that a claim has begun to use count twice, which errs on the safe side.
+    return sum(entry["pages"] for entry in entries if entry["page_bytes"] == page_bytes)
 
 
 def claims():
@@ -120,9 +134,7 @@ def claim(page_bytes, pages):
     try:
         with _ledger() as entries:
             pool = Pool(page_bytes)
-            # Pages that a claim has begun to use count twice here, which errs on the safe side.
-            claimed = sum(entry["pages"] for entry in entries if entry["page_bytes"] == page_bytes)
-            lacking = max(0, pages - max(0, pool.unused() - claimed))
+            lacking = max(0, pages - max(0, pool.unused() - _claimed(entries, page_bytes)))
             if lacking and not pool.grow(lacking):
                 return False
             owner = identity(os.getpid())

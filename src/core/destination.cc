@@ -116,6 +116,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     PF_TRY(receiver_.keep(*keep, sealed));
     if (lending_)
       lending_->handle_settled({keep->first, keep->first + keep->masks.size()}, sealed, now);
+    faults_.put_first(sealed);
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     sequence = state->sequence;
     if (reads_state(lane)) finish_state(now);

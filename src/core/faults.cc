@@ -16,6 +16,20 @@ void Faults::add(PageIndex page, Instant now) {
   if (waiting_.size() < kMaxRequests) waiting_.push_back(entry);
 }
 
+void Faults::put_first(std::vector<PageRange>& runs) const {
+  std::vector<PageRange> awaited;
+  for (const Waiting& entry : waiting_) {
+    PageIndex page = entry.request.page;
+    auto run = std::ranges::upper_bound(runs, page, {}, &PageRange::limit);
+    if (run == runs.end() || !run->contains(page)) continue;
+    awaited.push_back({page, page + 1});
+    PageRange before{std::exchange(run->first, page + 1), page};
+    runs.insert(run, before);
+  }
+  std::erase_if(runs, [](PageRange run) { return run.size() == 0; });
+  runs.insert(runs.begin(), awaited.begin(), awaited.end());
+}
+
 void Faults::handle_placed(PageRange pages, Instant now) {
   std::erase_if(waiting_, [&](const Waiting& entry) {
     bool served = pages.contains(entry.request.page);

@@ -19,6 +19,9 @@ class Faults {
   Faults() { waiting_.reserve(kMaxRequests); }
 
   void add(PageIndex page, Instant now);
+  // Placing thousands of small pages takes tens of milliseconds. So the pages of `runs`, which are
+  // in order, that a vCPU waits for are moved to its front.
+  void put_first(std::vector<PageRange>& runs) const;
   void handle_placed(PageRange pages, Instant now);
   // For a fault that was served in another way.
   void add_time(Duration time) { times_.add(time); }

@@ -38,6 +38,15 @@ TEST(Faults, AnotherWaiterIsAnnouncedAndThePageIsTimedFromTheFirst) {
   EXPECT_EQ(faults.times(), (wire::FaultTimes{1, 3ms, 3ms, 3ms}));
 }
 
+TEST(Faults, PagesThatAreWaitedForArePlacedFirstAndOnce) {
+  Faults faults;
+  for (uint64_t page : {25, 10, 15, 29}) faults.add({page}, kStart);
+  std::vector<PageRange> runs = {{{10}, {11}}, {{20}, {30}}};
+  faults.put_first(runs);
+  EXPECT_EQ(runs, (std::vector<PageRange>{
+                      {{25}, {26}}, {{10}, {11}}, {{29}, {30}}, {{20}, {25}}, {{26}, {29}}}));
+}
+
 TEST(Faults, AFloodTakesBoundedMemory) {
   Faults faults;
   for (uint64_t page = 0; page <= kMaxRequests; ++page) faults.add({page}, kStart);

@@ -11,7 +11,7 @@ constexpr Duration kSendingFor = 20ms;
 // happen, and the rest as it comes.
 constexpr uint64_t kMostAnnounced = 4 * kMiB;
 // A lane that wakes this late for its turn does not lose it.
-constexpr Duration kLeeway = 250us;
+constexpr Duration kLeeway = 150us;
 
 }  // namespace
 
@@ -73,7 +73,7 @@ uint64_t BulkShare::most_blocks() const {
 }
 
 Duration BulkShare::usual_wait(Rate link) const {
-  return rivals_ ? link.time_for((rivals_->senders - 1) * most_blocks() * kBlockBytes) : 0s;
+  return rivals_ ? link.time_for((rivals_->senders - 1) * most_blocks() * kBlockBytes / 2) : 0s;
 }
 
 }  // namespace pageferry

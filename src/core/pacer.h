@@ -33,7 +33,8 @@ class Pacer {
   Instant idle_at() const;
 
   Slot send(uint64_t bytes, Instant now);
-  void handle_report(const Slot& slot, Instant started);
+  // On a path that is `shared` with other hosts, a queue says nothing about the link's rate.
+  void handle_report(const Slot& slot, Instant started, bool shared = false);
   // Forgets all that was sent and reported.
   void reset();
 

@@ -91,7 +91,8 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 
   uint64_t bytes = bytes_of(last->changes.data);
   Instant started = clock_.started(bytes, last->sent, ack.arrival, now);
-  link_.handle_report(last->slot, started - share_.usual_wait(link_.nominal()));
+  link_.handle_report(last->slot, started - share_.usual_wait(link_.nominal()),
+                      ack.rivals.has_value());
   share_.handle_rivals(ack.rivals, link_.nominal(), now);
   ack_timer_.handle_round_trip(now - last->sent);
   ack_timer_.handle_ack(now - last->slot.ends);
