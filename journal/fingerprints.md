@@ -1,0 +1,47 @@
+# Fingerprints: block size and hash
+
+The kernel reports dirt for each huge page, so one written byte would resend 2 MiB or 1 GiB. We keep a
+fingerprint of each block that was sent, and resend only blocks that differ. Larger blocks would need
+fewer fingerprints, but resend more.
+
+The rivals are in commit 9e88322, chosen with `--set trial.KEY=VALUE`. Commit 1dc28ae, "Remove the
+rival designs that lost", took them out.
+The machine was a 32-core AMD EPYC (family 25, no AVX-512; Linux 6.18) that ran nothing else.
+
+## Block size (`fingerprint_blocks`)
+One run each. The machine's own host was busy during these, so trust the bytes more than the times:
+at commit 69e7fe5, database-2m with 4 KiB had 45.0 s of stall and took 12.0 s.
+
+| scenario | block | link MB | p50 / p99 / slowest ms | stall s | postcopy s | total s |
+| --- | --- | --- | --- | --- | --- | --- |
+| light-storm-2m | **4 KiB** | 8,664 | 19.21 / 30.02 / 30.28 | 5.0 | 0.46 | 3.7 |
+| | 16 KiB | 8,837 | 22.93 / 39.44 / 39.61 | 6.3 | 0.54 | 3.7 |
+| | 64 KiB | 9,484 | 24.61 / 48.71 / 49.34 | 8.5 | 0.65 | 3.8 |
+| database-2m | **4 KiB** | 32,504 | 11.02 / 18.39 / 24.81 | 66.9 | 1.25 | 14.6 |
+| | 16 KiB | 38,128 | 10.90 / 12.38 / 40.35 | 78.1 | 1.51 | 14.4 |
+
+Sending 8 GiB once takes 8,604 MB, so light-storm-2m resent 60, 233 and 880 MB. Both runs of
+database-2m missed its limit of 13.7 s. The rival kept the table at full size, so it saved no memory here.
+
+We chose 4 KiB. It sent the fewest bytes and stalled least in both scenarios, although 16 KiB had the
+better p99 on database-2m. The price is 16 bytes for each block, or 0.4% of the VM.
+
+## The hash
+A tenant must not be able to craft a collision, so the hash is keyed. These are 4 KiB blocks on one
+core of another machine (family 26).
+
+| hash | GB/s |
+| --- | --- |
+| **GHASH, with AVX-512**, on cold memory | 16.6 |
+| its AVX2 code | 3.9 |
+| GHASH, copying the block first | 7.3 |
+| a hand-written probe of NH | 19.3 |
+
+NH was not adopted. It would be our own cryptography, for a real gain only on older processors.
+
+Fingerprints are taken at the source from the very copy that is sent, so they never cross the link.
+
+## The wrong guess
+We first copied every block and then hashed it, since the guest may write between hashing and sending.
+But only a block that is sent needs the copy. Live memory is now compared first: if the guest writes
+just then, the next scan says so. [threads-and-polling.md](threads-and-polling.md) has the gain.

@@ -1,0 +1,43 @@
+# Threads: blocking or polling, and at what priority
+
+Each lane is a thread that blocks. The link has only about 100 µs of bulk queued, so a thread that
+wakes late either idles the link or delays a fault.
+
+The rivals are in commit 9e88322, chosen with `--set trial.KEY=VALUE`. Commit 1dc28ae, "Remove the
+rival designs that lost", took them out.
+The machine was a 32-core AMD EPYC (family 25, no AVX-512; Linux 6.18) that ran nothing else.
+
+## The options (`realtime`, `poll_us`, `pollers`)
+Four runs of short-busy each, at commit 69e7fe5. Cores are those of the source and the destination.
+
+| option | p50 ms | p99 ms | busy % | cores |
+| --- | --- | --- | --- | --- |
+| **blocking, all lanes `SCHED_FIFO`** | 1.81, 1.76, 1.76, 1.77 | 4.31, 3.10, 3.19, 2.97 | 96.2, 98.0, 97.9, 97.5 | 3.3 to 3.5, 2.9 to 3.0 |
+| only urgent lanes realtime, others nice -20 | 2.11, 1.83, 1.85, 1.86 | 4.22, 3.40, 3.62, 3.12 | 83.2, 86.4, 86.3, 83.9 | |
+| none realtime | 2.30, 2.13, 2.36, 2.31 | 4.99, 4.40, 4.74, 4.57 | 85.9, 88.3, 84.7, 86.4 | |
+| lead lane and fault thread poll for 3 ms before sleeping | 1.72, 1.67, 1.70, 1.73 | 3.24, 3.17, 3.06, 3.03 | 95.6, 98.1, 97.8, 96.1 | 3.8 to 4.1, 3.9 to 4.0 |
+| all lanes poll for 100 µs | 1.80, 1.85, 1.78, 1.77 | 3.47, 3.59, 3.44, 3.24 | 96.9, 98.0, 98.9, 98.7 | 4.5 to 4.6, 4.0 to 4.2 |
+
+io_uring was not built, so we have no figure for it.
+
+## The choice
+Blocking threads, all realtime. Polling on the fault's path took about 0.07 ms off the median, but
+did nothing clear for p99, and cost half a core at the source and a whole one at the destination.
+Polling everywhere cost more, and its p99 was mostly worse.
+
+## How many lanes
+Comparing fingerprints needs more cores than filling the link does.
+
+| | light-storm-2m, slowest | light-1g, slowest | database-2m, total |
+| --- | --- | --- | --- |
+| the baseline commit: 4 urgent and 3 bulk lanes | 71 ms | 464 ms | 20.2 s |
+| **8 and 6 lanes**, and comparing live memory before copying | 35.6 ms | 127 ms | 12.0 s |
+
+The two changes were not measured apart.
+
+## Wrong guesses
+- That only urgent lanes need priority. Without it bulk misses its turns, and 14 to 17% of the link is idle.
+- That spare lanes are free. Simply having more cost 0.6 cores (2.7 against 2.1), until they joined in
+  only while the link is short of frames.
+- That a realtime thread is never held up. Linux stops such threads for 50 ms once they have had 95%
+  of a core for a second, which we saw once in a pass that only compared. Lanes now take short breaks.
