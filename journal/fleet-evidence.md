@@ -47,6 +47,9 @@ any late order, and on a silence that its own stall had caused, which can only a
 It now drops the order and stays. One roll call had ended with 7 of 500 hosts heard, so a roll call
 now goes on while hosts keep arriving. How much of the 44 s each cause had was not measured.
 
+A third run, with that fix, was stopped after 12 minutes with 7,388 hosts rebooted, while builds took
+about half of its cores. It was not checked, so the fix is unproven at this size.
+
 ## Real agents and guests under faults
 `./dev chaos fleet` gives each of 20 hosts, 2 planners and 3 etcd members a network namespace. It
 rolls through 54 running stand-in VMs while it kills and pauses agents and planners, cuts off a host,
@@ -57,7 +60,8 @@ empty disk, and wipes all of etcd while it kills both planners. Its reboots real
 | --- | --- | --- | --- | --- |
 | 1 | 17 | 167 s | 54, none failed | Each host rebooted once and empty, within the limits. Every VM ran once, with every byte right |
 | 2 | 16 | 161 s | 54, none failed | The same |
+| 1, after the last fix | 17 | 203 s | 54, none failed | The same |
 
-The rollout's own count of moves was 35 and 38, since it misses those that end between planners.
+The rollout's own count of moves was 35 to 38, since it misses those that end between planners.
 
 This is one kernel and one clock. **No rollout has run on separate machines yet.**
