@@ -1,0 +1,1 @@
+"""Measurements that a scenario file cannot express; see README.md."""

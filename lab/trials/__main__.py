@@ -1,0 +1,33 @@
+"""Runs one of the trials of lab/trials/README.md. Exits 1 if a migration went wrong."""
+
+import argparse
+import importlib
+import signal
+import sys
+
+from rig import RigError
+
+_TRIALS = ("kernel-queue", "throttle", "size", "cost", "plot")
+
+
+def main():
+    parser = argparse.ArgumentParser("./dev trial", description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="NAME")
+    for name in _TRIALS:
+        trial = importlib.import_module("." + name.replace("-", "_"), __package__)
+        command = commands.add_parser(name, help=trial.__doc__, description=trial.__doc__)
+        trial.add_arguments(command.add_argument)
+        command.set_defaults(run=trial.run)
+    arguments = parser.parse_args()
+    try:
+        arguments.run(arguments)
+    except RigError as error:
+        sys.exit(f"FAILED: {error}")
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        main()
+    except KeyboardInterrupt:
+        sys.exit(130)

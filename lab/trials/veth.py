@@ -1,0 +1,73 @@
+"""A rig whose two hosts are network namespaces, joined by a veth pair with `tc tbf` on it."""
+
+import os
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from rig import Endpoint, Rig, wait_until
+from rig.process import JsonProcess, Process
+
+# tbf counts whole Ethernet frames, and link.rate only their TCP payload.
+PAYLOAD_SHARE = 1448 / 1514
+
+# A burst passes without queueing, so it is kept to two of the largest packets of TCP.
+_BURST = "128kb"
+
+
+class TbfLink:
+    """Stands in for the emulator's Link. It has no delay, and its only fault is "throttle"."""
+
+    def __init__(self, log, source, destination, gbit, cores):
+        self.endpoint, self._source, self._gbit = destination.endpoint, source, gbit
+        self._shape(gbit)
+        pin = ["taskset", "-c", cores[-1]] if cores else []
+        sampler = [sys.executable, Path(__file__).with_name("qdisc.py"), "eth0"]
+        self.process = JsonProcess([*pin, *source.wrapper, *sampler], log)
+
+    def _shape(self, gbit):
+        tbf = f"tc qdisc replace dev eth0 root tbf rate {gbit}gbit burst {_BURST} limit 20mb"
+        subprocess.run([*self._source.wrapper, *tbf.split()], check=True)
+
+    def fault(self, do, gbit, for_ms):
+        assert do == "throttle"
+        self._shape(gbit)
+        threading.Timer(for_ms / 1000, self._shape, [self._gbit]).start()
+        return time.monotonic_ns()
+
+    def stats(self, windows=None):
+        """A report's figures for the link are the emulator's. Use samples() instead."""
+        return dict(busy_share=None, window_bytes=None)
+
+    def samples(self):
+        """See qdisc.py."""
+        self.process.send({})
+        return self.process.receive()
+
+
+class VethRig(Rig):
+    def host(self, name):
+        """Adds the source, or then the destination. link() joins and starts them."""
+        holder = self.adopt(Process(["unshare", "--net", "sleep", "inf"], os.devnull))
+        namespace, ours = f"/proc/{holder.pid}/ns/net", os.readlink("/proc/self/ns/net")
+        wait_until(lambda: os.readlink(namespace) != ours, "a network namespace")
+        host = super().host(name, {"link.listen": "0.0.0.0"}, start=False)
+        host.wrapper = ["nsenter", f"--net={namespace}"]
+        host.endpoint = Endpoint(name, f"10.0.0.{len(self.hosts)}")
+        if len(self.hosts) == 2:
+            _ip(self.hosts[0], f"link add eth0 type veth peer name eth0 netns {holder.pid}")
+        return host
+
+    def link(self, to, gbit, delay_us, cores):
+        for host in self.hosts:
+            _ip(host, f"address add {host.endpoint.address}/24 dev eth0")
+            _ip(host, "link set eth0 up")
+            host.start()
+        self.links.append(TbfLink(self.directory / "qdisc.log", self.hosts[0], to, gbit, cores))
+        return self.links[0]
+
+
+def _ip(host, command):
+    subprocess.run([*host.wrapper, "ip", *command.split()], check=True)
