@@ -70,6 +70,7 @@ busy-2m, one run each.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4 | 3.98 | 2.30 | 7.88 | 82% | 2.6, 1.8 | 51 | 276 |
 | 16 | 4.02 | 2.13 | 7.10 | 88% | 2.6, 1.8 | 101 | 338 |
+| 32 | 4.76 | 1.91 | 5.89 | 94% | 2.7, 1.9 | 166 | 420 |
 
 **48 GiB is not measured.** Its run was cut off when the three sizes had taken the 150 s that we had
 given them, and we did not see how far it had come.
