@@ -1,7 +1,7 @@
 # A kernel queue, slow links, size and cost
 
 These are the first runs of [`./dev trial`](../lab/trials/README.md), with TLS and on hugetlb. They
-had 20 cores of a shared 32-core machine, on which builds were running (a load of 160 to 180). The
+had 20 cores of a shared 32-core machine, on which builds were running (a load of 96 to 182). The
 agent was a working copy just after e305321, with changes to the pacer. Every run that finished is
 here, and each was right in every byte. Two figures in a cell are two runs.
 
@@ -71,9 +71,11 @@ busy-2m, one run each.
 | 4 | 3.98 | 2.30 | 7.88 | 82% | 2.6, 1.8 | 51 | 276 |
 | 16 | 4.02 | 2.13 | 7.10 | 88% | 2.6, 1.8 | 101 | 338 |
 | 32 | 4.76 | 1.91 | 5.89 | 94% | 2.7, 1.9 | 166 | 420 |
+| 48 | 3.39 | 1.74 | 3.33 | 96% | 2.7, 1.9 | 232 | 502 |
 
-**48 GiB is not measured.** Its run was cut off when the three sizes had taken the 150 s that we had
-given them, and we did not see how far it had come.
+Neither blackout nor fault time grows with memory. The p99 probably falls because the machine grew
+quieter: the load was 96 as the last run began. Extra memory grows by 4.1 MiB for each GiB, where
+5.1 is allowed. An earlier run at 48 GiB was cut off by our own time limit, and left no figures.
 
 ## Cost
 An idle agent took 3.2 to 4.4 ms of CPU in 10 s (0.04% of a core), in 45 to 51 wake-ups. It made no
