@@ -11,7 +11,7 @@ constexpr Duration kSendingFor = 20ms;
 // happen, and the rest as it comes.
 constexpr uint64_t kMostAnnounced = 4 * kMiB;
 // A lane that wakes this late for its turn does not lose it.
-constexpr Duration kLeeway = 150us;
+constexpr Duration kLeeway = 100us;
 
 }  // namespace
 
@@ -70,10 +70,6 @@ void BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Instant 
 
 uint64_t BulkShare::most_blocks() const {
   return rivals_ ? std::bit_floor((2 * kChunkBlocks - 1) / rivals_->senders) : kChunkBlocks;
-}
-
-Duration BulkShare::usual_wait(Rate link) const {
-  return rivals_ ? link.time_for((rivals_->senders - 1) * most_blocks() * kBlockBytes / 2) : 0s;
 }
 
 }  // namespace pageferry

@@ -43,8 +43,6 @@ class BulkShare {
   Instant next_turn() const { return rivals_ ? next_turn_ : Instant(); }
   // Frames are smaller, since one from each source may reach the queue at the same time.
   uint64_t most_blocks() const;
-  // Behind those, which is no sign of a slow link.
-  Duration usual_wait(Rate link) const;
 
  private:
   std::optional<wire::Rivals> rivals_;

@@ -36,14 +36,11 @@ class LinkScheduler {
   void withdraw(MigrationId migration, LaneId lane);
   void forget(MigrationId migration);
 
-  void handle_report(const Slot& slot, Instant started, bool shared) {
-    pacer_.handle_report(slot, started, shared);
-  }
+  void handle_report(const Slot& slot, Instant started) { pacer_.handle_report(slot, started); }
   // How long the link will be busy with what it has. Negative if it has been idle.
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
-  Rate nominal() const { return pacer_.nominal(); }
   Rate rate() const { return pacer_.rate(); }
 
  private:

@@ -56,13 +56,13 @@ Slot Pacer::send(uint64_t bytes, Instant now) {
   return slot;
 }
 
-void Pacer::handle_report(const Slot& slot, Instant started, bool shared) {
+void Pacer::handle_report(const Slot& slot, Instant started) {
   reports_[report_count_++ % reports_.size()] = {slot.position, slot.bytes, started,
                                                  started - slot.starts};
   Duration lateness = Duration::max();
   for (size_t age = 0; age < kWitnesses; ++age) lateness = std::min(lateness, report(age).lateness);
 
-  if (shared || lateness <= tolerance()) {
+  if (lateness <= tolerance()) {
     late_streak_ = 0;
     speed_up(slot.ends - slot.starts);
   } else {

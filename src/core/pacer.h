@@ -25,7 +25,6 @@ class Pacer {
   // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
   Pacer(Rate nominal, uint64_t tolerance_bytes);
 
-  Rate nominal() const { return nominal_; }
   Rate rate() const { return rate_; }
   // How much of the nominal rate that is.
   double share() const { return rate_.bytes_per_second / nominal_.bytes_per_second; }
@@ -33,8 +32,7 @@ class Pacer {
   Instant idle_at() const;
 
   Slot send(uint64_t bytes, Instant now);
-  // On a path that is `shared` with other hosts, a queue says nothing about the link's rate.
-  void handle_report(const Slot& slot, Instant started, bool shared = false);
+  void handle_report(const Slot& slot, Instant started);
   // Forgets all that was sent and reported.
   void reset();
 

@@ -48,7 +48,7 @@ TEST_F(PacerTest, ComesBackFromAVerySlowLink) {
   run(5s, Rate::gbit(0.05));
   EXPECT_LT(pacer_.rate().as_gbit(), 0.1);
   run(5s, kNominal);
-  EXPECT_EQ(pacer_.rate(), pacer_.nominal());
+  EXPECT_EQ(pacer_.share(), 1);
 }
 
 TEST_F(PacerTest, DoesNotTakeOneStallForASlowerLink) {

@@ -90,10 +90,8 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
   uint64_t bytes = bytes_of(last->changes.data);
-  Instant started = clock_.started(bytes, last->sent, ack.arrival, now);
-  link_.handle_report(last->slot, started - share_.usual_wait(link_.nominal()),
-                      ack.rivals.has_value());
-  share_.handle_rivals(ack.rivals, link_.nominal(), now);
+  link_.handle_report(last->slot, clock_.started(bytes, last->sent, ack.arrival, now));
+  share_.handle_rivals(ack.rivals, link_.rate(), now);
   ack_timer_.handle_round_trip(now - last->sent);
   ack_timer_.handle_ack(now - last->slot.ends);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
@@ -185,7 +183,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  share_.handle_sent(channel, bytes, link_.nominal(), now);
+  share_.handle_sent(channel, bytes, link_.rate(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
