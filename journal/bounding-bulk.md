@@ -61,6 +61,11 @@ One run of three-sources each:
 
 That run just missed the 90% of the link that the file asks for.
 
+We then tried to win back the idle tenth, by taking a shared queue as no sign of a slow link and
+sharing out the nominal rate (89b706a). The link was 96% busy, but a queue stood: 2646 and 3973 KiB of
+bulk ahead at p99, and a fault p99 of 149 and 7.1 ms. A source reckons only with its own bytes, so
+waiting out a queue does not drain one that others fill. It was undone in 883b0cb.
+
 ## Wrong guesses
 These were seen on a noisy machine, or in the simulator.
 - That pacing with feedback needs no window. Feedback is too late when the path stops for a moment:

@@ -24,6 +24,6 @@ Larger frames were not built: 512 KiB with its framing is already over the bound
 64-bit mask. 64 KiB took 0.03 to 0.07 ms off the median, for over a core more at the source.
 Bulk frames do shrink on a slow or shared link, where each holds the queue for longer.
 
-## The wrong guess
-That smaller frames would put less bulk ahead of a fault, and so shorten the tail. Neither happened.
+## What did not hold
+One might expect that smaller frames would put less bulk ahead of a fault, and so shorten the tail. Neither happened.
 At 25 Gbit a whole chunk takes 84 µs, which is little beside a page's 671 µs and the path's 400 µs.

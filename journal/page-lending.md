@@ -72,3 +72,16 @@ unmodified QEMU cannot give the promises that the flag stands for. It advises an
 at the start, and would not do so again for new mappings. Its balloon discards guest memory through the
 file, which misses lent pages, and VFIO and `io_uring` pin memory for as long as they like. Lending under
 QEMU was not tried.
+
+## Two more attempts on the database
+One run each of lend-database-2m on a quiet machine (AMD EPYC family 25, Linux 6.18, TLS on). The
+guess was that the count of `mmap()` calls, or mapping pages again to join mappings, was the cost.
+
+| | `faults` p99 | `local_faults` p99 | stall, and that in taking back | postcopy |
+| --- | --- | --- | --- | --- |
+| as built | 4.80 ms | 31.5 ms | 139 s, 121 s | 2.23 s |
+| mappings joined only at the end | 3.48 ms | 23.2 ms | 124 s, 107 s | 1.98 s |
+| that, and spans of 16 MiB | 5.38 ms | 65.2 ms | 124 s, 45 s | 2.05 s |
+
+Neither comes near 5 ms, so neither was kept. Each was a change of one line: in `map_whole`, and of the
+first size in `span_bytes_for`. Larger spans only move the wait from taking back to borrowing.

@@ -24,7 +24,7 @@ One channel with bounded bulk was not measured.
 Two channels, with bulk bounded. Against one channel, the median is a fifth, and p99 and the stall are
 about a quarter. Postcopy takes 1 to 3% longer, and each side uses 0.2 to 0.9 more cores.
 
-## The wrong guess
-That a channel of its own helps a fault even when bulk is not bounded. It was worse than one channel,
+## What did not hold
+One might expect that a channel of its own helps a fault even when bulk is not bounded. It was worse than one channel,
 with two to three times the p99. Both wait in the same full queue; we did not find out what adds the rest.
 The gain comes from keeping that queue short: see [bounding-bulk.md](bounding-bulk.md).

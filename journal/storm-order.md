@@ -33,6 +33,6 @@ which `turns` does not, and count waiters, which `fifo` does not.
 separate the order from the seed. We keep `due` because under `waiters` nothing bounds the wait of a
 page with one waiter while busier pages keep coming. These bursts end, so they do not test that.
 
-## The wrong guess
-That ageing would shorten the tail here. Both `waiters` and `fifo` had a lower p99 than `due`.
+## What did not hold
+One might expect that ageing would shorten the tail here. Both `waiters` and `fifo` had a lower p99 than `due`.
 Ageing is insurance against a storm that lasts, and gains nothing in a burst.

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kUsualLanes = 3;
 // With this much queued, the lanes that are at work will be back before the link runs dry.
 constexpr Duration kUrgentBacklog = 200us;
-constexpr Duration kWindowSlack = 150us;
+constexpr Duration kWindowSlack = 66us;
 
 }  // namespace
 
@@ -295,7 +295,9 @@ bool Sender::may_take_bulk(LaneId lane, Instant now) const {
       in_flight += flight.slot.ends - flight.slot.starts;
     }
   }
-  return in_flight < ack_timer_.usual() + kWindowSlack;
+  // The next frame has to be ready before the last has left, however long that takes.
+  Duration frame = link_.rate().time_for(link_.bulk_blocks() * kBlockBytes);
+  return in_flight < ack_timer_.usual() + frame + kWindowSlack;
 }
 
 bool Sender::is_crowded(bool urgent) const {
