@@ -10,6 +10,9 @@ extern "C" const char* __tsan_default_suppressions() {
       "race:libabsl_\n"
       "race:google::protobuf::internal::AssignDescriptors\n"
       "race:grpc::Server::~Server\n"
+      // Nor is gRPC seen to close a caller's socket, so the next descriptor with that number is
+      // taken for the same one.
+      "race:pageferry::ApiServer::accept_callers\n"
       // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
       "race:pageferry::BufferedSocket::finish\n";
 }
