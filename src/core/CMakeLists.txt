@@ -1,6 +1,7 @@
 # The core links no system layer: it has no sockets, threads, clock or system calls.
 pageferry_library(core
   SOURCES
+    bulk_order.cc
     demand.cc
     destination.cc
     faults.cc

@@ -73,7 +73,7 @@ auto LinkScheduler::find(MigrationId migration, LaneId lane) -> std::vector<Wait
 
 auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
   bool urgent = bid.priority == Priority::kUrgent;
-  Channel channel = urgent ? Channel::kUrgent : Channel::kBulk;
+  Channel channel = channel_of(bid.priority);
   Fairness& fairness = fairness_[std::to_underlying(channel)];
   int64_t& next_turn = fairness.next_turn[bid.migration];
 

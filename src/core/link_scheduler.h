@@ -12,6 +12,10 @@ namespace pageferry {
 
 enum class Priority : uint8_t { kUrgent, kPostcopy, kPrecopy };
 
+constexpr Channel channel_of(Priority priority) {
+  return priority == Priority::kUrgent ? Channel::kUrgent : Channel::kBulk;
+}
+
 // Decides which frame of which migration goes on this host's link next, and when.
 //
 // All connections share the link's one queue, so nothing can overtake a frame once it is sent.

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kUsualLanes = 3;
 // With this much queued, the lanes that are at work will be back before the link runs dry.
 constexpr Duration kUrgentBacklog = 200us;
+// For a lane to wake and look at its next piece.
 constexpr Duration kWindowSlack = 66us;
 
 }  // namespace
@@ -18,7 +19,7 @@ Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeu
       link_(link),
       wakeups_(wakeups),
       demand_(stock),
-      read_ahead_(stock.chunk_limit()) {
+      bulk_order_(stock, demand_) {
   for (Lane& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
@@ -66,7 +67,7 @@ void Sender::stop() {
 
 void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now) {
   if (!demand_.handle_request(page, waiters, link_.rate(), now)) return;
-  read_ahead_.handle_fault(page);
+  bulk_order_.handle_fault(page);
   release_bulk(page);
 }
 
@@ -106,21 +107,12 @@ void Sender::handle_examined(LaneId lane, Changes changes) {
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<Flight>& next = lanes_[lane.value].next;
   idle_.remove(lane);
-  // With no urgent lane to carry a fault, the bulk that this lane holds must make way.
-  if (next && next->priority != Priority::kUrgent && urgent_carriers(now).contains(lane)) {
-    rescue_overdue(now);
-    if (state_ || demand_.is_open()) release_next(lane);
-  }
-  // So must bulk that has become too large, now that the link has turned out slower.
-  if (next && next->held && next->priority != Priority::kUrgent &&
-      bytes_of(next->changes.data) > link_.bulk_blocks() * kBlockBytes) {
-    release_next(lane);
-  }
+  make_way(lane, now);
 
   bool fresh = !next;
   if (fresh && is_fit(lane, now)) next = take(lane, now);
   if (!next && up_.contains(lane)) idle_.add(lane);
-  if (state_ || (demand_.is_open() && !is_crowded(true)))
+  if (state_ || (demand_.is_open() && !is_crowded(Channel::kUrgent)))
     call_for_help(urgent_carriers(now), kUrgentBacklog, now);
   bool more_bulk = stock_.can_sweep() && may_take_bulk(lane, now);
   if (more_bulk && fresh && next) call_for_help(fit_lanes(Channel::kBulk, now), 0us, now);
@@ -129,7 +121,8 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
     if (!is_fit(lane, now)) return Wait{};
     if (more_bulk) return Wait{now};
-    bool wants_room = lane.channel() == Channel::kBulk && stock_.can_sweep() && !is_crowded(false);
+    bool wants_room =
+        lane.channel() == Channel::kBulk && stock_.can_sweep() && !is_crowded(Channel::kBulk);
     return Wait{wants_room || !demand_.empty() ? next_overdue(now) : kNever};
   }
   if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
@@ -137,33 +130,34 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   return launch(lane, now);
 }
 
+// Puts back the bulk that a lane holds if no urgent lane can carry a fault, or if it has become too
+// large for a link that has turned out slower.
+void Sender::make_way(LaneId lane, Instant now) {
+  const std::optional<Flight>& next = lanes_[lane.value].next;
+  if (!next || next->priority == Priority::kUrgent) return;
+  if (urgent_carriers(now).contains(lane)) {
+    rescue_overdue(now);
+    if (state_ || demand_.is_open()) return release_next(lane);
+  }
+  if (next->held && bytes_of(next->changes.data) > link_.bulk_blocks() * kBlockBytes) {
+    release_next(lane);
+  }
+}
+
 std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
   if (urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
     if (auto state = std::exchange(state_, {})) return Flight{*state, Priority::kUrgent};
-    if (is_crowded(true)) return {};
+    if (is_crowded(Channel::kUrgent)) return {};
     if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
   }
   if (!may_take_bulk(lane, now)) return {};
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
-  if (auto piece = take_bulk()) return Flight{*piece, priority};
-  return {};
-}
-
-// What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
-std::optional<Piece> Sender::take_bulk() {
   uint64_t most_blocks = std::min(link_.bulk_blocks(), share_.most_blocks());
-  if (auto piece = hurries_.take(stock_, demand_, most_blocks)) return piece;
-  for (uint64_t tries = 0; tries < kWindowChunks; ++tries) {
-    std::optional<ChunkIndex> chunk = read_ahead_.next();
-    if (!chunk) break;
-    std::optional<Piece> piece = stock_.take_due(*chunk, ~demand_.wanted(*chunk).mask, most_blocks);
-    if (piece) return piece;
-    read_ahead_.handle_done(*chunk);
-  }
-  return stock_.take_next(demand_.wanted(stock_.sweep()), most_blocks);
+  if (auto piece = bulk_order_.take(most_blocks)) return Flight{*piece, priority};
+  return {};
 }
 
 SourceStep Sender::launch(LaneId lane, Instant now) {
@@ -173,7 +167,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.sequence = sequence_ + 1;
   wire::Frame frame = frame_of(flight);
   uint64_t bytes = wire::link_bytes(frame);
-  Channel channel = flight.priority == Priority::kUrgent ? Channel::kUrgent : Channel::kBulk;
+  Channel channel = channel_of(flight.priority);
   if (channel == Channel::kBulk && now < share_.next_turn()) {
     flight.held = true;
     link_.withdraw(id_, lane);
@@ -287,8 +281,8 @@ void Sender::call_for_help(LaneSet lanes, Duration enough, Instant now) {
 // Bulk is paced, and also held to what one round trip can carry. That is all that can pile up when
 // the path stops for a moment, before anything is known to be late.
 bool Sender::may_take_bulk(LaneId lane, Instant now) const {
-  if (lane.channel() != Channel::kBulk || is_crowded(false)) return false;
-  if (is_crowded(true) && urgent_carriers(now).contains(lane)) return false;
+  if (lane.channel() != Channel::kBulk || is_crowded(Channel::kBulk)) return false;
+  if (is_crowded(Channel::kUrgent) && urgent_carriers(now).contains(lane)) return false;
   Duration in_flight{};
   for (LaneId other : fit_lanes(Channel::kBulk, now)) {
     for (const Flight& flight : lanes_[other.value].flights) {
@@ -300,9 +294,9 @@ bool Sender::may_take_bulk(LaneId lane, Instant now) const {
   return in_flight < ack_timer_.usual() + frame + kWindowSlack;
 }
 
-bool Sender::is_crowded(bool urgent) const {
+bool Sender::is_crowded(Channel channel) const {
   auto waits = [&](const Lane& lane) {
-    return lane.next && lane.next->held && (lane.next->priority == Priority::kUrgent) == urgent;
+    return lane.next && lane.next->held && channel_of(lane.next->priority) == channel;
   };
   return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
 }

@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "core/ack_timer.h"
+#include "core/bulk_order.h"
 #include "core/demand.h"
-#include "core/hurries.h"
 #include "core/intake.h"
 #include "core/link_scheduler.h"
-#include "core/read_ahead.h"
 #include "core/stock.h"
 
 namespace pageferry {
@@ -48,7 +47,7 @@ class Sender {
   void stop();
 
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
-  void handle_hurry(const wire::Hurry& hurry) { hurries_.add(hurry); }
+  void handle_hurry(const wire::Hurry& hurry) { bulk_order_.handle_hurry(hurry); }
   void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
   void handle_examined(LaneId lane, Changes changes);
@@ -79,8 +78,8 @@ class Sender {
     std::vector<Flight> flights;
   };
 
+  void make_way(LaneId lane, Instant now);
   std::optional<Flight> take(LaneId lane, Instant now);
-  std::optional<Piece> take_bulk();
   SourceStep launch(LaneId lane, Instant now);
   wire::Frame frame_of(const Flight& flight) const;
   void deliver(const Cargo& cargo);
@@ -95,7 +94,7 @@ class Sender {
   LaneSet urgent_carriers(Instant now) const;
   void call_for_help(LaneSet lanes, Duration enough, Instant now);
   bool may_take_bulk(LaneId lane, Instant now) const;
-  bool is_crowded(bool urgent) const;
+  bool is_crowded(Channel channel) const;
   Instant next_overdue(Instant now) const;
 
   const MigrationId id_;
@@ -103,8 +102,7 @@ class Sender {
   LinkScheduler& link_;
   Wakeups& wakeups_;
   Demand demand_;
-  ReadAhead read_ahead_;
-  Hurries hurries_;
+  BulkOrder bulk_order_;
   BulkShare share_;
   PathClock clock_;
   AckTimer ack_timer_;
