@@ -10,9 +10,15 @@ extern "C" const char* __tsan_default_suppressions() {
       "race:libabsl_\n"
       "race:google::protobuf::internal::AssignDescriptors\n"
       "race:grpc::Server::~Server\n"
+      // The exception is the reactors of the fleet's streams: gRPC hands them from thread to thread
+      // with nothing that can be seen. So it does with the bytes of a call within one process.
+      "race:grpc::internal::CallbackWithSuccessTag::StaticRun\n"
+      "race:grpc::SerializationTraits<*>::Deserialize\n"
       // Nor is gRPC seen to close a caller's socket, so the next descriptor with that number is
       // taken for the same one.
       "race:pageferry::ApiServer::accept_callers\n"
+      // Mapping the same bytes anew under a running guest is taken for a write to all of them.
+      "race:pageferry::vmm::LentRegion::map_whole\n"
       // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
       "race:pageferry::BufferedSocket::finish\n";
 }
