@@ -85,3 +85,16 @@ guess was that the count of `mmap()` calls, or mapping pages again to join mappi
 
 Neither comes near 5 ms, so neither was kept. Each was a change of one line: in `map_whole`, and of the
 first size in `span_bytes_for`. Larger spans only move the wait from taking back to borrowing.
+
+## An independent review
+It read the code, and ran none of it, for ways to read wrong data or lose a write. It found none.
+- A late loan cannot follow a recall. A recall waits for its span's loans, a killed agent's socket
+  closes only when its last thread has left the kernel, and one that stops joins its lenders first.
+- The library lends and folds a page on one worker at a time, and joins only mappings whose pages are
+  taken back. A cancel leaves the file alone once the VM may have loaded, and a detach keeps the traps.
+- Not tested: lent pages are unlocked and can be swapped out, which takes `UFFDIO_MOVE` down another
+  path. And if the `mmap()` of a whole page fails, the kernel may leave a hole until the next try, in
+  which a vCPU would crash rather than wait.
+- `run_on_lent_pages` now counts from before it lets blocks through. No memory can arrive until then,
+  so all that it counts still ran on lent pages. The budget's test went from 256 to 512 KiB in the same
+  commit, which is 64 loans as before. Both are as strict.

@@ -32,3 +32,15 @@ run inside QEMU. It needs each backend's address and file, and device state with
 - **A guest with 9 vCPUs hung in one boot of 20,** before any move. All vCPUs spun at one address just
   after the kernel had patched its own code, which points at TCG. It now boots on one vCPU and then
   starts the rest: no hang in 155 boots.
+
+## An independent review
+It read the adapter for ways to run a VM twice, or on wrong memory.
+- **Found and mended.** QEMU remembers a `cont` that it gets while it waits for a VM, however long
+  before the move, and then ran the VM as it loaded, before the handover. The adapter now sends `stop`
+  first. The new test failed without that.
+- **Found by reading, and only documented.** A wrapper that clears the launcher's environment makes
+  `pageferry run` boot the VM rather than wait for it. A `cont`, a reset or a debugger during a move is
+  not prevented either.
+- **The shuttle's link faults** once returned their timestamp, which was taken for the outcome to
+  expect. That version is not in the history. They now return nothing, so the move has to complete, and
+  `test_qemu.py` asserts that apart from the shuttle. It is as strict as was meant.

@@ -133,6 +133,22 @@ def test_a_write_that_tracking_misses_arrives(site):
         assert os.pread(file.fileno(), 6, 32 << 20) == b"unseen"
 
 
+def test_a_cont_given_while_it_waits_does_not_run_the_vm_as_it_loads(site):
+    guest = define(site, SMALL)
+    guest.install([QEMU, *"-m 64M -nodefaults -display none".split(), *SHARED_RAM.split()])
+    shuttle = Shuttle(site, guest, gbit=2)
+    path = site.rig.directory / "qmp"
+    guest.start(shuttle.source)
+    guest.start(shuttle.destination, *monitor_options(path), incoming=True)
+    wait_until(lambda: shuttle.source.vms() and shuttle.destination.vms(), "both QEMUs to attach")
+    monitor = Monitor(path)
+    monitor.execute("cont")
+    shuttle.begin()
+    shuttle.finish()
+    # A QEMU that starts the VM by itself does so before it says that the load is over.
+    assert monitor.time_of("RESUME") > monitor.time_of("MIGRATION", {"status": "completed"})
+
+
 def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
     guest = define(site, SMALL)
     ram = SHARED_RAM.replace("memfd", f"file,mem-path={site.memory_folder(4096)}/ram")

@@ -104,6 +104,8 @@ Result<> Machine::load(std::span<const char> state) {
   if (::pwrite(stream.get(), state.data(), state.size(), 0) != std::ssize(state)) {
     return fail_errno("writing QEMU's device state");
   }
+  // QEMU remembers a `cont` that it got while it waited, and would run the VM before the handover.
+  PF_TRY(monitor_.execute("stop"));
   return monitor_.migrate("migrate-incoming", kStreamUri);
 }
 
