@@ -16,5 +16,6 @@ if(PAGEFERRY_SANITIZE)
 else()
   add_test(NAME sim COMMAND pageferry-sim --seeds 5000)
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
+  set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.
   include(planted_bugs.cmake)
 endif()

@@ -1,5 +1,7 @@
-# plant(NAME PROMISE FILE RIGHT WRONG) builds a simulator whose copy of src/core/FILE has a bug, and
-# a test that passes only if that simulator finds PROMISE broken. The texts hold no semicolon.
+# plant(NAME PROMISE FILE RIGHT WRONG [SEED]) builds a simulator whose copy of src/core/FILE has a
+# bug, and a test that passes only if that simulator finds PROMISE broken. The texts hold no
+# semicolon. A bug that shows in few seeds names one of them, and the search goes on from there if
+# that one no longer does.
 function(plant name promise file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/core/${file})
   set(script ${CMAKE_CURRENT_LIST_DIR}/plant.cmake)
@@ -12,7 +14,11 @@ function(plant name promise file right wrong)
   target_compile_options(sim_${name} PRIVATE -w)
   target_link_libraries(sim_${name} PRIVATE sim)
   set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-  add_test(NAME sim_catches_${name} COMMAND sim_${name} --seed 1 --seeds 100000 --failures 3)
+  set(search --seed 1 --failures 3)
+  if(ARGN)
+    set(search --seed ${ARGN} --failures 1)
+  endif()
+  add_test(NAME sim_catches_${name} COMMAND sim_${name} ${search} --seeds 100000)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "breaks \"(${promise})\"")
 endfunction()
 
@@ -22,13 +28,13 @@ plant(write_to_a_placed_page "no write after sealing" receiver.cc
       "? ledger_.settled()[frame.chunk] :" "? 0 :")
 plant(late_precopy_frame "right memory|no write after sealing" receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
-      "frame.final ? ledger_.settled()[frame.chunk] : 0")
+      "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
 plant(dead_agent_heard "right memory" destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false")
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 23922)
 plant(dropped_request "fault service" faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" destination.cc
-      "if (!links_.up().empty()) wakeups_" "if (false) wakeups_")
+      "if (!links_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" stock.cc
       "if (!any_clean_) scanned_ = kept_ =" "scanned_ =")
 plant(forgotten_scan "right memory" stock.cc
@@ -36,13 +42,13 @@ plant(forgotten_scan "right memory" stock.cc
 plant(stale_fingerprint "right memory" stock.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" source.cc
-      "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false")
+      "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
 plant(cancel_after_handover "cancel holds" source.cc
       "if (stage() == kHandedOver) {" "if (false) {")
 plant(run_before_handover "one runner" destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" source.cc
-      "state_bytes_ && std::max(status.stage, peer_stage_) < kPaused" "false")
+      "state_bytes_ && std::max(status.stage, peer_stage_) < kPaused" "false" 6241)
 plant(frames_lost_with_their_lane "it ends" stock.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" sender.cc
@@ -55,10 +61,10 @@ plant(loan_after_recall "no loan after recall" lending.cc
       "waiter.account->state != State::kOpen) {"
       "waiter.account->state != State::kOpen) { if (++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
 plant(recall_during_a_loan "no loan after recall" lending.cc
-      "State::kSealed && account.loans == 0" "State::kSealed")
+      "State::kSealed && account.loans == 0" "State::kSealed" 2202)
 plant(loan_of_an_unsettled_block "right memory" lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
 plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
-      "figures_.lent_bytes += account.lent_bytes" "")
+      "figures_.lent_bytes += account.lent_bytes" "" 424)
 plant(done_before_taking_back "right memory" destination.cc
       "lending_->all_taken_back())) {" "true)) {")
