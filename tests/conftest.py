@@ -45,5 +45,5 @@ def b(rig):
 
 @pytest.fixture
 def seven_lanes(rig):
-    """For tests that count lanes, or pose as one that the agents leave free."""
+    """For tests that pose as an urgent lane, of which the default leaves none free."""
     rig.config |= {"link.urgent_lanes": 4, "link.bulk_lanes": 3}

@@ -97,3 +97,15 @@ def test_every_check_catches_a_record_that_breaks_it(sound_record):
         entries = copy.deepcopy(sound_record)
         LIES[promise](entries)
         assert promise in dict(check(entries))
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("host", ["a", "b"])
+def test_a_host_that_saw_the_vm_arrive_may_not_call_it_lost(sound_record, host):
+    entries = copy.deepcopy(sound_record)
+    entries.remove(last(entries, "remains"))
+    last(entries, "call", verb="cancel").update(verb="abandon", host=host, reply={})
+    for call in select(entries, "call", verb="status", host=host):
+        if call.get("reply", {}).get("outcome"):
+            call["reply"].update(outcome="lost", reason="abandoned")
+    assert "hosts_tell_the_truth" in dict(check(entries))

@@ -84,7 +84,12 @@ def test_a_new_migration_cannot_write_into_the_vmm_of_another(rig, a, b):
             # A migration may end before its first lane is served. Like a source, we then ask again.
             lane = Lane.dial(b, rig.certificate("c"), wire.hello_for(staged.vm, id=7))
             lane.send(*poison())
-            stages = {frame.stage for frame in lane.drain()}
+            stages = set()
+            with lane.socket:
+                for frame in iter(lane.receive, None):
+                    stages.add(frame.stage)
+                    if frame.stage == Stage.FAILED:
+                        lane.send(*poison())
             assert stages <= {Stage.PREPARING, Stage.FAILED}
             return Stage.FAILED in stages
 

@@ -10,10 +10,8 @@ from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
 
-pytestmark = pytest.mark.usefixtures("seven_lanes")
-
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
-LANES = {"urgent": 4, "bulk": 3, "all": 7}
+LANES = {"urgent": 8, "bulk": 6, "all": 14}  # The defaults.
 GARBAGE = b"\xa5" * CHUNK
 # It writes all over the lower half of its memory, and leaves the rest alone.
 LOWER_HALF = dict(vcpus=1, range=[0, 0.5], pattern="sequential", record="64KiB", write_fraction=1)
@@ -196,6 +194,7 @@ def test_after_a_cut_outstanding_faults_come_first_and_what_had_arrived_is_kept(
         assert {frame.chunk for frame in since} == set(range(256)) - arrived
 
 
+@pytest.mark.usefixtures("seven_lanes")
 @pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
 def test_a_chunk_that_comes_twice_or_late_never_touches_a_placed_page(rig, page_size):
     a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")

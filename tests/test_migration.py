@@ -40,7 +40,7 @@ def test_a_fault_on_the_page_that_bulk_is_sending_moves_only_the_rest(rig, a, b)
     arriving.release()
     assert assert_moved(vm, a, b, leaving, arriving)["faults"]["count"] > 0
     # Starting the page again would take 1.4 times its size. Pieces that are late may go twice.
-    assert link.stats()["bytes"] < 1.2 * vm.memory
+    assert link.stats()["bytes"] < 1.05 * vm.memory
 
 
 @pytest.mark.parametrize("passes", [0, 1])
@@ -150,7 +150,8 @@ def test_the_postcopy_command_ends_precopy(rig, a, b):
 @pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
 def test_zero_pages_carry_no_payload(rig, a, b, page_size, passes):
     link = rig.link(b)
-    vm = rig.vm(spec("128MiB", page_size, groups=[], zero_fraction=0.875))
+    readers = {**QUERIES, "write_fraction": 0}
+    vm = rig.vm(spec("128MiB", page_size, [readers], zero_fraction=0.875))
     move(vm, a, b, over=link, precopy_passes=passes)
     assert 0.02 * vm.memory < link.stats()["bytes"] < 0.25 * vm.memory
 

@@ -153,7 +153,8 @@ def hosts_tell_the_truth(story):
         outcomes = story.outcomes(side)
         # A source that never heard of the end is abandoned once the destination has been destroyed.
         abandoned = any("reply" in call for call in story.calls("abandon", side))
-        expected = {"lost"} if abandoned and not story.keepers else allowed
+        unaware = side == "source" and "moved" not in story.endings(side)
+        expected = {"lost"} if abandoned and unaware and not story.keepers else allowed
         if len(outcomes) > 1 or outcomes - expected:
             yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))

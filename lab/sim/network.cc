@@ -7,9 +7,11 @@ namespace {
 
 using enum Mishap::Kind;
 
-// As an operator would set it: a lane with less than a round trip's worth cannot fill the link.
-uint64_t socket_buffer_bytes(const Plan& plan) {
-  return std::max(4 * kMiB, plan.rate.bytes_in(2 * plan.delay));
+// What the agent asks for, unless all lanes of a channel would then hold less than a round trip's
+// worth. Those could never fill the link, so an operator has to let the kernel give them more.
+uint64_t socket_buffer_bytes(const Plan& plan, Channel channel) {
+  unsigned lanes = channel == Channel::kUrgent ? plan.urgent_lanes : plan.bulk_lanes;
+  return std::max(4 * kMiB, plan.rate.bytes_in(2 * plan.delay) / lanes);
 }
 
 // With the overhead of TLS records.
@@ -32,7 +34,9 @@ Socket::~Socket() {
   send_segment({.closes = true});
 }
 
-bool Socket::is_full() const { return out_->unread_bytes > socket_buffer_bytes(network_.plan_); }
+bool Socket::is_full() const {
+  return out_->unread_bytes > socket_buffer_bytes(network_.plan_, out_->channel);
+}
 
 void Socket::send(const wire::Frame& frame, std::span<const Content> blocks, bool bulk) {
   wire::FrameBuffer buffer;
@@ -64,7 +68,7 @@ std::optional<Segment> Socket::read() {
   in_->segments.pop_front();
   --in_->arrived;
   heard_ = network_.timeline_.now();
-  if (in_->unread_bytes > socket_buffer_bytes(network_.plan_)) in_->writer.nudge();
+  if (in_->unread_bytes > socket_buffer_bytes(network_.plan_, in_->channel)) in_->writer.nudge();
   in_->unread_bytes -= segment.bytes;
 
   // Without TLS, damage to a payload is found only after it has been written.

@@ -189,7 +189,7 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
     }
     // Urgent data takes a bulk lane when no urgent one is fit.
     bulk = lane.id.channel() == Channel::kBulk &&
-           (chunk->blocks & requested_[chunk->chunk.value]) == 0;
+           (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
     world_.pace.handle_cargo(!bulk, bytes_of(chunk->blocks));
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     world_.pace.handle_cargo(true, state->bytes);

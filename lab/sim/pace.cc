@@ -63,10 +63,7 @@ void Pace::check_busy_share() const {
                     100 * share, format_duration(steady));
 }
 
-void Pace::disturb(Instant until) {
-  Duration settling = plan_.rate.time_for(Rate::gbit(25).bytes_in(kSettleTime));
-  steady_from_ = std::max(steady_from_, until + std::max(kSettleTime, settling));
-}
+void Pace::disturb(Instant until) { steady_from_ = std::max(steady_from_, until + kSettleTime); }
 
 void Pace::count_missing_lanes(int change) {
   missing_lanes_ += change;

@@ -9,7 +9,7 @@ namespace pageferry::sim {
 
 // The link's one first-in-first-out queue toward the destinations, and the promises about time.
 // Those apply while the system is steady: threads are punctual, all lanes are up, and the last
-// mishap has been over for kSettleTime, or on a link slower than the target's, for as many bytes.
+// mishap has been over for kSettleTime.
 class Pace {
  public:
   static constexpr Duration kSettleTime = 50ms;
