@@ -99,6 +99,26 @@ void draw_lending(Dice dice, Plan& plan) {
   for (VmPlan& vm : plan.vms) vm.lend_pages = dice.one_in(3);
 }
 
+// Frames of a dead source agent that come after its successor's. Chance alone hardly gives those.
+void add_late_frames(Dice dice, Plan& plan) {
+  if (!dice.one_in(50)) return;
+  size_t vm = plan.vms.size();
+  plan.vms.push_back(
+      {.shapes = {{2 * kMiB, kBlockBytes}}, .passes = 3, .vcpus = 4, .write_share = 1});
+  uint64_t calls = dice.spread(1, 200);
+  plan.mishaps.push_back({.kind = kStall,
+                          .vm = vm,
+                          .length = dice.spread(10ms, 150ms),
+                          .stage = Stage::kCopying,
+                          .calls = calls,
+                          .urgent = false});
+  plan.mishaps.push_back({.kind = kKillAgent,
+                          .vm = vm,
+                          .length = dice.spread(100us, 5ms),
+                          .stage = Stage::kCopying,
+                          .calls = calls + dice.spread(1, 100)});
+}
+
 }  // namespace
 
 Plan draw_plan(uint64_t seed) {
@@ -106,6 +126,7 @@ Plan draw_plan(uint64_t seed) {
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
+  if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   return plan;
 }
 

@@ -68,3 +68,5 @@ plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
       "figures_.lent_bytes += account.lent_bytes" "" 424)
 plant(done_before_taking_back "right memory" destination.cc
       "lending_->all_taken_back())) {" "true)) {")
+plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
+      "    step(account)" "")
