@@ -65,3 +65,7 @@ empty disk, and wipes all of etcd while it kills both planners. Its reboots real
 The rollout's own count of moves was 35 to 38, since it misses those that end between planners.
 
 This is one kernel and one clock. **No rollout has run on separate machines yet.**
+
+An independent review checked the shortening of the drain test's timeouts (3832c27). Its assertions
+were intact, but a stalled machine could have ended the held move before its destination was killed.
+The test now asserts that the move is still under way.

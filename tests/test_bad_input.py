@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from rig import Endpoint, RigError
+from rig import Endpoint, RigError, wait_until
 from support import ENDLESS, assert_moved, assert_runs_on, need_hugetlb, spec
 
 USAGE, NOT_FOUND, REFUSED, MIGRATION_FAILED = 2, 4, 5, 10
@@ -93,6 +93,15 @@ def test_a_launcher_that_fails(rig, a, vm):
     b = rig.host("b", {"launcher.command": ["sh", "-c", "exit 7"]})
     guest = vm.boot(a)
     assert_error(a, b, MIGRATION_FAILED, "launcher.*status 7")
+    assert_untouched(guest)
+
+
+def test_a_launcher_that_boots_the_vm_anew_is_refused(rig, a, vm):
+    command = ["env", "-u", "PAGEFERRY_REGIONS", *rig.vm(spec(), name=vm.name).command]
+    b = rig.host("b", {"launcher.command": command})
+    guest = vm.boot(a)
+    assert_error(a, b, MIGRATION_FAILED, "launcher")
+    wait_until(lambda: "is on its way here" in b.log.read_text(), "the refusal")
     assert_untouched(guest)
 
 

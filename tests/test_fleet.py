@@ -116,6 +116,7 @@ def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(ri
         watch.send_signal(signal.SIGINT)
         assert b"the drain goes on" in watch.communicate()[1] and watch.returncode == 130
     wait_until(lambda: any(entry["event"] == "held" for entry in a.record), "the move to begin")
+    assert a.host.status("db").phase == "handover"
     b.host.kill()
     b.vmms.end_all()
     db.tell(do="on", point="pause", action="none")

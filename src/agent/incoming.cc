@@ -99,6 +99,7 @@ std::optional<Result<>> Incoming::find_vmm() {
     return {};
   }
   if (!vm && vm.error().kind == Error::Kind::kNotFound && !launcher.command.empty()) {
+    host_.vms.expect(vm_name_, now() + launcher.timeout);
     Result<Child> child = launch(launcher.command, vm_name_, host_.config.local.vmm_socket, shapes);
     if (!child) return std::unexpected(child.error());
     if (!await_vmm(now() + launcher.timeout, [&] { return child->failure().has_value(); }))

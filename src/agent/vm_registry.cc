@@ -17,6 +17,12 @@ constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
 Result<> VmRegistry::add(Vm vm, State state) {
   std::scoped_lock lock(mutex_);
   if (closed_) return fail(kRefused, "the agent is stopping");
+  auto expected = expected_.find(vm->name());
+  if (state == kRunning && expected != expected_.end() && now() < expected->second) {
+    return fail(kRefused,
+                "{} runs on another host and is on its way here; start this VMM as incoming",
+                vm->name());
+  }
   const Entry* twin = state == kRunning   ? find(vm->name(), {kRunning, kArriving, kLeaving})
                       : state == kWaiting ? find(vm->name(), {kWaiting})
                                           : nullptr;
@@ -26,6 +32,12 @@ Result<> VmRegistry::add(Vm vm, State state) {
   }
   entries_.push_back({std::move(vm), state});
   return {};
+}
+
+void VmRegistry::expect(const std::string& name, Instant until) {
+  std::scoped_lock lock(mutex_);
+  std::erase_if(expected_, [](const auto& entry) { return entry.second <= now(); });
+  expected_[name] = until;
 }
 
 void VmRegistry::set_state(const Vm& vm, State state) {
@@ -71,6 +83,7 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const Reg
                 describe(shapes), describe(has));
   }
   entry->state = kArriving;
+  expected_.erase(entry->vm->name());
   return entry->vm;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -18,6 +19,9 @@ class VmRegistry {
 
   // Refuses a second running VM of one name, and a second VMM that waits for one.
   Result<> add(Vm vm, State state);
+  // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
+  // copy, and is refused until the time given.
+  void expect(const std::string& name, Instant until);
   void set_state(const Vm& vm, State state);
   void remove(const Vm& vm);
 
@@ -39,6 +43,7 @@ class VmRegistry {
 
   mutable std::mutex mutex_;
   std::vector<Entry> entries_;
+  std::map<std::string, Instant, std::less<>> expected_;
   bool closed_ = false;
 };
 
