@@ -86,12 +86,13 @@ class Staged:
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
         yield "loaded"
 
-        relay.let_hear(source=Stage.HANDED_OVER, destination=Stage.PAUSED)
+        # With a later limit, an ending that is held back would be told as "handed over".
+        relay.let_hear(source=Stage.PAUSED, destination=Stage.PAUSED)
         wait_until(lambda: relay.source_stage == Stage.HANDED_OVER, "the source to hand over")
         yield "given-up"
 
         self.arriving.hold("resume")
-        relay.let_hear(destination=Stage.LOST)
+        relay.let_hear(source=Stage.HANDED_OVER, destination=Stage.LOST)
         self._wait_for_hold(self.arriving, "resume")
         yield "resume"
 

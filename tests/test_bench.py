@@ -125,4 +125,5 @@ def test_an_interrupted_run_leaves_nothing_behind(bench, how):
     runner.wait()
     wait_until(lambda: not any(map(hugepages.identity, children)), "all processes to be gone")
     assert not directory.exists()
-    assert not {claim["owner"][0] for claim in hugepages.claims()} & set(children)
+    # A claim of no pages has ended. The last run that needs what it added gives that back.
+    assert not {claim["owner"][0] for claim in hugepages.claims() if claim["pages"]} & set(children)
