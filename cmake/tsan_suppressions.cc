@@ -7,8 +7,6 @@ extern "C" const char* __tsan_default_suppressions() {
       "called_from_lib:libgrpc++.so\n"
       "called_from_lib:libgpr.so\n"
       "called_from_lib:libupb.so\n"
-      "called_from_lib:libssl.so\n"  // gRPC calls these two under those locks.
-      "called_from_lib:libcrypto.so\n"
       "race:libabsl_\n"
       "race:google::protobuf::internal::AssignDescriptors\n"
       "race:grpc::Server::~Server\n"

@@ -8,7 +8,12 @@ import pytest
 from fleet.checker import Checker, Limits
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock, mistakes
-from rig import wait_until
+from rig import PROGRAMS, wait_until
+
+pytestmark = pytest.mark.skipif(
+    PROGRAMS.parent.name == "thread",
+    reason="ThreadSanitizer cannot see how Debian's gRPC orders its callbacks and its TLS",
+)
 
 CELL = "east"
 
