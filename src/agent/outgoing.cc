@@ -32,6 +32,15 @@ void Outgoing::run() {
   do_chores();
 }
 
+// The chore thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
+// can still live on at the destination.
+Result<> Outgoing::cancel() {
+  Vm vm = lane_context_.vm.load();
+  auto core = core_.lock();
+  if (vm && !vm->alive() && !core_.stopped()) core->handle_vmm_gone(now());
+  return core->cancel(now());
+}
+
 void Outgoing::perform(Chore chore) {
   if (chore == Chore::kPrepare) prepare();
   if (chore == Chore::kScan) scan();

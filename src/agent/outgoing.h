@@ -12,6 +12,7 @@ class Outgoing : public Driver<Source> {
   Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm);
 
   void run() override;
+  Result<> cancel() override;
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
 
  private:
