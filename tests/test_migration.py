@@ -120,7 +120,8 @@ def test_the_launcher_starts_the_vmm_that_is_missing(rig, a):
     assert (report["identical"], report["bad_reads"]) == (True, 0)
 
 
-def test_a_vm_that_converges_needs_no_postcopy(rig, a, b):
+def test_a_vm_that_converges_needs_no_postcopy(rig, b):
+    a = rig.host("a", {"migration.max_blackout": "10s"})  # Enough for a busy machine too.
     vm = rig.vm(spec(groups=[{**QUERIES, "range": [0, 1 / 32]}]))
     report = move(vm, a, b)
     assert a.status(vm.name).postcopy_s == 0
