@@ -37,23 +37,99 @@ a short timeout), and 19 were lost with a destroyed host. 276 faults landed in p
   the pool, and unit tests resize it without a claim, which is our guess at the cause. Nothing was
   changed, so the later passes do not show that it is gone.
 
-(a) and (b) changed the test, and have yet to be checked by someone else.
+(a) and (b) changed the test, and the second audit checked them.
 
 Two stations in network namespaces of one machine, on 400 Mbit with no added delay, completed 56
 migrations under 31 partitions and pauses of 0.3 to 1.9 s, with no violation.
 
+On a link far slower than `link.rate`, promise 3 failed badly. With 25Gbit on an emulated 0.4 Gbit,
+128 MiB took 157 and 186 MiB to send, 16 MiB of bulk were queued, and fault p99 was 1,137 and 880 ms.
+The pacer has been rewritten since.
+
+# The second audit
+It was done by someone else again, who had written neither the system nor its tests.
+
+## Between separate machines
+Two VMs of 4 AMD EPYC cores, on Linux 6.18 and 7.3, with TLS, at commit a9911fa. Their link was a
+tunnel with a round trip of about 1 ms, whose speed varies.
+
+Two stations moved three busy VMs for 150 s, under 31 faults of 0.5 to 2 s: partitions, some of them
+one way, and frozen machines. All 148 migrations completed, and the checker found nothing. By the wall
+clocks, the faults began in 3 prepares, 21 precopies, 8 handovers and 15 postcopies.
+
+| done by hand, once | what happened |
+| --- | --- |
+| The destination lost power in precopy | The source named it, and failed after 15 s. The VM ran on, with its memory right |
+| ...and while its VMM loaded the state | The source resumed the VM after 5 s, with its memory right |
+| A host was destroyed with a VM in postcopy each way | 20 s later the other said that it waited for that agent, "which has 220 MiB of the VM's memory". All 16 arriving vCPUs waited, with no wrong read. The leaving VM stayed paused. `abandon` ended both as `lost` |
+
+256 MiB of 4 KiB pages with 16 vCPUs, in pure postcopy. No lane reconnected. "Extra" is all that was
+sent beyond the memory, framing included.
+
+| link | `link.rate` | Gbit/s in postcopy | extra, MiB | fault p50, ms | p99 | slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it was | 400Mbit | 0.40 | 1.2 | 2.2 | 5.2 | 9.5 |
+| as it was | 25Gbit | 1.59, 1.63 | 1.3, 1.8 | 1.3, 1.5 | 7.3, 53 | 11, 53 |
+| held to 0.42 Gbit | 400Mbit | 0.35 | 1.2 | 3.8 | 6.6 | 7.3 |
+| held to 0.42 Gbit | 25Gbit | 0.40, 0.39 | 2.9, 2.2 | 2.4, 2.2 | 51, 52 | 136, 128 |
+
+## Tests that had been changed
+| change | as strict? | what was done |
+| --- | --- | --- |
+| Four of the five in [fault-tests.md](fault-tests.md) | yes | The stuck chunk's guest also went from two vCPUs to one, which is stricter: a second could hide that the first was stuck |
+| The intruder asks again (7848a5c) | nearly: it no longer wrote after it had been refused | It writes before and after |
+| Chaos waits for a VMM's exit (c76a7d2) | yes | |
+| Chaos expects `lost` after `abandon` (c2226d7) | no: it also excused a host that had seen the VM arrive | Only a source that never heard is excused, and a test shows it |
+| The relay tells a held-back ending as "paused" (6ad1348) | yes: no assertion changed, and it used to forge a handover | |
+| Lending's budget (9e5567c) | yes: the same count of loans, and still an equality | |
+| `seven_lanes` | yes, but no directed link fault met the default lanes | All of `test_links.py` runs on 8 and 6, but for one test that needs free urgent lanes. The hostile peer needs one too, and stays pinned |
+| Zero pages lost their readers (242a415) | no | They are back. 20 runs on a saturated machine sent 0.126 to 0.141 of the memory, where 0.25 is allowed |
+| A half-sent 1 GiB page may cost 1.2 times its size | looser than needed | 1.05. Five runs gave 1.002 to 1.007 |
+| Simulator: a frame with any requested block is urgent | no: bulk could hide behind one block | Only if all are requested |
+| Simulator: settling takes longer on slow links | no | 50 ms again |
+| Simulator: each socket holds a round trip | no: it enlarged them even at 25 Gbit, with many lanes | 4 MiB as in the agent, unless a channel's lanes together hold less than a round trip. The operator's part is now [documented](../docs/configuration.md) |
+| Simulator: framing, queued urgent data, a load that times out, a source left with nothing | yes: they allow only for what the link or the lost host takes | |
+| Simulator: once throttled, a link counts as slow for good | **no, and still not** | See below |
+| A planted bug of lending was dropped with the code that it changed (e305321) | no | It is planted anew, and caught |
+
+The system passed all that was made stricter, with one exception. Holding a recovered link to 85% of
+its full rate after 50 ms fails 3 of seeds 1 to 10,000. In seed 8092, a throttle of 9 ms left a quiet
+migration so slow that a fault took 29.6 ms where 7.99 would do, 380 ms later, and 20.8 ms after 530.
+The pacer speeds up only as it sends, and it holds back urgent frames too. That is the system's
+fault. It is not mended, the check stays lenient, and the promises list it as a limit.
+
+The planted bug `dead_agent_heard` had stopped being caught: chance hardly gives a dead agent's frame
+after its successor's. One seed in 50 now adds a VM with that aim, and seed 190 catches it.
+
+## The last runs
+All ran on a saturated machine. The core did not change between the two commits.
+
+| run | at d49dd51 | at 57737ad |
+| --- | --- | --- |
+| `./dev chaos`, with lending | 505 migrations from seed 15689055: no violation | 500 from seed 500353734: no violation |
+| `./dev chaos qemu`, same seeds | 20 moves, all 16,526 writes there | 20 moves, all 17,326 writes there |
+| `./dev sim --seeds 100000` | from 4124267501: all pass | from 1: **seed 95426 fails** |
+| planted bugs | | all 23 caught |
+| `./dev fuzz`, 10 minutes each | no finding in 0.4 to 14 million inputs, nor in an earlier run | |
+
+Of the 1,005 migrations, 739 completed, 96 were cancelled, 136 failed for a reason that the checker
+accepts, and 34 were lost with a destroyed host. Every test that the promises name exists.
+
+**Seed 95426** has 590 KiB of bulk ahead at 1 Gbit, 360 ms after a throttle ended. Both agents had
+restarted during the throttle. One migration's Hello then waited 30 ms behind the other's frames, so its
+`PathClock` never saw the bare path. Its frames looked punctual, the pacer believes the most punctual
+report, and so a queue of about 4 ms stood, drained only by the headroom of 0.2%. The longer settling
+time would have hidden this. It is a fault of the system, it is not mended, and the check stays. One
+cure may be to ease off for as long as a clock's least delay keeps falling.
+
 ## Open
-- **Nothing has run between separate machines**, nor has a host lost power.
-- **Promise 3 fails on a link far slower than `link.rate`.** 128 MiB of 4 KiB pages in pure postcopy,
-  over the emulator at 0.4 Gbit and a round trip of 1.5 ms, on a heavily loaded machine, twice:
-
-  | `link.rate` | seconds | sent | most bulk ahead | fault p99 | reconnects |
-  | --- | --- | --- | --- | --- | --- |
-  | 400Mbit | 2.9, 4.3 | 128 MiB | 416, 401 KiB | 13, 29 ms | 0 |
-  | 25Gbit | 2.9, 3.3 | 157, 186 MiB | 16 MiB | 1,137, 880 ms | 10, 11 |
-
+- Seed 95426, the slow recovery above, and a p99 of 52 ms when `link.rate` is 60 times too high.
+- A destination that lost power before the handover keeps the migration until it is abandoned, and
+  then says `lost` of a VM that runs at the source. It could have asked the source.
+- Status still gives a pace and a time left while it waits for a destroyed host.
 - A source that has handed over cannot be told to take the VM back, even by an operator who knows that
   the destination is destroyed and never ran it. This and the smaller gaps are under "Limits" in the
   promises.
+- Lending, QEMU and the fleet have not run between separate machines.
 - Chaos does not assert on speed or try hostile input, and it moves VMs in opposite directions at once
   only when an earlier round has parted them.
