@@ -40,10 +40,13 @@ Pacer::Pacer(Rate nominal, uint64_t tolerance_bytes)
 
 Instant Pacer::idle_at() const {
   if (report_count_ < kWitnesses) return counted_idle_at_;
-  Instant reported = kNever;
+  auto foretold_by = [&](const Report& witness) {
+    return witness.started + rate_.time_for(position_ - witness.position);
+  };
+  // Frames that were held up on one channel say nothing of what has long overtaken them.
+  Instant reported = foretold_by(furthest_);
   for (size_t age = 0; age < kWitnesses; ++age) {
-    const Report& witness = report(age);
-    reported = std::min(reported, witness.started + rate_.time_for(position_ - witness.position));
+    reported = std::min(reported, foretold_by(report(age)));
   }
   return std::max(counted_idle_at_, reported - kIgnoredQueue);
 }
@@ -59,6 +62,7 @@ Slot Pacer::send(uint64_t bytes, Instant now) {
 void Pacer::handle_report(const Slot& slot, Instant started) {
   reports_[report_count_++ % reports_.size()] = {slot.position, slot.bytes, started,
                                                  started - slot.starts};
+  if (slot.position >= furthest_.position) furthest_ = report(0);
   Duration lateness = Duration::max();
   for (size_t age = 0; age < kWitnesses; ++age) lateness = std::min(lateness, report(age).lateness);
 
@@ -76,6 +80,7 @@ void Pacer::reset() {
   rate_ = nominal_;
   counted_idle_at_ = {};
   reports_ = {};
+  furthest_ = {};
   report_count_ = 0;
   late_streak_ = 0;
 }

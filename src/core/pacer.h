@@ -60,6 +60,7 @@ class Pacer {
   uint64_t position_ = 0;
   Instant counted_idle_at_;
   std::array<Report, 3 * kWitnesses + 1> reports_;
+  Report furthest_{};  // Of the frame that was sent last, among those reported.
   size_t report_count_ = 0;
   size_t late_streak_ = 0;
   double punctual_chunks_ = 0;  // Since the last sign of a queue.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 
 #include "base/limits.h"
@@ -35,6 +36,14 @@ class PacerTest : public testing::Test {
   Duration longest_wait_{};
   std::deque<std::pair<Slot, Instant>> flights_;
 };
+
+TEST_F(PacerTest, FramesThatWereLongOvertakenHoldNothingBack) {
+  std::array<Slot, 8> stalled;
+  for (Slot& slot : stalled) slot = pacer_.send(kChunkBytes, now_);
+  run(100ms, kNominal);
+  for (const Slot& slot : stalled) pacer_.handle_report(slot, now_);
+  EXPECT_LT(pacer_.idle_at(), now_ + 1ms);
+}
 
 TEST_F(PacerTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
   run(50ms, Rate::gbit(9));
