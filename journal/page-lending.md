@@ -39,7 +39,7 @@ runs to move. So four threads now share the work, a loan is of two blocks, and a
 budget spent takes the first room that comes free.
 
 ## Against whole pages
-These were taken at a load of 90 to 160 on 32 cores, so the tails are upper bounds.
+These were taken at a load of 90 to 160 on 32 cores, but their tails are no upper bounds: see the next section.
 
 | | storm-2m | lent | 1 GiB storm, lent | database-2m | lent |
 | --- | --- | --- | --- | --- | --- |
@@ -52,10 +52,26 @@ These were taken at a load of 90 to 160 on 32 cores, so the tails are upper boun
 | cores of the two agents | 2.2, 1.7 | 2.1, 1.7 | 2.1, 1.5 | 3.3, 2.3 | 2.8, 2.0 |
 | extra memory | 34 MiB | 36 MiB | 38 MiB | 100 MiB | 99 MiB |
 
-Lending wins a storm by a factor of 35. **On the database it loses**, and misses that scenario's limits.
+Here lending wins a storm by a factor of 35. **On the database it loses**, and misses that scenario's limits.
 There, patching brings whole pages in under a second, and the VMM cannot map 8,192 of them as fast: each
 takes an `mmap()` under the process's lock, and only 8 MiB had been lent. Why that was so slow was not
 traced; the likely cause is that the lock waits for vCPUs that have lost their core.
+
+## On a quiet machine
+Commit 883b0cb, on the machine of [docs/performance.md](../docs/performance.md): medians of five runs
+with whole pages, and both of two runs with lending.
+
+| | storm-2m | lent | 1 GiB storm, lent | database-2m | lent |
+| --- | --- | --- | --- | --- | --- |
+| `faults`, p50 | 73.7 ms | 2.28, 2.85 ms | 2.96, 2.19 ms | 10.3 ms | 1.09, 1.13 ms |
+| `faults`, p99 | 194.5 ms | 9.25, 9.12 ms | 11.2, 9.23 ms | 17.0 ms | 3.22, 3.24 ms |
+| `local_faults`, p99 | | | | | 21.8, 22.8 ms |
+| stall | 91.6 s | 3.29, 3.47 s | 5.31, 3.14 s | 55.6 s | 124, 131 s (108, 113 in taking back) |
+| postcopy | 2.84 s | 2.88, 2.85 s | 2.98, 2.82 s | 1.10 s | 1.98, 2.10 s |
+
+We had expected quiet to shorten the storms' tails, but they are longer, and we do not know why. Lending
+wins the storm's p99 by a factor of 21, not 35. lend-storm-2m missed its 5 ms in both runs, and
+lend-storm-1g its 10 ms in one. The database loses here too, so crowded cores are not the whole cause.
 
 ## What went wrong
 - To spare vCPUs the queue for taking back, a sealed page went on lending until it was one of six that
