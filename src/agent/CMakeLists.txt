@@ -14,6 +14,7 @@ pageferry_library(agent
     config_reader.cc
     connection.cc
     examiner.cc
+    fingerprinter.cc
     fleet_member.cc
     fleet_tls.cc
     history.cc
@@ -47,6 +48,7 @@ pageferry_test(agent
     api_server_test.cc
     config_test.cc
     examiner_test.cc
+    fingerprinter_test.cc
     history_test.cc
     launcher_test.cc
     log_test.cc

@@ -3,18 +3,15 @@
 #include <memory>
 #include <span>
 
+#include "agent/fingerprinter.h"
 #include "core/sender.h"
 
 namespace pageferry {
 
 // Finds out which blocks of a piece have to travel. Each lane has its own.
-//
-// Fingerprints are GHASH under the migration's secret key. Neither they nor the key leave the host,
-// so a guest that tries to make two blocks collide succeeds once in 2^120 times.
 class Examiner {
  public:
-  explicit Examiner(const FingerprintKey& key);
-  ~Examiner();
+  explicit Examiner(const FingerprintKey& key) : hash_(key) {}
 
   // `chunk` is the guest's memory. In precopy, this brings `fingerprints` up to date.
   Changes examine(const Piece& piece, const std::byte* chunk,
@@ -25,11 +22,10 @@ class Examiner {
   const std::byte* examined() const { return examined_; }
 
  private:
-  struct Workspace;
+  struct alignas(kBlockBytes) Copy : std::array<std::byte, kChunkBytes> {};
 
-  Fingerprint hash(const std::byte* block) const;
-
-  std::unique_ptr<Workspace> workspace_;
+  const Fingerprinter hash_;
+  const std::unique_ptr<Copy> copy_ = std::make_unique_for_overwrite<Copy>();
   const std::byte* examined_ = nullptr;
 };
 

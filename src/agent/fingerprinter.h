@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "core/ledger.h"
+
+namespace pageferry {
+
+// A keyed universal hash of one block. Neither fingerprints nor their key leave the host, so a
+// guest that tries to make two blocks collide succeeds less than once in 2^125 times.
+//
+// It is built like the hashes of UMAC and Adiantum: four passes of NH shrink the block to 32 bytes
+// as fast as memory can be read, and GHASH makes 16 of those.
+class Fingerprinter {
+ public:
+  // Both give the same fingerprints. The fastest code that this processor can run is the default.
+  enum class Code { kFastest, kPortable };
+
+  explicit Fingerprinter(const FingerprintKey& key, Code code = Code::kFastest);
+  ~Fingerprinter();
+
+  Fingerprint operator()(const std::byte* block) const;
+
+ private:
+  struct Keys;
+
+  std::unique_ptr<Keys> keys_;
+  const bool use_avx2_;
+};
+
+}  // namespace pageferry
