@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
+pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
 find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 
 pageferry_library(agent
@@ -13,6 +14,7 @@ pageferry_library(agent
     config.cc
     config_reader.cc
     connection.cc
+    daemon.cc
     examiner.cc
     fingerprinter.cc
     fleet_member.cc
@@ -37,7 +39,7 @@ pageferry_library(agent
   LINKS
     pf_core pf_memory pf_net pf_os pf_proto pf_vmm
     nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH
-    ${GRPC_REFLECTION} ${IPSEC_MB})
+    PkgConfig::SYSTEMD ${GRPC_REFLECTION} ${IPSEC_MB})
 
 add_executable(pageferry-agent main.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")

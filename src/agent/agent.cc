@@ -163,6 +163,13 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   return known;
 }
 
+// Threads that wait for the disk are left out. A restart would not help them, and cannot end them.
+Result<> Agent::check_pulse() {
+  for (const auto& migration : under_way()) std::ignore = migration->record();
+  std::ignore = host_.vms.list();
+  return host_.roll_call.call();
+}
+
 void Agent::run(std::shared_ptr<Migration> migration) {
   std::scoped_lock lock(mutex_);
   if (stopping_) return;

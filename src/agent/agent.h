@@ -30,6 +30,13 @@ class Agent : public Control {
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
   void set_closed(bool closed) override { closed_ = closed; }
 
+  // Lanes that are up stay up. It needs TLS to be on.
+  Result<> replace_certificates(const TlsContext& fresh) const {
+    return host_.tls->replace_with(fresh);
+  }
+  // Fails if a thread has not woken since the last check, and hangs if a lock is stuck.
+  Result<> check_pulse();
+
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Command { kCancel, kSwitchOver, kAbandon };

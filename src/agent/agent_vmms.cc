@@ -12,10 +12,12 @@ constexpr Duration kAttachTime = 2s;
 }  // namespace
 
 void Agent::accept_vmms() {
+  RollCall::Member member(host_.roll_call, "the thread that accepts VMMs");
   for (;;) {
-    pollfd events[] = {{stop_.fd(), POLLIN}, {vmm_listener_.fd(), POLLIN}};
+    pollfd events[] = {{stop_.fd(), POLLIN}, {vmm_listener_.fd(), POLLIN}, member.poll_request()};
     wait_for(events);
     if (events[0].revents != 0) return;
+    member.answer(events[2]);
 
     Result<Fd> socket = vmm_listener_.accept();
     if (!socket) {

@@ -2,7 +2,6 @@
 
 #include <fstream>
 
-#include "agent/fleet_tls.h"
 #include "agent/host_facts.h"
 #include "agent/log.h"
 #include "agent/uplink.h"
@@ -38,6 +37,15 @@ v1::HostFacts with_pools(v1::HostFacts facts, std::span<const RegionShape> pools
   return facts;
 }
 
+Result<std::vector<std::shared_ptr<grpc::Channel>>> dial_planners(const Config::Fleet& fleet,
+                                                                  const Credentials& credentials) {
+  std::vector<std::shared_ptr<grpc::Channel>> planners;
+  for (const std::string& address : fleet.planners) {
+    planners.push_back(PF_TRY(dial(credentials, address, kPlannerPort, planner_name(fleet.cell))));
+  }
+  return planners;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control) {
@@ -46,11 +54,7 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
     return fail(Error::Kind::kInvalid, "a fleet needs TLS: drop --insecure-no-tls or [fleet]");
   }
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
-  std::vector<std::shared_ptr<grpc::Channel>> planners;
-  for (const std::string& address : config.fleet.planners) {
-    planners.push_back(
-        PF_TRY(dial(credentials, address, kPlannerPort, planner_name(config.fleet.cell))));
-  }
+  Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
   auto facts = [fixed, memory = config.fleet.memory](std::span<const v1::Vm> vms) {
     return with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
@@ -64,11 +68,16 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
 }
 
 FleetMember::FleetMember(const Config& config, Control& control)
-    : control_(control), roster_(config.state_dir / "vmms") {}
+    : config_(config.fleet), control_(control), roster_(config.state_dir / "vmms") {}
 
 FleetMember::~FleetMember() {
   thread_.request_stop();
   bell_.ring();
+}
+
+Result<> FleetMember::replace_certificates(const Credentials& credentials) {
+  fresh_channels_.store(PF_TRY(dial_planners(config_, credentials)));
+  return {};
 }
 
 void FleetMember::run(std::stop_token stop) {
@@ -80,6 +89,8 @@ void FleetMember::run(std::stop_token stop) {
     log::warn("not reporting to the planner until a VMM attaches again or exits", {{"pid", pid}});
   }
   while (!stop.stop_requested()) {
+    Channels fresh = fresh_channels_.with([](Channels& slot) { return std::exchange(slot, {}); });
+    if (!fresh.empty()) uplink_->replace_channels(std::move(fresh));
     roster_.note(control_.vms());
     bell_.wait(uplink_->step());
   }

@@ -5,7 +5,9 @@
 
 #include "agent/config.h"
 #include "agent/control.h"
+#include "agent/fleet_tls.h"
 #include "agent/vmm_roster.h"
+#include "os/thread.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -19,12 +21,19 @@ class FleetMember {
   static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control);
   ~FleetMember();
 
+  // They are used from the next call to a planner.
+  Result<> replace_certificates(const Credentials& credentials);
+
  private:
+  using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
+
   FleetMember(const Config& config, Control& control);
 
   void run(std::stop_token stop);
 
+  const Config::Fleet config_;
   Control& control_;
+  Synchronized<Channels> fresh_channels_;
   VmmRoster roster_;
   Doorbell bell_;
   std::unique_ptr<Uplink> uplink_;

@@ -3,10 +3,10 @@
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/grpcpp.h>
 
+#include <array>
 #include <fstream>
 
 #include "net/endpoint.h"
-#include "net/tls_context.h"
 
 namespace pageferry {
 namespace {
@@ -19,9 +19,13 @@ std::string read_all(const std::filesystem::path& file) {
 }  // namespace
 
 Result<Credentials> Credentials::load(const Config::Tls& files) {
+  auto read = [&] {
+    return std::array{read_all(files.ca), read_all(files.certificate), read_all(files.key)};
+  };
+  auto pems = read();
   TlsContext checked = PF_TRY(TlsContext::load(files.ca, files.certificate, files.key));
-  return Credentials{checked.name(), read_all(files.ca), read_all(files.certificate),
-                     read_all(files.key)};
+  if (pems != read()) return fail("the certificates changed while they were read; try again");
+  return Credentials{checked.name(), pems[0], pems[1], pems[2], checked};
 }
 
 Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,

@@ -5,6 +5,7 @@
 
 #include "agent/config.h"
 #include "base/result.h"
+#include "net/tls_context.h"
 
 namespace grpc {
 class Channel;
@@ -24,6 +25,7 @@ struct Credentials {
   std::string ca;
   std::string certificate;
   std::string key;
+  TlsContext context;  // The same, for OpenSSL.
 };
 
 // Returns a channel with a connection of its own, which is made when it is first used. `address` is

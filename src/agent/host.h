@@ -11,6 +11,7 @@
 #include "core/link_scheduler.h"
 #include "core/settings.h"
 #include "net/tls_context.h"
+#include "os/roll_call.h"
 #include "os/thread.h"
 
 namespace pageferry {
@@ -38,6 +39,7 @@ struct Host {
   const Instant reattached_by = now() + 1s;
   const std::unique_ptr<History> history;
   VmRegistry vms;
+  mutable RollCall roll_call;
 
   std::mutex link_mutex;  // Covers the link and every Source.
   LinkScheduler link;

@@ -201,12 +201,16 @@ void Incoming::serve_faults() {
   make_punctual("faults", host_.realtime());
   const FaultQueue& queue = vm_->faults();
   queue.wake_all();
+  RollCall::Member member(host_.roll_call, "the thread for the faults of " + vm_name_);
   std::array<Fault, 64> faults;
   for (;;) {
     pollfd events[] = {{.fd = fault_bell_.fd(), .events = POLLIN},
-                       {.fd = queue.fd(), .events = POLLIN}};
+                       {.fd = queue.fd(), .events = POLLIN},
+                       member.poll_request()};
     wait_for(events);
     if (events[0].revents != 0) return;
+    member.answer(events[2]);
+    if (events[1].revents == 0) continue;
 
     Result<size_t> count = queue.read(faults);
     // Only a VMM that tampers with its userfaultfd gets here. Bulk still brings every page.

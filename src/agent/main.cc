@@ -1,12 +1,11 @@
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 
 #include "agent/agent.h"
 #include "agent/api_server.h"
+#include "agent/daemon.h"
 #include "agent/fleet_member.h"
 #include "agent/log.h"
 #include "memory/probe.h"
@@ -46,31 +45,19 @@ Result<> keep_to(const std::vector<unsigned>& cpus) {
               "threads.cpus names no core that this process may use: compare it with `lscpu`");
 }
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-sigset_t hold_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
+Result<> reload(const Config& config, Agent& agent, FleetMember* member) {
+  if (!config.tls) return fail("TLS is off");
+  Credentials credentials = PF_TRY(Credentials::load(*config.tls));
+  PF_TRY(agent.replace_certificates(credentials.context));
+  return member != nullptr ? member->replace_certificates(credentials) : Result<>();
 }
 
 Result<> serve(const Options& options) {
   // Threads inherit the signal mask and the cores, so both come before the first log line.
-  sigset_t stop_signals = hold_stop_signals();
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGCHLD, SIG_DFL);  // Left ignored by our parent, it would hide how launchers end.
+  become_daemon();
   Config config = PF_TRY(configure(options));
   PF_TRY(keep_to(config.threads.cpus));
   log::set_level(config.log_level);
-  raise_descriptor_limit();
 
   // Guest memory passes through our buffers, so there must be no core dump. The probe goes first,
   // because this also closes /proc/self/pagemap to all but root.
@@ -89,9 +76,8 @@ Result<> serve(const Options& options) {
                       {"bulk_port", config.link.bulk_port},
                       {"tls", config.tls.has_value()}});
 
-  int signal = 0;
-  ::sigwait(&stop_signals, &signal);
-  log::info("stopping", {{"signal", signal}});
+  serve_until_stopped({.reload = [&] { return reload(config, *agent, member.get()); },
+                       .check_pulse = [&] { return agent->check_pulse(); }});
   return {};
 }
 

@@ -29,9 +29,11 @@ Reception::~Reception() { stop_.ring(); }
 
 void Reception::run() {
   make_punctual("reception", false);
+  RollCall::Member member(host_.roll_call, "the thread that accepts peers");
   for (std::vector<pollfd> events;; events.clear()) {
     for (Caller& caller : callers_) events.push_back(caller.connection->stream().poll_request());
     for (const Listener& listener : listeners_) events.push_back({listener.fd(), POLLIN});
+    events.push_back(member.poll_request());
     events.push_back({stop_.fd(), POLLIN});
     wait_for(events, callers_.empty() ? kNever : callers_.front().deadline);
     if (events.back().revents != 0) return;
@@ -51,6 +53,7 @@ void Reception::run() {
     for (const Listener& listener : listeners_) {
       if ((event++)->revents != 0) accept(listener);
     }
+    member.answer(*event);
   }
 }
 

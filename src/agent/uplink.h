@@ -30,6 +30,10 @@ class Uplink {
 
   // Does what is due without waiting, and returns when it wants to be called again.
   Instant step();
+  // Later calls go over these channels, to the same planners. One that is under way goes on.
+  void replace_channels(std::vector<std::shared_ptr<grpc::Channel>> planners) {
+    planners_ = std::move(planners);
+  }
 
  private:
   // What lasts for one call.
@@ -50,7 +54,7 @@ class Uplink {
   void hang_up(std::string_view why);
 
   Control& control_;
-  const std::vector<std::shared_ptr<grpc::Channel>> planners_;
+  std::vector<std::shared_ptr<grpc::Channel>> planners_;
   const Facts facts_;
   const std::function<void()> wake_;
 

@@ -85,7 +85,7 @@ Finding check_certificates(const Config::Tls& tls) {
   std::string detail = fmt::format("this host is \"{}\" for {} more days, and its CA lasts for {}",
                                    context->name(), host_days, ca_days);
   if (std::min(host_days, ca_days) < kRenewalDays) {
-    return {kWarning, detail, "make new ones with `pageferry certs`, and restart the agent"};
+    return {kWarning, detail, "make new ones with `pageferry certs`, and reload the agent"};
   }
   using enum std::filesystem::perms;
   std::error_code ignored;

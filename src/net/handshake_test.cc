@@ -30,9 +30,10 @@ class Handshake : public testing::Test {
 
   // Gives a context a certificate that TlsContext::load() would have refused.
   static void present(const TlsContext& tls, const Authority& ca, const std::string& name) {
-    SSL_CTX_use_certificate(tls.get(),
+    SSL_CTX_use_certificate(tls.current().get(),
                             must(openssl::read_certificate(ca.dir / (name + ".crt"))).get());
-    SSL_CTX_use_PrivateKey(tls.get(), must(openssl::read_key(ca.dir / (name + ".key"))).get());
+    SSL_CTX_use_PrivateKey(tls.current().get(),
+                           must(openssl::read_key(ca.dir / (name + ".key"))).get());
   }
 
   Authority ca_;
@@ -117,15 +118,15 @@ TEST_F(Handshake, ARefusedClientIsNotResetBeforeItHasReadWhy) {
 
 TEST_F(Handshake, ClientWithoutCertificate) {
   // With no way to sign by its P-256 key, it sends an empty list.
-  SSL_CTX_set1_client_sigalgs_list(client_tls_->get(), "ed25519");
+  SSL_CTX_set1_client_sigalgs_list(client_tls_->current().get(), "ed25519");
   run_to_failure();
   EXPECT_THAT(client_, FailsWith(kInvalid, "refused this host's certificate"));
   EXPECT_THAT(server_, FailsWith(kInvalid, "no certificate"));
 }
 
 TEST_F(Handshake, OlderTlsIsRefused) {
-  SSL_CTX_set_min_proto_version(client_tls_->get(), TLS1_2_VERSION);
-  SSL_CTX_set_max_proto_version(client_tls_->get(), TLS1_2_VERSION);
+  SSL_CTX_set_min_proto_version(client_tls_->current().get(), TLS1_2_VERSION);
+  SSL_CTX_set_max_proto_version(client_tls_->current().get(), TLS1_2_VERSION);
   run_to_failure();
   EXPECT_THAT(server_, FailsWith(kFailed, "unsupported protocol"));
 }

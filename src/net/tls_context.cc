@@ -65,8 +65,7 @@ int verify_own_certificate(SSL_CTX* context, int purpose) {
 }  // namespace
 
 Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key) {
-  TlsContext tls;
-  tls.context_ = PF_TRY(make_context());
+  std::shared_ptr<SSL_CTX> tls = PF_TRY(make_context());
   PF_TRY(load_certificates(tls.get(), ca, certificate));
   X509* own = SSL_CTX_get0_certificate(tls.get());
 
@@ -83,12 +82,21 @@ Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, con
                   ca.string(), X509_verify_cert_error_string(verdict), certificate_advice(verdict));
     }
   }
-  tls.name_ = openssl::first_name(own);
-  if (tls.name_.empty()) {
+  std::string name = openssl::first_name(own);
+  if (name.empty()) {
     return fail(kInvalid, "{} names no host in its subjectAltName; make one with `pageferry certs`",
                 certificate.string());
   }
-  return tls;
+  return TlsContext(std::move(tls), std::move(name));
+}
+
+Result<> TlsContext::replace_with(const TlsContext& fresh) const {
+  if (fresh.name_ != name_) {
+    return fail(kInvalid, "the new certificate is for {}, not {}; a new name needs a restart",
+                fresh.name_, name_);
+  }
+  context_->store(fresh.current());
+  return {};
 }
 
 }  // namespace pageferry

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "os/thread.h"
 
 struct ssl_ctx_st;
 
@@ -22,12 +23,19 @@ class TlsContext {
   // What Stream::peer_name() says at the other end.
   const std::string& name() const { return name_; }
 
-  ssl_ctx_st* get() const { return context_.get(); }
+  // From now on this context and its copies make their streams as `fresh` would. Those that exist
+  // go on as they are. It is refused if the name differs, since peers know migrations by it.
+  Result<> replace_with(const TlsContext& fresh) const;
+
+  std::shared_ptr<ssl_ctx_st> current() const { return context_->load(); }
 
  private:
-  TlsContext() = default;
+  using Slot = Synchronized<std::shared_ptr<ssl_ctx_st>>;
 
-  std::shared_ptr<ssl_ctx_st> context_;
+  TlsContext(std::shared_ptr<ssl_ctx_st> context, std::string name)
+      : context_(std::make_shared<Slot>(std::move(context))), name_(std::move(name)) {}
+
+  std::shared_ptr<Slot> context_;
   std::string name_;
 };
 

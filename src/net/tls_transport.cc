@@ -28,7 +28,7 @@ class TlsTransport final : public Transport {
   }
 
   Result<SSL*> start(const TlsContext& tls) {
-    session_.reset(SSL_new(tls.get()));
+    session_.reset(SSL_new(tls.current().get()));
     BIO* bio = session_ ? BIO_new(bio_method()) : nullptr;
     if (!bio) return fail("starting TLS: {}", openssl::take_error());
     BIO_set_data(bio, this);

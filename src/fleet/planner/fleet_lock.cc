@@ -40,21 +40,27 @@ void serve(const Request& request, Response& response, auto action) {
   response.status = 200;
 }
 
-bool require_certificates(SSL_CTX& context, const Config::Tls& files) {
+// The files may have changed since they were checked, so it all comes from `checked`.
+bool require_certificates(SSL_CTX& context, SSL_CTX* checked) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(checked, &chain);
+  SSL_CTX_set1_cert_store(&context, SSL_CTX_get_cert_store(checked));
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
   return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
          SSL_CTX_set_num_tickets(&context, 0) == 1 &&
-         SSL_CTX_load_verify_file(&context, files.ca.c_str()) == 1 &&
-         SSL_CTX_use_certificate_chain_file(&context, files.certificate.c_str()) == 1 &&
-         SSL_CTX_use_PrivateKey_file(&context, files.key.c_str(), SSL_FILETYPE_PEM) == 1;
+         SSL_CTX_use_cert_and_key(&context, SSL_CTX_get0_certificate(checked),
+                                  SSL_CTX_get0_privatekey(checked), chain, 1) == 1;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config, Office& office) {
-  auto server = std::make_unique<httplib::SSLServer>(
-      [&](SSL_CTX& context) { return require_certificates(context, config.tls); });
+Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
+                                                    const Credentials& credentials,
+                                                    Office& office) {
+  auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+    return require_certificates(context, credentials.context.current().get());
+  });
   if (!server->is_valid()) return fail("setting up TLS for FleetLock: {}", openssl::take_error());
   server->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   server->set_payload_max_length(4 * kKiB);

@@ -16,7 +16,8 @@ namespace pageferry::fleet {
 class FleetLock {
  public:
   // `office` must outlive the server.
-  static Result<std::unique_ptr<FleetLock>> start(const PlannerConfig& config, Office& office);
+  static Result<std::unique_ptr<FleetLock>> start(const PlannerConfig& config,
+                                                  const Credentials& credentials, Office& office);
   ~FleetLock();
 
  private:

@@ -1,8 +1,7 @@
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "agent/daemon.h"
 #include "agent/log.h"
 #include "fleet/planner/fleet_lock.h"
 #include "fleet/planner/server.h"
@@ -15,7 +14,14 @@ namespace {
 constexpr int kExitFailed = 1;
 constexpr int kExitInvalid = 2;
 
-Result<> check_identities(const PlannerConfig& config, const Credentials& own) {
+struct Keys {
+  Credentials own;
+  Etcd store;
+};
+
+Result<Keys> load_keys(const PlannerConfig& config) {
+  Credentials own = PF_TRY(Credentials::load(config.tls));
+  Credentials for_etcd = PF_TRY(Credentials::load(config.etcd));
   if (own.name != planner_name(config.cell)) {
     return fail(Error::Kind::kInvalid,
                 "{} is not for this cell's planners; make one with `pageferry certs planner {}`",
@@ -25,39 +31,56 @@ Result<> check_identities(const PlannerConfig& config, const Credentials& own) {
     return fail(Error::Kind::kInvalid,
                 "etcd needs a CA of its own: with the fleet's, any host could write to it");
   }
-  return {};
+  return Keys{own, PF_TRY(Etcd::connect(for_etcd, config.etcd.members))};
 }
 
-Result<> serve(const std::filesystem::path& file) {
-  // Threads inherit the signal mask, so this comes before the first log line.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGTERM);
-  sigaddset(&stop_signals, SIGINT);
-  ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-  rlimit descriptors{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+class Planner {
+ public:
+  Planner(const PlannerConfig& config, Keys keys)
+      : config_(config), own_(keys.own), office_(config, std::move(keys.store), own_.key) {}
 
+  Result<> serve() {
+    PF_TRY(listen());
+    log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config_.cell}});
+    serve_until_stopped(
+        {.reload = [&] { return reload(); }, .check_pulse = [&] { return office_.check_pulse(); }});
+    office_.resign();
+    return listening_;
+  }
+
+ private:
+  Result<> listen() {
+    server_ = PF_TRY(Server::start(config_, own_, office_));
+    fleet_lock_ = PF_TRY(FleetLock::start(config_, own_, office_));
+    return {};
+  }
+
+  // The term goes on. Hosts are hung up on, so that they call again and get newly sealed copies.
+  Result<> reload() {
+    Keys keys = PF_TRY(load_keys(config_));
+    fleet_lock_.reset();
+    server_.reset();
+    own_ = keys.own;
+    office_.replace_keys(std::move(keys.store), own_.key);
+    listening_ = listen();
+    if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the seat to another.
+    return listening_;
+  }
+
+  const PlannerConfig& config_;
+  Credentials own_;
+  Office office_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<FleetLock> fleet_lock_;
+  Result<> listening_;
+};
+
+Result<> run(const std::filesystem::path& file, bool only_check) {
+  become_daemon();
   PlannerConfig config = PF_TRY(load_planner_config(file));
   log::set_level(config.log_level);
-  Credentials own = PF_TRY(Credentials::load(config.tls));
-  Credentials for_etcd = PF_TRY(Credentials::load(config.etcd));
-  PF_TRY(check_identities(config, own));
-
-  Etcd store = PF_TRY(Etcd::connect(for_etcd, config.etcd.members));
-  Office office(config, std::move(store), own.key);
-  std::unique_ptr<Server> server = PF_TRY(Server::start(config, own, office));
-  std::unique_ptr<FleetLock> fleet_lock = PF_TRY(FleetLock::start(config, office));
-  log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config.cell}});
-
-  int signal = 0;
-  ::sigwait(&stop_signals, &signal);
-  log::info("stopping", {{"signal", signal}});
-  office.resign();
-  return {};
+  Keys keys = PF_TRY(load_keys(config));
+  return only_check ? Result<>() : Planner(config, std::move(keys)).serve();
 }
 
 }  // namespace
@@ -66,17 +89,21 @@ Result<> serve(const std::filesystem::path& file) {
 int main(int argc, char** argv) {
   using namespace pageferry;
   std::filesystem::path config;
+  bool check_config = false;
   CLI::App app("Drains the hosts of one cell, and gives them turns to reboot.",
                "pageferry-planner");
   app.set_version_flag("--version", "pageferry-planner " PAGEFERRY_VERSION);
   app.add_option("--config", config, "The TOML configuration")->required()->type_name("FILE");
+  app.add_flag("--check-config", check_config,
+               "Check the configuration and the certificates, and exit");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : fleet::kExitInvalid;
   }
-  Result<> result = fleet::serve(config);
-  if (!result) log::error("cannot start", {{"error", result.error().message}});
+  Result<> result = fleet::run(config, check_config);
+  if (!result)
+    log::error(check_config ? "invalid" : "cannot start", {{"error", result.error().message}});
   log::flush();
   if (result) return 0;
   return result.error().kind == Error::Kind::kInvalid ? fleet::kExitInvalid : fleet::kExitFailed;

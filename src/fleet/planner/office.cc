@@ -35,8 +35,32 @@ Office::Office(PlannerConfig config, Etcd store, std::string secret)
 
 void Office::resign() { keeper_ = {}; }
 
+void Office::replace_keys(Etcd store, std::string secret) {
+  Lock lock(mutex_);
+  if (std::optional<v1::Intent> intent = unseal(stored_, secret_.load())) {
+    stored_ = seal(*intent, secret);
+  }
+  secret_.store(std::move(secret));
+  fresh_store_ = std::move(store);
+}
+
+Result<> Office::check_pulse() {
+  Lock lock(mutex_);
+  if (!std::exchange(keeper_has_run_, false)) return fail("the thread for etcd is stuck");
+  if (!std::exchange(dispatcher_has_run_, false)) return fail("the thread for orders is stuck");
+  return {};
+}
+
+// Only the keeper uses the store, so it is the one to change it.
+void Office::begin_round() {
+  Lock lock(mutex_);
+  keeper_has_run_ = true;
+  if (fresh_store_) store_ = *std::exchange(fresh_store_, std::nullopt);
+}
+
 void Office::stand_for_election(std::stop_token stop) {
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kElectionInterval)) {
+    begin_round();
     Result<std::optional<Seat>> seat = Seat::try_take(store_, config_.cell, this_process());
     if (!seat) complain(seat.error());
     if (!seat || !*seat) continue;
@@ -60,12 +84,13 @@ void Office::serve_term(Seat& seat, std::stop_token stop) {
     lease_expiry_ = seat.expiry();
     if (cell_->intent().version() != intent.version()) intent = cell_->intent();
     lock.unlock();
+    begin_round();
     Result<> kept = seat.keep(intent);
     if (!kept) complain(kept.error());
     if (!kept) std::this_thread::sleep_for(kPollInterval);
     lock.lock();
     if (kept && stored_.version() != intent.version()) {
-      stored_ = seal(intent, secret_);
+      stored_ = seal(intent, secret_.load());
       cell_->handle_stored(intent.version());
     }
     polled_.wait_for(lock, kPollInterval,
@@ -92,6 +117,7 @@ bool Office::holds_lease() const { return cell_ && now() + kOrderLife <= lease_e
 void Office::give_orders(std::stop_token stop) {
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
     Lock lock(mutex_);
+    dispatcher_has_run_ = true;
     if (!holds_lease()) continue;
     bool was_in_roll_call = cell_->in_roll_call();
     for (auto& [host, orders] : cell_->poll(now())) {
@@ -107,7 +133,7 @@ void Office::give_orders(std::stop_token stop) {
 void Office::hear(const std::string& host, Line& line, v1::Report& report) {
   std::optional<v1::Intent> copy;
   if (report.number() == 1) {
-    copy = unseal(report.copy(), secret_);
+    copy = unseal(report.copy(), secret_.load());
     if (!copy) report.clear_copy();
   }
   Lock lock(mutex_);

@@ -10,6 +10,7 @@
 #include "fleet/cell.h"
 #include "fleet/planner/config.h"
 #include "fleet/planner/seat.h"
+#include "os/thread.h"
 
 namespace pageferry::fleet {
 
@@ -30,6 +31,10 @@ class Office {
 
   // Ends the term, if there is one, and stands no more.
   void resign();
+  // Goes on with these, in the same term. Hosts get copies with the new seal when they next call.
+  void replace_keys(Etcd store, std::string secret);
+  // Fails if a thread has made no round since the last check, and hangs if the lock is stuck.
+  Result<> check_pulse();
 
   // A line must be forgotten before it is destroyed.
   void hear(const std::string& host, Line& line, v1::Report& report);
@@ -49,6 +54,7 @@ class Office {
   void stand_for_election(std::stop_token stop);
   void serve_term(Seat& seat, std::stop_token stop);
   void end_term();
+  void begin_round();
   void complain(const Error& error);
   void give_orders(std::stop_token stop);
   bool holds_lease() const;
@@ -57,13 +63,16 @@ class Office {
   Result<> await(Lock& lock, std::string_view what, const std::function<Result<bool>()>& settled);
 
   const PlannerConfig config_;
-  const std::string secret_;
+  Synchronized<std::string> secret_;
   Etcd store_;
   Instant next_complaint_;
 
   std::mutex mutex_;
   std::condition_variable_any polled_;
   uint64_t terms_ = 0;
+  std::optional<Etcd> fresh_store_;
+  bool keeper_has_run_ = true;
+  bool dispatcher_has_run_ = true;
   std::optional<Cell> cell_;
   Instant lease_expiry_;
   v1::SealedIntent stored_;

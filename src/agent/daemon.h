@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+
+// The main thread of the agent and of the planner. Under systemd it also speaks to that.
+namespace pageferry {
+
+// Threads inherit the signal mask, so call this before the first is started, as by a log line.
+void become_daemon();
+
+struct Duties {
+  // Takes up new certificates. After an error the old ones must still be in use.
+  std::function<Result<>()> reload;
+  // Fails, or never returns, if the daemon is stuck. It is called only for a watchdog.
+  std::function<Result<>()> check_pulse;
+};
+
+// Says that the daemon is ready, reloads on each SIGHUP, and returns on SIGTERM or SIGINT.
+void serve_until_stopped(const Duties& duties);
+
+}  // namespace pageferry
