@@ -23,10 +23,14 @@ class Monitor:
         self._receive()
         self.execute("qmp_capabilities")
 
-    def execute(self, command, arguments=None):
+    def send(self, command, arguments=None):
+        """Does not wait for the answer, so execute() must not follow."""
         self._socket.sendall(
             json.dumps({"execute": command, "arguments": arguments or {}}).encode()
         )
+
+    def execute(self, command, arguments=None):
+        self.send(command, arguments)
         while "event" in (message := self._receive()):
             pass
         if "error" in message:

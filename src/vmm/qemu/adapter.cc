@@ -1,5 +1,5 @@
 // libpageferry-qemu, which `pageferry run` preloads into QEMU. It joins libpageferry's callbacks to
-// QEMU's monitor, and replaces none of QEMU's functions.
+// QEMU's monitor, adds two hooks, and replaces none of QEMU's functions.
 
 #include <pthread.h>
 #include <unistd.h>
@@ -78,10 +78,10 @@ void ended(void* context, pageferry_ending ending) {
   if (ending == PAGEFERRY_MOVED) std::ignore = adapter.machine.quit();
 }
 
-Result<> attach(const Orders& orders) {
+Result<> attach(const Orders& orders, Gate& gate) {
   // Like the attachment, it lasts until QEMU exits.
-  auto* adapter =
-      new Adapter{PF_TRY(Machine::open(Fd(orders.monitor), orders.incoming)), orders.incoming};
+  auto* adapter = new Adapter{PF_TRY(Machine::open(Fd(orders.monitor), gate, orders.incoming)),
+                              orders.incoming};
   std::span regions = adapter->machine.ram().regions();
   pageferry_options options{
       .size = sizeof options,
@@ -100,12 +100,14 @@ Result<> attach(const Orders& orders) {
 [[gnu::constructor]] void start() {
   std::optional<Orders> orders = take_orders();
   if (!orders) return;
+  auto* gate = new Gate;  // QEMU may call it until the very end.
+  if (!attempt([&] { return gate->install(); })) ::_exit(kExitRefused);
   // QEMU reads its signals from a signalfd, which sees only those that no thread would take.
   sigset_t all, before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread([orders = *std::move(orders)] {
-    Result<> attached = attempt([&] { return attach(orders); });
+  std::thread([orders = *std::move(orders), gate] {
+    Result<> attached = attempt([&] { return attach(orders, *gate); });
     if (attached) return;
     ::_exit(attached.error().kind == Error::Kind::kRefused ? kExitRefused : kExitError);
   }).detach();

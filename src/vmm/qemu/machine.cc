@@ -26,11 +26,11 @@ struct Preamble {
 
 }  // namespace
 
-Result<Machine> Machine::open(Fd socket, bool incoming) {
+Result<Machine> Machine::open(Fd socket, Gate& gate, bool incoming) {
   Monitor monitor = PF_TRY(Monitor::open(std::move(socket)));
   std::vector<Backend> backends = PF_TRY(inspect(monitor));
   Ram ram = PF_TRY(Ram::find(monitor, backends));
-  Machine machine(std::move(monitor), std::move(backends), std::move(ram));
+  Machine machine(std::move(monitor), gate, std::move(backends), std::move(ram));
   if (incoming) PF_TRY(machine.prepare_stream());
   return machine;
 }
@@ -70,8 +70,10 @@ Result<> Machine::pause() {
   }
   hints_ = Hints::gather(monitor_, ram_);
   PF_TRY(prepare_stream());
+  gate_.expect_save();
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it.
-  return monitor_.migrate("migrate", kStreamUri);
+  PF_TRY(monitor_.migrate("migrate", kStreamUri));
+  return gate_.shut();
 }
 
 Result<> Machine::save(pageferry_state* state) {
@@ -106,10 +108,13 @@ Result<> Machine::load(std::span<const char> state) {
   }
   // QEMU remembers a `cont` that it got while it waited, and would run the VM before the handover.
   PF_TRY(monitor_.execute("stop"));
-  return monitor_.migrate("migrate-incoming", kStreamUri);
+  gate_.expect_load();
+  PF_TRY(monitor_.migrate("migrate-incoming", kStreamUri));
+  return gate_.shut();
 }
 
 Result<> Machine::resume() {
+  gate_.open();
   if (!ours_to_run_) return {};
   PF_TRY(run_state());
   PF_TRY(monitor_.execute("cont"));
@@ -117,6 +122,7 @@ Result<> Machine::resume() {
 }
 
 Result<> Machine::quit() {
+  gate_.close_for_good();
   PF_TRY(monitor_.execute("quit"));
   return {};
 }

@@ -3,16 +3,18 @@
 #include <span>
 #include <vector>
 
+#include "vmm/qemu/gate.h"
 #include "vmm/qemu/hints.h"
 
 namespace pageferry::qemu {
 
 // The steps of a move, as QEMU takes them. Device state is the stream of one of QEMU's own
-// migrations, to or from a memfd, that leaves out all shared RAM.
+// migrations, to or from a memfd, that leaves out all shared RAM. From pause() or load() until
+// resume(), the gate keeps the VM from running.
 class Machine {
  public:
   // Refuses a QEMU that cannot be moved safely. QEMU must not have run the guest yet.
-  static Result<Machine> open(Fd monitor, bool incoming);
+  static Result<Machine> open(Fd monitor, Gate& gate, bool incoming);
 
   const Ram& ram() const { return ram_; }
 
@@ -26,13 +28,17 @@ class Machine {
   Result<> quit();
 
  private:
-  Machine(Monitor monitor, std::vector<Backend> backends, Ram ram)
-      : monitor_(std::move(monitor)), backends_(std::move(backends)), ram_(std::move(ram)) {}
+  Machine(Monitor monitor, Gate& gate, std::vector<Backend> backends, Ram ram)
+      : monitor_(std::move(monitor)),
+        gate_(gate),
+        backends_(std::move(backends)),
+        ram_(std::move(ram)) {}
 
   Result<> prepare_stream();
   Result<std::string> run_state();
 
   Monitor monitor_;
+  Gate& gate_;
   std::vector<Backend> backends_;
   Ram ram_;
   Fd stream_;

@@ -1,0 +1,71 @@
+#include "vmm/qemu/gate.h"
+
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <climits>
+#include <cstdlib>
+
+namespace pageferry::qemu {
+namespace {
+
+// What QEMU exports for its modules.
+using AddRunStateHandler = void*(void (*)(void* context, bool running, int state), void* context,
+                                 int priority);
+using AddResetHandler = void(void (*)(void* context), void* context);
+
+template <typename Function>
+Function* exported(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_DEFAULT, name));
+}
+
+}  // namespace
+
+Result<> Gate::install() {
+  auto* on_run_state = exported<AddRunStateHandler>("qemu_add_vm_change_state_handler_prio");
+  auto* on_reset = exported<AddResetHandler>("qemu_register_reset");
+  if (on_run_state == nullptr || on_reset == nullptr) {
+    return fail(Error::Kind::kRefused,
+                "this program exports none of QEMU's hooks, so nothing could keep the VM from "
+                "running twice. Use a QEMU that was built with --enable-modules");
+  }
+  on_run_state(
+      [](void* gate, bool running, int) {
+        if (running) static_cast<Gate*>(gate)->pass("start");
+      },
+      this, INT_MIN);
+  // From QEMU 9 on, a reset handler is an object, and none can be made before main().
+  if (exported<void()>("qemu_register_resettable") == nullptr) {
+    on_reset([](void* gate) { static_cast<Gate*>(gate)->pass("reset"); }, this);
+  }
+  return {};
+}
+
+Result<> Gate::shut() {
+  std::scoped_lock lock(mutex_);
+  if (state_ == State::kSpoiled) return fail("the VM was started or reset while it was saved");
+  state_ = State::kShut;
+  return {};
+}
+
+void Gate::enter(State state) {
+  std::scoped_lock lock(mutex_);
+  state_ = state;
+  changed_.notify_all();
+}
+
+void Gate::pass(std::string_view what) {
+  std::unique_lock lock(mutex_);
+  if (state_ == State::kSaving) state_ = State::kSpoiled;
+  if (state_ == State::kLoading) {
+    fmt::print(stderr, "pageferry: QEMU was told to {} a VM that it was still loading\n", what);
+    ::_exit(EXIT_FAILURE);
+  }
+  if (state_ == State::kShut) {
+    fmt::print(stderr, "pageferry: the {} waits until this host owns the VM\n", what);
+  }
+  changed_.wait(lock, [&] { return state_ != State::kShut; });
+  if (state_ == State::kMoved) ::_exit(EXIT_SUCCESS);
+}
+
+}  // namespace pageferry::qemu

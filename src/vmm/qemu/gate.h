@@ -1,0 +1,41 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace pageferry::qemu {
+
+// Keeps QEMU from starting or resetting a VM that is not this host's, whoever tells it to.
+//
+// QEMU calls pass() before it does either, with its big lock held. While the gate is shut that call
+// waits, and so the command takes effect only if the VM becomes ours. Any thread may use it.
+class Gate {
+ public:
+  // Hooks into the QEMU that this process is. Call it before main(), to come before QEMU's devices.
+  Result<> install();
+
+  // QEMU is about to write or read the device state. It cannot finish that while pass() waits, so
+  // the gate is not shut yet. At the source, a start or reset spoils the state, and shut() fails.
+  // At the destination it ends the process, and the VM stays at the source.
+  void expect_save() { enter(State::kSaving); }
+  void expect_load() { enter(State::kLoading); }
+  Result<> shut();
+  void open() { enter(State::kOpen); }
+  // The VM has moved. Whoever waits or comes later ends the process.
+  void close_for_good() { enter(State::kMoved); }
+
+ private:
+  enum class State { kOpen, kSaving, kSpoiled, kLoading, kShut, kMoved };
+
+  void enter(State state);
+  void pass(std::string_view what);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  State state_ = State::kOpen;
+};
+
+}  // namespace pageferry::qemu
