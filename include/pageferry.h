@@ -66,9 +66,8 @@ enum {
   /* This VMM waits for a VM. Whatever its regions held is dropped, and nothing may touch them
    * before load. */
   PAGEFERRY_INCOMING = 1 << 0,
-  /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads, through
-   * a second mapping, or when a balloon punches holes. Every page is then compared after the pause,
-   * rather than trusted. */
+  /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or
+   * through a second mapping. Every page is then compared after the pause, rather than trusted. */
   PAGEFERRY_UNTRACKED_WRITES = 1 << 1,
   /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
    * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the

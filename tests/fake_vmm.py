@@ -46,14 +46,14 @@ def connect(host):
 
 
 class FakeVmm:
-    """It never touches its mapping, and says yes to each command until the one it `hangs_at`."""
+    """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one."""
 
     def __init__(self, content, name="fake", incoming=False, hangs_at=None, state=b"state"):
         self.name, self.incoming, self.size = name, incoming, len(content)
         self.memory, self.state, self.ledger = memfd(content), memfd(state, sealed=True), None
         self.commands, self.hangs_at = [], hangs_at
-        self._mapping = mmap.mmap(self.memory.fileno(), self.size)
-        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self._mapping))
+        self.mapping = mmap.mmap(self.memory.fileno(), self.size)
+        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
         # What attach() tells the agent.
         self.regions, self.files = [(self.address, self.size, 0)], [self.memory]
         self.userfaultfd, self.pagemap = userfaultfd(), open("/proc/self/pagemap", "rb")

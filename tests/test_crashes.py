@@ -216,7 +216,7 @@ def test_a_source_that_returns_without_the_vm_is_not_taken_for_its_memory(rig, a
         move.go_on()
         assert "VMM" in a.status(move.id).waiting_for
         a.abandon(move.id)
-        assert a.wait(move.id).outcome == "lost"
+        assert a.wait(move.id).outcome == "unknown"
         assert not b.status(move.id).outcome and move.arriving.report()["bad_reads"] == 0
 
 

@@ -155,6 +155,11 @@ def hosts_tell_the_truth(story):
         abandoned = any("reply" in call for call in story.calls("abandon", side))
         unaware = side == "source" and "moved" not in story.endings(side)
         expected = {"lost"} if abandoned and unaware and not story.keepers else allowed
+        # A host that was left with only its disk cannot know, and may claim nothing.
+        open_ended = [status for status in story.statuses(side) if not status["outcome"]]
+        had_only_disk = any("attach again" in status["waiting_for"] for status in open_ended[-1:])
+        if abandoned and had_only_disk and story.vmm_gone_ns(side) < math.inf:
+            expected = {"unknown"}
         if len(outcomes) > 1 or outcomes - expected:
             yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))

@@ -35,7 +35,7 @@ bool has_ended(const v1::Migration& migration) { return migration.phase() == v1:
 
 }  // namespace
 
-Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
+Result<std::unique_ptr<Agent>> Agent::start(const Config& config, Fd own_pagemap) {
   std::optional<TlsContext> tls;
   if (config.tls)
     tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key));
@@ -43,6 +43,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
       PF_TRY(UnixListener::open(config.local.vmm_socket, SOCK_SEQPACKET, config.local.vmm_users));
 
   std::unique_ptr<Agent> agent(new Agent(config, std::move(tls), std::move(vmm_listener)));
+  agent->host_.pagemap = std::move(own_pagemap);
   agent->reception_ =
       PF_TRY(Reception::open(agent->host_, std::bind_front(&Agent::route, agent.get())));
   agent->vmm_acceptor_ = std::jthread(&Agent::accept_vmms, agent.get());
@@ -156,7 +157,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
     return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
   }
   known.set_phase(v1::PHASE_ENDED);
-  known.set_outcome(v1::OUTCOME_LOST);
+  known.set_outcome(v1::OUTCOME_UNKNOWN);
   known.set_reason("abandoned by an operator after its VMM had gone");
   known.clear_waiting_for();
   PF_TRY(host_.history->save(known));

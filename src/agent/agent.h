@@ -17,7 +17,7 @@ namespace pageferry {
 // The daemon of one host. It joins VMMs, peers and operators to the migrations that they speak of.
 class Agent : public Control {
  public:
-  static Result<std::unique_ptr<Agent>> start(const Config& config);
+  static Result<std::unique_ptr<Agent>> start(const Config& config, Fd own_pagemap);
   // Leaves every migration as it stands, for the next agent to pick up.
   ~Agent() override;
 

@@ -40,6 +40,7 @@ struct Host {
   const std::unique_ptr<History> history;
   VmRegistry vms;
   mutable RollCall roll_call;
+  Fd pagemap;  // The agent's own.
 
   std::mutex link_mutex;  // Covers the link and every Source.
   LinkScheduler link;

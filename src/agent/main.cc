@@ -8,6 +8,7 @@
 #include "agent/daemon.h"
 #include "agent/fleet_member.h"
 #include "agent/log.h"
+#include "memory/pagemap.h"
 #include "memory/probe.h"
 #include "net/tls_context.h"
 
@@ -59,13 +60,14 @@ Result<> serve(const Options& options) {
   PF_TRY(keep_to(config.threads.cpus));
   log::set_level(config.log_level);
 
-  // Guest memory passes through our buffers, so there must be no core dump. The probe goes first,
-  // because this also closes /proc/self/pagemap to all but root.
+  // Guest memory passes through our buffers, so there must be no core dump. That also closes our
+  // pagemap to all but root.
   PF_TRY(probe_pagemap_scan());
+  Fd pagemap = PF_TRY(open_own_pagemap());
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) return fail_errno("turning core dumps off");
 
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
-  std::unique_ptr<Agent> agent = PF_TRY(Agent::start(config));
+  std::unique_ptr<Agent> agent = PF_TRY(Agent::start(config, std::move(pagemap)));
   std::unique_ptr<ApiServer> api = PF_TRY(ApiServer::start(config.local, *agent));
   std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, *agent));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");

@@ -51,7 +51,7 @@ void Outgoing::perform(Chore chore) {
 
 void Outgoing::prepare() {
   remember(false);
-  std::optional<Result<>> result = vm_->writes().start();
+  std::optional<Result<>> result = track_changes();
   if (*result) {
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
   }
@@ -60,9 +60,17 @@ void Outgoing::prepare() {
     if (!await(Chore::kPrepare, [] { return true; })) return;
     ChunkRange window = layout.window(chunk);
     result = vm_->memory().prefault(layout.extent(window));
+    if (holes_) holes_->watch(layout.extent(window));
     chunk = window.limit;
   }
   if (result) core_.lock()->handle_prepared(*result, now());
+}
+
+Result<> Outgoing::track_changes() {
+  if (!vm_->untracked_writes()) {
+    holes_ = PF_TRY(HoleWitness::open(host_.pagemap, vm_->memory().files()));
+  }
+  return vm_->writes().start();
 }
 
 void Outgoing::scan() {
@@ -72,15 +80,20 @@ void Outgoing::scan() {
   std::vector<Extent> found;
   auto collect = [&](Extent extent) { found.push_back(extent); };
 
-  Result<> scanned;
-  if (!scan->last) {
-    scanned = vm_->writes().protect(pages, collect);
-  } else if (!vm_->untracked_writes()) {
-    scanned = vm_->writes().unwritten(pages, collect);
-  }
+  Result<> scanned =
+      scan->last ? find_unchanged(pages, collect) : vm_->writes().protect(pages, collect);
   Result<std::span<const Extent>> result = found;
   if (!scanned) result = std::unexpected(scanned.error());
   core_.lock()->handle_scanned(*scan, result, now());
+}
+
+Result<> Outgoing::find_unchanged(Extent pages, const WriteTracker::Report& report) const {
+  if (!holes_) return {};
+  Result<> scanned;
+  PF_TRY(holes_->unpunched(pages, [&](Extent run) {
+    if (scanned) scanned = vm_->writes().unwritten(run, report);
+  }));
+  return scanned;
 }
 
 void Outgoing::pause() {
@@ -115,6 +128,7 @@ void Outgoing::wind_up() {
   // Telling the destination may take long, and must not keep the VM's memory alive.
   lane_context_.vm.store(nullptr);
   vm_.reset();
+  holes_.reset();
   file_->drop_fingerprints();
 }
 

@@ -3,6 +3,7 @@
 #include "agent/migration.h"
 #include "agent/send_lane.h"
 #include "core/source.h"
+#include "memory/hole_witness.h"
 
 namespace pageferry {
 
@@ -18,12 +19,15 @@ class Outgoing : public Driver<Source> {
  private:
   void perform(Chore chore) override;
   void prepare();
+  Result<> track_changes();
   void scan();
+  Result<> find_unchanged(Extent pages, const WriteTracker::Report& report) const;
   void pause();
   void resume();
   void wind_up();
 
   SendLane::Context lane_context_;
+  std::optional<HoleWitness> holes_;  // Only if the last scan can vouch for anything.
 };
 
 }  // namespace pageferry

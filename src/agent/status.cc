@@ -119,7 +119,9 @@ void log_status(std::string_view event, const v1::Migration& status) {
 }
 
 wire::Status last_word(const v1::Migration& ended) {
-  wire::Status status{.berth = {ended.berth()}, .reason = std::string_view(ended.reason())};
+  // An unknown outcome is no promise that the VM never ran here, so it must not send the VM back.
+  wire::Status status{
+      .stage = Stage::kLost, .berth = {ended.berth()}, .reason = std::string_view(ended.reason())};
   for (auto [stage, outcome] : kEndings) {
     if (ended.outcome() == outcome) status.stage = stage;
   }

@@ -20,6 +20,7 @@ enum class ExitCode {
   kVmLost = 12,
   kNotDrained = 13,
   kRolloutStopped = 14,
+  kOutcomeUnknown = 15,
   kInterrupted = 130,
 };
 

@@ -109,7 +109,8 @@ TEST_F(Cli, EachOutcomeHasItsExitCode) {
   for (auto [outcome, code, words] : {std::tuple{v1::OUTCOME_COMPLETED, 0, "Moved db to host-b"},
                                       {v1::OUTCOME_FAILED, 10, "failed. db runs on at the source"},
                                       {v1::OUTCOME_CANCELLED, 11, "was cancelled"},
-                                      {v1::OUTCOME_LOST, 12, "LOST"}}) {
+                                      {v1::OUTCOME_LOST, 12, "LOST"},
+                                      {v1::OUTCOME_UNKNOWN, 15, "Ask host-b"}}) {
     control_.script({at(0, kUnderWay), at(1, outcome)});
     EXPECT_EQ(run("migrate db --to host-b"), code);
     EXPECT_THAT(out_, HasSubstr(words));

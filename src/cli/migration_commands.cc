@@ -32,6 +32,8 @@ Exit follow(const Options& options, Client& client, const v1::Migration& first) 
       return kMigrationFailed;
     case v1::OUTCOME_LOST:
       return kVmLost;
+    case v1::OUTCOME_UNKNOWN:
+      return kOutcomeUnknown;
     default:
       return kError;
   }
@@ -92,7 +94,7 @@ Exit postcopy(const Options& options) {
 Exit abandon(const Options& options) {
   if (!options.yes) {
     return give_up(kUsage,
-                   "abandoning {} loses the VM, and cannot be undone. If the other host is gone "
+                   "abandoning {} can lose the VM, and cannot be undone. If the other host is gone "
                    "for good, repeat this with --yes",
                    options.target);
   }

@@ -35,6 +35,8 @@ std::string headline(const v1::Migration& m) {
       return fmt::format("Moving {} failed. {}", route_of(m), stays);
     case v1::OUTCOME_LOST:
       return fmt::format("{} was LOST on its way {}.", m.vm(), direction_of(m));
+    case v1::OUTCOME_UNKNOWN:
+      return fmt::format("This host does not know what became of {}. Ask {}.", m.vm(), m.peer());
     default:
       return fmt::format("Moving {}: {}, {}.", route_of(m), state_of(m), percent_of(m));
   }

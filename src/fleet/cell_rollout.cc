@@ -179,6 +179,8 @@ void Cell::judge(const Host& from, const Ending& ending) {
   std::string why;
   if (migration.outcome() == v1::OUTCOME_LOST) {
     why = fmt::format("the move of {} LOST the VM", route);
+  } else if (migration.outcome() == v1::OUTCOME_UNKNOWN) {
+    why = fmt::format("the move of {} may have lost the VM", route);
   } else if (failed && failures >= current.plan().max_failures()) {
     why = fmt::format("{} of the latest {} moves failed, last that of {}: {}", failures,
                       latest_failed_.size(), route, migration.reason());

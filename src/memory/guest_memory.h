@@ -18,6 +18,7 @@ class GuestMemory {
 
   std::span<const RegionShape> shapes() const { return layout_.shapes(); }
   const VmmLayout& layout() const { return layout_; }
+  std::span<const RegionFile> files() const { return files_; }
 
   // A region is contiguous, so the rest of it follows.
   std::byte* at(size_t region, uint64_t offset) const {

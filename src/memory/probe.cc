@@ -5,24 +5,18 @@
 #include <sys/utsname.h>
 
 #include "base/limits.h"
-#include "memory/linux_abi.h"
+#include "memory/pagemap.h"
 #include "memory/write_tracker.h"
 
 namespace pageferry {
 namespace {
-
-Result<Fd> open_pagemap() {
-  Fd pagemap(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
-  if (!pagemap) return fail_errno("opening /proc/self/pagemap (needs CONFIG_PROC_PAGE_MONITOR)");
-  return pagemap;
-}
 
 Result<> track_a_write(volatile char* page) {
   VmmLayout layout;
   layout.add(reinterpret_cast<uintptr_t>(page), {kBlockBytes, kBlockBytes});
   Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
   Fd copy(::fcntl(userfaultfd.fd(), F_DUPFD_CLOEXEC, 0));
-  Fd pagemap = PF_TRY(open_pagemap());
+  Fd pagemap = PF_TRY(open_own_pagemap());
   WriteTracker tracker = PF_TRY(WriteTracker::open(copy, pagemap, layout));
 
   bool clean_before = false;
@@ -46,7 +40,7 @@ std::string kernel_release() {
 }
 
 Result<> probe_pagemap_scan() {
-  Fd pagemap = PF_TRY(open_pagemap());
+  Fd pagemap = PF_TRY(open_own_pagemap());
   linux_abi::ScanRequest nothing;
   if (::ioctl(pagemap.get(), linux_abi::kPagemapScan, &nothing) == 0) return {};
   return fail("Linux {} lacks PAGEMAP_SCAN: upgrade to Linux 6.7 or later", kernel_release());
