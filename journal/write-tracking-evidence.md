@@ -18,6 +18,24 @@ We took the second. One run on 2 GiB with an idle guest, on a shared 32-core mac
 
 Placing again is the slower, since the kernel stops at each page that is mapped. That matters only after a restart, on 4 KiB pages.
 
-**What it does not cover.** Positive evidence does not settle punched holes. If the guest reads the page after the punch, the kernel maps a fresh page of zeros that is
-still protected, and the last scan vouches for it. A probe showed this on both tmpfs and hugetlb (Linux 7.3). Page tables cannot tell that page from the old one.
-Trapping missing pages at the source would catch it, but would make a running VM wait on its agent. So a VMM that punches holes must set `PAGEFERRY_UNTRACKED_WRITES`.
+**Punched holes.** Positive evidence did not settle these. If the guest reads the page after the punch, the kernel maps a fresh page of zeros that is
+still protected, and the last scan vouched for it, on tmpfs and on hugetlb (Linux 7.3). A test left all 683 of its holes stale at the destination.
+
+| option | why not |
+| --- | --- |
+| Trap missing pages at the source, or userfaultfd's remove events | A running VM would wait on its agent, and the events leave out `fallocate` |
+| inotify | A punch gave an event on a tmpfs file, and none on a memfd |
+| The file's ctime | On tmpfs a store through the mapping changed it too |
+| Seal the file | It cannot be undone, and breaks the balloon |
+| Distrust pages that read as zeros | It reads every page after the pause, and all of each zero page |
+
+A punch unmaps the page from every mapping, and a read brings it back only into the reader's. So the agent keeps one more mapping that it never touches, the
+`HoleWitness`, and trusts only pages that are still in it. Its ordinary mapping would not do: a lane that reads during the punch maps the page again.
+The same system calls, three times on 2 GiB on a crowded machine:
+
+| pages | mapping all, once, beside the agent's own mapping | added to the last scan |
+| --- | --- | --- |
+| 4 KiB | 244 to 423 ms of another core, and 4 MiB of page tables | 4.7 to 4.8 ms |
+| 2 MiB | 0.5 to 0.9 ms | 0.05 to 0.12 ms |
+
+A punch of part of a page unmaps nothing. The kernel writes zeros through the file, which still needs `PAGEFERRY_UNTRACKED_WRITES`.

@@ -55,19 +55,32 @@ void Outgoing::prepare() {
   if (*result) {
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
   }
-  const Layout& layout = file_->layout();
-  for (ChunkIndex chunk; result && *result && chunk < layout.chunk_limit();) {
-    if (!await(Chore::kPrepare, [] { return true; })) return;
-    ChunkRange window = layout.window(chunk);
-    result = vm_->memory().prefault(layout.extent(window));
-    if (holes_) holes_->watch(layout.extent(window));
-    chunk = window.limit;
-  }
+  if (result && *result) result = map_memory();
   if (result) core_.lock()->handle_prepared(*result, now());
 }
 
+// Small pages take long to map, so the witness maps them meanwhile on a thread of its own.
+std::optional<Result<>> Outgoing::map_memory() {
+  const Layout& layout = file_->layout();
+  std::jthread watcher([&](const std::stop_token& stop) {
+    for (ChunkIndex chunk; holes_ && chunk < layout.chunk_limit() && !stop.stop_requested();) {
+      ChunkRange window = layout.window(chunk);
+      holes_->watch(layout.extent(window));
+      chunk = window.limit;
+    }
+  });
+  for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
+    if (!await(Chore::kPrepare, [] { return true; })) return {};
+    ChunkRange window = layout.window(chunk);
+    if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
+    chunk = window.limit;
+  }
+  watcher.join();
+  return Result<>();
+}
+
 Result<> Outgoing::track_changes() {
-  if (!vm_->untracked_writes()) {
+  if (!vm_->untracked_writes() && lane_context_.record.fixed_passes != 0) {
     holes_ = PF_TRY(HoleWitness::open(host_.pagemap, vm_->memory().files()));
   }
   return vm_->writes().start();

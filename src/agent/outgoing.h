@@ -19,6 +19,7 @@ class Outgoing : public Driver<Source> {
  private:
   void perform(Chore chore) override;
   void prepare();
+  std::optional<Result<>> map_memory();
   Result<> track_changes();
   void scan();
   Result<> find_unchanged(Extent pages, const WriteTracker::Report& report) const;

@@ -1,0 +1,21 @@
+# Holding back an operator's `cont`
+
+**Problem.** QEMU obeys every monitor. A test with a guest that counts in its memory showed both: `cont` ran
+a source that had given its VM up, and `system_reset` wrote a ROM image into memory that was being sent.
+
+| option | why not |
+| --- | --- |
+| Stop the VM again on the `RESUME` event | It has run by then |
+| Take the guest's memory away | QEMU crashes, and a source that has yet to hand over cannot take the VM back |
+| Disable the commands in QMP | The human monitor and the debugger do not go through it |
+| Hold QEMU's big lock | No monitor answers for all of postcopy, and a `cont` can still slip in before the lock is had |
+
+QEMU exports its hooks for a change of run state and for a reset, because its modules need them. It calls
+both before any vCPU runs. The adapter registers first, before `main()`, and waits in them while the VM is
+not this host's. Until somebody gives such a command, QEMU behaves as before.
+
+The wait holds the big lock, so it must not begin while QEMU still writes or reads the device state: that
+would never end. In that moment the source lets the command pass and fails the move, and the destination exits.
+
+Only QEMU 7.2 was tested. The reset hook is left out where `qemu_register_resettable` exists, since those
+versions make an object of each handler, which is not possible before `main()`.
