@@ -6,7 +6,9 @@ namespace pageferry {
 namespace {
 
 constexpr size_t kUsualLanes = 3;
-// With this much queued, the lanes that are at work will be back before the link runs dry.
+// With this much queued, the lanes that are at work will be back before the link runs dry. Bulk
+// alone never queues as much as urgent frames need.
+constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
 // For a lane to wake and look at its next piece.
 constexpr Duration kWindowSlack = 66us;
@@ -106,16 +108,16 @@ void Sender::handle_examined(LaneId lane, Changes changes) {
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<Flight>& next = lanes_[lane.value].next;
+  bool spare = idle_.contains(lane) && is_staffed(fit_lanes(lane.channel(), now));
   idle_.remove(lane);
   make_way(lane, now);
 
   bool fresh = !next;
-  if (fresh && is_fit(lane, now)) next = take(lane, now);
+  if (fresh && !spare && is_fit(lane, now)) next = take(lane, now);
   if (!next && up_.contains(lane)) idle_.add(lane);
-  if (state_ || (demand_.is_open() && !is_crowded(Channel::kUrgent)))
-    call_for_help(urgent_carriers(now), kUrgentBacklog, now);
-  bool more_bulk = stock_.can_sweep() && may_take_bulk(lane, now);
-  if (more_bulk && fresh && next) call_for_help(fit_lanes(Channel::kBulk, now), 0us, now);
+  if (has_urgent_work()) staff(urgent_carriers(now));
+  bool more_bulk = !spare && has_bulk_work(lane, now);
+  if (more_bulk && fresh && next) staff(fit_lanes(Channel::kBulk, now));
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
@@ -187,6 +189,13 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.overdue = slot->ends + ack_timer_.timeout(link_.rate());
   state.flights.push_back(flight);
   state.next.reset();
+
+  Duration backlog = slot->ends - now;
+  if (channel == Channel::kUrgent) {
+    if (backlog < kUrgentBacklog && has_urgent_work()) call_for_help(urgent_carriers(now));
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now)) {
+    call_for_help(fit_lanes(Channel::kBulk, now));
+  }
   return frame;
 }
 
@@ -267,13 +276,28 @@ LaneSet Sender::urgent_carriers(Instant now) const {
   return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
 }
 
-// Lanes are many so that comparing can use many cores, but a few fill the link, and more would only
-// get in each other's way. So a lane that leaves work behind wakes one more if the link is short of
-// frames, and a lane takes nothing while others wait for the link.
-void Sender::call_for_help(LaneSet lanes, Duration enough, Instant now) {
+bool Sender::has_urgent_work() const {
+  return state_ || (demand_.is_open() && !is_crowded(Channel::kUrgent));
+}
+
+bool Sender::has_bulk_work(LaneId lane, Instant now) const {
+  return stock_.can_sweep() && may_take_bulk(lane, now);
+}
+
+// Lanes are many so that comparing can use many cores. But a few fill the link, and each one more
+// is a thread at either end that a fault has to wait for. So the others stay idle until a frame
+// leaves the link short of work.
+bool Sender::is_staffed(LaneSet lanes) const {
+  return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
+}
+
+void Sender::staff(LaneSet lanes) {
+  if (!is_staffed(lanes)) call_for_help(lanes);
+}
+
+void Sender::call_for_help(LaneSet lanes) {
   LaneSet helpers = lanes & idle_;
   if (helpers.empty()) return;
-  if (lanes.size() - helpers.size() >= kUsualLanes && link_.backlog(now) >= enough) return;
   wakeups_.lanes.add(*helpers);
   idle_.remove(*helpers);
 }

@@ -92,7 +92,11 @@ class Sender {
   bool is_fit(LaneId lane, Instant now) const;
   LaneSet fit_lanes(Channel channel, Instant now) const;
   LaneSet urgent_carriers(Instant now) const;
-  void call_for_help(LaneSet lanes, Duration enough, Instant now);
+  bool has_urgent_work() const;
+  bool has_bulk_work(LaneId lane, Instant now) const;
+  bool is_staffed(LaneSet lanes) const;
+  void staff(LaneSet lanes);
+  void call_for_help(LaneSet lanes);
   bool may_take_bulk(LaneId lane, Instant now) const;
   bool is_crowded(Channel channel) const;
   Instant next_overdue(Instant now) const;
