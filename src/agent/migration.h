@@ -10,6 +10,7 @@
 #include "agent/log.h"
 #include "agent/shared_core.h"
 #include "agent/status.h"
+#include "os/vigil.h"
 
 namespace pageferry {
 
@@ -66,12 +67,14 @@ class Driver : public Migration {
       perform(look().first);
     }
     core_.stop();
+    vigil_.reset();
   }
 
   // Waits for `done()`, asking at least every `interval`. Returns false if `chore` has been
   // overtaken by events.
   bool await(Chore chore, auto done, Duration interval = 1h) {
     for (;;) {
+      keep_vigil();
       auto [wanted, deadline] = look();
       if (wanted != chore || core_.stopped()) return false;
       if (done()) return true;
@@ -124,6 +127,13 @@ class Driver : public Migration {
     return {core->next_chore(), deadline};
   }
 
+  // Without the permission, faults are only slower. `pageferry check` says so.
+  void keep_vigil() {
+    if (!host_.realtime() || !host_.config.threads.keep_cores_awake) return;
+    if (!core_.lock()->expects_faults()) return vigil_.reset();
+    if (!vigil_) vigil_ = Vigil::begin();
+  }
+
   v1::Migration write_status(bool ended) {
     std::scoped_lock lock(status_mutex_);
     Summary summary = core_.lock()->summary(now());
@@ -131,6 +141,7 @@ class Driver : public Migration {
     return status_writer_.write(summary, now());
   }
 
+  std::optional<Result<Vigil>> vigil_;
   std::mutex status_mutex_;
   StatusWriter status_writer_;
 };

@@ -33,6 +33,9 @@ Findings examine(const Options& options) {
                            : check_certificates(*config.tls)},
       {"agent", check_agent(client)}};
   if (config.threads.realtime) findings.emplace_back("real-time priority", check_realtime());
+  if (config.threads.realtime && config.threads.keep_cores_awake) {
+    findings.emplace_back("idle cores", check_idle_cores());
+  }
   return findings;
 }
 

@@ -9,6 +9,7 @@
 
 #include "memory/probe.h"
 #include "net/tls_context.h"
+#include "os/vigil.h"
 
 namespace pageferry::cli {
 namespace {
@@ -63,6 +64,12 @@ Finding check_realtime() {
   if (std::async(std::launch::async, try_it).get()) return {kOk, "this user may use it"};
   return {kWarning, "not permitted to this user, so busy vCPUs can delay fault service",
           "give the agent CAP_SYS_NICE, or cores of its own with threads.cpus"};
+}
+
+Finding check_idle_cores() {
+  if (Vigil::begin()) return {kOk, "this user may keep them from sleeping deeply"};
+  return {kWarning, "they may sleep deeply, and waking them slows every fault",
+          fmt::format("let the agent's user write to {}", Vigil::kDevice)};
 }
 
 Finding check_huge_pages(const std::filesystem::path& pools) {

@@ -20,6 +20,7 @@ struct Finding {
 Finding check_kernel();
 Finding check_userfaultfd();
 Finding check_realtime();
+Finding check_idle_cores();
 // `pools` is laid out as /sys/kernel/mm/hugepages is.
 Finding check_huge_pages(const std::filesystem::path& pools);
 Finding check_certificates(const Config::Tls& tls);

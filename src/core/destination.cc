@@ -16,6 +16,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   if (std::exchange(epoch_, hello.epoch) < hello.epoch) {
     for (LaneId lane : links_.up()) drop(lane, now);
   }
+  wakeups_.chores |= links_.up().empty();
   links_.handle_up(hello.lane);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);

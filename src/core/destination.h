@@ -80,6 +80,10 @@ class Destination {
   // A disk can lose that word, so the VMM must keep the ledger for as long as this is true.
   bool awaits_echo() const;
   // A source that has yet to hear any other ending gets it from the host's history.
+  // From the pause to the end, unless the source is out of reach.
+  bool expects_faults() const {
+    return receiver_.frozen() && !has_ended(stage()) && !links_.up().empty();
+  }
   bool is_finished() const { return wound_up_ && !awaits_echo() && links_.up().empty(); }
 
  private:

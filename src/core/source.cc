@@ -94,6 +94,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 
   Lane& state = lanes_[lane.value];
   if (!links_.up().contains(lane)) {
+    wakeups_.chores |= links_.up().empty();
     links_.handle_up(lane);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }

@@ -51,6 +51,10 @@ class Source {
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
   // Nothing is left to do, or to tell the destination.
+  // From the pause to the end, unless the destination is out of reach.
+  bool expects_faults() const {
+    return stage() >= Stage::kPausing && !has_ended(stage()) && !links_.up().empty();
+  }
   bool is_finished() const { return wound_up_ && !owes_farewell_; }
 
  private:
