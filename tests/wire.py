@@ -92,6 +92,13 @@ class Hurry(NamedTuple):
     weight: int = 1
 
 
+class Prospect(NamedTuple):
+    version: int = 1
+    launches: bool = False
+    obstacle: bytes = b""
+    pools: bytes = b""
+
+
 # In the order of their type numbers. A field is a struct code, or the size of a list's items.
 _FIELDS = {
     Hello: (*"HHQQQBB", 1, 16),
@@ -104,6 +111,7 @@ _FIELDS = {
     Request: "QI",
     Borrow: "QQ",
     Hurry: "QQQ",
+    Prospect: ("H", "B", 1, 24),
 }
 TYPES = list(_FIELDS)
 CARGO = (Chunk, Keep, State)

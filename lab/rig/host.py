@@ -34,6 +34,17 @@ class Endpoint(NamedTuple):
         ]
 
 
+def _request(vm, to, precopy_passes, lend_pages):
+    return dict(
+        vm=vm,
+        destination=f"{to.address}:{to.urgent_port}",
+        bulk_port=to.bulk_port,
+        destination_name=to.name,
+        precopy_passes=precopy_passes,
+        lend_pages=lend_pages,
+    )
+
+
 class Host:
     """`config` holds the agent's settings by dotted key, and is written anew at each start().
 
@@ -122,16 +133,11 @@ class Host:
 
     def migrate(self, vm, to, precopy_passes=None, lend_pages=False):
         """Starts moving a VM to a Host, a Link or an Endpoint."""
-        to = to.endpoint
-        return self.api.call(
-            "Migrate",
-            vm=vm,
-            destination=f"{to.address}:{to.urgent_port}",
-            bulk_port=to.bulk_port,
-            destination_name=to.name,
-            precopy_passes=precopy_passes,
-            lend_pages=lend_pages,
-        )
+        return self.api.call("Migrate", **_request(vm, to.endpoint, precopy_passes, lend_pages))
+
+    def dry_run(self, vm, to, precopy_passes=None, lend_pages=False, sample_s=0.2):
+        migration = _request(vm, to.endpoint, precopy_passes, lend_pages)
+        return self.api.call("DryRun", migration=migration, sample_s=sample_s)
 
     def status(self, vm, **options):
         return self.api.call("GetMigration", id_or_vm=vm, **options)

@@ -7,7 +7,7 @@ import sys
 
 from rig import RigError
 
-_TRIALS = ("kernel-queue", "throttle", "size", "cost", "plot")
+_TRIALS = ("kernel-queue", "throttle", "size", "cost", "dry-run", "plot")
 
 
 def main():

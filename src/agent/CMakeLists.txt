@@ -14,6 +14,7 @@ pageferry_library(agent
     config.cc
     config_reader.cc
     connection.cc
+    dry_run.cc
     daemon.cc
     examiner.cc
     fingerprinter.cc
@@ -22,6 +23,7 @@ pageferry_library(agent
     history.cc
     host_facts.cc
     incoming.cc
+    inquiry.cc
     launcher.cc
     ledger_file.cc
     lender.cc
@@ -31,6 +33,7 @@ pageferry_library(agent
     printable.cc
     receive_lane.cc
     reception.cc
+    sampler.cc
     send_lane.cc
     status.cc
     uplink.cc
@@ -52,6 +55,9 @@ pageferry_test(agent
     examiner_test.cc
     fingerprinter_test.cc
     history_test.cc
+    inquiry_test.cc
     launcher_test.cc
     log_test.cc
-    uplink_test.cc)
+    sampler_test.cc
+    uplink_test.cc
+  LINKS pf_test_region)

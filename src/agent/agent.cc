@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "agent/dry_run.h"
 #include "agent/outgoing.h"
 #include "os/random.h"
 
@@ -80,6 +81,29 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);
   run(migration);
   return migration->status();
+}
+
+Result<v1::Prediction> Agent::dry_run(const v1::DryRunRequest& request,
+                                      const std::function<bool()>& is_wanted) {
+  const std::string& name = request.migration().vm();
+  PF_TRY(validate_vm_name(name));
+  Record record = PF_TRY(record_for(request.migration()));
+  if (!(request.sample_s() >= 0.01 && request.sample_s() <= to_seconds(kMaxSampleTime))) {
+    return fail(kInvalid, "a sample takes from 10 ms to {}", format_duration(kMaxSampleTime));
+  }
+  PF_TRY(check_room(Role::kSource));
+  Vm vm = PF_TRY(host_.vms.find_running(name));
+
+  // It makes way for a real migration, and does not keep the memory of a VM that has gone.
+  auto rest = [&](Instant until) -> Result<> {
+    do {
+      std::this_thread::sleep_until(std::min(until, now() + 50ms));
+      if (!is_wanted()) return fail("the dry run was called off");
+      if (PF_TRY(host_.vms.find_running(name)) != vm) return fail("{} has been restarted", name);
+    } while (now() < until);
+    return {};
+  };
+  return predict(host_, record, vm, from_seconds(request.sample_s()), rest);
 }
 
 // The disk is behind the ledgers, so answers wait for the VMMs that it leads us to expect.

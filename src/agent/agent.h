@@ -22,6 +22,8 @@ class Agent : public Control {
   ~Agent() override;
 
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
+  Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
+                                 const std::function<bool()>& is_wanted) override;
   Result<v1::Migration> status(std::string_view id_or_vm) override;
   Result<v1::Migration> cancel(std::string_view id_or_vm) override;
   Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
@@ -51,6 +53,8 @@ class Agent : public Control {
 
   // agent_peers.cc
   std::optional<wire::Frame> route(Greeted& greeted);
+  Result<> check_room_for(std::string_view peer);
+  wire::Prospect answer_dry_run(const wire::Hello& hello, std::string_view peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);
 

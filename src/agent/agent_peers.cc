@@ -2,10 +2,13 @@
 
 #include "agent/agent.h"
 #include "agent/incoming.h"
+#include "agent/inquiry.h"
 #include "os/random.h"
 
 namespace pageferry {
 namespace {
+
+constexpr std::string_view kClosed = "that host is being drained; uncordon it, or name another";
 
 wire::Frame reject(bool for_good, std::string_view reason) {
   return wire::Reject{for_good, reason};
@@ -22,6 +25,8 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
                                     hello.version));
   }
   std::string peer = greeted.connection->peer();
+  if (hello.only_asks) return answer_dry_run(hello, peer);
+
   // To any other peer, a migration looks just like one that we have never heard of.
   auto is_meant = [&](std::string_view its_peer, Berth berth) {
     return its_peer == peer && (hello.berth == Berth{} || hello.berth == berth);
@@ -50,14 +55,21 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
     return reject(false, "its agent has no record of this migration's VMM");
   }
 
-  if (closed_) return reject(true, "that host is being drained; uncordon it, or name another");
+  if (closed_) return reject(true, kClosed);
   Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
   if (!migration) return reject(false, migration.error().message);
   return hand_to(**migration);
 }
 
-Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
-                                                         std::string_view peer) {
+wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, std::string_view peer) {
+  wire::Prospect prospect = prospect_for(host_, hello);
+  if (Result<> room = check_room_for(peer); !room)
+    prospect.obstacle = std::string_view(room.error().message);
+  if (closed_) prospect.obstacle = kClosed;
+  return prospect;
+}
+
+Result<> Agent::check_room_for(std::string_view peer) {
   PF_TRY(check_room(Role::kDestination));
   size_t from_peer = std::ranges::count_if(under_way(), [&](const auto& migration) {
     Record other = migration->record();
@@ -66,6 +78,12 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
   if (from_peer >= kMaxMigrationsFromPeer) {
     return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
   }
+  return {};
+}
+
+Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
+                                                         std::string_view peer) {
+  PF_TRY(check_room_for(peer));
   Record record{.role = Role::kDestination,
                 .id = hello.id,
                 .berth = {draw_random<uint64_t>() | 1},

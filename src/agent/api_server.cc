@@ -9,6 +9,7 @@
 #include "agent/log.h"
 #include "agent/printable.h"
 #include "base/check.h"
+#include "base/limits.h"
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "pageferry/v1/agent.grpc.pb.h"
 
@@ -36,8 +37,10 @@ grpc::StatusCode code_of(Error::Kind kind) {
   return grpc::INTERNAL;  // Not UNAVAILABLE, which tells a client that the agent is away.
 }
 
+Status status_of(const Error& error) { return {code_of(error.kind), printable(error.message)}; }
+
 Status answer(Result<v1::Migration> result, v1::Migration* reply) {
-  if (!result) return {code_of(result.error().kind), printable(result.error().message)};
+  if (!result) return status_of(result.error());
   *reply = printable(*std::move(result));
   return Status::OK;
 }
@@ -55,6 +58,18 @@ class Service final : public v1::Agent::Service {
 
   Status Migrate(ServerContext*, const v1::MigrateRequest* request, v1::Migration* reply) override {
     return answer(control_.migrate(*request), reply);
+  }
+
+  Status DryRun(ServerContext* context, const v1::DryRunRequest* request,
+                v1::Prediction* reply) override {
+    Result<v1::Prediction> result = fail(
+        Error::Kind::kRefused, "{} dry runs are under way already; try again later", kMaxDryRuns);
+    if (++dry_runs_ <= kMaxDryRuns)
+      result = control_.dry_run(*request, [&] { return !context->IsCancelled(); });
+    --dry_runs_;
+    if (!result) return status_of(result.error());
+    *reply = *std::move(result);
+    return Status::OK;
   }
 
   Status GetMigration(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
@@ -111,6 +126,7 @@ class Service final : public v1::Agent::Service {
   Control& control_;
   const Doorbell& stopping_;
   std::atomic<int> watches_ = 0;
+  std::atomic<size_t> dry_runs_ = 0;
 };
 
 // gRPC's own health service brings threads that keep waking while the agent is idle.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -9,12 +10,15 @@
 namespace pageferry {
 
 // What an operator can ask of an agent; agent.proto has the contracts. Any thread may call these,
-// and none of them waits for a peer or a VMM.
+// and none but dry_run() waits for a peer or a VMM.
 class Control {
  public:
   virtual ~Control() = default;
 
   virtual Result<v1::Migration> migrate(const v1::MigrateRequest& request) = 0;
+  // It gives up soon after `is_wanted` has turned false.
+  virtual Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
+                                         const std::function<bool()>& is_wanted) = 0;
   virtual Result<v1::Migration> status(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> cancel(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> switch_over(std::string_view id_or_vm) = 0;

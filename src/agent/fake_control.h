@@ -35,6 +35,11 @@ class FakeControl final : public Control {
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override {
     return answer("migrate", request.ShortDebugString());
   }
+  Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
+                                 const std::function<bool()>&) override {
+    PF_TRY(answer("dry run", request.ShortDebugString()));
+    return v1::Prediction();
+  }
   Result<v1::Migration> status(std::string_view id) override { return answer("status", id); }
   Result<v1::Migration> cancel(std::string_view id) override { return answer("cancel", id); }
   Result<v1::Migration> switch_over(std::string_view id) override { return answer("switch", id); }

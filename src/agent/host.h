@@ -28,6 +28,12 @@ struct Host {
     return {config.link.silence, config.migration.max_blackout, config.migration.peer_timeout,
             config.migration.pause_timeout, config.lending};
   }
+  Settings settings_for(const VmmSession& leaving) const {
+    Settings result = settings();
+    // All of such a VM has to be compared after the pause, which no short blackout has time for.
+    if (leaving.untracked_writes()) result.max_blackout = {};
+    return result;
+  }
   const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }
 
   // With few cores, realtime lanes could take all of them.

@@ -29,18 +29,19 @@ uint64_t available_small_pages(const path& root) {
   return kib * kKiB;
 }
 
+uint64_t pool_bytes(const path& root, uint64_t page_bytes, const char* counter) {
+  uint64_t pages = 0;
+  std::ifstream(root / fmt::format("sys/kernel/mm/hugepages/hugepages-{}kB", page_bytes / kKiB) /
+                counter) >>
+      pages;
+  return pages * page_bytes;
+}
+
 uint64_t huge_pool(const path& root, uint64_t page_bytes, uint64_t held) {
-  auto read = [&](const char* name) {
-    uint64_t pages = 0;
-    std::ifstream(root / fmt::format("sys/kernel/mm/hugepages/hugepages-{}kB", page_bytes / kKiB) /
-                  name) >>
-        pages;
-    return pages * page_bytes;
-  };
-  uint64_t free = read("free_hugepages");
-  free -= std::min(free, read("resv_hugepages"));
+  uint64_t free = pool_bytes(root, page_bytes, "free_hugepages");
+  free -= std::min(free, reserved_huge_pages(page_bytes, root));
   // A VM that has only begun to arrive does not yet hold all that it is counted with.
-  return std::min(free + held, read("nr_hugepages"));
+  return std::min(free + held, pool_bytes(root, page_bytes, "nr_hugepages"));
 }
 
 }  // namespace
@@ -52,6 +53,10 @@ std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms, const path&
     pools.push_back({huge_pool(root, page, held_by(vms, page)), page});
   }
   return pools;
+}
+
+uint64_t reserved_huge_pages(uint64_t page_bytes, const path& root) {
+  return pool_bytes(root, page_bytes, "resv_hugepages");
 }
 
 }  // namespace pageferry

@@ -3,20 +3,10 @@
 #include <thread>
 
 namespace pageferry {
-namespace {
-
-Settings settings_for(const Host& host, const VmmSession& vm) {
-  Settings settings = host.settings();
-  // All of such a VM has to be compared after the pause, which no short blackout has time for.
-  if (vm.untracked_writes()) settings.max_blackout = {};
-  return settings;
-}
-
-}  // namespace
 
 Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
     : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
-             settings_for(host, *vm)),
+             host.settings_for(*vm)),
       lane_context_{host, core_, file_->ledger(), file_->ledger().record(), vm_name_, vm} {}
 
 void Outgoing::run() {

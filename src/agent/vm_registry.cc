@@ -53,6 +53,30 @@ void VmRegistry::remove(const Vm& vm) {
 
 Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
   std::scoped_lock lock(mutex_);
+  Entry* entry = PF_TRY(running(name));
+  entry->state = kLeaving;
+  return entry->vm;
+}
+
+Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const RegionShape> shapes) {
+  std::scoped_lock lock(mutex_);
+  Entry* entry = PF_TRY(waiting(name, shapes));
+  entry->state = kArriving;
+  expected_.erase(entry->vm->name());
+  return entry->vm;
+}
+
+Result<Vm> VmRegistry::find_running(std::string_view name) {
+  std::scoped_lock lock(mutex_);
+  return PF_TRY(running(name))->vm;
+}
+
+Result<Vm> VmRegistry::find_waiting(std::string_view name, std::span<const RegionShape> shapes) {
+  std::scoped_lock lock(mutex_);
+  return PF_TRY(waiting(name, shapes))->vm;
+}
+
+Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
   if (find(name, {kLeaving, kArriving}) != nullptr) {
     return fail(kRefused, "{0} is already being migrated; see `pageferry status {0}`", name);
   }
@@ -60,12 +84,11 @@ Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
   if (entry == nullptr) {
     return fail(kNotFound, "no VM named {} runs on this host; see `pageferry list --vms`", name);
   }
-  entry->state = kLeaving;
-  return entry->vm;
+  return entry;
 }
 
-Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const RegionShape> shapes) {
-  std::scoped_lock lock(mutex_);
+Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name,
+                                               std::span<const RegionShape> shapes) {
   if (find(name, {kRunning}) != nullptr) {
     return fail(kRefused, "another VM named {} already runs there; rename one of them", name);
   }
@@ -82,9 +105,7 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const Reg
                 "the VM has {}, but the VMM that waits for it has {}; restart it to match",
                 describe(shapes), describe(has));
   }
-  entry->state = kArriving;
-  expected_.erase(entry->vm->name());
-  return entry->vm;
+  return entry;
 }
 
 bool VmRegistry::is_arriving(std::string_view name) {

@@ -29,6 +29,10 @@ class VmRegistry {
   Result<Vm> claim_leaving(std::string_view name);
   Result<Vm> claim_arriving(std::string_view name, std::span<const RegionShape> shapes);
 
+  // These answer as those two would, and claim nothing.
+  Result<Vm> find_running(std::string_view name);
+  Result<Vm> find_waiting(std::string_view name, std::span<const RegionShape> shapes);
+
   bool is_arriving(std::string_view name);
   std::vector<v1::Vm> list() const;
   void close_all();
@@ -40,6 +44,8 @@ class VmRegistry {
   };
 
   Entry* find(std::string_view name, std::initializer_list<State> states);
+  Result<Entry*> running(std::string_view name);
+  Result<Entry*> waiting(std::string_view name, std::span<const RegionShape> shapes);
 
   mutable std::mutex mutex_;
   std::vector<Entry> entries_;

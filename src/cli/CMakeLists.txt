@@ -14,6 +14,7 @@ pageferry_library(cli
     host_checks.cc
     live_text.cc
     migration_commands.cc
+    prediction_text.cc
     rollout_commands.cc
     run_command.cc
     text.cc

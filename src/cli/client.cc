@@ -27,6 +27,11 @@ OrFailure<v1::Migration> Client::migrate(const v1::MigrateRequest& request) {
   return call(&Stub::Migrate, request);
 }
 
+OrFailure<v1::Prediction> Client::dry_run(const v1::DryRunRequest& request) {
+  // The agent may also have to wait for each of the destination's ports.
+  return call(&Stub::DryRun, request, from_seconds(request.sample_s()) + 2 * kTimeout);
+}
+
 OrFailure<v1::Migration> Client::status(const std::string& id_or_vm, Duration timeout) {
   return call(&Stub::GetMigration, ref_to(id_or_vm), timeout);
 }

@@ -20,6 +20,7 @@ class Client {
   const std::string& socket() const { return socket_; }
 
   OrFailure<v1::Migration> migrate(const v1::MigrateRequest& request);
+  OrFailure<v1::Prediction> dry_run(const v1::DryRunRequest& request);
   OrFailure<v1::Migration> status(const std::string& id_or_vm, Duration timeout = kTimeout);
   OrFailure<v1::Migration> cancel(const std::string& id_or_vm);
   OrFailure<v1::Migration> switch_over(const std::string& id_or_vm);

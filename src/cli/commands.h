@@ -28,6 +28,8 @@ struct Options {
   std::optional<uint32_t> precopy_passes;
   bool lend_pages = false;
   bool detach = false;
+  bool dry_run = false;
+  Duration sample_time = 4s;
   bool watch = false;
   Duration patience = 60s;
   bool vms = false;

@@ -21,6 +21,7 @@ enum class ExitCode {
   kNotDrained = 13,
   kRolloutStopped = 14,
   kOutcomeUnknown = 15,
+  kWouldNotFit = 16,
   kInterrupted = 130,
 };
 

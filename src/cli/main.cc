@@ -13,7 +13,8 @@ constexpr const char* kExitCodes =
     "Exit codes:\n"
     "  0 done    1 error    2 bad usage    3 no agent or planner    4 not found    5 refused\n"
     "  10 migration failed    11 migration cancelled    12 VM lost    130 stopped watching\n"
-    "  13 drain overdue, or a VM fits nowhere    14 rollout paused or aborted";
+    "  13 drain overdue, or a VM fits nowhere    14 rollout paused or aborted\n"
+    "  16 dry run: the destination would not take the VM";
 
 class CommandLine {
  public:
@@ -69,16 +70,19 @@ class CommandLine {
     return command;
   }
 
-  void add_patience(CLI::App& command) {
-    auto parse = [this](const std::string& text) {
+  static CLI::Option* add_time(CLI::App& command, const char* name, Duration& value,
+                               const char* about) {
+    auto parse = [name, &value](const std::string& text) {
       Result<Duration> time = parse_duration(text);
-      if (!time) throw CLI::ValidationError("--patience", time.error().message);
-      options_.patience = *time;
+      if (!time) throw CLI::ValidationError(name, time.error().message);
+      value = *time;
     };
-    command
-        .add_option_function<std::string>("--patience", parse,
-                                          "How long a watch waits for an absent agent [60s]")
-        ->type_name("TIME");
+    return command.add_option_function<std::string>(name, parse, about)->type_name("TIME");
+  }
+
+  void add_patience(CLI::App& command) {
+    add_time(command, "--patience", options_.patience,
+             "How long a watch waits for an absent agent [60s]");
   }
 
   void add_run() {
@@ -112,6 +116,12 @@ class CommandLine {
     command.add_flag("--lend-pages", options_.lend_pages,
                      "Let vCPUs run on 4 KiB while a huge page is on its way");
     command.add_flag("-d,--detach", options_.detach, "Return at once instead of watching");
+    CLI::Option* dry_run =
+        command.add_flag("-n,--dry-run", options_.dry_run,
+                         "Move nothing: say whether it fits, and how long it would take");
+    add_time(command, "--sample-time", options_.sample_time,
+             "How long a dry run watches the VM's memory [4s]")
+        ->needs(dry_run);
     add_patience(command);
   }
 

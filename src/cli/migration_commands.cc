@@ -2,6 +2,7 @@
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/display.h"
+#include "cli/prediction_text.h"
 #include "cli/text.h"
 #include "cli/watch.h"
 
@@ -50,9 +51,19 @@ v1::MigrateRequest request_for(const Options& options) {
   return request;
 }
 
+Exit dry_run(const Options& options) {
+  v1::DryRunRequest request;
+  *request.mutable_migration() = request_for(options);
+  request.set_sample_s(to_seconds(options.sample_time));
+  v1::Prediction prediction = PF_TRY(client_for(options).dry_run(request));
+  report(options, prediction, summary(prediction));
+  return prediction.fits() ? kOk : kWouldNotFit;
+}
+
 }  // namespace
 
 Exit migrate(const Options& options) {
+  if (options.dry_run) return dry_run(options);
   if (!options.detach) hold_interrupts();
   Client client = client_for(options);
   v1::Migration started = PF_TRY(client.migrate(request_for(options)));

@@ -2,9 +2,11 @@
 pageferry_library(core
   SOURCES
     bulk_order.cc
+    change_curve.cc
     demand.cc
     destination.cc
     faults.cc
+    forecast.cc
     intake.cc
     ledger.cc
     lending.cc
@@ -21,8 +23,10 @@ pageferry_library(core
 
 pageferry_test(core
   SOURCES
+    change_curve_test.cc
     demand_test.cc
     faults_test.cc
+    forecast_test.cc
     handover_test.cc
     intake_test.cc
     ledger_test.cc

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -27,6 +28,22 @@ Result<> GuestMemory::allocate(Extent extent) const {
 }
 
 Result<> GuestMemory::prefault(Extent extent) const { return populate(extent, MADV_POPULATE_READ); }
+
+Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> into) const {
+  const RegionFile& file = files_[region];
+  PF_CHECK(offset <= file.bytes && into.size() <= file.bytes - offset);
+  ssize_t count =
+      ::pread(file.fd.get(), into.data(), into.size(), static_cast<off_t>(file.offset + offset));
+  if (count < 0) return fail_errno("reading guest memory");
+  if (count < std::ssize(into)) return fail("reading guest memory: the VMM has shrunk its file");
+  return {};
+}
+
+uint64_t GuestMemory::allocated_bytes(size_t region) const {
+  struct stat status{};
+  if (::fstat(files_[region].fd.get(), &status) != 0) return 0;
+  return std::min<uint64_t>(status.st_blocks * S_BLKSIZE, files_[region].bytes);
+}
 
 void GuestMemory::discard() const {
   // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.

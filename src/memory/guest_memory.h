@@ -32,6 +32,13 @@ class GuestMemory {
   // Source: maps the extent for reading, so that sending it takes no page faults.
   Result<> prefault(Extent extent) const;
 
+  // Copies bytes out without mapping them. Unlike a touch, it allocates nothing where the file has
+  // a hole, which reads as zeros.
+  Result<> peek(size_t region, uint64_t offset, std::span<std::byte> into) const;
+
+  // The memory that the region's file holds now, up to the region's size.
+  uint64_t allocated_bytes(size_t region) const;
+
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard() const;
 

@@ -48,6 +48,20 @@ TEST_P(GuestMemoryTest, AllocatesOnlyWhenAskedAndKeepsWhatIsThere) {
   EXPECT_EQ(allocated_bytes(*region_), 0);
 }
 
+TEST_P(GuestMemoryTest, PeeksWithoutFillingHoles) {
+  RegionFile file = region_->file();
+  file.offset = GetParam();
+  file.bytes = 3 * GetParam();
+  GuestMemory memory = must(map(std::move(file)));
+  *region_->page(2) = 7;
+  std::array bytes = {std::byte{9}, std::byte{9}};
+  must(memory.peek(0, GetParam() - 1, bytes));
+  EXPECT_THAT(bytes, ElementsAre(std::byte{0}, std::byte{7}));
+  EXPECT_EQ(memory.allocated_bytes(0), GetParam());
+  ASSERT_EQ(::ftruncate(region_->fd(), 0), 0);
+  EXPECT_THAT(memory.peek(0, 0, bytes), FailsWith("shrunk"));
+}
+
 TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
   GuestMemory memory = must(map(region_->file()));
   GuestMemory untouched = must(map(region_->file()));

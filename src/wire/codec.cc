@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little, "numbers are copied as
 // the end, which an older Reader skips.
 void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
-  io.trailing(f.lend_pages);
+  io.trailing(f.lend_pages, f.only_asks);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
@@ -33,6 +33,7 @@ void fields(auto& io, Ack& f) {
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Hurry& f) { io(f.chunks, f.weight); }
+void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -52,9 +53,10 @@ class Writer {
   explicit Writer(std::span<std::byte> space) : space_(space) {}
 
   void operator()(const auto&... values) { (put(values), ...); }
-  // A last field, which is left out unless it is set.
-  void trailing(bool flag) {
-    if (flag) put(flag);
+  // Last fields, which are left out unless they or later ones are set.
+  void trailing(bool flag, bool later) {
+    if (flag || later) put(flag);
+    if (later) put(later);
   }
   template <typename T>
   void trailing(const std::optional<T>& value) {
@@ -64,7 +66,10 @@ class Writer {
 
  private:
   void put(const Plain auto& value) { copy(std::as_bytes(std::span(&value, 1))); }
-  void put(const std::vector<RegionShape>& shapes) { put_list(std::span(shapes)); }
+  template <typename T>
+  void put(const std::vector<T>& items) {
+    put_list(std::span(items));
+  }
   void put(const std::span<const BlockMask>& masks) { put_list(masks); }
   template <size_t N>
   void put(const Text<N>& text) {
@@ -92,8 +97,9 @@ class Reader {
       : rest_(body), masks_(masks) {}
 
   void operator()(auto&... values) { (get(values), ...); }
-  void trailing(bool& flag) {
+  void trailing(bool& flag, bool& later) {
     if (!rest_.empty()) get(flag);
+    if (!rest_.empty()) get(later);
   }
   template <typename T>
   void trailing(std::optional<T>& value) {
@@ -109,9 +115,10 @@ class Reader {
     ok_ &= byte <= 1;
     flag = byte != 0;
   }
-  void get(std::vector<RegionShape>& shapes) {
-    shapes.resize(kMaxRegions);
-    shapes.resize(get_list(std::span(shapes)));
+  template <typename T>
+  void get(std::vector<T>& items) {
+    items.resize(kMaxRegions);
+    items.resize(get_list(std::span(items)));
   }
   void get(std::span<const BlockMask>& masks) { masks = masks_.first(get_list(masks_)); }
   template <size_t N>
@@ -141,8 +148,8 @@ class Reader {
 };
 
 bool is_sound(const Hello& f) {
-  return f.lane.value < LaneId::kCount && validate_vm_name(f.vm.view()) &&
-         validate_shapes(f.shapes);
+  return f.lane.value < LaneId::kCount && !(f.only_asks && f.may_begin) &&
+         validate_vm_name(f.vm.view()) && validate_shapes(f.shapes);
 }
 bool is_sound(const Reject&) { return true; }
 bool is_sound(const Status& f) { return f.stage <= Stage::kLost && is_plausible(f.greeted); }
@@ -158,6 +165,9 @@ bool is_sound(const Ack& f) {
 bool is_sound(const Request& f) { return f.waiters > 0; }
 bool is_sound(const Borrow& f) { return f.blocks != 0; }
 bool is_sound(const Hurry& f) { return f.chunks.first < f.chunks.limit; }
+bool is_sound(const Prospect& f) {
+  return std::ranges::all_of(f.pools, [](const auto& pool) { return pool.page_bytes != 0; });
+}
 
 template <size_t kType = 0>
 void start_frame(Frame& frame, size_t type) {

@@ -54,6 +54,8 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
   std::vector<BlockMask> masks(kWindowChunks, 0x123456789);
   const Frame frames[] = {
       Hello{2, 1, {3}, {4}, {5}, {6}, true, "vm"sv, {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
+      Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
+      Prospect{2, true, "no"sv, {{kGiB, 3, 4}}},
       Reject{true, "no"sv},
       Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
@@ -79,18 +81,21 @@ TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
 
 TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
   std::vector<BlockMask> too_many(kWindowChunks + 1);
-  const Frame frames[] = {Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
-                          Hello{.vm = "vm"sv},
-                          Hello{.lane = {LaneId::kCount}, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
-                          Status{static_cast<Stage>(99)},
-                          Chunk{.blocks = 0},
-                          Chunk{.blocks = 1, .data = 2},
-                          Chunk{.blocks = 1, .data = 1, .zeros = 1},
-                          Keep{},
-                          Keep{.masks = too_many},
-                          State{.bytes = kMaxStateBytes + 1},
-                          Ack{.arrival = kNever},
-                          Request{.waiters = 0}};
+  const Frame frames[] = {
+      Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
+      Hello{.vm = "vm"sv},
+      Hello{.may_begin = true, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
+      Prospect{.pools = {{}}},
+      Hello{.lane = {LaneId::kCount}, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
+      Status{static_cast<Stage>(99)},
+      Chunk{.blocks = 0},
+      Chunk{.blocks = 1, .data = 2},
+      Chunk{.blocks = 1, .data = 1, .zeros = 1},
+      Keep{},
+      Keep{.masks = too_many},
+      State{.bytes = kMaxStateBytes + 1},
+      Ack{.arrival = kNever},
+      Request{.waiters = 0}};
   for (const Frame& frame : frames) EXPECT_TRUE(is_refused(bytes_for(frame))) << &frame - frames;
 }
 

@@ -52,6 +52,7 @@ struct Hello {
   Text<kMaxNameBytes> vm;
   std::vector<RegionShape> shapes;
   bool lend_pages = false;
+  bool only_asks = false;  // For a dry run. Prospect or Reject answers it, and nothing begins.
 
   bool operator==(const Hello&) const = default;
 };
@@ -181,8 +182,27 @@ struct Hurry {
   bool operator==(const Hurry&) const = default;
 };
 
+// What the VM of a Hello that only asks would find at the destination. It promises nothing.
+struct Prospect {
+  struct Pool {
+    uint64_t page_bytes = 0;
+    uint64_t needed_bytes = 0;
+    uint64_t free_bytes = 0;
+
+    bool operator==(const Pool&) const = default;
+  };
+
+  uint16_t version = kVersion;
+  bool launches = false;  // No VMM waits for it, but one would be launched.
+  Reason obstacle;        // Why it would be refused, memory aside.
+  std::vector<Pool> pools;
+
+  bool operator==(const Prospect&) const = default;
+};
+
 // The order gives each its type number on the wire: add only at the end.
-using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry>;
+using Frame =
+    std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry, Prospect>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

@@ -1,0 +1,77 @@
+#include "cli/prediction_text.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/limits.h"
+#include "cli/text.h"
+
+namespace pageferry::cli {
+namespace {
+
+// A sample that is this many times shorter than a pass says little about it.
+constexpr double kLongStretch = 4;
+
+std::string headline(const v1::Prediction& p) {
+  if (!p.fits()) return fmt::format("{} would NOT move to {}.", p.vm(), p.peer());
+  return fmt::format("{} would move to {} in about {}.", p.vm(), p.peer(), seconds(p.total_s()));
+}
+
+std::string destination_of(const v1::Prediction& p) {
+  return fmt::format("{}, protocol {}, round trip {}{}", p.tls() ? "trusted" : "NOT ENCRYPTED",
+                     p.destination().protocol_version(),
+                     seconds(p.destination().round_trip_ms() / 1000),
+                     p.destination().launches_vmm() ? ", would launch a VMM" : "");
+}
+
+std::string room_of(const v1::Prediction::Pool& pool) {
+  return fmt::format("needs {} of {} pages, and {} is free", format_size(pool.needed_bytes()),
+                     format_size(pool.page_bytes()), format_size(pool.free_bytes()));
+}
+
+// Every third point from the last is enough to show whether the curve flattens.
+std::string writes_of(const v1::Prediction& p) {
+  std::string text;
+  for (int i = (p.changes_size() + 2) % 3; i < p.changes_size(); i += 3) {
+    text += fmt::format("{}{} in {}", text.empty() ? "" : ", ", format_size(p.changes(i).bytes()),
+                        seconds(p.changes(i).within_s()));
+  }
+  return text;
+}
+
+std::string postcopy_of(const v1::Prediction& p) {
+  if (p.postcopy_s() == 0) return "not needed";
+  return fmt::format("{}, for {}", seconds(p.postcopy_s()), format_size(p.postcopy_bytes()));
+}
+
+bool is_far_fetched(const v1::Prediction& p) {
+  return !p.changes().empty() &&
+         p.ideal_sample_s() > kLongStretch * p.changes().rbegin()->within_s();
+}
+
+}  // namespace
+
+std::string summary(const v1::Prediction& p) {
+  std::string text = headline(p) + " Nothing was changed.\n";
+  auto add = [&](std::string_view label, const std::string& value) {
+    text += fmt::format("  {:<13}{}\n", label, value);
+  };
+  for (const std::string& obstacle : p.obstacles()) add("obstacle", obstacle);
+  if (p.has_destination()) add("destination", destination_of(p));
+  for (const v1::Prediction::Pool& pool : p.destination().pools()) add("room", room_of(pool));
+  add("memory", fmt::format("{}, of which {} is zeros", format_size(p.memory_bytes()),
+                            format_size(p.zero_bytes())));
+  add("changes", writes_of(p));
+  add("transfer", fmt::format("{}, with a link of {} to itself", format_size(p.transferred_bytes()),
+                              format_rate(Rate::gbit(p.link_gbit()))));
+  add("precopy", fmt::format("{}, {} {}", seconds(p.precopy_s()), p.passes(),
+                             p.passes() == 1 ? "pass" : "passes"));
+  add("postcopy", postcopy_of(p));
+  if (is_far_fetched(p)) {
+    add("doubt", fmt::format("the sample is much shorter than a pass; try --sample-time {}s",
+                             std::ceil(std::min(p.ideal_sample_s(), to_seconds(kMaxSampleTime)))));
+  }
+  return text;
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,85 @@
+#include "core/forecast.h"
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+
+namespace pageferry {
+namespace {
+
+constexpr uint64_t kBytes = 100 * kGiB;
+
+// The link takes 100 s for all of the VM, and comparing it takes 10 s.
+class Forecasting : public testing::Test {
+ protected:
+  // This share of the blocks, and of the stretches, is always changed.
+  void rewrite(double blocks, double stretches) {
+    sample_ = {};
+    for (Duration age : {1ms, 2ms}) {
+      sample_.blocks.add({age, blocks});
+      sample_.stretches.add({age, stretches});
+    }
+  }
+  Forecast run() const { return forecast(sample_, given_); }
+  double postcopy_s() const { return to_seconds(run().postcopy); }
+
+  RegionShape shape_{kBytes, 2 * kMiB};
+  Sample sample_;
+  Circumstances given_{
+      .shapes = {&shape_, 1}, .max_blackout = 1s, .link = {kGiB}, .comparing = {10.0 * kGiB}};
+};
+
+TEST_F(Forecasting, AnIdleVmIsSentOnceWithoutItsZerosAndNeedsNoPostcopy) {
+  sample_.zero_share = 0.25;
+  EXPECT_EQ(run().transferred_bytes, 75 * kGiB);
+  EXPECT_NEAR(to_seconds(run().precopy), 79, 4);
+  EXPECT_EQ(run().postcopy, 0s);
+}
+
+TEST_F(Forecasting, AVmThatRewritesEverythingGivesUpPrecopyAndIsSentAgain) {
+  rewrite(1, 1);
+  EXPECT_LE(run().passes, 2);
+  EXPECT_NEAR(postcopy_s(), 102, 4);
+  EXPECT_EQ(run().postcopy_bytes, kBytes);
+}
+
+TEST_F(Forecasting, WrittenPagesCostComparingThoughFewBlocksAreSent) {
+  given_.fixed_passes = 1;
+  rewrite(0.001, 0.5);
+  EXPECT_NEAR(postcopy_s(), 5, 0.5);
+  shape_.page_bytes = kGiB;
+  EXPECT_NEAR(postcopy_s(), 10, 1);
+  shape_.page_bytes = kBlockBytes;
+  EXPECT_LT(postcopy_s(), 2);
+}
+
+TEST_F(Forecasting, AVmWhoseWritesAreNotTrackedIsComparedWhole) {
+  given_.untracked_writes = true;
+  given_.max_blackout = {};
+  EXPECT_NEAR(postcopy_s(), 10, 1);
+}
+
+TEST_F(Forecasting, WhatWasSentFirstHasHadLongestToChange) {
+  given_.fixed_passes = 1;
+  sample_.blocks.add({200s, 1});
+  EXPECT_NEAR(static_cast<double>(run().postcopy_bytes) / kBytes, 0.26, 0.02);
+  EXPECT_NEAR(to_seconds(run().longest_age), 102, 4);
+}
+
+TEST_F(Forecasting, TheOperatorsPassesAreKeptHoweverMany) {
+  given_.fixed_passes = 0;
+  EXPECT_EQ(run().passes, 0);
+  EXPECT_EQ(run().postcopy_bytes, kBytes);
+
+  rewrite(0.01, 0.01);
+  given_.fixed_passes = 1'000'000;
+  EXPECT_EQ(run().passes, 1'000'000);
+  EXPECT_NEAR(to_seconds(run().precopy), 1.05e6, 0.1e6);
+
+  rewrite(1, 1);
+  given_.fixed_passes = UINT32_MAX;
+  EXPECT_GT(run().precopy, 24h * 300);
+}
+
+}  // namespace
+}  // namespace pageferry
