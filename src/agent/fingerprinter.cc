@@ -45,8 +45,10 @@ NhSums nh_portable(const NhKey& key, const std::byte* block) {
     __builtin_prefetch(block + at * sizeof(__m256i) + kPrefetchBytes);
 #pragma GCC unroll 4
     for (size_t pass = 0; pass < kPasses; ++pass) {
-      __m256i left = _mm256_add_epi32(halves[at], keys[at + 2 * pass]);
-      __m256i right = _mm256_add_epi32(halves[at + 1], keys[at + 2 * pass + 1]);
+      __m256i left = _mm256_add_epi32(_mm256_loadu_si256(&halves[at]),
+                                      _mm256_loadu_si256(&keys[at + 2 * pass]));
+      __m256i right = _mm256_add_epi32(_mm256_loadu_si256(&halves[at + 1]),
+                                       _mm256_loadu_si256(&keys[at + 2 * pass + 1]));
       sums[pass] += _mm256_mul_epu32(left, right) +
                     _mm256_mul_epu32(_mm256_srli_epi64(left, 32), _mm256_srli_epi64(right, 32));
     }
