@@ -125,5 +125,9 @@ def test_an_interrupted_run_leaves_nothing_behind(bench, how):
     runner.wait()
     wait_until(lambda: not any(map(hugepages.identity, children)), "all processes to be gone")
     assert not directory.exists()
-    # A claim of no pages has ended. The last run that needs what it added gives that back.
-    assert not {claim["owner"][0] for claim in hugepages.claims() if claim["pages"]} & set(children)
+    # What an ended claim added may stay only while another claim, of pages of that size, stands.
+    claims = hugepages.claims()
+    needed = {claim["page_bytes"] for claim in claims if claim["pages"]}
+    for claim in claims:
+        if claim["owner"][0] in children:
+            assert not claim["pages"] and claim["page_bytes"] in needed

@@ -1,6 +1,7 @@
 """The rig's claims on huge pages, against a make-believe pool, since the real one is shared."""
 
 import json
+import os
 
 import pytest
 from rig import hugepages
@@ -52,3 +53,15 @@ def test_the_claims_of_the_dead_are_given_back_and_those_of_the_living_are_not(t
     (tmp_path / "ledger").write_text(json.dumps(claims))
     hugepages.release()
     assert FakePool.pages == 7
+
+
+def test_pages_that_another_claim_counts_on_are_given_back_when_that_ends(tmp_path):
+    claims = [
+        dict(owner=[1, "another start time"], page_bytes=2 * MiB, pages=6, added=6),
+        dict(owner=hugepages.identity(os.getpid()), page_bytes=2 * MiB, pages=8, added=0),
+    ]
+    (tmp_path / "ledger").write_text(json.dumps(claims))
+    assert hugepages.claim(2 * MiB, 0)
+    assert FakePool.pages == 8
+    hugepages.release()
+    assert (FakePool.pages, hugepages.claims()) == (4, [])

@@ -1,13 +1,16 @@
 """A VM moves, whatever its shape."""
 
+import contextlib
 import json
 import socket
 
 import pytest
+from relay import Relay
 from rig import wait_until
 from rig.process import PATIENCE_S
 from rig.units import MiB
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, move
+from wire import CHUNK, Chunk
 from support import need_hugetlb, slow_link, spec
 
 
@@ -121,9 +124,13 @@ def test_the_launcher_starts_the_vmm_that_is_missing(rig, a):
 
 
 def test_a_vm_that_converges_needs_no_postcopy(rig, b):
-    a = rig.host("a", {"migration.max_blackout": "10s"})  # Enough for a busy machine too.
+    # All of the VM would fit into such a pause, so what counts is how little is left for it.
+    a = rig.host("a", {"migration.max_blackout": "1min"})
     vm = rig.vm(spec(groups=[{**QUERIES, "range": [0, 1 / 32]}]))
-    report = move(vm, a, b)
+    with contextlib.closing(Relay(a, b)) as relay:
+        report = move(vm, a, b, over=relay)
+        after_the_pause = {chunk.chunk for chunk in relay.delivered(Chunk) if chunk.final}
+    assert after_the_pause <= set(range(vm.memory // 32 // CHUNK))
     assert a.status(vm.name).postcopy_s == 0
     assert report["faults"]["count"] == 0
 
