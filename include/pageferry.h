@@ -85,6 +85,9 @@ typedef struct pageferry_options {
   unsigned flags;
   pageferry_callbacks callbacks;
   void* context;
+  /* With PAGEFERRY_INCOMING: the only host that may send the VM, by the first name in its
+   * certificate. NULL: $PAGEFERRY_SOURCE, or else any host that the agent trusts. */
+  const char* source;
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error(). */

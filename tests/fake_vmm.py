@@ -25,8 +25,8 @@ def userfaultfd(features=FEATURES):
     return open(fd, "rb", buffering=0)
 
 
-def memfd(content, sealed=False):
-    file = open(os.memfd_create("fake", os.MFD_ALLOW_SEALING), "r+b", buffering=0)
+def memfd(content, sealed=False, name="fake"):
+    file = open(os.memfd_create(name, os.MFD_ALLOW_SEALING), "r+b", buffering=0)
     file.write(content)
     if sealed:
         fcntl.fcntl(
@@ -51,7 +51,7 @@ class FakeVmm:
     def __init__(self, content, name="fake", incoming=False, hangs_at=None, state=b"state"):
         self.name, self.incoming, self.size = name, incoming, len(content)
         self.memory, self.state, self.ledger = memfd(content), memfd(state, sealed=True), None
-        self.commands, self.hangs_at = [], hangs_at
+        self.commands, self.hangs_at, self.loaded = [], hangs_at, None
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
         self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
         # What attach() tells the agent.
@@ -92,6 +92,8 @@ class FakeVmm:
                 files, command = [open(fd, "r+b", buffering=0) for fd in fds], packet[6]
                 if command == BEGIN:
                     self.ledger = files[0]
+                if command == LOAD:
+                    self.loaded = files[0].read()
                 self.commands.append(command)
                 if command == self.hangs_at:
                     return

@@ -57,6 +57,7 @@ class Relay:
         # The latest that each side has really told.
         self.source_stage = self.destination_stage = Stage.PREPARING
         self.closed_channels = ()
+        self.version = None  # Of the protocol, to tell the destination in place of the source's.
         self.mangle = lambda frame, payload: payload
         self._holds = dict.fromkeys(CHANNELS, nothing)
         self._target, self._tls = (over or destination).endpoint, source.tls
@@ -72,7 +73,7 @@ class Relay:
         self.endpoint = Endpoint(destination.name, "127.0.0.1", *ports)
 
     def hold(self, cargo, channel="all"):
-        """From now on, holds the Chunk, Keep and State frames for which `cargo(frame)` is true."""
+        """From now on, holds the frames of wire.CARGO for which `cargo(frame)` is true."""
 
         async def change():
             self._holds = {c: cargo if channel in ("all", c) else nothing for c in CHANNELS}
@@ -202,6 +203,7 @@ class Relay:
                 self.source_stage = max(self.source_stage, frame.stage)
                 self._tell_destination(connection)
             else:
+                frame = frame._replace(version=self.version or frame.version)
                 connection.to_destination.write(wire.encode(frame))
 
     async def _backward(self, connection, reader):

@@ -153,6 +153,7 @@ MALFORMED = {
     "data that is zeros too": Chunk(1, 0, zeros=1),
     "a flag that is neither": Chunk(1, 0, final=2),
     "too much state": State(1, wire.MAX_STATE + 1),
+    "a part beyond its state": wire.StatePart(1, CHUNK, CHUNK),
     "no waiters": Request(0, waiters=0),
     "a time before time": Ack(1, arrival=-1),
 }

@@ -99,6 +99,12 @@ class Prospect(NamedTuple):
     pools: bytes = b""
 
 
+class StatePart(NamedTuple):
+    sequence: int
+    state_bytes: int
+    offset: int
+
+
 # In the order of their type numbers. A field is a struct code, or the size of a list's items.
 _FIELDS = {
     Hello: (*"HHQQQBB", 1, 16),
@@ -112,9 +118,10 @@ _FIELDS = {
     Borrow: "QQ",
     Hurry: "QQQ",
     Prospect: ("H", "B", 1, 24),
+    StatePart: "QQQ",
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, Keep, State)
+CARGO = (Chunk, Keep, State, StatePart)
 
 
 def checksum(data):
@@ -161,6 +168,8 @@ def decode(raw):
 def payload_bytes(frame):
     if isinstance(frame, Chunk):
         return frame.data.bit_count() * BLOCK
+    if isinstance(frame, StatePart):
+        return min(CHUNK, frame.state_bytes - frame.offset)
     return frame.bytes if isinstance(frame, State) else 0
 
 

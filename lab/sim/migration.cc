@@ -22,6 +22,9 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* state = std::get_if<wire::State>(&frame)) {
     return fmt::format("#{} state", state->sequence.value);
   }
+  if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
+    return fmt::format("#{} state from {}", part->sequence.value, part->offset);
+  }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
     return fmt::format("ack #{}", ack->sequence.value);
   }

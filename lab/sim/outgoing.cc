@@ -191,8 +191,9 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
     bulk = lane.id.channel() == Channel::kBulk &&
            (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
     world_.pace.handle_cargo(!bulk, bytes_of(chunk->blocks));
-  } else if (const auto* state = std::get_if<wire::State>(&frame)) {
-    world_.pace.handle_cargo(true, state->bytes);
+  } else if (std::holds_alternative<wire::State>(frame) ||
+             std::holds_alternative<wire::StatePart>(frame)) {
+    world_.pace.handle_cargo(true, wire::payload_bytes(frame));
   }
   socket.send(frame, std::span(payload).first(count), bulk);
 }

@@ -39,7 +39,8 @@ bool has_ended(const v1::Migration& migration) { return migration.phase() == v1:
 Result<std::unique_ptr<Agent>> Agent::start(const Config& config, Fd own_pagemap) {
   std::optional<TlsContext> tls;
   if (config.tls)
-    tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key));
+    tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key,
+                                  config.tls->crl));
   UnixListener vmm_listener =
       PF_TRY(UnixListener::open(config.local.vmm_socket, SOCK_SEQPACKET, config.local.vmm_users));
 
@@ -71,7 +72,8 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   Record record = PF_TRY(record_for(request));
   PF_TRY(check_room(Role::kSource));
   Vm vm = PF_TRY(host_.vms.claim_leaving(request.vm()));
-  Result<std::unique_ptr<LedgerFile>> file = LedgerFile::create(vm->memory().shapes(), record);
+  Result<std::unique_ptr<LedgerFile>> file =
+      LedgerFile::create(vm->name(), vm->memory().shapes(), record);
   if (!file) {
     host_.vms.set_state(vm, v1::Vm::STATE_RUNNING);
     return std::unexpected(file.error());

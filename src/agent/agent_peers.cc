@@ -62,7 +62,7 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
 }
 
 wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, std::string_view peer) {
-  wire::Prospect prospect = prospect_for(host_, hello);
+  wire::Prospect prospect = prospect_for(host_, hello, peer);
   if (Result<> room = check_room_for(peer); !room)
     prospect.obstacle = std::string_view(room.error().message);
   if (closed_) prospect.obstacle = kClosed;
@@ -89,7 +89,7 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                 .berth = {draw_random<uint64_t>() | 1},
                 .peer = peer,
                 .lend_pages = hello.lend_pages};
-  auto file = PF_TRY(LedgerFile::create(hello.shapes, record));
+  auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);
   run(migration);

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Duration kAttachTime = 2s;
 
+// An ending is in the ledger before it is on the disk.
+bool has_stayed(const std::optional<v1::Migration>& past) {
+  return past && past->role() == v1::ROLE_SOURCE &&
+         (past->outcome() == v1::OUTCOME_CANCELLED || past->outcome() == v1::OUTCOME_FAILED);
+}
+
 }  // namespace
 
 void Agent::accept_vmms() {
@@ -56,7 +62,7 @@ Result<> Agent::attach(const Vm& vm) {
   if (!memfd) return admit(vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING);
 
   // A VMM whose ledger cannot be read is left just as it is, running or paused.
-  auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->memory().shapes()));
+  auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
   Record record = file->ledger().record();
   for (const auto& migration : under_way()) {
     Record other = migration->record();
@@ -65,6 +71,9 @@ Result<> Agent::attach(const Vm& vm) {
     }
   }
   if (record.role == Role::kSource) {
+    if (!has_ended(record.stage) && has_stayed(host_.history->find(to_string(record.id)))) {
+      return fail(Error::Kind::kRefused, "its ledger revives a migration that has ended");
+    }
     PF_TRY(admit(v1::Vm::STATE_LEAVING));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {

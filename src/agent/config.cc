@@ -29,6 +29,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.path("tls.ca", config.tls->ca);
   in.path("tls.certificate", config.tls->certificate);
   in.path("tls.key", config.tls->key);
+  in.path("tls.crl", config.tls->crl);
 
   in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);

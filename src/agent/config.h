@@ -50,6 +50,7 @@ struct Config {
     std::filesystem::path ca = "/etc/pageferry/ca.crt";
     std::filesystem::path certificate = "/etc/pageferry/host.crt";
     std::filesystem::path key = "/etc/pageferry/host.key";
+    std::filesystem::path crl;  // Empty: none is revoked.
   };
   std::optional<Tls> tls = Tls{};
 
@@ -75,7 +76,8 @@ struct Config {
     std::vector<unsigned> cpus;
     // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
     bool realtime = true;
-    // Whether idle cores are kept from sleeping deeply while faults are served. It needs `realtime`.
+    // Whether idle cores are kept from sleeping deeply while faults are served. It needs
+    // `realtime`.
     bool keep_cores_awake = true;
   } threads;
 

@@ -23,7 +23,7 @@ Result<Credentials> Credentials::load(const Config::Tls& files) {
     return std::array{read_all(files.ca), read_all(files.certificate), read_all(files.key)};
   };
   auto pems = read();
-  TlsContext checked = PF_TRY(TlsContext::load(files.ca, files.certificate, files.key));
+  TlsContext checked = PF_TRY(TlsContext::load(files.ca, files.certificate, files.key, files.crl));
   if (pems != read()) return fail("the certificates changed while they were read; try again");
   return Credentials{checked.name(), pems[0], pems[1], pems[2], checked};
 }

@@ -81,10 +81,11 @@ void Incoming::prepare() {
 std::optional<Result<>> Incoming::find_vmm() {
   const Config::Launcher& launcher = host_.config.launcher;
   std::span shapes = file_->layout().shapes();
+  const std::string source(record().peer.view());
   Result<Vm> vm;
   auto await_vmm = [&](Instant deadline, auto hopeless) {
     auto settled = [&] {
-      vm = host_.vms.claim_arriving(vm_name_, shapes);
+      vm = host_.vms.claim_arriving(vm_name_, source, shapes);
       return vm || vm.error().kind != Error::Kind::kNotFound || now() >= deadline || hopeless();
     };
     return await(Chore::kPrepare, settled, 5ms);
@@ -100,7 +101,8 @@ std::optional<Result<>> Incoming::find_vmm() {
   }
   if (!vm && vm.error().kind == Error::Kind::kNotFound && !launcher.command.empty()) {
     host_.vms.expect(vm_name_, now() + launcher.timeout);
-    Result<Child> child = launch(launcher.command, vm_name_, host_.config.local.vmm_socket, shapes);
+    Result<Child> child =
+        launch(launcher.command, vm_name_, source, host_.config.local.vmm_socket, shapes);
     if (!child) return std::unexpected(child.error());
     if (!await_vmm(now() + launcher.timeout, [&] { return child->failure().has_value(); }))
       return {};
@@ -148,8 +150,9 @@ std::optional<Result<>> Incoming::allocate() {
 }
 
 void Incoming::load() {
-  auto state = lane_context_.state.load();
-  auto result = ask_vmm(Chore::kLoad, [&](auto done) { vm_->load(*state, done); });
+  auto result = ask_vmm(Chore::kLoad, [&](auto done) {
+    lane_context_.state.with([&](const std::vector<std::byte>& state) { vm_->load(state, done); });
+  });
   if (result) core_.lock()->handle_loaded(*result, now());
 }
 

@@ -96,9 +96,9 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
   return urgent;
 }
 
-wire::Prospect prospect_for(Host& host, const wire::Hello& hello,
+wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                             const std::filesystem::path& root) {
-  Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), hello.shapes);
+  Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
                                       !host.config.launcher.command.empty()};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);

@@ -19,7 +19,7 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
 // where proc and sys are mounted.
-wire::Prospect prospect_for(Host& host, const wire::Hello& hello,
+wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                             const std::filesystem::path& root = "/");
 
 }  // namespace pageferry

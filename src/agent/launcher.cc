@@ -22,15 +22,16 @@ namespace {
 
 using Strings = std::vector<std::string>;
 
-Strings environment_for(std::string_view vm, const std::filesystem::path& vmm_socket,
+Strings environment_for(std::string_view vm, std::string_view source,
+                        const std::filesystem::path& vmm_socket,
                         std::span<const RegionShape> regions) {
   std::string shapes;
   for (auto [bytes, page_bytes] : regions) {
     shapes += fmt::format("{}{}:{}", shapes.empty() ? "" : ",", bytes, page_bytes);
   }
-  const Strings ours = {fmt::format("PAGEFERRY_VM={}", vm),
-                        "PAGEFERRY_VMM_SOCKET=" + vmm_socket.native(),
-                        "PAGEFERRY_REGIONS=" + shapes};
+  const Strings ours = {
+      fmt::format("PAGEFERRY_VM={}", vm), fmt::format("PAGEFERRY_SOURCE={}", source),
+      "PAGEFERRY_VMM_SOCKET=" + vmm_socket.native(), "PAGEFERRY_REGIONS=" + shapes};
   Strings all = ours;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     std::string_view name(*entry, std::string_view(*entry).find('=') + 1);
@@ -104,7 +105,7 @@ std::optional<Error> Child::failure() const {
 }
 
 Result<Child> launch(std::span<const std::string> command, std::string_view vm,
-                     const std::filesystem::path& vmm_socket,
+                     std::string_view source, const std::filesystem::path& vmm_socket,
                      std::span<const RegionShape> regions) {
   PF_CHECK(!command.empty());
   std::promise<Result<pid_t>> started;
@@ -114,8 +115,8 @@ Result<Child> launch(std::span<const std::string> command, std::string_view vm,
 
   // The thread owns all that it uses, and sleeps for as long as the child lives.
   std::thread([words = Strings(command.begin(), command.end()),
-               environment = environment_for(vm, vmm_socket, regions), started = std::move(started),
-               ended = std::move(ended)]() mutable {
+               environment = environment_for(vm, source, vmm_socket, regions),
+               started = std::move(started), ended = std::move(ended)]() mutable {
     become_ordinary_thread();
     Result<pid_t> pid = spawn(words, std::move(environment));
     started.set_value(pid);

@@ -27,9 +27,11 @@ class Child {
 
 // Starts `command` so that it outlives the agent and takes nothing over from it: it has a session
 // of its own, /dev/null as its only descriptors, default signals, normal scheduling and all CPUs.
-// PAGEFERRY_VM, PAGEFERRY_VMM_SOCKET and PAGEFERRY_REGIONS ("bytes:page_bytes,...") are added to
-// its environment. Returns once the program has been executed.
+// PAGEFERRY_VM, PAGEFERRY_SOURCE, PAGEFERRY_VMM_SOCKET and PAGEFERRY_REGIONS
+// ("bytes:page_bytes,...") are added to its environment. Returns once the program has been
+// executed.
 Result<Child> launch(std::span<const std::string> command, std::string_view vm,
-                     const std::filesystem::path& vmm_socket, std::span<const RegionShape> regions);
+                     std::string_view source, const std::filesystem::path& vmm_socket,
+                     std::span<const RegionShape> regions);
 
 }  // namespace pageferry

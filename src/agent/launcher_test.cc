@@ -18,7 +18,7 @@ using testing::HasSubstr;
 
 Result<Child> launch_words(const std::vector<std::string>& command) {
   const RegionShape regions[] = {{4 * kMiB, 2 * kMiB}, {8192, 4096}};
-  return launch(command, "db", "/run/vmm.sock", regions);
+  return launch(command, "db", "host-a", "/run/vmm.sock", regions);
 }
 
 std::string failure_of(const std::string& script) {
@@ -44,9 +44,10 @@ TEST(Launcher, ASuccessIsReapedAndIsNoFailure) {
 
 TEST(Launcher, DescribesTheVm) {
   ::setenv("PAGEFERRY_VM", "stale", 1);
-  EXPECT_THAT(failure_of("[[ $PAGEFERRY_VM/$PAGEFERRY_VMM_SOCKET/$PAGEFERRY_REGIONS == "
-                         "db//run/vmm.sock/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
-              HasSubstr("status 40"));
+  EXPECT_THAT(
+      failure_of("[[ $PAGEFERRY_VM/$PAGEFERRY_SOURCE/$PAGEFERRY_VMM_SOCKET/$PAGEFERRY_REGIONS == "
+                 "db/host-a//run/vmm.sock/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
+      HasSubstr("status 40"));
 }
 
 TEST(Launcher, PassesNothingElseOn) {

@@ -9,12 +9,18 @@
 namespace pageferry {
 
 // A ledger, and the memfd that holds it and that a VMM keeps for us.
+//
+// The VMM can rewrite the record, and would then choose where a restarted agent sends its VM. But
+// it can change neither the memfd's name nor its owner, so those vouch for the route.
 class LedgerFile {
  public:
   // Stamps the record with the time.
-  static Result<std::unique_ptr<LedgerFile>> create(std::span<const RegionShape> shapes,
+  static Result<std::unique_ptr<LedgerFile>> create(std::string_view vm,
+                                                    std::span<const RegionShape> shapes,
                                                     Record record);
-  static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::span<const RegionShape> shapes);
+  // Refuses a ledger that no agent made for this VM and this route.
+  static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::string_view vm,
+                                                  std::span<const RegionShape> shapes);
 
   const Fd& fd() const { return fd_; }
   const Layout& layout() const { return layout_; }

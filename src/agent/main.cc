@@ -32,7 +32,8 @@ Result<Config> configure(const Options& options) {
 
 Result<> check_config(const Options& options) {
   Config config = PF_TRY(configure(options));
-  if (auto& tls = config.tls) PF_TRY(TlsContext::load(tls->ca, tls->certificate, tls->key));
+  if (auto& tls = config.tls)
+    PF_TRY(TlsContext::load(tls->ca, tls->certificate, tls->key, tls->crl));
   return {};
 }
 

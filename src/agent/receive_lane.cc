@@ -164,17 +164,28 @@ Result<bool> ReceiveLane::read_state(Connection& connection) {
 
 // Frees what this lane has read of the state, if another has overtaken it.
 bool ReceiveLane::keeps_state() {
-  bool keeps = core_.lock(lane_)->reads_state(lane_);
+  bool keeps =
+      std::holds_alternative<wire::StatePart>(*frame_) || core_.lock(lane_)->reads_state(lane_);
   if (!keeps) state_ = std::vector<std::byte>();
   return keeps;
 }
 
-Result<> ReceiveLane::finish() {
-  const wire::Frame& frame = *std::exchange(frame_, nullptr);
-  if (std::holds_alternative<wire::State>(frame)) {
-    auto state = std::make_shared<const std::vector<std::byte>>(std::move(state_));
-    if (keeps_state()) context_.state.store(state);
+void ReceiveLane::store_state() {
+  const auto* part = std::get_if<wire::StatePart>(frame_);
+  if (part != nullptr && core_.lock(lane_)->wants_state()) {
+    context_.state.with([&](std::vector<std::byte>& state) {
+      state.resize(part->state_bytes);
+      std::ranges::copy(state_, std::span(state).subspan(part->offset).begin());
+    });
+  } else if (std::holds_alternative<wire::State>(*frame_) && keeps_state()) {
+    context_.state.with([&](std::vector<std::byte>& state) { state.swap(state_); });
   }
+  state_ = std::vector<std::byte>();
+}
+
+Result<> ReceiveLane::finish() {
+  store_state();
+  const wire::Frame& frame = *std::exchange(frame_, nullptr);
   PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
   for (PageRange pages : sealed_) context_.place(pages);
   if (context_.lender) context_.lender->lend();

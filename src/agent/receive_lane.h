@@ -30,7 +30,7 @@ class ReceiveLane {
     const Layout& layout;
     // Set before the core lets a lane write or place anything.
     const Vm& vm;
-    Synchronized<std::shared_ptr<const std::vector<std::byte>>> state;
+    Synchronized<std::vector<std::byte>> state;
     std::optional<Lender> lender;  // Only if the migration lends pages.
 
     // Maps sealed pages into the VM, and wakes the vCPUs that wait for them.
@@ -55,6 +55,7 @@ class ReceiveLane {
   Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);
   bool keeps_state();
+  void store_state();
   Result<> finish();
 
   Context& context_;

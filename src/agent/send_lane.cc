@@ -139,7 +139,10 @@ Result<> SendLane::send_payload(Connection& connection, const wire::Frame& frame
       left &= ~run.mask();
     }
   } else {
-    PF_TRY(connection.send_payload(context_.state));
+    const auto* part = std::get_if<wire::StatePart>(&frame);
+    PF_TRY(connection.send_payload(
+        std::span(context_.state)
+            .subspan(part != nullptr ? part->offset : 0, wire::payload_bytes(frame))));
   }
   return connection.end_payload();
 }

@@ -58,9 +58,10 @@ Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
   return entry->vm;
 }
 
-Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::span<const RegionShape> shapes) {
+Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
+                                      std::span<const RegionShape> shapes) {
   std::scoped_lock lock(mutex_);
-  Entry* entry = PF_TRY(waiting(name, shapes));
+  Entry* entry = PF_TRY(waiting(name, source, shapes));
   entry->state = kArriving;
   expected_.erase(entry->vm->name());
   return entry->vm;
@@ -71,9 +72,10 @@ Result<Vm> VmRegistry::find_running(std::string_view name) {
   return PF_TRY(running(name))->vm;
 }
 
-Result<Vm> VmRegistry::find_waiting(std::string_view name, std::span<const RegionShape> shapes) {
+Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
+                                    std::span<const RegionShape> shapes) {
   std::scoped_lock lock(mutex_);
-  return PF_TRY(waiting(name, shapes))->vm;
+  return PF_TRY(waiting(name, source, shapes))->vm;
 }
 
 Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
@@ -87,7 +89,7 @@ Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
   return entry;
 }
 
-Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name,
+Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::string_view source,
                                                std::span<const RegionShape> shapes) {
   if (find(name, {kRunning}) != nullptr) {
     return fail(kRefused, "another VM named {} already runs there; rename one of them", name);
@@ -98,6 +100,12 @@ Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name,
                 "no VMM is waiting for {}; start one there first, or set launcher.command in that "
                 "agent's configuration",
                 name);
+  }
+  if (!entry->vm->source().empty() && entry->vm->source() != source) {
+    return fail(kRefused,
+                "the VMM that waits for {} expects it from another host than {}; restart it with "
+                "that source",
+                name, source);
   }
   std::span has = entry->vm->memory().shapes();
   if (!std::ranges::equal(has, shapes)) {

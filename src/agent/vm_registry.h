@@ -27,11 +27,13 @@ class VmRegistry {
 
   // Each gives the VM to one migration only, which later sets its state again.
   Result<Vm> claim_leaving(std::string_view name);
-  Result<Vm> claim_arriving(std::string_view name, std::span<const RegionShape> shapes);
+  Result<Vm> claim_arriving(std::string_view name, std::string_view source,
+                            std::span<const RegionShape> shapes);
 
   // These answer as those two would, and claim nothing.
   Result<Vm> find_running(std::string_view name);
-  Result<Vm> find_waiting(std::string_view name, std::span<const RegionShape> shapes);
+  Result<Vm> find_waiting(std::string_view name, std::string_view source,
+                          std::span<const RegionShape> shapes);
 
   bool is_arriving(std::string_view name);
   std::vector<v1::Vm> list() const;
@@ -45,7 +47,8 @@ class VmRegistry {
 
   Entry* find(std::string_view name, std::initializer_list<State> states);
   Result<Entry*> running(std::string_view name);
-  Result<Entry*> waiting(std::string_view name, std::span<const RegionShape> shapes);
+  Result<Entry*> waiting(std::string_view name, std::string_view source,
+                         std::span<const RegionShape> shapes);
 
   mutable std::mutex mutex_;
   std::vector<Entry> entries_;

@@ -47,4 +47,14 @@ Exit certs_planner(const Options& options) {
                 "planner.key, along with ca.crt.");
 }
 
+Exit certs_revoke(const Options& options) {
+  PF_TRY(revoke_certificate(options.dir, options.target));
+  std::string list = options.dir / "ca.crl";
+  print(options.json ? json_line({{"crl", list}})
+                     : fmt::format("Wrote {}.\nCopy it to every host and planner, name it as "
+                                   "tls.crl, and reload them.\n",
+                                   list));
+  return ExitCode::kOk;
+}
+
 }  // namespace pageferry::cli

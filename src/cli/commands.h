@@ -21,6 +21,7 @@ struct Options {
 
   std::vector<std::string> command;
   bool incoming = false;
+  std::string from;
 
   std::string to;
   uint16_t bulk_port = 0;
@@ -59,5 +60,6 @@ Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);
 Exit certs_operator(const Options& options);
 Exit certs_planner(const Options& options);
+Exit certs_revoke(const Options& options);
 
 }  // namespace pageferry::cli

@@ -85,7 +85,7 @@ Finding check_huge_pages(const std::filesystem::path& pools) {
 }
 
 Finding check_certificates(const Config::Tls& tls) {
-  Result<TlsContext> context = TlsContext::load(tls.ca, tls.certificate, tls.key);
+  Result<TlsContext> context = TlsContext::load(tls.ca, tls.certificate, tls.key, tls.crl);
   if (!context) return {kProblem, context.error().message};
   int host_days = days_left(tls.certificate);
   int ca_days = days_left(tls.ca);

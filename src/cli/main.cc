@@ -92,6 +92,9 @@ class CommandLine {
         ->required()
         ->type_name("VM");
     command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it");
+    command.add_option("--from", options_.from, "Take the VM only from this host")
+        ->needs("--incoming")
+        ->type_name("HOST");
     command.add_option("QEMU", options_.command, "After --, QEMU's command line")
         ->required()
         ->type_name("");
@@ -159,12 +162,14 @@ class CommandLine {
     with_target(person, "NAME", "The name by which planners log this person's orders");
     CLI::App& planner = add(certs, "planner", certs_planner, "Make those of a cell's planners");
     with_target(planner, "CELL", "The cell");
+    CLI::App& revoke = add(certs, "revoke", certs_revoke, "Add a certificate to the CA's ca.crl");
+    with_target(revoke, "NAME", "Its file in the CA's directory, without .crt");
     for (CLI::App* command : {&host, &planner}) {
       command->add_option("--also", options_.also, "Another name or address of it; may be repeated")
           ->allow_extra_args(false)
           ->type_name("NAME_OR_IP");
     }
-    for (CLI::App* command : {&ca, &host, &person, &planner}) {
+    for (CLI::App* command : {&ca, &host, &person, &planner, &revoke}) {
       command->add_option("--dir", options_.dir, "The CA's directory")
           ->required()
           ->type_name("DIR");

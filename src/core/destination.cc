@@ -17,6 +17,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
     for (LaneId lane : links_.up()) drop(lane, now);
   }
   wakeups_.chores |= links_.up().empty();
+  version_to_tell_ = hello.version > 1 ? std::optional(wire::kVersion) : std::nullopt;
   links_.handle_up(hello.lane);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
@@ -49,7 +50,8 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
                         .faults = faults_.times(),
                         .awaits_echo = awaits_echo(),
                         .greeted = lanes_[lane.value].greeted,
-                        .lending = lending_figures()};
+                        .lending = lending_figures(),
+                        .version = version_to_tell_};
   }
   if (wound_up_)
     return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
@@ -67,9 +69,11 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   if (const auto* status = std::get_if<wire::Status>(&frame)) return handle_status(*status, now);
 
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
-  bool cargo = chunk != nullptr || std::holds_alternative<wire::Keep>(frame) ||
+  const auto* part = std::get_if<wire::StatePart>(&frame);
+  bool cargo = chunk != nullptr || part != nullptr || std::holds_alternative<wire::Keep>(frame) ||
                std::holds_alternative<wire::State>(frame);
   if (!cargo || stage() == kPreparing) return fail("the source sent a frame that is out of place");
+  if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
   lanes_[lane.value].arrival = now;
   received_bytes_ += wire::link_bytes(frame);
@@ -81,7 +85,7 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
 
 // The state may be large, and may come on all lanes at once. As with blocks, the later frame wins.
 void Destination::begin_state(LaneId lane, const wire::State& state) {
-  if (stage() != kCopying || has_state_) return;
+  if (!wants_state()) return;
   if (state_lane_ && state.sequence < state_sequence_) return;
   if (state_lane_) wakeups_.lanes.add(*state_lane_);
   state_lane_ = lane;
@@ -121,6 +125,9 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     sequence = state->sequence;
     if (reads_state(lane)) finish_state(now);
+  } else if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
+    sequence = part->sequence;
+    if (wants_state() && state_parts_.add(*part)) finish_state(now);
   } else {
     return {};
   }

@@ -8,6 +8,7 @@
 #include "core/lending.h"
 #include "core/links.h"
 #include "core/receiver.h"
+#include "core/state_parts.h"
 #include "core/summary.h"
 
 namespace pageferry {
@@ -37,6 +38,8 @@ class Destination {
   void end_write(LaneId lane);
   // Once this is false, the lane drops the State payload that it is reading, and what it had of it.
   bool reads_state(LaneId lane) const { return state_lane_ == lane; }
+  // While this is true, a lane stores a StatePart's payload before it finishes the frame.
+  bool wants_state() const { return stage() == Stage::kCopying && !has_state_; }
   // Fills `sealed` with runs of pages that have to be placed.
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
@@ -116,9 +119,11 @@ class Destination {
   std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;
+  std::optional<uint16_t> version_to_tell_;
 
   std::optional<LaneId> state_lane_;
   Sequence state_sequence_;
+  ArrivingState state_parts_;
   bool has_state_ = false;
   Instant resumed_ = kNever;
   bool vmm_gone_ = false;

@@ -56,8 +56,8 @@ void Sender::freeze() {
   stock_.begin_last_pass();
 }
 
-void Sender::offer_state(uint64_t bytes) {
-  state_ = State{bytes};
+void Sender::offer_state(uint64_t bytes, uint16_t peer_version) {
+  state_.offer(bytes, peer_version);
   wakeups_.add(up_);
 }
 
@@ -139,7 +139,7 @@ void Sender::make_way(LaneId lane, Instant now) {
   if (!next || next->priority == Priority::kUrgent) return;
   if (urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
-    if (state_ || demand_.is_open()) return release_next(lane);
+    if (state_.is_due() || demand_.is_open()) return release_next(lane);
   }
   if (next->held && bytes_of(next->changes.data) > link_.bulk_blocks() * kBlockBytes) {
     release_next(lane);
@@ -149,7 +149,7 @@ void Sender::make_way(LaneId lane, Instant now) {
 std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
   if (urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
-    if (auto state = std::exchange(state_, {})) return Flight{*state, Priority::kUrgent};
+    if (auto part = state_.take()) return Flight{*part, Priority::kUrgent};
     if (is_crowded(Channel::kUrgent)) return {};
     if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
   }
@@ -207,7 +207,7 @@ wire::Frame Sender::frame_of(const Flight& flight) const {
   if (const auto* chunks = std::get_if<ChunkRange>(&flight.cargo)) {
     return wire::Keep{flight.sequence, chunks->first, stock_.keep_masks(*chunks)};
   }
-  return wire::State{flight.sequence, std::get<State>(flight.cargo).bytes};
+  return state_.frame_of(std::get<UnsentState::Part>(flight.cargo), flight.sequence);
 }
 
 void Sender::deliver(const Cargo& cargo) {
@@ -225,8 +225,8 @@ void Sender::release(Cargo& cargo) {
     demand_.handle_released(*piece);
   } else if (const auto* chunks = std::get_if<ChunkRange>(&cargo)) {
     stock_.release_keep(*chunks);
-  } else if (const auto* state = std::get_if<State>(&cargo)) {
-    state_ = *state;
+  } else if (const auto* part = std::get_if<UnsentState::Part>(&cargo)) {
+    state_.release(*part);
   }
   cargo = {};
   wakeups_.add(idle_);
@@ -277,7 +277,7 @@ LaneSet Sender::urgent_carriers(Instant now) const {
 }
 
 bool Sender::has_urgent_work() const {
-  return state_ || (demand_.is_open() && !is_crowded(Channel::kUrgent));
+  return state_.is_due() || (demand_.is_open() && !is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {

@@ -10,6 +10,7 @@
 #include "core/demand.h"
 #include "core/intake.h"
 #include "core/link_scheduler.h"
+#include "core/state_parts.h"
 #include "core/stock.h"
 
 namespace pageferry {
@@ -42,7 +43,7 @@ class Sender {
   // The VM is paused: what precopy still has in flight no longer counts.
   void freeze();
   // Sends the VM's state, once more if need be.
-  void offer_state(uint64_t bytes);
+  void offer_state(uint64_t bytes, uint16_t peer_version);
   // Sends nothing more.
   void stop();
 
@@ -57,11 +58,8 @@ class Sender {
   uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
-  struct State {
-    uint64_t bytes;
-  };
   // Cargo that was taken back is replaced by nothing. Its frame still has to be acknowledged.
-  using Cargo = std::variant<std::monostate, Piece, ChunkRange, State>;
+  using Cargo = std::variant<std::monostate, Piece, ChunkRange, UnsentState::Part>;
 
   struct Flight {
     Cargo cargo;
@@ -114,7 +112,7 @@ class Sender {
   std::array<Lane, LaneId::kCount> lanes_;
   LaneSet up_;
   LaneSet idle_;  // Waiting with nothing to send.
-  std::optional<State> state_;
+  UnsentState state_;
   Sequence sequence_;
   uint64_t examined_bytes_ = 0;
   uint64_t sent_bytes_ = 0;

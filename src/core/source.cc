@@ -100,10 +100,11 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   }
   if (ready && !state.carrying && !has_ended(stage())) {
     state.carrying = true;
+    peer_version_ = status.version.value_or(wire::kOldestVersion);
     sender_.handle_lane_up(lane);
     // A restarted destination may have acknowledged the state without having loaded it.
     if (state_bytes_ && std::max(status.stage, peer_stage_) < kPaused) {
-      sender_.offer_state(*state_bytes_);
+      sender_.offer_state(*state_bytes_, peer_version_);
     }
   }
   follow_peer(status, now);
@@ -120,7 +121,8 @@ bool Source::is_possible(Stage peer_stage) const {
 
 void Source::follow_peer(const wire::Status& status, Instant now) {
   if (status.faults.count >= faults_.count) faults_ = status.faults;
-  if (status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
+  bool lends = ledger_.record().lend_pages != 0;
+  if (lends && status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
   if (has_ended(status.stage) && !status.awaits_echo && std::exchange(owes_farewell_, false)) {
     wakeups_.everyone();
   }
@@ -205,7 +207,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
     advance(kPaused, now);
     sender_.freeze();
   }
-  if (peer_stage_ < kPaused) sender_.offer_state(*state_bytes_);
+  if (peer_stage_ < kPaused) sender_.offer_state(*state_bytes_, peer_version_);
   step(now);
 }
 

@@ -101,6 +101,7 @@ class Source {
   bool owes_farewell_ = false;
 
   Stage peer_stage_ = Stage::kPreparing;
+  uint16_t peer_version_ = wire::kOldestVersion;
   Instant peer_resumed_ = kNever;
   wire::FaultTimes faults_;
   std::optional<wire::LendingFigures> lending_;

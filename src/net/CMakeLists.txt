@@ -3,7 +3,8 @@ find_library(IPSEC_MB IPSec_MB REQUIRED)
 
 pageferry_library(net
   SOURCES buffered_socket.cc byte_queue.cc certs.cc endpoint.cc fast_gcm.cc listener.cc openssl.cc
-          plain_transport.cc stream.cc tcp_socket.cc tls_context.cc tls_error.cc tls_transport.cc
+          plain_transport.cc revocation.cc stream.cc tcp_socket.cc tls_context.cc tls_error.cc
+          tls_transport.cc
   LINKS pf_os OpenSSL::SSL ${IPSEC_MB})
 
 pageferry_test(net

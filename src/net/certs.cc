@@ -141,6 +141,29 @@ Result<> issue(const path& dir, const std::string& stem, const std::string& name
   return save(holder, dir, stem);
 }
 
+Result<Owned<X509_CRL>> load_list(const path& file, const Identity& ca) {
+  std::error_code error;
+  if (!std::filesystem::exists(file, error) && !error) return Owned<X509_CRL>(X509_CRL_new());
+  auto list = PF_TRY(openssl::read_revocations(file));
+  if (X509_CRL_verify(list.get(), ca.key.get()) == 1) return list;
+  return fail(kInvalid, "{} is not of this CA ({})", file.string(), openssl::take_error());
+}
+
+// The list lasts as long as the CA does.
+bool add_and_sign(X509_CRL* list, X509* certificate, const Identity& ca) {
+  Owned<ASN1_TIME> now(X509_gmtime_adj(nullptr, 0));
+  Owned<X509_REVOKED> entry(X509_REVOKED_new());
+  return list != nullptr && now && entry &&
+         X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate)) &&
+         X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
+         X509_CRL_add0_revoked(list, entry.release()) &&
+         X509_CRL_set_version(list, X509_CRL_VERSION_2) &&
+         X509_CRL_set_issuer_name(list, X509_get_subject_name(ca.certificate.get())) &&
+         X509_CRL_set1_lastUpdate(list, now.get()) &&
+         X509_CRL_set1_nextUpdate(list, X509_get0_notAfter(ca.certificate.get())) &&
+         X509_CRL_sort(list) && X509_CRL_sign(list, ca.key.get(), EVP_sha256());
+}
+
 }  // namespace
 
 Result<> make_ca(const path& dir) {
@@ -170,6 +193,28 @@ Result<> make_operator_certificate(const path& dir, const std::string& name) {
 Result<> make_planner_certificate(const path& dir, const std::string& cell,
                                   const std::vector<std::string>& extra_names) {
   return issue(dir, cell + ".planner", planner_name(cell), extra_names, std::chrono::days(730));
+}
+
+Result<> revoke_certificate(const path& dir, const std::string& stem) {
+  if (stem == "ca") return fail(kInvalid, "a CA cannot be revoked; take it out of tls.ca instead");
+  Identity ca = PF_TRY(load_ca(dir));
+  auto certificate = PF_TRY(openssl::read_certificate(dir / (stem + ".crt")));
+  if (X509_verify(certificate.get(), ca.key.get()) != 1) {
+    return fail(kInvalid, "{}.crt is not of this CA ({})", stem, openssl::take_error());
+  }
+  // The draft is made first, and so keeps a second run from dropping what this one adds.
+  path file = dir / "ca.crl";
+  path draft = dir / "ca.crl.new";
+  Result<Owned<X509_CRL>> list;
+  Result<> written = create(draft, 0644, [&](BIO* bio) {
+    list = load_list(file, ca);
+    return list && add_and_sign(list->get(), certificate.get(), ca) &&
+           PEM_write_bio_X509_CRL(bio, list->get());
+  });
+  if (!list) return std::unexpected(list.error());
+  PF_TRY(written);
+  if (::rename(draft.c_str(), file.c_str()) != 0) return fail_errno("replacing {}", file.string());
+  return {};
 }
 
 std::string operator_name(std::string_view name) {

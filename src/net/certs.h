@@ -32,4 +32,8 @@ Result<> make_operator_certificate(const std::filesystem::path& dir, const std::
 Result<> make_planner_certificate(const std::filesystem::path& dir, const std::string& cell,
                                   const std::vector<std::string>& extra_names = {});
 
+// Adds dir/STEM.crt to the CA's list of revoked certificates, dir/ca.crl. That file alone is
+// replaced, in one step.
+Result<> revoke_certificate(const std::filesystem::path& dir, const std::string& stem);
+
 }  // namespace pageferry

@@ -49,6 +49,10 @@ Result<Owned<EVP_PKEY>> read_key(const std::filesystem::path& file) {
   return read_pem(file, "unencrypted private key", PEM_read_bio_PrivateKey);
 }
 
+Result<Owned<X509_CRL>> read_revocations(const std::filesystem::path& file) {
+  return read_pem(file, "revocation list", PEM_read_bio_X509_CRL);
+}
+
 bool is_ip_address(const std::string& name) {
   in6_addr address;
   return ::inet_pton(AF_INET, name.c_str(), &address) == 1 ||

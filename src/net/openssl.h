@@ -13,13 +13,16 @@
 namespace pageferry::openssl {
 
 struct Free {
+  void operator()(ASN1_TIME* time) const { ASN1_TIME_free(time); }
   void operator()(BIO* bio) const { BIO_free(bio); }
   void operator()(BIGNUM* number) const { BN_free(number); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
   void operator()(GENERAL_NAMES* names) const { GENERAL_NAMES_free(names); }
   void operator()(SSL* session) const { SSL_free(session); }
   void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_CRL* list) const { X509_CRL_free(list); }
   void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
+  void operator()(X509_REVOKED* entry) const { X509_REVOKED_free(entry); }
   void operator()(X509_STORE_CTX* check) const { X509_STORE_CTX_free(check); }
 };
 
@@ -32,6 +35,7 @@ std::string take_error();
 // Read the first such object in a PEM file. They never ask for a passphrase. Errors are kInvalid.
 Result<Owned<X509>> read_certificate(const std::filesystem::path& file);
 Result<Owned<EVP_PKEY>> read_key(const std::filesystem::path& file);
+Result<Owned<X509_CRL>> read_revocations(const std::filesystem::path& file);
 
 bool is_ip_address(const std::string& name);
 

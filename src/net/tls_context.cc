@@ -1,10 +1,12 @@
 #include "net/tls_context.h"
 
 #include <openssl/err.h>
+#include <openssl/pem.h>
 
 #include "base/units.h"
 #include "net/fast_gcm.h"
 #include "net/openssl.h"
+#include "net/revocation.h"
 #include "net/tls_error.h"
 
 namespace pageferry {
@@ -64,9 +66,11 @@ int verify_own_certificate(SSL_CTX* context, int purpose) {
 
 }  // namespace
 
-Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key) {
+Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key,
+                                    const path& crl) {
   std::shared_ptr<SSL_CTX> tls = PF_TRY(make_context());
   PF_TRY(load_certificates(tls.get(), ca, certificate));
+  if (!crl.empty()) PF_TRY(load_revocations(SSL_CTX_get_cert_store(tls.get()), crl));
   X509* own = SSL_CTX_get0_certificate(tls.get());
 
   auto private_key = PF_TRY(openssl::read_key(key));
@@ -88,6 +92,15 @@ Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, con
                 certificate.string());
   }
   return TlsContext(std::move(tls), std::move(name));
+}
+
+bool TlsContext::revokes(std::string_view pem_certificate) const {
+  openssl::Owned<BIO> bio(
+      BIO_new_mem_buf(pem_certificate.data(), static_cast<int>(pem_certificate.size())));
+  openssl::Owned<X509> certificate(bio ? PEM_read_bio_X509(bio.get(), nullptr, nullptr, nullptr)
+                                       : nullptr);
+  ERR_clear_error();
+  return !certificate || is_revoked(SSL_CTX_get_cert_store(current().get()), certificate.get());
 }
 
 Result<> TlsContext::replace_with(const TlsContext& fresh) const {

@@ -15,13 +15,18 @@ namespace pageferry {
 // Any thread may use it. Copies share one context, and streams may outlive it.
 class TlsContext {
  public:
-  // Reads three PEM files, and checks the certificate as a peer would. Errors are kInvalid.
+  // Reads the PEM files, and checks the certificate as a peer would. `crl` lists revoked
+  // certificates, unless it is empty. Errors are kInvalid.
   static Result<TlsContext> load(const std::filesystem::path& ca,
                                  const std::filesystem::path& certificate,
-                                 const std::filesystem::path& key);
+                                 const std::filesystem::path& key,
+                                 const std::filesystem::path& crl = {});
 
   // What Stream::peer_name() says at the other end.
   const std::string& name() const { return name_; }
+
+  // For a peer that another library has verified. What is no certificate counts as revoked.
+  bool revokes(std::string_view pem_certificate) const;
 
   // From now on this context and its copies make their streams as `fresh` would. Those that exist
   // go on as they are. It is refused if the name differs, since peers know migrations by it.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::string_view kRenew =
     "check both hosts' clocks, and renew the certificate with `pageferry certs`";
+constexpr std::string_view kReissue =
+    "if its holder can be trusted, make it a new one with `pageferry certs`";
 constexpr std::string_view kShareCa =
     "give both hosts the same CA, and certificates that `pageferry certs` made with it";
 
@@ -15,12 +17,13 @@ std::string_view alert_advice(int reason) {
   switch (reason - SSL_AD_REASON_OFFSET) {
     case SSL_AD_CERTIFICATE_EXPIRED:
       return kRenew;
+    case SSL_AD_CERTIFICATE_REVOKED:
+      return kReissue;
     case SSL_AD_BAD_CERTIFICATE:
       return "the peer's log says why; check the certificate's names, and both hosts' clocks";
     case SSL_AD_UNKNOWN_CA:
     case SSL_AD_DECRYPT_ERROR:  // How a bad signature is reported.
     case SSL_AD_CERTIFICATE_REQUIRED:
-    case SSL_AD_CERTIFICATE_REVOKED:
     case SSL_AD_CERTIFICATE_UNKNOWN:
     case SSL_AD_UNSUPPORTED_CERTIFICATE:
       return kShareCa;
@@ -41,6 +44,8 @@ std::string_view certificate_advice(long verify_result) {
     case X509_V_ERR_CERT_HAS_EXPIRED:
     case X509_V_ERR_CERT_NOT_YET_VALID:
       return kRenew;
+    case X509_V_ERR_CERT_REVOKED:
+      return kReissue;
     case X509_V_ERR_INVALID_PURPOSE:
       return "it must allow both serverAuth and clientAuth, as those of `pageferry certs` do";
     default:

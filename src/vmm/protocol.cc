@@ -39,6 +39,10 @@ class Writer {
     (*this)(static_cast<uint8_t>(regions.size()));
     for (const Attach::Region& region : regions) append(&region, sizeof(region));
   }
+  // A last field, which is left out if it is empty.
+  void trailing(const std::string& text) {
+    if (!text.empty()) (*this)(text);
+  }
 
   std::vector<std::byte> take() { return std::move(bytes_); }
 
@@ -73,6 +77,11 @@ class Reader {
     regions.resize(number<uint8_t>(1, kMaxRegions));
     for (Attach::Region& region : regions) take(&region, sizeof(region));
   }
+  void trailing(std::string& text) {
+    if (bytes_.empty()) return;
+    (*this)(text);
+    good_ &= !text.empty();
+  }
 
   template <typename T>
   T number(T least = 0, T most = std::numeric_limits<T>::max()) {
@@ -103,6 +112,7 @@ void fields(auto& io, Attach& attach) {
   io(attach.incoming);
   io(attach.gone);
   io(attach.has_ledger);
+  io.trailing(attach.source);
 }
 void fields(auto& io, Reply& reply) {
   io(reply.failure);

@@ -16,7 +16,7 @@
 namespace pageferry::vmm {
 
 inline constexpr uint16_t kVersion = 1;
-inline constexpr size_t kMaxMessageBytes = 1024;
+inline constexpr size_t kMaxMessageBytes = 2048;
 
 // The library's first message. It carries the regions' files, the userfaultfd, the pagemap, and
 // the ledger if there is one, in that order.
@@ -34,6 +34,7 @@ struct Attach {
   bool incoming = false;  // It waits for a VM, or its VM has not wholly arrived.
   bool gone = false;      // Its VM has moved or was discarded.
   bool has_ledger = false;
+  std::string source;  // The only host that may send its VM. Empty: any.
   bool operator==(const Attach&) const = default;
 };
 

@@ -36,6 +36,14 @@ TEST(Protocol, DecodesWhatItEncodes) {
   }
 }
 
+TEST(Protocol, TheLargestAttachNamesItsSource) {
+  Message attach = Attach{.name = std::string(kMaxNameBytes, 'x'),
+                          .regions = std::vector<Attach::Region>(kMaxRegions),
+                          .source = std::string(kMaxReasonBytes, 'x')};
+  EXPECT_LE(encode(attach).size(), kMaxMessageBytes);
+  EXPECT_EQ(must(decode(encode(attach), kMaxRegions + 2)), attach);
+}
+
 TEST(Protocol, KeepsItsLayout) {
   auto expected = std::to_array<uint8_t>({'P', 'F', 'V', 'M', 1, 0, 6, 0, 3});
   EXPECT_TRUE(

@@ -48,6 +48,7 @@ class VmmSession {
 
   // What the VMM said when it attached. Later commands do not change these.
   const std::string& name() const { return attach_.name; }
+  const std::string& source() const { return attach_.source; }
   pid_t pid() const { return pid_; }
   bool incoming() const { return attach_.incoming; }
   bool gone() const { return attach_.gone; }

@@ -21,7 +21,9 @@ void fields(auto& io, Hello& f) {
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.awaits_echo);
+  if (f.version && !f.lending) f.lending.emplace();  // Zeros keep its place.
   io.trailing(f.lending);
+  io.trailing(f.version);
 }
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
@@ -34,6 +36,7 @@ void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Hurry& f) { io(f.chunks, f.weight); }
 void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
+void fields(auto& io, StatePart& f) { io(f.sequence, f.state_bytes, f.offset); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -168,6 +171,9 @@ bool is_sound(const Hurry& f) { return f.chunks.first < f.chunks.limit; }
 bool is_sound(const Prospect& f) {
   return std::ranges::all_of(f.pools, [](const auto& pool) { return pool.page_bytes != 0; });
 }
+bool is_sound(const StatePart& f) {
+  return f.state_bytes <= kMaxStateBytes && f.offset < f.state_bytes && f.offset % kChunkBytes == 0;
+}
 
 template <size_t kType = 0>
 void start_frame(Frame& frame, size_t type) {
@@ -182,6 +188,9 @@ void start_frame(Frame& frame, size_t type) {
 uint64_t payload_bytes(const Frame& frame) {
   if (const auto* chunk = std::get_if<Chunk>(&frame)) return bytes_of(chunk->data);
   if (const auto* state = std::get_if<State>(&frame)) return state->bytes;
+  if (const auto* part = std::get_if<StatePart>(&frame)) {
+    return std::min(kChunkBytes, part->state_bytes - part->offset);
+  }
   return 0;
 }
 

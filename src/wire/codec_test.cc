@@ -61,6 +61,8 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
       Keep{{1}, {2}, masks},
       State{{1}, kMaxStateBytes},
+      StatePart{{1}, kMaxStateBytes, kChunkBytes},
+      Status{.lending = LendingFigures{1, 2, 3}, .version = 4},
       Ack{{1}, Instant(2s)},
       Request{{1}, 2}};
   Decoder decoder;
@@ -94,6 +96,9 @@ TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
       Keep{},
       Keep{.masks = too_many},
       State{.bytes = kMaxStateBytes + 1},
+      StatePart{.state_bytes = kMaxStateBytes + 1},
+      StatePart{.state_bytes = kChunkBytes, .offset = kChunkBytes},
+      StatePart{.state_bytes = kChunkBytes, .offset = 1},
       Ack{.arrival = kNever},
       Request{.waiters = 0}};
   for (const Frame& frame : frames) EXPECT_TRUE(is_refused(bytes_for(frame))) << &frame - frames;

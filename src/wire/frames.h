@@ -14,8 +14,9 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 1;
+inline constexpr uint16_t kVersion = 2;
 inline constexpr uint16_t kOldestVersion = 1;  // That this agent can still speak.
+inline constexpr uint16_t kVersionOfStateParts = 2;
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -101,6 +102,8 @@ struct Status {
   bool awaits_echo = false;
   Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
+  // The latest that the destination speaks. It is not told to a source of version 1.
+  std::optional<uint16_t> version;
 
   bool operator==(const Status&) const = default;
 };
@@ -137,6 +140,16 @@ struct State {
   uint64_t bytes = 0;
 
   bool operator==(const State&) const = default;
+};
+
+// One chunk's worth of a state of `state_bytes` follows the frame, or what is left from `offset`
+// on. Parts come on any lane and in any order, so a large state keeps no fault waiting.
+struct StatePart {
+  Sequence sequence;
+  uint64_t state_bytes = 0;
+  uint64_t offset = 0;
+
+  bool operator==(const StatePart&) const = default;
 };
 
 // Who else is sending to the destination.
@@ -201,8 +214,8 @@ struct Prospect {
 };
 
 // The order gives each its type number on the wire: add only at the end.
-using Frame =
-    std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry, Prospect>;
+using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry,
+                           Prospect, StatePart>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

@@ -17,6 +17,7 @@ Result<PlannerConfig> load_planner_config(const std::filesystem::path& file) {
   in.path("tls.ca", config.tls.ca);
   in.path("tls.certificate", config.tls.certificate);
   in.path("tls.key", config.tls.key);
+  in.path("tls.crl", config.tls.crl);
 
   in.words("etcd.members", config.etcd.members);
   in.path("etcd.ca", config.etcd.ca);

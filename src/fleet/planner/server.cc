@@ -12,7 +12,10 @@ namespace {
 using grpc::Status;
 using Context = grpc::ServerContext;
 
-std::string caller_of(const grpc::ServerContextBase& context) {
+// Empty if its certificate is revoked, which gRPC does not check.
+std::string caller_of(const grpc::ServerContextBase& context, const TlsContext& tls) {
+  auto pem = context.auth_context()->FindPropertyValues("x509_pem_cert");
+  if (pem.empty() || tls.revokes({pem[0].data(), pem[0].size()})) return "";
   auto names = context.auth_context()->FindPropertyValues("x509_subject_alternative_name");
   return names.empty() ? "" : std::string(names[0].data(), names[0].size());
 }
@@ -29,7 +32,7 @@ Status status_of(const Result<>& result) {
 
 class OperatorService final : public v1::Fleet::Service {
  public:
-  explicit OperatorService(Office& office) : office_(office) {}
+  OperatorService(Office& office, TlsContext tls) : office_(office), tls_(std::move(tls)) {}
 
   Status ListHosts(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     return serve(call, "", reply, [](Cell& cell) { return cell.list(); });
@@ -73,7 +76,7 @@ class OperatorService final : public v1::Fleet::Service {
   // `order` is for the log. It is empty for a call that changes nothing.
   template <typename Reply>
   Status serve(Context* call, const std::string& order, Reply* reply, auto ask) {
-    std::string caller = caller_of(*call);
+    std::string caller = caller_of(*call, tls_);
     if (!is_operator_name(caller)) {
       log::warn("turned away a caller who is no operator", {{"caller", caller}, {"order", order}});
       return {grpc::PERMISSION_DENIED,
@@ -88,19 +91,21 @@ class OperatorService final : public v1::Fleet::Service {
   }
 
   Office& office_;
+  const TlsContext tls_;
 };
 
 class HostService final : public v1::Hosts::CallbackService {
  public:
-  explicit HostService(Office& office) : office_(office) {}
+  HostService(Office& office, TlsContext tls) : office_(office), tls_(std::move(tls)) {}
 
   Session* Attend(grpc::CallbackServerContext* call) override {
-    std::string caller = caller_of(*call);
+    std::string caller = caller_of(*call, tls_);
     return new Session(*call, office_, is_host_name(caller) ? caller : "");
   }
 
  private:
   Office& office_;
+  const TlsContext tls_;
 };
 
 }  // namespace
@@ -112,7 +117,7 @@ Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
   tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
   std::string address = join_host_port(config.listen, config.port);
 
-  std::unique_ptr<Server> server(new Server(office));
+  std::unique_ptr<Server> server(new Server(office, credentials.context));
   grpc::ServerBuilder builder;
   builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -127,9 +132,9 @@ Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
   return server;
 }
 
-Server::Server(Office& office)
-    : operators_(std::make_unique<OperatorService>(office)),
-      hosts_(std::make_unique<HostService>(office)) {}
+Server::Server(Office& office, const TlsContext& tls)
+    : operators_(std::make_unique<OperatorService>(office, tls)),
+      hosts_(std::make_unique<HostService>(office, tls)) {}
 
 Server::~Server() {
   if (server_) server_->Shutdown(std::chrono::system_clock::now() + 100ms);

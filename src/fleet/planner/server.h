@@ -20,7 +20,7 @@ class Server {
   ~Server();
 
  private:
-  explicit Server(Office& office);
+  Server(Office& office, const TlsContext& tls);
 
   std::unique_ptr<grpc::Service> operators_;
   std::unique_ptr<grpc::Service> hosts_;

@@ -20,6 +20,12 @@ std::string socket_path(const pageferry_options& options) {
   return chosen != nullptr && *chosen != '\0' ? chosen : "/run/pageferry/vmm.sock";
 }
 
+std::string source_of(const pageferry_options& options) {
+  const char* source =
+      options.source != nullptr ? options.source : ::secure_getenv("PAGEFERRY_SOURCE");
+  return source != nullptr ? source : "";
+}
+
 Result<int> without_state(Result<> result) {
   PF_TRY(std::move(result));
   return kNoState;
@@ -39,6 +45,7 @@ void answer(const Fd& socket, const Result<int>& state) {
 AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
     : socket_path_(socket_path(options)),
       name_(options.name),
+      source_(source_of(options)),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
@@ -81,7 +88,8 @@ Result<Fd> AttachedVm::dial(Instant deadline) const {
                 .untracked_writes = untracked_writes_,
                 .incoming = standing_.incoming(),
                 .gone = standing_.gone(),
-                .has_ledger = static_cast<bool>(ledger_)};
+                .has_ledger = static_cast<bool>(ledger_),
+                .source = standing_.incoming() ? source_ : ""};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
   return dial_agent(socket_path_, attach, fds, detach_bell_, deadline);

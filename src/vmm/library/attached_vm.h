@@ -49,6 +49,7 @@ class AttachedVm : public pageferry_vm {
 
   const std::string socket_path_;
   const std::string name_;
+  const std::string source_;
   const bool untracked_writes_;
   const OwnMemory memory_;
   HereMap here_;

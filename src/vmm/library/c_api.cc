@@ -1,3 +1,4 @@
+#include <cstddef>
 #include <exception>
 #include <string>
 
@@ -13,17 +14,24 @@ using enum Error::Kind;
 
 thread_local std::string last_error;
 
-Result<> validate(const pageferry_options* options) {
-  if (options == nullptr || options->size < sizeof(pageferry_options)) {
+// The struct grows at its end. What a VMM's older header lacks is zero.
+Result<pageferry_options> upgrade(const pageferry_options* given) {
+  if (given == nullptr || given->size < offsetof(pageferry_options, source)) {
     return fail(kInvalid, "set options.size to sizeof(pageferry_options)");
   }
   // A VMM that was built with a newer header is welcome, unless it uses what is new.
-  std::string_view all(reinterpret_cast<const char*>(options), options->size);
+  std::string_view all(reinterpret_cast<const char*>(given), given->size);
   if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
-      (options->flags &
+      (given->flags &
        ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES | PAGEFERRY_ALLOW_LENDING}) != 0) {
     return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
   }
+  pageferry_options options{};
+  all.copy(reinterpret_cast<char*>(&options), sizeof options);
+  return options;
+}
+
+Result<> validate(const pageferry_options* options) {
   if (options->regions == nullptr || options->region_count == 0 ||
       options->region_count > kMaxRegions) {
     return fail(kInvalid, "a VM has 1 to {} regions", kMaxRegions);
@@ -34,9 +42,10 @@ Result<> validate(const pageferry_options* options) {
   return validate_vm_name(options->name != nullptr ? options->name : "");
 }
 
-Result<pageferry_vm*> attach(const pageferry_options* options) {
-  PF_TRY(validate(options));
-  return PF_TRY(AttachedVm::attach(*options)).release();
+Result<pageferry_vm*> attach(const pageferry_options* given) {
+  pageferry_options options = PF_TRY(upgrade(given));
+  PF_TRY(validate(&options));
+  return PF_TRY(AttachedVm::attach(options)).release();
 }
 
 Result<> append(pageferry_state& state, std::span<const std::byte> bytes) {
