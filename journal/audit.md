@@ -125,14 +125,25 @@ cure may be to ease off for as long as a clock's least delay keeps falling.
 
 ## Open
 - Seed 95426, the slow recovery above, and a p99 of 52 ms when `link.rate` is 60 times too high.
-- A destination that lost power before the handover keeps the migration until it is abandoned, and
-  then says `lost` of a VM that runs at the source. It could have asked the source.
 - Status still gives a pace and a time left while it waits for a destroyed host.
 - A source that has handed over cannot be told to take the VM back, even by an operator who knows that
   the destination is destroyed and never ran it. This and the smaller gaps are under "Limits" in the
   promises.
-- `test_a_vm_that_converges_needs_no_postcopy` now allows a pause of 10 s (60c4169), in which its whole
-  VM fits. It shows that postcopy is skipped, and no longer that precopy converges.
 - Lending, QEMU and the fleet have not run between separate machines.
 - Chaos does not assert on speed or try hostile input, and it moves VMs in opposite directions at once
   only when an earlier round has parted them.
+
+# A check of the changes to tests that nobody had checked
+By someone who had written none of them.
+
+| change | verdict |
+| --- | --- |
+| The second audit's tightenings (3b436db): the intruder, `lost` after `abandon`, default lanes, readers of zero pages, 1.05, and three of the simulator | Sound. Each only adds an assertion, narrows an excuse or lowers a limit. The default lanes replace the seven, and do not join them |
+| A planted bug planted anew, and seeds that aim at late frames (d49dd51) | Sound. They draw from dice of their own, so other seeds keep their plans. The bug may be caught by either of two checks |
+| The relay tells a held-back ending as "paused" (6ad1348) | Sound. No assertion changed |
+| Convergence may take a pause of 10 s (60c4169) | **Too weak.** The whole VM fits into that, so it passed with a last scan that vouches for nothing. It now asserts that only chunks which the guest writes are looked at after the pause, and fails with such a scan |
+| Cleaning up ignores ended claims on huge pages (6ad1348) | **Too weak.** It passed if the pages were never given back, and nothing tested giving them back late. An ended claim may now remain only beside a standing one of its page size, and a test on a make-believe pool follows the pages until the last claim ends |
+
+Two fault tests changed with the outcome `unknown`, and that change is still to be checked by someone else.
+`test_a_source_that_returns_without_the_vm_is_not_taken_for_its_memory` and chaos `hosts_tell_the_truth`
+wanted `lost` from a host that was abandoned with only its disk left. Both now want exactly `unknown`.
