@@ -163,12 +163,13 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
   }
   if (id_is_taken || !hello.may_begin) return wire::Reject{false, std::string_view("no record")};
 
-  LedgerFile file(guest.layout(), {.role = Role::kDestination,
-                                   .id = hello.id,
-                                   .berth = {world_.dice.between(1, 999'999'999)},
-                                   .peer = std::string_view("source"),
-                                   .started = now(),
-                                   .lend_pages = hello.lend_pages});
+  LedgerFile file(guest.layout(),
+                  {.role = Role::kDestination,
+                   .id = hello.id,
+                   .berth = {world_.dice.between(1, 999'999'999)},
+                   .peer = std::string_view(fmt::format("source{}", guest.plan().from)),
+                   .started = now(),
+                   .lend_pages = hello.lend_pages});
   agent_->migrations.push_back(std::make_unique<Incoming>(*this, guest, file, nullptr));
   return hand_to(*agent_->migrations.back());
 }

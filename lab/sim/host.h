@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "core/intake.h"
 #include "core/link_scheduler.h"
 #include "sim/migration.h"
 
@@ -13,7 +14,6 @@ namespace pageferry::sim {
 // agent/agent_peers.cc and agent/agent_vmms.cc.
 class Host {
  public:
-  // Host 0 is the source of every migration.
   Host(World& world, std::deque<Host>& hosts, std::deque<Guest>& guests);
 
   World& world() const { return world_; }
@@ -34,6 +34,7 @@ class Host {
 
   // For its migrations.
   std::unique_ptr<Socket> connect(size_t host, Channel channel);
+  Intake& intake() { return agent_->intake; }
   void remember(const Summary& summary);
   void remove_later(Migration& migration);
 
@@ -51,6 +52,7 @@ class Host {
     explicit Agent(Host& host);
 
     LinkScheduler link;
+    Intake intake;
     History history;
     std::list<std::unique_ptr<Migration>> migrations;
     size_t unattached = 0;

@@ -5,12 +5,19 @@
 namespace pageferry::sim {
 
 Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
-    : Driver(host, guest, file, vmm, host.world().plan.settings) {
+    : Driver(host, guest, file, vmm, host.world().plan.settings), intake_(host.intake()) {
+  intake_.join(record().berth, record().peer.view(),
+               [this](const wire::Rivals& news) { core()->handle_rivals(news); });
   Stage stage = record().stage;
   if (stage != Stage::kPreparing && !has_ended(stage)) {
     start_lending();
     threads_->spawn(serve_faults());
   }
+}
+
+Incoming::~Incoming() {
+  threads_.reset();
+  intake_.leave(record().berth);
 }
 
 void Incoming::adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello) {
@@ -77,9 +84,18 @@ Task<> Incoming::serve_faults() {
     co_await (page ? threads_->yield() : threads_->wait(fault_bell_));
     if (!page) continue;
     note_work();
-    bool sealed = core()->handle_fault(*page, now());
+    bool sealed = false;
+    size_t before = 0, after = 0;
+    {
+      Access access = core();
+      before = access->waiting_pages();
+      sealed = access->handle_fault(*page, now());
+      after = access->waiting_pages();
+    }
     PageRange pages{*page, *page + 1};
     if (sealed) co_await place(pages);
+    if (after > before)
+      intake_.handle_fault(record().berth, guest_.layout().footprint(*page).bytes(), after, now());
   }
 }
 
@@ -112,7 +128,10 @@ Task<> Incoming::serve(Lane& lane, Socket& socket) {
     for (; std::holds_alternative<wire::Frame>(step); step = poll_lane(lane.id)) {
       co_await threads_->yield();
       note_work();
-      socket.send(std::get<wire::Frame>(step));
+      wire::Frame& frame = std::get<wire::Frame>(step);
+      if (auto* ack = std::get_if<wire::Ack>(&frame))
+        ack->rivals = intake_.rivals(record().berth, now());
+      socket.send(frame);
     }
     if (std::holds_alternative<HangUp>(step)) break;
     if (input == Input::kDry) {
@@ -132,6 +151,7 @@ Task<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
     trace(lane.id, "begins", *lane.frame);
     note_work();
     if (!core(lane.id)->begin_frame(lane.id, *lane.frame, now())) co_return Input::kBad;
+    intake_.handle_data(record().berth, lane.id.channel(), wire::payload_bytes(*lane.frame), now());
     const auto* chunk = std::get_if<wire::Chunk>(lane.frame);
     lane.unread = chunk != nullptr ? chunk->data : 0;
     lane.payload_read = wire::payload_bytes(*lane.frame) == 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/destination.h"
+#include "core/intake.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {
@@ -10,7 +11,7 @@ class Incoming : public Driver<Destination> {
  public:
   // Without a VMM, it launches one.
   Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm);
-  ~Incoming() override { threads_.reset(); }
+  ~Incoming() override;
 
   // Replaces the connection of the lane that `hello` names.
   void adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello);
@@ -47,6 +48,7 @@ class Incoming : public Driver<Destination> {
   void write_blocks(Lane& lane, ChunkIndex chunk, const Segment& segment, BlockMask writable);
   Task<Input> finish(Lane& lane);
 
+  Intake& intake_;
   std::array<std::optional<Lane>, LaneId::kCount> lanes_;
   Bell fault_bell_;
   Bell block_fault_bell_;

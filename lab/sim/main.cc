@@ -24,6 +24,8 @@ struct Options {
   uint64_t seeds = 5000;
   unsigned jobs = std::clamp(std::thread::hardware_concurrency(), 1U, kMostJobs);
   unsigned most_failures = 10;
+  Family family = Family::kMishaps;
+  bool figures = false;
   bool trace = false;
   bool full_size = false;
 };
@@ -51,8 +53,12 @@ void hire(const Options& options, Board& board, Board::Worker& worker) {
   for (uint64_t index = board.taken++; index < options.seeds; index = board.taken++) {
     worker.seed = options.first + index;
     ::alarm(kAlarmSeconds);
-    Plan plan = draw_plan(worker.seed);
-    Run(plan, options.trace).play(worker.tally);
+    Plan plan = draw_plan(options.family, worker.seed);
+    Run run(plan, options.trace);
+    run.play(worker.tally);
+    if (!options.figures) continue;
+    fmt::print("seed {}: {}\n", worker.seed, run.figures());
+    std::fflush(stdout);
   }
   std::fflush(stdout);
   std::_Exit(0);
@@ -71,7 +77,7 @@ void report(const Board& board, unsigned failures, Duration took) {
       to_seconds(sum(&Tally::time)));
   fmt::print("{} VMs moved, {} stayed, and {} were lost to mishaps that nothing survives\n",
              sum(&Tally::completed), sum(&Tally::stayed), sum(&Tally::lost));
-  if (failures > 0) fmt::print("To see what happened: ./dev sim --seed SEED --trace\n");
+  if (failures > 0) fmt::print("To see what happened: run again with --seed SEED --trace\n");
 }
 
 int run_seeds(const Options& options) {
@@ -147,6 +153,11 @@ int main(int argc, char** argv) {
   auto* seed = app.add_option("--seed", options.first, "The first seed; otherwise a fresh one");
   app.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1U, kMostJobs));
   app.add_option("--failures", options.most_failures, "Stop after this many: 10");
+  const std::map<std::string, Family> families = {
+      {"mishaps", Family::kMishaps}, {"sources", Family::kSources}, {"hiccups", Family::kHiccups}};
+  app.add_option("--family", options.family, "What the seeds draw: mishaps, sources or hiccups")
+      ->transform(CLI::CheckedTransformer(families).description(""));
+  app.add_flag("--figures", options.figures, "Print how each run used the link");
   app.add_flag("--trace", options.trace, "Print all that happens");
   app.add_flag("--full-size", options.full_size, "Move one VM of 768 GiB and 300 vCPUs instead");
   CLI11_PARSE(app, argc, argv);

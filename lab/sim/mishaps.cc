@@ -85,6 +85,22 @@ void Run::strike(const Mishap& mishap) {
   }
 }
 
+void Run::hiccup() {
+  Dice& dice = world_.dice;
+  Duration length = dice.spread(100us, 5ms);
+  Host& host = host_of(dice.below(fates_.size()), dice.pick({Role::kSource, Role::kDestination}));
+  Instant until = world_.timeline.now() + length;
+  if (dice.one_in(3)) {
+    world_.pace.hold_link(length);
+  } else if (dice.one_in(3)) {
+    host.stop_agent(until);
+    world_.pace.excuse_idling(until);
+  } else {
+    host.process().next_delay = length;
+  }
+  world_.timeline.after(dice.up_to(2 * *world_.plan.hiccup_gap), [this] { hiccup(); });
+}
+
 void Run::kill_agent(Host& host, const Mishap& mishap) {
   Duration outage = world_.dice.up_to(mishap.length);
   host.kill_agent(mishap.disk, outage, mishap.length - outage);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/histogram.h"
 #include "sim/plan.h"
 #include "sim/timeline.h"
 
@@ -25,6 +26,10 @@ class Pace {
   // Returns when the last byte will have left the queue.
   Instant enqueue(uint64_t bytes, bool bulk);
   void set_rate(Rate rate);
+  // The link stands still, once it is done with what it has.
+  void hold_link(Duration length);
+  // A whole agent is held up.
+  void excuse_idling(Instant until) { excused_until_ = std::max(excused_until_, until); }
 
   // Some of a VM's memory or state is about to be queued, as the sign of work being done.
   void handle_cargo(bool urgent, uint64_t covered_bytes);
@@ -34,8 +39,9 @@ class Pace {
     return {timeline_.now(), urgent_bytes_ - std::min(urgent_bytes_, queued(false))};
   }
   // A wait is excused for as long as the link needs for the pages that were urgent meanwhile.
-  void check_wait(Mark since, uint64_t page_bytes) const;
-  void check_busy_share() const;
+  void check_wait(Mark since, uint64_t page_bytes);
+  void check_whole_run() const;
+  std::string figures() const;
 
   void disturb(Instant until);
   // A lane that should be up is not, or is so again.
@@ -51,11 +57,12 @@ class Pace {
 
   bool steady_since(Instant time) const;
   uint64_t queued(bool bulk) const;
+  double busy_share() const;
 
   Timeline& timeline_;
   const Plan& plan_;
   Rate rate_;
-  Rate slowest_ = rate_;  // How soon a link that has recovered is used in full is not promised.
+  bool throttled_ = false;  // Ever.
   std::deque<Queued> queue_;
   Instant idle_at_;
 
@@ -65,6 +72,9 @@ class Pace {
   uint64_t urgent_bytes_ = 0;
   Duration steady_busy_{};
   Duration steady_idle_{};
+  Instant excused_until_;
+  Histogram waits_;
+  Histogram bulk_ahead_;  // As time on the link at its full rate.
 };
 
 }  // namespace pageferry::sim

@@ -91,6 +91,31 @@ void draw_saturation(Dice& dice, Plan& plan) {
   plan.mishaps.push_back(mishap);
 }
 
+// Busy postcopies with the agent's usual lanes. They go to host 1, from `sources` hosts.
+void draw_crowd(Dice& dice, Plan& plan, size_t sources, size_t count) {
+  plan.saturating = true;
+  plan.urgent_lanes = 8;
+  plan.bulk_lanes = 6;
+  for (size_t i = 0; i < count; ++i) {
+    plan.vms.push_back({.shapes = {{1536 * kMiB / count, 2 * kMiB}},
+                        .from = i % sources == 0 ? 0 : 1 + i % sources,
+                        .start = dice.spread(1us, 20ms),
+                        .passes = 0,
+                        .vcpus = static_cast<unsigned>(dice.spread(1, 16))});
+    plan.vms.back().think = dice.spread(3ms, 20ms) * plan.vms.back().vcpus * count;
+  }
+}
+
+void draw_sources(Dice& dice, Plan& plan) {
+  size_t sources = dice.pick({2, 3, 3, 4, 6});
+  draw_crowd(dice, plan, sources, dice.one_in(3) ? 2 * sources : sources);
+}
+
+void draw_hiccups(Dice& dice, Plan& plan) {
+  draw_crowd(dice, plan, 1, dice.pick({1, 4, 8}));
+  plan.hiccup_gap = dice.spread(3ms, 50ms);
+}
+
 // Budgets and counts of mappings are small enough to be reached.
 void draw_lending(Dice dice, Plan& plan) {
   plan.settings.lending = {.budget_percent = 0,
@@ -121,10 +146,13 @@ void add_late_frames(Dice dice, Plan& plan) {
 
 }  // namespace
 
-Plan draw_plan(uint64_t seed) {
+Plan draw_plan(Family family, uint64_t seed) {
   Dice dice(guest::derive(seed, 0));
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
-  dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
+  if (family == Family::kSources) draw_sources(dice, plan);
+  if (family == Family::kHiccups) draw_hiccups(dice, plan);
+  if (family == Family::kMishaps)
+    dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   return plan;
@@ -142,8 +170,9 @@ std::string describe(const Plan& plan) {
                                  format_rate(plan.rate), format_duration(plan.delay),
                                  plan.urgent_lanes, plan.bulk_lanes, plan.tls ? "TLS" : "no TLS",
                                  plan.punctual ? "punctual" : "tardy");
+  if (plan.hiccup_gap) text += fmt::format(", a hiccup in {}", format_duration(*plan.hiccup_gap));
   for (const VmPlan& vm : plan.vms) {
-    text += fmt::format("\n  to host {}: {}, {} vCPUs, {} passes{}{}", vm.host,
+    text += fmt::format("\n  from host {} to {}: {}, {} vCPUs, {} passes{}{}", vm.from, vm.host,
                         pageferry::describe(vm.shapes), vm.vcpus, vm.passes,
                         vm.untracked_writes ? ", untracked writes" : "",
                         vm.lend_pages ? ", lent pages" : "");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,8 @@ namespace pageferry::sim {
 
 struct VmPlan {
   std::vector<RegionShape> shapes;
-  size_t host = 1;  // Where it goes. All start on host 0.
+  size_t from = 0;  // The host that it starts on,
+  size_t host = 1;  // and where it goes.
   Duration start{};
   int64_t passes = -1;
   unsigned vcpus = 1;
@@ -78,11 +80,16 @@ struct Plan {
   bool tls = true;
   bool punctual = true;     // No thread is ever held up, so promises about time apply.
   bool saturating = false;  // There is always data to send, so the link has to be busy.
+  // On average this often, the link, an agent or one thread is held up for 0.1 to 5 ms.
+  std::optional<Duration> hiccup_gap;
   std::vector<VmPlan> vms;
   std::vector<Mishap> mishaps;
 };
 
-Plan draw_plan(uint64_t seed);
+// The last two fill the target's link: from several hosts to one, and on a noisy machine.
+enum class Family : uint8_t { kMishaps, kSources, kHiccups };
+
+Plan draw_plan(Family family, uint64_t seed);
 // 768 GiB and 300 vCPUs, with a cut and a crash of both agents in postcopy.
 Plan full_size_plan();
 

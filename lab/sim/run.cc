@@ -5,7 +5,6 @@ namespace {
 
 using enum Stage;
 
-constexpr size_t kHosts = 3;
 constexpr auto kAtSource = std::to_underlying(Role::kSource);
 constexpr auto kAtDestination = std::to_underlying(Role::kDestination);
 
@@ -16,16 +15,18 @@ Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
   world_.stopwatch = stopwatch;
   world_.after_call = std::bind_front(&Run::count_call, this);
   for (const Mishap& mishap : plan.mishaps) pending_.push_back({mishap});
-  for (size_t host = 0; host < kHosts; ++host) hosts_.emplace_back(world_, hosts_, guests_);
+  size_t last_host = std::max<size_t>(2, std::ranges::max(plan.vms, {}, &VmPlan::from).from);
+  for (size_t host = 0; host <= last_host; ++host) hosts_.emplace_back(world_, hosts_, guests_);
 
   // Time for every timeout to run out, and for all memory to cross many times.
   patience_ = 2 * plan.settings.peer_timeout + 5s;
   for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
     Guest& guest = guests_.emplace_back(world_, vm);
-    fates_[vm].source = &hosts_[0].launch(guest, Role::kSource);
+    fates_[vm].source = &host_of(vm, Role::kSource).launch(guest, Role::kSource);
     patience_ += 10 * plan.rate.time_for(guest.layout().bytes());
     world_.timeline.after(guest.plan().start, [this, vm] { start(vm); });
   }
+  if (plan.hiccup_gap) hiccup();
 }
 
 // Threads hold sockets, and sockets ring the bells of other hosts' threads.
@@ -39,7 +40,7 @@ void Run::play(Tally& tally) {
   while (!over_) world_.timeline.advance();
 
   for (size_t vm = 0; vm < fates_.size(); ++vm) judge(vm, tally);
-  world_.pace.check_busy_share();
+  world_.pace.check_whole_run();
   ++tally.runs;
   tally.mishaps += struck_;
   tally.events += world_.timeline.events();
@@ -48,12 +49,14 @@ void Run::play(Tally& tally) {
 
 void Run::start(size_t vm) {
   Fate& fate = fates_[vm];
-  fate.started = !fate.source->alive() || hosts_[0].migrate(*fate.source);
+  // Hosts cannot know of each other before their first frames have arrived.
+  if (guests_[vm].plan().from != 0) world_.pace.disturb(world_.timeline.now());
+  fate.started = !fate.source->alive() || host_of(vm, Role::kSource).migrate(*fate.source);
   if (!fate.started) world_.timeline.after(20ms, [this, vm] { start(vm); });
 }
 
 Host& Run::host_of(size_t vm, Role side) {
-  return hosts_[side == Role::kSource ? 0 : guests_[vm].plan().host];
+  return hosts_[side == Role::kSource ? guests_[vm].plan().from : guests_[vm].plan().host];
 }
 
 // Ends the run once all is quiet, and sees to it that this happens.

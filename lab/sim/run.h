@@ -22,6 +22,7 @@ class Run {
 
   // Adds to the tally. A broken promise ends the process.
   void play(Tally& tally);
+  std::string figures() const { return world_.pace.figures(); }
 
  private:
   // What has befallen one VM, and so what may become of it.
@@ -50,6 +51,7 @@ class Run {
   // In mishaps.cc.
   void count_call(size_t vm, Role side, Stage stage);
   void strike(const Mishap& mishap);
+  void hiccup();
   void kill_agent(Host& host, const Mishap& mishap);
   void kill_vmm(size_t vm, Role side);
   void destroy(Host& host);

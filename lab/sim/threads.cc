@@ -19,7 +19,8 @@ struct Bell::Life : std::enable_shared_from_this<Life> {
   bool over = false;
 };
 
-Duration Process::delay() const {
+Duration Process::delay() {
+  if (next_delay > 0s) return std::exchange(next_delay, {});
   if (!punctual && dice.one_in(40)) return dice.spread(2us, dice.one_in(100) ? 100ms : 2ms);
   return 1ns + dice.up_to(2us);
 }

@@ -15,9 +15,10 @@ struct Process {
   Dice& dice;
   bool punctual;  // Otherwise a thread is now and then held up for milliseconds.
   Instant stopped_until;
+  Duration next_delay{};  // For whichever thread comes next.
 
   // How long a thread takes to get from one step to the next, or to wake.
-  Duration delay() const;
+  Duration delay();
 };
 
 // Wakes the one thread that waits on it. Copies are the same bell.

@@ -50,7 +50,7 @@ struct Host {
 
   std::mutex link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
-  Synchronized<Intake> intake;
+  Synchronized<Intake> intake;  // It calls Destinations, so take it before their locks.
 };
 
 }  // namespace pageferry

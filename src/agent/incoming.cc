@@ -14,7 +14,10 @@ Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
       lane_context_{host, file_->ledger().record().berth, core_, file_->layout(), vm_} {
   std::string_view peer = file_->ledger().record().peer.view();
-  host.intake.with([&](Intake& intake) { intake.join(lane_context_.berth, peer); });
+  host.intake.with([&](Intake& intake) {
+    intake.join(lane_context_.berth, peer,
+                [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); });
+  });
   if (file_->ledger().record().lend_pages != 0)
     lane_context_.lender.emplace(host, core_, file_->layout(), vm_);
 }
@@ -219,16 +222,25 @@ void Incoming::serve_faults() {
     // Only a VMM that tampers with its userfaultfd gets here. Bulk still brings every page.
     if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
     for (Fault fault : std::span(faults).first(count.value_or(0))) {
-      PageIndex page = file_->layout().page_at(fault.region, fault.offset);
-      bool sealed = core_.lock()->handle_fault(page, now());
-      if (sealed) {
-        lane_context_.place({page, page + 1});
-      } else {
-        uint64_t bytes = file_->layout().footprint(page).bytes();
-        host_.intake.with([&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes); });
-      }
+      serve_fault(file_->layout().page_at(fault.region, fault.offset));
     }
   }
+}
+
+void Incoming::serve_fault(PageIndex page) {
+  bool sealed = false;
+  size_t before = 0, after = 0;
+  {
+    auto core = core_.lock();
+    before = core->waiting_pages();
+    sealed = core->handle_fault(page, now());
+    after = core->waiting_pages();
+  }
+  if (sealed) lane_context_.place({page, page + 1});
+  if (after == before) return;
+  uint64_t bytes = file_->layout().footprint(page).bytes();
+  host_.intake.with(
+      [&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes, after, now()); });
 }
 
 }  // namespace pageferry

@@ -2,6 +2,8 @@
 pageferry_library(core
   SOURCES
     bulk_order.cc
+    bulk_share.cc
+    bulk_window.cc
     change_curve.cc
     demand.cc
     destination.cc
@@ -23,6 +25,8 @@ pageferry_library(core
 
 pageferry_test(core
   SOURCES
+    bulk_share_test.cc
+    bulk_window_test.cc
     change_curve_test.cc
     demand_test.cc
     faults_test.cc

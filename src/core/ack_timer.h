@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
 #include "base/limits.h"
 
 namespace pageferry {
@@ -13,17 +14,23 @@ class AckTimer {
   void handle_round_trip(Duration time) { round_trip_ = std::min(round_trip_, time); }
 
   // An acknowledgement came this long after its frame should have left the link.
-  void handle_ack(Duration after) {
+  void handle_ack(Channel channel, Duration after) {
     Duration lateness = std::clamp<Duration>(after - round_trip_, 0s, kLongest);
-    usual_lateness_ += (lateness - usual_lateness_) / (lateness > usual_lateness_ ? 4 : 32);
+    high_lateness_ += (lateness - high_lateness_) / (lateness > high_lateness_ ? 4 : 32);
+    if (channel != Channel::kBulk) return;
+    Duration step = usual() / 256;
+    common_lateness_ += std::clamp(lateness - common_lateness_, -step, 2 * step);
   }
 
-  Duration usual() const { return round_trip_ + usual_lateness_; }
+  Duration round_trip() const { return round_trip_; }
+  // Two in three acknowledgements of bulk come within this time. A few that are very late hardly
+  // move it.
+  Duration usual() const { return round_trip_ + common_lateness_; }
 
   // Counted from when the frame should have left a link of this rate. The frames of other lanes
   // may be mixed in with it.
   Duration timeout(Rate rate) const {
-    return 2 * round_trip_ + kGrace + 3 * usual_lateness_ + rate.time_for(2 * kChunkBytes);
+    return 2 * round_trip_ + kGrace + 3 * high_lateness_ + rate.time_for(2 * kChunkBytes);
   }
 
  private:
@@ -31,7 +38,8 @@ class AckTimer {
   static constexpr Duration kLongest = 100ms;
 
   Duration round_trip_ = kLongest;  // The shortest seen.
-  Duration usual_lateness_{};
+  Duration high_lateness_{};
+  Duration common_lateness_{};
 };
 
 }  // namespace pageferry

@@ -18,6 +18,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   }
   wakeups_.chores |= links_.up().empty();
   version_to_tell_ = hello.version > 1 ? std::optional(wire::kVersion) : std::nullopt;
+  takes_news_ = hello.version >= wire::kVersionWithNews;
   links_.handle_up(hello.lane);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
@@ -61,6 +62,7 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
       return *frame;
   }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
+  if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
   return Wait{links_.next_heartbeat(lane)};
 }
 
@@ -158,6 +160,12 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
     advance(status.stage, now, fmt::format("{}: {}", peer(), status.reason.view()));
   }
   return {};
+}
+
+void Destination::handle_rivals(const wire::Rivals& rivals) {
+  if (!takes_news_ || links_.up().empty()) return;
+  news_ = rivals;
+  wakeups_.lanes.add(*links_.up());
 }
 
 bool Destination::handle_fault(PageIndex page, Instant now) {

@@ -44,8 +44,12 @@ class Destination {
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
 
+  // News from Intake, which goes to the source at once.
+  void handle_rivals(const wire::Rivals& rivals);
+
   // Returns true if the page is sealed already. Then it only has to be placed.
   bool handle_fault(PageIndex page, Instant now);
+  size_t waiting_pages() const { return faults_.waiting_pages(); }
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
 
@@ -121,6 +125,8 @@ class Destination {
   Epoch epoch_;
   std::optional<uint16_t> version_to_tell_;
 
+  std::optional<wire::Rivals> news_;
+  bool takes_news_ = false;
   std::optional<LaneId> state_lane_;
   Sequence state_sequence_;
   ArrivingState state_parts_;

@@ -29,6 +29,7 @@ class Faults {
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   std::optional<wire::Request> poll(LaneId lane);
 
+  size_t waiting_pages() const { return waiting_.size(); }
   wire::FaultTimes times() const;
 
  private:

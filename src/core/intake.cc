@@ -1,75 +1,69 @@
 #include "core/intake.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace pageferry {
 namespace {
 
-constexpr Duration kSendingFor = 20ms;
-// A page may need few of its bytes, or take very long. So only this much is announced when faults
-// happen, and the rest as it comes.
-constexpr uint64_t kMostAnnounced = 4 * kMiB;
-// A lane that wakes this late for its turn does not lose it.
-constexpr Duration kLeeway = 100us;
+// Faults are announced this far ahead of their bytes at most, since a page may take very long, and
+// in steps that are worth a frame.
+constexpr uint64_t kMostAhead = 4 * kMiB;
+constexpr uint64_t kLeastStep = 64 * kKiB;
 
 }  // namespace
 
-void Intake::handle_fault(Berth id, uint64_t page_bytes) {
+void Intake::join(Berth id, std::string_view peer, Listener listener) {
+  members_[id] = {.peer = std::string(peer), .listener = std::move(listener)};
+}
+
+void Intake::handle_fault(Berth id, uint64_t page_bytes, size_t waiting_pages, Instant now) {
   Member& member = members_[id];
-  uint64_t bytes = std::min(page_bytes, kMostAnnounced - member.announced_bytes);
-  member.announced_bytes += bytes;
-  announce(member, bytes);
+  if (waiting_pages <= 1) {
+    Spell last = std::exchange(member.spell, {});
+    double need = last.page_bytes > 0 ? 1.0 * last.received_bytes / last.page_bytes : member.need;
+    member.need += (std::min(1.0, need) - member.need) / 8;
+  }
+  member.spell.page_bytes += page_bytes;
+  announce(member, now);
 }
 
 void Intake::handle_data(Berth id, Channel channel, uint64_t bytes, Instant now) {
+  if (bytes == 0) return;
   Member& member = members_[id];
-  if (bytes > 0) member.sending_until = now + kSendingFor;
+  member.sending_until = now + kSendingFor;
   if (channel != Channel::kUrgent) return;
-  uint64_t expected = std::min(bytes, member.announced_bytes);
-  member.announced_bytes -= expected;
-  announce(member, bytes - expected);
+  member.spell.received_bytes += bytes;
+  announce(member, now);
 }
 
-std::optional<wire::Rivals> Intake::rivals(Berth id, Instant now) {
-  const Member& self = members_[id];
-  wire::Rivals rivals{.senders = 1, .urgent_bytes = self.rival_bytes};
+std::optional<wire::Rivals> Intake::rivals(Berth id, Instant now) const {
+  auto self = members_.find(id);
+  if (self == members_.end()) return {};
+  wire::Rivals rivals{.senders = 1, .urgent_bytes = self->second.rival_bytes};
   bool other_hosts = false;
   for (const auto& [other_id, other] : members_) {
     if (other_id == id || other.sending_until <= now) continue;
     ++rivals.senders;
-    other_hosts |= other.peer != self.peer;
+    other_hosts |= other.peer != self->second.peer;
   }
   return other_hosts ? std::optional(rivals) : std::nullopt;
 }
 
-void Intake::announce(const Member& member, uint64_t bytes) {
+// A page that only has to be patched needs few of its bytes. Too high a guess leaves the link idle,
+// but too low a one puts bulk ahead of a fault, so it errs on the high side.
+void Intake::announce(Member& member, Instant now) {
+  Spell& spell = member.spell;
+  auto guess = static_cast<uint64_t>(std::min(1.0, 2 * member.need) * spell.page_bytes);
+  uint64_t total = std::clamp(guess, spell.received_bytes, spell.received_bytes + kMostAhead);
+  if (total < spell.announced_bytes + kLeastStep) return;
+  uint64_t bytes = total - std::exchange(spell.announced_bytes, total);
+
   for (auto& [id, other] : members_) {
-    if (other.peer != member.peer) other.rival_bytes += bytes;
+    if (&other == &member) continue;
+    other.rival_bytes += bytes;
+    if (other.sending_until <= now) continue;
+    if (std::optional<wire::Rivals> news = rivals(id, now)) other.listener(*news);
   }
-}
-
-void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now) {
-  if (!rivals || !rivals_) {
-    rivals_ = rivals;
-    return;
-  }
-  // Lanes overtake each other, and a restarted destination counts from nothing again.
-  uint64_t behind = rivals_->urgent_bytes - rivals->urgent_bytes;
-  if (behind > 0 && behind <= 2 * kMostAnnounced) return;
-  uint64_t more = rivals->urgent_bytes - rivals_->urgent_bytes;
-  if (more > 0) handle_sent(Channel::kUrgent, std::min(more, kMostAnnounced), link, now);
-  rivals_ = rivals;
-}
-
-void BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Instant now) {
-  if (!rivals_) return;
-  uint64_t cost = channel == Channel::kBulk ? bytes * rivals_->senders : bytes;
-  next_turn_ = std::max(next_turn_, now - kLeeway) + link.time_for(cost);
-}
-
-uint64_t BulkShare::most_blocks() const {
-  return rivals_ ? std::bit_floor((2 * kChunkBlocks - 1) / rivals_->senders) : kChunkBlocks;
 }
 
 }  // namespace pageferry

@@ -8,50 +8,61 @@ namespace {
 using enum Channel;
 
 constexpr Instant kNow(1h);
-constexpr Rate kRate = Rate::gbit(25);
 constexpr Berth kOwn{1}, kSibling{2}, kOther{3};
 
-Intake three_migrations() {
-  Intake intake;
-  intake.join(kOwn, "a");
-  intake.join(kSibling, "a");
-  intake.join(kOther, "b");
-  return intake;
+class IntakeTest : public testing::Test {
+ protected:
+  IntakeTest() {
+    intake_.join(kOwn, "a", [this](const wire::Rivals& news) { told_ = news.urgent_bytes; });
+    intake_.join(kSibling, "a", [](const wire::Rivals&) {});
+    intake_.join(kOther, "b", [](const wire::Rivals&) {});
+  }
+
+  void send_bulk(Berth id) { intake_.handle_data(id, kBulk, kChunkBytes, kNow); }
+
+  Intake intake_;
+  uint64_t told_ = 0;
+};
+
+TEST_F(IntakeTest, SpeaksOfRivalsOnlyWhileAnotherHostSends) {
+  send_bulk(kOwn);
+  send_bulk(kSibling);
+  intake_.handle_fault(kSibling, 2 * kMiB, 1, kNow);
+  EXPECT_FALSE(intake_.rivals(kOwn, kNow));
+  EXPECT_EQ(told_, 0);
+  send_bulk(kOther);
+  EXPECT_EQ(intake_.rivals(kOwn, kNow)->senders, 3);
+  EXPECT_FALSE(intake_.rivals(kOwn, kNow + 1s));
 }
 
-TEST(Intake, SpeaksOfRivalsOnlyWhileAnotherHostSends) {
-  Intake intake = three_migrations();
-  intake.handle_data(kSibling, kBulk, kChunkBytes, kNow);
-  EXPECT_FALSE(intake.rivals(kOwn, kNow));
-  intake.handle_data(kOther, kBulk, kChunkBytes, kNow);
-  EXPECT_EQ(intake.rivals(kOwn, kNow), (wire::Rivals{3, 0}));
-  EXPECT_FALSE(intake.rivals(kOwn, kNow + 1s));
+TEST_F(IntakeTest, AnnouncesAFaultOnceAndBeforeItsBytesCome) {
+  send_bulk(kOwn);
+  send_bulk(kOther);
+  intake_.handle_fault(kOther, 2 * kMiB, 1, kNow);
+  EXPECT_EQ(told_, 2 * kMiB);
+  intake_.handle_data(kOther, kUrgent, 3 * kMiB, kNow);
+  EXPECT_EQ(told_, 3 * kMiB);
 }
 
-TEST(Intake, AnnouncesAnotherHostsFaultOnceAndBeforeItsBytesCome) {
-  Intake intake = three_migrations();
-  intake.handle_data(kOther, kBulk, kChunkBytes, kNow);
-  intake.handle_fault(kSibling, 2 * kMiB);
-  intake.handle_fault(kOther, 2 * kMiB);
-  EXPECT_EQ(intake.rivals(kOwn, kNow), (wire::Rivals{2, 2 * kMiB}));
-  intake.handle_data(kOther, kUrgent, 3 * kMiB, kNow);
-  EXPECT_EQ(intake.rivals(kOwn, kNow), (wire::Rivals{2, 3 * kMiB}));
+TEST_F(IntakeTest, KeepsALittleAheadOfAGiantPage) {
+  send_bulk(kOwn);
+  send_bulk(kOther);
+  intake_.handle_fault(kOther, kGiB, 1, kNow);
+  EXPECT_EQ(told_, 4 * kMiB);
+  intake_.handle_data(kOther, kUrgent, kMiB, kNow);
+  EXPECT_EQ(told_, 5 * kMiB);
 }
 
-TEST(BulkShare, HoldsBulkToItsShareAndBehindTheFaultsOfOthers) {
-  BulkShare share;
-  share.handle_rivals(wire::Rivals{3, 0}, kRate, kNow);
-  share.handle_sent(kBulk, kMiB, kRate, kNow);
-  Instant turn = share.next_turn();
-
-  share.handle_sent(kBulk, kMiB, kRate, kNow);
-  share.handle_rivals(wire::Rivals{3, 2 * kMiB}, kRate, kNow);
-  share.handle_rivals(wire::Rivals{3, kMiB}, kRate, kNow);  // From a lane that was overtaken.
-  EXPECT_EQ(share.next_turn(), turn + kRate.time_for(3 * kMiB) + kRate.time_for(2 * kMiB));
-  EXPECT_LE(3 * share.most_blocks() * kBlockBytes, 512 * kKiB);
-
-  share.handle_rivals(std::nullopt, kRate, kNow);
-  EXPECT_LE(share.next_turn(), kNow);
+TEST_F(IntakeTest, LearnsThatPagesOnlyNeedPatches) {
+  send_bulk(kOwn);
+  auto fault = [&] {
+    intake_.handle_fault(kOther, 2 * kMiB, 1, kNow);
+    intake_.handle_data(kOther, kUrgent, 64 * kKiB, kNow);
+  };
+  for (int count = 0; count < 50; ++count) fault();
+  uint64_t before = told_;
+  fault();
+  EXPECT_LT(told_ - before, 256 * kKiB);
 }
 
 }  // namespace

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kUrgentLead = 500us;
 constexpr Duration kLoneUrgentLead = 1500us;
 constexpr Duration kBulkLead = 100us;
+// A link that was slow may have recovered. So this much of a fault goes as if it had, which costs
+// little if it has not, and otherwise proves it.
+constexpr uint64_t kUrgentProbe = kMiB;
 
 // No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
 constexpr Duration kAbsence = 10ms;
@@ -37,6 +40,9 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
     if (now < other->expected + kAbsence) ahead += other->bid.bytes;
   }
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
+  if (auto full = waiter->channel == Channel::kBulk ? window_.poll(now) : std::nullopt) {
+    turn = std::max(turn, full->until + rate().time_for(ahead));
+  }
   waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
 
@@ -53,6 +59,7 @@ void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
 
 void LinkScheduler::forget(MigrationId migration) {
   std::erase_if(waiters_, [&](const Waiter& w) { return w.bid.migration == migration; });
+  window_.forget(migration);
   for (Fairness& fairness : fairness_) fairness.next_turn.erase(migration);
   // What a slow or lying peer has reported must not hold back the migrations that come after it.
   auto is_unused = [](const Fairness& fairness) { return fairness.next_turn.empty(); };
@@ -88,8 +95,10 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 // How long the queue may still be when the frame joins it.
 Duration LinkScheduler::lead(const Waiter& waiter) const {
   if (waiter.channel == Channel::kUrgent) {
-    bool alone = fairness_[std::to_underlying(Channel::kUrgent)].next_turn.size() == 1;
-    return alone ? kLoneUrgentLead : kUrgentLead;
+    bool alone = !waiter.bid.has_rivals &&
+                 fairness_[std::to_underlying(Channel::kUrgent)].next_turn.size() == 1;
+    Duration doubt = rate().time_for(kUrgentProbe) - pacer_.nominal().time_for(kUrgentProbe);
+    return (alone ? kLoneUrgentLead : kUrgentLead) + doubt;
   }
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
   // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is

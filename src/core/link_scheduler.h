@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "core/bulk_window.h"
 #include "core/driving.h"
 #include "core/pacer.h"
 
@@ -29,6 +30,7 @@ class LinkScheduler {
     LaneId lane;
     Priority priority;
     uint64_t bytes;
+    bool has_rivals = false;  // Other hosts send to its destination.
   };
 
   // No more than `bulk_bound` bytes of bulk are ever queued ahead of an urgent frame.
@@ -40,12 +42,16 @@ class LinkScheduler {
   void withdraw(MigrationId migration, LaneId lane);
   void forget(MigrationId migration);
 
-  void handle_report(const Slot& slot, Instant started) { pacer_.handle_report(slot, started); }
+  void handle_report(const Slot& slot, Passage passage, Instant now) {
+    pacer_.handle_report(slot, passage, now);
+  }
   // How long the link will be busy with what it has. Negative if it has been idle.
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
   Rate rate() const { return pacer_.rate(); }
+  // No bulk wins while this is full. Senders tell it what becomes of their frames.
+  BulkWindow& window() { return window_; }
 
  private:
   // Start-time fair queueing: a frame's turn is the count of bytes that its migration has sent.
@@ -66,6 +72,7 @@ class LinkScheduler {
 
   const uint64_t bulk_bound_;
   Pacer pacer_;
+  BulkWindow window_;
   std::array<Fairness, 2> fairness_;  // By channel.
   std::vector<Waiter> waiters_;       // In the order in which they should go.
 };

@@ -41,7 +41,8 @@ Pacer::Pacer(Rate nominal, uint64_t tolerance_bytes)
 Instant Pacer::idle_at() const {
   if (report_count_ < kWitnesses) return counted_idle_at_;
   auto foretold_by = [&](const Report& witness) {
-    return witness.started + rate_.time_for(position_ - witness.position);
+    return std::min(witness.passage.started + rate_.time_for(position_ - witness.slot.position),
+                    latest_idle_at(witness));
   };
   // Frames that were held up on one channel say nothing of what has long overtaken them.
   Instant reported = foretold_by(furthest_);
@@ -53,18 +54,19 @@ Instant Pacer::idle_at() const {
 
 Slot Pacer::send(uint64_t bytes, Instant now) {
   Instant starts = std::max(idle_at(), now);
-  Slot slot{position_, bytes, starts, starts + rate_.time_for(bytes)};
+  Slot slot{position_, bytes, now, starts, starts + rate_.time_for(bytes)};
   position_ += bytes;
   counted_idle_at_ = std::max(counted_idle_at_, now) + rate_.time_for(bytes);
+  earliest_idle_at_ = std::max(earliest_idle_at_, now) + nominal_.time_for(bytes);
   return slot;
 }
 
-void Pacer::handle_report(const Slot& slot, Instant started) {
-  reports_[report_count_++ % reports_.size()] = {slot.position, slot.bytes, started,
-                                                 started - slot.starts};
-  if (slot.position >= furthest_.position) furthest_ = report(0);
+void Pacer::handle_report(const Slot& slot, Passage passage, Instant now) {
+  reports_[report_count_++ % reports_.size()] = {slot, passage, now};
+  if (slot.position >= furthest_.slot.position) furthest_ = report(0);
   Duration lateness = Duration::max();
-  for (size_t age = 0; age < kWitnesses; ++age) lateness = std::min(lateness, report(age).lateness);
+  for (size_t age = 0; age < kWitnesses; ++age)
+    lateness = std::min(lateness, report(age).lateness());
 
   if (lateness <= tolerance()) {
     late_streak_ = 0;
@@ -73,12 +75,14 @@ void Pacer::handle_report(const Slot& slot, Instant started) {
     punctual_chunks_ = 0;
     if (++late_streak_ + kWitnesses >= reports_.size()) slow_down(lateness);
   }
-  rate_ = std::clamp(rate_, std::min(kSlowest, nominal_), nominal_);
+  rate_ = std::clamp(std::max(rate_, proven_rate()), std::min(kSlowest, nominal_), nominal_);
+  counted_idle_at_ =
+      std::max(earliest_idle_at_, std::min(counted_idle_at_, latest_idle_at(report(0))));
 }
 
 void Pacer::reset() {
   rate_ = nominal_;
-  counted_idle_at_ = {};
+  counted_idle_at_ = earliest_idle_at_ = {};
   reports_ = {};
   furthest_ = {};
   report_count_ = 0;
@@ -93,11 +97,13 @@ void Pacer::speed_up(Duration frame_time) {
   rate_ = rate_ * (1 + std::max(growth, to_seconds(frame_time) / to_seconds(kRecoveryTime)));
 }
 
-// All recent frames met a queue, so they left as fast as the link can go. One stall also makes many
-// frames late, but leaves at least half of them bunched together: hence the faster half.
+// All recent frames met a queue, so they left as fast as the link can go. Stalls also make many
+// frames late, but leave some of them bunched together: hence the fastest stretch.
 void Pacer::slow_down(Duration lateness) {
-  size_t half = reports_.size() / 2;
-  Rate carried = std::max(carried_rate(0, half), carried_rate(half, half));
+  Rate carried = kSlowest;
+  for (size_t age = 0; age + kWitnesses < reports_.size(); ++age) {
+    carried = std::max(carried, carried_rate(age, kWitnesses));
+  }
   Rate explained = rate_ * (to_seconds(kHorizon) / to_seconds(kHorizon + lateness));
   rate_ = std::min(rate_, std::max(carried * kUndershoot, explained));
   late_streak_ = 0;
@@ -106,10 +112,32 @@ void Pacer::slow_down(Duration lateness) {
 // Over `count` reports, going back from the one of that age.
 Rate Pacer::carried_rate(size_t age, size_t count) const {
   uint64_t bytes = 0;
-  for (size_t step = 1; step <= count; ++step) bytes += report(age + step).bytes;
-  Duration time = report(age).started - report(age + count).started;
+  for (size_t step = 1; step <= count; ++step) bytes += report(age + step).slot.bytes;
+  Duration time = report(age).passage.started - report(age + count).passage.started;
   if (time <= 0s || bytes < kChunkBytes) return nominal_;
   return {static_cast<double>(bytes) / to_seconds(time)};
+}
+
+// The latest frames all crossed between the first being sent and the last being done. Late threads
+// can only lower this, never raise it. A shaper may have let one chunk through for nothing.
+Rate Pacer::proven_rate() const {
+  Rate proven = kSlowest;
+  uint64_t bytes = 0;
+  Instant from = kNever, to;
+  for (size_t age = 0; age < std::min(report_count_, reports_.size()); ++age) {
+    const Report& next = report(age);
+    bytes += next.slot.bytes;
+    from = std::min(from, next.slot.sent);
+    to = std::max(to, next.passage.ended);
+    if (bytes <= kChunkBytes || to <= from) continue;
+    proven = std::max(proven, Rate{(bytes - kChunkBytes) / to_seconds(to - from)});
+  }
+  return proven;
+}
+
+// Once a frame is heard of, only those that were sent after it can still be queued.
+Instant Pacer::latest_idle_at(const Report& witness) const {
+  return witness.heard + rate_.time_for(position_ - witness.slot.position - witness.slot.bytes);
 }
 
 const Pacer::Report& Pacer::report(size_t age) const {
@@ -127,6 +155,12 @@ Instant PathClock::started(uint64_t bytes, Instant sent, Instant arrival, Instan
   }
   // The link cannot have got to it after we heard so, whatever the peer's clock says.
   return std::min(arrival - offset, now);
+}
+
+bool PathClock::poll_doubt() {
+  bool fell = trusted_ && any_.value < *trusted_ - kIgnoredQueue;
+  if (fell || !trusted_ || any_.value > *trusted_) trusted_ = any_.value;
+  return fell;
 }
 
 Duration PathClock::Least::add(Duration sample, Instant taken) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/units.h"
 
@@ -11,28 +12,37 @@ namespace pageferry {
 struct Slot {
   uint64_t position = 0;
   uint64_t bytes = 0;
+  Instant sent;
   Instant starts;  // When the link should get to its first byte,
   Instant ends;    // and be done with its last.
+};
+
+// What an acknowledgement tells of a frame, on this host's clock.
+struct Passage {
+  Instant started;  // The link got to its first byte,
+  Instant ended;    // and was done with its last by this time at the latest.
 };
 
 // Estimates how long the link's queue is, which no socket can tell us.
 //
 // It counts what was sent and assumes that the link drains it at its rate. Receivers report when
 // the link really got to each frame. Late frames lengthen the estimate at once. If they stay
-// late, the assumed rate falls to what the link was seen to carry. Punctual ones raise it again.
+// late, the assumed rate falls to what the link was seen to carry. Punctual ones raise it again,
+// gently, and frames that crossed faster than it allows raise it at once.
 class Pacer {
  public:
   // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
   Pacer(Rate nominal, uint64_t tolerance_bytes);
 
   Rate rate() const { return rate_; }
+  Rate nominal() const { return nominal_; }
   // How much of the nominal rate that is.
   double share() const { return rate_.bytes_per_second / nominal_.bytes_per_second; }
   // When all that was sent will have left the queue.
   Instant idle_at() const;
 
   Slot send(uint64_t bytes, Instant now);
-  void handle_report(const Slot& slot, Instant started);
+  void handle_report(const Slot& slot, Passage passage, Instant now);
   // Forgets all that was sent and reported.
   void reset();
 
@@ -42,15 +52,18 @@ class Pacer {
   static constexpr size_t kWitnesses = 6;
 
   struct Report {
-    uint64_t position = 0;
-    uint64_t bytes = 0;
-    Instant started;
-    Duration lateness{};
+    Slot slot;
+    Passage passage;
+    Instant heard;
+
+    Duration lateness() const { return passage.started - slot.starts; }
   };
 
   void speed_up(Duration frame_time);
   void slow_down(Duration lateness);
   Rate carried_rate(size_t age, size_t count) const;
+  Rate proven_rate() const;
+  Instant latest_idle_at(const Report& witness) const;
   const Report& report(size_t age) const;
   Duration tolerance() const;
 
@@ -59,6 +72,7 @@ class Pacer {
   Rate rate_;
   uint64_t position_ = 0;
   Instant counted_idle_at_;
+  Instant earliest_idle_at_;  // At the nominal rate, which is a limit even if the link is faster.
   std::array<Report, 3 * kWitnesses + 1> reports_;
   Report furthest_{};  // Of the frame that was sent last, among those reported.
   size_t report_count_ = 0;
@@ -72,6 +86,9 @@ class PathClock {
  public:
   // When the link got to a frame that was sent at `sent`, and began to arrive at `arrival`.
   Instant started(uint64_t bytes, Instant sent, Instant arrival, Instant now);
+  // True once, after the path has turned out clearly shorter than was thought. It was then measured
+  // through a queue, which may still stand, and which no report will show.
+  bool poll_doubt();
 
  private:
   struct Least {
@@ -83,6 +100,7 @@ class PathClock {
 
   Least any_;
   Least large_;
+  std::optional<Duration> trusted_;  // The highest that the offset has been since the last doubt.
 };
 
 }  // namespace pageferry

@@ -10,8 +10,8 @@ constexpr size_t kUsualLanes = 3;
 // alone never queues as much as urgent frames need.
 constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
-// For a lane to wake and look at its next piece.
-constexpr Duration kWindowSlack = 66us;
+// A frame is sent about this much before the link gets to it.
+constexpr Duration kWindowSlack = 100us;
 
 }  // namespace
 
@@ -88,18 +88,34 @@ void Sender::release_bulk(const Footprint& page) {
 }
 
 Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
+  share_.handle_rivals(ack.rivals, link_.rate(), now);
+  if (ack.sequence == Sequence{}) return {};
+
   std::vector<Flight>& flights = lanes_[lane.value].flights;
   auto last = std::ranges::find(flights, ack.sequence, &Flight::sequence);
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
-  uint64_t bytes = bytes_of(last->changes.data);
-  link_.handle_report(last->slot, clock_.started(bytes, last->sent, ack.arrival, now));
-  share_.handle_rivals(ack.rivals, link_.rate(), now);
-  ack_timer_.handle_round_trip(now - last->sent);
-  ack_timer_.handle_ack(now - last->slot.ends);
-  for (const Flight& flight : std::span(flights.begin(), last + 1)) deliver(flight.cargo);
+  learn(*last, ack, now);
+  for (const Flight& flight : std::span(flights.begin(), last + 1)) {
+    link_.window().handle_delivered(flight.slot);
+    deliver(flight.cargo);
+  }
   flights.erase(flights.begin(), last + 1);
   return {};
+}
+
+void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
+  const Slot& slot = flight.slot;
+  ack_timer_.handle_round_trip(now - slot.sent);
+  ack_timer_.handle_ack(channel_of(flight.priority), now - slot.ends);
+  Instant started = clock_.started(bytes_of(flight.changes.data), slot.sent, ack.arrival, now);
+  Instant ended = std::max(started, now - ack_timer_.round_trip());
+  share_.handle_report(flight.place, started);
+  // Waiting for the frames of rivals is no sign of a slow link.
+  if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
+  link_.handle_report(slot, {started, ended}, now);
+  // No queue that hides in the path is longer than the round trip.
+  if (clock_.poll_doubt()) link_.window().close_until(now + ack_timer_.round_trip());
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {
@@ -133,7 +149,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
 }
 
 // Puts back the bulk that a lane holds if no urgent lane can carry a fault, or if it has become too
-// large for a link that has turned out slower.
+// large for a link that has turned out slower or shared.
 void Sender::make_way(LaneId lane, Instant now) {
   const std::optional<Flight>& next = lanes_[lane.value].next;
   if (!next || next->priority == Priority::kUrgent) return;
@@ -141,7 +157,7 @@ void Sender::make_way(LaneId lane, Instant now) {
     rescue_overdue(now);
     if (state_.is_due() || demand_.is_open()) return release_next(lane);
   }
-  if (next->held && bytes_of(next->changes.data) > link_.bulk_blocks() * kBlockBytes) {
+  if (next->held && bytes_of(next->changes.data) > bulk_blocks() * kBlockBytes) {
     release_next(lane);
   }
 }
@@ -157,8 +173,7 @@ std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
-  uint64_t most_blocks = std::min(link_.bulk_blocks(), share_.most_blocks());
-  if (auto piece = bulk_order_.take(most_blocks)) return Flight{*piece, priority};
+  if (auto piece = bulk_order_.take(bulk_blocks())) return Flight{*piece, priority};
   return {};
 }
 
@@ -175,18 +190,21 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
     link_.withdraw(id_, lane);
     return Wait{share_.next_turn()};
   }
-  std::expected<Slot, Wait> slot = link_.bid({id_, lane, flight.priority, bytes}, now);
+  std::expected<Slot, Wait> slot =
+      link_.bid({id_, lane, flight.priority, bytes, share_.has_rivals()}, now);
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  share_.handle_sent(channel, bytes, link_.rate(), now);
+  flight.place = share_.handle_sent(channel, bytes, link_.rate(), ack_timer_.round_trip(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
     examined_bytes_ += bytes_of(chunk->blocks);
   flight.slot = *slot;
-  flight.sent = now;
-  flight.overdue = slot->ends + ack_timer_.timeout(link_.rate());
+  // The faults of other hosts may be ahead of it. Sending it again would only add to them.
+  flight.overdue = std::max(slot->ends, share_.booked_until()) + ack_timer_.timeout(link_.rate());
+  if (channel == Channel::kBulk)
+    link_.window().handle_sent(id_, *slot, bulk_round_trip(), flight.overdue);
   state.flights.push_back(flight);
   state.next.reset();
 
@@ -233,7 +251,10 @@ void Sender::release(Cargo& cargo) {
 }
 
 void Sender::release_lane(LaneId lane) {
-  for (Flight& flight : lanes_[lane.value].flights) release(flight.cargo);
+  for (Flight& flight : lanes_[lane.value].flights) {
+    link_.window().handle_lost(flight.slot);
+    release(flight.cargo);
+  }
   lanes_[lane.value].flights.clear();
 }
 
@@ -302,20 +323,16 @@ void Sender::call_for_help(LaneSet lanes) {
   idle_.remove(*helpers);
 }
 
-// Bulk is paced, and also held to what one round trip can carry. That is all that can pile up when
-// the path stops for a moment, before anything is known to be late.
 bool Sender::may_take_bulk(LaneId lane, Instant now) const {
   if (lane.channel() != Channel::kBulk || is_crowded(Channel::kBulk)) return false;
-  if (is_crowded(Channel::kUrgent) && urgent_carriers(now).contains(lane)) return false;
-  Duration in_flight{};
-  for (LaneId other : fit_lanes(Channel::kBulk, now)) {
-    for (const Flight& flight : lanes_[other.value].flights) {
-      in_flight += flight.slot.ends - flight.slot.starts;
-    }
-  }
-  // The next frame has to be ready before the last has left, however long that takes.
-  Duration frame = link_.rate().time_for(link_.bulk_blocks() * kBlockBytes);
-  return in_flight < ack_timer_.usual() + frame + kWindowSlack;
+  return !is_crowded(Channel::kUrgent) || !urgent_carriers(now).contains(lane);
+}
+
+uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }
+
+// From sending a frame of bulk to hearing of it. The next has to be sent before it has left.
+Duration Sender::bulk_round_trip() const {
+  return ack_timer_.usual() + link_.rate().time_for(bulk_blocks() * kBlockBytes) + kWindowSlack;
 }
 
 bool Sender::is_crowded(Channel channel) const {

@@ -7,8 +7,8 @@
 
 #include "core/ack_timer.h"
 #include "core/bulk_order.h"
+#include "core/bulk_share.h"
 #include "core/demand.h"
-#include "core/intake.h"
 #include "core/link_scheduler.h"
 #include "core/state_parts.h"
 #include "core/stock.h"
@@ -68,7 +68,7 @@ class Sender {
     bool held = false;  // By the link scheduler.
     Sequence sequence;
     Slot slot;
-    Instant sent;
+    Duration place{};  // In the schedule of BulkShare.
     Instant overdue;
   };
   struct Lane {
@@ -76,6 +76,7 @@ class Sender {
     std::vector<Flight> flights;
   };
 
+  void learn(const Flight& flight, const wire::Ack& ack, Instant now);
   void make_way(LaneId lane, Instant now);
   std::optional<Flight> take(LaneId lane, Instant now);
   SourceStep launch(LaneId lane, Instant now);
@@ -96,6 +97,8 @@ class Sender {
   void staff(LaneSet lanes);
   void call_for_help(LaneSet lanes);
   bool may_take_bulk(LaneId lane, Instant now) const;
+  uint64_t bulk_blocks() const;
+  Duration bulk_round_trip() const;
   bool is_crowded(Channel channel) const;
   Instant next_overdue(Instant now) const;
 

@@ -17,6 +17,7 @@ namespace pageferry::wire {
 inline constexpr uint16_t kVersion = 2;
 inline constexpr uint16_t kOldestVersion = 1;  // That this agent can still speak.
 inline constexpr uint16_t kVersionOfStateParts = 2;
+inline constexpr uint16_t kVersionWithNews = 2;  // The first to know an Ack of no frame.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -155,13 +156,13 @@ struct StatePart {
 // Who else is sending to the destination.
 struct Rivals {
   uint64_t senders = 1;       // Migrations, this one included.
-  uint64_t urgent_bytes = 0;  // That the faults of those from other hosts have taken, in all.
+  uint64_t urgent_bytes = 0;  // That the faults of the others have taken, in all.
 
   bool operator==(const Rivals&) const = default;
 };
 
 // The destination has dealt with this lane's frames up to `sequence`, whose first bytes came at
-// `arrival` by its own clock.
+// `arrival` by its own clock. With no sequence, it only brings news of rivals.
 struct Ack {
   Sequence sequence;
   Instant arrival;

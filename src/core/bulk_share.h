@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "wire/frames.h"
+
+namespace pageferry {
+
+// A source's side of Intake: when one migration's bulk may next be sent, if other hosts send to
+// the same destination.
+//
+// It keeps a schedule of the whole link, in which each frame of its own bulk is followed by one of
+// every rival's. If its frames are reported to have met a queue, the schedule slips by as much. All
+// rivals do the same, so the queue drains, and they fall into taking turns.
+class BulkShare {
+ public:
+  void handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now);
+  // Returns the frame's place in the schedule, which goes back in with the report of it.
+  Duration handle_sent(Channel channel, uint64_t bytes, Rate link, Duration round_trip,
+                       Instant now);
+  void handle_report(Duration place, Instant started);
+
+  bool has_rivals() const { return rivals_.has_value(); }
+  // When the link should be done with all that is known of.
+  Instant booked_until() const;
+  Instant next_turn() const { return std::max(introduced_by_, booked_until()); }
+  // Frames are smaller, since one from each rival may reach the queue at the same time.
+  uint64_t most_blocks() const;
+
+ private:
+  // One late thread is not taken for a queue: the most punctual of this many reports is believed.
+  static constexpr size_t kWitnesses = 4;
+
+  Duration book(Duration time, Instant now);
+
+  std::optional<wire::Rivals> rivals_;
+  Instant counted_until_;
+  Duration booked_{};  // In all.
+  // When the schedule began, by each of the latest reports.
+  std::array<Instant, kWitnesses> origins_{};
+  size_t report_count_ = 0;
+  Instant known_until_;  // To the destination, as one that is sending.
+  Instant introduced_by_;
+};
+
+}  // namespace pageferry

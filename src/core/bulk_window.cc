@@ -1,0 +1,46 @@
+#include "core/bulk_window.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kShortestWait = 30us;
+
+}  // namespace
+
+void BulkWindow::handle_sent(MigrationId migration, const Slot& slot, Duration round_trip,
+                             Instant overdue) {
+  double share = to_seconds(slot.ends - slot.starts) / to_seconds(round_trip);
+  frames_.push_back({migration, slot.position, share, slot.sent, overdue});
+}
+
+void BulkWindow::handle_delivered(const Slot& slot) {
+  furthest_delivered_ = std::max(furthest_delivered_, slot.position);
+  handle_lost(slot);
+}
+
+void BulkWindow::handle_lost(const Slot& slot) {
+  auto frame = std::ranges::find(frames_, slot.position, &Frame::position);
+  if (frame != frames_.end()) frames_.erase(frame);
+}
+
+void BulkWindow::forget(MigrationId migration) {
+  std::erase_if(frames_, [&](const Frame& frame) { return frame.migration == migration; });
+}
+
+std::optional<Wait> BulkWindow::poll(Instant now) {
+  if (now < closed_until_) return Wait{closed_until_};
+  std::erase_if(frames_, [&](const Frame& frame) {
+    return frame.overdue <= now && frame.position < furthest_delivered_;
+  });
+  double taken = 0;
+  for (const Frame& frame : frames_) taken += frame.share;
+  if (taken < 1) return {};
+  const Frame& last = frames_.back();
+  if (now >= last.overdue + (last.sent - frames_.front().sent)) return {};
+  // A pause is made longer by an eighth at most.
+  return Wait{now + std::max(kShortestWait, (now - last.sent) / 8)};
+}
+
+}  // namespace pageferry
