@@ -21,6 +21,7 @@ pageferry_library(core
     source.cc
     spans.cc
     stock.cc
+    switchover.cc
   LINKS pf_base pf_wire)
 
 pageferry_test(core

@@ -198,8 +198,10 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.place = share_.handle_sent(channel, bytes, link_.rate(), ack_timer_.round_trip(), now);
   ++sequence_;
   sent_bytes_ += bytes;
-  if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
-    examined_bytes_ += bytes_of(chunk->blocks);
+  if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
+    examined_bytes_ += bytes_of(piece->blocks);
+    stock_.handle_sent(*piece, flight.changes.data);
+  }
   flight.slot = *slot;
   // The faults of other hosts may be ahead of it. Sending it again would only add to them.
   flight.overdue = std::max(slot->ends, share_.booked_until()) + ack_timer_.timeout(link_.rate());

@@ -272,15 +272,16 @@ void Source::step_precopy(Instant now) {
   if (pass_began_ && stock_.pass_is_done()) {
     Mark began = *std::exchange(pass_began_, {});
     switchover_.handle_pass({now - began.time, sender_.examined_bytes() - began.examined_bytes,
-                             sender_.sent_bytes() - began.sent_bytes});
+                             sender_.sent_bytes() - began.sent_bytes,
+                             stock_.rewritten_bytes() - began.rewritten_bytes});
     ledger_.update([](Record& record) { ++record.passes; });
   }
   if (switchover_.is_due(ledger_.record().passes)) {
     // Postcopy is not begun over a link that is already half down.
     if (links_.degraded_since() == kNever) advance(kPausing, now);
   } else if (!pass_began_) {
-    pass_began_ = {now, sender_.examined_bytes(), sender_.sent_bytes()};
-    stock_.begin_pass();
+    pass_began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), stock_.rewritten_bytes()};
+    stock_.begin_pass(switchover_.sets_rewritten_aside());
     wakeups_.chores = true;
   }
 }

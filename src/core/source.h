@@ -67,6 +67,7 @@ class Source {
     Instant time;
     uint64_t examined_bytes;
     uint64_t sent_bytes;
+    uint64_t rewritten_bytes;
   };
 
   Result<> handle_lending(const wire::Frame& frame, Instant now);

@@ -11,11 +11,13 @@ Stock::Stock(Ledger& ledger)
       taken_masks_(layout_.chunk_limit().value),
       clean_(clean_masks_),
       taken_(taken_masks_),
+      rewritten_(layout_.chunk_limit().value),
       settled_bytes_(ledger.settled().bytes()) {}
 
-void Stock::begin_pass() {
+void Stock::begin_pass(bool without_rewritten) {
   PF_CHECK(pieces_taken_ == 0 && !frozen_);
   sweeping_ = true;
+  without_rewritten_ = without_rewritten;
   scanned_ = sweep_ = {};
 }
 
@@ -84,6 +86,13 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
   return piece;
 }
 
+void Stock::handle_sent(const Piece& piece, BlockMask changed) {
+  if (piece.final) return;
+  bool rewritten = bytes_of(changed & piece.comparable) >= kChunkBytes * 7 / 8;
+  rewritten_[piece.chunk.value] = rewritten;
+  if (rewritten) rewritten_bytes_ += bytes_of(changed);
+}
+
 void Stock::handle_delivered(const Piece& piece) {
   taken_[piece.chunk] &= ~piece.blocks;
   --pieces_taken_;
@@ -123,6 +132,10 @@ uint64_t Stock::remaining_bytes() const {
 
 BlockMask Stock::available(ChunkIndex chunk) const {
   return layout_.blocks(chunk) & ~taken_[chunk] & ~ledger_.settled()[chunk];
+}
+
+BlockMask Stock::due(ChunkIndex chunk) const {
+  return without_rewritten_ && rewritten_[chunk.value] ? 0 : available(chunk) & ~clean_[chunk];
 }
 
 void Stock::skip_idle_chunks() {

@@ -38,7 +38,8 @@ class Stock {
  public:
   explicit Stock(Ledger& ledger);
 
-  void begin_pass();
+  // Rewritten chunks, which had changed all over when they were last sent, may be left out.
+  void begin_pass(bool without_rewritten = false);
   // Nothing is taken at this point: pieces of precopy have been released.
   void begin_last_pass();
   bool frozen() const { return frozen_; }
@@ -60,6 +61,11 @@ class Stock {
   // The same, but only what the sweep would send, and no more than `most_blocks`.
   std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks);
 
+  // `changed` are the blocks of a piece that are being sent.
+  void handle_sent(const Piece& piece, BlockMask changed);
+  // Of all chunks that precopy has found rewritten, each time that it has.
+  uint64_t rewritten_bytes() const { return rewritten_bytes_; }
+
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
   void release(const Piece& piece);
@@ -77,7 +83,7 @@ class Stock {
 
  private:
   BlockMask available(ChunkIndex chunk) const;
-  BlockMask due(ChunkIndex chunk) const { return available(chunk) & ~clean_[chunk]; }
+  BlockMask due(ChunkIndex chunk) const;
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);
 
@@ -87,10 +93,13 @@ class Stock {
   std::vector<BlockMask> taken_masks_;
   BlockMap clean_;
   BlockMap taken_;
+  std::vector<bool> rewritten_;  // By chunk.
+  uint64_t rewritten_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
   uint64_t settled_bytes_;
 
   bool sweeping_ = false;
+  bool without_rewritten_ = false;
   bool frozen_ = false;
   bool any_clean_ = false;
   ChunkIndex scanned_;  // Everything before this has been scanned in this pass,

@@ -66,6 +66,24 @@ TEST_F(StockTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
   EXPECT_EQ(again.comparable, 0);
 }
 
+TEST_F(StockTest, RewrittenChunksThatPrecopyLeavesOutAreSentAfterThePause) {
+  precopy({});
+  std::vector<Piece> pieces = precopy({kEverything});
+  stock_->handle_sent(pieces.at(0), kAllBlocks);
+  stock_->handle_sent(pieces.at(1), 0xffff);
+  EXPECT_EQ(stock_->rewritten_bytes(), kChunkBytes);
+
+  stock_->begin_pass(true);
+  scan({kEverything});
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{1})));
+  EXPECT_TRUE(stock_->pass_is_done());
+
+  stock_->begin_last_pass();
+  scan({kEverything});
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], 0);
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+}
+
 TEST_F(StockTest, OnlyWhatTheLastScanVouchesForIsKept) {
   precopy({});
   stock_->begin_last_pass();
