@@ -54,6 +54,9 @@ void Stock::handle_scanned(const Scan& scan, std::span<const Extent> found) {
     std::ranges::for_each(found, doubt);
   }
   if (scan.last != frozen_) return;
+  for (ChunkIndex chunk = scan.chunks.first; chunk < scan.chunks.limit; ++chunk) {
+    if (is_left_out(chunk)) rewritten_bytes_ += bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
+  }
   scanned_ = scan.chunks.limit;
   skip_idle_chunks();
 }
@@ -135,7 +138,7 @@ BlockMask Stock::available(ChunkIndex chunk) const {
 }
 
 BlockMask Stock::due(ChunkIndex chunk) const {
-  return without_rewritten_ && rewritten_[chunk.value] ? 0 : available(chunk) & ~clean_[chunk];
+  return is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
 }
 
 void Stock::skip_idle_chunks() {

@@ -63,7 +63,8 @@ class Stock {
 
   // `changed` are the blocks of a piece that are being sent.
   void handle_sent(const Piece& piece, BlockMask changed);
-  // Of all chunks that precopy has found rewritten, each time that it has.
+  // A running total of the chunks that a pass found rewritten, or left out though they were
+  // written.
   uint64_t rewritten_bytes() const { return rewritten_bytes_; }
 
   // Each piece ends in one of these two ways.
@@ -83,6 +84,7 @@ class Stock {
 
  private:
   BlockMask available(ChunkIndex chunk) const;
+  bool is_left_out(ChunkIndex chunk) const { return without_rewritten_ && rewritten_[chunk.value]; }
   BlockMask due(ChunkIndex chunk) const;
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);

@@ -77,6 +77,7 @@ TEST_F(StockTest, RewrittenChunksThatPrecopyLeavesOutAreSentAfterThePause) {
   scan({kEverything});
   EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{1})));
   EXPECT_TRUE(stock_->pass_is_done());
+  EXPECT_EQ(stock_->rewritten_bytes(), 2 * kChunkBytes);
 
   stock_->begin_last_pass();
   scan({kEverything});

@@ -7,7 +7,9 @@ namespace {
 // passes together take at most about four times as much as the first.
 constexpr double kLeastGain = 0.75;
 // Comparing this many bytes takes about as long as sending one.
-constexpr uint64_t kExaminedPerSent = 16;
+constexpr uint64_t kExaminedPerSent = 8;
+// A smaller share of a pass is not worth leaving out.
+constexpr double kLeastToSetAside = 0.125;
 
 bool shrinks(uint64_t from, uint64_t to) {
   return static_cast<double>(to) < static_cast<double>(from) * kLeastGain;
@@ -21,18 +23,26 @@ uint64_t work_of(const Switchover::Pass& pass) {
 }  // namespace
 
 void Switchover::handle_pass(const Pass& pass) {
-  converged_ = !set_aside_ && is_short(pass.length);
+  if (aside_ == Aside::kOnTrial) {
+    // If much of it was not written again, it may yet converge, and this pass does not count.
+    aside_ =
+        shrinks(last_->rewritten_bytes, pass.rewritten_bytes) ? Aside::kRuledOut : Aside::kForGood;
+    if (aside_ == Aside::kRuledOut) return;
+  }
+  converged_ = aside_ != Aside::kForGood && is_short(pass.length);
   shrinking_ = !last_ || shrinks(work_of(*last_), work_of(pass));
-  if (is_worth_setting_aside(pass)) set_aside_ = shrinking_ = true;
+  if (aside_ == Aside::kNotYet && is_worth_setting_aside(pass)) {
+    aside_ = Aside::kOnTrial;
+    shrinking_ = true;
+  }
   last_ = pass;
 }
 
-// It is if the rewritten part has not shrunk, rules out converging, and is much of the pass.
+// It is if the rewritten part is much of the pass, and by itself rules out converging.
 bool Switchover::is_worth_setting_aside(const Pass& pass) const {
-  if (fixed_passes_ >= 0 || set_aside_ || !last_ || last_->rewritten_bytes == 0) return false;
-  if (shrinks(last_->rewritten_bytes, pass.rewritten_bytes)) return false;
+  if (fixed_passes_ >= 0 || pass.rewritten_bytes == 0) return false;
   double share = static_cast<double>(pass.rewritten_bytes) / static_cast<double>(work_of(pass));
-  return 1 - share < kLeastGain && !is_short(from_seconds(to_seconds(pass.length) * share));
+  return share >= kLeastToSetAside && !is_short(from_seconds(to_seconds(pass.length) * share));
 }
 
 }  // namespace pageferry

@@ -12,17 +12,17 @@ namespace pageferry {
 // A pass deals with what was written during the pass before it, so it is what stopping the VM
 // instead would have cost. No model of dirty rates is needed: only whether passes keep shrinking.
 //
-// Memory that is wholly rewritten in every pass, such as a log's buffer, makes passes long and
-// gains nothing by them. Once that part has stopped shrinking it is set aside for postcopy. The
-// shorter passes that follow leave less of the rest behind, and the rest is what most vCPUs will
-// wait for.
+// Memory that is wholly rewritten, such as a log's buffer, makes passes long and gains nothing by
+// them. So one pass leaves it out, and if it has all been written again by then, it is set aside
+// for postcopy. The shorter passes that follow leave less of the rest behind, and the rest is what
+// most vCPUs will wait for.
 class Switchover {
  public:
   struct Pass {
     Duration length{};
     uint64_t examined_bytes = 0;
     uint64_t sent_bytes = 0;
-    uint64_t rewritten_bytes = 0;  // Of those sent, the chunks that had changed all over.
+    uint64_t rewritten_bytes = 0;  // See Stock.
   };
 
   // Negative `fixed_passes` leaves the choice to us.
@@ -35,12 +35,16 @@ class Switchover {
   bool is_due(uint32_t passes) const {
     return ordered_ || (fixed_passes_ >= 0 ? passes >= fixed_passes_ : converged_ || !shrinking_);
   }
-  bool sets_rewritten_aside() const { return set_aside_; }
+  bool sets_rewritten_aside() const {
+    return aside_ == Aside::kOnTrial || aside_ == Aside::kForGood;
+  }
 
   // How long the paused VM may wait for the rest of its memory, so as to need no postcopy.
   Duration allowance() const { return converged_ ? max_blackout_ : Duration::zero(); }
 
  private:
+  enum class Aside : uint8_t { kNotYet, kOnTrial, kForGood, kRuledOut };
+
   bool is_short(Duration pass) const { return pass <= max_blackout_ / 2; }
   bool is_worth_setting_aside(const Pass& pass) const;
 
@@ -49,7 +53,7 @@ class Switchover {
   std::optional<Pass> last_;
   bool shrinking_ = true;
   bool converged_ = false;
-  bool set_aside_ = false;
+  Aside aside_ = Aside::kNotYet;
   bool ordered_ = false;
 };
 

@@ -25,31 +25,40 @@ TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
   EXPECT_EQ(switchover.allowance(), 20ms);
 }
 
-TEST(Switchover, WhatIsAlwaysRewrittenIsSetAsideAndTheRestGoesOnShrinking) {
+Switchover after_finding_2_gib_rewritten() {
   Switchover switchover(-1, 20ms);
   switchover.handle_pass({5s, 16 * kGiB, 16 * kGiB});
-  switchover.handle_pass({2s, 16 * kGiB, 5 * kGiB, 2 * kGiB});
   EXPECT_FALSE(switchover.sets_rewritten_aside());
-  switchover.handle_pass({2s, 16 * kGiB, 4 * kGiB, 2 * kGiB});
+  switchover.handle_pass({2s, 16 * kGiB, 5 * kGiB, 2 * kGiB});
+  EXPECT_TRUE(switchover.sets_rewritten_aside());
+  return switchover;
+}
+
+TEST(Switchover, WhatIsAlwaysRewrittenIsSetAsideAndTheRestGoesOnShrinking) {
+  Switchover switchover = after_finding_2_gib_rewritten();
+  // However short passes get now, the VM has not converged.
+  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
   EXPECT_TRUE(switchover.sets_rewritten_aside());
   EXPECT_FALSE(switchover.is_due(3));
-
-  // However short passes get now, the VM has not converged.
-  switchover.handle_pass({1ms, kMiB, kMiB});
-  EXPECT_FALSE(switchover.is_due(4));
-  switchover.handle_pass({1ms, kMiB, kMiB});
-  EXPECT_TRUE(switchover.is_due(5));
+  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
+  EXPECT_TRUE(switchover.is_due(4));
   EXPECT_EQ(switchover.allowance(), 0ms);
 }
 
-TEST(Switchover, NothingIsSetAsideThatWouldLetTheVmConverge) {
-  Switchover shrinking(-1, 20ms), small(-1, 20ms);
-  for (uint64_t bytes : {4 * kGiB, 2 * kGiB, kGiB})
-    shrinking.handle_pass({1s, bytes, bytes, bytes});
-  EXPECT_FALSE(shrinking.sets_rewritten_aside());
-  small.handle_pass({30ms, 90 * kMiB, 90 * kMiB, 20 * kMiB});
-  small.handle_pass({16ms, 50 * kMiB, 50 * kMiB, 20 * kMiB});
-  EXPECT_FALSE(small.sets_rewritten_aside());
+TEST(Switchover, WhatIsRewrittenMoreSlowlyThanItIsSentMayStillConverge) {
+  Switchover switchover = after_finding_2_gib_rewritten();
+  switchover.handle_pass({1ms, kMiB, kMiB, kGiB});
+  for (uint64_t bytes = kGiB; bytes > 20 * kMiB; bytes /= 2) {
+    ASSERT_FALSE(switchover.is_due(3) || switchover.sets_rewritten_aside());
+    switchover.handle_pass({Rate::gbit(30).time_for(bytes), bytes, bytes, bytes});
+  }
+  EXPECT_EQ(switchover.allowance(), 20ms);
+}
+
+TEST(Switchover, WhatFitsInTheBlackoutIsNotSetAside) {
+  Switchover switchover(-1, 20ms);
+  switchover.handle_pass({16ms, 50 * kMiB, 50 * kMiB, 20 * kMiB});
+  EXPECT_FALSE(switchover.sets_rewritten_aside());
 }
 
 TEST(Switchover, AFixedCountHoldsUnlessAnOperatorSaysNow) {
