@@ -1,6 +1,7 @@
 #include "agent/dry_run.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "agent/inquiry.h"
 #include "agent/printable.h"
@@ -10,7 +11,7 @@ namespace pageferry {
 namespace {
 
 // Lanes that compare at once share the memory's bandwidth, and also frame what they find.
-constexpr double kLaneEfficiency = 0.5;
+constexpr double kLaneEfficiency = 0.3;
 
 std::string shortage_of(const wire::Prospect::Pool& pool) {
   if (pool.page_bytes == kBlockBytes) {
@@ -46,14 +47,16 @@ void write_fit(const Result<Inquiry>& inquiry, v1::Prediction& out) {
 
 void write_sample(const Sample& sample, std::span<const RegionShape> shapes, v1::Prediction& out) {
   out.set_memory_bytes(Layout(shapes).bytes());
-  auto bytes = [&](double share) {
-    return std::llround(share * static_cast<double>(out.memory_bytes()));
+  auto bytes_of_all = [&](auto share_of) {
+    double shares = std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(), share_of);
+    return std::llround(shares * static_cast<double>(out.memory_bytes()) /
+                        static_cast<double>(sample.size()));
   };
-  out.set_zero_bytes(bytes(sample.zero_share));
-  for (auto [age, share] : std::span(sample.blocks.points()).subspan(1)) {
+  out.set_zero_bytes(bytes_of_all([](const Part& part) { return part.zero_share; }));
+  for (ChangeCurve::Point point : std::span(sample.front().blocks.points()).subspan(1)) {
     v1::Prediction::Change& change = *out.add_changes();
-    change.set_within_s(to_seconds(age));
-    change.set_bytes(bytes(share));
+    change.set_within_s(to_seconds(point.age));
+    change.set_bytes(bytes_of_all([&](const Part& part) { return part.blocks.at(point.age); }));
   }
 }
 

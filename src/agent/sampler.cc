@@ -4,6 +4,7 @@
 #include <random>
 
 #include "agent/fingerprinter.h"
+#include "base/layout.h"
 #include "base/limits.h"
 #include "os/random.h"
 #include "os/wait.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr uint64_t kBlocks = 32768;
 constexpr uint64_t kStretches = 64;
+constexpr uint64_t kMostParts = 16;
 constexpr Duration kShortestAge = 10ms;
 
 // Reading the whole sample takes longer than the shortest age. So it is dealt into batches that
@@ -31,7 +33,7 @@ std::vector<Duration> ages_up_to(Duration length) {
   return ages;
 }
 
-// Cuts the regions whose pages hold such a unit into `count` equal parts, and picks a unit of each.
+// Cuts the regions whose pages hold such a unit into `count` equal runs, and picks a unit of each.
 std::vector<Extent> pick(std::span<const RegionShape> shapes, uint64_t unit_bytes, uint64_t count) {
   auto units_of = [&](RegionShape s) {
     return s.page_bytes < unit_bytes ? 0 : s.bytes / unit_bytes;
@@ -42,9 +44,9 @@ std::vector<Extent> pick(std::span<const RegionShape> shapes, uint64_t unit_byte
 
   std::mt19937_64 random(draw_random<uint64_t>());
   std::vector<Extent> picked;
-  for (uint64_t part = 0; part < count; ++part) {
+  for (uint64_t run = 0; run < count; ++run) {
     uint64_t unit =
-        std::uniform_int_distribution(part * units / count, (part + 1) * units / count - 1)(random);
+        std::uniform_int_distribution(run * units / count, (run + 1) * units / count - 1)(random);
     size_t region = 0;
     for (; unit >= units_of(shapes[region]); ++region) unit -= units_of(shapes[region]);
     picked.push_back({region, unit * unit_bytes, unit_bytes});
@@ -52,39 +54,65 @@ std::vector<Extent> pick(std::span<const RegionShape> shapes, uint64_t unit_byte
   return picked;
 }
 
-// Some extents of one size, and the first look at which each was found to have changed.
+// Which of so many equal parts of all memory an extent begins in.
+size_t part_of(Extent extent, std::span<const RegionShape> shapes, size_t parts) {
+  uint64_t offset = extent.offset;
+  uint64_t total = 0;
+  for (size_t region = 0; region < shapes.size(); ++region) {
+    offset += region < extent.region ? shapes[region].bytes : 0;
+    total += shapes[region].bytes;
+  }
+  return offset * parts / total;
+}
+
+// Some extents of one size, and how many of them each look has found changed in each part.
 class Watch {
  public:
-  Watch(const GuestMemory& memory, uint64_t unit_bytes, uint64_t count) : memory_(memory) {
-    for (Extent extent : pick(memory.shapes(), unit_bytes, count)) spots_.push_back({extent});
+  Watch(const GuestMemory& memory, uint64_t unit_bytes, uint64_t count, size_t parts, size_t looks)
+      : memory_(memory), tallies_(parts, {.changed = std::vector<size_t>(looks)}) {
+    for (Extent extent : pick(memory.shapes(), unit_bytes, count)) {
+      spots_.push_back({extent, part_of(extent, memory.shapes(), parts)});
+      ++tallies_[spots_.back().part].spots;
+    }
   }
 
   Result<> look(size_t batch, size_t number) {
     for (size_t i = batch; i < spots_.size(); i += kBatches) {
       Spot& spot = spots_[i];
-      if (spot.changed_at) continue;
-      Fingerprint content = PF_TRY(read(spot.extent));
+      Tally& tally = tallies_[spot.part];
       if (number == 0) {
-        spot.content = content;
-        zeros_ += content == zero_block_ ? 1 : 0;
-      } else if (content != spot.content) {
-        spot.changed_at = number;
+        spot.content = PF_TRY(read(spot.extent));
+        tally.zeros += spot.content == zero_block_ ? 1 : 0;
+      } else if (spot.changed || PF_TRY(read(spot.extent)) != spot.content) {
+        spot.changed = true;
+        ++tally.changed[number];
       }
     }
     return {};
   }
 
-  double zero_share() const { return share_of(zeros_); }
-  double changed_share(size_t look) const {
-    return share_of(std::ranges::count_if(
-        spots_, [&](const Spot& spot) { return spot.changed_at && *spot.changed_at <= look; }));
+  double zero_share(size_t part) const { return share_of(part, tallies_[part].zeros); }
+
+  ChangeCurve curve(size_t part, std::span<const Duration> ages) const {
+    ChangeCurve curve;
+    for (size_t look = 1; look < ages.size(); ++look) {
+      if (ages[look] <= curve.points().back().age) continue;
+      curve.add({ages[look], share_of(part, tallies_[part].changed[look])});
+    }
+    return curve;
   }
 
  private:
   struct Spot {
     Extent extent;
+    size_t part;
     Fingerprint content{};
-    std::optional<size_t> changed_at;
+    bool changed = false;
+  };
+  struct Tally {
+    size_t spots = 0;
+    size_t zeros = 0;
+    std::vector<size_t> changed;
   };
 
   // The sum of the fingerprints of its blocks.
@@ -101,8 +129,8 @@ class Watch {
     return all;
   }
 
-  double share_of(size_t count) const {
-    return spots_.empty() ? 0 : static_cast<double>(count) / static_cast<double>(spots_.size());
+  double share_of(size_t part, size_t count) const {
+    return static_cast<double>(count) / std::max(1.0, static_cast<double>(tallies_[part].spots));
   }
 
   const GuestMemory& memory_;
@@ -110,7 +138,7 @@ class Watch {
   std::vector<Block> buffer_ = std::vector<Block>(kChunkBlocks);
   const Fingerprint zero_block_ = hash_(buffer_.front().data());
   std::vector<Spot> spots_;
-  size_t zeros_ = 0;
+  std::vector<Tally> tallies_;
 };
 
 struct Look {
@@ -133,26 +161,27 @@ std::vector<Look> schedule(std::span<const Duration> ages) {
 }  // namespace
 
 Result<Sample> sample_memory(const GuestMemory& memory, Duration length, const Rest& rest) {
-  Watch blocks(memory, kBlockBytes, kBlocks);
-  Watch stretches(memory, Sample::kStretchBytes, kStretches);
   std::vector<Duration> ages = ages_up_to(length);
+  size_t parts = std::clamp<size_t>(Layout(memory.shapes()).bytes() / kStretchBytes, 1, kMostParts);
+  Watch blocks(memory, kBlockBytes, kBlocks, parts, ages.size());
+  Watch stretches(memory, kStretchBytes, kStretches, parts, ages.size());
 
-  // A busy host makes looks late, so the curve has the ages that they really had, on average.
-  std::vector<Duration> mean_time(ages.size());
+  // A busy host makes looks late, so the curves have the ages that they really had, on average.
+  std::vector<Duration> real_ages(ages.size());
+  std::array<Instant, kBatches> first_look;
   Instant began = now();
   for (auto [due, batch, number] : schedule(ages)) {
     PF_TRY(rest(began + due));
-    mean_time[number] += (now() - began) / int64_t{kBatches};
+    if (number == 0) first_look[batch] = now();
+    real_ages[number] += (now() - first_look[batch]) / int64_t{kBatches};
     PF_TRY(blocks.look(batch, number));
     PF_TRY(stretches.look(batch, number));
   }
 
-  Sample sample{.zero_share = blocks.zero_share()};
-  for (size_t number = 1; number < ages.size(); ++number) {
-    Duration age = mean_time[number] - mean_time[0];
-    if (age <= sample.blocks.points().back().age) continue;
-    sample.blocks.add({age, blocks.changed_share(number)});
-    sample.stretches.add({age, stretches.changed_share(number)});
+  Sample sample;
+  for (size_t part = 0; part < parts; ++part) {
+    sample.push_back(
+        {blocks.zero_share(part), blocks.curve(part, real_ages), stretches.curve(part, real_ages)});
   }
   return sample;
 }

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/change_curve.h"
+#include "core/forecast.h"
 #include "memory/guest_memory.h"
 
 namespace pageferry {

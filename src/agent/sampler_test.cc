@@ -16,6 +16,12 @@ Result<> sleep(Instant until) {
   return {};
 }
 
+double mean(const Sample& sample, auto figure) {
+  double sum = 0;
+  for (const Part& part : sample) sum += std::invoke(figure, part);
+  return sum / static_cast<double>(sample.size());
+}
+
 using Sampler = OnEachPageSize;
 INSTANTIATE_TEST_SUITE_P(, Sampler, OnEachPageSize::sizes());
 
@@ -31,9 +37,11 @@ TEST_P(Sampler, TellsChangedBlocksFromWrittenStretchesAndFromZeros) {
     return sleep(until);
   }));
 
-  EXPECT_EQ(sample.zero_share, 0.5);
-  EXPECT_EQ(sample.blocks.at(1h), 2.0 * kBlockBytes / static_cast<double>(region_->bytes()));
-  EXPECT_EQ(sample.stretches.at(1h), GetParam() == kBlockBytes ? 0 : 0.25);
+  EXPECT_EQ(mean(sample, &Part::zero_share), 0.5);
+  EXPECT_EQ(mean(sample, [](const Part& part) { return part.blocks.at(1h); }),
+            2.0 * kBlockBytes / static_cast<double>(region_->bytes()));
+  EXPECT_EQ(mean(sample, [](const Part& part) { return part.stretches.at(1h); }),
+            GetParam() == kBlockBytes ? 0 : 0.25);
   EXPECT_EQ(memory.allocated_bytes(0), 4 * GetParam());
 }
 
@@ -49,7 +57,9 @@ TEST(Sampling, CoversAllRegionsOfAHugeVmAndAllocatesNothing) {
 
   Sample sample = must(sample_memory(memory, 10ms, sleep));
   // One block stands for 24 MiB here.
-  EXPECT_NEAR((1 - sample.zero_share) * 768 * 1024, 256, 48);
+  EXPECT_NEAR((1 - sample.back().zero_share) * 768 * 1024 / static_cast<double>(sample.size()), 256,
+              48);
+  EXPECT_EQ(sample.front().zero_share, 1);
   EXPECT_EQ(memory.allocated_bytes(0), 0);
 }
 

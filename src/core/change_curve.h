@@ -27,15 +27,4 @@ class ChangeCurve {
   std::vector<Point> points_ = {{}};
 };
 
-// What was seen of a running VM's memory.
-struct Sample {
-  // The kernel reports writes for each page, but 1 GiB is too much to watch. So huge pages of both
-  // sizes are watched in stretches of this size.
-  static constexpr uint64_t kStretchBytes = 2 * kMiB;
-
-  double zero_share = 0;
-  ChangeCurve blocks;
-  ChangeCurve stretches;
-};
-
 }  // namespace pageferry

@@ -1,10 +1,10 @@
 #include "core/forecast.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <optional>
 
+#include "base/layout.h"
 #include "base/limits.h"
 #include "core/switchover.h"
 
@@ -13,20 +13,38 @@ namespace {
 
 // journal/dry-run.md says where these come from.
 constexpr double kLinkEfficiency = 0.98;
-constexpr Rate kAllocatingHugePages = {40e9};
-constexpr Rate kAllocatingSmallPages = {5e9};
-constexpr Rate kScanning = {2e12};
+
+// How fast the kernel deals with memory, whatever the link does.
+struct KernelRates {
+  Rate allocating;
+  Rate scanning;
+  Rate placing;
+};
+
+constexpr KernelRates rates_for(uint64_t page_bytes) {
+  if (page_bytes == kBlockBytes) return {{3.4e9}, {0.5e12}, {30e9}};
+  return {{48e9}, {1.7e12}, {1.7e12}};
+}
 
 // An operator may ask for any number of passes. Those after this many are taken to be all alike.
 constexpr uint32_t kMostPassesPlayed = 1000;
 // Nothing is worth telling apart beyond this, and sums of it cannot overflow.
 constexpr Duration kForever = 24h * 365;
 
-// Memory is swept in order, so how much of it has changed depends on when it was last visited.
+uint64_t page_bytes_at(std::span<const RegionShape> shapes, uint64_t offset) {
+  for (; offset >= shapes.front().bytes; shapes = shapes.subspan(1)) offset -= shapes.front().bytes;
+  return shapes.front().page_bytes;
+}
+
+// Memory is swept in order, so how much of a slice has changed depends on when it was last visited.
 class Sweep {
  public:
-  Sweep(const Sample& sample, const Circumstances& given) : sample_(sample), given_(given) {
-    for (RegionShape shape : given.shapes) bytes_ += static_cast<double>(shape.bytes);
+  Sweep(const Sample& sample, const Circumstances& given)
+      : given_(given), slice_bytes_(Layout(given.shapes).bytes() / sample.size() / kSlicesOfAPart) {
+    for (size_t i = 0; i < sample.size() * kSlicesOfAPart; ++i) {
+      uint64_t middle = i * slice_bytes_ + slice_bytes_ / 2;
+      slices_.push_back({sample[i / kSlicesOfAPart], page_bytes_at(given.shapes, middle)});
+    }
   }
 
   Switchover::Pass pass() { return sweep(false); }
@@ -34,68 +52,70 @@ class Sweep {
   Duration longest_age() const { return longest_age_; }
 
  private:
-  static constexpr size_t kSlices = 64;
+  static constexpr size_t kSlicesOfAPart = 32;
 
+  struct Slice {
+    const Part& part;
+    uint64_t page_bytes;
+    std::optional<Duration> visited;
+  };
   struct Work {  // As shares of a slice.
     double examined = 0;
     double sent = 0;
+    double zeros = 0;
   };
 
   Switchover::Pass sweep(bool paused) {
     Duration began = clock_;
     Switchover::Pass pass;
-    for (std::optional<Duration>& visited : visits_) {
-      Work work = visited ? work_after((paused ? began : clock_) - *visited)
-                          : Work{1, 1 - sample_.zero_share};
+    for (Slice& slice : slices_) {
+      Work work = work_on(slice, paused ? began : clock_);
       if (paused && given_.untracked_writes) work.examined = 1;
-      visited = clock_;
+      slice.visited = clock_;
       pass.examined_bytes += of_a_slice(work.examined);
       pass.sent_bytes += of_a_slice(work.sent);
-      clock_ += time_for(work);
+      KernelRates kernel = rates_for(slice.page_bytes);
+      clock_ += time_for(work, paused ? kernel.placing : kernel.scanning);
     }
     clock_ += given_.round_trip;
     pass.length = clock_ - began;
     return pass;
   }
 
-  Work work_after(Duration age) {
+  Work work_on(const Slice& slice, Duration written_until) {
+    const Part& part = slice.part;
+    if (!slice.visited) return {1, 1 - part.zero_share, part.zero_share};
+    Duration age = written_until - *slice.visited;
     longest_age_ = std::max(longest_age_, age);
-    double blocks = sample_.blocks.at(age);
-    double stretches = std::max(blocks, sample_.stretches.at(age));
-    Work work{.sent = blocks};
-    for (auto [bytes, page_bytes] : given_.shapes) {
-      uint64_t stretches_in_a_page = page_bytes / Sample::kStretchBytes;
-      double written =
-          stretches_in_a_page == 0 ? blocks : 1 - std::pow(1 - stretches, stretches_in_a_page);
-      work.examined += written * static_cast<double>(bytes) / bytes_;
-    }
-    return work;
+    double blocks = part.blocks.at(age);
+    if (slice.page_bytes == kBlockBytes) return {blocks, blocks};
+    // Stretches are taken to be written independently of each other.
+    double stretches = std::max(blocks, part.stretches.at(age));
+    return {1 - std::pow(1 - stretches, slice.page_bytes / kStretchBytes), blocks};
   }
 
-  Duration time_for(Work work) const {
-    return std::max({(given_.link * kLinkEfficiency).time_for(of_a_slice(work.sent)),
-                     given_.comparing.time_for(of_a_slice(work.examined)),
-                     kScanning.time_for(of_a_slice(1))});
+  // Comparing and sending overlap, except that zeros come in long runs, which leave the link idle.
+  Duration time_for(Work work, Rate kernel) const {
+    return given_.comparing.time_for(of_a_slice(work.zeros)) +
+           std::max({(given_.link * kLinkEfficiency).time_for(of_a_slice(work.sent)),
+                     given_.comparing.time_for(of_a_slice(work.examined - work.zeros)),
+                     kernel.time_for(slice_bytes_)});
   }
 
   uint64_t of_a_slice(double share) const {
-    return static_cast<uint64_t>(share * bytes_ / kSlices);
+    return static_cast<uint64_t>(share * static_cast<double>(slice_bytes_));
   }
 
-  const Sample& sample_;
   const Circumstances& given_;
-  double bytes_ = 0;
+  const uint64_t slice_bytes_;
+  std::vector<Slice> slices_;
   Duration clock_{};
-  std::array<std::optional<Duration>, kSlices> visits_;
   Duration longest_age_{};
 };
 
 Duration time_to_prepare(std::span<const RegionShape> shapes) {
   Duration time{};
-  for (auto [bytes, page_bytes] : shapes) {
-    time +=
-        (page_bytes > kBlockBytes ? kAllocatingHugePages : kAllocatingSmallPages).time_for(bytes);
-  }
+  for (auto [bytes, page_bytes] : shapes) time += rates_for(page_bytes).allocating.time_for(bytes);
   return time;
 }
 

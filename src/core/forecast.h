@@ -1,11 +1,26 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/vm_spec.h"
 #include "core/change_curve.h"
 
 namespace pageferry {
+
+// The kernel reports writes for each page, but 1 GiB is too much to watch. So huge pages of both
+// sizes are watched in stretches of this size.
+inline constexpr uint64_t kStretchBytes = 2 * kMiB;
+
+// What was seen of one part of a running VM's memory.
+struct Part {
+  double zero_share = 0;
+  ChangeCurve blocks;
+  ChangeCurve stretches;
+};
+
+// One or more parts of equal size, in the order in which a pass comes to them.
+using Sample = std::vector<Part>;
 
 // All that a migration's course depends on, besides how the VM writes.
 struct Circumstances {

@@ -14,25 +14,25 @@ class Forecasting : public testing::Test {
  protected:
   // This share of the blocks, and of the stretches, is always changed.
   void rewrite(double blocks, double stretches) {
-    sample_ = {};
+    sample_ = Sample(1);
     for (Duration age : {1ms, 2ms}) {
-      sample_.blocks.add({age, blocks});
-      sample_.stretches.add({age, stretches});
+      sample_[0].blocks.add({age, blocks});
+      sample_[0].stretches.add({age, stretches});
     }
   }
   Forecast run() const { return forecast(sample_, given_); }
   double postcopy_s() const { return to_seconds(run().postcopy); }
 
   RegionShape shape_{kBytes, 2 * kMiB};
-  Sample sample_;
+  Sample sample_ = Sample(1);
   Circumstances given_{
       .shapes = {&shape_, 1}, .max_blackout = 1s, .link = {kGiB}, .comparing = {10.0 * kGiB}};
 };
 
 TEST_F(Forecasting, AnIdleVmIsSentOnceWithoutItsZerosAndNeedsNoPostcopy) {
-  sample_.zero_share = 0.25;
+  sample_[0].zero_share = 0.25;
   EXPECT_EQ(run().transferred_bytes, 75 * kGiB);
-  EXPECT_NEAR(to_seconds(run().precopy), 79, 4);
+  EXPECT_NEAR(to_seconds(run().precopy), 81, 4);
   EXPECT_EQ(run().postcopy, 0s);
 }
 
@@ -50,7 +50,7 @@ TEST_F(Forecasting, WrittenPagesCostComparingThoughFewBlocksAreSent) {
   shape_.page_bytes = kGiB;
   EXPECT_NEAR(postcopy_s(), 10, 1);
   shape_.page_bytes = kBlockBytes;
-  EXPECT_LT(postcopy_s(), 2);
+  EXPECT_LT(postcopy_s(), 4);
 }
 
 TEST_F(Forecasting, AVmWhoseWritesAreNotTrackedIsComparedWhole) {
@@ -61,8 +61,11 @@ TEST_F(Forecasting, AVmWhoseWritesAreNotTrackedIsComparedWhole) {
 
 TEST_F(Forecasting, WhatWasSentFirstHasHadLongestToChange) {
   given_.fixed_passes = 1;
-  sample_.blocks.add({200s, 1});
-  EXPECT_NEAR(static_cast<double>(run().postcopy_bytes) / kBytes, 0.26, 0.02);
+  sample_ = Sample(2);
+  sample_[0].blocks.add({200s, 1});
+  EXPECT_NEAR(static_cast<double>(run().postcopy_bytes) / kBytes, 0.77 / 4, 0.01);
+  std::swap(sample_[0], sample_[1]);
+  EXPECT_NEAR(static_cast<double>(run().postcopy_bytes) / kBytes, 0.26 / 4, 0.01);
   EXPECT_NEAR(to_seconds(run().longest_age), 102, 4);
 }
 
