@@ -1,12 +1,24 @@
 """`pageferry migrate --dry-run`."""
 
 import json
+import mmap
+import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from rig import ApiError, wait_until
 from rig.units import MiB
-from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, slow_link, spec
+from support import (
+    ENDLESS,
+    QUERIES,
+    REWRITER,
+    assert_moved,
+    assert_runs_on,
+    need_hugetlb,
+    slow_link,
+    spec,
+)
 
 QUICK = ("--dry-run", "--sample-time", "100ms")
 
@@ -87,6 +99,18 @@ def test_a_destination_needs_the_memory(rig, a):
     vm.expect(b)
     assert a.dry_run(vm.name, b).fits
     assert "ordinary memory free" in obstacle(a.dry_run(vm.name, b, lend_pages=True))
+
+
+def test_huge_pages_that_the_waiting_vmm_has_reserved_or_allocated_count_as_free(rig, a, b):
+    vm = rig.vm(spec("256MiB"))
+    need_hugetlb(vm)
+    vm.boot(a)
+    descriptors = Path(f"/proc/{vm.expect(b).process.pid}/fd").iterdir()
+    path = next(path for path in descriptors if "guest-memory" in os.readlink(path))
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), vm.memory):
+        assert a.dry_run(vm.name, b).obstacles == []
+        os.posix_fallocate(file.fileno(), 0, vm.memory)
+        assert a.dry_run(vm.name, b).obstacles == []
 
 
 def test_a_destination_needs_both_ports_and_the_right_certificate(rig, a, b):
