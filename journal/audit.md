@@ -147,3 +147,9 @@ By someone who had written none of them.
 Two fault tests changed with the outcome `unknown`, and that change is still to be checked by someone else.
 `test_a_source_that_returns_without_the_vm_is_not_taken_for_its_memory` and chaos `hosts_tell_the_truth`
 wanted `lost` from a host that was abandoned with only its disk left. Both now want exactly `unknown`.
+
+**The link emulator fell behind.** On a machine with four times more work than cores, chaos seeds 454081506
+and 658144684 failed: the source could not reach the destination for 15 s. With the emulator at nice 10 beside
+two busy loops, the code from before these fixes failed alike, and 277 dead connections stood in the emulator's
+accept queue. It woke a worker and waited for it once for each connection, more slowly than lanes try again. It now
+hands over all that wait at once, and the same trial completes. That change too is still to be checked.

@@ -29,13 +29,18 @@ void Link::accept_until_readable(int fd) {
   }
 }
 
-// It takes all that wait, so that a fault also finds the connections made just before it.
+// It takes all that wait, so that a fault also finds the connections made just before it. Each
+// worker gets its share at once: on a crowded machine, a turn for each connection would fall ever
+// further behind clients that give up and try again.
 void Link::accept(Listener& listener) {
   constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+  std::vector<std::vector<Fd>> shares(workers_.size());
   while (Fd client{::accept4(listener.socket.get(), nullptr, nullptr, kFlags)}) {
+    shares[listener.next_worker++ % shares.size()].push_back(std::move(client));
+  }
+  for (size_t i = 0; i < shares.size(); ++i) {
     std::erase_if(lasting_faults_, [](const Fault& fault) { return fault.until <= now(); });
-    Worker& worker = workers_[listener.next_worker++ % workers_.size()];
-    worker.adopt(listener.route, std::move(client), lasting_faults_);
+    workers_[i].adopt(listener.route, std::move(shares[i]), lasting_faults_);
   }
 }
 

@@ -34,16 +34,22 @@ Worker::~Worker() {
   call([this] { stopped_ = true; });
 }
 
-void Worker::adopt(const Route& route, Fd client, std::span<const Fault> faults) {
-  ConnectionId id{index_, adopted_++};
-  Connection connection(id, route, std::move(client));
+void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const Fault> faults) {
+  if (clients.empty()) return;
+  std::vector<std::pair<ConnectionId, Connection>> fresh;
+  for (Fd& client : clients) {
+    ConnectionId id{index_, adopted_++};
+    fresh.emplace_back(id, Connection(id, route, std::move(client)));
+  }
   call([&] {
-    auto entry = entries_.emplace(id, Entry{std::move(connection)}).first;
-    // As in TCP's handshake, the client may send after one round trip, and the target then hears.
-    entry->second.held[kClient].push_back({.connection = id, .channel = route.channel});
-    hold(entry, now() + 2 * delay_);
-    for (const Fault& fault : faults) apply(fault, entry);
-    settle(entry);
+    for (auto& [id, connection] : fresh) {
+      auto entry = entries_.emplace(id, Entry{std::move(connection)}).first;
+      // As in TCP's handshake, the client may send after one round trip, and the target then hears.
+      entry->second.held[kClient].push_back({.connection = id, .channel = route.channel});
+      hold(entry, now() + 2 * delay_);
+      for (const Fault& fault : faults) apply(fault, entry);
+      settle(entry);
+    }
   });
 }
 

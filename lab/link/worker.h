@@ -24,8 +24,8 @@ class Worker {
   Worker(uint32_t index, Wires& wires, Duration delay, bool spin);
   ~Worker();
 
-  // Takes over a new connection, which suffers `faults`.
-  void adopt(const Route& route, Fd client, std::span<const Fault> faults);
+  // Takes over new connections, which suffer `faults`.
+  void adopt(const Route& route, std::vector<Fd> clients, std::span<const Fault> faults);
 
   void inject(const Fault& fault);
   void add_errors_to(Errors& sum);
