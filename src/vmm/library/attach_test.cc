@@ -43,6 +43,15 @@ TEST_F(AttachTest, ExplainsBadOptions) {
   EXPECT_THAT(refusal([](auto& o) { o.socket = "/nowhere"; }), HasSubstr("agent running"));
 }
 
+TEST_F(AttachTest, ReadsNoFurtherThanTheOptionsOfAnOlderHeader) {
+  auto older = [](pageferry_options& o) {
+    o.size = offsetof(pageferry_options, source);
+    o.source = reinterpret_cast<const char*>(1);
+    o.socket = "/nowhere";
+  };
+  EXPECT_THAT(refusal(older), HasSubstr("agent running"));
+}
+
 TEST_F(AttachTest, RefusesARegionThatIsNotMappedAsClaimed) {
   regions_[0] = {region_->page(0), 4 * kKiB, region_->fd(), 4 * kKiB};
   EXPECT_THAT(refusal(), HasSubstr("MAP_SHARED"));

@@ -27,11 +27,13 @@ class Gate {
   // The VM has moved. Whoever waits or comes later ends the process.
   void close_for_good() { enter(State::kMoved); }
 
+  // `what` is "start" or "reset".
+  void pass(std::string_view what);
+
  private:
   enum class State { kOpen, kSaving, kSpoiled, kLoading, kShut, kMoved };
 
   void enter(State state);
-  void pass(std::string_view what);
 
   std::mutex mutex_;
   std::condition_variable changed_;
