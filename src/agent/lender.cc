@@ -5,14 +5,21 @@
 #include "vmm/stripes.h"
 
 namespace pageferry {
+namespace {
+
+// Waking a thread costs more than what it then does for one fault. So the first is passed on at
+// once, and those that follow within this time go together.
+constexpr Duration kGatherFaults = 150us;
+
+}  // namespace
 
 void Lender::run(const Fd& channel, const Doorbell& stop) {
   make_punctual("recalls", host_.realtime());
   if (Result<> had = await_queues(channel, stop); !had) {
     return log::warn("cannot lend pages", {{"vm", vm_->name()}, {"error", had.error().message}});
   }
-  ThreadGroup readers;
-  for (const FaultQueue& queue : queues_) readers.spawn([&] { serve_faults(queue, stop); });
+  ThreadGroup reader;
+  reader.spawn([&] { serve_faults(stop); });
   serve_recalls(channel, stop);
 }
 
@@ -32,22 +39,34 @@ Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
   return {};
 }
 
-void Lender::serve_faults(const FaultQueue& queue, const Doorbell& stop) {
+void Lender::serve_faults(const Doorbell& stop) {
   make_punctual("loans", host_.realtime());
-  queue.wake_all();
-  std::array<Fault, 64> faults;
-  for (;;) {
-    pollfd events[] = {{stop.fd(), POLLIN}, {queue.fd(), POLLIN}};
-    wait_for(events);
-    if (events[0].revents != 0) return;
-
-    Result<size_t> count = queue.read(faults);
-    if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
-    for (auto [region, offset] : std::span(faults).first(count.value_or(0))) {
-      uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
-      core_.lock()->handle_block_fault(layout_.page_at(region, offset), in_page, now());
+  std::vector<pollfd> events;
+  for (const FaultQueue& queue : queues_) {
+    queue.wake_all();
+    events.push_back({queue.fd(), POLLIN});
+  }
+  events.push_back({stop.fd(), POLLIN});
+  std::vector<Fault> faults(kMaxRequests);
+  for (wait_for(events); events.back().revents == 0; wait_for(events)) {
+    Instant next = now() + kGatherFaults;
+    size_t count = 0;
+    for (size_t i = 0; i < queues_.size(); ++i) {
+      if (events[i].revents != 0)
+        count += queues_[i].read(std::span(faults).subspan(count)).value_or(0);
     }
+    hand_in(std::span(faults).first(count));
     lend();
+    std::this_thread::sleep_until(next);
+  }
+}
+
+void Lender::hand_in(std::span<const Fault> faults) {
+  auto core = core_.lock();
+  Instant time = now();
+  for (auto [region, offset] : faults) {
+    uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
+    core->handle_block_fault(layout_.page_at(region, offset), in_page, time);
   }
 }
 
@@ -80,12 +99,14 @@ void Lender::copy(const Loan& loan) const {
 
 void Lender::serve_recalls(const Fd& channel, const Doorbell& stop) {
   for (std::optional<Recall> unsent; read_answers(channel);) {
+    Instant next = core_.lock()->plan_recalls(now());
+    unsent = send_recalls(channel, unsent);
     lend();
     unsent = send_recalls(channel, unsent);
     pollfd events[] = {{stop.fd(), POLLIN},
                        {recall_bell_.fd(), POLLIN},
                        {channel.get(), static_cast<short>(POLLIN | (unsent ? POLLOUT : 0))}};
-    wait_for(events);
+    wait_for(events, next);
     if (events[0].revents != 0) return;
     if (events[1].revents != 0) recall_bell_.clear();
   }

@@ -23,7 +23,8 @@ class Lender {
 
  private:
   Result<> await_queues(const Fd& channel, const Doorbell& stop);
-  void serve_faults(const FaultQueue& queue, const Doorbell& stop);
+  void serve_faults(const Doorbell& stop);
+  void hand_in(std::span<const Fault> faults);
   void copy(const Loan& loan) const;
   void serve_recalls(const Fd& channel, const Doorbell& stop);
   std::optional<Recall> send_recalls(const Fd& channel, std::optional<Recall> unsent);

@@ -12,8 +12,9 @@ namespace pageferry {
 
 // The single blocks that vCPUs wait to be lent.
 //
-// They are too many for every lane to ask for each, as with Faults. So one lane asks at once, and
-// all ask for what is still missing a little later. Then no request is lost with a lane either.
+// They are too many for every lane to ask for each, as with Faults. So one lane asks at once, one
+// more for what is still missing a little later, and then all. So no request is lost with a lane,
+// and a storm that is merely slow is not made slower.
 class Borrowers {
  public:
   struct Borrower {
@@ -46,12 +47,14 @@ class Borrowers {
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   // Only a lane that `leads` asks for what nobody has yet.
   std::optional<wire::Borrow> poll(LaneId lane, bool leads, Instant now) {
-    std::optional<wire::Borrow> fresh = leads ? take_next(led_, now) : std::nullopt;
-    return fresh ? fresh : take_next(asked_[lane.value], now - kRepeatAfter);
+    std::optional<wire::Borrow> borrow = leads ? take_next(led_, now) : std::nullopt;
+    if (!borrow) borrow = take_next(repeated_, now - kOneRepeatsAfter);
+    return borrow ? borrow : take_next(asked_[lane.value], now - kAllRepeatAfter);
   }
 
  private:
-  static constexpr Duration kRepeatAfter = 3ms;
+  static constexpr Duration kOneRepeatsAfter = 3ms;
+  static constexpr Duration kAllRepeatAfter = 10ms;
 
   std::optional<wire::Borrow> take_next(uint64_t& last_serial, Instant since) {
     auto next = std::ranges::upper_bound(waiting_, last_serial, {}, &Borrower::serial);
@@ -63,7 +66,8 @@ class Borrowers {
   std::vector<Borrower> waiting_;  // By serial.
   uint64_t serial_ = 0;
   uint64_t led_ = 0;                              // The last serial that has been sent at all,
-  std::array<uint64_t, LaneId::kCount> asked_{};  // and that each lane has repeated.
+  uint64_t repeated_ = 0;                         // that any lane has repeated,
+  std::array<uint64_t, LaneId::kCount> asked_{};  // and that each has.
 };
 
 }  // namespace pageferry

@@ -29,7 +29,16 @@ bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate l
   return true;
 }
 
+bool Demand::handle_borrow(const Footprint& blocks, Rate link, Instant now) {
+  if (!handle_request(blocks, 1, link, now)) return false;
+  return pages_.back().borrowed = true;
+}
+
 bool Demand::is_open() const { return std::ranges::any_of(pages_, &Page::is_open); }
+
+bool Demand::wants_help() const {
+  return std::ranges::any_of(pages_, [](const Page& p) { return p.is_open() && !p.borrowed; });
+}
 
 std::optional<Piece> Demand::take() {
   while (Page* page = choose()) {

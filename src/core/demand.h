@@ -19,9 +19,14 @@ class Demand {
   // Returns true if the request is news.
   bool handle_request(const Footprint& page, uint32_t waiters, Rate link, Instant now);
 
+  // The same for a few blocks, which are to be lent.
+  bool handle_borrow(const Footprint& blocks, Rate link, Instant now);
+
   bool empty() const { return pages_.empty(); }
   // True if take() may give something.
   bool is_open() const;
+  // Loans do not count: the lane that is asked for one sends it sooner than it could wake another.
+  bool wants_help() const;
   std::optional<Piece> take();
 
   // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
@@ -37,6 +42,7 @@ class Demand {
     Instant asked;
     Instant due;
     bool begun = false;
+    bool borrowed = false;
 
     bool is_open() const { return next < footprint.chunks.limit; }
   };

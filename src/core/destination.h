@@ -60,8 +60,9 @@ class Destination {
   std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
   void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
   bool has_recall() const { return is_lending() && lending_->has_recall(); }
+  Instant plan_recalls(Instant now) { return is_lending() ? lending_->plan_recalls(now) : kNever; }
   std::optional<Recall> poll_recall() {
-    return has_recall() ? lending_->poll_recall() : std::nullopt;
+    return is_lending() ? lending_->poll_recall() : std::nullopt;
   }
   void handle_taken_back(PageRange pages, Instant now);
 

@@ -11,8 +11,21 @@ constexpr unsigned kLeastBlocks = 2;
 constexpr unsigned kGrowth = 3;
 // What follows a scan is hurried this far.
 constexpr uint64_t kReadAheadChunks = 8 * kMiB / kChunkBytes;
-// A span is hurried when this much is lent from it, and again whenever that has doubled.
-constexpr uint64_t kFirstHurryBytes = 4 * kBlockBytes;
+// A span is hurried when this much is lent from it, and again whenever that has doubled. Any
+// less, and so many would arrive out of order that none could be taken back with its neighbours.
+constexpr uint64_t kFirstHurryBytes = kChunkBytes;
+// One run is closed this often at most: when sealed spans have lent this much, or one has waited
+// this long. Whoever touches a run then waits for all of it, which limits what it may hold.
+constexpr Duration kClosingInterval = 1ms;
+constexpr uint64_t kWorthClosingBytes = 256 * kKiB;
+constexpr Duration kLongestSealed = 20ms;
+constexpr uint64_t kMostLentInRun = 512 * kKiB;
+constexpr int64_t kAllowPercent = 60;
+constexpr uint64_t kMostChunksInRun = 1 * kGiB / kChunkBytes;
+// A run is recalled in parts that have lent this much, for the VMM to work on at once.
+constexpr uint64_t kMostLentInRecall = 128 * kKiB;
+// A lane lends what it has asked for itself, and each loan wakes a vCPU. So a few take turns.
+constexpr size_t kAskingLanes = 4;
 // Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
 // asked for at a time, which is enough to fill the link.
 constexpr size_t kMostRequested = 4;
@@ -38,13 +51,15 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
   for (Span span : cut_into_spans(layout_, ledger.record().span_bytes)) {
     accounts_.push_back({.span = span, .unsealed = span.pages.first});
   }
+  open_ = accounts_.size();
   if (ledger.stage() == Stage::kPreparing) return;
   for (Account& account : accounts_) {
     for (ChunkIndex chunk = account.span.chunks.first; chunk < account.span.chunks.limit; ++chunk) {
       account.lent_bytes += bytes_of(ledger.lent()[chunk]);
     }
     figures_.lent_bytes += account.lent_bytes;
-    step(account);
+    note_seals(account, {});
+    close(account);
   }
 }
 
@@ -54,8 +69,16 @@ void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
   ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
   Waiter waiter{&account_of(chunk), chunk,
                 static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
-  if (waiter.account->state != State::kOpen) {
+  // A scan would borrow all of a page that it can have at once.
+  if (waiter.account->state == State::kSealed &&
+      streak_before(*waiter.account, chunk, waiter.block) >= kChunkBlocks) {
+    close_around(*waiter.account);
+  }
+  if (!waiter.account->lends()) {
     await_vmm(waiter);
+  } else if (waiter.account->state == State::kSealed) {
+    if (deferred_.size() < kMaxRequests) deferred_.push_back(waiter);
+    feed_deferred(now);
   } else if (!borrow(waiter, starved_.empty())) {
     starve(waiter);
   }
@@ -82,16 +105,35 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn) {
   return true;
 }
 
+void Lending::feed_deferred(Instant now) {
+  allowance_ += std::min<Duration>(now - std::exchange(allowed_at_, now), 1s) / 1us * 32;
+  allowance_ = std::min<int64_t>(allowance_, kMiB);
+  while (!deferred_.empty() && (allowance_ > 0 || !deferred_.front().account->lends())) {
+    Waiter waiter = take_front(deferred_);
+    uint64_t before = figures_.lent_bytes;
+    if (!waiter.account->lends()) {
+      await_vmm(waiter);
+    } else if (borrow(waiter, starved_.empty())) {
+      allowance_ -= figures_.lent_bytes - before;
+    } else {
+      starve(waiter);
+    }
+  }
+}
+
 // One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
 void Lending::starve(const Waiter& waiter) {
   ++figures_.over_budget;
+  waiter.account->starves = true;
+  close_around(*waiter.account);
+  if (!waiter.account->lends()) return await_vmm(waiter);
   if (starved_.size() < kMaxRequests) starved_.push_back(waiter);
   feed_starved(waiter.since);
 }
 
 void Lending::feed_starved(Instant now) {
   while (!starved_.empty() &&
-         (starved_.front().account->state != State::kOpen || borrow(starved_.front(), true))) {
+         (!starved_.front().account->lends() || borrow(starved_.front(), true))) {
     starved_.pop_front();
   }
   for (auto next = starved_.begin(); next != starved_.end() && requested_ < kMostRequested;
@@ -131,13 +173,14 @@ bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
   if (bytes > 0 && figures_.lent_bytes + bytes > budget_bytes_) return false;
   lent |= blocks;
   account.lent_bytes += bytes;
+  sealed_lent_bytes_ += account.state == State::kSealed ? bytes : 0;
   figures_.lent_bytes += bytes;
   figures_.peak_bytes = std::max(figures_.peak_bytes, figures_.lent_bytes);
   return true;
 }
 
 void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
-  if (hurries_.size() >= kMaxRequests) return;
+  if (account.state != State::kOpen || hurries_.size() >= kMaxRequests) return;
   if (scanning) hurries_.push_back({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
   if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
   account.hurried_at = account.lent_bytes;
@@ -155,11 +198,18 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
     if (!covers(pages.first)) return false;
     auto account = first_from(pages.first);
     for (; account != accounts_.end() && account->span.pages.first < pages.limit; ++account) {
-      step(*account);
+      note_seals(*account, now);
+      if (account->starves) close_around(*account);
     }
     return true;
   });
   feed_starved(now);
+}
+
+std::optional<LaneId> Lending::poll_news(LaneSet up) {
+  if (!std::exchange(news_, false) || up.empty()) return {};
+  LaneId lane = LaneId::of(Channel::kUrgent, turn_++ % kAskingLanes);
+  return up.contains(lane) ? lane : *up;
 }
 
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
@@ -171,7 +221,7 @@ std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant n
 
 void Lending::lend(Loan loan) {
   Account& account = account_of(loan.chunk);
-  if (account.state != State::kOpen) return;
+  if (!account.lends()) return;
   ++account.loans;
   loans_.push_back(loan);
 }
@@ -188,40 +238,85 @@ void Lending::handle_lent(const Loan& loan) {
   step(account);
 }
 
-void Lending::step(Account& account) {
+void Lending::note_seals(Account& account, Instant now) {
   PageIndex limit = account.span.pages.limit;
   while (account.unsealed < limit && ledger_.is_sealed(account.unsealed)) ++account.unsealed;
-  if (account.state == State::kOpen && account.unsealed == limit) {
-    account.state = State::kSealed;
-    requested_ -= account.requested ? 1 : 0;
+  if (account.state != State::kOpen || account.unsealed < limit) return;
+  account.state = State::kSealed;
+  --open_;
+  requested_ -= account.requested ? 1 : 0;
+  sealed_lent_bytes_ += account.lent_bytes;
+  sealed_.emplace_back(&account, now);
+}
+
+Instant Lending::plan_recalls(Instant now) {
+  feed_deferred(now);
+  while (!sealed_.empty() && !sealed_.front().first->lends()) sealed_.pop_front();
+  planning_ = !sealed_.empty();
+  if (!planning_) return kNever;
+  bool vmm_is_busy = closed_last_ != nullptr && closed_last_->state != State::kTakenBack;
+  Instant earliest = closed_at_ + (vmm_is_busy ? kLongestSealed : kClosingInterval);
+  if (now < earliest) return std::min(earliest, now + kClosingInterval);
+  auto [oldest, since] = sealed_.front();
+  if (open_ == 0 || sealed_lent_bytes_ >= kWorthClosingBytes || now >= since + kLongestSealed) {
+    close_around(*oldest);
+    closed_last_ = oldest;
+    closed_at_ = now;
   }
-  if (account.state == State::kSealed && account.loans == 0) {
+  return now + kClosingInterval;
+}
+
+void Lending::close_around(Account& account) {
+  if (account.state != State::kSealed) return;
+  uint64_t lent_bytes = 0, chunks = 0;
+  auto joins = [&](const Account& other) {
+    return other.state == State::kSealed && (lent_bytes += other.lent_bytes) <= kMostLentInRun &&
+           (chunks += other.span.chunks.size()) <= kMostChunksInRun;
+  };
+  Account *first = &account, *last = &account;
+  while (first != &accounts_.front() && joins(first[-1])) --first;
+  while (last != &accounts_.back() && joins(last[1])) ++last;
+  for (Account& member : std::span(first, last + 1)) close(member);
+}
+
+void Lending::close(Account& account) {
+  if (account.state != State::kSealed) return;
+  account.state = State::kClosed;
+  sealed_lent_bytes_ -= account.lent_bytes;
+  step(account);
+}
+
+void Lending::step(Account& account) {
+  if (account.state == State::kClosed && account.loans == 0) {
     account.state = State::kRecalled;
     recalls_.push_back(&account);
   }
 }
 
 bool Lending::has_recall() const {
-  return !recalls_.empty() || (!wanted_.empty() && wanted_.front().account->loans == 0);
+  return !recalls_.empty() || (!wanted_.empty() && wanted_.front().account->loans == 0) ||
+         (!sealed_.empty() && !planning_);
 }
 
 std::optional<Recall> Lending::poll_recall() {
-  if (!wanted_.empty() && wanted_.front().account->loans == 0) {
+  if (!wanted_.empty() && wanted_.front().account->recalled_with.size() > 0) {
     auto [account, chunk, block, since] = take_front(wanted_);
-    return Recall{account->span.pages,
+    return Recall{account->recalled_with,
                   layout_.extent(ChunkRange{chunk, chunk + 1}).offset + block * kBlockBytes};
   }
   if (recalls_.empty()) return {};
 
-  // Neighbours that have lent nothing cost the VMM one mapping together.
-  const Account* first = take_front(recalls_);
-  const Account* last = first;
-  ChunkIndex limit = layout_.clip(first->span.chunks.first, kWindowChunks).limit;
-  while (!recalls_.empty() && recalls_.front() == last + 1 && (last + 1)->lent_bytes == 0 &&
-         first->lent_bytes == 0 && (last + 1)->span.chunks.limit <= limit) {
+  Account* first = take_front(recalls_);
+  Account* last = first;
+  ChunkIndex limit = layout_.clip(first->span.chunks.first, kMostChunksInRun).limit;
+  for (uint64_t lent_bytes = first->lent_bytes;
+       !recalls_.empty() && recalls_.front() == last + 1 && last[1].span.chunks.limit <= limit &&
+       (lent_bytes += last[1].lent_bytes) <= kMostLentInRecall;) {
     last = take_front(recalls_);
   }
-  return Recall{{first->span.pages.first, last->span.pages.limit}};
+  PageRange pages{first->span.pages.first, last->span.pages.limit};
+  for (Account& member : std::span(first, last + 1)) member.recalled_with = pages;
+  return Recall{pages};
 }
 
 void Lending::handle_taken_back(PageRange pages, Instant now) {
@@ -234,6 +329,7 @@ void Lending::handle_taken_back(PageRange pages, Instant now) {
     faults_.handle_placed(account->span.pages, now);
     if (account->lent_bytes == 0) continue;
     figures_.lent_bytes -= account->lent_bytes;
+    allowance_ += account->lent_bytes * kAllowPercent / 100;
     ChunkRange chunks = account->span.chunks;
     for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
   }

@@ -74,7 +74,7 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
 }
 
 void Sender::handle_borrow(const Footprint& blocks, Instant now) {
-  if (demand_.handle_request(blocks, 1, link_.rate(), now)) release_bulk(blocks);
+  if (demand_.handle_borrow(blocks, link_.rate(), now)) release_bulk(blocks);
 }
 
 // Bulk that has yet to be sent would wait behind the very fault that needs it.
@@ -300,7 +300,7 @@ LaneSet Sender::urgent_carriers(Instant now) const {
 }
 
 bool Sender::has_urgent_work() const {
-  return state_.is_due() || (demand_.is_open() && !is_crowded(Channel::kUrgent));
+  return state_.is_due() || (demand_.wants_help() && !is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {

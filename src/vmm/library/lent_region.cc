@@ -1,6 +1,7 @@
 #include "vmm/library/lent_region.h"
 
 #include <sys/mman.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <array>
@@ -9,7 +10,6 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "memory/linux_abi.h"
-#include "os/thread.h"
 #include "vmm/stripes.h"
 
 namespace pageferry::vmm {
@@ -79,7 +79,7 @@ LentRegion::LentRegion(const RegionFile& file, RegionShape shape,
       pagemap_(pagemap),
       whole_(nullptr, Unmap{file.bytes}),
       trays_(nullptr, Unmap{kTrays * kTrayBytes}),
-      taken_back_(shape.bytes / shape.page_bytes) {}
+      pages_(shape.bytes / shape.page_bytes) {}
 
 Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, RegionShape shape,
                                                      std::span<const Userfaultfd> queues,
@@ -99,33 +99,45 @@ Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, Reg
                      std::min(stripe_bytes(shape), shape.bytes - offset),
                      queues[queue_at(shape, offset)]));
   }
+  PF_TRY(region->keep_out_of_swap());
   return region;
 }
 
-LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes, size_t tray_number) {
-  std::unique_lock lock = lock_eagerly(mutex_);
-  auto limit = taken_back_.begin() + static_cast<ptrdiff_t>((offset + bytes) / shape_.page_bytes);
-  auto first = std::find(limit - static_cast<ptrdiff_t>(bytes / shape_.page_bytes), limit, false);
-  if (first == limit) return Progress::kDone;
-  auto last = std::find(first, limit, true);
-  lock.unlock();
+// The guest's own pages are never swapped, and kernels have had bugs in moving pages that are. Both
+// ends of a move must be locked alike.
+Result<> LentRegion::keep_out_of_swap() const {
+  void* guest = pointer(file_.vmm_address);
+  if (::mlock2(guest, shape_.bytes, MLOCK_ONFAULT) == 0 &&
+      ::mlock2(trays_.get(), kTrays * kTrayBytes, MLOCK_ONFAULT) == 0) {
+    return {};
+  }
+  ::munlock(guest, shape_.bytes);
+  if (struct sysinfo host{}; ::sysinfo(&host) == 0 && host.totalswap == 0) return {};
+  return fail(
+      "lent pages could be swapped out; raise the VMM's RLIMIT_MEMLOCK above the VM's size, or "
+      "turn swap off");
+}
 
-  uint64_t first_page = first - taken_back_.begin(), page_limit = last - taken_back_.begin();
-  Progress folded = Progress::kDone;
+LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes, size_t tray_number) {
+  auto pages = std::span(pages_).subspan(offset / shape_.page_bytes, bytes / shape_.page_bytes);
+  auto first = std::find(pages.begin(), pages.end(), State::kLent);
+  auto limit = std::find_if(first, pages.end(), [](State page) { return page != State::kLent; });
+
+  Progress progress = Progress::kDone;
   // Each stripe is a mapping of its own, and no move may cross into the next.
-  for_each_stripe(shape_, first_page * shape_.page_bytes,
-                  (page_limit - first_page) * shape_.page_bytes, [&](uint64_t at, uint64_t count) {
-                    if (folded == Progress::kDone) folded = fold(at, count, tray_number);
+  for_each_stripe(shape_, offset + (first - pages.begin()) * shape_.page_bytes,
+                  (limit - first) * shape_.page_bytes, [&](uint64_t at, uint64_t count) {
+                    if (progress == Progress::kDone) progress = fold_tray(at, count, tray_number);
                   });
-  if (folded != Progress::kDone) return folded;
-  if (!map_whole(first_page, page_limit)) return Progress::kStuck;
-  return last == limit ? Progress::kDone : Progress::kMore;
+  if (progress != Progress::kDone) return progress;
+  std::fill(first, limit, State::kFolded);
+  return limit == pages.end() ? Progress::kDone : Progress::kMore;
 }
 
 // Moves up to a tray of small pages out of the guest's reach, and only then copies them into the
 // file. The kernel refuses to move a page that a device may still write to. It is done only when a
 // scan finds none.
-LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes, size_t tray_number) {
+LentRegion::Progress LentRegion::fold_tray(uint64_t offset, uint64_t bytes, size_t tray_number) {
   Found lent(pagemap_, file_.vmm_address + offset, bytes);
   if (lent.count <= 0) return lent.count == 0 ? Progress::kDone : Progress::kStuck;
 
@@ -153,42 +165,58 @@ LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes, size_t tr
 
 // The kernel swaps mappings in one step, after every fault on the old one has been queued. So a
 // thread either finds the huge page, or is woken here and finds it then.
-bool LentRegion::map_whole(uint64_t first_page, uint64_t page_limit) {
-  auto mark = [&](bool value) {
-    for (uint64_t page = first_page; page < page_limit; ++page) taken_back_[page] = value;
-  };
-  std::unique_lock lock = lock_eagerly(mutex_);
-  mark(true);
-  uint64_t offset = std::min(first_page, largest_whole_group(first_page).first) * shape_.page_bytes;
-  uint64_t limit =
-      std::max(page_limit, largest_whole_group(page_limit - 1).second) * shape_.page_bytes;
-  void* start = pointer(file_.vmm_address + offset);
-  if (::mmap(start, limit - offset, kReadWrite, MAP_SHARED | MAP_NORESERVE | MAP_FIXED,
-             file_.fd.get(), static_cast<off_t>(file_.offset + offset)) == MAP_FAILED) {
-    mark(false);
-    return false;
-  }
-  lock.unlock();
-  wake(first_page * shape_.page_bytes, (page_limit - first_page) * shape_.page_bytes);
-  ::madvise(start, limit - offset, MADV_POPULATE_WRITE);  // It only spares the guest a short trap.
+bool LentRegion::map_whole(uint64_t offset, uint64_t bytes) {
+  uint64_t first = offset / shape_.page_bytes, limit = (offset + bytes) / shape_.page_bytes;
+  while (first > 0 && pages_[first - 1] == State::kFolded) --first;
+  while (limit < pages_.size() && pages_[limit] == State::kFolded) ++limit;
+  first = std::min(first, largest_folded_group(first).first);
+  limit = std::max(limit, largest_folded_group(limit - 1).second);
+
+  offset = first * shape_.page_bytes;
+  bytes = (limit - first) * shape_.page_bytes;
+  if (!map_over(offset, bytes)) return false;
+  for (uint64_t page = first; page < limit; ++page) pages_[page] = State::kWhole;
+  wake(offset, bytes);
+  // It only spares the guest a short trap.
+  ::madvise(pointer(file_.vmm_address + offset), bytes, MADV_POPULATE_WRITE);
   return true;
 }
 
-std::pair<uint64_t, uint64_t> LentRegion::largest_whole_group(uint64_t page) const {
-  std::pair<uint64_t, uint64_t> whole{page, page + 1};
-  for (uint64_t size = kGroup; whole.second - whole.first < taken_back_.size(); size *= kGroup) {
+// Nearly every refusal leaves the old mapping. But a kernel that runs out of memory halfway leaves
+// a hole, which the process's next mmap() could be given. No guest may run on that.
+bool LentRegion::map_over(uint64_t offset, uint64_t bytes) const {
+  void* start = pointer(file_.vmm_address + offset);
+  auto map = [&](int how) {
+    return ::mmap(start, bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE | how, file_.fd.get(),
+                  static_cast<off_t>(file_.offset + offset)) == start;
+  };
+  if (map(MAP_FIXED) || map(MAP_FIXED_NOREPLACE)) return true;
+  bool guest_memory_has_no_hole = ::msync(start, bytes, MS_ASYNC) == 0;
+  PF_CHECK(guest_memory_has_no_hole);
+  return false;
+}
+
+std::pair<uint64_t, uint64_t> LentRegion::largest_folded_group(uint64_t page) const {
+  std::pair<uint64_t, uint64_t> group{page, page + 1};
+  for (uint64_t size = kGroup; group.second - group.first < pages_.size(); size *= kGroup) {
     uint64_t first = page - page % size;
-    uint64_t limit = std::min<uint64_t>(first + size, taken_back_.size());
+    uint64_t limit = std::min<uint64_t>(first + size, pages_.size());
     for (uint64_t other = first; other < limit; ++other) {
-      if (!taken_back_[other]) return whole;
+      if (pages_[other] == State::kLent) return group;
     }
-    whole = {first, limit};
+    group = {first, limit};
   }
-  return whole;
+  return group;
+}
+
+bool LentRegion::is_whole(uint64_t offset, uint64_t bytes) const {
+  return std::ranges::all_of(
+      std::span(pages_).subspan(offset / shape_.page_bytes, bytes / shape_.page_bytes),
+      [](State page) { return page == State::kWhole; });
 }
 
 void LentRegion::lend(uint64_t offset) {
-  if (std::scoped_lock lock(mutex_); taken_back_[offset / shape_.page_bytes]) return;
+  if (pages_[offset / shape_.page_bytes] != State::kLent) return;
   offset -= offset % kChunkBytes;
   queues_[queue_at(shape_, offset)].fill(file_.vmm_address + offset, whole_.get() + offset,
                                          kChunkBytes);

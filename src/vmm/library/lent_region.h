@@ -1,7 +1,7 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -32,14 +32,20 @@ class LentRegion {
     kStuck,  // A small page is pinned for I/O, or the kernel is out of something. Try again later.
   };
 
-  // Takes a short step toward having whole pages mapped there, and wakes their waiters at the end.
-  Progress take_back(uint64_t offset, uint64_t bytes, size_t tray_number);
+  // Takes a short step toward having no small pages there, but all that they held in the file.
+  Progress fold(uint64_t offset, uint64_t bytes, size_t tray_number);
+  // Maps pages that are folded, with all their neighbours that are, and wakes their waiters. Only
+  // one thread may do so at a time. It returns false if the kernel refuses for now.
+  bool map_whole(uint64_t offset, uint64_t bytes);
+  bool is_whole(uint64_t offset, uint64_t bytes) const;
 
-  // Lends the chunk around `offset` again, unless its page has been taken back.
+  // Lends the chunk around `offset` again, unless its page is folded.
   void lend(uint64_t offset);
   void wake(uint64_t offset, uint64_t bytes) const;
 
  private:
+  enum class State : uint8_t { kLent, kFolded, kWhole };
+
   struct Unmap {
     size_t bytes;
     void operator()(std::byte* address) const;
@@ -49,9 +55,10 @@ class LentRegion {
   LentRegion(const RegionFile& file, RegionShape shape, std::span<const Userfaultfd> queues,
              const Fd& pagemap);
 
-  Progress fold(uint64_t offset, uint64_t bytes, size_t tray_number);
-  bool map_whole(uint64_t first_page, uint64_t page_limit);
-  std::pair<uint64_t, uint64_t> largest_whole_group(uint64_t page) const;
+  Result<> keep_out_of_swap() const;
+  Progress fold_tray(uint64_t offset, uint64_t bytes, size_t tray_number);
+  std::pair<uint64_t, uint64_t> largest_folded_group(uint64_t page) const;
+  bool map_over(uint64_t offset, uint64_t bytes) const;
 
   const RegionFile& file_;
   const RegionShape shape_;
@@ -59,9 +66,7 @@ class LentRegion {
   const Fd& pagemap_;
   Mapping whole_;  // The file, apart from the guest's range.
   Mapping trays_;  // Where small pages are moved to, out of the guest's reach.
-
-  std::mutex mutex_;              // It is held while mappings change.
-  std::vector<bool> taken_back_;  // By page.
+  std::vector<std::atomic<State>> pages_;
 };
 
 }  // namespace pageferry::vmm

@@ -14,9 +14,15 @@ constexpr Duration kFirstPatience = 2ms;
 constexpr Duration kLongestPatience = 128ms;
 // Between two attempts to move a page that is pinned.
 constexpr Duration kRetry = 100us;
+// Mapping gives way to folding for this long.
+constexpr Duration kLongestFolding = 1500us;
 
 bool overlap(Extent a, Extent b) {
   return a.region == b.region && a.offset < b.offset + b.bytes && b.offset < a.offset + a.bytes;
+}
+
+auto first_unwanted(auto& jobs) {
+  return std::ranges::find_if(jobs, [](const auto& job) { return job.wanted.empty(); });
 }
 
 }  // namespace
@@ -80,17 +86,15 @@ void TakeBackCrew::listen() {
 void TakeBackCrew::accept(const TakeBack& recall) {
   const Extent& pages = recall.pages;
   if (!layout_.has_pages(pages) || !regions_[pages.region]) return;
-  auto job = std::ranges::find(busy_, pages, &Job::pages);
-  bool busy = job != busy_.end();
-  if (!busy && (job = std::ranges::find(jobs_, pages, &Job::pages)) == jobs_.end()) {
-    job = jobs_.insert(job, {.pages = pages, .patience = kFirstPatience});
-  }
+  auto has_it = [&](const Jobs& jobs) {
+    return std::ranges::find(jobs, pages, &Job::pages) != jobs.end();
+  };
+  Jobs& jobs = has_it(busy_) ? busy_ : has_it(folded_) ? folded_ : jobs_;
+  auto job = std::ranges::find(jobs, pages, &Job::pages);
+  if (job == jobs.end()) job = jobs.insert(job, {.pages = pages, .patience = kFirstPatience});
   if (!recall.wanted || *recall.wanted - pages.offset >= pages.bytes) return;
 
-  if (!busy && job->wanted.empty()) {
-    auto unwanted = std::ranges::find_if(jobs_, [](const Job& j) { return j.wanted.empty(); });
-    jobs_.splice(unwanted, jobs_, job);
-  }
+  if (job->wanted.empty()) jobs.splice(first_unwanted(jobs), jobs, job);
   if (job->wanted.size() < kMaxRequests) job->wanted.push_back(*recall.wanted);
 }
 
@@ -104,27 +108,54 @@ void TakeBackCrew::work(size_t worker) {
   while (!stopped_) {
     Instant next = now() + 1h;
     auto job = choose(next);
-    if (job == jobs_.end()) {
-      changed_.wait_until(lock, next);
-      continue;
-    }
-    busy_.splice(busy_.end(), jobs_, job);
-    std::vector<uint64_t> wanted = std::exchange(job->wanted, {});
-    lock.unlock();
-    bool done = advance(*job, wanted, worker);
-    lock = lock_eagerly(mutex_);
-
-    if (done) {
-      answers_.push_back(job->pages);
-      busy_.erase(job);
-      send_answers();
-      if (!answers_.empty()) bell_.ring();
+    bool folding = job != jobs_.end() || !busy_.empty();
+    bool may_map = !folded_.empty() && map_at_ != kNever;
+    if (may_map && (!folding || now() >= map_at_)) {
+      map(lock);
+    } else if (job != jobs_.end()) {
+      fold(job, worker, lock);
     } else {
-      job->wanted.insert(job->wanted.end(), wanted.begin(), wanted.end());
-      jobs_.splice(jobs_.begin(), busy_, job);
-      changed_.notify_one();
+      changed_.wait_until(lock, next);
     }
   }
+}
+
+void TakeBackCrew::fold(Jobs::iterator job, size_t worker, std::unique_lock<std::mutex>& lock) {
+  busy_.splice(busy_.end(), jobs_, job);
+  std::vector<uint64_t> wanted = std::exchange(job->wanted, {});
+  lock.unlock();
+  bool folded = advance(*job, wanted, worker);
+  lock = lock_eagerly(mutex_);
+
+  job->wanted.insert(job->wanted.end(), wanted.begin(), wanted.end());
+  if (folded) {
+    folded_.splice(job->wanted.empty() ? folded_.end() : first_unwanted(folded_), busy_, job);
+  } else {
+    jobs_.splice(jobs_.begin(), busy_, job);
+  }
+}
+
+void TakeBackCrew::map(std::unique_lock<std::mutex>& lock) {
+  Extent pages = folded_.front().pages;
+  LentRegion& region = *regions_[pages.region];
+  map_at_ = kNever;
+  if (!jobs_.empty()) changed_.notify_one();
+  lock.unlock();
+  if (!region.is_whole(pages.offset, pages.bytes) && !region.map_whole(pages.offset, pages.bytes)) {
+    std::this_thread::sleep_for(kRetry);
+  }
+  lock = lock_eagerly(mutex_);
+  map_at_ = now() + kLongestFolding;
+
+  // One that the kernel has refused lets the others try.
+  folded_.splice(folded_.end(), folded_, std::ranges::find(folded_, pages, &Job::pages));
+  std::erase_if(folded_, [&](const Job& job) {
+    bool whole = regions_[job.pages.region]->is_whole(job.pages.offset, job.pages.bytes);
+    if (whole) answers_.push_back(job.pages);
+    return whole;
+  });
+  send_answers();
+  if (!answers_.empty()) bell_.ring();
 }
 
 // If no job can be worked on now, brings `next` forward to when one can.
@@ -138,7 +169,7 @@ auto TakeBackCrew::choose(Instant& next) -> Jobs::iterator {
   });
 }
 
-// Takes one short step. Returns true if the job is done.
+// Takes one short step. Returns true if the job is folded.
 bool TakeBackCrew::advance(Job& job, std::vector<uint64_t>& wanted, size_t worker) {
   LentRegion& region = *regions_[job.pages.region];
   if (job.resting && !wanted.empty()) {
@@ -146,7 +177,7 @@ bool TakeBackCrew::advance(Job& job, std::vector<uint64_t>& wanted, size_t worke
     return false;
   }
   job.resting = false;
-  LentRegion::Progress progress = region.take_back(job.pages.offset, job.pages.bytes, worker);
+  LentRegion::Progress progress = region.fold(job.pages.offset, job.pages.bytes, worker);
   if (progress != LentRegion::Progress::kStuck) {
     job.rest_at = kNever;
     return progress == LentRegion::Progress::kDone;

@@ -17,6 +17,9 @@ namespace pageferry::vmm {
 // The threads that take lent pages back when the agent recalls them. They need the agent for
 // nothing else, so they finish what they were told even if it dies.
 //
+// Folding goes on in parallel. Mapping takes the lock that every waking vCPU needs, so it is done
+// between bouts of folding, for all neighbours at once: the longer it takes, the more each does.
+//
 // Threads that touch a page wait while it is being taken back. But one of them may hold the very
 // pin that keeps a small page from being moved. So work that has been stuck for a while rests for
 // as long again, and meanwhile lends whatever is asked for. Each try gets longer than the last.
@@ -49,6 +52,8 @@ class TakeBackCrew {
   void send_answers();
 
   void work(size_t worker);
+  void fold(Jobs::iterator job, size_t worker, std::unique_lock<std::mutex>& lock);
+  void map(std::unique_lock<std::mutex>& lock);
   Jobs::iterator choose(Instant& next);
   bool advance(Job& job, std::vector<uint64_t>& wanted, size_t worker);
 
@@ -63,6 +68,8 @@ class TakeBackCrew {
   Fd next_channel_;
   Jobs jobs_;  // Those that threads wait for come first.
   Jobs busy_;
+  Jobs folded_;     // In the same order.
+  Instant map_at_;  // At the latest, if there is always more to fold. Never while a worker maps.
   std::deque<Extent> answers_;
   bool stopped_ = false;
 };
