@@ -15,9 +15,15 @@ class DestinationFuzzer {
   explicit DestinationFuzzer(Input input)
       : input_(input),
         layout_(any_layout(input_)),
-        ledger_(layout_, {.role = Role::kDestination, .berth = kBerth, .started = now_}),
-        sealed_(layout_.page_limit().value) {
-    destination_.emplace(ledger_.get(), Settings{}, now_);
+        ledger_(layout_, {.role = Role::kDestination,
+                          .berth = kBerth,
+                          .started = now_,
+                          .lend_pages = input_.flag()}),
+        sealed_(layout_.page_limit().value),
+        recalled_(sealed_) {
+    settings_.lending = {0, input_.one_of({2 * kBlockBytes, kChunkBytes, kGiB}),
+                         1 + input_.below(2)};
+    destination_.emplace(ledger_.get(), settings_, now_);
   }
 
   void run() {
@@ -37,8 +43,10 @@ class DestinationFuzzer {
     const wire::Chunk* chunk() const { return std::get_if<wire::Chunk>(frame); }
   };
 
+  bool lends() { return ledger_.get().record().lend_pages != 0; }
+
   void step() {
-    switch (input_.below(16)) {
+    switch (input_.below(lends() ? 22 : 16)) {
       case 0:
         now_ += any_pause(input_);
         PF_CHECK(destination_->handle_time(now_) > now_);  // Or the chore thread would spin.
@@ -53,6 +61,14 @@ class DestinationFuzzer {
       case 5:
       case 6:
         return place();
+      case 16:
+      case 17:
+      case 18:
+        return lend();
+      case 19:
+      case 20:
+      case 21:
+        return recall();
       default:
         return step_lane(any_lane(input_));
     }
@@ -130,6 +146,48 @@ class DestinationFuzzer {
     placing_.pop_back();
   }
 
+  // A loan is of settled blocks inside memory, and none is under way from a page that is recalled.
+  void lend() {
+    if (input_.flag()) {
+      PageIndex page = any_page(input_, layout_);
+      uint64_t offset = input_.number() * kBlockBytes % layout_.footprint(page).bytes();
+      destination_->handle_block_fault(page, offset, now_);
+    } else if (std::optional<Loan> loan =
+                   input_.flag() ? destination_->poll_loan() : std::nullopt) {
+      PF_CHECK(layout_.contains(loan->chunk, loan->blocks | 1) && !is_recalled(*loan));
+      PF_CHECK((loan->blocks & ~ledger_.get().settled()[loan->chunk]) == 0 || ledger_.scribbled());
+      loans_.push_back(*loan);
+    } else if (!loans_.empty()) {
+      PF_CHECK(!is_recalled(loans_.back()));
+      destination_->handle_lent(loans_.back());
+      loans_.pop_back();
+    }
+  }
+
+  bool is_recalled(const Loan& loan) const {
+    return recalled_[layout_.pages({loan.chunk, loan.chunk + 1}).first.value] &&
+           !ledger_.scribbled();
+  }
+
+  // A recall is of sealed pages of one region. The VMM may say that it has taken back any.
+  void recall() {
+    if (input_.flag()) {
+      PageIndex page = any_page(input_, layout_);
+      destination_->handle_taken_back({page, page + 1}, now_);
+    }
+    if (input_.flag()) PF_CHECK(destination_->plan_recalls(now_) > now_);
+    std::optional<Recall> recall = destination_->poll_recall();
+    if (!recall) return;
+    Extent extent = layout_.extent(recall->pages);
+    PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
+    PF_CHECK(recall->wanted.value_or(extent.offset) - extent.offset < extent.bytes);
+    for (PageIndex page = recall->pages.first; page < recall->pages.limit; ++page) {
+      PF_CHECK(ledger_.get().is_sealed(page) || ledger_.scribbled());
+      recalled_[page.value] = true;
+    }
+    if (input_.flag()) destination_->handle_taken_back(recall->pages, now_);
+  }
+
   // Anything may happen between asking for a chore and handing in its result.
   void do_chore() {
     Chore chore = std::exchange(chore_, Chore::kNone);
@@ -161,8 +219,9 @@ class DestinationFuzzer {
         destination_.reset();
         lanes_ = {};
         placing_.clear();
+        loans_.clear();
         chore_ = Chore::kNone;
-        if (ledger_.reopen()) destination_.emplace(ledger_.get(), Settings{}, now_);
+        if (ledger_.reopen()) destination_.emplace(ledger_.get(), settings_, now_);
     }
   }
 
@@ -171,6 +230,7 @@ class DestinationFuzzer {
       if (lane && lane->writing.value_or(0) != 0) check_write(*lane);
     }
     if (ledger_.scribbled()) return;
+    PF_CHECK(!lends() || ledger_.get().lent().bytes() <= settings_.lending.least_budget);
     Stage before = std::exchange(stage_, destination_->stage());
     PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
     PF_CHECK(before != Stage::kHandedOver || !stays_at_source(stage_));
@@ -199,14 +259,17 @@ class DestinationFuzzer {
   Input input_;
   Instant now_ = kStart;
   Layout layout_;
+  Settings settings_;
   SharedLedger ledger_;
   std::optional<Destination> destination_;
   wire::Decoder decoder_;
   std::array<std::unique_ptr<Lane>, LaneId::kCount> lanes_;
   std::vector<PageRange> placing_;
+  std::vector<Loan> loans_;
   Chore chore_ = Chore::kNone;
 
   std::vector<bool> sealed_;
+  std::vector<bool> recalled_;
   Stage stage_ = Stage::kPreparing;
   bool handed_over_ = false;  // The source has said so.
 };

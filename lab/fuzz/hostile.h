@@ -74,7 +74,7 @@ inline wire::Chunk any_chunk(Input& input) {
 inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
   std::vector<BlockMask> masks;
   auto make = [&]() -> wire::Frame {
-    switch (input.below(10)) {
+    switch (input.below(12)) {
       case 0:
         return wire::Hello{.vm = std::string_view("vm"), .shapes = {{kGiB, kGiB}}};
       case 1:
@@ -95,6 +95,10 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       case 6:
       case 7:
         return any_status(input);
+      case 10:
+        return wire::Borrow{{input.number()}, input.mask()};
+      case 11:
+        return wire::Hurry{{{input.number()}, {input.number()}}, input.number()};
       default:
         return any_chunk(input);
     }
@@ -128,6 +132,8 @@ class SharedLedger {
       *input.one_of({&record.started, &record.paused, &record.handed_over, &record.ended}) =
           Instant(Duration(input.number()));
       record.epoch = {input.number()};
+      record.lend_pages = input.below(2);
+      record.span_bytes = input.number();
       record.passes = record.progress_at_pause = input.number();
     });
     scribbled_ = true;

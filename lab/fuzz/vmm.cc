@@ -61,6 +61,13 @@ Packet any_reply(Input& input, const Descriptors& own) {
           std::vector<int>(reply.has_state ? 1 : 0, own.choose(input, own.sealed.get()))};
 }
 
+// These belong on a channel of their own, which has the same decoder.
+Packet any_lending_message(Input& input, const Descriptors& own) {
+  if (input.flag())
+    return {vmm::encode(vmm::Queues{}), std::vector<int>(input.below(10), own.userfaultfd.fd())};
+  return {vmm::encode(vmm::TakenBack{{input.below(3), input.number(), input.number()}})};
+}
+
 // Overwrites the packet from some point on.
 void damage(Packet& packet, Input& input, const Descriptors& own) {
   packet.bytes.resize(input.below(packet.bytes.size() % 256 + 1));
@@ -100,12 +107,13 @@ void touch_memory(const GuestMemory& memory, Input& input, const Descriptors& ow
 
 void command(VmmSession& session, Input& input, const Descriptors& own) {
   auto done = [answered = false](const auto&) mutable { PF_CHECK(!std::exchange(answered, true)); };
-  unsigned choice = input.below(5);
+  unsigned choice = input.below(6);
   if (choice == 0) session.begin(own.sealed, {}, done);
   if (choice == 1) session.pause(done);
   if (choice == 2) session.load({}, done);
   if (choice == 3) session.resume(done);
   if (choice == 4) session.end(PAGEFERRY_STAYED);
+  if (choice == 5) std::ignore = session.lend(false, done);
 }
 
 void converse(Input& input, const Descriptors& own) {
@@ -126,6 +134,7 @@ void converse(Input& input, const Descriptors& own) {
 
   for (int turn = 0; turn < 32 && !input.empty(); ++turn) {
     if (input.flag()) command(**session, input, own);
+    if (input.rarely()) say(any_lending_message(input, own));
     if (input.flag()) say(input.rarely() ? any_attach(input, own) : any_reply(input, own));
   }
   ::shutdown(socket.get(), SHUT_WR);

@@ -41,13 +41,13 @@ Task<> Incoming::serve_recalls() {
       note_work();
       core()->handle_taken_back(*pages, now());
     }
-    co_await lend();
     Instant next = core()->plan_recalls(now());
     for (std::optional<Recall> recall; (recall = core()->poll_recall());) {
       co_await threads_->yield();
       vmm_->recall(recall->pages);
     }
-    co_await threads_->wait(recall_bell_, next);
+    co_await lend();
+    co_await threads_->wait(recall_bell_, when(next));
   }
 }
 

@@ -58,10 +58,10 @@ plant(unpaced_bulk "bulk ahead" link_scheduler.cc
 plant(idle_link "busy link" pacer.cc
       "nominal * kHeadroom" "nominal * 0.8")
 plant(loan_after_recall "no loan after recall" lending.cc
-      "waiter.account->state != State::kOpen) {"
-      "waiter.account->state != State::kOpen) { if (++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
-plant(recall_during_a_loan "no loan after recall" lending.cc
-      "State::kSealed && account.loans == 0" "State::kSealed" 2202)
+      "if (!waiter.account->lends()) {"
+      "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
+plant(recall_during_a_loan "no loan after recall" lending_recalls.cc
+      "if (closed_loans_ > 0)" "if (false)")
 plant(loan_of_an_unsettled_block "right memory" lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
 plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
@@ -69,4 +69,4 @@ plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
 plant(done_before_taking_back "right memory" destination.cc
       "lending_->all_taken_back())) {" "true)) {")
 plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
-      "    step(account)" "")
+      "note_seals(account, {})" "")

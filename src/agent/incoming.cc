@@ -77,6 +77,7 @@ void Incoming::prepare() {
     result = allocate();
   }
   if (!result) return;
+  if (*result) file_->populate();
   if (*result) start_serving_faults();
   core_.lock()->handle_prepared(*result, now());
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -58,6 +59,12 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::map(Fd memfd, std::span<const Re
   uint64_t bytes = PF_TRY(memfd_size(memfd));
   GuardedMapping mapping = PF_TRY(GuardedMapping::map(memfd, 0, bytes));
   return std::unique_ptr<LedgerFile>(new LedgerFile(std::move(memfd), std::move(mapping), shapes));
+}
+
+void LedgerFile::populate() const {
+  std::span bytes = mapping_.bytes();
+  if (ledger_->record().role == Role::kSource) bytes = bytes.first(ledger_->fingerprints_offset());
+  ::madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
 }
 
 void LedgerFile::drop_fingerprints() const {

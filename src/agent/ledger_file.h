@@ -26,6 +26,10 @@ class LedgerFile {
   const Layout& layout() const { return layout_; }
   Ledger& ledger() { return *ledger_; }
 
+  // Has the memory of the bitmaps now. The core would otherwise trap on them, under its lock, just
+  // when the first faults are served.
+  void populate() const;
+
   // Gives back the memory of a source's fingerprints, which the VMM would hold until it next moves.
   void drop_fingerprints() const;
 

@@ -47,7 +47,7 @@ void Lender::serve_faults(const Doorbell& stop) {
     events.push_back({queue.fd(), POLLIN});
   }
   events.push_back({stop.fd(), POLLIN});
-  std::vector<Fault> faults(kMaxRequests);
+  std::array<Fault, 64 * vmm::kLendingQueues> faults;
   for (wait_for(events); events.back().revents == 0; wait_for(events)) {
     Instant next = now() + kGatherFaults;
     size_t count = 0;
@@ -57,6 +57,7 @@ void Lender::serve_faults(const Doorbell& stop) {
     }
     hand_in(std::span(faults).first(count));
     lend();
+    // This also keeps a VMM that tampers with its userfaultfds from having us spin.
     std::this_thread::sleep_until(next);
   }
 }
@@ -102,7 +103,6 @@ void Lender::serve_recalls(const Fd& channel, const Doorbell& stop) {
     Instant next = core_.lock()->plan_recalls(now());
     unsent = send_recalls(channel, unsent);
     lend();
-    unsent = send_recalls(channel, unsent);
     pollfd events[] = {{stop.fd(), POLLIN},
                        {recall_bell_.fd(), POLLIN},
                        {channel.get(), static_cast<short>(POLLIN | (unsent ? POLLOUT : 0))}};

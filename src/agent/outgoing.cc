@@ -41,6 +41,7 @@ void Outgoing::perform(Chore chore) {
 
 void Outgoing::prepare() {
   remember(false);
+  file_->populate();
   std::optional<Result<>> result = track_changes();
   if (*result) {
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });

@@ -12,6 +12,7 @@ pageferry_library(core
     intake.cc
     ledger.cc
     lending.cc
+    lending_recalls.cc
     link_scheduler.cc
     links.cc
     pacer.cc

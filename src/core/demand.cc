@@ -17,7 +17,14 @@ constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
 Demand::Demand(Stock& stock) : stock_(stock) { pages_.reserve(kMaxRequests); }
 
 bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate link, Instant now) {
-  Duration leeway = link.time_for(footprint.bytes()) * kLeeway / waiters;
+  return add(footprint, link.time_for(footprint.bytes()) * kLeeway / waiters, now);
+}
+
+void Demand::handle_borrow(const Footprint& blocks, Instant now) {
+  if (borrows_.size() < kMaxRequests) borrows_.emplace_back(blocks, now);
+}
+
+bool Demand::add(const Footprint& footprint, Duration leeway, Instant now) {
   for (Page& page : pages_) {
     if (page.footprint != footprint) continue;
     page.due = std::min(page.due, page.asked + leeway);
@@ -29,21 +36,26 @@ bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate l
   return true;
 }
 
-bool Demand::handle_borrow(const Footprint& blocks, Rate link, Instant now) {
-  if (!handle_request(blocks, 1, link, now)) return false;
-  return pages_.back().borrowed = true;
-}
-
-bool Demand::is_open() const { return std::ranges::any_of(pages_, &Page::is_open); }
-
-bool Demand::wants_help() const {
-  return std::ranges::any_of(pages_, [](const Page& p) { return p.is_open() && !p.borrowed; });
-}
+bool Demand::has_open_page() const { return std::ranges::any_of(pages_, &Page::is_open); }
 
 std::optional<Piece> Demand::take() {
+  if (std::optional<Piece> piece = take_borrowed()) return piece;
   while (Page* page = choose()) {
     if (std::optional<Piece> piece = take_from(*page)) return piece;
     if (stock_.is_settled(page->footprint)) pages_.erase(pages_.begin() + (page - pages_.data()));
+  }
+  return {};
+}
+
+std::optional<Piece> Demand::take_borrowed() {
+  while (!borrows_.empty() && (overtaking_bytes_ < kOvertakingBytes || !has_open_page())) {
+    auto [blocks, asked] = borrows_.front();
+    borrows_.pop_front();
+    std::optional<Piece> piece = stock_.take(blocks.chunks.first, blocks.mask);
+    if (!piece || piece->blocks != blocks.mask) add(blocks, {}, asked);
+    if (!piece) continue;
+    overtaking_bytes_ += bytes_of(piece->blocks);
+    return piece;
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -19,14 +20,15 @@ class Demand {
   // Returns true if the request is news.
   bool handle_request(const Footprint& page, uint32_t waiters, Rate link, Instant now);
 
-  // The same for a few blocks, which are to be lent.
-  bool handle_borrow(const Footprint& blocks, Rate link, Instant now);
+  // For a few blocks that are to be lent. They come by the hundred, so they are simply sent in
+  // turn. Only those that are on their way already are looked after like pages.
+  void handle_borrow(const Footprint& blocks, Instant now);
 
   bool empty() const { return pages_.empty(); }
   // True if take() may give something.
-  bool is_open() const;
-  // Loans do not count: the lane that is asked for one sends it sooner than it could wake another.
-  bool wants_help() const;
+  bool is_open() const { return !borrows_.empty() || has_open_page(); }
+  // The same, but for a few loans, which one lane sends sooner than it could wake another.
+  bool wants_help() const { return borrows_.size() > kFewBorrows || has_open_page(); }
   std::optional<Piece> take();
 
   // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
@@ -36,22 +38,27 @@ class Demand {
   void handle_released(const Piece& piece);
 
  private:
+  static constexpr size_t kFewBorrows = 8;
+
   struct Page {
     Footprint footprint;
     ChunkIndex next;  // What lies before this is final, or on its way.
     Instant asked;
     Instant due;
     bool begun = false;
-    bool borrowed = false;
 
     bool is_open() const { return next < footprint.chunks.limit; }
   };
 
+  bool has_open_page() const;
+  bool add(const Footprint& footprint, Duration leeway, Instant now);
+  std::optional<Piece> take_borrowed();
   Page* choose();
   std::optional<Piece> take_from(Page& page);
 
   Stock& stock_;
   std::vector<Page> pages_;  // Oldest first.
+  std::deque<std::pair<Footprint, Instant>> borrows_;
   uint64_t overtaking_bytes_ = 0;
 };
 

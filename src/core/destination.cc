@@ -196,8 +196,8 @@ void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant no
 }
 
 Wakeups Destination::poll_wakeups() {
-  if (auto lane = lending_ ? lending_->poll_news(links_.up()) : std::nullopt)
-    wakeups_.lanes.add(*lane);
+  LaneSet up = links_.up();
+  if (lending_ && lending_->poll_news() && !up.empty()) wakeups_.lanes.add(*up);
   return std::exchange(wakeups_, {});
 }
 

@@ -14,28 +14,9 @@ constexpr uint64_t kReadAheadChunks = 8 * kMiB / kChunkBytes;
 // A span is hurried when this much is lent from it, and again whenever that has doubled. Any
 // less, and so many would arrive out of order that none could be taken back with its neighbours.
 constexpr uint64_t kFirstHurryBytes = kChunkBytes;
-// One run is closed this often at most: when sealed spans have lent this much, or one has waited
-// this long. Whoever touches a run then waits for all of it, which limits what it may hold.
-constexpr Duration kClosingInterval = 1ms;
-constexpr uint64_t kWorthClosingBytes = 256 * kKiB;
-constexpr Duration kLongestSealed = 20ms;
-constexpr uint64_t kMostLentInRun = 512 * kKiB;
-constexpr int64_t kAllowPercent = 60;
-constexpr uint64_t kMostChunksInRun = 1 * kGiB / kChunkBytes;
-// A run is recalled in parts that have lent this much, for the VMM to work on at once.
-constexpr uint64_t kMostLentInRecall = 128 * kKiB;
-// A lane lends what it has asked for itself, and each loan wakes a vCPU. So a few take turns.
-constexpr size_t kAskingLanes = 4;
 // Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
 // asked for at a time, which is enough to fill the link.
 constexpr size_t kMostRequested = 4;
-
-template <typename T>
-T take_front(std::deque<T>& queue) {
-  T front = queue.front();
-  queue.pop_front();
-  return front;
-}
 
 }  // namespace
 
@@ -59,8 +40,8 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
     }
     figures_.lent_bytes += account.lent_bytes;
     note_seals(account, {});
-    close(account);
   }
+  for (Account& account : accounts_) close_around(account);
 }
 
 bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
@@ -69,23 +50,17 @@ void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
   ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
   Waiter waiter{&account_of(chunk), chunk,
                 static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
-  // A scan would borrow all of a page that it can have at once.
-  if (waiter.account->state == State::kSealed &&
-      streak_before(*waiter.account, chunk, waiter.block) >= kChunkBlocks) {
-    close_around(*waiter.account);
-  }
+  // A scan would go on to borrow all of a sealed span.
+  if (is_scanned(waiter)) close_around(*waiter.account);
   if (!waiter.account->lends()) {
     await_vmm(waiter);
-  } else if (waiter.account->state == State::kSealed) {
-    if (deferred_.size() < kMaxRequests) deferred_.push_back(waiter);
-    feed_deferred(now);
-  } else if (!borrow(waiter, starved_.empty())) {
+  } else if (!borrow(waiter, starved_.empty(), now)) {
     starve(waiter);
   }
 }
 
 // Returns false if the budget has no room for it, or others come first.
-bool Lending::borrow(const Waiter& waiter, bool its_turn) {
+bool Lending::borrow(const Waiter& waiter, bool its_turn, Instant now) {
   auto [account, chunk, block, since] = waiter;
   BlockMask touched = BlockMask{1} << block;
   if (!its_turn && (ledger_.lent()[chunk] & touched) == 0) return false;
@@ -97,28 +72,12 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn) {
   hurry(*account, chunk, streak >= kChunkBlocks);
 
   if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
-    lend({chunk, blocks & settled});
+    lend({chunk, blocks & settled}, now);
   } else {
     borrowers_.add({chunk, touched, blocks, since});
     news_ = true;
   }
   return true;
-}
-
-void Lending::feed_deferred(Instant now) {
-  allowance_ += std::min<Duration>(now - std::exchange(allowed_at_, now), 1s) / 1us * 32;
-  allowance_ = std::min<int64_t>(allowance_, kMiB);
-  while (!deferred_.empty() && (allowance_ > 0 || !deferred_.front().account->lends())) {
-    Waiter waiter = take_front(deferred_);
-    uint64_t before = figures_.lent_bytes;
-    if (!waiter.account->lends()) {
-      await_vmm(waiter);
-    } else if (borrow(waiter, starved_.empty())) {
-      allowance_ -= figures_.lent_bytes - before;
-    } else {
-      starve(waiter);
-    }
-  }
 }
 
 // One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
@@ -133,7 +92,7 @@ void Lending::starve(const Waiter& waiter) {
 
 void Lending::feed_starved(Instant now) {
   while (!starved_.empty() &&
-         (!starved_.front().account->lends() || borrow(starved_.front(), true))) {
+         (!starved_.front().account->lends() || borrow(starved_.front(), true, now))) {
     starved_.pop_front();
   }
   for (auto next = starved_.begin(); next != starved_.end() && requested_ < kMostRequested;
@@ -148,12 +107,9 @@ void Lending::feed_starved(Instant now) {
   }
 }
 
-void Lending::await_vmm(const Waiter& waiter) {
-  // A fault that is read after its span came back has been woken already.
-  if (waiter.account->state == State::kTakenBack) return;
-  count_stall(*waiter.account, waiter.since);
-  ++waiter.account->waiters;
-  if (wanted_.size() < kMaxRequests) wanted_.push_back(waiter);
+bool Lending::is_scanned(const Waiter& waiter) const {
+  return waiter.block == 0 && waiter.chunk > waiter.account->span.chunks.first &&
+         ledger_.lent()[{waiter.chunk.value - 1}] == kAllBlocks;
 }
 
 // How many blocks in a row the guest seems to have come through, up to a chunk or a little more.
@@ -192,7 +148,7 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
   // Loans come first, because none may follow a recall.
   borrowers_.serve_settled(chunks, ledger_.settled(), [&](const Borrowers::Borrower& borrower) {
     faults_.add_time(now - borrower.since);
-    lend({borrower.chunk, borrower.blocks & ledger_.settled()[borrower.chunk]});
+    lend({borrower.chunk, borrower.blocks & ledger_.settled()[borrower.chunk]}, now);
   });
   std::erase_if(sealed, [&](PageRange pages) {
     if (!covers(pages.first)) return false;
@@ -206,12 +162,6 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
   feed_starved(now);
 }
 
-std::optional<LaneId> Lending::poll_news(LaneSet up) {
-  if (!std::exchange(news_, false) || up.empty()) return {};
-  LaneId lane = LaneId::of(Channel::kUrgent, turn_++ % kAskingLanes);
-  return up.contains(lane) ? lane : *up;
-}
-
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
   bool leads = lane.channel() == Channel::kUrgent || lane == *up;
   if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane, leads, now)) return *borrow;
@@ -219,11 +169,15 @@ std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant n
   return {};
 }
 
-void Lending::lend(Loan loan) {
+void Lending::lend(Loan loan, Instant now) {
   Account& account = account_of(loan.chunk);
   if (!account.lends()) return;
-  ++account.loans;
-  loans_.push_back(loan);
+  if (round_.holds_until == Instant()) {
+    ++account.loans;
+    loans_.push_back(loan);
+  } else if (round_.held.size() < kMaxRequests) {
+    round_.held.emplace_back(loan, now);
+  }
 }
 
 std::optional<Loan> Lending::poll_loan() {
@@ -235,109 +189,7 @@ void Lending::handle_lent(const Loan& loan) {
   Account& account = account_of(loan.chunk);
   PF_CHECK(account.loans > 0);
   --account.loans;
-  step(account);
-}
-
-void Lending::note_seals(Account& account, Instant now) {
-  PageIndex limit = account.span.pages.limit;
-  while (account.unsealed < limit && ledger_.is_sealed(account.unsealed)) ++account.unsealed;
-  if (account.state != State::kOpen || account.unsealed < limit) return;
-  account.state = State::kSealed;
-  --open_;
-  requested_ -= account.requested ? 1 : 0;
-  sealed_lent_bytes_ += account.lent_bytes;
-  sealed_.emplace_back(&account, now);
-}
-
-Instant Lending::plan_recalls(Instant now) {
-  feed_deferred(now);
-  while (!sealed_.empty() && !sealed_.front().first->lends()) sealed_.pop_front();
-  planning_ = !sealed_.empty();
-  if (!planning_) return kNever;
-  bool vmm_is_busy = closed_last_ != nullptr && closed_last_->state != State::kTakenBack;
-  Instant earliest = closed_at_ + (vmm_is_busy ? kLongestSealed : kClosingInterval);
-  if (now < earliest) return std::min(earliest, now + kClosingInterval);
-  auto [oldest, since] = sealed_.front();
-  if (open_ == 0 || sealed_lent_bytes_ >= kWorthClosingBytes || now >= since + kLongestSealed) {
-    close_around(*oldest);
-    closed_last_ = oldest;
-    closed_at_ = now;
-  }
-  return now + kClosingInterval;
-}
-
-void Lending::close_around(Account& account) {
-  if (account.state != State::kSealed) return;
-  uint64_t lent_bytes = 0, chunks = 0;
-  auto joins = [&](const Account& other) {
-    return other.state == State::kSealed && (lent_bytes += other.lent_bytes) <= kMostLentInRun &&
-           (chunks += other.span.chunks.size()) <= kMostChunksInRun;
-  };
-  Account *first = &account, *last = &account;
-  while (first != &accounts_.front() && joins(first[-1])) --first;
-  while (last != &accounts_.back() && joins(last[1])) ++last;
-  for (Account& member : std::span(first, last + 1)) close(member);
-}
-
-void Lending::close(Account& account) {
-  if (account.state != State::kSealed) return;
-  account.state = State::kClosed;
-  sealed_lent_bytes_ -= account.lent_bytes;
-  step(account);
-}
-
-void Lending::step(Account& account) {
-  if (account.state == State::kClosed && account.loans == 0) {
-    account.state = State::kRecalled;
-    recalls_.push_back(&account);
-  }
-}
-
-bool Lending::has_recall() const {
-  return !recalls_.empty() || (!wanted_.empty() && wanted_.front().account->loans == 0) ||
-         (!sealed_.empty() && !planning_);
-}
-
-std::optional<Recall> Lending::poll_recall() {
-  if (!wanted_.empty() && wanted_.front().account->recalled_with.size() > 0) {
-    auto [account, chunk, block, since] = take_front(wanted_);
-    return Recall{account->recalled_with,
-                  layout_.extent(ChunkRange{chunk, chunk + 1}).offset + block * kBlockBytes};
-  }
-  if (recalls_.empty()) return {};
-
-  Account* first = take_front(recalls_);
-  Account* last = first;
-  ChunkIndex limit = layout_.clip(first->span.chunks.first, kMostChunksInRun).limit;
-  for (uint64_t lent_bytes = first->lent_bytes;
-       !recalls_.empty() && recalls_.front() == last + 1 && last[1].span.chunks.limit <= limit &&
-       (lent_bytes += last[1].lent_bytes) <= kMostLentInRecall;) {
-    last = take_front(recalls_);
-  }
-  PageRange pages{first->span.pages.first, last->span.pages.limit};
-  for (Account& member : std::span(first, last + 1)) member.recalled_with = pages;
-  return Recall{pages};
-}
-
-void Lending::handle_taken_back(PageRange pages, Instant now) {
-  auto account = first_from(pages.first);
-  for (; account != accounts_.end() && account->span.pages.limit <= pages.limit; ++account) {
-    if (account->state != State::kRecalled) continue;
-    account->state = State::kTakenBack;
-    ++taken_back_;
-    count_stall(*account, now);
-    faults_.handle_placed(account->span.pages, now);
-    if (account->lent_bytes == 0) continue;
-    figures_.lent_bytes -= account->lent_bytes;
-    allowance_ += account->lent_bytes * kAllowPercent / 100;
-    ChunkRange chunks = account->span.chunks;
-    for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
-  }
-  feed_starved(now);
-}
-
-void Lending::count_stall(Account& account, Instant now) {
-  figures_.take_back_stall += account.waiters * (now - std::exchange(account.counted_until, now));
+  closed_loans_ -= account.lends() ? 0 : 1;
 }
 
 auto Lending::first_from(PageIndex page) -> std::vector<Account>::iterator {

@@ -31,8 +31,8 @@ struct Recall {
 // the VMM has just removed, and so undo the guest's writes. Seals outlive the agent and loans under
 // way do not, so a new agent closes all that is sealed.
 //
-// The VMM needs a mapping for each run of spans, and mappings in quick succession hold up every
-// vCPU. So runs are left to grow, and are closed one at a time, unless a thread waits for that.
+// Taking back is twenty times cheaper while no vCPU runs, and needs a new mapping for each run of
+// spans. So runs are left to grow, and are closed in rounds, during which no loan wakes a vCPU.
 class Lending {
  public:
   // Carries on from the ledger, and recalls again every span that is sealed. When the budget is
@@ -47,15 +47,16 @@ class Lending {
   void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now);
 
   void handle_lane_up(LaneId lane) { borrowers_.handle_lane_up(lane); }
-  // The lane to wake, if there has been anything new to ask the source for since the last call.
-  std::optional<LaneId> poll_news(LaneSet up);
+  // Whether there has been anything new to ask the source for since the last call.
+  bool poll_news() { return std::exchange(news_, false); }
   std::optional<wire::Frame> poll_lane(LaneId lane, LaneSet up, Instant now);
 
   // Each loan is reported when it is over, however it went.
   std::optional<Loan> poll_loan();
   void handle_lent(const Loan& loan);
 
-  // Closes a run if it is time to. Returns when to call it again, unless has_recall() says sooner.
+  // Begins and ends rounds, after which there may be loans and recalls. Call it after the VMM's
+  // answers, when has_recall() says so, and at the time that it returns.
   Instant plan_recalls(Instant now);
   bool has_recall() const;
   std::optional<Recall> poll_recall();
@@ -66,22 +67,29 @@ class Lending {
   wire::LendingFigures figures() const { return figures_; }
 
  private:
-  enum class State : uint8_t { kOpen, kSealed, kClosed, kRecalled, kTakenBack };
+  enum class State : uint8_t { kOpen, kSealed, kClosed, kTakenBack };
 
   struct Account {
     Span span;
     PageIndex unsealed;  // All pages before this are sealed.
     State state = State::kOpen;
-    bool requested = false;  // As whole pages.
+    Instant sealed_at;
+    PageRange run;           // Which it was closed with.
     bool starves = false;    // A thread has found no room in the budget.
+    bool requested = false;  // As whole pages.
     uint32_t loans = 0;      // Under way.
     uint64_t lent_bytes = 0;
     uint64_t hurried_at = 0;  // Of lent bytes.
-    PageRange recalled_with;
-    uint64_t waiters = 0;   // For the VMM,
-    Instant counted_until;  // whose time is in the figures up to here.
+    uint64_t waiters = 0;     // For the VMM,
+    Instant counted_until;    // whose time is in the figures up to here.
 
     bool lends() const { return state <= State::kSealed; }
+  };
+  struct Round {
+    const Account* last = nullptr;  // The round is over when this is back,
+    Instant ends;                   // or else at this time, so that a pin holds up no other.
+    Instant holds_until;
+    std::deque<std::pair<Loan, Instant>> held;  // And since when.
   };
   // A thread that waits.
   struct Waiter {
@@ -91,21 +99,30 @@ class Lending {
     Instant since;
   };
 
+  template <typename T>
+  static T take_front(std::deque<T>& queue) {
+    T front = queue.front();
+    queue.pop_front();
+    return front;
+  }
+
   std::vector<Account>::iterator first_from(PageIndex page);
   Account& account_of(ChunkIndex chunk);
-  bool borrow(const Waiter& waiter, bool its_turn);
+  bool borrow(const Waiter& waiter, bool its_turn, Instant now);
   void starve(const Waiter& waiter);
-  void feed_deferred(Instant now);
   void feed_starved(Instant now);
-  void await_vmm(const Waiter& waiter);
+  bool is_scanned(const Waiter& waiter) const;
   unsigned streak_before(const Account& account, ChunkIndex chunk, unsigned block) const;
   bool promise(Account& account, ChunkIndex chunk, BlockMask blocks);
   void hurry(Account& account, ChunkIndex chunk, bool scanning);
-  void lend(Loan loan);
+  void lend(Loan loan, Instant now);
+
+  // lending_recalls.cc has these.
   void note_seals(Account& account, Instant now);
-  void step(Account& account);
-  void close_around(Account& account);
-  void close(Account& account);
+  Instant watch_round(Instant now);
+  Account* oldest_sealed();
+  void close_around(Account& account, uint64_t most_lent_bytes = kChunkBytes);
+  void await_vmm(const Waiter& waiter);
   void count_stall(Account& account, Instant now);
 
   Ledger& ledger_;
@@ -117,21 +134,19 @@ class Lending {
   size_t taken_back_ = 0;
 
   bool news_ = false;
-  size_t turn_ = 0;  // Of the lanes, to ask.
   Borrowers borrowers_;
   std::deque<wire::Hurry> hurries_;
   std::deque<Loan> loans_;
-  std::deque<Waiter> starved_;                       // For room in the budget, or their whole span.
-  size_t requested_ = 0;                             // Spans that are still open.
-  std::deque<std::pair<Account*, Instant>> sealed_;  // And since when. Some are closed by now.
+  std::deque<Waiter> starved_;  // For room in the budget, or their whole span.
+  size_t requested_ = 0;        // Spans that are still open.
+
+  std::deque<Account*> sealed_;  // Oldest first. Some have been closed since.
   uint64_t sealed_lent_bytes_ = 0;
-  bool planning_ = false;
-  Instant closed_at_;
-  const Account* closed_last_ = nullptr;
-  int64_t allowance_ = 0;
-  Instant allowed_at_;
-  std::deque<Waiter> deferred_;
-  std::deque<Account*> recalls_;
+  bool planning_ = false;  // The driver will call plan_recalls() by itself.
+  Round round_;
+  Instant next_round_;
+  std::deque<PageRange> recalls_;
+  uint64_t closed_loans_ = 0;  // Under way from closed spans.
   std::deque<Waiter> wanted_;  // For the VMM.
   wire::LendingFigures figures_;
 };

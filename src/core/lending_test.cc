@@ -5,6 +5,8 @@
 namespace pageferry {
 namespace {
 
+constexpr Instant kLater = kStart + 1s;
+
 class LendingTest : public testing::Test {
  protected:
   LendingTest() { restart(); }
@@ -24,6 +26,16 @@ class LendingTest : public testing::Test {
     test_.ledger.seal({page});
     settle(test_.layout.footprint({page}).chunks, kAllBlocks, {{{page}, {page + 1}}});
   }
+  void enlarge_budget() {
+    settings_.least_budget = kGiB;
+    restart();
+  }
+  bool makes_a_loan() {
+    std::optional<Loan> loan = lending_->poll_loan();
+    if (loan) lending_->handle_lent(*loan);
+    return loan.has_value();
+  }
+  PageRange recalled() { return lending_->poll_recall().value_or(Recall{}).pages; }
   std::optional<wire::Frame> ask(LaneId lane, Instant now = kStart) {
     return lending_->poll_lane(lane, LaneSet::all(), now);
   }
@@ -40,7 +52,9 @@ TEST_F(LendingTest, OneLaneAsksAtOnceAndTheOthersIfThatWasInVain) {
   wire::Frame borrow = wire::Borrow{{8}, 0b110000};
   EXPECT_TRUE(ask(kUrgentLane) == borrow);
   EXPECT_FALSE(ask(kBulkLane));
-  EXPECT_TRUE(ask(kBulkLane, kStart + 10ms) == borrow);
+  EXPECT_TRUE(ask(kBulkLane, kStart + 4ms) == borrow);
+  EXPECT_FALSE(ask(kUrgentLane, kStart + 4ms));
+  EXPECT_TRUE(ask(kUrgentLane, kStart + 10ms) == borrow);
 }
 
 TEST_F(LendingTest, LendsOnlyWhatIsSettled) {
@@ -54,6 +68,7 @@ TEST_F(LendingTest, ARecallWaitsForTheLastLoanAndNoneFollowsIt) {
   fault(0, 0);
   seal(0);
   Loan loan = lending_->poll_loan().value();
+  lending_->plan_recalls(kLater);
   fault(0, 0);
   EXPECT_FALSE(lending_->poll_recall());
   lending_->handle_lent(loan);
@@ -73,7 +88,9 @@ TEST_F(LendingTest, BeyondTheBudgetAFaultAsksForItsPageAndTakesRoomThatComesFree
   EXPECT_EQ(faults_.poll(kUrgentLane), wire::Request{{1}});
 
   seal(0);
-  lending_->handle_taken_back(lending_->poll_recall().value().pages, kStart);
+  lending_->plan_recalls(kLater);
+  lending_->handle_taken_back(recalled(), kLater);
+  lending_->plan_recalls(kLater);
   EXPECT_EQ(lending_->poll_loan().value().chunk, ChunkIndex{8});
 }
 
@@ -85,6 +102,65 @@ TEST_F(LendingTest, ANewAgentKeepsTheSpansAndLendsFromNoneThatIsSealed) {
   fault(0, 0);
   EXPECT_FALSE(lending_->poll_loan());
   EXPECT_EQ(lending_->poll_recall().value().pages, (PageRange{{0}, {1}}));
+}
+
+TEST_F(LendingTest, SealedPagesLendUntilTheyAreRecalledTogether) {
+  enlarge_budget();
+  seal(1);
+  seal(0);
+  EXPECT_TRUE(lending_->has_recall());
+  EXPECT_LT(lending_->plan_recalls(kStart), kLater);
+  EXPECT_FALSE(lending_->has_recall());
+  fault(1, 0);
+  EXPECT_TRUE(makes_a_loan());
+  lending_->plan_recalls(kLater);
+  EXPECT_EQ(recalled(), (PageRange{{0}, {2}}));
+}
+
+TEST_F(LendingTest, ARoundHoldsLoansUntilItIsOver) {
+  enlarge_budget();
+  seal(0);
+  settle({{8}, {9}}, 0b11);
+  lending_->plan_recalls(kLater);
+  fault(1, 0);
+  EXPECT_FALSE(makes_a_loan());
+  lending_->handle_taken_back(recalled(), kLater);
+  lending_->plan_recalls(kLater);
+  EXPECT_TRUE(makes_a_loan());
+  EXPECT_EQ(lending_->figures().take_back_stall, kLater - kStart);
+}
+
+TEST_F(LendingTest, ARoundThatAPinHoldsUpStopsNeitherLoansNorTheNextRound) {
+  enlarge_budget();
+  seal(0);
+  seal(2);
+  Instant next = lending_->plan_recalls(kLater);
+  EXPECT_EQ(recalled(), (PageRange{{0}, {1}}));
+  fault(2, 0);
+  next = lending_->plan_recalls(next);
+  EXPECT_TRUE(makes_a_loan());
+  while (!lending_->has_recall() && next < kLater + 1s) next = lending_->plan_recalls(next);
+  EXPECT_EQ(recalled(), (PageRange{{2}, {3}}));
+}
+
+TEST_F(LendingTest, OnceAllHasArrivedTheRestIsRecalledAsOne) {
+  seal(1);
+  lending_->plan_recalls(kLater);
+  lending_->handle_taken_back(recalled(), kLater);
+  for (uint64_t page : {3, 0, 2}) seal(page);
+  lending_->plan_recalls(lending_->plan_recalls(kLater));
+  EXPECT_EQ(recalled(), (PageRange{{0}, {4}}));
+  lending_->handle_taken_back({{0}, {4}}, kLater);
+  EXPECT_TRUE(lending_->all_taken_back());
+}
+
+TEST_F(LendingTest, BeyondTheBudgetASealedPageIsRecalledAtOnce) {
+  seal(0);
+  seal(2);
+  fault(0, 0);
+  EXPECT_TRUE(makes_a_loan());
+  fault(2, 0);
+  EXPECT_EQ(recalled(), (PageRange{{2}, {3}}));
 }
 
 TEST(Spans, StayWellUnderTheKernelsLimitOnMappingsAt768GiB) {

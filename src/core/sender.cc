@@ -74,7 +74,8 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
 }
 
 void Sender::handle_borrow(const Footprint& blocks, Instant now) {
-  if (demand_.handle_borrow(blocks, link_.rate(), now)) release_bulk(blocks);
+  demand_.handle_borrow(blocks, now);
+  release_bulk(blocks);
 }
 
 // Bulk that has yet to be sent would wait behind the very fault that needs it.

@@ -30,9 +30,9 @@ std::vector<Span> cut_into_spans(const Layout& layout, uint64_t span_bytes) {
     PageIndex limit = layout.page_at(region, bytes);
     for (PageIndex first = layout.page_at(region, 0); first < limit; first = first + step) {
       PageIndex last = first + (std::min(step, limit - first) - 1);
-      spans.push_back(
-          {{first, last + 1},
-           {layout.footprint(first).chunks.first, layout.footprint(last).chunks.limit}});
+      spans.push_back({{first, last + 1},
+                       {layout.footprint(first).chunks.first, layout.footprint(last).chunks.limit},
+                       region});
     }
   }
   return spans;

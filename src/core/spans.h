@@ -12,6 +12,7 @@ namespace pageferry {
 struct Span {
   PageRange pages;
   ChunkRange chunks;
+  size_t region = 0;
 };
 
 // The least power of two that cuts a VM's huge pages into no more than `most` spans, or failing

@@ -182,7 +182,7 @@ Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
   }
   if (!lending_) {
     PF_TRY(standing_.may_lend());
-    lending_ = TakeBackCrew::start(memory_, realtime);
+    lending_ = TakeBackThread::start(memory_, realtime);
   }
   if (!*lending_) return std::unexpected(lending_->error());
   PF_TRY(send(channel, Queues{}, queues));

@@ -57,7 +57,7 @@ class AttachedVm : public pageferry_vm {
   Fd ledger_;
   std::optional<FileId> ledger_id_;
   Steps steps_;
-  std::optional<Result<std::unique_ptr<TakeBackCrew>>> lending_;  // From the first Lend on.
+  std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   std::atomic<bool> detaching_ = false;
   Doorbell detach_bell_;

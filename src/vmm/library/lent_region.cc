@@ -17,7 +17,7 @@ namespace {
 
 using linux_abi::PageRun;
 
-constexpr uint64_t kTrayBlocks = 64;
+constexpr uint64_t kTrayBlocks = 256;
 constexpr uint64_t kTrayBytes = kTrayBlocks * kBlockBytes;
 
 // Mappings of huge pages never merge by themselves. So each aligned group of this many is mapped
@@ -63,8 +63,7 @@ struct Found {
     count = ::ioctl(pagemap.get(), linux_abi::kPagemapScan, &request);
   }
 
-  auto begin() const { return runs.begin(); }
-  auto end() const { return runs.begin() + std::max(count, 0); }
+  std::span<const PageRun> all() const { return std::span(runs).first(std::max(count, 0)); }
 };
 
 }  // namespace
@@ -78,15 +77,15 @@ LentRegion::LentRegion(const RegionFile& file, RegionShape shape,
       queues_(queues),
       pagemap_(pagemap),
       whole_(nullptr, Unmap{file.bytes}),
-      trays_(nullptr, Unmap{kTrays * kTrayBytes}),
+      tray_(nullptr, Unmap{kTrayBytes}),
       pages_(shape.bytes / shape.page_bytes) {}
 
 Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, RegionShape shape,
                                                      std::span<const Userfaultfd> queues,
                                                      const Fd& pagemap) {
   std::unique_ptr<LentRegion> region(new LentRegion(file, shape, queues, pagemap));
-  region->trays_.reset(PF_TRY(map_empty(nullptr, kTrays * kTrayBytes, queues[0])));
-  if (!queues[0].can_move(address_of(region->trays_.get()))) {
+  region->tray_.reset(PF_TRY(map_empty(nullptr, kTrayBytes, queues[0])));
+  if (!queues[0].can_move(address_of(region->tray_.get()))) {
     return fail("this kernel cannot take lent pages back; upgrade to Linux 6.8 or later");
   }
   void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
@@ -108,7 +107,7 @@ Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, Reg
 Result<> LentRegion::keep_out_of_swap() const {
   void* guest = pointer(file_.vmm_address);
   if (::mlock2(guest, shape_.bytes, MLOCK_ONFAULT) == 0 &&
-      ::mlock2(trays_.get(), kTrays * kTrayBytes, MLOCK_ONFAULT) == 0) {
+      ::mlock2(tray_.get(), kTrayBytes, MLOCK_ONFAULT) == 0) {
     return {};
   }
   ::munlock(guest, shape_.bytes);
@@ -118,33 +117,54 @@ Result<> LentRegion::keep_out_of_swap() const {
       "turn swap off");
 }
 
-LentRegion::Progress LentRegion::fold(uint64_t offset, uint64_t bytes, size_t tray_number) {
-  auto pages = std::span(pages_).subspan(offset / shape_.page_bytes, bytes / shape_.page_bytes);
-  auto first = std::find(pages.begin(), pages.end(), State::kLent);
-  auto limit = std::find_if(first, pages.end(), [](State page) { return page != State::kLent; });
+LentRegion::Progress LentRegion::take_back(uint64_t offset, uint64_t bytes) {
+  uint64_t limit = (offset + bytes) / shape_.page_bytes;
+  uint64_t first = skip(offset / shape_.page_bytes, limit, State::kWhole);
+  if (first == limit) return Progress::kDone;
+  Progress folding = fold(skip(first, limit, State::kFolded), limit);
+  if (folding == Progress::kMore) return folding;
 
-  Progress progress = Progress::kDone;
-  // Each stripe is a mapping of its own, and no move may cross into the next.
-  for_each_stripe(shape_, offset + (first - pages.begin()) * shape_.page_bytes,
-                  (limit - first) * shape_.page_bytes, [&](uint64_t at, uint64_t count) {
-                    if (progress == Progress::kDone) progress = fold_tray(at, count, tray_number);
-                  });
-  if (progress != Progress::kDone) return progress;
-  std::fill(first, limit, State::kFolded);
-  return limit == pages.end() ? Progress::kDone : Progress::kMore;
+  // What lies before a pin need not wait for it.
+  uint64_t folded = skip(first, limit, State::kFolded);
+  return folded > first && map_whole(first, folded) ? folding : Progress::kStuck;
 }
 
-// Moves up to a tray of small pages out of the guest's reach, and only then copies them into the
-// file. The kernel refuses to move a page that a device may still write to. It is done only when a
-// scan finds none.
-LentRegion::Progress LentRegion::fold_tray(uint64_t offset, uint64_t bytes, size_t tray_number) {
-  Found lent(pagemap_, file_.vmm_address + offset, bytes);
-  if (lent.count <= 0) return lent.count == 0 ? Progress::kDone : Progress::kStuck;
+uint64_t LentRegion::first_not_whole(uint64_t offset, uint64_t bytes) const {
+  uint64_t page_bytes = shape_.page_bytes;
+  return skip(offset / page_bytes, (offset + bytes) / page_bytes, State::kWhole) * page_bytes;
+}
 
-  const uint64_t tray = address_of(trays_.get()) + tray_number * kTrayBytes;
+// The first page from `page` on that has not come as far as `least`, or else `limit`.
+uint64_t LentRegion::skip(uint64_t page, uint64_t limit, State least) const {
+  while (page < limit && pages_[page] >= least) ++page;
+  return page;
+}
+
+// A page counts as folded only when a scan has found no small page in it.
+LentRegion::Progress LentRegion::fold(uint64_t page, uint64_t limit) {
+  if (page == limit) return Progress::kDone;
+  // Each stripe is a mapping of its own, and no move may cross into the next.
+  uint64_t stripe = stripe_bytes(shape_) / shape_.page_bytes;
+  uint64_t end = page;
+  for (limit = std::min(limit, page - page % stripe + stripe);
+       end < limit && pages_[end] == State::kLent;) {
+    ++end;
+  }
+  Found lent(pagemap_, file_.vmm_address + page * shape_.page_bytes,
+             (end - page) * shape_.page_bytes);
+  if (lent.count < 0) return Progress::kStuck;
+  if (lent.count > 0) end = (lent.runs[0].start - file_.vmm_address) / shape_.page_bytes;
+  for (; page < end; ++page) pages_[page] = State::kFolded;
+  return lent.count == 0 || fold_tray(lent.all()) ? Progress::kMore : Progress::kStuck;
+}
+
+// Moves small pages out of the guest's reach, and only then copies them into the file. The kernel
+// refuses to move a page that a device may still write to. Returns false if none has moved.
+bool LentRegion::fold_tray(std::span<const PageRun> runs) {
+  const uint64_t tray = address_of(tray_.get());
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
   uint64_t used = 0;
-  for (const PageRun& run : lent) {
+  for (const PageRun& run : runs) {
     queues_[0].move(run.start, tray + used * kBlockBytes, run.end - run.start);
     for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
       origins.at(used++) = at - file_.vmm_address;
@@ -154,26 +174,21 @@ LentRegion::Progress LentRegion::fold_tray(uint64_t offset, uint64_t bytes, size
   // A move may stop halfway, and only the tray itself is a sure account of what was moved.
   Found moved(pagemap_, tray, kTrayBytes);
   while (moved.count < 0) moved = Found(pagemap_, tray, kTrayBytes);
-  for (const PageRun& run : moved) {
+  for (const PageRun& run : moved.all()) {
     for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
       std::memcpy(whole_.get() + origins[(at - tray) / kBlockBytes], pointer(at), kBlockBytes);
     }
   }
   PF_CHECK(::madvise(pointer(tray), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
-  return moved.count > 0 ? Progress::kMore : Progress::kStuck;
+  return moved.count > 0;
 }
 
 // The kernel swaps mappings in one step, after every fault on the old one has been queued. So a
 // thread either finds the huge page, or is woken here and finds it then.
-bool LentRegion::map_whole(uint64_t offset, uint64_t bytes) {
-  uint64_t first = offset / shape_.page_bytes, limit = (offset + bytes) / shape_.page_bytes;
-  while (first > 0 && pages_[first - 1] == State::kFolded) --first;
-  while (limit < pages_.size() && pages_[limit] == State::kFolded) ++limit;
-  first = std::min(first, largest_folded_group(first).first);
-  limit = std::max(limit, largest_folded_group(limit - 1).second);
-
-  offset = first * shape_.page_bytes;
-  bytes = (limit - first) * shape_.page_bytes;
+bool LentRegion::map_whole(uint64_t first, uint64_t limit) {
+  first = largest_folded_group(first).first;
+  limit = largest_folded_group(limit - 1).second;
+  uint64_t offset = first * shape_.page_bytes, bytes = (limit - first) * shape_.page_bytes;
   if (!map_over(offset, bytes)) return false;
   for (uint64_t page = first; page < limit; ++page) pages_[page] = State::kWhole;
   wake(offset, bytes);
@@ -201,22 +216,16 @@ std::pair<uint64_t, uint64_t> LentRegion::largest_folded_group(uint64_t page) co
   for (uint64_t size = kGroup; group.second - group.first < pages_.size(); size *= kGroup) {
     uint64_t first = page - page % size;
     uint64_t limit = std::min<uint64_t>(first + size, pages_.size());
-    for (uint64_t other = first; other < limit; ++other) {
-      if (pages_[other] == State::kLent) return group;
-    }
+    if (skip(first, limit, State::kFolded) < limit) break;
     group = {first, limit};
   }
   return group;
 }
 
-bool LentRegion::is_whole(uint64_t offset, uint64_t bytes) const {
-  return std::ranges::all_of(
-      std::span(pages_).subspan(offset / shape_.page_bytes, bytes / shape_.page_bytes),
-      [](State page) { return page == State::kWhole; });
-}
-
 void LentRegion::lend(uint64_t offset) {
-  if (pages_[offset / shape_.page_bytes] != State::kLent) return;
+  State& page = pages_[offset / shape_.page_bytes];
+  if (page == State::kWhole) return;
+  page = State::kLent;
   offset -= offset % kChunkBytes;
   queues_[queue_at(shape_, offset)].fill(file_.vmm_address + offset, whole_.get() + offset,
                                          kChunkBytes);

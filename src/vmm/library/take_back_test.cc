@@ -1,5 +1,7 @@
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/io_uring.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +11,26 @@
 #include "base/limits.h"
 #include "vmm/library/test_vmm.h"
 #include "vmm/socket.h"
+
+namespace {
+
+// How many mappings in a fixed place fail next, and whether they take the old one with them.
+std::atomic<int> failing_mappings = 0;
+std::atomic<bool> failures_leave_holes = false;
+
+}  // namespace
+
+extern "C" void* mmap(void* at, size_t bytes, int access, int flags, int fd,
+                      off_t offset) noexcept {
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 || failing_mappings == 0) {
+    auto* real = reinterpret_cast<decltype(&mmap)>(::dlsym(RTLD_NEXT, "mmap"));
+    return real(at, bytes, access, flags, fd, offset);
+  }
+  --failing_mappings;
+  if (failures_leave_holes) ::munmap(at, bytes);
+  errno = ENOMEM;
+  return MAP_FAILED;
+}
 
 namespace pageferry {
 namespace {
@@ -48,9 +70,9 @@ class TakeBackTest : public LibraryTest {
     return {};
   }
 
-  void recall(uint64_t page) {
+  void recall(uint64_t page, uint64_t count = 1) {
     std::scoped_lock lock(mutex_);
-    recalled_[page] = true;
+    std::fill_n(&recalled_[page], count, region_->pages(page, count));
     send(page, {});
   }
 
@@ -60,7 +82,8 @@ class TakeBackTest : public LibraryTest {
       wait_for({&readable, 1}, deadline);
       vmm::Received received = vmm::receive(channel_);
       if (received.status != vmm::Received::Status::kMessage) continue;
-      answered_.at(std::get<vmm::TakenBack>(*received.message).pages.offset / kPageBytes) = true;
+      Extent pages = std::get<vmm::TakenBack>(*received.message).pages;
+      std::fill_n(&answered_.at(pages.offset / kPageBytes), pages.bytes / kPageBytes, true);
     }
     return answered_[page];
   }
@@ -123,13 +146,13 @@ class TakeBackTest : public LibraryTest {
   uint64_t* words_ = nullptr;
   Fd channel_;
   std::mutex mutex_;  // Keeps loans and recalls apart.
-  std::array<bool, kPages> recalled_{};
+  std::array<std::optional<Extent>, kPages> recalled_;
   std::array<bool, kPages> answered_{};
   std::vector<std::jthread> faults_;
 
  private:
   void send(uint64_t page, std::optional<uint64_t> wanted) {
-    must(vmm::send(channel_, vmm::TakeBack{region_->pages(page, 1), wanted}));
+    must(vmm::send(channel_, vmm::TakeBack{*recalled_[page], wanted}));
   }
 
   void serve_fault(const FaultQueue& queue) {
@@ -200,6 +223,62 @@ TEST_F(TakeBackTest, WaitsForAPinAndMeanwhileLendsTheRestOfItsPage) {
   EXPECT_EQ(in_file(0), 2);
   EXPECT_EQ(in_file(kBlockWords), kBlockWords + 1);
   EXPECT_EQ(in_file(kPageWords - 1), kPageWords);
+}
+
+TEST_F(TakeBackTest, APinHoldsUpOnlyItsOwnPageOfARun) {
+  io_uring_params params{};
+  Fd ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &params)));
+  if (!ring) GTEST_SKIP() << "there is no io_uring to pin a page with";
+  must(begin());
+  for (uint64_t page = 0; page < kPages; ++page) ++words_[page * kPageWords];
+  iovec pinned{words_ + 5 * kPageWords, kBlockBytes};
+  ASSERT_EQ(::syscall(SYS_io_uring_register, ring.get(), IORING_REGISTER_BUFFERS, &pinned, 1), 0);
+  recall(0, kPages);
+  is_answered(kPages - 1);
+  EXPECT_EQ(mappings().size(), 3);
+  for (uint64_t page = 0; page < kPages; ++page) ++words_[page * kPageWords];
+  EXPECT_EQ(in_file(5 * kPageWords), 5 * kPageWords);
+
+  ::syscall(SYS_io_uring_register, ring.get(), IORING_UNREGISTER_BUFFERS, nullptr, 0);
+  is_answered(5);
+  for (uint64_t page = 0; page < kPages; ++page) {
+    EXPECT_EQ(in_file(page * kPageWords), page * kPageWords + 2);
+  }
+}
+
+TEST_F(TakeBackTest, KeepsLentPagesOutOfSwap) {
+  if (::mlock2(words_, region_->bytes(), MLOCK_ONFAULT) != 0)
+    GTEST_SKIP() << "RLIMIT_MEMLOCK is low";
+  must(begin());
+  ++words_[0];
+  EXPECT_EQ(::madvise(words_, kBlockBytes, MADV_PAGEOUT), -1);
+  EXPECT_EQ(errno, EINVAL);
+}
+
+TEST_F(TakeBackTest, ThreadsWaitWhileTheKernelRefusesAMapping) {
+  must(begin());
+  ++words_[0];
+  failing_mappings = 100;
+  recall(0);
+  EXPECT_EQ(++words_[kBlockWords], kBlockWords + 1);
+  is_answered(0);
+  EXPECT_EQ(failing_mappings, 0);
+  EXPECT_EQ(in_file(0), 1);
+  EXPECT_EQ(in_file(kBlockWords), kBlockWords + 1);
+}
+
+TEST_F(TakeBackTest, FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess) {
+  must(begin());
+  ++words_[0];
+  failures_leave_holes = true;
+  failing_mappings = 1;
+  recall(0);
+  is_answered(0);
+  EXPECT_EQ(words_[0], 1);
+
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH((failing_mappings = 2, recall(1), is_answered(1)), "no_hole");
+  failures_leave_holes = false;
 }
 
 TEST_F(TakeBackTest, IsNotHeldUpByAChild) {
