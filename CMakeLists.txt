@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(pageferry VERSION 0.1.0 LANGUAGES C CXX)
 
+include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)
 include(cmake/Targets.cmake)
 

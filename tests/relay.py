@@ -59,6 +59,7 @@ class Relay:
         self.closed_channels = ()
         self.version = None  # Of the protocol, to tell the destination in place of the source's.
         self.mangle = lambda frame, payload: payload
+        self.greet = lambda hello: hello
         self._holds = dict.fromkeys(CHANNELS, nothing)
         self._target, self._tls = (over or destination).endpoint, source.tls
         self._as_source = wire.tls_context(source.config) if self._tls else None
@@ -202,6 +203,8 @@ class Relay:
                 connection.source_status = frame
                 self.source_stage = max(self.source_stage, frame.stage)
                 self._tell_destination(connection)
+            elif isinstance(frame, wire.Hello):
+                connection.to_destination.write(wire.encode(self.greet(frame)))
             else:
                 frame = frame._replace(version=self.version or frame.version)
                 connection.to_destination.write(wire.encode(frame))

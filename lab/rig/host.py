@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import threading
+from pathlib import Path
 from typing import NamedTuple
 
 from . import usage
@@ -68,9 +69,11 @@ class Host:
         self.config_file = self.directory / "agent.toml"
         # A command that the host's programs are run under.
         self.wrapper = []
+        # The agent's program, and a command that it alone is run under.
+        self.agent, self.agent_wrapper = programs / "pageferry-agent", []
         self.log = directory / f"{name}.log"
         self.process = self.api = None
-        self._programs = programs
+        self.programs = programs
         self._cpu_of_the_dead = 0.0
         self._accounting = threading.RLock()
 
@@ -83,13 +86,14 @@ class Host:
             "".join(f"{key} = {value}\n" for key, value in settings.items())
         )
         flags = ["--config", self.config_file, *["--insecure-no-tls"] * (not self.tls)]
-        self.process = Process(
-            [*self.wrapper, self._programs / "pageferry-agent", *flags], self.log
-        )
+        self.process = Process([*self.wrapper, *self.agent_wrapper, self.agent, *flags], self.log)
 
     def start(self):
         """Starts the agent, or restarts one that was killed, and waits until it answers."""
         self.spawn()
+        self.connect()
+
+    def connect(self):
         wait_until(self._is_listening, f"the agent of {self.name} to listen")
         self.api = Api(self.api_socket)
         self.vms()
@@ -115,6 +119,14 @@ class Host:
 
     def resume(self):
         self.process.signal(signal.SIGCONT)
+
+    def threads(self):
+        """The names of the agent's threads, by id."""
+        names = {}
+        for task in Path(f"/proc/{self.process.pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                names[int(task.name)] = (task / "comm").read_text().strip()
+        return names
 
     def cpu_seconds(self):
         """The CPU time of this agent and of those that were killed before it."""
@@ -177,7 +189,7 @@ class Host:
     def cli_command(self, *arguments):
         return [
             *self.wrapper,
-            self._programs / "pageferry",
+            self.programs / "pageferry",
             "--socket",
             self.api_socket,
             *arguments,

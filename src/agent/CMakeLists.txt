@@ -16,6 +16,7 @@ pageferry_library(agent
     connection.cc
     dry_run.cc
     daemon.cc
+    descriptor_store.cc
     examiner.cc
     fingerprinter.cc
     fleet_member.cc
@@ -35,6 +36,7 @@ pageferry_library(agent
     reception.cc
     sampler.cc
     send_lane.cc
+    sockets.cc
     status.cc
     uplink.cc
     vm_registry.cc
@@ -47,6 +49,7 @@ pageferry_library(agent
 add_executable(pageferry-agent main.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
+install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
 pageferry_test(agent
   SOURCES

@@ -36,20 +36,13 @@ bool has_ended(const v1::Migration& migration) { return migration.phase() == v1:
 
 }  // namespace
 
-Result<std::unique_ptr<Agent>> Agent::start(const Config& config, Fd own_pagemap) {
-  std::optional<TlsContext> tls;
-  if (config.tls)
-    tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key,
-                                  config.tls->crl));
-  UnixListener vmm_listener =
-      PF_TRY(UnixListener::open(config.local.vmm_socket, SOCK_SEQPACKET, config.local.vmm_users));
-
-  std::unique_ptr<Agent> agent(new Agent(config, std::move(tls), std::move(vmm_listener)));
-  agent->host_.pagemap = std::move(own_pagemap);
-  agent->reception_ =
-      PF_TRY(Reception::open(agent->host_, std::bind_front(&Agent::route, agent.get())));
-  agent->vmm_acceptor_ = std::jthread(&Agent::accept_vmms, agent.get());
-  return agent;
+Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmms,
+             std::vector<Listener> lanes, Fd own_pagemap)
+    : host_(config, std::move(tls)), vmm_listener_(std::move(vmms)) {
+  host_.pagemap = std::move(own_pagemap);
+  reception_ =
+      std::make_unique<Reception>(host_, std::bind_front(&Agent::route, this), std::move(lanes));
+  vmm_acceptor_ = std::jthread(&Agent::accept_vmms, this);
 }
 
 Agent::~Agent() {

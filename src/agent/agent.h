@@ -17,7 +17,8 @@ namespace pageferry {
 // The daemon of one host. It joins VMMs, peers and operators to the migrations that they speak of.
 class Agent : public Control {
  public:
-  static Result<std::unique_ptr<Agent>> start(const Config& config, Fd own_pagemap);
+  Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmms,
+        std::vector<Listener> lanes, Fd own_pagemap);
   // Leaves every migration as it stands, for the next agent to pick up.
   ~Agent() override;
 
@@ -32,19 +33,12 @@ class Agent : public Control {
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
   void set_closed(bool closed) override { closed_ = closed; }
 
-  // Lanes that are up stay up. It needs TLS to be on.
-  Result<> replace_certificates(const TlsContext& fresh) const {
-    return host_.tls->replace_with(fresh);
-  }
   // Fails if a thread has not woken since the last check, and hangs if a lock is stuck.
   Result<> check_pulse();
 
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Command { kCancel, kSwitchOver, kAbandon };
-
-  Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmm_listener)
-      : host_(config, std::move(tls)), vmm_listener_(std::move(vmm_listener)) {}
 
   // agent_vmms.cc
   void accept_vmms();

@@ -19,8 +19,8 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   const wire::Hello& hello = greeted.hello;
   if (hello.oldest_version > wire::kVersion || hello.version < wire::kOldestVersion) {
-    return reject(true, fmt::format("that agent speaks versions {} to {} of the protocol, and this "
-                                    "one {} to {}; upgrade the older",
+    return reject(true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
+                                    "the source {} to {}; upgrade the older",
                                     wire::kOldestVersion, wire::kVersion, hello.oldest_version,
                                     hello.version));
   }

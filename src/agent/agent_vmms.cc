@@ -15,6 +15,11 @@ bool has_stayed(const std::optional<v1::Migration>& past) {
          (past->outcome() == v1::OUTCOME_CANCELLED || past->outcome() == v1::OUTCOME_FAILED);
 }
 
+VmRegistry::State state_at_rest(const Vm& vm) {
+  if (vm->gone()) return v1::Vm::STATE_GONE;
+  return vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING;
+}
+
 }  // namespace
 
 void Agent::accept_vmms() {
@@ -59,10 +64,11 @@ Result<> Agent::attach(const Vm& vm) {
     return {};
   };
   Fd memfd = vm->take_ledger();
-  if (!memfd) return admit(vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING);
+  if (!memfd) return admit(state_at_rest(vm));
 
   // A VMM whose ledger cannot be read is left just as it is, running or paused.
   auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
+  if (!file) return admit(state_at_rest(vm));
   Record record = file->ledger().record();
   for (const auto& migration : under_way()) {
     Record other = migration->record();

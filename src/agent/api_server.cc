@@ -153,12 +153,6 @@ std::unique_ptr<grpc::Server> serve(grpc::Service& service, grpc::Service& healt
 
 }  // namespace
 
-Result<std::unique_ptr<ApiServer>> ApiServer::start(const Config::Local& config, Control& control) {
-  UnixListener listener =
-      PF_TRY(UnixListener::open(config.api_socket, SOCK_STREAM, config.api_users));
-  return std::unique_ptr<ApiServer>(new ApiServer(std::move(listener), control));
-}
-
 ApiServer::ApiServer(UnixListener listener, Control& control)
     : listener_(std::move(listener)),
       service_(std::make_unique<Service>(control, stopping_)),

@@ -3,7 +3,6 @@
 #include <memory>
 #include <thread>
 
-#include "agent/config.h"
 #include "agent/control.h"
 #include "base/result.h"
 #include "os/unix_listener.h"
@@ -24,12 +23,10 @@ class ApiServer {
   static constexpr int kMaxThreads = 160;
 
   // `control` must outlive the server.
-  static Result<std::unique_ptr<ApiServer>> start(const Config::Local& config, Control& control);
+  ApiServer(UnixListener listener, Control& control);
   ~ApiServer();
 
  private:
-  ApiServer(UnixListener listener, Control& control);
-
   void accept_callers();
 
   UnixListener listener_;

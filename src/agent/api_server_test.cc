@@ -37,8 +37,8 @@ class Api : public testing::Test {
 
   ScratchDir dir_;
   FakeControl control_;
-  std::unique_ptr<ApiServer> server_ =
-      ApiServer::start({.api_socket = dir_ / "api.sock"}, control_).value();
+  std::unique_ptr<ApiServer> server_ = std::make_unique<ApiServer>(
+      UnixListener::open(dir_ / "api.sock", SOCK_STREAM, {}).value(), control_);
   std::shared_ptr<grpc::Channel> channel_ = grpc::CreateChannel(
       "unix:" + (dir_ / "api.sock").native(), grpc::InsecureChannelCredentials());
   std::unique_ptr<v1::Agent::Stub> stub_ = v1::Agent::NewStub(channel_);

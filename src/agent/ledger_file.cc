@@ -47,10 +47,12 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
 Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view vm,
                                                      std::span<const RegionShape> shapes) {
   auto file = PF_TRY(map(std::move(memfd), shapes));
-  file->ledger_ = PF_TRY(Ledger::open(file->mapping_.bytes(), file->layout_));
-  if (!is_made_by_an_agent(file->fd_, memfd_name(vm, file->ledger_->record()))) {
-    return fail(Error::Kind::kRefused, "its ledger is not as an agent of this user made it");
+  Result<Ledger> ledger = Ledger::open(file->mapping_.bytes(), file->layout_);
+  if (ledger && !is_made_by_an_agent(file->fd_, memfd_name(vm, ledger->record()))) {
+    ledger = fail(Error::Kind::kRefused, "its ledger is not as an agent of this user made it");
   }
+  if (!ledger && Ledger::is_spent(file->mapping_.bytes())) return nullptr;
+  file->ledger_ = PF_TRY(ledger);
   return file;
 }
 

@@ -18,7 +18,8 @@ class LedgerFile {
   static Result<std::unique_ptr<LedgerFile>> create(std::string_view vm,
                                                     std::span<const RegionShape> shapes,
                                                     Record record);
-  // Refuses a ledger that no agent made for this VM and this route.
+  // Refuses a ledger that no agent made for this VM and this route. Returns null instead of any
+  // refusal if the ledger is spent.
   static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::string_view vm,
                                                   std::span<const RegionShape> shapes);
 

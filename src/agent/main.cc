@@ -8,6 +8,7 @@
 #include "agent/daemon.h"
 #include "agent/fleet_member.h"
 #include "agent/log.h"
+#include "agent/sockets.h"
 #include "memory/pagemap.h"
 #include "memory/probe.h"
 #include "net/tls_context.h"
@@ -30,10 +31,15 @@ Result<Config> configure(const Options& options) {
   return config;
 }
 
+Result<std::optional<TlsContext>> load_tls(const Config& config) {
+  if (!config.tls) return std::nullopt;
+  return PF_TRY(
+      TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key, config.tls->crl));
+}
+
 Result<> check_config(const Options& options) {
   Config config = PF_TRY(configure(options));
-  if (auto& tls = config.tls)
-    PF_TRY(TlsContext::load(tls->ca, tls->certificate, tls->key, tls->crl));
+  PF_TRY(load_tls(config));
   return {};
 }
 
@@ -47,10 +53,10 @@ Result<> keep_to(const std::vector<unsigned>& cpus) {
               "threads.cpus names no core that this process may use: compare it with `lscpu`");
 }
 
-Result<> reload(const Config& config, Agent& agent, FleetMember* member) {
-  if (!config.tls) return fail("TLS is off");
+Result<> reload(const Config& config, const std::optional<TlsContext>& tls, FleetMember* member) {
+  if (!config.tls || !tls) return fail("TLS is off");
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
-  PF_TRY(agent.replace_certificates(credentials.context));
+  PF_TRY(tls->replace_with(credentials.context));
   return member != nullptr ? member->replace_certificates(credentials) : Result<>();
 }
 
@@ -67,10 +73,12 @@ Result<> serve(const Options& options) {
   Fd pagemap = PF_TRY(open_own_pagemap());
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) return fail_errno("turning core dumps off");
 
+  std::optional<TlsContext> tls = PF_TRY(load_tls(config));
+  Sockets sockets = PF_TRY(Sockets::open(config));
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
-  std::unique_ptr<Agent> agent = PF_TRY(Agent::start(config, std::move(pagemap)));
-  std::unique_ptr<ApiServer> api = PF_TRY(ApiServer::start(config.local, *agent));
-  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, *agent));
+  Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
+  ApiServer api(std::move(sockets.api), agent);
+  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, agent));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},
@@ -79,9 +87,15 @@ Result<> serve(const Options& options) {
                       {"bulk_port", config.link.bulk_port},
                       {"tls", config.tls.has_value()}});
 
-  serve_until_stopped({.reload = [&] { return reload(config, *agent, member.get()); },
-                       .check_pulse = [&] { return agent->check_pulse(); }});
+  serve_until_stopped({.reload = [&] { return reload(config, tls, member.get()); },
+                       .check_pulse = [&] { return agent.check_pulse(); }});
   return {};
+}
+
+// The packages read the ledger's version here, to tell whether an upgrade can be made now.
+std::string versions() {
+  return fmt::format("pageferry-agent {}\nwire protocol {} to {}\nledger {}", PAGEFERRY_VERSION,
+                     wire::kOldestVersion, wire::kVersion, Ledger::version());
 }
 
 int run(const Options& options) {
@@ -103,7 +117,7 @@ int run(const Options& options) {
 int main(int argc, char** argv) {
   pageferry::Options options;
   CLI::App app("Sends and receives the memory of this host's VMs.", "pageferry-agent");
-  app.set_version_flag("--version", "pageferry-agent " PAGEFERRY_VERSION);
+  app.set_version_flag("--version", pageferry::versions());
   app.add_option("--config", options.config, "The TOML configuration; empty gives the defaults")
       ->required()
       ->type_name("FILE");

@@ -66,6 +66,7 @@ class Driver : public Migration {
     while (!await(Chore::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
       perform(look().first);
     }
+    if (core_.lock()->is_finished()) file_->ledger().mark_spent();
     core_.stop();
     vigil_.reset();
   }

@@ -10,15 +10,6 @@ constexpr Duration kComplaintInterval = 1s;
 
 }  // namespace
 
-Result<std::unique_ptr<Reception>> Reception::open(const Host& host, Route route) {
-  const Config::Link& link = host.config.link;
-  Endpoint urgent = PF_TRY(Endpoint::resolve(link.listen, link.urgent_port));
-  std::vector<Listener> listeners;
-  listeners.push_back(PF_TRY(Listener::open(urgent, link.urgent_dscp)));
-  listeners.push_back(PF_TRY(Listener::open(urgent.with_port(link.bulk_port), link.bulk_dscp)));
-  return std::unique_ptr<Reception>(new Reception(host, std::move(route), std::move(listeners)));
-}
-
 Reception::Reception(const Host& host, Route route, std::vector<Listener> listeners)
     : host_(host),
       route_(std::move(route)),

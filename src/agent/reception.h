@@ -18,7 +18,7 @@ class Reception {
   // Takes the connection and returns nothing, or leaves it and returns a last frame for the peer.
   using Route = std::function<std::optional<wire::Frame>(Greeted& greeted)>;
 
-  static Result<std::unique_ptr<Reception>> open(const Host& host, Route route);
+  Reception(const Host& host, Route route, std::vector<Listener> listeners);
   ~Reception();
 
  private:
@@ -28,8 +28,6 @@ class Reception {
     bool authenticated = false;
     bool answered = false;
   };
-
-  Reception(const Host& host, Route route, std::vector<Listener> listeners);
 
   void run();
   void accept(const Listener& listener);

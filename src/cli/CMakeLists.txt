@@ -20,13 +20,15 @@ pageferry_library(cli
     text.cc
     watch.cc
   LINKS pf_agent pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_compile_definitions(pf_cli PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/libpageferry-qemu.so")
+target_compile_definitions(pf_cli
+  PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/pageferry/libpageferry-qemu.so")
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)
 set_target_properties(pageferry-cli PROPERTIES OUTPUT_NAME pageferry)
 target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
+install(TARGETS pageferry-cli)
 
 pageferry_test(cli SOURCES host_checks_test.cc main_test.cc)
 target_compile_definitions(cli_test PRIVATE PAGEFERRY_CLI="$<TARGET_FILE:pageferry-cli>")

@@ -91,7 +91,8 @@ class CommandLine {
         ->envname("PAGEFERRY_VM")
         ->required()
         ->type_name("VM");
-    command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it");
+    command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it")
+        ->envname("PAGEFERRY_INCOMING");
     command.add_option("--from", options_.from, "Take the VM only from this host")
         ->needs("--incoming")
         ->type_name("HOST");

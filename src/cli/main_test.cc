@@ -25,7 +25,8 @@ class Cli : public testing::Test {
   void SetUp() override { start_agent(); }
 
   void start_agent() {
-    server_ = ApiServer::start({.api_socket = dir_ / "api.sock"}, control_).value();
+    server_ = std::make_unique<ApiServer>(
+        UnixListener::open(dir_ / "api.sock", SOCK_STREAM, {}).value(), control_);
   }
 
   void start(std::string_view arguments) {

@@ -8,6 +8,13 @@ namespace {
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
 constexpr uint64_t kMagic = 0x32'52'45'47'44'45'4c'50;  // "PLEDGER2"
 constexpr uint64_t kHeaderBytes = 4 * kKiB;
+constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
+
+int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
+
+std::atomic_ref<uint64_t> spent_word(std::span<std::byte> memory) {
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + kSpentOffset));
+}
 
 bool is_sound(const Record& record) {
   auto is_time = [](Instant time) { return time == kNever || is_plausible(time); };
@@ -31,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kHeaderBytes && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kSpentOffset && std::is_trivially_copyable_v<Header>);
   uint64_t map_bytes = layout.chunk_limit().value * sizeof(BlockMask);
   if (role == Role::kDestination) {
     return kHeaderBytes + 2 * map_bytes + seal_bytes(layout);
@@ -56,11 +63,25 @@ Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
   Ledger ledger(memory, layout);
   const Header& header = ledger.header();
   ledger.record_ = header.slots[header.current % 2];
+  if (uint64_t magic = header.magic; magic != kMagic && magic << 8 == kMagic << 8) {
+    return fail(
+        "its migration has a ledger of version {}, and this agent reads version {}; go back to "
+        "the last agent until the migration has ended",
+        version_in(magic), version());
+  }
   if (header.magic != kMagic || !is_sound(ledger.record_) ||
       memory.size() < bytes_for(ledger.record_.role, layout)) {
-    return fail("the ledger is damaged, or of another version");
+    return fail("the ledger is damaged");
   }
   return ledger;
+}
+
+int Ledger::version() { return version_in(kMagic); }
+
+void Ledger::mark_spent() const { spent_word(memory_) = 1; }
+
+bool Ledger::is_spent(std::span<std::byte> memory) {
+  return memory.size() >= kSpentOffset + sizeof(uint64_t) && spent_word(memory) == 1;
 }
 
 void Ledger::advance(Stage stage, Instant now, std::string_view reason) {

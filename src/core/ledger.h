@@ -67,6 +67,13 @@ class Ledger {
   static Ledger create(std::span<std::byte> memory, const Layout& layout, const Record& record);
   static Result<Ledger> open(std::span<std::byte> memory, const Layout& layout);
 
+  // An agent opens only ledgers of its own version.
+  static int version();
+  // A VMM keeps its last ledger for life. So in every version, one word in the same place says that
+  // nothing depends on it any more, and an agent that cannot open it may then ignore it.
+  void mark_spent() const;
+  static bool is_spent(std::span<std::byte> memory);
+
   const Layout& layout() const { return *layout_; }
   const Record& record() const { return record_; }
   Stage stage() const { return record_.stage; }

@@ -4,7 +4,8 @@
 
 namespace pageferry {
 
-Result<Listener> Listener::open(const Endpoint& endpoint, uint8_t dscp) {
+Result<Listener> Listener::open(const Endpoint& endpoint, uint8_t dscp, Fd inherited) {
+  if (inherited) return Listener(std::move(inherited), endpoint);
   constexpr int kBacklog = 4096;
   Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), dscp));
   int on = 1;

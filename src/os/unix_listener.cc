@@ -36,7 +36,7 @@ Result<> remove_stale_socket(const std::string& path) {
 }  // namespace
 
 Result<UnixListener> UnixListener::open(const std::filesystem::path& path, int type,
-                                        std::vector<uid_t> allowed) {
+                                        std::vector<uid_t> allowed, Fd inherited) {
   const std::string& name = path.native();
   sockaddr_un address{.sun_family = AF_UNIX};
   if (name.empty() || name.size() >= sizeof address.sun_path) {
@@ -49,13 +49,19 @@ Result<UnixListener> UnixListener::open(const std::filesystem::path& path, int t
   if (path.has_parent_path()) std::filesystem::create_directories(path.parent_path(), error);
   if (error) return fail("creating the directory of {}: {}", name, error.message());
   Fd lock = PF_TRY(lock_beside(name));
-  PF_TRY(remove_stale_socket(name));
+  Fd socket = std::move(inherited);
+  if (!socket || !std::filesystem::is_socket(path, error)) {
+    PF_TRY(remove_stale_socket(name));
+    socket = Fd(::socket(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    if (!socket ||
+        ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+      return fail_errno("listening on {}", name);
+    }
+  }
 
   // File modes cannot express a list of users, so with one, accept() is the only check.
   mode_t mode = allowed.empty() ? 0600 : 0666;
-  Fd socket(::socket(AF_UNIX, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (!socket || ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      ::chmod(name.c_str(), mode) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+  if (::chmod(name.c_str(), mode) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail_errno("listening on {}", name);
   }
   allowed.insert(allowed.end(), {0, ::geteuid()});

@@ -16,8 +16,10 @@ class UnixListener {
  public:
   // `type` is SOCK_STREAM or SOCK_SEQPACKET. Creates the directory, and replaces a socket that a
   // dead process left behind. It is refused while another listener holds "<path>.lock".
+  // `inherited`, if there is one, was opened with the same path and type. It is used in place of a
+  // new socket, unless its file has gone.
   static Result<UnixListener> open(const std::filesystem::path& path, int type,
-                                   std::vector<uid_t> allowed);
+                                   std::vector<uid_t> allowed, Fd inherited = {});
 
   // Readable while a caller is waiting.
   int fd() const { return socket_.get(); }

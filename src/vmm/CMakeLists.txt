@@ -12,6 +12,11 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
 target_link_options(pageferry PRIVATE LINKER:--version-script=${exports})
 set_target_properties(pageferry PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})
+configure_file(library/pageferry.pc.in pageferry.pc @ONLY)
+install(TARGETS pageferry)
+install(FILES ${PROJECT_SOURCE_DIR}/include/pageferry.h TYPE INCLUDE)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pageferry.pc
+  DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 pageferry_test(vmm
   SOURCES library/attach_test.cc library/destination_test.cc library/source_test.cc

@@ -9,5 +9,9 @@ add_library(pageferry-qemu MODULE
 target_link_libraries(pageferry-qemu PRIVATE pageferry pf_qemu nlohmann_json::nlohmann_json)
 target_link_options(pageferry-qemu PRIVATE LINKER:--exclude-libs=ALL)
 set_target_properties(pageferry-qemu PROPERTIES CXX_VISIBILITY_PRESET hidden)
+# `pageferry run` finds it in ../lib/pageferry, both where it is built and where it is installed.
+set_target_properties(pageferry-qemu PROPERTIES
+  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/pageferry)
+install(TARGETS pageferry-qemu DESTINATION lib/pageferry)
 
 pageferry_test(qemu SOURCES gate_test.cc hazards_test.cc)

@@ -1,0 +1,1 @@
+"""Installs the Debian packages on two clean hosts, and uses them."""

@@ -1,0 +1,148 @@
+"""What the guide says beyond its commands. They run in order, and begin with the VM on host-b."""
+
+import json
+import re
+
+from rig import wait_until
+
+AGENT = "pageferry-agent"
+
+
+def _property(host, name, unit=AGENT):
+    return host.run(f"systemctl show --value -p {name} {unit}")
+
+
+def _status(host):
+    return json.loads(host.run("pageferry --json status demo"))
+
+
+def _listeners(host):
+    """The inodes of the agent's four listening sockets."""
+    lanes = re.findall(r"ino:(\d+)", host.run("ss -Hlte 'sport = 7420 or sport = 7421'"))
+    local = re.findall(r"\.sock (\d+)", host.run("ss -Hlx src '/run/pageferry/*'"))
+    assert len(lanes + local) == 4
+    return set(lanes + local)
+
+
+def _assert_guest_is_well(host):
+    def error_counts():
+        return re.findall(r"Errors: *(\d+)", host.run("cat /tmp/demo.screen"))
+
+    seen = len(error_counts())
+    wait_until(lambda: len(error_counts()) > seen + 3, "memtest86+ to report", every=0.5)
+    assert set(error_counts()) == {"0"}
+
+
+def the_guest_finds_no_error(a, b):
+    _assert_guest_is_well(b)
+    assert _property(a, "ActiveState", "pageferry-vm@demo") == "inactive"
+
+
+def nothing_runs_as_root(a, b):
+    for unit, user, capabilities in (
+        (AGENT, "pageferry", "cap_sys_nice"),
+        ("pageferry-incoming@demo", "pageferry-vm", None),
+    ):
+        status = b.run(f"cat /proc/{_property(b, 'MainPID', unit)}/status")
+        assert re.search(r"Uid:\s+(\d+)", status)[1] == b.run(f"id -u {user}")
+        assert int(re.search(r"CapPrm:\s+(\w+)", status)[1], 16) == bool(capabilities) << 23
+    for order in ("stop pageferry-incoming@demo", "start pageferry-vm@demo"):
+        refusal = b.attempt(f"runuser -u pageferry -- systemctl {order}")
+        assert refusal.returncode != 0 and "authentication" in refusal.stdout, refusal.stdout
+
+
+def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
+    b.run("tc qdisc add dev eth0 root tbf rate 10mbit burst 64k latency 50ms")
+    b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
+    b.run("sleep 1")
+    wait_until(lambda: _status(a)["phase"] == "PHASE_POSTCOPY", "postcopy", every=0.1)
+
+    a.run("rm pki/host-a.*; pageferry certs host host-a --dir pki")
+    a.run("cat pki/host-a.crt >/etc/pageferry/host.crt")
+    assert a.attempt(f"systemctl reload {AGENT}").returncode != 0
+    a.run(f"cat pki/host-a.key >/etc/pageferry/host.key; systemctl reload {AGENT}")
+    a.wait_for(f"journalctl -u {AGENT} | grep 'certificates replaced'")
+
+    for host in (a, b):
+        listeners = _listeners(host)
+        for blow in (
+            f"apt-get install -y --reinstall /tmp/debs/{AGENT}_*.deb",
+            f"systemctl kill --kill-whom=main -s KILL {AGENT}",
+            f"systemctl kill --kill-whom=main -s STOP {AGENT}",  # Only the watchdog ends this.
+        ):
+            pid = _property(host, "MainPID")
+            host.run(blow)
+            wait_until(lambda: _property(host, "MainPID") not in (pid, "0"), "a new agent")
+            host.wait_for("pageferry list --vms | grep demo")
+            assert _listeners(host) == listeners
+
+    a.run(f"sed 's/ledger [0-9]*/ledger 0/' /var/lib/dpkg/info/{AGENT}.preinst >other.preinst")
+    assert "cannot take over" in a.attempt("sh other.preinst upgrade").stdout
+
+    assert _status(a)["phase"] == "PHASE_POSTCOPY"
+    b.run("tc qdisc del dev eth0 root; pageferry status --watch demo")
+    _assert_guest_is_well(a)
+    a.run("sh other.preinst upgrade")
+
+
+def a_new_address_replaces_the_sockets_that_were_kept(a, b):
+    b.run("""sed -i 's/^#listen.*/listen = "host-b"/' /etc/pageferry/agent.toml""")
+    b.run(f"systemctl restart {AGENT}")
+    assert _property(b, "NFileDescriptorStore") == "4"
+    a.run("pageferry migrate demo --to host-b")
+
+
+def the_library_the_manuals_and_the_completion_work(a, b):
+    a.run(
+        """
+        apt-get install -y --no-install-recommends \
+            gcc libc6-dev man-db pkg-config /tmp/debs/libpageferry-dev_*.deb
+        echo '#include <pageferry.h>
+              int main(void) { return pageferry_attach(0) != 0; }' >vmm.c
+        gcc vmm.c $(pkg-config --cflags --libs pageferry) && ./a.out
+        man pageferry | grep -e --precopy-passes
+        man pageferry-agent | grep -e --check-config
+        """
+    )
+    for typed, completed in (("rollout pa", "pause"), ("--socket x migrate d", "demo")):
+        script = f"""
+            . /usr/share/bash-completion/completions/pageferry
+            COMP_WORDS=(pageferry {typed}) COMP_CWORD={len(typed.split())}
+            _pageferry && echo "${{COMPREPLY[@]}}"
+            """
+        assert b.run(script) == completed
+
+
+def the_planner_runs_and_reloads(a, b):
+    a.run(
+        """
+        apt-get install -y /tmp/debs/pageferry-planner_*.deb
+        pageferry certs planner east --dir pki
+        pageferry certs ca --dir etcd; pageferry certs host client --dir etcd
+        give() { install -D -m 640 -g pageferry-planner "$1" "/etc/pageferry/$2"; }
+        for end in crt key; do give pki/east.planner.$end planner.$end; done
+        for file in etcd/ca.crt etcd/client.*; do give $file $file; done
+        sed -i -E 's/^#(cell|members)/\\1/' /etc/pageferry/planner.toml
+        systemctl enable --now pageferry-planner
+        systemctl reload pageferry-planner
+        """
+    )
+    a.wait_for("journalctl -u pageferry-planner | grep 'certificates replaced'")
+    assert _property(a, "NRestarts", "pageferry-planner") == "0"
+
+
+def removing_the_packages_stops_the_daemons(a, b):
+    a.run("apt-get purge -y 'pageferry*' 'libpageferry*'")
+    for unit in (AGENT, "pageferry-planner"):
+        assert _property(a, "MainPID", unit) == "0"
+
+
+CLAIMS = [
+    the_guest_finds_no_error,
+    nothing_runs_as_root,
+    a_postcopy_survives_upgrades_kills_and_new_certificates,
+    a_new_address_replaces_the_sockets_that_were_kept,
+    the_library_the_manuals_and_the_completion_work,
+    the_planner_runs_and_reloads,
+    removing_the_packages_stops_the_daemons,
+]

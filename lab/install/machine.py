@@ -1,0 +1,122 @@
+"""A clean Debian root, booted under its own systemd in a container."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from rig import RigError, wait_until
+from rig.process import PATIENCE_S, Process
+
+ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2"}
+# What a host has before the guide begins, and what it would fetch later.
+BASE = "systemd-sysv,iproute2,openssh-server"
+LATER = "qemu-system-x86 memtest86+ gcc libc6-dev man-db pkg-config /tmp/debs/*.deb"
+
+
+def _mirrors():
+    """The sources of Debian's own packages that apt has here."""
+    line = "deb $(REPO_URI) $(RELEASE) main"
+    command = ["apt-get", "indextargets", "--format", line, "Origin: Debian"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    return sorted({line for line in lines if "backports" not in line})
+
+
+def bootstrap(root, packages):
+    """Makes a root. Its host will have no way out, so what apt needs is put in its cache."""
+    hosts = "".join(f"{address} {name}\n" for name, address in ADDRESSES.items())
+    hooks = [
+        f'mkdir "$1/tmp/debs" && cp "{packages}"/*.deb "$1/tmp/debs"',
+        f"chroot \"$1\" sh -c 'apt-get install -y -d --no-install-recommends {LATER}'",
+        'mv "$1/tmp/debs" "$1/srv"',
+        f'echo "127.0.0.1 localhost\n{hosts}" >"$1/etc/hosts"',
+        'chroot "$1" ssh-keygen -q -N "" -f /root/.ssh/id_rsa',
+        'cp "$1/root/.ssh/id_rsa.pub" "$1/root/.ssh/authorized_keys"',
+        'echo "StrictHostKeyChecking accept-new" >"$1/root/.ssh/config"',
+    ]
+    command = ["mmdebstrap", "--quiet", "--variant=minbase", f"--include={BASE}"]
+    command += ["--skip=cleanup/apt", *(f"--customize-hook={hook}" for hook in hooks)]
+    made = subprocess.run([*command, "bookworm", root, *_mirrors()], capture_output=True, text=True)
+    if made.returncode != 0:
+        raise RigError(f"mmdebstrap failed:\n{made.stdout[-2000:]}{made.stderr[-2000:]}")
+
+
+def _own_cgroups():
+    """Where this process is in the hierarchies that systemd manages."""
+    top = Path("/sys/fs/cgroup")
+    mounts = {"name=systemd": top / "systemd", "": top / "unified"}
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, path = line.split(":")
+        if mount := mounts.get(controllers):
+            yield (mount if mount.exists() else top) / path.lstrip("/")
+
+
+class Machine:
+    def __init__(self, name, pid):
+        self.name, self.pid = name, pid
+
+    def attempt(self, script):
+        """Runs a script as root, in root's home, and returns the CompletedProcess."""
+        command = ["nsenter", "--target", str(self.pid), "--all", "env", "-i", "HOME=/root"]
+        command += ["PATH=/usr/sbin:/usr/bin", "DEBIAN_FRONTEND=noninteractive"]
+        command += ["bash", "-e", "-o", "pipefail", "-c", f"cd\n{script}"]
+        streams = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        return subprocess.run(command, errors="replace", timeout=5 * PATIENCE_S, **streams)
+
+    def run(self, script):
+        """The script must succeed. Returns what it printed."""
+        done = self.attempt(script)
+        if done.returncode != 0:
+            journal = self.attempt("journalctl --no-pager -n 40").stdout
+            raise RigError(f"on {self.name}, this failed:\n{script}\n{done.stdout}\n{journal}")
+        return done.stdout.strip()
+
+    def wait_for(self, script):
+        wait_until(lambda: self.attempt(script).returncode == 0, f"`{script}`", every=0.1)
+
+
+@contextlib.contextmanager
+def boot(rig, name, template):
+    """Yields a Machine with a copy of the root `template`, and no network."""
+    root = rig.directory / name
+    subprocess.run(["cp", "-a", template, root], check=True)
+    (root / "etc/hostname").write_text(f"{name}\n")
+    cgroups = [parent / f"pageferry-{name}-{os.getpid()}" for parent in _own_cgroups()]
+    enter = "".join(f'mkdir "{at}"; echo $$ >"{at}/cgroup.procs"; ' for at in cgroups)
+    nspawn = ["systemd-nspawn", "--boot", "--directory", root, "--machine", f"{name}-{os.getpid()}"]
+    nspawn += "--private-network --register=no --keep-unit --link-journal=no --console=pipe".split()
+    # A host's systemd has no filter on system calls, and nspawn's would refuse some.
+    nspawn += ["--system-call-filter=@known"]
+    log = rig.directory / f"{name}.log"
+    process = Process(["sh", "-ec", f'{enter}exec "$@"', "sh", *nspawn], log)
+    try:
+        machine = Machine(name, wait_until(lambda: _init_of(process), f"{name} to start"))
+        machine.wait_for("systemctl is-active ssh")
+        # As the kernel makes it. Binding ours would let the packages change who may use that.
+        device = os.stat("/dev/userfaultfd").st_rdev
+        machine.run(f"mknod -m 600 /dev/userfaultfd c {os.major(device)} {os.minor(device)}")
+        machine.run("cp -r /srv/debs /tmp")
+        yield machine
+    finally:
+        process.signal(signal.SIGTERM)
+        process.wait()
+        for cgroup in cgroups:
+            for folder, _, _ in os.walk(cgroup, topdown=False):
+                os.rmdir(folder)
+
+
+def _init_of(nspawn):
+    if not nspawn.alive:
+        raise nspawn.failure("could not boot")
+    for child in Path(f"/proc/{nspawn.pid}/task/{nspawn.pid}/children").read_text().split():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{child}/comm").read_text() == "systemd\n":
+                return int(child)
+
+
+def connect(one, other):
+    ends = [["eth0", "netns", str(machine.pid)] for machine in (one, other)]
+    subprocess.run(["ip", "link", "add", *ends[0], "type", "veth", "peer", *ends[1]], check=True)
+    for machine in (one, other):
+        machine.run(f"ip address add {ADDRESSES[machine.name]}/24 dev eth0; ip link set eth0 up")

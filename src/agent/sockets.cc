@@ -1,0 +1,35 @@
+#include "agent/sockets.h"
+
+#include "agent/descriptor_store.h"
+
+namespace pageferry {
+
+Result<Sockets> Sockets::open(const Config& config) {
+  const Config::Local& local = config.local;
+  const Config::Link& link = config.link;
+  Endpoint urgent = PF_TRY(Endpoint::resolve(link.listen, link.urgent_port));
+  Endpoint bulk = urgent.with_port(link.bulk_port);
+
+  // Each name spells out all that was fixed when its socket was made.
+  std::string vmms_name = "vmms " + local.vmm_socket.native();
+  std::string api_name = "api " + local.api_socket.native();
+  std::string urgent_name = fmt::format("{} {}", urgent.to_string(), link.urgent_dscp);
+  std::string bulk_name = fmt::format("{} {}", bulk.to_string(), link.bulk_dscp);
+  DescriptorStore store({vmms_name, api_name, urgent_name, bulk_name});
+  auto kept = [&](const std::string& name, auto open, const auto&... settings) {
+    auto listener = open(settings..., store.take(name));
+    if (listener) store.keep(name, listener->fd());
+    return listener;
+  };
+
+  UnixListener vmms = PF_TRY(
+      kept(vmms_name, UnixListener::open, local.vmm_socket, SOCK_SEQPACKET, local.vmm_users));
+  std::vector<Listener> lanes;
+  lanes.push_back(PF_TRY(kept(urgent_name, Listener::open, urgent, link.urgent_dscp)));
+  lanes.push_back(PF_TRY(kept(bulk_name, Listener::open, bulk, link.bulk_dscp)));
+  UnixListener api =
+      PF_TRY(kept(api_name, UnixListener::open, local.api_socket, SOCK_STREAM, local.api_users));
+  return Sockets{std::move(vmms), std::move(api), std::move(lanes)};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "agent/config.h"
+#include "net/listener.h"
+#include "os/unix_listener.h"
+
+namespace pageferry {
+
+// Where the agent listens. Under systemd these outlive it, so during a restart callers wait instead
+// of being refused, and no other process can take the ports.
+struct Sockets {
+  // Takes over those of the last agent whose settings are unchanged. Call it once.
+  static Result<Sockets> open(const Config& config);
+
+  UnixListener vmms;
+  UnixListener api;
+  std::vector<Listener> lanes;
+};
+
+}  // namespace pageferry

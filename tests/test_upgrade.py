@@ -1,0 +1,64 @@
+"""Agents of different versions: one after the other on a host, and at the two ends of a link."""
+
+import re
+import shutil
+
+import pytest
+from rig import wait_until
+from staging import SMALL, SMALL_STORM, Staged, restart
+from support import assert_moved, assert_runs_on, move
+
+
+def install(host, ledger=None):
+    """Stops the agent, and gives the host another binary. With `ledger`, it has another magic."""
+    assert host.stop() == 0
+    program = (host.programs / "pageferry-agent").read_bytes()
+    if ledger:
+        program, count = re.subn(rb"PLEDGER\d", b"PLEDGER%d" % ledger, program)
+        assert count > 0
+    host.agent = host.directory / f"agent-{host.process.pid}"
+    host.agent.write_bytes(program)
+    shutil.copymode(host.programs / "pageferry-agent", host.agent)
+
+
+@pytest.mark.parametrize("point", ["precopy", "loaded", "postcopy"])
+def test_an_agent_leaves_alone_a_ledger_that_it_cannot_read(rig, a, b, point):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach(point)
+        for host in (a, b):
+            install(host, ledger=9)
+            host.start()
+            wait_until(lambda: "go back to the last agent" in host.log.read_text(), "a refusal")
+            assert not host.vms()
+            install(host)
+            restart(host)
+        staged.assert_moves()
+
+
+def test_a_vm_that_has_moved_before_is_taken_on_by_an_agent_with_other_ledgers(rig, a, b):
+    vm = rig.vm(SMALL)
+    move(vm, a, b)
+    # The destination's threads end once the source has hung up.
+    wait_until(lambda: "chores" not in b.threads().values(), "the migration to be over")
+    for host in (a, b):
+        install(host, ledger=9)
+        host.start()
+    wait_until(b.vms, "the VMM to attach")
+    leaving, arriving = vm.guests[-1], vm.expect(a)
+    b.migrate(vm.name, a)
+    assert_moved(vm, b, a, leaving, arriving)
+
+
+@pytest.mark.parametrize("version", [0, 999])
+def test_a_peer_of_another_protocol_is_refused_before_anything_moves(rig, a, b, version):
+    with Staged(rig, a, b) as staged:
+        staged.relay.greet = lambda hello: hello._replace(version=version, oldest_version=version)
+        result = a.cli("migrate", staged.vm.name, *staged.relay.endpoint.cli_flags())
+        assert result.returncode == 10
+        assert (
+            f"the source {version} to {version}; upgrade the older" in result.stdout + result.stderr
+        )
+        assert a.status(staged.vm.name).transferred_bytes == 0
+        assert not b.migrations() and b.vms()[staged.vm.name].state == "waiting"
+        staged.leaving.ask("start")
+        assert_runs_on(staged.leaving)
