@@ -54,8 +54,10 @@ def nothing_runs_as_root(a, b):
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
     b.run("tc qdisc add dev eth0 root tbf rate 10mbit burst 64k latency 50ms")
     b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
-    b.run("sleep 1")
-    wait_until(lambda: _status(a)["phase"] == "PHASE_POSTCOPY", "postcopy", every=0.1)
+    a.wait_for("pageferry --json status demo | grep PHASE_POSTCOPY")
+    agent = _property(a, "MainPID")
+    assert "/dev/cpu_dma_latency" in a.run(f"ls -l /proc/{agent}/fd")
+    assert "FF" in a.run(f"ps -L -o class {agent}") or int(a.run("nproc")) < 8
 
     a.run("rm pki/host-a.*; pageferry certs host host-a --dir pki")
     a.run("cat pki/host-a.crt >/etc/pageferry/host.crt")

@@ -93,9 +93,10 @@ def boot(rig, name, template):
     try:
         machine = Machine(name, wait_until(lambda: _init_of(process), f"{name} to start"))
         machine.wait_for("systemctl is-active ssh")
-        # As the kernel makes it. Binding ours would let the packages change who may use that.
-        device = os.stat("/dev/userfaultfd").st_rdev
-        machine.run(f"mknod -m 600 /dev/userfaultfd c {os.major(device)} {os.minor(device)}")
+        # As the kernel makes them. Binding ours would let the packages change who may use those.
+        for path in ("/dev/userfaultfd", "/dev/cpu_dma_latency"):
+            device = os.stat(path).st_rdev
+            machine.run(f"mknod -m 600 {path} c {os.major(device)} {os.minor(device)}")
         machine.run("cp -r /srv/debs /tmp")
         yield machine
     finally:
