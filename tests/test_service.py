@@ -120,7 +120,9 @@ def test_the_packaged_configuration_shows_every_key(rig, daemon, folder):
     for name, value in tomllib.loads(text).items():
         shown |= {f"{name}.{key}" for key in value} if isinstance(value, dict) else {name}
     reader = (PACKAGED.parents[1] / "src" / folder / "config.cc").read_text()
-    assert shown == set(re.findall(r'(?:in\.\w+\(|\(in, )"([\w.]+)"', reader))
+    assert shown == set(
+        re.findall(r'(?:in\.\w+\(|\(in, )"([\w.]+)"', reader)
+    ), f"bring packaging/config/{daemon}.toml up to date"
 
     # The values are good too, so it gets as far as the certificates.
     (file := rig.directory / "all.toml").write_text(

@@ -52,9 +52,14 @@ def nothing_runs_as_root(a, b):
 
 
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
-    b.run("tc qdisc add dev eth0 root tbf rate 10mbit burst 64k latency 50ms")
+    # By its third test the guest has filled memory. The link is quick enough for the handover, and
+    # then so slow that postcopy lasts.
+    b.wait_for("grep -aF '#2 [' /tmp/demo.screen")
+    throttle = "tc qdisc replace dev eth0 root tbf burst 256k latency 50ms rate"
+    b.run(f"{throttle} 200mbit")
     b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
     a.wait_for("pageferry --json status demo | grep PHASE_POSTCOPY")
+    b.run(f"{throttle} 10mbit")
     agent = _property(a, "MainPID")
     assert "/dev/cpu_dma_latency" in a.run(f"ls -l /proc/{agent}/fd")
     assert "FF" in a.run(f"ps -L -o class {agent}") or int(a.run("nproc")) < 8
