@@ -23,7 +23,8 @@ class ApiError(RigError):
 
 @functools.cache
 def _service():
-    command = ["protoc", "-I", _PROTO, "-o", "/dev/stdout", "pageferry/v1/agent.proto"]
+    command = ["protoc", "-I", _PROTO, "--include_imports", "-o", "/dev/stdout"]
+    command += ["pageferry/v1/agent.proto"]
     pool = descriptor_pool.DescriptorPool()
     for file in descriptor_pb2.FileDescriptorSet.FromString(subprocess.check_output(command)).file:
         pool.Add(file)

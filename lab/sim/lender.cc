@@ -30,7 +30,7 @@ Task<> Incoming::lend() {
     co_await threads_->yield();
     vmm_->lend(*loan);
     co_await threads_->yield();
-    core()->handle_lent(*loan);
+    core()->handle_lent(*loan, now());
   }
   if (core()->has_recall()) recall_bell_.ring();
 }

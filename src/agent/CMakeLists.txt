@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
@@ -8,6 +9,7 @@ find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 pageferry_library(agent
   SOURCES
     agent.cc
+    agent_metrics.cc
     agent_peers.cc
     agent_vmms.cc
     api_server.cc
@@ -29,22 +31,30 @@ pageferry_library(agent
     ledger_file.cc
     lender.cc
     log.cc
+    metrics.cc
+    metrics_server.cc
+    notes.cc
+    observer.cc
     outgoing.cc
     planner_call.cc
     printable.cc
     receive_lane.cc
     reception.cc
+    recorder.cc
     sampler.cc
     send_lane.cc
     sockets.cc
     status.cc
+    timeline.cc
     uplink.cc
     vm_registry.cc
     vmm_roster.cc
   LINKS
     pf_core pf_memory pf_net pf_os pf_proto pf_vmm
     nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH
-    PkgConfig::SYSTEMD ${GRPC_REFLECTION} ${IPSEC_MB})
+    PkgConfig::PROMETHEUS PkgConfig::SYSTEMD ${GRPC_REFLECTION} ${IPSEC_MB})
+set_source_files_properties(metrics_server.cc
+  PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PROJECT_VERSION}")
 
 add_executable(pageferry-agent main.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
@@ -61,6 +71,8 @@ pageferry_test(agent
     inquiry_test.cc
     launcher_test.cc
     log_test.cc
+    notes_test.cc
+    recorder_test.cc
     sampler_test.cc
     uplink_test.cc
   LINKS pf_test_region)

@@ -146,6 +146,20 @@ Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
   return fail(kNotFound, "this host knows of no such migration or VM; see `pageferry list`");
 }
 
+Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
+  // In this order, one that ends meanwhile is still at hand.
+  Migrations running = under_way();
+  v1::MigrationReport report = PF_TRY(Control::report(id_or_vm));
+  const v1::Migration& known = report.migration();
+  auto live = std::ranges::find_if(running, [&](const auto& migration) {
+    Record record = migration->record();
+    return to_string(record.id) == known.id() && record.berth.value == known.berth();
+  });
+  *report.mutable_recording() =
+      live != running.end() ? (*live)->recording() : host_.history->recording(known.id());
+  return report;
+}
+
 Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kCancel);
 }
@@ -179,6 +193,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   known.set_outcome(v1::OUTCOME_UNKNOWN);
   known.set_reason("abandoned by an operator after its VMM had gone");
   known.clear_waiting_for();
+  host_.metrics.count_ending(known);
   PF_TRY(host_.history->save(known));
   return known;
 }

@@ -29,9 +29,13 @@ class Agent : public Control {
   Result<v1::Migration> cancel(std::string_view id_or_vm) override;
   Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
+  Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
   void set_closed(bool closed) override { closed_ = closed; }
+
+  // agent_metrics.cc
+  std::vector<prometheus::MetricFamily> metrics();
 
   // Fails if a thread has not woken since the last check, and hangs if a lock is stuck.
   Result<> check_pulse();

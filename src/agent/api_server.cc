@@ -96,6 +96,14 @@ class Service final : public v1::Agent::Service {
     return Status::OK;
   }
 
+  Status GetReport(ServerContext*, const v1::MigrationRef* ref,
+                   v1::MigrationReport* reply) override {
+    Result<v1::MigrationReport> report = control_.report(ref->id_or_vm());
+    if (!report) return answer(std::unexpected(report.error()), nullptr);
+    *reply->mutable_recording() = report->recording();
+    return answer(report->migration(), reply->mutable_migration());
+  }
+
   Status ListVms(ServerContext*, const v1::ListVmsRequest*, v1::ListVmsResponse* reply) override {
     for (v1::Vm& vm : control_.vms()) *reply->add_vms() = std::move(vm);
     return Status::OK;

@@ -45,6 +45,8 @@ void read_keys(ConfigReader& in, Config& config) {
   in.cpus("threads.cpus", config.threads.cpus);
   in.flag("threads.realtime", config.threads.realtime);
   in.flag("threads.keep_cores_awake", config.threads.keep_cores_awake);
+
+  in.text("metrics.listen", config.metrics.listen);
 }
 
 void read_pools(ConfigReader& in, std::string_view key, std::vector<RegionShape>& pools) {

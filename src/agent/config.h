@@ -81,6 +81,11 @@ struct Config {
     bool keep_cores_awake = true;
   } threads;
 
+  struct Metrics {
+    // Where Prometheus can scrape them, as "host" or "host:port". Empty: nowhere.
+    std::string listen;
+  } metrics;
+
   struct Fleet {
     // The planners of this host's cell, as "host" or "host:port". Empty: it is in no fleet.
     std::vector<std::string> planners;

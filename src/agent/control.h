@@ -23,6 +23,12 @@ class Control {
   virtual Result<v1::Migration> cancel(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> switch_over(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> abandon(std::string_view id_or_vm) = 0;
+  // By default, with no recording.
+  virtual Result<v1::MigrationReport> report(std::string_view id_or_vm) {
+    v1::MigrationReport report;
+    *report.mutable_migration() = PF_TRY(status(id_or_vm));
+    return report;
+  }
   virtual std::vector<v1::Migration> migrations() = 0;
   virtual std::vector<v1::Vm> vms() = 0;
   // A closed host refuses migrations that have not yet reached it. It is open when it starts.

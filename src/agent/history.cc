@@ -18,14 +18,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".migration";
-constexpr size_t kMaxFileBytes = 16 * kKiB;
+constexpr std::string_view kRecordingExtension = ".recording";
+constexpr size_t kMaxFileBytes = 64 * kKiB;
 
 // A file is this line and then the serialised message.
 std::string header_for(std::string_view message) {
   return fmt::format("pageferry 1 {:016x}\n", XXH3_64bits(message.data(), message.size()));
 }
 
-Result<v1::Migration> read_record(const fs::path& file) {
+std::string content_for(const google::protobuf::Message& message) {
+  std::string bytes = message.SerializeAsString();
+  return header_for(bytes) + bytes;
+}
+
+template <typename Message>
+Result<Message> read_file(const fs::path& file) {
   Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   char buffer[kMaxFileBytes];
   ssize_t size = fd ? ::read(fd.get(), buffer, sizeof buffer) : -1;
@@ -33,11 +40,16 @@ Result<v1::Migration> read_record(const fs::path& file) {
 
   std::string_view content(buffer, size);
   std::string message(content.substr(content.find('\n') + 1));
-  v1::Migration record;
-  if (content != header_for(message) + message || !record.ParseFromString(message) ||
-      record.id() != file.stem()) {
+  Message parsed;
+  if (content != header_for(message) + message || !parsed.ParseFromString(message)) {
     return fail("it is damaged");
   }
+  return parsed;
+}
+
+Result<v1::Migration> read_record(const fs::path& file) {
+  v1::Migration record = PF_TRY(read_file<v1::Migration>(file));
+  if (record.id() != file.stem()) return fail("it is damaged");
   return record;
 }
 
@@ -59,8 +71,7 @@ Result<> make_directory(const fs::path& dir) {
 }
 
 Result<> write_record(const fs::path& file, const v1::Migration& record) {
-  std::string message = record.SerializeAsString();
-  std::string content = header_for(message) + message;
+  std::string content = content_for(record);
   PF_TRY(make_directory(file.parent_path()));
 
   // All records share one draft, so crashes cannot litter the directory.
@@ -74,11 +85,11 @@ Result<> write_record(const fs::path& file, const v1::Migration& record) {
   return sync_directory(file.parent_path());
 }
 
+}  // namespace
+
 double ended_unix_s(const v1::Migration& record) {
   return static_cast<double>(record.started_unix_ms()) / 1000 + record.total_s();
 }
-
-}  // namespace
 
 std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
   std::unique_ptr<History> history(new History(std::move(dir), kept_ended));
@@ -100,9 +111,34 @@ Result<> History::save(const v1::Migration& migration) {
   }
   std::scoped_lock disk_lock(disk_mutex_);
   // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
-  Result<> written = write_record(file_of(record.id()), find(record.id()).value_or(record));
-  while (std::optional<std::string> id = take_surplus()) ::unlink(file_of(*id).c_str());
+  Result<> written =
+      write_record(file_of(record.id(), kExtension), find(record.id()).value_or(record));
+  while (std::optional<std::string> id = take_surplus()) {
+    ::unlink(file_of(*id, kRecordingExtension).c_str());
+    ::unlink(file_of(*id, kExtension).c_str());
+  }
   return written;
+}
+
+// It is written over in place, since ext4 starts writing out any file that replaces another.
+Result<> History::save_recording(std::string_view id, const v1::Recording& recording) {
+  if (!find(id)) return fail(Error::Kind::kNotFound, "its migration is not in the history");
+  std::string content = content_for(recording);
+  fs::path file = file_of(id, kRecordingExtension);
+  std::scoped_lock lock(recordings_mutex_);
+  Fd fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
+  if (fd) errno = ENOSPC;
+  if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
+      ::ftruncate(fd.get(), std::ssize(content)) != 0) {
+    return fail_errno("writing {}", file.native());
+  }
+  return {};
+}
+
+v1::Recording History::recording(std::string_view id) const {
+  if (!find(id)) return {};
+  std::scoped_lock lock(recordings_mutex_);
+  return read_file<v1::Recording>(file_of(id, kRecordingExtension)).value_or(v1::Recording());
 }
 
 std::optional<v1::Migration> History::find(std::string_view id) const {
@@ -157,8 +193,8 @@ std::optional<std::string> History::take_surplus() {
   return id;
 }
 
-fs::path History::file_of(std::string_view id) const {
-  return dir_ / fmt::format("{}{}", id, kExtension);
+fs::path History::file_of(std::string_view id, std::string_view extension) const {
+  return dir_ / fmt::format("{}{}", id, extension);
 }
 
 }  // namespace pageferry

@@ -15,8 +15,8 @@
 namespace pageferry {
 
 // What this host remembers of its migrations: the latest that have ended (have an outcome), and all
-// that have not. Each is one checksummed file, "<id>.migration". Any thread may call any method,
-// and only save() waits for the disk.
+// that have not. Each is one checksummed file, "<id>.migration", and may have a "<id>.recording"
+// that goes when it does. Any thread may call any method. find() and all() never wait for the disk.
 class History {
  public:
   static constexpr size_t kKeptEnded = 1000;
@@ -29,6 +29,12 @@ class History {
   // find the one before it, or none. It re-creates the directory if that has vanished.
   Result<> save(const v1::Migration& migration);
 
+  // Replaces the recording of a migration that has been saved. It is not synced, so a loss of power
+  // may take it.
+  Result<> save_recording(std::string_view id, const v1::Recording& recording);
+  // Empty if there is none, or it is damaged.
+  v1::Recording recording(std::string_view id) const;
+
   std::optional<v1::Migration> find(std::string_view id) const;
 
   // Oldest first, by when they started.
@@ -40,14 +46,17 @@ class History {
 
   void load();
   std::optional<std::string> take_surplus();
-  std::filesystem::path file_of(std::string_view id) const;
+  std::filesystem::path file_of(std::string_view id, std::string_view extension) const;
 
   const std::filesystem::path dir_;
   const size_t kept_ended_;
 
   std::mutex disk_mutex_;  // Taken before mutex_.
+  mutable std::mutex recordings_mutex_;
   mutable std::mutex mutex_;
   std::map<std::string, v1::Migration, std::less<>> records_;
 };
+
+double ended_unix_s(const v1::Migration& record);
 
 }  // namespace pageferry

@@ -37,6 +37,21 @@ TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
   EXPECT_EQ(history->find("slow")->outcome(), v1::OUTCOME_COMPLETED);
 }
 
+TEST(History, KeepsARecordingExactlyAsLongAsItsMigration) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 1);
+  v1::Recording recording;
+  EXPECT_FALSE(history->save_recording("a", recording));
+  ASSERT_TRUE(history->save(record("a", 1, 1)));
+  for (uint64_t page_bytes : {1 << 30, 1}) {
+    recording.set_page_bytes(page_bytes);
+    ASSERT_TRUE(history->save_recording("a", recording));
+    EXPECT_EQ(History::open(dir.path())->recording("a").page_bytes(), page_bytes);
+  }
+  ASSERT_TRUE(history->save(record("b", 2, 1)));
+  EXPECT_FALSE(std::filesystem::exists(dir / "a.recording"));
+}
+
 TEST(History, LetsNoPeerPushOutTheEndingsOfAnother) {
   ScratchDir dir;
   auto history = History::open(dir.path(), 3);

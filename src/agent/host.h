@@ -6,6 +6,7 @@
 
 #include "agent/config.h"
 #include "agent/history.h"
+#include "agent/metrics.h"
 #include "agent/vm_registry.h"
 #include "core/intake.h"
 #include "core/link_scheduler.h"
@@ -45,6 +46,7 @@ struct Host {
   const Instant reattached_by = now() + 1s;
   const std::unique_ptr<History> history;
   VmRegistry vms;
+  Metrics metrics;
   mutable RollCall roll_call;
   Fd pagemap;  // The agent's own.
 

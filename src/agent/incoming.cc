@@ -12,7 +12,8 @@ constexpr unsigned kAllocatingThreads = 4;
 
 Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
-      lane_context_{host, file_->ledger().record().berth, core_, file_->layout(), vm_} {
+      lane_context_{
+          host, file_->ledger().record().berth, core_, file_->layout(), vm_, observer_.notes()} {
   std::string_view peer = file_->ledger().record().peer.view();
   host.intake.with([&](Intake& intake) {
     intake.join(lane_context_.berth, peer,
@@ -200,6 +201,7 @@ void Incoming::start_lending(const VmmSession::Done& done) {
 }
 
 void Incoming::start_serving_faults() {
+  observer_.set_vmm(vm_->pid());
   threads_.spawn([this] { serve_faults(); });
 }
 
@@ -222,18 +224,18 @@ void Incoming::serve_faults() {
     // Only a VMM that tampers with its userfaultfd gets here. Bulk still brings every page.
     if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
     for (Fault fault : std::span(faults).first(count.value_or(0))) {
-      serve_fault(file_->layout().page_at(fault.region, fault.offset));
+      serve_fault(file_->layout().page_at(fault.region, fault.offset), fault.thread);
     }
   }
 }
 
-void Incoming::serve_fault(PageIndex page) {
+void Incoming::serve_fault(PageIndex page, ThreadId thread) {
   bool sealed = false;
   size_t before = 0, after = 0;
   {
     auto core = core_.lock();
     before = core->waiting_pages();
-    sealed = core->handle_fault(page, now());
+    sealed = core->handle_fault(page, now(), thread);
     after = core->waiting_pages();
   }
   if (sealed) lane_context_.place({page, page + 1});

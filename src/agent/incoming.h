@@ -34,7 +34,7 @@ class Incoming : public Driver<Destination> {
   void start_lending(const VmmSession::Done& done);
   void start_serving_faults();
   void serve_faults();
-  void serve_fault(PageIndex page);
+  void serve_fault(PageIndex page, ThreadId thread);
 
   ReceiveLane::Context lane_context_;
   std::mutex lanes_mutex_;

@@ -43,9 +43,9 @@ void Lender::serve_faults(const FaultQueue& queue, const Doorbell& stop) {
 
     Result<size_t> count = queue.read(faults);
     if (!count || (events[1].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
-    for (auto [region, offset] : std::span(faults).first(count.value_or(0))) {
+    for (auto [region, offset, thread] : std::span(faults).first(count.value_or(0))) {
       uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
-      core_.lock()->handle_block_fault(layout_.page_at(region, offset), in_page, now());
+      core_.lock()->handle_block_fault(layout_.page_at(region, offset), in_page, now(), thread);
     }
     lend();
   }
@@ -57,7 +57,7 @@ void Lender::lend() {
     bool recall = false;
     {
       auto core = core_.lock();
-      if (loan) core->handle_lent(*loan);
+      if (loan) core->handle_lent(*loan, now());
       loan = core->poll_loan();
       recall = core->has_recall();
     }

@@ -8,6 +8,7 @@
 #include "agent/daemon.h"
 #include "agent/fleet_member.h"
 #include "agent/log.h"
+#include "agent/metrics_server.h"
 #include "agent/sockets.h"
 #include "memory/pagemap.h"
 #include "memory/probe.h"
@@ -79,6 +80,8 @@ Result<> serve(const Options& options) {
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
   ApiServer api(std::move(sockets.api), agent);
   std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, agent));
+  std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
+      config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},

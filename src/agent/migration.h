@@ -4,10 +4,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "agent/host.h"
 #include "agent/ledger_file.h"
 #include "agent/log.h"
+#include "agent/observer.h"
 #include "agent/shared_core.h"
 #include "agent/status.h"
 #include "os/vigil.h"
@@ -27,6 +29,7 @@ class Migration {
 
   virtual Record record() = 0;
   virtual v1::Migration status() = 0;
+  virtual v1::Recording recording() = 0;
   virtual Result<> cancel() = 0;
   virtual Result<> abandon() = 0;
   virtual Result<> switch_over() = 0;
@@ -41,6 +44,7 @@ class Driver : public Migration {
 
   Record record() override { return core_.lock()->summary(now()).record; }
   v1::Migration status() override { return write_status(false); }
+  v1::Recording recording() override { return observer_.recording(); }
   Result<> cancel() override { return core_.lock()->cancel(now()); }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
 
@@ -55,6 +59,8 @@ class Driver : public Migration {
         vm_(std::move(vm)),
         core_(mutex != nullptr ? *mutex : own_mutex_, file_->ledger(), std::forward<Args>(args)...,
               now()),
+        observer_(host, file_->layout(),
+                  [this](Observation& into) { core_.lock()->observe(into, now()); }),
         status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
 
   // Does the chore and hands in its result, or returns early if await() says so.
@@ -63,12 +69,14 @@ class Driver : public Migration {
   void do_chores() {
     make_punctual("chores", host_.realtime());
     log_status("migration under way", status());
+    std::jthread observing(&Observer::run, &observer_);
     while (!await(Chore::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
       perform(look().first);
     }
     if (core_.lock()->is_finished()) file_->ledger().mark_spent();
     core_.stop();
     vigil_.reset();
+    observer_.stop();
   }
 
   // Waits for `done()`, asking at least every `interval`. Returns false if `chore` has been
@@ -107,8 +115,11 @@ class Driver : public Migration {
     bool is_known = known && known->berth() == status.berth() &&
                     known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
     if (is_known && known->waiting_for() == status.waiting_for()) return;
+    if (ended && !is_known) host_.metrics.count_ending(status);
+    if (ended) observer_.flush();
     if (Result<> saved = host_.history->save(status); !saved) {
       log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
+      host_.metrics.count_disk_error();
     }
     if (ended && !is_known) log_status("migration ended", status);
   }
@@ -119,6 +130,7 @@ class Driver : public Migration {
   Vm vm_;  // Only the chore thread changes it.
   std::mutex own_mutex_;
   SharedCore<Core> core_;
+  Observer observer_;
 
  private:
   std::pair<Chore, Instant> look() {

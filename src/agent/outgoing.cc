@@ -7,7 +7,9 @@ namespace pageferry {
 Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
     : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
              host.settings_for(*vm)),
-      lane_context_{host, core_, file_->ledger(), file_->ledger().record(), vm_name_, vm} {}
+      lane_context_{
+          host, core_, file_->ledger(), file_->ledger().record(), vm_name_, observer_.notes(), vm} {
+}
 
 void Outgoing::run() {
   std::vector<std::jthread> lanes;

@@ -20,4 +20,10 @@ v1::Migration printable(v1::Migration migration) {
   return migration;
 }
 
+std::string word_of(std::string name) {
+  name.erase(0, name.find('_') + 1);
+  for (char& c : name) c = static_cast<char>(std::tolower(c));
+  return name.empty() ? "unknown" : name;
+}
+
 }  // namespace pageferry

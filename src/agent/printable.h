@@ -11,4 +11,7 @@ namespace pageferry {
 std::string printable(std::string text);
 v1::Migration printable(v1::Migration migration);
 
+// "PHASE_PRECOPY" becomes "precopy". A value from a newer agent has no name here.
+std::string word_of(std::string name);
+
 }  // namespace pageferry

@@ -70,6 +70,7 @@ Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
     ack->rivals = context_.host.intake.with(
         [&](Intake& intake) { return intake.rivals(context_.berth, now()); });
   }
+  auto notes = context_.notes.attach_to(frame);
   return connection.send(frame);
 }
 
@@ -93,6 +94,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
 }
 
 Result<> ReceiveLane::begin(const wire::Frame& frame) {
+  context_.notes.take_from(frame);
   PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, now()));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   context_.host.intake.with([&](Intake& intake) {

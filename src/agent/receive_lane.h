@@ -7,6 +7,7 @@
 #include "agent/connection.h"
 #include "agent/host.h"
 #include "agent/lender.h"
+#include "agent/notes.h"
 #include "agent/shared_core.h"
 #include "core/destination.h"
 
@@ -30,6 +31,7 @@ class ReceiveLane {
     const Layout& layout;
     // Set before the core lets a lane write or place anything.
     const Vm& vm;
+    Notes& notes;
     Synchronized<std::vector<std::byte>> state;
     std::optional<Lender> lender;  // Only if the migration lends pages.
 

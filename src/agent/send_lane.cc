@@ -93,7 +93,8 @@ Result<> SendLane::serve(Connection& connection) {
       rested = now();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       examine(*piece);
-    } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
+    } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
+      auto notes = context_.notes.attach_to(*frame);
       PF_TRY(send(connection, *frame));
     } else {
       break;
@@ -104,6 +105,7 @@ Result<> SendLane::serve(Connection& connection) {
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    context_.notes.take_from(*frame);
     PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
     attempts_ = 0;
     if (core_.stopped()) break;

@@ -5,6 +5,7 @@
 #include "agent/connection.h"
 #include "agent/examiner.h"
 #include "agent/host.h"
+#include "agent/notes.h"
 #include "agent/shared_core.h"
 #include "core/source.h"
 
@@ -20,6 +21,7 @@ class SendLane {
     const Ledger& ledger;  // Only its layout and fingerprints, which need no lock.
     const Record record;   // As it was at the start.
     const std::string& vm_name;
+    Notes& notes;
     // Null once the migration has let go of the VM. By then there is no memory to send.
     Synchronized<Vm> vm;
     // Set once, before the core hears of it.

@@ -83,6 +83,9 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   faults.set_max_ms(to_ms(summary.faults.max));
   status.set_reconnects(summary.reconnects);
   status.set_placed_twice(summary.placed_twice);
+  if (summary.dirty_rate) status.set_dirty_gbit(summary.dirty_rate->as_gbit());
+  status.set_waiting_vcpus(summary.waiting_vcpus);
+  status.set_longest_wait_s(to_seconds(summary.longest_wait));
   if (summary.lending) write_lending(*summary.lending, *status.mutable_lending());
   return printable(std::move(status));
 }

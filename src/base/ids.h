@@ -38,6 +38,9 @@ using Epoch = Id<struct EpochTag>;
 // Orders the frames of one epoch over all lanes.
 using Sequence = Id<struct SequenceTag>;
 
+// A thread of a VMM, as the kernel numbers it there. Zero is "unknown".
+using ThreadId = Id<struct ThreadTag>;
+
 using PageIndex = Id<struct PageTag>;
 using ChunkIndex = Id<struct ChunkTag>;
 using PageRange = Range<PageIndex>;

@@ -23,6 +23,7 @@ inline constexpr uint64_t kMaxStateBytes = 64 * kMiB;
 inline constexpr size_t kMaxNameBytes = 63;
 inline constexpr size_t kMaxHostBytes = 253;
 inline constexpr size_t kMaxReasonBytes = 400;
+inline constexpr size_t kMaxNotesBytes = 6 * kKiB;
 
 inline constexpr size_t kMaxVms = 512;
 inline constexpr size_t kMaxMigrations = 32;          // In each direction.

@@ -15,6 +15,13 @@ pageferry_library(cli
     live_text.cc
     migration_commands.cc
     prediction_text.cc
+    report/html.cc
+    report/latency_chart.cc
+    report/page.cc
+    report/tables.cc
+    report/time_axis.cc
+    report/timeline_chart.cc
+    report_command.cc
     rollout_commands.cc
     run_command.cc
     text.cc
@@ -30,6 +37,6 @@ target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VE
 target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
 install(TARGETS pageferry-cli)
 
-pageferry_test(cli SOURCES host_checks_test.cc main_test.cc)
+pageferry_test(cli SOURCES host_checks_test.cc main_test.cc report/page_test.cc)
 target_compile_definitions(cli_test PRIVATE PAGEFERRY_CLI="$<TARGET_FILE:pageferry-cli>")
 add_dependencies(cli_test pageferry-cli)

@@ -48,6 +48,10 @@ OrFailure<v1::Migration> Client::abandon(const std::string& id_or_vm) {
   return call(&Stub::Abandon, ref_to(id_or_vm));
 }
 
+OrFailure<v1::MigrationReport> Client::report(const std::string& id_or_vm) {
+  return call(&Stub::GetReport, ref_to(id_or_vm));
+}
+
 OrFailure<v1::ListMigrationsResponse> Client::migrations() {
   return call(&Stub::ListMigrations, v1::ListMigrationsRequest());
 }

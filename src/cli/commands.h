@@ -35,6 +35,7 @@ struct Options {
   Duration patience = 60s;
   bool vms = false;
   bool yes = false;
+  std::string output;
 
   std::filesystem::path config = "/etc/pageferry/agent.toml";
   bool insecure_no_tls = false;
@@ -52,6 +53,7 @@ Exit run(const Options& options);
 Exit migrate(const Options& options);
 Exit status(const Options& options);
 Exit list(const Options& options);
+Exit write_report(const Options& options);
 Exit cancel(const Options& options);
 Exit postcopy(const Options& options);
 Exit abandon(const Options& options);

@@ -135,6 +135,9 @@ class CommandLine {
     add_patience(command);
     add(app_, "list", list, "List this host's migrations")
         .add_flag("--vms", options_.vms, "List its VMs instead");
+    with_target(add(app_, "report", write_report, "Write an HTML page on a migration"))
+        .add_option("-o,--output", options_.output, "The file, or - for stdout [migration-ID.html]")
+        ->type_name("FILE");
   }
 
   void add_controls() {

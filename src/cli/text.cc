@@ -53,12 +53,6 @@ std::string postcopy_of(const v1::Migration& m) {
   return m.outcome() == v1::OUTCOME_COMPLETED ? "not needed" : "";
 }
 
-std::string lending_of(const v1::Lending& lending) {
-  return fmt::format("{} at most, {} faults over budget, {} of stall in taking back",
-                     format_size(lending.peak_bytes()), lending.over_budget(),
-                     seconds(lending.take_back_stall_s()));
-}
-
 std::string transferred_of(const v1::Migration& m) {
   if (m.transferred_bytes() == 0) return "";
   std::string text = format_size(m.transferred_bytes());
@@ -83,12 +77,6 @@ std::string align(const std::vector<Row>& rows) {
     text += '\n';
   }
   return text;
-}
-
-std::string word_of(std::string name) {
-  name.erase(0, name.find('_') + 1);
-  for (char& c : name) c = static_cast<char>(std::tolower(c));
-  return name.empty() ? "unknown" : name;
 }
 
 std::string seconds(double time) { return format_duration(from_seconds(std::min(time, 1e9))); }
@@ -119,13 +107,19 @@ std::string faults_of(const v1::Migration& m) {
                      milliseconds(faults.max_ms()));
 }
 
+std::string lending_of(const v1::Lending& lending) {
+  return fmt::format("{} at most, {} faults over budget, {} of stall in taking back",
+                     format_size(lending.peak_bytes()), lending.over_budget(),
+                     seconds(lending.take_back_stall_s()));
+}
+
 std::string summary(const v1::Migration& m) {
   std::string text = headline(m) + "\n";
   auto add = [&](std::string_view label, const std::string& value, bool wanted = true) {
     if (wanted && !value.empty()) text += fmt::format("  {:<13}{}\n", label, value);
   };
   add("reason", m.reason());
-  add("waiting for", m.waiting_for(), !has_ended(m));
+  add("waiting for", m.waiting_for());
   add("pace", pace_of(m));
   add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);
   add("transferred", transferred_of(m));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/printable.h"
 #include "pageferry/v1/agent.pb.h"
 
 // Puts the agent's answers into words. Nothing here prints.
@@ -22,9 +23,8 @@ std::string percent_of(const v1::Migration& migration);
 // "24.9 Gbit/s, 3.10 s left". These two are empty when there is nothing to tell.
 std::string pace_of(const v1::Migration& migration);
 std::string faults_of(const v1::Migration& migration);
+std::string lending_of(const v1::Lending& lending);
 std::string seconds(double time);
-// "PHASE_PRECOPY" becomes "precopy". A value from a newer agent has no name here.
-std::string word_of(std::string name);
 
 using Row = std::vector<std::string>;
 std::string align(const std::vector<Row>& rows);

@@ -5,6 +5,7 @@ pageferry_library(core
     bulk_share.cc
     bulk_window.cc
     change_curve.cc
+    cuts.cc
     demand.cc
     destination.cc
     faults.cc
@@ -14,12 +15,14 @@ pageferry_library(core
     lending.cc
     link_scheduler.cc
     links.cc
+    observation.cc
     pacer.cc
     read_ahead.cc
     receiver.cc
     sender.cc
     source.cc
     spans.cc
+    stalls.cc
     stock.cc
     switchover.cc
   LINKS pf_base pf_wire)
@@ -29,6 +32,7 @@ pageferry_test(core
     bulk_share_test.cc
     bulk_window_test.cc
     change_curve_test.cc
+    cuts_test.cc
     demand_test.cc
     faults_test.cc
     forecast_test.cc
@@ -41,5 +45,6 @@ pageferry_test(core
     postcopy_test.cc
     read_ahead_test.cc
     receiver_test.cc
+    stalls_test.cc
     stock_test.cc
     switchover_test.cc)

@@ -23,6 +23,7 @@ class AckTimer {
   }
 
   Duration round_trip() const { return round_trip_; }
+  bool knows_round_trip() const { return round_trip_ < kLongest; }
   // Two in three acknowledgements of bulk come within this time. A few that are very late hardly
   // move it.
   Duration usual() const { return round_trip_ + common_lateness_; }

@@ -19,7 +19,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   wakeups_.chores |= links_.up().empty();
   version_to_tell_ = hello.version > 1 ? std::optional(wire::kVersion) : std::nullopt;
   takes_news_ = hello.version >= wire::kVersionWithNews;
-  links_.handle_up(hello.lane);
+  links_.handle_up(hello.lane, now);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
   lanes_[hello.lane.value] = {.greeted = now};
@@ -78,7 +78,7 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
   lanes_[lane.value].arrival = now;
-  received_bytes_ += wire::link_bytes(frame);
+  if (!has_ended(stage())) received_bytes_ += wire::link_bytes(frame);
   if (const auto* state = std::get_if<wire::State>(&frame)) begin_state(lane, *state);
   // With no claim, the payload of a frame that comes after the end is read and dropped.
   if (chunk == nullptr || has_ended(stage())) return {};
@@ -168,7 +168,7 @@ void Destination::handle_rivals(const wire::Rivals& rivals) {
   wakeups_.lanes.add(*links_.up());
 }
 
-bool Destination::handle_fault(PageIndex page, Instant now) {
+bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {
   if (has_ended(stage())) return false;
   // Only a VMM's scribbling can have sealed a page before its memory is ready.
   if (stage() != kPreparing && ledger_.is_sealed(page)) {
@@ -176,12 +176,14 @@ bool Destination::handle_fault(PageIndex page, Instant now) {
     return true;
   }
   faults_.add(page, now);
+  stalls_.handle_fault(thread, {page}, now);
   if (!links_.up().empty()) wakeups_.lanes.add(*links_.up());
   return false;
 }
 
 void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   faults_.handle_placed(pages, now);
+  stalls_.handle_placed(pages, now);
   for (PageIndex page = pages.first; mapped && page < pages.limit; ++page) {
     placed_twice_ += mapped_[page.value] ? 1 : 0;
     mapped_[page.value] = true;
@@ -191,8 +193,20 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   step(now);
 }
 
-void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant now) {
-  if (is_lending() && lending_->covers(page)) lending_->handle_fault(page, offset, now);
+void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant now,
+                                     ThreadId thread) {
+  if (!is_lending() || !lending_->covers(page)) return;
+  lending_->handle_fault(page, offset, now);
+  // A sealed page may be back already. Lending counts the waits for those that are not.
+  if (ledger_.is_sealed(page)) return;
+  ChunkIndex chunk = ledger_.layout().footprint(page).chunks.first + offset / kChunkBytes;
+  BlockMask block = BlockMask{1} << offset % kChunkBytes / kBlockBytes;
+  stalls_.handle_fault(thread, {page, chunk, block}, now);
+}
+
+void Destination::handle_lent(const Loan& loan, Instant now) {
+  lending_->handle_lent(loan);
+  stalls_.handle_lent(loan.chunk, loan.blocks, now);
 }
 
 Wakeups Destination::poll_wakeups() {
@@ -203,6 +217,7 @@ Wakeups Destination::poll_wakeups() {
 
 void Destination::handle_taken_back(PageRange pages, Instant now) {
   lending_->handle_taken_back(pages, now);
+  stalls_.handle_placed(pages, now);
   step(now);
 }
 
@@ -317,7 +332,9 @@ Summary Destination::summary(Instant now) const {
           .resumed = resumed_,
           .transferred_bytes = received_bytes_,
           .reconnects = links_.reconnects(),
-          .placed_twice = placed_twice_};
+          .placed_twice = placed_twice_,
+          .waiting_vcpus = has_ended(stage()) ? 0 : stalls_.waiting(),
+          .longest_wait = has_ended(stage()) ? 0s : stalls_.longest_wait(now)};
 }
 
 std::optional<wire::LendingFigures> Destination::lending_figures() const {

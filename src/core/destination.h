@@ -7,6 +7,7 @@
 #include "core/faults.h"
 #include "core/lending.h"
 #include "core/links.h"
+#include "core/observation.h"
 #include "core/receiver.h"
 #include "core/state_parts.h"
 #include "core/summary.h"
@@ -48,7 +49,7 @@ class Destination {
   void handle_rivals(const wire::Rivals& rivals);
 
   // Returns true if the page is sealed already. Then it only has to be placed.
-  bool handle_fault(PageIndex page, Instant now);
+  bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
   size_t waiting_pages() const { return faults_.waiting_pages(); }
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
@@ -56,9 +57,9 @@ class Destination {
   // Only if the migration lends pages; see core/lending.h. Faults on huge pages then come here,
   // with their offset in the page. After each of these calls and each frame there may be loans and
   // recalls to see to.
-  void handle_block_fault(PageIndex page, uint64_t offset, Instant now);
+  void handle_block_fault(PageIndex page, uint64_t offset, Instant now, ThreadId thread = {});
   std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
-  void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
+  void handle_lent(const Loan& loan, Instant now);
   bool has_recall() const { return is_lending() && lending_->has_recall(); }
   std::optional<Recall> poll_recall() {
     return has_recall() ? lending_->poll_recall() : std::nullopt;
@@ -80,6 +81,7 @@ class Destination {
   Result<> cancel(Instant now);
   Result<> abandon(Instant now);
   Summary summary(Instant now) const;
+  void observe(Observation& into, Instant now) const;
 
   Wakeups poll_wakeups();
   Stage stage() const { return ledger_.stage(); }
@@ -120,6 +122,7 @@ class Destination {
   Links links_;
   Receiver receiver_;
   Faults faults_;
+  Stalls stalls_;
   std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;

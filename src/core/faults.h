@@ -31,6 +31,7 @@ class Faults {
 
   size_t waiting_pages() const { return waiting_.size(); }
   wire::FaultTimes times() const;
+  const Histogram& histogram() const { return times_; }
 
  private:
   struct Waiting {

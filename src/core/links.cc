@@ -4,17 +4,24 @@ namespace pageferry {
 
 Links::Links(const Settings& settings, Instant now) : settings_(settings), last_loss_{now, now} {}
 
-void Links::handle_up(LaneId lane) {
+void Links::handle_up(LaneId lane, Instant now) {
   if (ever_up_.contains(lane)) ++reconnects_;
   ever_up_.add(lane);
   up_.add(lane);
   lanes_[lane.value] = {};
+  note_missing(lane.channel(), now);
 }
 
 void Links::handle_down(LaneId lane, Instant now) {
   if (!up_.contains(lane)) return;
   up_.remove(lane);
   last_loss_[std::to_underlying(lane.channel())] = now;
+  note_missing(lane.channel(), now);
+}
+
+void Links::note_missing(Channel channel, Instant now) {
+  LaneSet lanes = LaneSet::of(channel);
+  cuts_.handle_missing(channel, (ever_up_ & lanes).size() - (up_ & lanes).size(), now);
 }
 
 Instant Links::degraded_since() const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "core/cuts.h"
 #include "core/driving.h"
 #include "core/settings.h"
 #include "wire/frames.h"
@@ -15,12 +16,13 @@ class Links {
  public:
   Links(const Settings& settings, Instant now);
 
-  void handle_up(LaneId lane);
+  void handle_up(LaneId lane, Instant now);
   void handle_down(LaneId lane, Instant now);
 
   LaneSet up() const { return up_; }
   bool has(Channel channel) const { return !(up_ & LaneSet::of(channel)).empty(); }
   uint32_t reconnects() const { return reconnects_; }
+  const Cuts& cuts() const { return cuts_; }
 
   // Since when a channel has had no lane, or kNever while both have one.
   Instant degraded_since() const;
@@ -37,12 +39,15 @@ class Links {
     Instant next_heartbeat;
   };
 
+  void note_missing(Channel channel, Instant now);
+
   Settings settings_;
   std::array<Lane, LaneId::kCount> lanes_;
   LaneSet up_;
   LaneSet ever_up_;
   std::array<Instant, 2> last_loss_;  // By channel.
   uint32_t reconnects_ = 0;
+  Cuts cuts_;
 };
 
 }  // namespace pageferry

@@ -56,6 +56,10 @@ class Sender {
 
   uint64_t examined_bytes() const { return examined_bytes_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  // The shortest, or zero until one is known.
+  Duration round_trip() const {
+    return ack_timer_.knows_round_trip() ? ack_timer_.round_trip() : 0s;
+  }
 
  private:
   // Cargo that was taken back is replaced by nothing. Its frame still has to be acknowledged.

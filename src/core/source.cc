@@ -95,7 +95,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   Lane& state = lanes_[lane.value];
   if (!links_.up().contains(lane)) {
     wakeups_.chores |= links_.up().empty();
-    links_.handle_up(lane);
+    links_.handle_up(lane, now);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }
   if (ready && !state.carrying && !has_ended(stage())) {
@@ -271,6 +271,9 @@ void Source::step(Instant now) {
 void Source::step_precopy(Instant now) {
   if (pass_began_ && stock_.pass_is_done()) {
     Mark began = *std::exchange(pass_began_, {});
+    uint64_t left_out =
+        switchover_.sets_rewritten_aside() ? stock_.rewritten_bytes() - began.rewritten_bytes : 0;
+    dirty_rate_.handle_pass(now - began.time, sender_.sent_bytes() - began.sent_bytes + left_out);
     switchover_.handle_pass({now - began.time, sender_.examined_bytes() - began.examined_bytes,
                              sender_.sent_bytes() - began.sent_bytes,
                              stock_.rewritten_bytes() - began.rewritten_bytes});
@@ -350,7 +353,8 @@ Summary Source::summary(Instant now) const {
           .lending = lending_,
           .resumed = peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
-          .reconnects = links_.reconnects()};
+          .reconnects = links_.reconnects(),
+          .dirty_rate = dirty_rate_.get()};
 }
 
 // The first pass counts for 70%, each later one for half of what is left to 85%, and the last for

@@ -3,7 +3,9 @@
 #include <optional>
 #include <string>
 
+#include "core/dirty_rate.h"
 #include "core/links.h"
+#include "core/observation.h"
 #include "core/sender.h"
 #include "core/summary.h"
 #include "core/switchover.h"
@@ -47,6 +49,7 @@ class Source {
   Result<> switch_over(Instant now);
   Result<> abandon(Instant now);
   Summary summary(Instant now) const;
+  void observe(Observation& into, Instant now) const;
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
@@ -91,6 +94,7 @@ class Source {
   Stock stock_;
   Sender sender_;
   Switchover switchover_;
+  DirtyRate dirty_rate_;
   std::array<Lane, LaneId::kCount> lanes_;
 
   bool prepared_ = false;

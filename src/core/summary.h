@@ -18,6 +18,9 @@ struct Summary {
   uint64_t transferred_bytes = 0;
   uint32_t reconnects = 0;
   uint64_t placed_twice = 0;
+  std::optional<Rate> dirty_rate;
+  size_t waiting_vcpus = 0;
+  Duration longest_wait{};  // Among those.
 };
 
 }  // namespace pageferry

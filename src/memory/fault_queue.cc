@@ -44,7 +44,10 @@ Result<size_t> FaultQueue::read(std::span<Fault> faults) const {
   size_t count = 0;
   for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
     if (message.event != UFFD_EVENT_PAGEFAULT) continue;
-    if (auto fault = layout_.locate(message.arg.pagefault.address)) faults[count++] = *fault;
+    if (auto fault = layout_.locate(message.arg.pagefault.address)) {
+      fault->thread = {message.arg.pagefault.feat.ptid};
+      faults[count++] = *fault;
+    }
   }
   return count;
 }

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/vm_spec.h"
 
 namespace pageferry {
@@ -14,8 +15,7 @@ namespace pageferry {
 struct Fault {
   size_t region = 0;
   uint64_t offset = 0;
-
-  bool operator==(const Fault&) const = default;
+  ThreadId thread;
 };
 
 // Where the regions lie in the VMM's address space, which is how the kernel speaks of them.

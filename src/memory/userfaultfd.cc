@@ -19,6 +19,9 @@ constexpr uint64_t kFeatures = UFFD_FEATURE_MISSING_HUGETLBFS | UFFD_FEATURE_MIS
                                UFFD_FEATURE_WP_HUGETLBFS_SHMEM | linux_abi::kFeatureWpUnpopulated |
                                linux_abi::kFeatureWpAsync;
 
+// It only serves reports, so a VMM with a library that lacks it is welcome too.
+constexpr uint64_t kThreadIds = UFFD_FEATURE_THREAD_ID;
+
 // The kernel shows this among the features once they are settled for good.
 constexpr uint64_t kInitialized = uint64_t{1} << 31;
 
@@ -58,7 +61,7 @@ uffdio_range range_of(const VmmLayout& layout, size_t region) {
 
 Result<Userfaultfd> Userfaultfd::create() {
   Fd fd = PF_TRY(open_userfaultfd());
-  uffdio_api api{.api = UFFD_API, .features = kFeatures};
+  uffdio_api api{.api = UFFD_API, .features = kFeatures | kThreadIds};
   if (::ioctl(fd.get(), UFFDIO_API, &api) != 0) {
     return fail(
         "this kernel's userfaultfd lacks minor faults or asynchronous write protection; upgrade to "
@@ -71,7 +74,7 @@ Result<Userfaultfd> Userfaultfd::adopt(const Fd& fd) {
   // Further features are no more welcome than missing ones: with fork events, for one, every read
   // would put a new descriptor into our process.
   if (kernel_name(fd) != "anon_inode:[userfaultfd]" ||
-      features_of(fd) != (kFeatures | kInitialized)) {
+      (features_of(fd) & ~kThreadIds) != (kFeatures | kInitialized)) {
     return fail(Error::Kind::kInvalid, "the descriptor is not a userfaultfd made by libpageferry");
   }
   return Userfaultfd(PF_TRY(duplicate(fd.get())));

@@ -48,8 +48,8 @@ Result<> load_certificates(SSL_CTX* context, const path& ca, const path& certifi
   return {};
 }
 
-// Returns the X509_V_ code that a peer with the same CA would give our certificate.
-int verify_own_certificate(SSL_CTX* context, int purpose) {
+// Checks our certificate as a peer with the same CA would. Null means that memory has run out.
+openssl::Owned<X509_STORE_CTX> check_own_certificate(SSL_CTX* context, int purpose) {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, &chain);
   openssl::Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
@@ -57,11 +57,16 @@ int verify_own_certificate(SSL_CTX* context, int purpose) {
       !X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
                            SSL_CTX_get0_certificate(context), chain) ||
       !X509_STORE_CTX_set_purpose(check.get(), purpose)) {
-    return X509_V_ERR_OUT_OF_MEM;
+    return nullptr;
   }
   X509_verify_cert(check.get());
   ERR_clear_error();
-  return X509_STORE_CTX_get_error(check.get());
+  return check;
+}
+
+int verify_own_certificate(SSL_CTX* context, int purpose) {
+  auto check = check_own_certificate(context, purpose);
+  return check ? X509_STORE_CTX_get_error(check.get()) : X509_V_ERR_OUT_OF_MEM;
 }
 
 }  // namespace
@@ -101,6 +106,19 @@ bool TlsContext::revokes(std::string_view pem_certificate) const {
                                        : nullptr);
   ERR_clear_error();
   return !certificate || is_revoked(SSL_CTX_get_cert_store(current().get()), certificate.get());
+}
+
+std::chrono::sys_seconds TlsContext::expiry() const {
+  std::shared_ptr<SSL_CTX> context = current();
+  auto check = check_own_certificate(context.get(), X509_PURPOSE_SSL_CLIENT);
+  auto* chain = check ? X509_STORE_CTX_get0_chain(check.get()) : nullptr;
+  auto earliest = std::chrono::sys_seconds::max();
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    std::tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &time);
+    earliest = std::min(earliest, std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time))));
+  }
+  return earliest;
 }
 
 Result<> TlsContext::replace_with(const TlsContext& fresh) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -24,6 +25,8 @@ class TlsContext {
 
   // What Stream::peer_name() says at the other end.
   const std::string& name() const { return name_; }
+  // When the certificate in use expires, or any that vouches for it.
+  std::chrono::sys_seconds expiry() const;
 
   // For a peer that another library has verified. What is no certificate counts as revoked.
   bool revokes(std::string_view pem_certificate) const;

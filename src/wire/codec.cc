@@ -21,9 +21,11 @@ void fields(auto& io, Hello& f) {
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.awaits_echo);
-  if (f.version && !f.lending) f.lending.emplace();  // Zeros keep its place.
+  if (!f.notes.empty() && !f.version) f.version = 1;  // What its absence means.
+  if (f.version && !f.lending) f.lending.emplace();   // Zeros keep its place.
   io.trailing(f.lending);
   io.trailing(f.version);
+  io.trailing(f.notes);
 }
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
@@ -64,6 +66,9 @@ class Writer {
   template <typename T>
   void trailing(const std::optional<T>& value) {
     if (value) put(*value);
+  }
+  void trailing(std::string_view bytes) {
+    if (!bytes.empty()) put_list(std::span(bytes));
   }
   size_t written() const { return written_; }
 
@@ -107,6 +112,14 @@ class Reader {
   template <typename T>
   void trailing(std::optional<T>& value) {
     if (!rest_.empty()) get(value.emplace());
+  }
+  void trailing(std::string_view& bytes) {
+    uint16_t count = 0;
+    if (!rest_.empty()) get(count);
+    ok_ &= count <= std::min(rest_.size(), kMaxNotesBytes);
+    if (!ok_) return;
+    bytes = {reinterpret_cast<const char*>(rest_.data()), count};
+    rest_ = rest_.subspan(count);
   }
   bool ok() const { return ok_; }
 

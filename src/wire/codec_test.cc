@@ -58,6 +58,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Prospect{2, true, "no"sv, {{kGiB, 3, 4}}},
       Reject{true, "no"sv},
       Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
+      Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = 2, .notes = "notes"},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
       Keep{{1}, {2}, masks},
       State{{1}, kMaxStateBytes},

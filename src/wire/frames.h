@@ -105,6 +105,8 @@ struct Status {
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
   // The latest that the destination speaks. It is not told to a source of version 1.
   std::optional<uint16_t> version;
+  // For the peer's report, and opaque here. They lie in memory that the frame does not own.
+  std::string_view notes;
 
   bool operator==(const Status&) const = default;
 };

@@ -30,6 +30,7 @@ Result<PlannerConfig> load_planner_config(const std::filesystem::path& file) {
   in.size("limits.big_vm", limits.big_vm, kMiB, kMaxVmBytes);
   in.text("limits.group_separators", limits.group_separators);
   in.number("limits.unplanned_reboots", limits.unplanned_reboots, 0, 10'000);
+  in.text("metrics.listen", config.metrics.listen);
   PF_TRY(in.finish());
 
   if (config.cell.empty() || config.etcd.members.empty()) {

@@ -23,6 +23,7 @@ struct PlannerConfig {
              "/etc/pageferry/etcd/client.key"}};
 
   Policy limits;
+  Config::Metrics metrics;
 };
 
 Result<PlannerConfig> load_planner_config(const std::filesystem::path& file);

@@ -3,7 +3,9 @@
 
 #include "agent/daemon.h"
 #include "agent/log.h"
+#include "agent/metrics_server.h"
 #include "fleet/planner/fleet_lock.h"
+#include "fleet/planner/metrics.h"
 #include "fleet/planner/server.h"
 #include "net/certs.h"
 #include "net/tls_context.h"
@@ -37,10 +39,15 @@ Result<Keys> load_keys(const PlannerConfig& config) {
 class Planner {
  public:
   Planner(const PlannerConfig& config, Keys keys)
-      : config_(config), own_(keys.own), office_(config, std::move(keys.store), own_.key) {}
+      : config_(config),
+        own_(keys.own),
+        expiry_(own_.context.expiry()),
+        office_(config, std::move(keys.store), own_.key) {}
 
   Result<> serve() {
     PF_TRY(listen());
+    std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
+        config_.metrics.listen, MetricsServer::kPlannerPort, [&] { return collect(); });
     log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config_.cell}});
     serve_until_stopped(
         {.reload = [&] { return reload(); }, .check_pulse = [&] { return office_.check_pulse(); }});
@@ -55,12 +62,20 @@ class Planner {
     return {};
   }
 
+  std::vector<prometheus::MetricFamily> collect() {
+    Gauges gauges;
+    describe_cell(config_.cell, office_, gauges);
+    describe_certificate(expiry_.load(), gauges);
+    return gauges.collect();
+  }
+
   // The term goes on. Hosts are hung up on, so that they call again and get newly sealed copies.
   Result<> reload() {
     Keys keys = PF_TRY(load_keys(config_));
     fleet_lock_.reset();
     server_.reset();
     own_ = keys.own;
+    expiry_.store(own_.context.expiry());
     office_.replace_keys(std::move(keys.store), own_.key);
     listening_ = listen();
     if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the seat to another.
@@ -69,6 +84,7 @@ class Planner {
 
   const PlannerConfig& config_;
   Credentials own_;
+  Synchronized<std::chrono::sys_seconds> expiry_;
   Office office_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<FleetLock> fleet_lock_;

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include "vmm/library/test_vmm.h"
@@ -20,7 +21,7 @@ class DestinationTest : public LibraryTest {
     behaviour_["load x"] = [this] { return region_->read(3) == 7 ? 0 : -1; };
     begin();
     agent_->load("x");
-    EXPECT_EQ(next_fault(), (Fault{0, 12 * kKiB}));
+    EXPECT_THAT(next_fault(), testing::FieldsAre(0, 12 * kKiB, testing::Ne(ThreadId{})));
   }
 
   Fault next_fault() {
@@ -95,7 +96,7 @@ TEST_F(DestinationTest, ALoadThatWaitsForMemoryOutlivesItsAgent) {
   restart_agent();
   auto loaded = agent_->load("x");
   session().faults().wake_all();
-  EXPECT_EQ(next_fault(), (Fault{0, 12 * kKiB}));
+  EXPECT_THAT(next_fault(), testing::FieldsAre(0, 12 * kKiB, testing::Ne(ThreadId{})));
   place_page_3();
   must(loaded.get());
   EXPECT_EQ(calls(), Calls{"load x"});

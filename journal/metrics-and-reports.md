@@ -1,0 +1,32 @@
+# Watching a migration without slowing it
+
+Metrics and reports want the same facts, and those arise under the lock that every fault needs.
+
+## Where the counting happens
+The core only counts, in fixed memory: a histogram, an account for each thread, and the cuts. One
+`Observer` thread for each migration copies that out every 20 ms, and does the rest outside the lock.
+Calling prometheus-cpp from the fault path was ruled out, because its histograms take a mutex that a
+scrape takes too. The observer is realtime like the lanes, since an ordinary thread could lose its core
+while it holds the lock. A scrape takes the lock only as `pageferry list` does.
+
+## Serving HTTP
+| option | idle | to stop | |
+| --- | --- | --- | --- |
+| prometheus-cpp's `Exposer` | 5 wakeups in 4 s | 0.98 s | Guests in postcopy are frozen from an agent's stop until the next one starts |
+| cpp-httplib 0.11 | not measured | | We know of no way to bound its queue of connections, and this process must not run out of descriptors |
+| 100 lines on our `Listener` | none | at once | Chosen. One caller at a time, 8 KiB and 2 s each |
+
+prometheus-cpp still keeps the registry and writes the format.
+
+## Both sides' facts
+Asking the peer when a report is wanted would fail just when it matters: a drained source has been
+rebooted, and a destination does not know its source's port. So each side sends its half in `Status`
+frames as it goes, as a protobuf that the wire format and the core never look into.
+
+## Wrong at first
+- The source plotted the destination's stall against the time at which it heard of it. After a cut it
+  showed 12.3 vCPUs waiting, in a VM of 7. Samples now carry the time at which they were counted.
+- The counter of bytes ran a few KiB past the figure in `status`, in one run of four with a cut.
+  The destination was counting frames that came after the end, which it drops.
+- Trying the runbook showed that `status` hid what a cancelled destination still waits for, and that a
+  migration whose VMM never returns shows as `prepare`, which no alert covered.

@@ -1,0 +1,95 @@
+// What the agent answers to a scrape. docs/metrics.md lists it.
+
+#include <map>
+
+#include "agent/agent.h"
+#include "agent/gauges.h"
+#include "agent/printable.h"
+
+namespace pageferry {
+namespace {
+
+double seconds_in_phase(const v1::Migration& migration) {
+  double blackout_s = migration.blackout_ms() / 1e3;
+  if (migration.phase() < v1::PHASE_HANDOVER) return migration.precopy_s();
+  if (migration.phase() == v1::PHASE_HANDOVER) return blackout_s;
+  return migration.total_s() - migration.precopy_s() - blackout_s;
+}
+
+void describe_under_way(std::span<const v1::Migration> migrations, Gauges& gauges) {
+  auto count = gauges.define("pageferry_migrations_in_progress", "Migrations under way.");
+  auto in_phase = gauges.define("pageferry_migration_phase_seconds",
+                                "Time that it has spent in its present phase.");
+  auto waiting = gauges.define("pageferry_migration_waiting",
+                               "1 if it cannot go on by itself; its status says why.");
+  auto remaining = gauges.define("pageferry_migration_remaining_bytes",
+                                 "Memory left in this pass, or still missing in postcopy.");
+  auto dirty = gauges.define("pageferry_migration_dirty_bytes_per_second",
+                             "How fast the guest changed its memory over the last two passes.");
+  auto vcpus = gauges.define("pageferry_migration_waiting_vcpus",
+                             "Threads of the VM that wait for memory now.");
+  auto longest = gauges.define("pageferry_migration_longest_wait_seconds",
+                               "How long the first of those threads has waited so far.");
+
+  for (const char* role : {"source", "destination"}) {
+    for (const char* phase : {"prepare", "precopy", "handover", "postcopy"}) {
+      count({{"role", role}, {"phase", phase}}, 0);
+    }
+  }
+  for (const v1::Migration& migration : migrations) {
+    if (migration.phase() == v1::PHASE_ENDED) continue;
+    std::string role = word_of(v1::Role_Name(migration.role()));
+    std::string phase = word_of(v1::Phase_Name(migration.phase()));
+    count({{"role", role}, {"phase", phase}}, 1);
+
+    prometheus::Labels labels = {
+        {"id", migration.id()}, {"vm", migration.vm()}, {"peer", migration.peer()}, {"role", role}};
+    remaining(labels, migration.remaining_bytes());
+    if (migration.has_dirty_gbit()) {
+      dirty(labels, Rate::gbit(migration.dirty_gbit()).bytes_per_second);
+    }
+    if (migration.role() == v1::ROLE_DESTINATION) {
+      vcpus(labels, migration.waiting_vcpus());
+      longest(labels, migration.longest_wait_s());
+    }
+    labels["phase"] = phase;
+    in_phase(labels, seconds_in_phase(migration));
+    waiting(labels, !migration.waiting_for().empty());
+  }
+}
+
+// A counter would miss an ending that comes between a restart and the next scrape.
+void describe_endings(std::span<const v1::Migration> migrations, Gauges& gauges) {
+  std::map<v1::Outcome, double> latest;
+  for (const v1::Migration& migration : migrations) {
+    if (migration.phase() != v1::PHASE_ENDED) continue;
+    double& time = latest[migration.outcome()];
+    time = std::max(time, ended_unix_s(migration));
+  }
+  auto ended = gauges.define("pageferry_last_migration_timestamp_seconds",
+                             "When the latest migration with this result ended.");
+  for (auto [outcome, time] : latest) ended({{"result", word_of(v1::Outcome_Name(outcome))}}, time);
+}
+
+void describe_vms(std::span<const v1::Vm> vms, Gauges& gauges) {
+  auto count = gauges.define("pageferry_vms", "VMMs that are attached.");
+  count({{"state", "running"}}, 0);
+  for (const v1::Vm& vm : vms) count({{"state", word_of(v1::Vm::State_Name(vm.state()))}}, 1);
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> Agent::metrics() {
+  Gauges gauges;
+  std::vector<v1::Migration> all = migrations();
+  describe_under_way(all, gauges);
+  describe_endings(all, gauges);
+  describe_vms(vms(), gauges);
+  if (host_.tls) describe_certificate(host_.tls->expiry(), gauges);
+
+  std::vector<prometheus::MetricFamily> families = host_.metrics.collect();
+  std::ranges::move(gauges.collect(), std::back_inserter(families));
+  return families;
+}
+
+}  // namespace pageferry

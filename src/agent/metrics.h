@@ -1,0 +1,44 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <string_view>
+
+#include "core/observation.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// An agent's counters and histograms, which docs/metrics.md lists. Any thread may use it, and none
+// that serves a fault does.
+class Metrics {
+ public:
+  Metrics();
+
+  // Adds what a migration has done between two observations.
+  void count_progress(const Observation& before, const Observation& after, uint64_t page_bytes);
+  void count_ending(const v1::Migration& ended);
+  void count_disk_error() { disk_errors_.Increment(); }
+
+  std::vector<prometheus::MetricFamily> collect() const { return registry_.Collect(); }
+
+ private:
+  using Counters = prometheus::Family<prometheus::Counter>;
+
+  Counters& add_counters(const std::string& name, const std::string& help);
+  prometheus::Histogram& fault_times(std::string_view page);
+
+  prometheus::Registry registry_;
+  Counters& endings_;
+  Counters& transferred_;
+  Counters& reconnects_;
+  prometheus::Counter& stall_;
+  prometheus::Counter& placed_twice_;
+  prometheus::Counter& disk_errors_;
+  prometheus::Family<prometheus::Histogram>& fault_times_;
+  prometheus::Histogram& blackouts_;
+};
+
+}  // namespace pageferry

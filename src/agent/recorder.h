@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "core/observation.h"
+#include "pageferry/v1/recording.pb.h"
+
+namespace pageferry {
+
+// Turns one side's observations of a migration into its Recording.
+class Recorder {
+ public:
+  static constexpr size_t kWorstHit = 8;
+
+  struct Setting {
+    uint64_t page_bytes = 0;
+    Rate link_rate;
+    std::function<std::string(ThreadId)> name_of;  // Asked once for each thread that is listed.
+  };
+
+  // `earlier` is what an agent before this one recorded, or empty.
+  Recorder(Setting setting, v1::Recording earlier);
+
+  // `heard` holds the peer's latest facts, if any. Nothing is added after an ending.
+  void add(const Observation& seen, const v1::Facts& heard);
+
+  const v1::Recording& recording() const { return recording_; }
+  // This side's half of the facts.
+  const v1::Facts& own_facts() const { return own_; }
+
+ private:
+  v1::SourceFacts source_facts(const Observation& seen) const;
+  v1::DestinationFacts destination_facts(const Observation& seen);
+  void list_worst_hit(const Observation& seen, v1::DestinationFacts& facts);
+  void list_cuts(const Observation& seen);
+
+  const Setting setting_;
+  const v1::Recording earlier_;
+  v1::Recording recording_;
+  v1::Facts own_;
+  std::optional<Instant> first_seen_;
+  std::map<uint64_t, std::string> names_;
+};
+
+// The latest sample, or zeros.
+const v1::Sample& last_sample(const v1::Recording& recording);
+
+}  // namespace pageferry

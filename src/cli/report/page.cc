@@ -1,0 +1,88 @@
+#include "cli/report/page.h"
+
+#include <fmt/chrono.h>
+
+#include "agent/recorder.h"
+#include "cli/report/parts.h"
+#include "cli/report/style.h"
+#include "cli/text.h"
+
+namespace pageferry::cli {
+namespace {
+
+Html header(const v1::MigrationReport& report) {
+  const v1::Migration& m = report.migration();
+  uint64_t page_bytes = report.recording().page_bytes();
+  Html header = html(
+      "<h1>{} <b class='badge {}'>{}</b></h1>"
+      "<p class=lead>{}{} &middot; {} &middot; started {} UTC &middot; migration {}</p>",
+      route_of(m), has_ended(m) ? state_of(m) : "", state_of(m), format_size(m.memory_bytes()),
+      page_bytes > 0 ? fmt::format(" on {} pages", whole(format_size(page_bytes))) : "",
+      m.tls() ? "TLS" : "not encrypted",
+      fmt::format("{:%F %T}", fmt::gmtime(std::time_t{m.started_unix_ms() / 1000})), m.id());
+  if (!m.reason().empty()) header += html("<p class=alert>{}</p>", m.reason());
+  if (!m.waiting_for().empty()) {
+    header += html("<p class=alert>It is waiting for {}.</p>", m.waiting_for());
+  }
+  if (m.has_lending()) header += html("<p class=lead>Lent: {}.</p>", lending_of(m.lending()));
+  return header;
+}
+
+Html tile(std::string_view name, std::string_view value, std::string_view detail) {
+  return html("<div>{}<strong>{}</strong><small>{}</small></div>", name, value, detail);
+}
+
+// The recording goes first, because it also has what was counted before a restart.
+Html tiles(const v1::MigrationReport& report) {
+  const v1::Migration& m = report.migration();
+  const v1::Facts& facts = report.recording().facts();
+  const v1::DestinationFacts& faults = facts.destination();
+  auto time = [](double s) { return s > 0 ? seconds(s) : "none"; };
+  auto either = [](uint64_t ns, double ms) {
+    return ns > 0 ? static_cast<double>(ns) / 1e9 : ms / 1e3;
+  };
+  uint64_t sent =
+      std::max(m.transferred_bytes(), last_sample(report.recording()).transferred_bytes());
+  bool by_source = m.role() == v1::ROLE_SOURCE || facts.source().blackout_ns() > 0;
+
+  Html tiles = tile(has_ended(m) ? "Total" : "So far", time(m.total_s()),
+                    fmt::format("{} precopy {}", m.passes(), m.passes() == 1 ? "pass" : "passes"));
+  tiles += tile("Blackout", time(either(facts.source().blackout_ns(), m.blackout_ms())),
+                by_source ? "as the source saw it" : "from the state's arrival");
+  tiles += tile("Postcopy", time(m.postcopy_s()), "memory on two hosts");
+  tiles += tile("Fault p99", time(either(faults.p99_ns(), m.faults().p99_ms())),
+                fmt::format("of {} faults", std::max(faults.faults(), m.faults().count())));
+  tiles += tile("Stall", facts.has_destination() ? time(either(faults.stall_ns(), 0)) : "unknown",
+                "summed over vCPUs");
+  tiles +=
+      tile("Sent", format_size(sent),
+           fmt::format("{} on average",
+                       format_rate({static_cast<double>(sent) / std::max(m.total_s(), 1e-3)})));
+  return html("<div class=tiles>{}</div>", tiles);
+}
+
+Html card(std::string_view title, const Html& content) {
+  return html("<section><h2>{}</h2>{}</section>\n", title, content);
+}
+
+}  // namespace
+
+std::string report_page(const v1::MigrationReport& report) {
+  const v1::Recording& recording = report.recording();
+  return html(
+             "<!DOCTYPE html>\n<html lang=en><meta charset=utf-8>\n"
+             "<meta http-equiv=Content-Security-Policy "
+             "content=\"default-src 'none'; style-src 'unsafe-inline'\">\n"
+             "<meta name=viewport content='width=device-width'>\n"
+             "<title>{} &middot; pageferry</title>\n<style>{}</style>\n"
+             "<main>{}\n{}\n{}<div class=pair>{}{}{}{}</div></main></html>\n",
+             route_of(report.migration()), Html{kStyle}, header(report), tiles(report),
+             card("Timeline", timeline_chart(report)),
+             card("Fault latency", latency_chart(recording)),
+             card("Worst-hit vCPUs", worst_hit_table(recording.facts().destination())),
+             card("The two sides", sides_table(report)),
+             card("Cuts and recoveries", cuts_table(recording)))
+      .markup;
+}
+
+}  // namespace pageferry::cli

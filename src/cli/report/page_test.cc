@@ -1,0 +1,61 @@
+#include "cli/report/page.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace pageferry::cli {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+// Sets every text to an attack, and every integer to nothing, little, or as much as it can hold.
+void scribble(google::protobuf::Message& message, std::mt19937_64& dice) {
+  const auto* fields = message.GetReflection();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(i);
+    uint64_t numbers[] = {0, 1, dice() >> dice() % 64, UINT64_MAX};
+    if (field->is_repeated()) {
+      for (uint64_t n = dice() % 4; n > 0; --n)
+        scribble(*fields->AddMessage(&message, field), dice);
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE) {
+      scribble(*fields->MutableMessage(&message, field), dice);
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
+      fields->SetString(&message, field, "'\"><script>");
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+      fields->SetUInt64(&message, field, numbers[dice() % 4]);
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_DOUBLE) {
+      fields->SetDouble(&message, field, static_cast<double>(numbers[dice() % 4]) / 2e9);
+    }
+  }
+}
+
+TEST(ReportPage, NothingThatAPeerOrVmmSaysBecomesMarkupOrBreaksAChart) {
+  std::mt19937_64 dice(1);
+  for (int round = 0; round < 500; ++round) {
+    v1::MigrationReport report;
+    scribble(report, dice);
+    std::string page = report_page(report);
+    ASSERT_THAT(page, HasSubstr("&#39;&#34;&#62;&#60;script&#62;"));
+    ASSERT_THAT(page, Not(ContainsRegex("<script|[^a-z](nan|inf)[^a-z]")));
+    ASSERT_LT(page.size(), 32 * 1024);
+  }
+}
+
+TEST(ReportPage, TheFloorIsARoundTripAndTheWireTimeOfWholePages) {
+  v1::MigrationReport report;
+  report.mutable_recording()->set_page_bytes(2 << 20);
+  v1::Facts& facts = *report.mutable_recording()->mutable_facts();
+  facts.mutable_source()->set_link_bytes_per_s(25'000'000'000 / 8);
+  facts.mutable_source()->set_round_trip_ns(400'000);
+  facts.mutable_destination()->set_most_waiting(300);
+  facts.mutable_destination()->add_fault_times()->set_count(1);
+  EXPECT_THAT(report_page(report), HasSubstr("floor 1.07 ms"));
+  EXPECT_THAT(report_page(report), HasSubstr("floor for 300 at once 202 ms"));
+}
+
+}  // namespace
+}  // namespace pageferry::cli

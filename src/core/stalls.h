@@ -1,0 +1,64 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace pageferry {
+
+// How long each thread of an arriving VM has waited for memory. No decision rests on it, and it
+// allocates nothing once it is made. Threads beyond the first kMaxThreads are not counted.
+class Stalls {
+ public:
+  static constexpr size_t kMaxThreads = 1024;
+
+  struct Account {
+    ThreadId thread;
+    uint64_t waits = 0;
+    Duration total{};
+    Duration longest{};
+    Instant since = kNever;  // Of the wait that it is in, which the two times above leave out.
+
+    // As it would be if that wait ended now.
+    Account settled(Instant now) const;
+  };
+
+  // What ends a wait: its whole page or, if pages are lent, one block.
+  struct Need {
+    PageIndex page;
+    ChunkIndex chunk;
+    BlockMask block = 0;
+
+    bool operator==(const Need&) const = default;
+  };
+
+  Stalls();
+
+  void handle_fault(ThreadId thread, const Need& need, Instant now);
+  void handle_placed(PageRange pages, Instant now);
+  void handle_lent(ChunkIndex chunk, BlockMask blocks, Instant now);
+
+  std::span<const Account> accounts() const { return accounts_; }
+  size_t waiting() const { return waits_.size(); }
+  size_t most_waiting() const { return most_waiting_; }
+  // Of the waits that are not over.
+  Duration longest_wait(Instant now) const;
+
+ private:
+  struct Wait {
+    ThreadId thread;
+    Need need;
+    Instant since;
+  };
+
+  std::vector<Account>::iterator place_of(ThreadId thread);
+  void end_waits(Instant now, auto is_over);
+
+  std::vector<Account> accounts_;  // By thread.
+  std::vector<Wait> waits_;        // Oldest first.
+  size_t most_waiting_ = 0;
+};
+
+}  // namespace pageferry

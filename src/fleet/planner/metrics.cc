@@ -1,0 +1,53 @@
+#include "fleet/planner/metrics.h"
+
+#include <algorithm>
+
+#include "agent/printable.h"
+
+namespace pageferry::fleet {
+namespace {
+
+bool has_problem(const v1::Departure& departure) { return !departure.problem().empty(); }
+
+void describe_hosts(const std::string& cell, const v1::ListHostsResponse& list, Gauges& gauges) {
+  auto hosts = gauges.define("pageferry_planner_hosts", "Hosts of the cell.");
+  auto silent = gauges.define("pageferry_planner_silent_hosts", "Hosts that do not report.");
+  auto overdue = gauges.define("pageferry_planner_overdue_drains", "Drains past their deadline.");
+  auto stuck = gauges.define("pageferry_planner_stuck_vms",
+                             "VMs that are to leave, and fit nowhere or have failed to move.");
+  for (const v1::HostStatus& host : list.hosts()) {
+    hosts({{"cell", cell}, {"state", word_of(v1::HostStatus::State_Name(host.state()))}}, 1);
+    silent({{"cell", cell}}, host.silent());
+    overdue({{"cell", cell}}, host.overdue());
+    bool is_draining = host.state() == v1::HostStatus::STATE_DRAINING;
+    stuck({{"cell", cell}},
+          is_draining ? std::ranges::count_if(host.departures(), has_problem) : 0);
+  }
+}
+
+void describe_rollout(const v1::RolloutStatus& status, Gauges& gauges) {
+  const v1::Rollout& rollout = status.rollout();
+  if (rollout.state() == v1::Rollout::STATE_UNSPECIFIED) return;
+  gauges.define("pageferry_planner_rollout_state", "1 for the latest rollout's state.")(
+      {{"cell", status.cell()}, {"state", word_of(v1::Rollout::State_Name(rollout.state()))}}, 1);
+  gauges.define("pageferry_planner_unpatched_hosts", "Hosts that it has yet to reboot.")(
+      {{"cell", status.cell()}}, rollout.hosts() - status.patched());
+}
+
+}  // namespace
+
+void describe_cell(const std::string& name, Office& office, Gauges& gauges) {
+  v1::ListHostsResponse hosts;
+  v1::RolloutStatus rollout;
+  Result<> active = office.look([&](Cell& cell) {
+    hosts = cell.list();
+    rollout = cell.rollout();
+    return Result<>();
+  });
+  gauges.define("pageferry_planner_active", "1 if this planner is the one that gives orders.")(
+      {{"cell", name}}, active.has_value());
+  describe_hosts(name, hosts, gauges);
+  describe_rollout(rollout, gauges);
+}
+
+}  // namespace pageferry::fleet

@@ -1,0 +1,183 @@
+"""Metrics, as a real Prometheus sees them, and the alerts that rest on them."""
+
+import json
+import re
+import socket
+import subprocess
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
+from rig import PROGRAMS, wait_until
+from rig.process import PATIENCE_S, Process
+from staging import SMALL_STORM, Staged
+from support import ENDLESS, REWRITER, move, spec
+
+ROOT = Path(__file__).parents[1]
+ALERTS = ROOT / "packaging/prometheus/alerts.yml"
+AGENT_PORT, PLANNER_PORT = 7422, 7432
+
+
+def get(url):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=PATIENCE_S) as response:
+        return response.read().decode()
+
+
+def scraped_host(rig, name):
+    host = rig.host(name, start=False)
+    host.config["metrics.listen"] = host.endpoint.address
+    host.start()
+    wait_until(lambda: '"ready"' in host.log.read_text(), f"{name} to be ready")
+    return host
+
+
+@pytest.fixture
+def a(rig):
+    return scraped_host(rig, "a")
+
+
+@pytest.fixture
+def b(rig):
+    return scraped_host(rig, "b")
+
+
+def scrape(address, port=AGENT_PORT):
+    """Returns each series by its line, once promtool has found no fault with names and units."""
+    text = get(f"http://{address}:{port}/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    documented = (ROOT / "docs/metrics.md").read_text()
+    assert not [name for name in re.findall(r"# TYPE (\w+)", text) if f"`{name}`" not in documented]
+    lines = (line.rpartition(" ") for line in text.splitlines() if line[0] != "#")
+    return {series: float(value) for series, _, value in lines}
+
+
+class Prometheus:
+    def __init__(self, rig, hosts):
+        targets = [
+            dict(targets=[f"{host.endpoint.address}:{AGENT_PORT}"], labels=dict(instance=host.name))
+            for host in hosts
+        ]
+        config = {
+            "global": dict(scrape_interval="1s", evaluation_interval="1s"),
+            "rule_files": [str(ALERTS)],
+            "scrape_configs": [dict(job_name="pageferry-agent", static_configs=targets)],
+        }
+        file = rig.directory / "prometheus.yml"
+        file.write_text(json.dumps(config))
+        self._address = f"{hosts[0].endpoint.address}:9190"
+        command = ["prometheus", f"--config.file={file}", f"--web.listen-address={self._address}"]
+        command += [f"--storage.tsdb.path={rig.directory / 'prometheus'}"]
+        rig.adopt(Process(command, rig.directory / "prometheus.log"))
+
+    def wait_for(self, query):
+        """Returns the labels of the query's results, once it has any."""
+        url = f"http://{self._address}/api/v1/query?{urllib.parse.urlencode(dict(query=query))}"
+
+        def ask():
+            try:
+                return [found["metric"] for found in json.loads(get(url))["data"]["result"]]
+            except OSError:
+                return None
+
+        return wait_until(ask, query, every=0.2)
+
+
+def test_the_alerts_pass_their_tests_and_each_has_one_and_a_runbook_entry():
+    tests = ALERTS.with_name("alerts_test.yml")
+    subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
+    subprocess.run(["promtool", "test", "rules", tests], check=True)
+    alerts = set(re.findall(r"- alert: (\w+)", ALERTS.read_text()))
+    assert alerts == set(re.findall(r"- alertname: (\w+)", tests.read_text()))
+    assert alerts == set(re.findall(r"### (Pageferry\w+)", (ROOT / "docs/runbook.md").read_text()))
+    for name in re.findall(r"\bpageferry_\w+", ALERTS.read_text()):
+        family = re.sub("_(bucket|count)$", "", name)
+        assert f"`{family}`" in (ROOT / "docs/metrics.md").read_text()
+
+
+def test_prometheus_sees_a_stalled_vm_and_then_its_arrival(rig, a, b):
+    prometheus = Prometheus(rig, [a, b])
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        prometheus.wait_for('count(pageferry_migrations_in_progress{phase="postcopy"} == 1) == 2')
+        prometheus.wait_for('pageferry_migration_remaining_bytes{instance="b"} > 0')
+        prometheus.wait_for('rate(pageferry_vcpu_stall_seconds_total{instance="b"}[1m]) > 0')
+        (alert,) = prometheus.wait_for('ALERTS{alertname="PageferryVmStalled"}')
+        assert (alert["instance"], alert["peer"], alert["id"]) == ("b", "a", staged.id)
+        assert scrape(b.endpoint.address)
+        staged.relay.cut()
+        staged.assert_moves()
+
+    received = b.status(staged.id)
+    for query in (
+        'count(pageferry_migrations_total{result="completed"} == 1) == 2',
+        f'sum(pageferry_fault_duration_seconds_count{{page="4KiB"}}) == {received.faults.count}',
+        'pageferry_fault_duration_seconds_count - ignoring(le) {le="10",page="4KiB"} > 0',
+        f'pageferry_transferred_bytes_total{{instance="b"}} == {received.transferred_bytes}',
+        'pageferry_blackout_duration_seconds_count{instance="a"} == 1',
+        'pageferry_reconnects_total{instance="a",role="source"} > 0',
+        "absent(pageferry_migration_remaining_bytes)",
+        'absent(ALERTS{alertname="PageferryVmStalled"})',
+        "round((pageferry_certificate_expiry_timestamp_seconds - time()) / 86400) == 730",
+    ):
+        prometheus.wait_for(query)
+
+
+def test_the_dirty_rate_shows_while_precopy_lasts(rig, a, b):
+    vm = rig.vm(spec("16MiB", groups=[REWRITER]))
+    vm.boot(a).ask("start"), vm.expect(b)
+    migration = a.migrate(vm.name, b, ENDLESS)
+    labels = f'id="{migration.id}",peer="b",role="source",vm="{vm.name}"'
+    series = f"pageferry_migration_dirty_bytes_per_second{{{labels}}}"
+    wait_until(lambda: scrape(a.endpoint.address).get(series, 0) > 0, "a dirty rate")
+    a.cancel(vm.name), a.wait(vm.name)
+    after = scrape(a.endpoint.address)
+    assert series not in after
+    assert after['pageferry_migrations_total{result="cancelled",role="source"}'] == 1
+
+
+def test_strangers_hold_up_neither_scrapes_nor_migrations(rig, a, b):
+    address = (a.endpoint.address, AGENT_PORT)
+    with socket.create_connection(address), socket.create_connection(address) as endless:
+        endless.sendall(b"GET /metrics " + b"x" * 16384)
+        move(rig.vm(spec("16MiB")), a, b)
+        assert scrape(a.endpoint.address)
+    with pytest.raises(OSError, match="404"):
+        get(f"http://{a.endpoint.address}:{AGENT_PORT}/")
+
+
+def test_an_agent_serves_its_guests_though_its_metrics_port_is_taken(rig, a):
+    b = rig.host("b", {"metrics.listen": a.endpoint.address})
+    move(rig.vm(spec("16MiB")), a, b)
+    assert "cannot serve metrics" in b.log.read_text()
+
+
+@pytest.mark.skipif(PROGRAMS.parent.name == "thread", reason="as in test_fleet.py")
+def test_the_active_planner_tells_of_a_drain_that_is_stuck(rig):
+    plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
+    for planner in plane.planners["east"]:
+        planner.kill()
+        with open(planner.config_file, "a") as config:
+            config.write(f'metrics.listen = "{planner.address}"\n')
+        planner.start()
+    machine = Machine(rig, "a", "east", "rack", plane.addresses("east"), "64MiB", {})
+    machine.vmms.boot("db", "16MiB")
+    plane.await_hosts(1)
+    plane.ask("rollout", "start", "--detach")
+    plane.ask("rollout", "pause")
+    plane.ask("drain", "a", "--detach")
+
+    active = plane.active_planner("east")
+    expected = {
+        'pageferry_planner_active{cell="east"}': 1,
+        'pageferry_planner_hosts{cell="east",state="draining"}': 1,
+        'pageferry_planner_stuck_vms{cell="east"}': 1,
+        'pageferry_planner_rollout_state{cell="east",state="paused"}': 1,
+        'pageferry_planner_unpatched_hosts{cell="east"}': 1,
+    }
+    wait_until(lambda: expected.items() <= scrape(active.address, PLANNER_PORT).items(), expected)
+    (standby,) = set(plane.planners["east"]) - {active}
+    assert scrape(standby.address, PLANNER_PORT)['pageferry_planner_active{cell="east"}'] == 0
