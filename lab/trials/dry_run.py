@@ -27,7 +27,7 @@ def _cases():
         "rewriting": dict(groups=_writers(8, "64KiB", pattern="sequential")),
         "zeros": dict(zero_fraction=0.75, groups=light),
         "no-precopy": dict(groups=light, precopy_passes=0),
-        "1g-pages": dict(page_size="1GiB", memory="4GiB", groups=light),
+        "1g-pages": dict(page_size="1GiB", memory="2GiB", groups=light),
         "4k-pages": dict(page_size="4KiB", memory="4GiB", groups=light),
         "slow-link": dict(gbit=5, memory="4GiB", groups=_writers(4, ops_per_s=10000)),
     }
