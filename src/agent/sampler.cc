@@ -1,19 +1,29 @@
 #include "agent/sampler.h"
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "agent/fingerprinter.h"
 #include "base/layout.h"
 #include "base/limits.h"
+#include "core/stock.h"
 #include "os/random.h"
 #include "os/wait.h"
 
 namespace pageferry {
 namespace {
 
-constexpr uint64_t kBlocks = 32768;
-constexpr uint64_t kStretches = 64;
+// So many units of one size are watched. One counts as changed once that many bytes of it have.
+struct Kind {
+  uint64_t count;
+  uint64_t bytes;
+  uint64_t enough_bytes;
+};
+
+constexpr Kind kBlocks = {32768, kBlockBytes, kBlockBytes};
+constexpr Kind kChunks = {256, kChunkBytes, Stock::kRewrittenBytes};
+constexpr Kind kStretches = {64, kStretchBytes, kBlockBytes};
 constexpr uint64_t kMostParts = 16;
 constexpr Duration kShortestAge = 10ms;
 
@@ -33,14 +43,12 @@ std::vector<Duration> ages_up_to(Duration length) {
   return ages;
 }
 
-// Cuts the regions whose pages hold such a unit into `count` equal runs, and picks a unit of each.
-std::vector<Extent> pick(std::span<const RegionShape> shapes, uint64_t unit_bytes, uint64_t count) {
-  auto units_of = [&](RegionShape s) {
-    return s.page_bytes < unit_bytes ? 0 : s.bytes / unit_bytes;
-  };
+// Cuts memory into equal runs, one for each unit, and picks a unit of each.
+std::vector<Extent> pick(std::span<const RegionShape> shapes, Kind kind) {
+  auto units_of = [&](RegionShape shape) { return shape.bytes / kind.bytes; };
   uint64_t units = 0;
   for (RegionShape shape : shapes) units += units_of(shape);
-  count = std::min(count, units);
+  uint64_t count = std::min(kind.count, units);
 
   std::mt19937_64 random(draw_random<uint64_t>());
   std::vector<Extent> picked;
@@ -49,7 +57,7 @@ std::vector<Extent> pick(std::span<const RegionShape> shapes, uint64_t unit_byte
         std::uniform_int_distribution(run * units / count, (run + 1) * units / count - 1)(random);
     size_t region = 0;
     for (; unit >= units_of(shapes[region]); ++region) unit -= units_of(shapes[region]);
-    picked.push_back({region, unit * unit_bytes, unit_bytes});
+    picked.push_back({region, unit * kind.bytes, kind.bytes});
   }
   return picked;
 }
@@ -68,9 +76,9 @@ size_t part_of(Extent extent, std::span<const RegionShape> shapes, size_t parts)
 // Some extents of one size, and how many of them each look has found changed in each part.
 class Watch {
  public:
-  Watch(const GuestMemory& memory, uint64_t unit_bytes, uint64_t count, size_t parts, size_t looks)
-      : memory_(memory), tallies_(parts, {.changed = std::vector<size_t>(looks)}) {
-    for (Extent extent : pick(memory.shapes(), unit_bytes, count)) {
+  Watch(const GuestMemory& memory, Kind kind, size_t parts, size_t looks)
+      : memory_(memory), kind_(kind), tallies_(parts, {.changed = std::vector<size_t>(looks)}) {
+    for (Extent extent : pick(memory.shapes(), kind)) {
       spots_.push_back({extent, part_of(extent, memory.shapes(), parts)});
       ++tallies_[spots_.back().part].spots;
     }
@@ -82,8 +90,8 @@ class Watch {
       Tally& tally = tallies_[spot.part];
       if (number == 0) {
         spot.content = PF_TRY(read(spot.extent));
-        tally.zeros += spot.content == zero_block_ ? 1 : 0;
-      } else if (spot.changed || PF_TRY(read(spot.extent)) != spot.content) {
+        tally.zeros += spot.content.front() == zero_block_ ? 1 : 0;
+      } else if (spot.changed || PF_TRY(changed_bytes(spot)) >= kind_.enough_bytes) {
         spot.changed = true;
         ++tally.changed[number];
       }
@@ -106,7 +114,7 @@ class Watch {
   struct Spot {
     Extent extent;
     size_t part;
-    Fingerprint content{};
+    std::vector<Fingerprint> content;
     bool changed = false;
   };
   struct Tally {
@@ -115,18 +123,21 @@ class Watch {
     std::vector<size_t> changed;
   };
 
-  // The sum of the fingerprints of its blocks.
-  Result<Fingerprint> read(Extent extent) {
-    Fingerprint all{};
+  Result<std::vector<Fingerprint>> read(Extent extent) {
+    std::vector<Fingerprint> content;
     for (uint64_t done = 0; done < extent.bytes; done += kChunkBytes) {
       std::span blocks =
           std::span(buffer_).first(std::min(extent.bytes, kChunkBytes) / kBlockBytes);
       PF_TRY(memory_.peek(extent.region, extent.offset + done, std::as_writable_bytes(blocks)));
-      for (const Block& block : blocks) {
-        std::ranges::transform(all, hash_(block.data()), all.begin(), std::plus());
-      }
+      for (const Block& block : blocks) content.push_back(hash_(block.data()));
     }
-    return all;
+    return content;
+  }
+
+  Result<uint64_t> changed_bytes(const Spot& spot) {
+    std::vector<Fingerprint> content = PF_TRY(read(spot.extent));
+    return kBlockBytes * std::transform_reduce(content.begin(), content.end(), spot.content.begin(),
+                                               0, std::plus(), std::not_equal_to());
   }
 
   double share_of(size_t part, size_t count) const {
@@ -134,6 +145,7 @@ class Watch {
   }
 
   const GuestMemory& memory_;
+  const Kind kind_;
   const Fingerprinter hash_{draw_random<FingerprintKey>()};
   std::vector<Block> buffer_ = std::vector<Block>(kChunkBlocks);
   const Fingerprint zero_block_ = hash_(buffer_.front().data());
@@ -163,8 +175,9 @@ std::vector<Look> schedule(std::span<const Duration> ages) {
 Result<Sample> sample_memory(const GuestMemory& memory, Duration length, const Rest& rest) {
   std::vector<Duration> ages = ages_up_to(length);
   size_t parts = std::clamp<size_t>(Layout(memory.shapes()).bytes() / kStretchBytes, 1, kMostParts);
-  Watch blocks(memory, kBlockBytes, kBlocks, parts, ages.size());
-  Watch stretches(memory, kStretchBytes, kStretches, parts, ages.size());
+  Watch blocks(memory, kBlocks, parts, ages.size());
+  Watch chunks(memory, kChunks, parts, ages.size());
+  Watch stretches(memory, kStretches, parts, ages.size());
 
   // A busy host makes looks late, so the curves have the ages that they really had, on average.
   std::vector<Duration> real_ages(ages.size());
@@ -174,14 +187,13 @@ Result<Sample> sample_memory(const GuestMemory& memory, Duration length, const R
     PF_TRY(rest(began + due));
     if (number == 0) first_look[batch] = now();
     real_ages[number] += (now() - first_look[batch]) / int64_t{kBatches};
-    PF_TRY(blocks.look(batch, number));
-    PF_TRY(stretches.look(batch, number));
+    for (Watch* watch : {&blocks, &chunks, &stretches}) PF_TRY(watch->look(batch, number));
   }
 
   Sample sample;
   for (size_t part = 0; part < parts; ++part) {
-    sample.push_back(
-        {blocks.zero_share(part), blocks.curve(part, real_ages), stretches.curve(part, real_ages)});
+    sample.push_back({blocks.zero_share(part), blocks.curve(part, real_ages),
+                      stretches.curve(part, real_ages), chunks.curve(part, real_ages)});
   }
   return sample;
 }

@@ -10,10 +10,10 @@ namespace pageferry {
 // Sleeps until the time given. An error from it ends the work that was waiting.
 using Rest = std::function<Result<>(Instant until)>;
 
-// Watches blocks and stretches, picked at random, for a little longer than `length`. It only reads,
-// and uses no write tracking, so the VM and any migration of it notice nothing. The work is the
-// same for a VM of any size, and a block that is rewritten with what it held counts as unchanged,
-// as it does in a migration.
+// Watches blocks, chunks and stretches, picked at random, for a little longer than `length`. It
+// only reads, and uses no write tracking, so the VM and any migration of it notice nothing. The
+// work is the same for a VM of any size, and a block that is rewritten with what it held counts as
+// unchanged, as it does in a migration.
 Result<Sample> sample_memory(const GuestMemory& memory, Duration length, const Rest& rest);
 
 // How fast one core of this host fingerprints memory that is in no cache.

@@ -45,6 +45,20 @@ TEST_P(Sampler, TellsChangedBlocksFromWrittenStretchesAndFromZeros) {
   EXPECT_EQ(memory.allocated_bytes(0), 4 * GetParam());
 }
 
+TEST(Sampling, TellsRewrittenChunksFromThoseThatAreHalfWritten) {
+  std::unique_ptr<TestRegion> region = TestRegion::create(kBlockBytes, 4 * kChunkBlocks);
+  RegionFile file = region->file();
+  GuestMemory memory = must(GuestMemory::map({&file, 1}));
+  uint64_t counter = 0;
+  Sample sample = must(sample_memory(memory, 10ms, [&](Instant until) {
+    for (uint64_t page = 0; page < kChunkBlocks * 3 / 2; ++page) {
+      *reinterpret_cast<uint64_t*>(region->page(page)) = ++counter;
+    }
+    return sleep(until);
+  }));
+  EXPECT_EQ(sample.front().chunks.points().back().share, 0.25);
+}
+
 TEST(Sampling, CoversAllRegionsOfAHugeVmAndAllocatesNothing) {
   std::vector<RegionFile> files;
   for (uint64_t bytes : {767 * kGiB, kGiB}) {

@@ -36,6 +36,72 @@ uint64_t page_bytes_at(std::span<const RegionShape> shapes, uint64_t offset) {
   return shapes.front().page_bytes;
 }
 
+// Shares of a slice of memory.
+struct Work {
+  double examined = 0;
+  double sent = 0;
+  double zeros = 0;
+  double rewritten = 0;
+
+  Work operator+(const Work& other) const {
+    return {examined + other.examined, sent + other.sent, zeros + other.zeros,
+            rewritten + other.rewritten};
+  }
+};
+
+// A little memory, which a pass visits at one moment. Think of its chunks as sorted, with those
+// that are rewritten soonest at the front, so that what passes leave out is a band at the front
+// too.
+class Slice {
+ public:
+  Slice(const Part& part, uint64_t page_bytes) : part_(part), page_bytes_(page_bytes) {}
+
+  uint64_t page_bytes() const { return page_bytes_; }
+  Duration age(Duration now) const { return now - visited_.value_or(now); }
+
+  Work visit(Duration now, bool without_rewritten) {
+    if (!visited_) {
+      visited_ = front_visited_ = now;
+      return {1, 1 - part_.zero_share, part_.zero_share};
+    }
+    Work front = work_on(0, front_, now - front_visited_);
+    Work rest = work_on(front_, 1, now - *visited_);
+    visited_ = now;
+    if (without_rewritten && front_ > 0) {
+      front_ = std::min(1.0, front_ + rest.rewritten);
+      return rest + Work{.rewritten = front.examined};
+    }
+    front_visited_ = now;
+    front_ = std::min(1.0, front.rewritten + rest.rewritten);
+    return front + rest;
+  }
+
+ private:
+  Work work_on(double from, double to, Duration age) const {
+    double blocks = part_.blocks.at(age);
+    double chunks = std::min(blocks, part_.chunks.at(age));
+    // The stretches of a page are taken to be written independently of each other.
+    double stretches = std::max(blocks, part_.stretches.at(age));
+    double pages = page_bytes_ == kBlockBytes
+                       ? blocks
+                       : 1 - std::pow(1 - stretches, page_bytes_ / kStretchBytes);
+
+    // Whatever has changed outside rewritten chunks is spread evenly over the others.
+    double rewritten = std::clamp(chunks, from, to) - from;
+    auto in_band = [&](double share) {
+      return rewritten +
+             (chunks < 1 ? (to - from - rewritten) * (share - chunks) / (1 - chunks) : 0);
+    };
+    return {.examined = in_band(pages), .sent = in_band(blocks), .rewritten = rewritten};
+  }
+
+  const Part& part_;
+  const uint64_t page_bytes_;
+  std::optional<Duration> visited_;
+  double front_ = 0;
+  Duration front_visited_{};
+};
+
 // Memory is swept in order, so how much of a slice has changed depends on when it was last visited.
 class Sweep {
  public:
@@ -43,55 +109,34 @@ class Sweep {
       : given_(given), slice_bytes_(Layout(given.shapes).bytes() / sample.size() / kSlicesOfAPart) {
     for (size_t i = 0; i < sample.size() * kSlicesOfAPart; ++i) {
       uint64_t middle = i * slice_bytes_ + slice_bytes_ / 2;
-      slices_.push_back({sample[i / kSlicesOfAPart], page_bytes_at(given.shapes, middle)});
+      slices_.emplace_back(sample[i / kSlicesOfAPart], page_bytes_at(given.shapes, middle));
     }
   }
 
-  Switchover::Pass pass() { return sweep(false); }
-  Switchover::Pass last_pass() { return sweep(true); }
+  Switchover::Pass pass(bool without_rewritten) { return sweep(false, without_rewritten); }
+  Switchover::Pass last_pass() { return sweep(true, false); }
   Duration longest_age() const { return longest_age_; }
 
  private:
   static constexpr size_t kSlicesOfAPart = 32;
 
-  struct Slice {
-    const Part& part;
-    uint64_t page_bytes;
-    std::optional<Duration> visited;
-  };
-  struct Work {  // As shares of a slice.
-    double examined = 0;
-    double sent = 0;
-    double zeros = 0;
-  };
-
-  Switchover::Pass sweep(bool paused) {
+  Switchover::Pass sweep(bool paused, bool without_rewritten) {
     Duration began = clock_;
     Switchover::Pass pass;
     for (Slice& slice : slices_) {
-      Work work = work_on(slice, paused ? began : clock_);
+      Duration written_until = paused ? began : clock_;
+      longest_age_ = std::max(longest_age_, slice.age(written_until));
+      Work work = slice.visit(written_until, without_rewritten);
       if (paused && given_.untracked_writes) work.examined = 1;
-      slice.visited = clock_;
       pass.examined_bytes += of_a_slice(work.examined);
       pass.sent_bytes += of_a_slice(work.sent);
-      KernelRates kernel = rates_for(slice.page_bytes);
+      pass.rewritten_bytes += of_a_slice(work.rewritten);
+      KernelRates kernel = rates_for(slice.page_bytes());
       clock_ += time_for(work, paused ? kernel.placing : kernel.scanning);
     }
     clock_ += given_.round_trip;
     pass.length = clock_ - began;
     return pass;
-  }
-
-  Work work_on(const Slice& slice, Duration written_until) {
-    const Part& part = slice.part;
-    if (!slice.visited) return {1, 1 - part.zero_share, part.zero_share};
-    Duration age = written_until - *slice.visited;
-    longest_age_ = std::max(longest_age_, age);
-    double blocks = part.blocks.at(age);
-    if (slice.page_bytes == kBlockBytes) return {blocks, blocks};
-    // Stretches are taken to be written independently of each other.
-    double stretches = std::max(blocks, part.stretches.at(age));
-    return {1 - std::pow(1 - stretches, slice.page_bytes / kStretchBytes), blocks};
   }
 
   // Comparing and sending overlap, except that zeros come in long runs, which leave the link idle.
@@ -103,7 +148,7 @@ class Sweep {
   }
 
   uint64_t of_a_slice(double share) const {
-    return static_cast<uint64_t>(share * static_cast<double>(slice_bytes_));
+    return static_cast<uint64_t>(std::max(share, 0.0) * static_cast<double>(slice_bytes_));
   }
 
   const Circumstances& given_;
@@ -126,7 +171,7 @@ Forecast forecast(const Sample& sample, const Circumstances& circumstances) {
   Sweep sweep(sample, circumstances);
   Switchover switchover(circumstances.fixed_passes, circumstances.max_blackout);
   while (!switchover.is_due(result.passes) && result.precopy < kForever) {
-    Switchover::Pass pass = sweep.pass();
+    Switchover::Pass pass = sweep.pass(switchover.sets_rewritten_aside());
     switchover.handle_pass(pass);
     int64_t alike = 1;
     if (result.passes >= kMostPassesPlayed) {

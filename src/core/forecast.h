@@ -16,7 +16,8 @@ inline constexpr uint64_t kStretchBytes = 2 * kMiB;
 struct Part {
   double zero_share = 0;
   ChangeCurve blocks;
-  ChangeCurve stretches;
+  ChangeCurve stretches;  // Changed anywhere.
+  ChangeCurve chunks;     // Rewritten, as Stock has it.
 };
 
 // One or more parts of equal size, in the order in which a pass comes to them.

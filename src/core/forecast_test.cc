@@ -69,6 +69,18 @@ TEST_F(Forecasting, WhatWasSentFirstHasHadLongestToChange) {
   EXPECT_NEAR(to_seconds(run().longest_age), 102, 4);
 }
 
+TEST_F(Forecasting, WhatIsSetAsideIsSentInPostcopyAndNotInEachPass) {
+  sample_ = Sample(4);
+  sample_[0].blocks.add({1ms, 1});
+  sample_[0].chunks = sample_[0].blocks;
+  // Everything once, the rewritten quarter to find that out, and that again in postcopy.
+  EXPECT_EQ(run().transferred_bytes, 150 * kGiB);
+  EXPECT_EQ(run().postcopy_bytes, 25 * kGiB);
+
+  sample_[0].chunks = {};
+  EXPECT_GT(run().transferred_bytes, 150 * kGiB);
+}
+
 TEST_F(Forecasting, TheOperatorsPassesAreKeptHoweverMany) {
   given_.fixed_passes = 0;
   EXPECT_EQ(run().passes, 0);

@@ -91,7 +91,7 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
 
 void Stock::handle_sent(const Piece& piece, BlockMask changed) {
   if (piece.final) return;
-  bool rewritten = bytes_of(changed & piece.comparable) >= kChunkBytes * 7 / 8;
+  bool rewritten = bytes_of(changed & piece.comparable) >= kRewrittenBytes;
   rewritten_[piece.chunk.value] = rewritten;
   if (rewritten) rewritten_bytes_ += bytes_of(changed);
 }

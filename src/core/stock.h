@@ -36,6 +36,9 @@ struct Scan {
 // have missed a scan's result, starts with none.
 class Stock {
  public:
+  // A chunk counts as rewritten if this much of it has changed.
+  static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
+
   explicit Stock(Ledger& ledger);
 
   // Rewritten chunks, which had changed all over when they were last sent, may be left out.
