@@ -108,12 +108,19 @@ void Uplink::report() {
 }
 
 void Uplink::add_migrations(v1::Report& report) {
-  // Endings are kept back until a planner has shown that it is the active one.
-  bool is_attended = session_.obeyed != 0;
-  for (v1::Migration& migration : control_.migrations()) {
+  std::vector<v1::Migration> all = control_.migrations();
+  // The last planner may have died before it heard or stored how these ended.
+  size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
+  for (size_t i = all.size(); i > 0 && to_retell > 0; --i) {
+    const v1::Migration& m = all[i - 1];
+    if (m.role() != v1::ROLE_SOURCE || m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    under_way_.insert(m.id());
+    --to_retell;
+  }
+  for (v1::Migration& migration : all) {
     bool has_ended = migration.outcome() != v1::OUTCOME_UNSPECIFIED;
     if (!has_ended) under_way_.insert(migration.id());
-    if (has_ended && (!is_attended || under_way_.erase(migration.id()) == 0)) continue;
+    if (has_ended && under_way_.erase(migration.id()) == 0) continue;
     *report.add_migrations() = printable(std::move(migration));
   }
   for (v1::Migration& failed : not_started_) *report.add_migrations() = std::move(failed);

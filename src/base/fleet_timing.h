@@ -13,5 +13,7 @@ inline constexpr Duration kFleetSilence = 3s;
 inline constexpr Duration kOrderLife = 2s;
 // A planner's lease in etcd. It gives orders only while at least kOrderLife of it is left.
 inline constexpr Duration kPlannerLease = 4s;
+// An agent tells each new planner how this many of its latest moves ended.
+inline constexpr size_t kRetoldEndings = 64;
 
 }  // namespace pageferry

@@ -55,7 +55,7 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
     if (!options.cell.empty() && cell != options.cell) continue;
     auto channel = PF_TRY(
         dial(credentials, planner.substr(cell.size() + 1), kPlannerPort, planner_name(cell)));
-    client.cells_[cell].planners.push_back(v1::Fleet::NewStub(channel));
+    client.cells_[cell].planners.push_back(std::move(channel));
   }
   if (!client.cells_.empty()) return client;
   return give_up(kUsage, "{} lists no planner{}", options.file.native(),
@@ -82,9 +82,14 @@ FleetClient::Answers<void> FleetClient::call_cells(const Call& call, Duration pa
 OrFailure<void> FleetClient::call_cell(const std::string& name, Cell& cell, const Call& call) {
   std::string reasons;
   for (size_t tried = 0; tried < cell.planners.size(); ++tried) {
+    const std::shared_ptr<grpc::Channel>& planner = cell.planners[cell.active];
+    // Calls on a broken channel fail at once, and gRPC mends it only while some thread waits.
+    if (planner->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+      planner->WaitForConnected(std::chrono::system_clock::now() + kRetryInterval);
+    }
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-    grpc::Status status = call(name, *cell.planners[cell.active], &context);
+    grpc::Status status = call(name, *v1::Fleet::NewStub(planner), &context);
     if (status.ok()) return {};
     if (code_of(status) != kNoAgent) {
       return give_up(code_of(status), "cell {}: {}", name, status.error_message());

@@ -45,7 +45,7 @@ class FleetClient {
 
  private:
   struct Cell {
-    std::vector<std::unique_ptr<Stub>> planners;
+    std::vector<std::shared_ptr<grpc::Channel>> planners;
     size_t active = 0;
   };
   using Call = std::function<grpc::Status(const std::string& cell, Stub&, grpc::ClientContext*)>;

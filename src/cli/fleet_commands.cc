@@ -20,9 +20,9 @@ v1::HostRef ref_to(const Options& options) {
   return ref;
 }
 
-Exit set_cordon(const Options& options, FleetClient::Method<v1::HostRef, v1::HostStatus> method) {
+Exit set_cordon(const Options& options, auto method, const auto& request) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
-  v1::HostStatus host = PF_TRY(client.ask_about_host(method, ref_to(options)));
+  v1::HostStatus host = PF_TRY(client.ask_about_host(method, request));
   print(options.json ? json_line(host) : describe(host));
   return kOk;
 }
@@ -62,9 +62,14 @@ Exit hosts(const Options& options) {
   return kOk;
 }
 
-Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon); }
+Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon, ref_to(options)); }
 
-Exit uncordon(const Options& options) { return set_cordon(options, &Stub::Uncordon); }
+Exit uncordon(const Options& options) {
+  v1::UncordonRequest request;
+  request.set_host(options.target);
+  request.set_dead(options.fleet.dead);
+  return set_cordon(options, &Stub::Uncordon, request);
+}
 
 Exit drain(const Options& options) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));

@@ -13,6 +13,7 @@ struct FleetOptions {
   std::string cell;
   Duration patience = 30s;
 
+  bool dead = false;
   bool dry_run = false;
   Duration deadline = 0s;
 

@@ -40,6 +40,7 @@ void Cell::handle_report(const std::string& name, const v1::Report& report, Inst
   host.name = name;
   if (report.number() == 1) host.rejoin();
   for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
+  if (!in_roll_call()) judge_endings(host);
   if (now >= host.told + kReportInterval / 2) host.outbox_due = true;
 }
 
@@ -54,6 +55,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   }
   if (in_roll_call()) return take_orders();
 
+  for (auto& [name, host] : hosts_) judge_endings(host);
   tend_copies();
   take_back_rebooted();
   bool surveys = now >= next_survey_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,7 +45,7 @@ class Cell {
   v1::ListHostsResponse list() const;
   Result<v1::HostStatus> status(const std::string& name) const;
   Result<v1::HostStatus> cordon(const std::string& name);
-  Result<v1::HostStatus> uncordon(const std::string& name);
+  Result<v1::HostStatus> uncordon(const std::string& name, bool dead = false);
   Result<v1::HostStatus> drain(const v1::DrainRequest& request);
   v1::RolloutStatus rollout() const;
   Result<v1::RolloutStatus> start_rollout(const v1::RolloutPlan& plan);
@@ -92,7 +91,11 @@ class Cell {
   void give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice);
   bool plan_all(Board& board, Host& host, Board::Choice choice);
   bool has_turn_in_progress() const;
+
+  // cell_judge.cc
+  void judge_endings(Host& from);
   void judge(const Host& from, const Ending& ending);
+  double fault_limit_ms(const Host& from, const Ending& ending) const;
 
   // cell_status.cc
   v1::HostStatus describe(const std::string& name) const;
@@ -110,7 +113,6 @@ class Cell {
   v1::Intent intent_;
   uint64_t stored_ = 0;
   uint64_t safe_ = 0;
-  std::deque<bool> latest_failed_;
   std::vector<std::string> news_;
 };
 

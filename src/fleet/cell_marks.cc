@@ -43,7 +43,13 @@ void Cell::set_mark(const std::string& name, v1::Mark mark) {
     intent_.mutable_marks()->erase(name);
     return;
   }
-  if (auto host = hosts_.find(name); host != hosts_.end()) mark.set_rack(host->second.facts.rack());
+  if (auto found = hosts_.find(name); found != hosts_.end()) {
+    const Host& host = found->second;
+    mark.set_rack(host.facts.rack());
+    if (!intent_.marks().contains(name)) {
+      mark.mutable_counted()->Assign(host.ended.begin(), host.ended.end());
+    }
+  }
   mark.set_version(intent_.version());
   (*intent_.mutable_marks())[name] = std::move(mark);
 }
@@ -52,16 +58,19 @@ Result<v1::HostStatus> Cell::cordon(const std::string& name) {
   PF_TRY(check_known(name));
   v1::Mark mark = mark_of(intent_, name);
   mark.set_cordoned(true);
+  if (mark.granted_boot().empty() && awaits_rollout(intent_, name)) mark.clear_turn();
   set_mark(name, mark);
   return describe(name);
 }
 
-Result<v1::HostStatus> Cell::uncordon(const std::string& name) {
+Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   PF_TRY(check_known(name));
+  if (dead && find_present(name)) return fail(kRefused, "{} is not dead: it is reporting", name);
   v1::Mark mark = mark_of(intent_, name);
-  // A grant cannot be taken back, so its host stays out. But one that is silent may be gone for
-  // good, and this is how an operator frees its place.
-  mark.set_turn(find_present(name) && (mark.turn() || !mark.granted_boot().empty()));
+  // A grant cannot be taken back, so its host stays out. Only a person can tell one that is gone
+  // for good from one that is rebooting.
+  if (is_out(mark) && !mark.granted_boot().empty()) mark.set_turn(true);
+  if (dead) mark.clear_turn();
   mark.clear_cordoned();
   mark.clear_drain();
   mark.clear_deadline_unix_ms();
@@ -126,6 +135,7 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
   if (!host.closed) return false;
   mark.set_granted_boot(host.facts.boot_id());
+  mark.set_patches(awaits_rollout(intent_, name));
   mark.clear_steady();
   set_mark(name, mark);
   news_.push_back(fmt::format("{} may reboot", name));
@@ -154,10 +164,11 @@ void Cell::take_back_rebooted() {
     v1::Mark mark = mark_of(intent_, name);
     bool rebooted = has_rebooted(mark, **host);
     if (!rebooted && awaits_rollout(intent_, name)) continue;
-    if (rebooted) intent_.mutable_unpatched()->erase(name);
+    if (rebooted && mark.patches()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
     mark.clear_turn();
     mark.clear_granted_boot();
+    mark.clear_patches();
     mark.clear_steady();
     set_mark(name, mark);
   }

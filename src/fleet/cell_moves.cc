@@ -26,8 +26,8 @@ void Cell::handle_ending(Host& from, const Ending& ending) {
   if (auto to = hosts_.find(move.to); to != hosts_.end()) {
     to->second.landings.push_back({move.vm, to->second.ask()});
   }
-  if (migration.outcome() == v1::OUTCOME_UNSPECIFIED) return;
-  if (migration.outcome() != v1::OUTCOME_COMPLETED) {
+  if (migration.outcome() != v1::OUTCOME_UNSPECIFIED &&
+      migration.outcome() != v1::OUTCOME_COMPLETED) {
     Setback& setback = from.setbacks[move.vm.name];
     setback.retry = from.heard + kFirstRetry * (1 << std::min(setback.count++, kMostDoublings));
     setback.at = move.to;
@@ -35,7 +35,6 @@ void Cell::handle_ending(Host& from, const Ending& ending) {
         fmt::format("its move to {} did not complete: {}", move.to, migration.reason());
     news_.push_back(fmt::format("{} on {}: {}", move.vm.name, from.name, setback.reason));
   }
-  judge(from, ending);
 }
 
 void Cell::drop_stale_plans() {

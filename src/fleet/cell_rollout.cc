@@ -11,8 +11,6 @@ namespace {
 using enum Error::Kind;
 using enum Board::Choice;
 
-constexpr size_t kJudgedMoves = 100;
-
 Result<> validate(const v1::RolloutPlan& plan) {
   if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
   if (plan.max_out_per_cell() == 0 || plan.max_out_per_rack() == 0 || plan.max_failures() == 0 ||
@@ -43,7 +41,10 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
   if (is_new) {
     auto& unpatched = *intent_.mutable_unpatched();
     unpatched.clear();
-    for (const auto& [name, mark] : intent_.marks()) unpatched[name] = mark.rack();
+    for (auto& [name, mark] : *intent_.mutable_marks()) {
+      unpatched[name] = mark.rack();
+      mark.clear_patches();
+    }
     for (const auto& [name, host] : hosts_) unpatched[name] = host.facts.rack();
     current.Clear();
     current.set_hosts(unpatched.size());
@@ -60,7 +61,7 @@ void Cell::restart_rollout() {
   current.clear_paused_because();
   current.set_resumed_unix_ms(unix_ms());
   current.set_patched_at_resume(current.hosts() - intent_.unpatched().size());
-  latest_failed_.clear();
+  current.clear_latest_failed();
   touch();
 }
 
@@ -159,36 +160,6 @@ bool Cell::has_turn_in_progress() const {
     bool is_stuck = host != hosts_.end() && !host->second.homeless.empty();
     return entry.second.turn() && !entry.second.cordoned() && !is_stuck;
   });
-}
-
-void Cell::judge(const Host& from, const Ending& ending) {
-  const auto& [move, migration] = ending;
-  if (!is_active(intent_.rollout()) || migration.outcome() == v1::OUTCOME_CANCELLED) return;
-  v1::Rollout& current = *intent_.mutable_rollout();
-  bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
-  // These two are stored with the next change, and are not worth a write of their own.
-  current.set_moves_failed(current.moves_failed() + (failed ? 1 : 0));
-  current.set_moves_completed(current.moves_completed() + (failed ? 0 : 1));
-  latest_failed_.push_back(failed);
-  if (latest_failed_.size() > kJudgedMoves) latest_failed_.pop_front();
-
-  size_t failures = std::ranges::count(latest_failed_, true);
-  double limit_ms = current.plan().max_fault_p99_ms() +
-                    to_seconds(from.link().time_for(move.vm.memory.largest_page())) * 1e3;
-  std::string route = fmt::format("{} from {} to {}", move.vm.name, from.name, move.to);
-  std::string why;
-  if (migration.outcome() == v1::OUTCOME_LOST) {
-    why = fmt::format("the move of {} LOST the VM", route);
-  } else if (migration.outcome() == v1::OUTCOME_UNKNOWN) {
-    why = fmt::format("the move of {} may have lost the VM", route);
-  } else if (failed && failures >= current.plan().max_failures()) {
-    why = fmt::format("{} of the latest {} moves failed, last that of {}: {}", failures,
-                      latest_failed_.size(), route, migration.reason());
-  } else if (migration.faults().p99_ms() > limit_ms) {
-    why = fmt::format("the move of {} had a fault p99 of {:.1f} ms, and its limit is {:.1f} ms",
-                      route, migration.faults().p99_ms(), limit_ms);
-  }
-  if (!why.empty()) std::ignore = pause_rollout(why);
 }
 
 }  // namespace pageferry::fleet

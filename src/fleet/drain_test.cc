@@ -6,7 +6,18 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
-using Drain = CellTest;
+
+class Drain : public CellTest {
+ protected:
+  void drain_two_towards_room_for_one() {
+    for (const char* host : {"a", "b", "to"}) add_host(host, 100);
+    add_vm("a", "first", 60);
+    add_vm("b", "second", 60);
+    elect();
+    drain("a");
+    drain("b");
+  }
+};
 
 TEST_F(Drain, RespectsEachPageSizeAndSaysWhyAVmStays) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 100);
@@ -63,12 +74,7 @@ TEST_F(Drain, AvoidsASlowLink) {
 }
 
 TEST_F(Drain, HoldsRoomUntilTheDestinationHasReported) {
-  for (const char* host : {"a", "b", "to"}) add_host(host, 100);
-  add_vm("a", "first", 60);
-  add_vm("b", "second", 60);
-  elect();
-  drain("a");
-  drain("b");
+  drain_two_towards_room_for_one();
   hosts_["to"].silent = true;
   end_move("a", "first");
   pass();
@@ -123,12 +129,7 @@ TEST_F(Drain, WaitsUntilItsOrderIsStored) {
 }
 
 TEST_F(Drain, ANewPlannerTakesOverMovesAndTheRoomThatTheyHold) {
-  for (const char* host : {"a", "b", "to"}) add_host(host, 100);
-  add_vm("a", "first", 60);
-  add_vm("b", "second", 60);
-  elect();
-  drain("a");
-  drain("b");
+  drain_two_towards_room_for_one();
   elect();
   pass();
   EXPECT_EQ(moving(), (Moves{{"first", "to"}}));

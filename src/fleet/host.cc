@@ -1,6 +1,10 @@
 #include "fleet/host.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+
+#include "base/fleet_timing.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -20,13 +24,10 @@ std::vector<Vm> vms_of(const v1::Report& report, const Policy& policy) {
   return vms;
 }
 
-// The latest migration of `vm` off the host that has, or has not, ended.
-const v1::Migration* departure_of(const v1::Report& report, const std::string& vm, bool ended) {
-  const v1::Migration* latest = nullptr;
-  for (const v1::Migration& m : report.migrations()) {
-    if (m.role() == v1::ROLE_SOURCE && m.vm() == vm && has_ended(m) == ended) latest = &m;
-  }
-  return latest;
+bool is_leaving(const Host& host, const std::string& vm) {
+  return std::ranges::any_of(host.migrations, [&](const v1::Migration& m) {
+    return m.role() == v1::ROLE_SOURCE && m.vm() == vm;
+  });
 }
 
 // Whoever started a migration, an earlier planner or a person, it is a move like any other.
@@ -42,20 +43,41 @@ void follow_departures(Host& host) {
   }
 }
 
+// Returns the endings that are news, by VM. One that never started has no id, and is told once.
+std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& report) {
+  std::map<std::string, v1::Migration> latest;
+  for (const v1::Migration& m : report.migrations()) {
+    if (m.role() != v1::ROLE_SOURCE || !has_ended(m)) continue;
+    if (!m.id().empty()) {
+      if (std::ranges::count(host.ended, digest_of(m)) > 0) continue;
+      host.ended.push_back(digest_of(m));
+      if (host.ended.size() > 2 * kRetoldEndings) host.ended.pop_front();
+    }
+    auto known = host.leaving.find(m.vm());
+    host.unjudged.push_back({known != host.leaving.end() ? known->second : Move(), m});
+    latest[m.vm()] = m;
+  }
+  return latest;
+}
+
 std::vector<Ending> take_endings(Host& host, const v1::Report& report) {
+  std::map<std::string, v1::Migration> ended = note_endings(host, report);
   std::vector<Ending> endings;
   std::erase_if(host.leaving, [&](const auto& entry) {
     const auto& [name, move] = entry;
     if (move.stage == Move::Stage::kPlanned) return host.find(name) == nullptr;
-    if (host.obeyed < move.orders || departure_of(report, name, false) != nullptr) return false;
-    const v1::Migration* ended = departure_of(report, name, true);
-    endings.push_back({move, ended != nullptr ? *ended : v1::Migration()});
+    if (host.obeyed < move.orders || is_leaving(host, name)) return false;
+    endings.push_back({move, ended[name]});
     return true;
   });
   return endings;
 }
 
 }  // namespace
+
+uint32_t digest_of(const v1::Migration& migration) {
+  return XXH32(migration.id().data(), migration.id().size(), 0);
+}
 
 void Host::rejoin() {
   obeyed = next_orders++;

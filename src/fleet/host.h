@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -50,11 +51,14 @@ struct Ending {
   v1::Migration migration;
 };
 
+// Stands for a migration's id in the intent. It is the same in every planner.
+uint32_t digest_of(const v1::Migration& migration);
+
 // What a planner knows of one host. All of it comes from that host's reports, or can be forgotten.
 struct Host {
   // The agent has begun a new call, so orders that it has not obeyed by now never will be.
   void rejoin();
-  // Takes in a report, and returns the moves off this host that it shows to be over.
+  // Takes in a report, and returns the known moves off this host that it shows to be over.
   std::vector<Ending> absorb(const v1::Report& report, const Policy& policy, Instant now);
 
   // Asks for a report. It has come once `obeyed` reaches the number that this returns.
@@ -81,6 +85,8 @@ struct Host {
   std::vector<Landing> landings;
   std::map<std::string, Setback> setbacks;
   std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.
+  std::deque<uint32_t> ended;                   // Digests of the latest moves off it.
+  std::vector<Ending> unjudged;                 // Also those of which only the end was heard.
 
   v1::Orders outbox;
   uint64_t next_orders = 1;

@@ -160,6 +160,100 @@ TEST_F(Rollout, PausesItselfWhenFaultsAreSlowAndThenGrantsNothing) {
   EXPECT_FALSE(may_reboot("busy"));
 }
 
+TEST_F(Rollout, CountsEachMoveOnceWhicheverPlannersDie) {
+  for (const char* host : {"busy", "spare"}) add_host(host, 100);
+  for (const char* vm : {"stored", "unstored", "unheard"}) add_vm("busy", vm, 10);
+  v1::Migration& long_ago = hosts_["busy"].ended.emplace_back();
+  long_ago.set_id("before the rollout");
+  long_ago.set_role(v1::ROLE_SOURCE);
+  long_ago.set_outcome(v1::OUTCOME_LOST);
+  elect();
+  start(1, 1);
+  patch("spare");
+  end_move("busy", "stored");
+  store_works_ = false;
+  end_move("busy", "unstored");
+  hosts_["busy"].silent = true;
+  end_move("busy", "unheard");
+  hosts_["busy"].silent = false;
+  store_works_ = true;
+  for (int term = 0; term < 2; ++term) {
+    elect();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 3);
+    EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  }
+}
+
+TEST_F(Rollout, PausesItselfForAVmThatWasLostBetweenPlanners) {
+  start_with_one_move();
+  hosts_["busy"].silent = true;
+  end_move("busy", "vm", v1::OUTCOME_LOST);
+  hosts_["busy"].silent = false;
+  elect();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("LOST"));
+  EXPECT_FALSE(may_reboot("busy"));
+  std::ignore = cell_->resume_rollout();
+  pass();
+  elect();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
+TEST_F(Rollout, RemembersFailuresFromAnEarlierTerm) {
+  start_with_one_move();
+  end_move("busy", "vm", v1::OUTCOME_FAILED);
+  elect();
+  pass();
+  end_move("busy", "vm", v1::OUTCOME_FAILED);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("2 of the latest 2"));
+}
+
+// Its version would outrank the newer intent that a host may be about to bring.
+TEST_F(Rollout, ChangesNoIntentDuringTheRollCall) {
+  start_with_one_move();
+  elect(500ms);
+  end_move("busy", "vm", v1::OUTCOME_LOST);
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  pass(kPlannerLease);
+  EXPECT_EQ(state(), v1::Rollout::STATE_PAUSED);
+}
+
+TEST_F(Rollout, ARebootThatAnEarlierRolloutGrantedIsNoPatch) {
+  add_host("a", 100);
+  elect();
+  start(1, 1, "bad-patch");
+  ASSERT_TRUE(may_reboot("a"));
+  std::ignore = cell_->abort_rollout();
+  start(1, 1, "good-patch");
+  reboot("a");
+  EXPECT_EQ(cell_->rollout().patched(), 0);
+  patch("a");
+  EXPECT_EQ(cell_->rollout().patched(), 1);
+}
+
+TEST_F(Rollout, ACordonTakesATurnBack) {
+  start_with_one_move();
+  ASSERT_TRUE(cell_->cordon("busy"));
+  end_move("busy", "vm");
+  EXPECT_THAT(out(), IsEmpty());
+}
+
+TEST_F(Rollout, ARebootingHostKeepsItsPlaceUnlessItIsCalledDead) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  EXPECT_FALSE(cell_->uncordon("a", /*dead=*/true));
+  hosts_["a"].silent = true;
+  pass(kFleetSilence + 1s);
+  ASSERT_TRUE(cell_->uncordon("a"));
+  pass();
+  EXPECT_THAT(out(), ElementsAre("a"));
+  ASSERT_TRUE(cell_->uncordon("a", /*dead=*/true));
+  ASSERT_TRUE(cell_->uncordon("a"));
+  pass();
+  EXPECT_THAT(out(), ElementsAre("b"));
+}
+
 TEST_F(Rollout, AllowsForTheWireTimeOfAGibPage) {
   start_with_one_move(kGiB);
   migration("busy", "vm").mutable_faults()->set_p99_ms(345);

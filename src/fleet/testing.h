@@ -16,6 +16,7 @@ class CellTest : public testing::Test {
   struct FakeHost {
     v1::Report report;
     std::vector<v1::Orders> received;
+    std::vector<v1::Migration> ended;
     bool silent = false;
   };
 
@@ -45,14 +46,14 @@ class CellTest : public testing::Test {
   }
 
   // Begins a term, with what the store has, and lets the roll call pass.
-  void elect() {
+  void elect(Duration time = kPlannerLease + 100ms) {
     cell_.emplace("cell", policy_, now_, 1'000'000 + now_.time_since_epoch() / 1ms);
     cell_->recall(store_);
     for (auto& [name, host] : hosts_) {
       host.report.set_number(0);
       host.report.set_obeyed(0);
     }
-    pass(kPlannerLease + 100ms);
+    pass(time);
   }
 
   void pass(Duration time = 1s) {
@@ -129,9 +130,12 @@ class CellTest : public testing::Test {
   void report(const std::string& name, FakeHost& host) {
     if (host.silent) return;
     host.report.set_number(host.report.number() + 1);
-    cell_->handle_report(name, host.report, now_);
+    v1::Report told = host.report;
+    if (told.number() == 1) told.mutable_migrations()->Add(host.ended.begin(), host.ended.end());
+    cell_->handle_report(name, told, now_);
     auto& migrations = *host.report.mutable_migrations();
     auto has_ended = [](const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPECIFIED; };
+    std::ranges::copy_if(migrations, std::back_inserter(host.ended), has_ended);
     migrations.erase(std::remove_if(migrations.begin(), migrations.end(), has_ended),
                      migrations.end());
   }
@@ -148,6 +152,7 @@ class CellTest : public testing::Test {
       ASSERT_EQ(vm->state(), v1::Vm::STATE_RUNNING) << request.vm() << " was ordered off twice";
       vm->set_state(v1::Vm::STATE_LEAVING);
       v1::Migration& migration = *host.report.add_migrations();
+      migration.set_id(std::to_string(now_.time_since_epoch().count()) + request.vm());
       migration.set_vm(request.vm());
       migration.set_role(v1::ROLE_SOURCE);
       migration.set_peer(request.destination_name());

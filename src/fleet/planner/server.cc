@@ -44,9 +44,10 @@ class OperatorService final : public v1::Fleet::Service {
     return serve(call, "cordon " + ref->host(), reply,
                  [&](Cell& cell) { return cell.cordon(ref->host()); });
   }
-  Status Uncordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
-    return serve(call, "uncordon " + ref->host(), reply,
-                 [&](Cell& cell) { return cell.uncordon(ref->host()); });
+  Status Uncordon(Context* call, const v1::UncordonRequest* request,
+                  v1::HostStatus* reply) override {
+    return serve(call, "uncordon " + request->host() + (request->dead() ? " --dead" : ""), reply,
+                 [&](Cell& cell) { return cell.uncordon(request->host(), request->dead()); });
   }
   Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
     return serve(call, request->dry_run() ? "" : "drain " + request->host(), reply,
