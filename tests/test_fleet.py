@@ -8,12 +8,8 @@ import pytest
 from fleet.checker import Checker, Limits
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock, mistakes
-from rig import PROGRAMS, wait_until
+from rig import wait_until
 
-pytestmark = pytest.mark.skipif(
-    PROGRAMS.parent.name == "thread",
-    reason="ThreadSanitizer cannot see how Debian's gRPC orders its callbacks and its TLS",
-)
 
 CELL = "east"
 
@@ -141,6 +137,52 @@ def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(ri
     for planner in plane.planners[CELL]:
         planner.process.signal(signal.SIGTERM)
         assert planner.process.wait() == 0
+
+
+def test_a_move_needs_no_planner_and_the_next_one_judges_its_faults(rig):
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": []}, **{"link.rate": "0.5Gbit"})
+    a, b = machines.values()
+    a.vmms.needed()["db"].tell(do="on", point="pause", action="hold")
+    plane.ask("cordon", "a")
+    # This deadline leaves no time for precopy, so the guest is sure to fault.
+    plane.ask("drain", "a", "--detach", "--deadline", "1ms")
+    plane.ask("rollout", "start", "--detach", "--max-fault-p99", "1us", "--max-out-per-cell", 1)
+    wait_until(lambda: any(entry["event"] == "held" for entry in a.record), "the move to begin")
+
+    control = plane.etcd + plane.planners[CELL]
+    for daemon in control:
+        daemon.kill()
+    a.vmms.needed()["db"].tell(do="release")
+    assert a.host.wait("db").outcome == "completed"
+    a.host.kill()
+    a.host.start()
+    for daemon in control:
+        daemon.start()
+
+    watch = plane.cli("rollout", "status", "--watch", "--json")
+    rollout = json.loads(watch.stdout.splitlines()[-1])["rollout"]
+    assert watch.returncode == 14 and "fault p99" in rollout["paused_because"]
+    assert int(rollout["moves_completed"]) == 1
+    assert b.vmms.needed()["db"].verify()["identical"]
+
+
+def test_a_rollout_whose_moves_fail_pauses_itself_until_it_is_resumed(rig):
+    broken = {"launcher.command": ["false"]}
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": []}, **broken)
+    a, b = machines.values()
+    for machine in (a, b):
+        machine.start_reboot_agent(reboot_s=0)
+    watch = plane.cli("rollout", "start", "--max-failures", 2, "--max-fault-p99", "1h")
+    assert watch.returncode == 14 and "2 of the latest 2 moves failed" in watch.stdout
+    assert decision(a, "pre-reboot") == 409
+
+    b.host.config["launcher.command"] = b.vmms.command
+    b.host.stop()
+    b.host.start()
+    assert len(a.host.migrations()) == 2
+    plane.ask("rollout", "resume")
+    assert plane.ask("rollout", "status", "--watch")[-1]["patched"] == 2
+    assert b.vmms.needed()["db"].verify()["identical"]
 
 
 def simulated_host(name, *vms):

@@ -5,7 +5,7 @@ import sys
 
 from rig import Rig, RigError
 
-from . import bench, chaos, demo
+from . import audit, bench, chaos, demo
 
 TOOLS = {"demo": demo, "bench": bench, "chaos": chaos}
 
@@ -25,7 +25,8 @@ if __name__ == "__main__":
     options = _parse()
     try:
         with Rig(keep_logs=options.keep_logs) as rig:
-            sys.exit(TOOLS[options.tool].run(rig, options))
+            tool = audit if getattr(options, "audit", False) else TOOLS[options.tool]
+            sys.exit(tool.run(rig, options))
     except RigError as error:
         sys.exit(f"FAILED: {error}")
     except KeyboardInterrupt:

@@ -24,6 +24,7 @@ PATIENCE_AFTER_FAULTS_S = 300
 def add_options(parser):
     parser.add_argument("--hosts", type=int, default=20, metavar="N", help="[20]")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32), help="[a new one]")
+    parser.add_argument("--audit", action="store_true", help="add an operator, and more faults")
 
 
 class Faults:
@@ -112,13 +113,15 @@ class Faults:
 
     def rounds(self):
         """Yields names without end. Each round has every fault, and more of the quick one."""
-        names = [name for name in vars(Faults) if name[0] != "_" and name != "rounds"]
+        kinds = reversed(type(self).__mro__)
+        names = [name for kind in kinds for name in vars(kind) if name[0] != "_"]
+        names.remove("rounds")
         names += ["kill_agent"] * 2
         while True:
             yield from self._dice.sample(names, len(names))
 
 
-def _start_machines(rig, network, plane, count):
+def start_machines(rig, network, plane, count):
     machines, vms = [], []
     for n in range(count):
         where = (CELL, f"rack-{n % 5}", plane.addresses(CELL))
@@ -140,7 +143,7 @@ def run(rig, options):
     network = Network(rig)
     limits = {"unplanned_reboots": 0, "big_vm": "64MiB"}
     plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
-    machines, vms = _start_machines(rig, network, plane, options.hosts)
+    machines, vms = start_machines(rig, network, plane, options.hosts)
     plane.await_hosts(len(machines))
     # These faults would rightly make it pause itself.
     start = ["rollout", "start", "--detach", "--max-failures", 100, "--max-fault-p99", "1h"]

@@ -9,6 +9,7 @@ import time
 import uuid
 
 from rig import Endpoint
+from rig.units import parse_size
 
 from .places import Loopback
 from .vmms import Vmms
@@ -34,9 +35,12 @@ def fleetlock(planner, tls, path, headers=None):
 
 
 class Machine:
-    """`config` adds to its agent's settings. `record` gets what it sees, with wall times."""
+    """`config` adds to its agent's settings, and `guests` are options of Vmms.
 
-    def __init__(self, rig, name, cell, rack, planners, memory, config=None, place=None):
+    `record` gets what it sees, with wall times.
+    """
+
+    def __init__(self, rig, name, cell, rack, planners, memory, config=None, place=None, **guests):
         self.name, self.rack, self.record, self._planners = name, rack, [], planners
         self.place = place or Loopback()
         self.host = rig.host(
@@ -44,7 +48,8 @@ class Machine:
         )
         self.host.endpoint = Endpoint(name, self.place.address)
         self.host.wrapper = list(self.place.wrapper)
-        self.vmms = Vmms(rig, self.host, self._note)
+        self.vmms = Vmms(rig, self.host, self._note, **guests)
+        self._memory = memory
         self._boot_id = self.host.directory / "boot_id"
         self._boot_id.write_text(str(uuid.uuid4()))
         self.host.config = {
@@ -69,7 +74,9 @@ class Machine:
     def ask(self, path):
         """Asks each planner until one decides, and returns its answer as fleetlock() does."""
         for planner in self._planners:
+            sent = time.time()
             status, body = fleetlock(planner, self.host.config, path)
+            self._note("fleetlock", path=path, sent=sent, status=status, vms=[*self.vmms.needed()])
             if status not in (0, 503):
                 break
         return status, body
@@ -113,6 +120,24 @@ class Machine:
             report = vmm.verify()
             wrong = not report.get("identical") or report["bad_reads"] or report["double_runs"]
             self._note("verified", vm=name, right=not wrong)
+
+    def testify(self, big_vm):
+        """Ends its part in a rollout, and returns all that story.py wants to know of it."""
+        self.stop_reboot_agent()
+        self.verify()
+        self._note(
+            "host", rack=self.rack, bytes=parse_size(self._memory), big_vm=parse_size(big_vm)
+        )
+        # A guest's own clock is right even if this process was slow to hear of it.
+        boot = time.time() - time.monotonic()
+        record = [dict(e, time=boot + e["at_ns"] / 1e9) if "at_ns" in e else e for e in self.record]
+        for move in self.host.migrations():
+            if move.role == "source":
+                sent = move.started_unix_ms / 1e3
+                entry = dict(event="migration", host=self.name, sent=sent, time=sent + move.total_s)
+                fields = ("vm", "peer", "outcome", "reason", "postcopy_s")
+                record.append(entry | {field: getattr(move, field) for field in fields})
+        return record
 
 
 def mistakes(record, racks, vms, max_out_per_cell, max_out_per_rack):

@@ -12,8 +12,9 @@ from pathlib import Path
 
 from rig import wait_until
 from rig.process import PATIENCE_S, Process
+from rig.units import parse_size
 
-WORKLOAD = [dict(name="queries", vcpus=2, record="4KiB", write_fraction=0.5, ops_per_s=200)]
+WORKLOAD = dict(name="queries", vcpus=2, record="4KiB", write_fraction=0.5)
 
 
 class Vmm:
@@ -54,20 +55,21 @@ class Vmm:
 
 
 class Vmms:
-    """`note(event, **details)` hears of their events."""
+    """`note(event, **details)` hears of their events. A `shared_truth` needs one machine."""
 
-    def __init__(self, rig, host, note):
+    def __init__(self, rig, host, note, ops_per_s=200, shared_truth=True):
         self._rig, self._host, self._note, self._all = rig, host, note, []
         self._listener = socket.create_server(str(host.directory / "vmms"), family=socket.AF_UNIX)
         threading.Thread(target=self._accept, daemon=True).start()
 
-        spec = json.dumps(dict(memory="2MiB", page_size="4KiB", groups=WORKLOAD))
+        groups = [dict(WORKLOAD, ops_per_s=ops_per_s)]
+        spec = json.dumps(dict(memory="2MiB", page_size="4KiB", groups=groups))
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         words = ["taskset", "-c", cores, rig.programs / "pageferry-guest", "--vm", spec]
         words += ["--backing", "shmem", "--control", self._listener.getsockname()]
         script = f'exec {shlex.join(map(str, words))} --name "$PAGEFERRY_VM" "$@"'
         script += ' --seed $(echo "$PAGEFERRY_VM" | cksum | cut -d " " -f 1)'
-        script += f' --truth {rig.truths}/"$PAGEFERRY_VM"'
+        script += f' --truth {rig.truths}/"$PAGEFERRY_VM"' * shared_truth
         # The agent's launcher.command.
         self.command = ["sh", "-c", script, "guest"]
 
@@ -84,6 +86,7 @@ class Vmms:
         wait_until(lambda: name in self.needed() or not process.alive, f"{name} to boot")
         if not process.alive:
             raise process.failure("did not boot")
+        self._note("booted", vm=name, bytes=parse_size(memory))
 
     def needed(self):
         return {vmm.name: vmm for vmm in self._all if vmm.is_needed}
