@@ -197,6 +197,14 @@ def test_a_rollout_whose_moves_fail_pauses_itself_until_it_is_resumed(rig):
     assert b.vmms.needed()["db"].verify()["identical"]
 
 
+@pytest.mark.parametrize("command", ["hosts", "drain a", "rollout start", "rollout abort"])
+def test_the_flag_chooses_the_fleet_over_the_environment(rig, monkeypatch, command):
+    monkeypatch.setenv("PAGEFERRY_FLEET", "/no/production.toml")
+    words = [rig.programs / "pageferry", *command.split()]
+    for flags, file in (([], b"production"), (["--fleet", "/no/staging.toml"], b"staging")):
+        assert file in subprocess.run(words + flags, capture_output=True).stderr
+
+
 def simulated_host(name, *vms):
     vms = [dict(name=vm, gib=200, page=1) for vm in vms]
     return dict(name=name, rack="r", vms=vms, pools=[dict(gib=400, page=1)])

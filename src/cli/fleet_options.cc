@@ -33,12 +33,15 @@ void add_limits(CLI::App& start, FleetOptions& fleet) {
 
 void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   FleetOptions& fleet = options.fleet;
+  // With envname(), the commands that were not chosen would overwrite the chosen one's --fleet.
+  if (const char* file = std::getenv("PAGEFERRY_FLEET"); file != nullptr && *file != '\0')
+    fleet.file = file;
   auto add = [&](CLI::App& parent, const char* name, Command run, const char* about) -> CLI::App& {
     CLI::App& command = *parent.add_subcommand(name, about);
     command.callback([&chosen, run] { chosen = run; });
     command
-        .add_option("--fleet", fleet.file, "Planners and certificates [/etc/pageferry/fleet.toml]")
-        ->envname("PAGEFERRY_FLEET")
+        .add_option("--fleet", fleet.file,
+                    "Planners and certificates [$PAGEFERRY_FLEET, or /etc/pageferry/fleet.toml]")
         ->type_name("FILE");
     command.add_option("--cell", fleet.cell, "Only this cell [all]")->type_name("CELL");
     add_time(command, "--patience", fleet.patience, "How long to wait for a planner [30s]");
