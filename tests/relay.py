@@ -57,7 +57,6 @@ class Relay:
         # The latest that each side has really told.
         self.source_stage = self.destination_stage = Stage.PREPARING
         self.closed_channels = ()
-        self.version = None  # Of the protocol, to tell the destination in place of the source's.
         self.mangle = lambda frame, payload: payload
         self.greet = lambda hello: hello
         self._holds = dict.fromkeys(CHANNELS, nothing)
@@ -206,7 +205,6 @@ class Relay:
             elif isinstance(frame, wire.Hello):
                 connection.to_destination.write(wire.encode(self.greet(frame)))
             else:
-                frame = frame._replace(version=self.version or frame.version)
                 connection.to_destination.write(wire.encode(frame))
 
     async def _backward(self, connection, reader):

@@ -52,6 +52,6 @@ def test_a_state_of_any_size_arrives_as_it_was(a, b, size):
 
 def test_a_destination_of_version_1_is_sent_a_large_state_whole(a, b):
     with contextlib.closing(Relay(a, b)) as relay:
-        relay.version = 1
+        relay.greet = lambda hello: hello._replace(version=1)
         move_state(a, b, relay, random.Random(1).randbytes(3 * CHUNK))
         assert relay.delivered(State) and not relay.delivered(StatePart)
