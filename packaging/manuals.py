@@ -30,13 +30,13 @@ def read_list(heading, lines):
     if heading == "Exit codes":
         return re.findall(r"(\d+) (.+?)(?=  |$)", " ".join(lines))
     pairs = []
-    for line in lines:
+    for line, following in zip(lines, [*lines[1:], ""]):
         if line.startswith(" " * COLUMN):
             pairs[-1][1] = f"{pairs[-1][1]} {line.strip()}".strip()
-        elif line[COLUMN - 1 : COLUMN] == " " and "(Env:" not in line[COLUMN:]:
-            pairs.append([line[:COLUMN].strip(), line[COLUMN:]])
-        else:
+        elif following.startswith(" " * COLUMN):
             pairs.append([line.strip(), ""])
+        else:
+            pairs.append([line[:COLUMN].strip(), line[COLUMN:]])
     return pairs
 
 

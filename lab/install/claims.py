@@ -52,9 +52,9 @@ def nothing_runs_as_root(a, b):
 
 
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
-    # By its third test the guest has filled memory. The link is quick enough for the handover, and
+    # By that test the guest's memory has no zeros. The link is quick enough for the handover, and
     # then so slow that postcopy lasts.
-    b.wait_for("grep -aF '#2 [' /tmp/demo.screen")
+    b.wait_for("grep -a 'random pattern' /tmp/demo.screen")
     throttle = "tc qdisc replace dev eth0 root tbf burst 256k latency 50ms rate"
     b.run(f"{throttle} 200mbit")
     b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
