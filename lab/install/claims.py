@@ -130,6 +130,7 @@ def the_planner_runs_and_reloads(a, b):
         for end in crt key; do give pki/east.planner.$end planner.$end; done
         for file in etcd/ca.crt etcd/client.*; do give $file $file; done
         sed -i -E 's/^#(cell|members)/\\1/' /etc/pageferry/planner.toml
+        test "$(systemctl is-active pageferry-planner)" = inactive
         systemctl enable --now pageferry-planner
         systemctl reload pageferry-planner
         """
