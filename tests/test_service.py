@@ -11,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from rig import wait_until
+from rig import PROGRAMS, wait_until
 from staging import HUGE_STORM, SMALL_STORM, Staged, restart
 
 PACKAGED = Path(__file__).parents[1] / "packaging/config"
@@ -44,7 +44,9 @@ def realtime_threads(host):
     return names
 
 
-@pytest.mark.skipif("SANITIZE" in os.environ, reason="LeakSanitizer cannot stop such a process")
+@pytest.mark.skipif(
+    PROGRAMS.parent.name != "release", reason="a sanitizer needs access to its own process"
+)
 @pytest.mark.parametrize(
     "vm_spec",
     [SMALL_STORM, HUGE_STORM, HUGE_STORM | {"lend_pages": True}],
