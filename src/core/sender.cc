@@ -124,7 +124,7 @@ void Sender::handle_examined(LaneId lane, Changes changes) {
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<Flight>& next = lanes_[lane.value].next;
-  bool spare = idle_.contains(lane) && is_staffed(fit_lanes(lane.channel(), now));
+  bool spare = is_spare(lane, now);
   idle_.remove(lane);
   make_way(lane, now);
 
@@ -133,7 +133,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   if (!next && up_.contains(lane)) idle_.add(lane);
   if (has_urgent_work()) staff(urgent_carriers(now));
   bool more_bulk = !spare && has_bulk_work(lane, now);
-  if (more_bulk && fresh && next) staff(fit_lanes(Channel::kBulk, now));
+  if (more_bulk && fresh && next && !bulk_yields(now)) staff(fit_lanes(Channel::kBulk, now));
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
@@ -213,7 +213,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   Duration backlog = slot->ends - now;
   if (channel == Channel::kUrgent) {
     if (backlog < kUrgentBacklog && has_urgent_work()) call_for_help(urgent_carriers(now));
-  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now)) {
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !bulk_yields(now)) {
     call_for_help(fit_lanes(Channel::kBulk, now));
   }
   return frame;
@@ -312,6 +312,20 @@ bool Sender::has_bulk_work(LaneId lane, Instant now) const {
 // leaves the link short of work.
 bool Sender::is_staffed(LaneSet lanes) const {
   return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
+}
+
+bool Sender::is_spare(LaneId lane, Instant now) const {
+  LaneSet others = fit_lanes(lane.channel(), now);
+  others.remove(lane);
+  if (lane.channel() == Channel::kBulk && bulk_yields(now)) return (others & idle_) != others;
+  return idle_.contains(lane) && is_staffed(others);
+}
+
+// Faults that need every urgent lane are held up by comparing, and not by the link. Bulk then makes
+// do with one lane, or it would take half of the memory's bandwidth from them.
+bool Sender::bulk_yields(Instant now) const {
+  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
+  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && demand_.is_open();
 }
 
 void Sender::staff(LaneSet lanes) {

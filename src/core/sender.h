@@ -98,6 +98,8 @@ class Sender {
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
   bool is_staffed(LaneSet lanes) const;
+  bool is_spare(LaneId lane, Instant now) const;
+  bool bulk_yields(Instant now) const;
   void staff(LaneSet lanes);
   void call_for_help(LaneSet lanes);
   bool may_take_bulk(LaneId lane, Instant now) const;
