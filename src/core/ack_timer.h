@@ -34,11 +34,6 @@ class AckTimer {
     return 2 * round_trip_ + kGrace + 3 * high_lateness_ + rate.time_for(2 * kChunkBytes);
   }
 
-  // By this much a frame may be overtaken while all is well.
-  Duration disorder(Rate rate) const {
-    return 2 * common_lateness_ + rate.time_for(4 * kChunkBytes);
-  }
-
  private:
   static constexpr Duration kGrace = 500us;
   static constexpr Duration kLongest = 100ms;

@@ -96,7 +96,6 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
   learn(*last, ack, now);
-  notice_overtaken(last->slot, now);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) {
     link_.window().handle_delivered(flight.slot);
     deliver(flight.cargo);
@@ -117,20 +116,6 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   link_.handle_report(slot, {started, ended}, now);
   // No queue that hides in the path is longer than the round trip.
   if (clock_.poll_doubt()) link_.window().close_until(now + ack_timer_.round_trip());
-}
-
-// A late frame may be waiting in a queue, where a second copy would only wait behind it. But one
-// that a much later frame has overtaken is stuck on its own lane, and need not be waited for.
-void Sender::notice_overtaken(const Slot& delivered, Instant now) {
-  Instant cutoff = delivered.starts - ack_timer_.disorder(link_.rate());
-  for (LaneId lane : up_) {
-    for (Flight& flight : lanes_[lane.value].flights) {
-      if (flight.slot.ends > cutoff) break;
-      if (flight.overdue <= now) continue;
-      flight.overdue = now;
-      if (!demand_.empty()) call_for_help(urgent_carriers(now));
-    }
-  }
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {

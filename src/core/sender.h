@@ -81,7 +81,6 @@ class Sender {
   };
 
   void learn(const Flight& flight, const wire::Ack& ack, Instant now);
-  void notice_overtaken(const Slot& delivered, Instant now);
   void make_way(LaneId lane, Instant now);
   std::optional<Flight> take(LaneId lane, Instant now);
   SourceStep launch(LaneId lane, Instant now);
