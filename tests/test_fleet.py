@@ -99,6 +99,25 @@ def test_etcd_is_corrected_before_anything_is_granted_when_it_is_empty_or_old(ri
         wait_until(lambda: "in-june" in etcd.ctl(*stored).stdout, "etcd to be corrected", every=0.2)
 
 
+def test_a_planner_that_hears_no_host_takes_no_order_on_an_empty_etcd(rig):
+    plane, machines = start_fleet(rig, {"a": []})
+    plane.ask("cordon", "a")
+    control = plane.etcd + plane.planners[CELL]
+    machines["a"].host.pause()
+    for daemon in control:
+        daemon.kill()
+    plane.etcd[0].wipe()
+    for daemon in control:
+        daemon.start()
+    plane.ask("rollout", "status")
+
+    command = [rig.programs / "pageferry", "rollout", "start", "--detach", "--patience", "1s"]
+    early = subprocess.run([*command, "--fleet", plane.operator_file], capture_output=True)
+    machines["a"].host.resume()
+    plane.await_hosts(1)
+    assert early.returncode == 3 and plane.hosts()["a"]["state"] == "STATE_CORDONED"
+
+
 def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(rig):
     config = {"migration.peer_timeout": "5s", "migration.pause_timeout": "5s"}
     plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []}, **config)

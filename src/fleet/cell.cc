@@ -25,16 +25,27 @@ Cell::Cell(std::string name, Policy policy, Instant now, int64_t unix_ms)
       policy_(std::move(policy)),
       began_(now),
       began_unix_ms_(unix_ms),
-      roll_call_ends_(now + kPlannerLease),
-      now_(now) {}
+      now_(now) {
+  call_roll();
+}
+
+void Cell::call_roll() {
+  roll_call_began_ = now_;
+  roll_call_ends_ = now_ + kPlannerLease;
+}
 
 void Cell::recall(v1::Intent intent) {
-  if (intent.version() > intent_.version()) intent_ = std::move(intent);
+  if (intent.version() <= intent_.version()) return;
+  intent_ = std::move(intent);
+  // Other hosts may have been cut off too, and have a later one still.
+  if (!in_roll_call()) call_roll();
 }
 
 void Cell::handle_report(const std::string& name, const v1::Report& report, Instant now) {
+  if (!in_roll_call() && !has_heard_a_host()) call_roll();
   if (in_roll_call() && !hosts_.contains(name)) {
-    roll_call_ends_ = std::clamp(now + kStragglerTime, roll_call_ends_, began_ + 2 * kPlannerLease);
+    roll_call_ends_ =
+        std::clamp(now + kStragglerTime, roll_call_ends_, roll_call_began_ + 2 * kPlannerLease);
   }
   Host& host = hosts_[name];
   host.name = name;
@@ -53,7 +64,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   for (auto& [name, host] : hosts_) {
     if (now > host.heard + kFleetSilence) host.present = false;
   }
-  if (in_roll_call()) return take_orders();
+  if (in_roll_call() || !has_heard_a_host()) return take_orders();
 
   for (auto& [name, host] : hosts_) judge_endings(host);
   tend_copies();

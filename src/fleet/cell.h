@@ -15,7 +15,7 @@ namespace pageferry::fleet {
 // What operators and reboot agents want is the intent, which the caller stores. What is where comes
 // from the hosts' reports. A term begins with a roll call, during which it only listens. A change
 // of intent is acted on once it is safe: stored, and copied to some hosts in case the store is
-// lost.
+// lost. A first host or a newer intent that comes after the roll call starts another.
 class Cell {
  public:
   struct Dispatch {
@@ -33,6 +33,8 @@ class Cell {
   void handle_stored(uint64_t version) { stored_ = version; }
   uint64_t safe_version() const { return safe_; }
   bool in_roll_call() const { return now_ < roll_call_ends_; }
+  // Until then nothing can show that the store was behind, so the intent must not be changed.
+  bool has_heard_a_host() const { return !hosts_.empty(); }
 
   void handle_report(const std::string& name, const v1::Report& report, Instant now);
   void handle_hang_up(const std::string& name);
@@ -62,6 +64,7 @@ class Cell {
  private:
   // cell.cc
   int64_t unix_ms() const;
+  void call_roll();
   void touch();
   void tend_copies();
   std::vector<Dispatch> take_orders();
@@ -105,6 +108,7 @@ class Cell {
   const Policy policy_;
   const Instant began_;
   const int64_t began_unix_ms_;
+  Instant roll_call_began_;
   Instant roll_call_ends_;
   Instant now_;
   Instant next_survey_;

@@ -217,6 +217,27 @@ TEST_F(Rollout, ChangesNoIntentDuringTheRollCall) {
   EXPECT_EQ(state(), v1::Rollout::STATE_PAUSED);
 }
 
+TEST_F(Rollout, DecidesNothingOnAnOldStoreWhileHostsComeBackLate) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  v1::Intent old = store_;
+  std::ignore = cell_->abort_rollout();
+  v1::Intent newer = cell_->intent();
+
+  store_ = old;
+  hosts_["a"].silent = hosts_["b"].silent = true;
+  elect(3 * kPlannerLease);
+  hosts_["a"].silent = false;
+  pass();
+  EXPECT_TRUE(cell_->in_roll_call());
+  pass(kPlannerLease);
+  EXPECT_FALSE(cell_->in_roll_call());
+  cell_->recall(newer);
+  EXPECT_TRUE(cell_->in_roll_call());
+  EXPECT_EQ(state(), v1::Rollout::STATE_ABORTED);
+}
+
 TEST_F(Rollout, ARebootThatAnEarlierRolloutGrantedIsNoPatch) {
   add_host("a", 100);
   elect();

@@ -189,6 +189,7 @@ Result<> Office::look(const std::function<Result<>(Cell&)>& action) {
 Result<> Office::change(const std::function<Result<>(Cell&)>& action) {
   Lock lock(mutex_);
   PF_TRY(check_active());
+  if (!cell_->has_heard_a_host()) return fail("no host has reported to the active planner");
   PF_TRY(action(*cell_));
   uint64_t version = cell_->intent().version();
   return await(lock, "the change to be stored", [&] { return cell_->safe_version() >= version; });
