@@ -8,7 +8,6 @@ from fleet.control_plane import Authority, ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
 from support import ENDLESS, assert_moved, move, spec
-from test_fleet import pytestmark as no_thread_sanitizer
 
 TAKEN, REFUSED = "certificates replaced", "keeping the old certificates"
 
@@ -70,7 +69,7 @@ def test_bad_files_are_refused_and_the_old_ones_kept(rig, a, b):
     move(rig.vm(spec()), a, b)
 
 
-@no_thread_sanitizer
+@pytest.mark.usefixtures("grpc_over_tls")
 def test_a_fleet_changes_its_authority_without_an_election(rig):
     plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
     addresses = plane.addresses("east")

@@ -10,20 +10,9 @@ from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock, mistakes
 from rig import wait_until
 
+pytestmark = pytest.mark.usefixtures("grpc_over_tls")
 
 CELL = "east"
-
-
-@pytest.fixture(autouse=True)
-def suppressions(monkeypatch, tmp_path):
-    """ThreadSanitizer cannot see how Debian's gRPC orders its TLS, or hands a new stream to
-    another thread. Other tests go without these, so the lanes' own use of OpenSSL is checked."""
-    unseen = ["libssl.so", "libcrypto.so", "libcpp-httplib.so"]
-    unseen += ["grpc::internal::CallbackBidiHandler", "PlannerCall::PlannerCall"]
-    unseen += ["grpc::Server::CallbackRequest", "grpc::internal::CallOpClientRecvStatus"]
-    file = tmp_path / "suppressions"
-    file.write_text("".join(f"race:{place}\n" for place in unseen))
-    monkeypatch.setenv("TSAN_OPTIONS", f"suppressions={file} history_size=7", prepend=" ")
 
 
 def start_fleet(rig, vms, members=1, **config):

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from rig import PROGRAMS, wait_until
+from rig import wait_until
 from rig.process import PATIENCE_S, Process
 from staging import SMALL_STORM, Staged
 from support import ENDLESS, REWRITER, move, spec
@@ -155,7 +155,7 @@ def test_an_agent_serves_its_guests_though_its_metrics_port_is_taken(rig, a):
     assert "cannot serve metrics" in b.log.read_text()
 
 
-@pytest.mark.skipif(PROGRAMS.parent.name == "thread", reason="as in test_fleet.py")
+@pytest.mark.usefixtures("grpc_over_tls")
 def test_the_active_planner_tells_of_a_drain_that_is_stuck(rig):
     plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
     for planner in plane.planners["east"]:

@@ -13,7 +13,6 @@ from rig.units import MiB
 from staging import SMALL
 from support import ENDLESS, assert_moved, move
 from test_certificates import REFUSED, TAKEN, reload
-from test_fleet import pytestmark as no_thread_sanitizer
 
 NOBODY = 65534
 
@@ -89,7 +88,7 @@ def test_a_revoked_host_can_neither_send_nor_receive(rig, a):
     move(rig.vm(SMALL), a, b)
 
 
-@no_thread_sanitizer
+@pytest.mark.usefixtures("grpc_over_tls")
 def test_a_planner_refuses_revoked_hosts_and_operators(rig):
     plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
     a, b = (Machine(rig, name, "east", "r1", plane.addresses("east"), "64MiB") for name in "ab")
