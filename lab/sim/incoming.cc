@@ -150,7 +150,8 @@ Task<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
     if (lane.frame == nullptr) co_return socket.broken() ? Input::kBad : Input::kDry;
     trace(lane.id, "begins", *lane.frame);
     note_work();
-    if (!core(lane.id)->begin_frame(lane.id, *lane.frame, now())) co_return Input::kBad;
+    if (!core(lane.id)->begin_frame(lane.id, *lane.frame, now(), socket.unread_for()))
+      co_return Input::kBad;
     intake_.handle_data(record().berth, lane.id.channel(), wire::payload_bytes(*lane.frame), now());
     const auto* chunk = std::get_if<wire::Chunk>(lane.frame);
     lane.unread = chunk != nullptr ? chunk->data : 0;

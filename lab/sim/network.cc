@@ -68,6 +68,7 @@ std::optional<Segment> Socket::read() {
   in_->segments.pop_front();
   --in_->arrived;
   heard_ = network_.timeline_.now();
+  unread_for_ = heard_ - segment.due;
   if (in_->unread_bytes > socket_buffer_bytes(network_.plan_, in_->channel)) in_->writer.nudge();
   in_->unread_bytes -= segment.bytes;
 
@@ -158,6 +159,7 @@ void Network::deliver(const std::shared_ptr<Pipe>& pipe) {
   for (; pipe->arrived < pipe->segments.size(); ++pipe->arrived) {
     Segment& segment = pipe->segments[pipe->arrived];
     if (segment.due > timeline_.now()) break;
+    segment.due = timeline_.now();
     if (pipe->damage_next && dice_.one_in(2)) {
       segment.damaged = std::exchange(pipe->damage_next, false);
       pace_.disturb(timeline_.now());

@@ -60,6 +60,8 @@ class Socket {
   bool has_news() const { return in_->arrived > 0 || broken(); }
   bool is_full() const;
   Instant last_heard() const { return heard_; }
+  // How long what was read last had been waiting.
+  Duration unread_for() const { return unread_for_; }
 
   void send_handshake() { send_segment({.bytes = 100}); }
   // `blocks` is the payload of a chunk, and `bulk` is true if no vCPU waits for it.
@@ -77,6 +79,7 @@ class Socket {
   const std::shared_ptr<Pipe> out_;
   wire::Decoder decoder_;
   Instant heard_;
+  Duration unread_for_{};
   bool broken_ = false;
 };
 

@@ -91,6 +91,8 @@ void draw_saturation(Dice& dice, Plan& plan) {
   plan.mishaps.push_back(mishap);
 }
 
+size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }
+
 // Busy postcopies with the agent's usual lanes. They go to host 1, from `sources` hosts.
 void draw_crowd(Dice& dice, Plan& plan, size_t sources, size_t count) {
   plan.saturating = true;
@@ -98,7 +100,7 @@ void draw_crowd(Dice& dice, Plan& plan, size_t sources, size_t count) {
   plan.bulk_lanes = 6;
   for (size_t i = 0; i < count; ++i) {
     plan.vms.push_back({.shapes = {{1536 * kMiB / count, 2 * kMiB}},
-                        .from = i % sources == 0 ? 0 : 1 + i % sources,
+                        .from = source_host(i % sources),
                         .start = dice.spread(1us, 20ms),
                         .passes = 0,
                         .vcpus = static_cast<unsigned>(dice.spread(1, 16))});
@@ -114,6 +116,8 @@ void draw_sources(Dice& dice, Plan& plan) {
 void draw_hiccups(Dice& dice, Plan& plan) {
   draw_crowd(dice, plan, 1, dice.pick({1, 4, 8}));
   plan.hiccup_gap = dice.spread(3ms, 50ms);
+  if (!dice.one_in(3)) return;
+  for (size_t i = 0; i < plan.vms.size(); ++i) plan.vms[i].from = source_host(i % 4);
 }
 
 // Budgets and counts of mappings are small enough to be reached.

@@ -79,7 +79,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   if (frame_ == nullptr) {
     const wire::Frame* frame = PF_TRY(connection.receive());
     if (frame == nullptr) return false;
-    PF_TRY(begin(*frame));
+    PF_TRY(begin(*frame, connection.stream().arrived_by()));
   }
   if (!state_.empty()) keeps_state();
   if (!payload_read_) {
@@ -93,9 +93,10 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   return true;
 }
 
-Result<> ReceiveLane::begin(const wire::Frame& frame) {
+Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
   context_.notes.take_from(frame);
-  PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, now()));
+  Instant time = now();
+  PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   context_.host.intake.with([&](Intake& intake) {
     intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());

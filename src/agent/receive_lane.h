@@ -52,7 +52,7 @@ class ReceiveLane {
   Result<> serve(Connection& connection);
   Result<> send(Connection& connection, wire::Frame& frame);
   Result<bool> receive(Connection& connection);
-  Result<> begin(const wire::Frame& frame);
+  Result<> begin(const wire::Frame& frame, Instant arrival);
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
   Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);

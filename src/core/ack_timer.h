@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/ids.h"
 #include "base/limits.h"
 
 namespace pageferry {
@@ -14,10 +13,15 @@ class AckTimer {
   void handle_round_trip(Duration time) { round_trip_ = std::min(round_trip_, time); }
 
   // An acknowledgement came this long after its frame should have left the link.
-  void handle_ack(Channel channel, Duration after) {
+  void handle_ack(Duration after) {
     Duration lateness = std::clamp<Duration>(after - round_trip_, 0s, kLongest);
     high_lateness_ += (lateness - high_lateness_) / (lateness > high_lateness_ ? 4 : 32);
-    if (channel != Channel::kBulk) return;
+  }
+
+  // It came this long after a frame of bulk did leave the link. Time in the link's queue is left
+  // out, or a window that follows usual() would feed on the queue that it has let build up.
+  void handle_bulk_ack(Duration after) {
+    Duration lateness = std::clamp<Duration>(after - round_trip_, 0s, kLongest);
     Duration step = usual() / 256;
     common_lateness_ += std::clamp(lateness - common_lateness_, -step, 2 * step);
   }

@@ -21,6 +21,7 @@ class BulkShare {
                        Instant now);
   void handle_report(Duration place, Instant started);
 
+  uint64_t senders() const { return rivals_ ? rivals_->senders : 1; }
   bool has_rivals() const { return rivals_.has_value(); }
   // When the link should be done with all that is known of.
   Instant booked_until() const;

@@ -29,14 +29,17 @@ void BulkWindow::forget(MigrationId migration) {
   std::erase_if(frames_, [&](const Frame& frame) { return frame.migration == migration; });
 }
 
-std::optional<Wait> BulkWindow::poll(Instant now) {
+std::optional<Wait> BulkWindow::poll(MigrationId migration, uint64_t senders, Instant now) {
   if (now < closed_until_) return Wait{closed_until_};
   std::erase_if(frames_, [&](const Frame& frame) {
     return frame.overdue <= now && frame.position < furthest_delivered_;
   });
-  double taken = 0;
-  for (const Frame& frame : frames_) taken += frame.share;
-  if (taken < 1) return {};
+  double taken = 0, own = 0;
+  for (const Frame& frame : frames_) {
+    taken += frame.share;
+    if (frame.migration == migration) own += frame.share;
+  }
+  if (taken < 1 && own * senders < 1) return {};
   const Frame& last = frames_.back();
   if (now >= last.overdue + (last.sent - frames_.front().sent)) return {};
   // A pause is made longer by an eighth at most.

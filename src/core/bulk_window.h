@@ -28,8 +28,9 @@ class BulkWindow {
   void forget(MigrationId migration);
 
   // Nothing if a frame may be sent now. Otherwise it says when to ask again, because the
-  // acknowledgement that makes room may go to another migration.
-  std::optional<Wait> poll(Instant now);
+  // acknowledgement that makes room may go to another migration. One of several `senders` to a
+  // destination gets only its part of the window, since the other hosts fill the rest.
+  std::optional<Wait> poll(MigrationId migration, uint64_t senders, Instant now);
   // Lets the link run dry.
   void close_until(Instant time) { closed_until_ = std::max(closed_until_, time); }
 

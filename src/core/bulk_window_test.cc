@@ -12,7 +12,7 @@ class BulkWindowTest : public testing::Test {
   // Returns how many frames it took.
   int fill(uint64_t migration, Duration round_trip = kRoundTrip, int most = 100) {
     int count = 0;
-    for (; count < most && !window_.poll(now_); ++count) {
+    for (; count < most && !window_.poll({migration}, senders_, now_); ++count) {
       sent_.push_back({sent_.size() * kChunkBytes, kChunkBytes, now_, now_, now_ + kFrameTime});
       window_.handle_sent({migration}, sent_.back(), round_trip, now_ + kTimeout);
     }
@@ -20,6 +20,7 @@ class BulkWindowTest : public testing::Test {
   }
 
   BulkWindow window_;
+  uint64_t senders_ = 1;
   Instant now_{1h};
   std::vector<Slot> sent_;
 };
@@ -35,6 +36,13 @@ TEST_F(BulkWindowTest, HoldsAllMigrationsTogetherToOneRoundTrip) {
 TEST_F(BulkWindowTest, LetsALongerPathHaveMoreInFlight) {
   fill(1, kRoundTrip, 4);
   EXPECT_EQ(fill(2, 4 * kRoundTrip), 16);
+}
+
+TEST_F(BulkWindowTest, LeavesWhatARivalsShareSavesToOtherDestinations) {
+  senders_ = 4;
+  EXPECT_EQ(fill(1), 2);
+  senders_ = 1;
+  EXPECT_EQ(fill(2), 6);
 }
 
 TEST_F(BulkWindowTest, TriesALinkThatHasStoppedWithOneFrameAtATime) {

@@ -66,7 +66,8 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   return Wait{links_.next_heartbeat(lane)};
 }
 
-Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now) {
+Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
+                                  Duration unread_for) {
   if (!links_.up().contains(lane)) return fail("a newer source agent has taken over");
   if (const auto* status = std::get_if<wire::Status>(&frame)) return handle_status(*status, now);
 
@@ -77,7 +78,7 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   if (!cargo || stage() == kPreparing) return fail("the source sent a frame that is out of place");
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
-  lanes_[lane.value].arrival = now;
+  lanes_[lane.value].arrival = now - unread_for;
   if (!has_ended(stage())) received_bytes_ += wire::link_bytes(frame);
   if (const auto* state = std::get_if<wire::State>(&frame)) begin_state(lane, *state);
   // With no claim, the payload of a frame that comes after the end is read and dropped.

@@ -34,7 +34,9 @@ class Destination {
 
   // Each frame is begun when it has been decoded, and finished once its payload is in and checked.
   // A chunk's payload is written between begin_write() and end_write(), in any number of goes.
-  Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  // `unread_for` is how long it lay in this host before that, for which the link is not to blame.
+  Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
+                       Duration unread_for = {});
   std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
   void end_write(LaneId lane);
   // Once this is false, the lane drops the State payload that it is reading, and what it had of it.

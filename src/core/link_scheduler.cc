@@ -10,7 +10,7 @@ namespace {
 // to be fair to, it can be longer.
 constexpr Duration kUrgentLead = 500us;
 constexpr Duration kLoneUrgentLead = 1500us;
-constexpr Duration kBulkLead = 100us;
+constexpr Duration kBulkLead = 70us;
 // A link that was slow may have recovered. So this much of a fault goes as if it had, which costs
 // little if it has not, and otherwise proves it.
 constexpr uint64_t kUrgentProbe = kMiB;
@@ -40,8 +40,9 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
     if (now < other->expected + kAbsence) ahead += other->bid.bytes;
   }
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
-  if (auto full = waiter->channel == Channel::kBulk ? window_.poll(now) : std::nullopt) {
-    turn = std::max(turn, full->until + rate().time_for(ahead));
+  if (waiter->channel == Channel::kBulk) {
+    std::optional<Wait> full = window_.poll(bid.migration, bid.senders, now);
+    if (full) turn = std::max(turn, full->until + rate().time_for(ahead));
   }
   waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
@@ -95,7 +96,7 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 // How long the queue may still be when the frame joins it.
 Duration LinkScheduler::lead(const Waiter& waiter) const {
   if (waiter.channel == Channel::kUrgent) {
-    bool alone = !waiter.bid.has_rivals &&
+    bool alone = waiter.bid.senders == 1 &&
                  fairness_[std::to_underlying(Channel::kUrgent)].next_turn.size() == 1;
     Duration doubt = rate().time_for(kUrgentProbe) - pacer_.nominal().time_for(kUrgentProbe);
     return (alone ? kLoneUrgentLead : kUrgentLead) + doubt;

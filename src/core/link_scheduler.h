@@ -30,7 +30,7 @@ class LinkScheduler {
     LaneId lane;
     Priority priority;
     uint64_t bytes;
-    bool has_rivals = false;  // Other hosts send to its destination.
+    uint64_t senders = 1;  // That share its destination, if other hosts do.
   };
 
   // No more than `bulk_bound` bytes of bulk are ever queued ahead of an urgent frame.

@@ -107,8 +107,10 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   const Slot& slot = flight.slot;
   ack_timer_.handle_round_trip(now - slot.sent);
-  ack_timer_.handle_ack(channel_of(flight.priority), now - slot.ends);
+  ack_timer_.handle_ack(now - slot.ends);
   Instant started = clock_.started(bytes_of(flight.changes.data), slot.sent, ack.arrival, now);
+  if (flight.priority != Priority::kUrgent)
+    ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
   share_.handle_report(flight.place, started);
   // Waiting for the frames of rivals is no sign of a slow link.
@@ -191,7 +193,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
     return Wait{share_.next_turn()};
   }
   std::expected<Slot, Wait> slot =
-      link_.bid({id_, lane, flight.priority, bytes, share_.has_rivals()}, now);
+      link_.bid({id_, lane, flight.priority, bytes, share_.senders()}, now);
   flight.held = !slot;
   if (!slot) return slot.error();
 
@@ -346,9 +348,10 @@ bool Sender::may_take_bulk(LaneId lane, Instant now) const {
 
 uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }
 
-// From sending a frame of bulk to hearing of it. The next has to be sent before it has left.
+// From sending a frame of bulk to hearing of it.
 Duration Sender::bulk_round_trip() const {
-  return ack_timer_.usual() + link_.rate().time_for(bulk_blocks() * kBlockBytes) + kWindowSlack;
+  Duration frame = link_.rate().time_for(bulk_blocks() * kBlockBytes);
+  return kWindowSlack + frame + ack_timer_.usual();
 }
 
 bool Sender::is_crowded(Channel channel) const {

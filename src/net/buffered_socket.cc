@@ -19,10 +19,15 @@ Result<size_t> BufferedSocket::receive(std::span<std::byte> into) {
   if (!input_.empty() || dry_) return input_.take(into);
 
   iovec parts[] = {to_iovec(into), to_iovec(input_.reserve(read_ahead_))};
-  msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
+  ArrivalClock::Control control;
+  msghdr message{.msg_iov = parts,
+                 .msg_iovlen = std::size(parts),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
   ssize_t result = ::recvmsg(fd(), &message, 0);
   if (result == 0) return fail("the peer closed the connection");
   if (result < 0 && errno != EAGAIN) return fail_errno("receiving");
+  if (result > 0) arrivals_.handle_received(message);
 
   size_t received = std::max<ssize_t>(result, 0);
   size_t direct = std::min(received, into.size());

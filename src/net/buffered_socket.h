@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "net/arrival_clock.h"
 #include "net/byte_queue.h"
 #include "os/fd.h"
 
@@ -25,6 +26,7 @@ class BufferedSocket {
   void start_reading_ahead() { read_ahead_ = kReadAheadBytes; }
 
   uint64_t bytes_received() const { return bytes_received_; }
+  Instant arrived_by() const { return arrivals_.arrived_by(); }
   // The first few bytes that ever arrived, which show what the peer speaks.
   std::string_view opening() const { return opening_; }
 
@@ -49,6 +51,7 @@ class BufferedSocket {
   Result<> send(std::span<const std::byte> bytes, int flags);
 
   Fd fd_;
+  ArrivalClock arrivals_;
   ByteQueue input_;
   ByteQueue output_;
   size_t read_ahead_ = 0;

@@ -94,6 +94,7 @@ Result<Stream> Stream::connect(const Endpoint& endpoint, uint8_t dscp, const Tls
 
 Result<Stream> Stream::accept(Fd fd, const TlsContext* tls) {
   Endpoint peer = PF_TRY(Endpoint::peer_of(fd.get()));
+  ArrivalClock::enable(fd);
   auto state = std::make_unique<State>(std::move(fd), peer, /*was_accepted=*/true);
   state->transport =
       tls ? PF_TRY(make_tls_server(state->socket, *tls)) : make_plain_transport(state->socket);
@@ -168,6 +169,8 @@ Result<bool> Stream::finish() {
 }
 
 size_t Stream::pending() const { return state_->transport->held() + state_->socket.pending(); }
+
+Instant Stream::arrived_by() const { return state_->socket.arrived_by(); }
 
 uint64_t Stream::bytes_received() const { return state_->socket.bytes_received(); }
 

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "base/units.h"
 #include "net/endpoint.h"
 #include "net/tls_context.h"
 #include "os/fd.h"
@@ -71,6 +72,9 @@ class Stream {
 
   // Raw bytes taken from the socket by handshake() and read(), even parts of a TLS record.
   uint64_t bytes_received() const;
+
+  // When the last of those reached this host. An accepted stream tells it even if it was read late.
+  Instant arrived_by() const;
 
   // The most TCP payload that `payload` bytes and one flush() cost, apart from a rare key update.
   static constexpr uint64_t wire_bytes(uint64_t payload) {

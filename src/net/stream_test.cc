@@ -1,6 +1,7 @@
 #include "net/stream.h"
 
 #include <random>
+#include <thread>
 
 #include "net/testing.h"
 
@@ -41,6 +42,20 @@ using TlsStreamTest = StreamTest;
 
 INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(, TlsStreamTest, testing::Values(true));
+
+TEST_P(StreamTest, TellsWhenInputArrivedAndNotWhenItWasRead) {
+  // The kernel takes a moment to begin stamping.
+  until([&] {
+    Instant sent = now();
+    must(client_.write(bytes_of("a")));
+    must(client_.flush());
+    std::this_thread::sleep_for(10ms);
+    Instant read = now();
+    deliver(1);
+    EXPECT_GT(server_.arrived_by(), sent - 1ms);
+    return server_.arrived_by() < read;
+  });
+}
 
 TEST_P(StreamTest, PiecesOfAnySizeArriveInOrder) {
   const std::string sent = noise(16 * kMiB);
