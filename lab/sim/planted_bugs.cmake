@@ -70,3 +70,7 @@ plant(done_before_taking_back "right memory" destination.cc
       "lending_->all_taken_back())) {" "true)) {")
 plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
       "    step(account)" "")
+plant(endless_window "bulk ahead" bulk_window.cc
+      "taken < 1 && own * senders < 1" "true" 1 --family hiccups)
+plant(rivals_not_told "bulk ahead" intake.cc
+      "other.listener(*news)" "(void)news" 1 --family sources)
