@@ -6,8 +6,17 @@ Metrics and reports want the same facts, and those arise under the lock that eve
 The core only counts, in fixed memory: a histogram, an account for each thread, and the cuts. One
 `Observer` thread for each migration copies that out every 20 ms, and does the rest outside the lock.
 Calling prometheus-cpp from the fault path was ruled out, because its histograms take a mutex that a
-scrape takes too. The observer is realtime like the lanes, since an ordinary thread could lose its core
-while it holds the lock. A scrape takes the lock only as `pageferry list` does.
+scrape takes too. The observer is realtime while it holds a lock, since an ordinary thread could lose
+its core just then. A scrape takes the lock only as `pageferry list` does.
+
+| on crowded cores | 8 threads waiting | 300 |
+| --- | --- | --- |
+| The account of stall, for each fault (best of 200 runs, warm caches) | 16 ns | 248 ns |
+| The copy under the lock (best of 2,000) | 120 ns | 240 ns |
+
+A whole look took about 170 us in a real migration, or 0.9% of a core. That is too long to keep a lane
+off a core, so the observer gives up its priority for the sums and the disk. In 5 s of an idle agent
+that had been scraped, only gRPC's threads woke.
 
 ## Serving HTTP
 | option | idle | to stop | |

@@ -25,7 +25,8 @@ Observer::Observer(Host& host, const Layout& layout, std::function<void(Observat
 }
 
 void Observer::run() {
-  // An ordinary thread could lose its core while it holds the lock that faults need.
+  // An ordinary thread could lose its core while it holds a lock that faults need. But a
+  // realtime one could keep a lane waiting for that core, so it steps down for all the rest.
   make_punctual("observer", host_.realtime());
   Instant began = now();
   Instant next_save = began + kLookInterval;
@@ -58,6 +59,12 @@ v1::Recording Observer::recording() {
 void Observer::look() {
   std::swap(before_, latest_);
   observe_(latest_);
+  add_up(notes_.heard());
+  notes_.publish(recorder_->own_facts());
+}
+
+void Observer::add_up(const v1::Facts& heard) {
+  Demotion demotion;
   host_.metrics.count_progress(before_, latest_, page_bytes_);
   if (!recorder_) {
     std::string id = to_string(latest_.summary.record.id);
@@ -65,11 +72,11 @@ void Observer::look() {
                                         std::bind_front(&Observer::name_of, this)},
                       host_.history->recording(id));
   }
-  recorder_->add(latest_, notes_.heard());
-  notes_.publish(recorder_->own_facts());
+  recorder_->add(latest_, heard);
 }
 
 void Observer::save() {
+  Demotion demotion;
   const Record& record = latest_.summary.record;
   std::string id = to_string(record.id);
   // A second berth must not overwrite the recording of the one that the history tells of.

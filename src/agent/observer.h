@@ -32,6 +32,7 @@ class Observer {
 
  private:
   void look();
+  void add_up(const v1::Facts& heard);
   void save();
   std::string name_of(ThreadId thread) const;
 

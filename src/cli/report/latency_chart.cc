@@ -77,12 +77,13 @@ Html draw_marks(std::vector<Mark> marks, const Scale& scale) {
   Html drawn;
   for (double y = 10; const Mark& mark : marks) {
     double x = scale.x(Scale::place(mark.ns));
-    bool to_left = x > kWidth - 170;
+    std::string label = fmt::format("{} {}", mark.name,
+                                    nanoseconds(static_cast<uint64_t>(std::min(mark.ns, 1e18))));
+    bool to_left = x + 6.2 * static_cast<double>(label.size()) > kWidth;
     drawn += html(
-        "<g class={0}><path d='M{1:.1f} {2}V{3}'/><text x={4:.1f} y={5} text-anchor={6}>{7} {8}"
+        "<g class={0}><path d='M{1:.1f} {2}V{3}'/><text x={4:.1f} y={5} text-anchor={6}>{7}"
         "</text></g>",
-        mark.style, x, y - 9, kBase, to_left ? x - 5 : x + 5, y, to_left ? "end" : "start",
-        mark.name, nanoseconds(static_cast<uint64_t>(std::min(mark.ns, 1e18))));
+        mark.style, x, y - 9, kBase, to_left ? x - 5 : x + 5, y, to_left ? "end" : "start", label);
     y += 13;
   }
   return drawn;

@@ -53,20 +53,25 @@ std::vector<Point> rates(const std::vector<Point>& totals) {
   return steps;
 }
 
-std::vector<Track> tracks_of(const v1::Recording& recording) {
+std::vector<Track> tracks_of(const v1::Recording& recording, double pause_s) {
   std::vector<v1::Sample> samples(recording.before_pause().begin(), recording.before_pause().end());
   size_t last_before = std::max<size_t>(samples.size(), 1) - 1;
   samples.insert(samples.end(), recording.after_pause().begin(), recording.after_pause().end());
   std::span after = std::span(samples).subspan(last_before);
   using S = v1::Sample;
+  auto since_pause = [&](Figure total) {
+    std::vector<Point> totals = levels(after, &S::counted_ns, total);
+    if (!totals.empty()) totals[0].time_s = pause_s;
+    return rates(totals);
+  };
   return {
       {"Sent", "sent", rates(levels(samples, &S::time_ns, &S::transferred_bytes)),
        [](double rate) { return format_rate({rate}); }},
       {"Left in the pass", "left", levels(samples, &S::time_ns, &S::remaining_bytes),
        [](double bytes) { return format_size(static_cast<uint64_t>(std::min(bytes, 1e18))); }},
-      {"Faults", "faults", rates(levels(after, &S::counted_ns, &S::faults)),
+      {"Faults", "faults", since_pause(&S::faults),
        [](double rate) { return fmt::format("{:.0f} a second", rate); }},
-      {"vCPUs waiting", "stall", rates(levels(after, &S::counted_ns, &S::stall_ns)),
+      {"vCPUs waiting", "stall", since_pause(&S::stall_ns),
        [](double stall_ns) { return fmt::format("{:.1f}", stall_ns / 1e9); }},
   };
 }
@@ -148,7 +153,7 @@ Html timeline_chart(const v1::MigrationReport& report) {
   TimeAxis axis(migration.precopy_s(), migration.total_s(), kLeft, kRight);
   Html tracks;
   double top = kTracksTop;
-  for (const Track& track : tracks_of(report.recording())) {
+  for (const Track& track : tracks_of(report.recording(), migration.precopy_s())) {
     tracks += draw_track(track, axis, top);
     top += kTrackHeight + kGap;
   }
