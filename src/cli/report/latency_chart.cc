@@ -71,19 +71,19 @@ Html draw_bars(const std::map<int, double>& bars, const Scale& scale) {
   return drawn;
 }
 
-// Each label has a line of its own, since marks may lie close together.
+// All labels point the way that has more room, and step down that way, so no line crosses one.
 Html draw_marks(std::vector<Mark> marks, const Scale& scale) {
+  auto x_of = [&](const Mark& mark) { return scale.x(Scale::place(mark.ns)); };
   std::ranges::sort(marks, {}, &Mark::ns);
+  bool to_left = x_of(marks.front()) > kWidth - x_of(marks.back());
+  if (to_left) std::ranges::reverse(marks);
   Html drawn;
   for (double y = 10; const Mark& mark : marks) {
-    double x = scale.x(Scale::place(mark.ns));
-    std::string label = fmt::format("{} {}", mark.name,
-                                    nanoseconds(static_cast<uint64_t>(std::min(mark.ns, 1e18))));
-    bool to_left = x + 6.2 * static_cast<double>(label.size()) > kWidth;
     drawn += html(
-        "<g class={0}><path d='M{1:.1f} {2}V{3}'/><text x={4:.1f} y={5} text-anchor={6}>{7}"
-        "</text></g>",
-        mark.style, x, y - 9, kBase, to_left ? x - 5 : x + 5, y, to_left ? "end" : "start", label);
+        "<g class={}><path d='M{:.1f} {}V{}'/><text x={:.1f} y={} text-anchor={}>{} {}</text></g>",
+        mark.style, x_of(mark), y - 9, kBase, x_of(mark) + (to_left ? -5 : 5), y,
+        to_left ? "end" : "start", mark.name,
+        nanoseconds(static_cast<uint64_t>(std::min(mark.ns, 1e18))));
     y += 13;
   }
   return drawn;

@@ -47,7 +47,7 @@ td { border-top: 1px solid var(--rule); overflow-wrap: anywhere; }
 .meter { width: 18%; }
 .meter i { display: block; height: 7px; border-radius: 4px; background: var(--amber); }
 
-svg { display: block; width: 100%; font-size: 11.5px; }
+svg { display: block; width: 100%; overflow: visible; font-size: 11.5px; }
 text { fill: var(--dim); }
 .title { fill: var(--ink); font-size: 13px; }
 .mid { text-anchor: middle; }
@@ -68,7 +68,7 @@ polygon { fill: currentColor; opacity: .18; }
 polyline { fill: none; stroke: currentColor; stroke-width: 1.5; stroke-linejoin: round; }
 .floor path, .quantile path { stroke: currentColor; stroke-width: 1.2; }
 .floor path { stroke-dasharray: 4 3; }
-.floor text, .quantile text { fill: currentColor; stroke: var(--card); stroke-width: 3; paint-order: stroke; }
+.floor text, .quantile text { fill: currentColor; }
 )css";
 
 }  // namespace pageferry::cli
