@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import pytest
 from fleet.control_plane import Authority, ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
