@@ -37,7 +37,15 @@ core of another machine (family 26).
 | GHASH, copying the block first | 7.3 |
 | a hand-written probe of NH | 19.3 |
 
-NH was not adopted. It would be our own cryptography, for a real gain only on older processors.
+We began with GHASH, so as to write no cryptography of our own. But the benchmark machine has no
+AVX-512, and there hashing a page cost as much as sending it. Now four passes of NH come first, and
+GHASH takes only their 32 bytes. That is the construction of UMAC and Adiantum, with their proof, and
+NH is ten lines. As shipped it does 23.8 GB/s on cold memory, and 6.8 GB/s without AVX2 (family 26).
+
+The gain was smaller than that suggests. On family 25, light-storm-2m's slowest fault stayed at 31 to
+35 ms (28 to 34 before), though its postcopy fell from 0.38 to 0.41 s to 0.26 to 0.28 s. Fourteen lanes
+now compared about 31 GB/s together, which looks like the limit of the memory, and six of them were
+doing so for bulk. See [threads-and-polling.md](threads-and-polling.md) for what came of that.
 
 Fingerprints are taken at the source from the very copy that is sent, so they never cross the link.
 

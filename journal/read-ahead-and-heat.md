@@ -51,8 +51,31 @@ leaves it until after switchover. These too are single runs of database-2m.
 | | yes | 52.1 | 1.23 | 13.2 | 31,507 |
 
 It lost the first pair. It won the second, but against a disturbed run, and both of its runs are worse
-than the undisturbed one without it. With no gain shown, it went. Ordering by write heat was otherwise
-not built.
+than the undisturbed one without it. With no gain shown, it went.
+
+## Setting it aside, again
+On paper that should have won. The database's stall is its 64 vCPUs waiting for the records that
+changed since each was last sent, and 0.7 s of every pass went on the log, for nothing. But comparing
+was then so slow that passes could not get shorter. With [a faster hash](fingerprints.md) we tried
+again. Three runs of database-2m each:
+
+| | stall s | fault p50 ms | fault p99 ms | postcopy s | total s |
+| --- | --- | --- | --- | --- | --- |
+| before, with GHASH | 50.2, 50.4, 48.9 | 9.4 to 9.9 | 14.6, 16.4, 13.9 | 1.0 | 12.3, 12.5, 12.3 |
+| set aside once sent twice in vain | 42.7, 39.7, 47.3 | 6.4 to 6.9 | 9.9, 8.5, 10.0 | 1.1 | 14.1, 13.9, 15.9 |
+| **left out of one pass on trial** | 50.0, 40.5, 42.3 | 5.8 to 6.6 | 18.6, 6.9, 7.4 | 1.2 to 1.3 | 15.2, 11.7, 12.3 |
+
+The first run of the last row was on a host that held the machine up for 26 s in all. The rows also
+differ in the hash, so on family 26, with NH in both, we ran one pair: 26.0 s of stall without setting
+aside, and 17.6 s with the middle row's rule, for a total of 10.2 and 12.2 s.
+
+Sending the log once more, to be sure of it, broke the limit on the total. Leaving it out costs nothing
+if that was wrong: the next scan shows how much of it was written again, and if a quarter was not, it
+goes back into precopy, so that a VM that can converge still does.
+
+Postcopy is not ordered by write heat. On huge pages, a page that is written twice as often also has
+about twice the bytes to patch, so the faults saved for each byte sent come out the same. That is an
+argument, and was not measured.
 
 ## Wrong guesses
 - That resending hot chunks was much of precopy's cost. Skipping them saved 3% of the bytes, in four

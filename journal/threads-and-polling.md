@@ -35,6 +35,28 @@ Comparing fingerprints needs more cores than filling the link does.
 
 The two changes were not measured apart.
 
+## Which lanes work
+A trace showed a lone fault spread over all eight urgent lanes, one chunk each. Every lane that woke,
+for whatever reason, took work, and called another before anything had been sent. So the fault
+waited for sixteen threads. Now three lanes work, and one more is called only by a frame that leaves
+the link short. That took the wake-ups of a run of short-busy from 131,000 to 108,000.
+
+When faults do need all the urgent lanes, they are bound by memory and not by the link. Bulk then
+keeps to one lane. Three runs each:
+
+| slowest fault, ms | light-storm-2m | light-1g |
+| --- | --- | --- |
+| bulk keeps its six lanes | 35.2, 33.9, 30.8 | 170 to 223 (five runs, with GHASH) |
+| **bulk yields** | 19.8, 22.5, 20.2 | 143, 129, 108 |
+
+## Rescuing a stuck frame sooner
+A frame that a vCPU waits for is sent again about 2 ms after it was due, or 3 to 4 ms on a noisy
+host. In traces of such a host the second copy sometimes won by 1 to 3 ms. So we tried TCP's RACK
+rule: a frame is stuck as soon as one that was sent 0.4 ms later has been acknowledged. Over twelve
+runs of short-busy each, the median p99 was 3.09 ms with it and 3.14 ms without. With sleeping cores
+it was 3.32 and 3.29. Most slow faults are of moments when every lane is late. The rule is in the
+commit "Rescue a frame as soon as a much later one has overtaken it", and the next commit removes it.
+
 ## Wrong guesses
 - That only urgent lanes need priority. Without it bulk misses its turns, and 14 to 17% of the link is idle.
 - That spare lanes are free. Simply having more cost 0.6 cores (2.7 against 2.1), until they joined in

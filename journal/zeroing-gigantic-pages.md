@@ -1,0 +1,26 @@
+# Zeroing 1 GiB pages can stall other VMs
+
+In two of five runs of noisy-neighbours, one fault of the quiet VM took 321 and 411 ms.
+
+The kernel guards all hugetlb faults, of every file, with one small table of locks: eight for each
+core. It holds one of them while it zeroes a new page, which for 1 GiB takes 20 to 400 ms. Meanwhile
+one in 256 of any other VM's huge pages cannot be faulted or placed, on 32 cores. The vCPU waits in the
+kernel, before the agent hears of it.
+
+A probe touched 1,024 pages of 2 MiB at once, while another process zeroed 4 GiB of 1 GiB pages:
+
+| zeroing threads | touches that took over 10 ms, in three runs |
+| --- | --- |
+| none | 0, 0, 0 |
+| 1 | 3, 3, 3 |
+| 4 | 3, 5, 6 |
+
+## The options
+- Zero outside the lock. `fallocate` and `UFFDIO_COPY` both take it too.
+- Use one thread while other VMs fault. As many faults are hit, over a longer time.
+- Do not begin such a VM while another is in postcopy on that host. This works, but an agent that
+  queues migrations behind its operator's back is a surprise, and could starve one.
+
+None was built. It takes a VM on 1 GiB pages that is being prepared on a host where another VM is
+in postcopy, and then hits under 2% of faults, fewer with more cores. An operator who minds starts
+the one after the other.
