@@ -159,7 +159,7 @@ class DestinationFuzzer {
       loans_.push_back(*loan);
     } else if (!loans_.empty()) {
       PF_CHECK(!is_recalled(loans_.back()));
-      destination_->handle_lent(loans_.back());
+      destination_->handle_lent(loans_.back(), now_);
       loans_.pop_back();
     }
   }

@@ -36,20 +36,13 @@ bool has_ended(const v1::Migration& migration) { return migration.phase() == v1:
 
 }  // namespace
 
-Result<std::unique_ptr<Agent>> Agent::start(const Config& config, Fd own_pagemap) {
-  std::optional<TlsContext> tls;
-  if (config.tls)
-    tls = PF_TRY(TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key,
-                                  config.tls->crl));
-  UnixListener vmm_listener =
-      PF_TRY(UnixListener::open(config.local.vmm_socket, SOCK_SEQPACKET, config.local.vmm_users));
-
-  std::unique_ptr<Agent> agent(new Agent(config, std::move(tls), std::move(vmm_listener)));
-  agent->host_.pagemap = std::move(own_pagemap);
-  agent->reception_ =
-      PF_TRY(Reception::open(agent->host_, std::bind_front(&Agent::route, agent.get())));
-  agent->vmm_acceptor_ = std::jthread(&Agent::accept_vmms, agent.get());
-  return agent;
+Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmms,
+             std::vector<Listener> lanes, Fd own_pagemap)
+    : host_(config, std::move(tls)), vmm_listener_(std::move(vmms)) {
+  host_.pagemap = std::move(own_pagemap);
+  reception_ =
+      std::make_unique<Reception>(host_, std::bind_front(&Agent::route, this), std::move(lanes));
+  vmm_acceptor_ = std::jthread(&Agent::accept_vmms, this);
 }
 
 Agent::~Agent() {
@@ -153,6 +146,20 @@ Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
   return fail(kNotFound, "this host knows of no such migration or VM; see `pageferry list`");
 }
 
+Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
+  // In this order, one that ends meanwhile is still at hand.
+  Migrations running = under_way();
+  v1::MigrationReport report = PF_TRY(Control::report(id_or_vm));
+  const v1::Migration& known = report.migration();
+  auto live = std::ranges::find_if(running, [&](const auto& migration) {
+    Record record = migration->record();
+    return to_string(record.id) == known.id() && record.berth.value == known.berth();
+  });
+  *report.mutable_recording() =
+      live != running.end() ? (*live)->recording() : host_.history->recording(known.id());
+  return report;
+}
+
 Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kCancel);
 }
@@ -186,6 +193,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   known.set_outcome(v1::OUTCOME_UNKNOWN);
   known.set_reason("abandoned by an operator after its VMM had gone");
   known.clear_waiting_for();
+  host_.metrics.count_ending(known);
   PF_TRY(host_.history->save(known));
   return known;
 }

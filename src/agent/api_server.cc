@@ -96,6 +96,14 @@ class Service final : public v1::Agent::Service {
     return Status::OK;
   }
 
+  Status GetReport(ServerContext*, const v1::MigrationRef* ref,
+                   v1::MigrationReport* reply) override {
+    Result<v1::MigrationReport> report = control_.report(ref->id_or_vm());
+    if (!report) return answer(std::unexpected(report.error()), nullptr);
+    *reply->mutable_recording() = report->recording();
+    return answer(report->migration(), reply->mutable_migration());
+  }
+
   Status ListVms(ServerContext*, const v1::ListVmsRequest*, v1::ListVmsResponse* reply) override {
     for (v1::Vm& vm : control_.vms()) *reply->add_vms() = std::move(vm);
     return Status::OK;
@@ -152,12 +160,6 @@ std::unique_ptr<grpc::Server> serve(grpc::Service& service, grpc::Service& healt
 }
 
 }  // namespace
-
-Result<std::unique_ptr<ApiServer>> ApiServer::start(const Config::Local& config, Control& control) {
-  UnixListener listener =
-      PF_TRY(UnixListener::open(config.api_socket, SOCK_STREAM, config.api_users));
-  return std::unique_ptr<ApiServer>(new ApiServer(std::move(listener), control));
-}
 
 ApiServer::ApiServer(UnixListener listener, Control& control)
     : listener_(std::move(listener)),

@@ -65,9 +65,9 @@ void Lender::serve_faults(const Doorbell& stop) {
 void Lender::hand_in(std::span<const Fault> faults) {
   auto core = core_.lock();
   Instant time = now();
-  for (auto [region, offset] : faults) {
+  for (auto [region, offset, thread] : faults) {
     uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
-    core->handle_block_fault(layout_.page_at(region, offset), in_page, time);
+    core->handle_block_fault(layout_.page_at(region, offset), in_page, time, thread);
   }
 }
 
@@ -77,7 +77,7 @@ void Lender::lend() {
     bool recall = false;
     {
       auto core = core_.lock();
-      if (loan) core->handle_lent(*loan);
+      if (loan) core->handle_lent(*loan, now());
       loan = core->poll_loan();
       recall = core->has_recall();
     }

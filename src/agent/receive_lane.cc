@@ -70,6 +70,7 @@ Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
     ack->rivals = context_.host.intake.with(
         [&](Intake& intake) { return intake.rivals(context_.berth, now()); });
   }
+  auto notes = context_.notes.attach_to(frame);
   return connection.send(frame);
 }
 
@@ -78,7 +79,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   if (frame_ == nullptr) {
     const wire::Frame* frame = PF_TRY(connection.receive());
     if (frame == nullptr) return false;
-    PF_TRY(begin(*frame));
+    PF_TRY(begin(*frame, connection.stream().arrived_by()));
   }
   if (!state_.empty()) keeps_state();
   if (!payload_read_) {
@@ -92,8 +93,10 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   return true;
 }
 
-Result<> ReceiveLane::begin(const wire::Frame& frame) {
-  PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, now()));
+Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
+  context_.notes.take_from(frame);
+  Instant time = now();
+  PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   context_.host.intake.with([&](Intake& intake) {
     intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());

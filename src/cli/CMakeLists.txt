@@ -15,19 +15,28 @@ pageferry_library(cli
     live_text.cc
     migration_commands.cc
     prediction_text.cc
+    report/html.cc
+    report/latency_chart.cc
+    report/page.cc
+    report/tables.cc
+    report/time_axis.cc
+    report/timeline_chart.cc
+    report_command.cc
     rollout_commands.cc
     run_command.cc
     text.cc
     watch.cc
   LINKS pf_agent pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_compile_definitions(pf_cli PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/libpageferry-qemu.so")
+target_compile_definitions(pf_cli
+  PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/pageferry/libpageferry-qemu.so")
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)
 set_target_properties(pageferry-cli PROPERTIES OUTPUT_NAME pageferry)
 target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
+install(TARGETS pageferry-cli)
 
-pageferry_test(cli SOURCES host_checks_test.cc main_test.cc)
+pageferry_test(cli SOURCES host_checks_test.cc main_test.cc report/page_test.cc)
 target_compile_definitions(cli_test PRIVATE PAGEFERRY_CLI="$<TARGET_FILE:pageferry-cli>")
 add_dependencies(cli_test pageferry-cli)

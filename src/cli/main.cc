@@ -91,7 +91,8 @@ class CommandLine {
         ->envname("PAGEFERRY_VM")
         ->required()
         ->type_name("VM");
-    command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it");
+    command.add_flag("--incoming", options_.incoming, "Wait for the VM instead of booting it")
+        ->envname("PAGEFERRY_INCOMING");
     command.add_option("--from", options_.from, "Take the VM only from this host")
         ->needs("--incoming")
         ->type_name("HOST");
@@ -134,6 +135,9 @@ class CommandLine {
     add_patience(command);
     add(app_, "list", list, "List this host's migrations")
         .add_flag("--vms", options_.vms, "List its VMs instead");
+    with_target(add(app_, "report", write_report, "Write an HTML page on a migration"))
+        .add_option("-o,--output", options_.output, "The file, or - for stdout [migration-ID.html]")
+        ->type_name("FILE");
   }
 
   void add_controls() {

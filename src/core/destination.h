@@ -7,6 +7,7 @@
 #include "core/faults.h"
 #include "core/lending.h"
 #include "core/links.h"
+#include "core/observation.h"
 #include "core/receiver.h"
 #include "core/state_parts.h"
 #include "core/summary.h"
@@ -33,7 +34,9 @@ class Destination {
 
   // Each frame is begun when it has been decoded, and finished once its payload is in and checked.
   // A chunk's payload is written between begin_write() and end_write(), in any number of goes.
-  Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  // `unread_for` is how long it lay in this host before that, for which the link is not to blame.
+  Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
+                       Duration unread_for = {});
   std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
   void end_write(LaneId lane);
   // Once this is false, the lane drops the State payload that it is reading, and what it had of it.
@@ -48,7 +51,7 @@ class Destination {
   void handle_rivals(const wire::Rivals& rivals);
 
   // Returns true if the page is sealed already. Then it only has to be placed.
-  bool handle_fault(PageIndex page, Instant now);
+  bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
   size_t waiting_pages() const { return faults_.waiting_pages(); }
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
@@ -56,9 +59,9 @@ class Destination {
   // Only if the migration lends pages; see core/lending.h. Faults on huge pages then come here,
   // with their offset in the page. After each of these calls and each frame there may be loans and
   // recalls to see to.
-  void handle_block_fault(PageIndex page, uint64_t offset, Instant now);
+  void handle_block_fault(PageIndex page, uint64_t offset, Instant now, ThreadId thread = {});
   std::optional<Loan> poll_loan() { return is_lending() ? lending_->poll_loan() : std::nullopt; }
-  void handle_lent(const Loan& loan) { lending_->handle_lent(loan); }
+  void handle_lent(const Loan& loan, Instant now);
   bool has_recall() const { return is_lending() && lending_->has_recall(); }
   Instant plan_recalls(Instant now) { return is_lending() ? lending_->plan_recalls(now) : kNever; }
   std::optional<Recall> poll_recall() {
@@ -81,6 +84,7 @@ class Destination {
   Result<> cancel(Instant now);
   Result<> abandon(Instant now);
   Summary summary(Instant now) const;
+  void observe(Observation& into, Instant now) const;
 
   Wakeups poll_wakeups();
   Stage stage() const { return ledger_.stage(); }
@@ -121,6 +125,7 @@ class Destination {
   Links links_;
   Receiver receiver_;
   Faults faults_;
+  Stalls stalls_;
   std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;

@@ -108,8 +108,10 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
 void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   const Slot& slot = flight.slot;
   ack_timer_.handle_round_trip(now - slot.sent);
-  ack_timer_.handle_ack(channel_of(flight.priority), now - slot.ends);
+  ack_timer_.handle_ack(now - slot.ends);
   Instant started = clock_.started(bytes_of(flight.changes.data), slot.sent, ack.arrival, now);
+  if (flight.priority != Priority::kUrgent)
+    ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
   share_.handle_report(flight.place, started);
   // Waiting for the frames of rivals is no sign of a slow link.
@@ -125,7 +127,7 @@ void Sender::handle_examined(LaneId lane, Changes changes) {
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<Flight>& next = lanes_[lane.value].next;
-  bool spare = idle_.contains(lane) && is_staffed(fit_lanes(lane.channel(), now));
+  bool spare = is_spare(lane, now);
   idle_.remove(lane);
   make_way(lane, now);
 
@@ -134,7 +136,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   if (!next && up_.contains(lane)) idle_.add(lane);
   if (has_urgent_work()) staff(urgent_carriers(now));
   bool more_bulk = !spare && has_bulk_work(lane, now);
-  if (more_bulk && fresh && next) staff(fit_lanes(Channel::kBulk, now));
+  if (more_bulk && fresh && next && !bulk_yields(now)) staff(fit_lanes(Channel::kBulk, now));
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
@@ -192,7 +194,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
     return Wait{share_.next_turn()};
   }
   std::expected<Slot, Wait> slot =
-      link_.bid({id_, lane, flight.priority, bytes, share_.has_rivals()}, now);
+      link_.bid({id_, lane, flight.priority, bytes, share_.senders()}, now);
   flight.held = !slot;
   if (!slot) return slot.error();
 
@@ -214,7 +216,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   Duration backlog = slot->ends - now;
   if (channel == Channel::kUrgent) {
     if (backlog < kUrgentBacklog && has_urgent_work()) call_for_help(urgent_carriers(now));
-  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now)) {
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !bulk_yields(now)) {
     call_for_help(fit_lanes(Channel::kBulk, now));
   }
   return frame;
@@ -315,6 +317,20 @@ bool Sender::is_staffed(LaneSet lanes) const {
   return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
 }
 
+bool Sender::is_spare(LaneId lane, Instant now) const {
+  LaneSet others = fit_lanes(lane.channel(), now);
+  others.remove(lane);
+  if (lane.channel() == Channel::kBulk && bulk_yields(now)) return (others & idle_) != others;
+  return idle_.contains(lane) && is_staffed(others);
+}
+
+// Faults that need every urgent lane are held up by comparing, and not by the link. Bulk then makes
+// do with one lane, or it would take half of the memory's bandwidth from them.
+bool Sender::bulk_yields(Instant now) const {
+  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
+  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && demand_.is_open();
+}
+
 void Sender::staff(LaneSet lanes) {
   if (!is_staffed(lanes)) call_for_help(lanes);
 }
@@ -333,9 +349,10 @@ bool Sender::may_take_bulk(LaneId lane, Instant now) const {
 
 uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }
 
-// From sending a frame of bulk to hearing of it. The next has to be sent before it has left.
+// From sending a frame of bulk to hearing of it.
 Duration Sender::bulk_round_trip() const {
-  return ack_timer_.usual() + link_.rate().time_for(bulk_blocks() * kBlockBytes) + kWindowSlack;
+  Duration frame = link_.rate().time_for(bulk_blocks() * kBlockBytes);
+  return kWindowSlack + frame + ack_timer_.usual();
 }
 
 bool Sender::is_crowded(Channel channel) const {

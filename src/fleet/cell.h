@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,7 +15,7 @@ namespace pageferry::fleet {
 // What operators and reboot agents want is the intent, which the caller stores. What is where comes
 // from the hosts' reports. A term begins with a roll call, during which it only listens. A change
 // of intent is acted on once it is safe: stored, and copied to some hosts in case the store is
-// lost.
+// lost. A first host or a newer intent that comes after the roll call starts another.
 class Cell {
  public:
   struct Dispatch {
@@ -34,6 +33,8 @@ class Cell {
   void handle_stored(uint64_t version) { stored_ = version; }
   uint64_t safe_version() const { return safe_; }
   bool in_roll_call() const { return now_ < roll_call_ends_; }
+  // Until then nothing can show that the store was behind, so the intent must not be changed.
+  bool has_heard_a_host() const { return !hosts_.empty(); }
 
   void handle_report(const std::string& name, const v1::Report& report, Instant now);
   void handle_hang_up(const std::string& name);
@@ -46,7 +47,7 @@ class Cell {
   v1::ListHostsResponse list() const;
   Result<v1::HostStatus> status(const std::string& name) const;
   Result<v1::HostStatus> cordon(const std::string& name);
-  Result<v1::HostStatus> uncordon(const std::string& name);
+  Result<v1::HostStatus> uncordon(const std::string& name, bool dead = false);
   Result<v1::HostStatus> drain(const v1::DrainRequest& request);
   v1::RolloutStatus rollout() const;
   Result<v1::RolloutStatus> start_rollout(const v1::RolloutPlan& plan);
@@ -63,6 +64,7 @@ class Cell {
  private:
   // cell.cc
   int64_t unix_ms() const;
+  void call_roll();
   void touch();
   void tend_copies();
   std::vector<Dispatch> take_orders();
@@ -92,7 +94,11 @@ class Cell {
   void give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice);
   bool plan_all(Board& board, Host& host, Board::Choice choice);
   bool has_turn_in_progress() const;
+
+  // cell_judge.cc
+  void judge_endings(Host& from);
   void judge(const Host& from, const Ending& ending);
+  double fault_limit_ms(const Host& from, const Ending& ending) const;
 
   // cell_status.cc
   v1::HostStatus describe(const std::string& name) const;
@@ -102,6 +108,7 @@ class Cell {
   const Policy policy_;
   const Instant began_;
   const int64_t began_unix_ms_;
+  Instant roll_call_began_;
   Instant roll_call_ends_;
   Instant now_;
   Instant next_survey_;
@@ -110,7 +117,6 @@ class Cell {
   v1::Intent intent_;
   uint64_t stored_ = 0;
   uint64_t safe_ = 0;
-  std::deque<bool> latest_failed_;
   std::vector<std::string> news_;
 };
 

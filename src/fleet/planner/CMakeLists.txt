@@ -1,9 +1,10 @@
 pageferry_library(planner
-  SOURCES config.cc etcd.cc fleet_lock.cc office.cc seal.cc seat.cc server.cc session.cc
+  SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc office.cc seal.cc seat.cc server.cc session.cc
   LINKS pf_agent pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)
 target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-planner PRIVATE pf_planner CLI11::CLI11)
+install(TARGETS pageferry-planner DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
 pageferry_test(planner SOURCES seal_test.cc)
