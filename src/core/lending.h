@@ -31,7 +31,7 @@ struct Recall {
 // the VMM has just removed, and so undo the guest's writes. Seals outlive the agent and loans under
 // way do not, so a new agent closes all that is sealed.
 //
-// Taking back is twenty times cheaper while no vCPU runs, and needs a new mapping for each run of
+// Taking back is ten times cheaper while no vCPU runs, and needs a new mapping for each run of
 // spans. So runs are left to grow, and are closed in rounds, during which no loan wakes a vCPU.
 class Lending {
  public:

@@ -9,15 +9,15 @@ namespace {
 
 // A round is due when sealed spans have lent this much, or one has waited this long. It takes back
 // about that much, so that it is short even if vCPUs keep running.
-constexpr uint64_t kRoundBytes = 1024 * kKiB;
+constexpr uint64_t kRoundBytes = 1 * kMiB;
 constexpr Duration kLongestSealed = 20ms;
-constexpr Duration kLongestHold = 2000us;
+constexpr Duration kLongestHold = 2ms;
 constexpr Duration kBetweenRounds = 1ms;
 
 // A guest that runs through such rounds can borrow faster than they take back. So when this much is
 // left over, or everything has arrived, one long round takes it all, and holds loans throughout.
 constexpr uint64_t kLongRoundBytes = 256 * kMiB;
-constexpr Duration kLongestRound = 200ms;
+constexpr Duration kLongestRound = 500ms;
 
 }  // namespace
 
