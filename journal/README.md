@@ -1,0 +1,51 @@
+# The journal
+
+Why pageferry is built as it is, with the figures and the wrong turns. A page tells what was known when
+it was written. [The documents](../README.md#read-on) say what holds now.
+
+## The link
+- [preemption](preemption.md): two channels with bounded bulk, against one channel sent flat out.
+- [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window.
+- [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
+- [storm-order](storm-order.md): whole pages, the one that is due first, so that none starves.
+- [state-in-parts](state-in-parts.md): a large device state yields to other VMs' faults.
+- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and what one core can carry.
+
+## Memory
+- [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed.
+- [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block, which stays at the source.
+- [read-ahead-and-heat](read-ahead-and-heat.md): bulk follows faults, and when precopy stops.
+- [page-lending](page-lending.md): a vCPU may run on 4 KiB while its huge page is on its way.
+- [zeroing-gigantic-pages](zeroing-gigantic-pages.md): why preparing 1 GiB pages can stall another VM.
+- [dry-run](dry-run.md): sample blocks, and play the real policy against them.
+
+## The agent
+- [ledger](ledger.md): the truth of a migration is in memory that the VMM holds, and not on disk.
+- [threads-and-polling](threads-and-polling.md): threads block, at real-time priority.
+- [sleeping-cores](sleeping-cores.md): idle cores are kept awake in postcopy.
+- [who-may-send](who-may-send.md): named sources, ledgers that cannot be forged, and revocation.
+- [control-api](control-api.md): an idle agent sleeps, and a watch polls.
+- [metrics-and-reports](metrics-and-reports.md): the core only counts, and an observer does the sums.
+- [packaging](packaging.md): no root, a polkit rule for the launcher, the watchdog and upgrades.
+
+## QEMU
+- [qemu-adapter](qemu-adapter.md): a preloaded library that asks QEMU's monitor, and replaces nothing.
+- [qemu-gate](qemu-gate.md): QEMU's own hooks hold back an operator's `cont`.
+- [qemu-comparison](qemu-comparison.md): all figures against QEMU's postcopy, and where it wins.
+
+## The fleet
+- [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only the intent, and orders expire.
+- [fleet-evidence](fleet-evidence.md): 8,000 simulated hosts, and real agents under faults.
+
+## Evidence
+- [audit](audit.md): what those who had not written it found, and each change to a test.
+- [fault-tests](fault-tests.md): a relay stops a migration at an exact point.
+- [simulator](simulator.md): the agent's threads as coroutines on virtual time, and what they found.
+- [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
+- [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real queue, slow links, large VMs and CPU.
+- [missed-limits](missed-limits.md): what stands in the way of the limits that are missed.
+
+## The lab
+- [guest-check-and-timing](guest-check-and-timing.md): the kernel says whether a load trapped.
+- [link-emulator](link-emulator.md): its threads, its clock and its accuracy.
+- [reserving-huge-pages](reserving-huge-pages.md): claims on a shared pool, and a janitor.
