@@ -17,25 +17,30 @@ of this, since deep idle states take hundreds of microseconds to leave. We have 
   clear off the p99. It keeps only a few of the cores on a fault's path awake.
 - Ask the kernel for a low wake-up latency, through `/dev/cpu_dma_latency`, while faults are served.
 
-short-busy, with the two taking turns (`--set threads.keep_cores_awake=false`):
+In a VM only a latency of zero has any effect, and then every idle core spins
+(`--set threads.wake_latency=0us`). short-busy, with the two taking turns:
 
 | machine | cores | runs | p50 ms | p99 ms: median (range) | link busy % |
 | --- | --- | --- | --- | --- | --- |
-| family 25, quiet | sleep | 12 | 1.74 to 1.92 | 3.29 (2.90 to 4.23) | 95.9 to 98.0 |
-| | **awake** | 12 | 1.55 to 1.60 | 3.14 (2.63 to 3.48) | 98.1 to 99.0 |
-| the same kind, earlier | sleep | 3 | 1.74 to 1.80 | 3.31 (3.25 to 3.32) | 97.9 to 98.3 |
-| | **awake** | 3 | 1.54 to 1.64 | 3.75 (3.02 to 4.27) | 98.4 to 98.5 |
-| family 26, its other half busy | sleep | 6 | 1.47 to 2.14 | 3.36 (2.97 to 6.20) | 69.3 to 98.9 |
-| | **awake** | 6 | 1.41 to 1.50 | 2.69 (2.53 to 3.46) | 97.9 to 99.3 |
+| family 25, quiet | **sleep** | 12 | 1.74 to 1.92 | 3.29 (2.90 to 4.23) | 95.9 to 98.0 |
+| | spin | 12 | 1.55 to 1.60 | 3.14 (2.63 to 3.48) | 98.1 to 99.0 |
+| the same kind, earlier | **sleep** | 3 | 1.74 to 1.80 | 3.31 (3.25 to 3.32) | 97.9 to 98.3 |
+| | spin | 3 | 1.54 to 1.64 | 3.75 (3.02 to 4.27) | 98.4 to 98.5 |
+| family 26, its other half busy | **sleep** | 6 | 1.47 to 2.14 | 3.36 (2.97 to 6.20) | 69.3 to 98.9 |
+| | spin | 6 | 1.41 to 1.50 | 2.69 (2.53 to 3.46) | 97.9 to 99.3 |
 
-## The choice, and its price
-Cores stay awake, from the pause until the end, and only while the peer is in reach. It takes 0.2 ms
-off every fault. The p99 gains most where the host is busy, and in one set of three runs it lost.
+## The choice
+Spinning takes 0.2 ms off every fault, and we made it the default under a hypervisor. Then we counted
+its price, which the agents' own cores do not show.
+- The hypervisor sees all 32 cores busy for as long as postcopy lasts. Over a whole run of busy-2m it
+  measured 392 s of CPU, against 269 s.
+- busy-2m's blackout was 22 to 32 ms in four runs, against 9.6 ms in one without.
+- When the hypervisor's own cores were short, it gave the worst figures that we have seen: a p99 of 15
+  and 37 ms on shared-link. There was no run without it in that minute.
 
-**The agents' cores do not show the cost.** On real hardware the limit is 10 µs, so idle cores still
-halt, and the cost is power. In a VM only a limit of zero has any effect, so every idle core spins,
-and the hypervisor sees all of them busy for as long as postcopy lasts. No thread of the machine loses
-any time. Whoever pays for that turns it off.
+A twentieth off the p99 is not worth twenty hidden cores. So the default is 10 µs, from the pause to the
+end, while the peer is in reach. Real cores may then still halt, but not sleep deeply; in a VM it does
+nothing, and **no published figure has spinning cores**. Zero is there for whoever has cores to burn.
 
 ## Wrong guess
 That the emulator was being preempted by the kernel's own threads. A record of its context switches

@@ -44,7 +44,7 @@ void read_keys(ConfigReader& in, Config& config) {
 
   in.cpus("threads.cpus", config.threads.cpus);
   in.flag("threads.realtime", config.threads.realtime);
-  in.flag("threads.keep_cores_awake", config.threads.keep_cores_awake);
+  in.time("threads.wake_latency", config.threads.wake_latency, 0s, 1s);
 
   in.text("metrics.listen", config.metrics.listen);
 }

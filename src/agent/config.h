@@ -76,9 +76,8 @@ struct Config {
     std::vector<unsigned> cpus;
     // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
     bool realtime = true;
-    // Whether idle cores are kept from sleeping deeply while faults are served. It needs
-    // `realtime`.
-    bool keep_cores_awake = true;
+    // With `realtime`: while faults are served, idle cores sleep so lightly as to wake this fast.
+    Duration wake_latency = 10us;
   } threads;
 
   struct Metrics {

@@ -1,5 +1,6 @@
 #include "agent/daemon.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <systemd/sd-daemon.h>
@@ -64,6 +65,9 @@ void become_daemon() {
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  // Once there are threads, growing the table of descriptors stops whoever opens one for many
+  // milliseconds. That could be a lane that reconnects, so it is grown now.
+  Fd highest(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 4095));
 }
 
 void serve_until_stopped(const Duties& duties) {

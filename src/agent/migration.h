@@ -142,9 +142,9 @@ class Driver : public Migration {
 
   // Without the permission, faults are only slower. `pageferry check` says so.
   void keep_vigil() {
-    if (!host_.realtime() || !host_.config.threads.keep_cores_awake) return;
+    if (!host_.realtime()) return;
     if (!core_.lock()->expects_faults()) return vigil_.reset();
-    if (!vigil_) vigil_ = Vigil::begin();
+    if (!vigil_) vigil_ = Vigil::begin(host_.config.threads.wake_latency);
   }
 
   v1::Migration write_status(bool ended) {

@@ -32,8 +32,8 @@ Findings examine(const Options& options) {
                            ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
                            : check_certificates(*config.tls)},
       {"agent", check_agent(client)}};
-  if (config.threads.realtime) findings.emplace_back("real-time priority", check_realtime());
-  if (config.threads.realtime && config.threads.keep_cores_awake) {
+  if (config.threads.realtime) {
+    findings.emplace_back("real-time priority", check_realtime());
     findings.emplace_back("idle cores", check_idle_cores());
   }
   return findings;

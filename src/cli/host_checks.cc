@@ -67,7 +67,7 @@ Finding check_realtime() {
 }
 
 Finding check_idle_cores() {
-  if (Vigil::begin()) return {kOk, "this user may keep them from sleeping deeply"};
+  if (Vigil::begin(1s)) return {kOk, "this user may keep them from sleeping deeply"};
   return {kWarning, "they may sleep deeply, and waking them slows every fault",
           fmt::format("let the agent's user write to {}", Vigil::kDevice)};
 }
