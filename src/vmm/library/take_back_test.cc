@@ -20,8 +20,9 @@ std::atomic<bool> failures_leave_holes = false;
 
 }  // namespace
 
-extern "C" void* mmap(void* at, size_t bytes, int access, int flags, int fd,
-                      off_t offset) noexcept {
+// A sanitizer calls this before it is ready itself.
+extern "C" [[gnu::no_sanitize("thread")]] void* mmap(void* at, size_t bytes, int access, int flags,
+                                                     int fd, off_t offset) noexcept {
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 || failing_mappings == 0) {
     auto* real = reinterpret_cast<decltype(&mmap)>(::dlsym(RTLD_NEXT, "mmap"));
     return real(at, bytes, access, flags, fd, offset);
