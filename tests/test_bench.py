@@ -9,7 +9,7 @@ import pytest
 from bench import limits
 from bench.scenario import load
 from conftest import PATIENT_AGENT
-from rig import PROGRAMS, hugepages, wait_until
+from rig import PROGRAMS, hugepages, procfs, wait_until
 from rig.process import Process
 from support import ENDLESS, QUERIES, spec
 
@@ -38,11 +38,6 @@ def bench(tmp_path):
 
 def report_of(runner):
     return json.loads(runner.log.with_name("report.json").read_text())
-
-
-def children_of(pid):
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for file in files for child in file.read_text().split()]
 
 
 def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
@@ -116,14 +111,14 @@ def test_a_bad_file_is_refused_by_its_key(bench):
 def test_an_interrupted_run_leaves_nothing_behind(bench, how):
     runner = bench(vms=[spec(precopy_passes=ENDLESS)])
     # The janitor, two agents, the link and two guests.
-    children = wait_until(lambda: (c := children_of(runner.pid))[5:] and c, "all to be started")
+    children = wait_until(lambda: (c := procfs.children(runner.pid))[5:] and c, "all to be started")
     words = [Path(f"/proc/{pid}/cmdline").read_text().split("\0") for pid in children]
     directory = next(Path(w[w.index("--config") + 1]) for w in words if "--config" in w).parents[1]
     assert directory.exists()
 
     runner.signal(how)
     runner.wait()
-    wait_until(lambda: not any(map(hugepages.identity, children)), "all processes to be gone")
+    wait_until(lambda: not any(map(procfs.identity, children)), "all processes to be gone")
     assert not directory.exists()
     # What an ended claim added may stay only while another claim, of pages of that size, stands.
     claims = hugepages.claims()

@@ -4,10 +4,9 @@ import json
 import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from rig import ApiError, wait_until
+from rig import ApiError, procfs, wait_until
 from rig.units import MiB
 from support import (
     ENDLESS,
@@ -105,8 +104,7 @@ def test_huge_pages_that_the_waiting_vmm_has_reserved_or_allocated_count_as_free
     vm = rig.vm(spec("256MiB"))
     need_hugetlb(vm)
     vm.boot(a)
-    descriptors = Path(f"/proc/{vm.expect(b).process.pid}/fd").iterdir()
-    path = next(path for path in descriptors if "guest-memory" in os.readlink(path))
+    path = procfs.descriptors(vm.expect(b).process.pid, "guest-memory")[0]
     with open(path, "r+b") as file, mmap.mmap(file.fileno(), vm.memory):
         assert a.dry_run(vm.name, b).obstacles == []
         os.posix_fallocate(file.fileno(), 0, vm.memory)

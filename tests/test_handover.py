@@ -5,10 +5,9 @@ import shutil
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from rig import ApiError, wait_until
+from rig import ApiError, procfs, wait_until
 from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import Stage
@@ -18,12 +17,7 @@ AFTER_HANDOVER = ["resume", "postcopy"]
 
 def open_memory(guest):
     """The guest's memory file. This keeps its pages alive, unless they are really freed."""
-    descriptors = Path(f"/proc/{guest.process.pid}/fd").iterdir()
-    return open(max(filter(Path.is_file, descriptors), key=memfd_bytes), "rb")
-
-
-def memfd_bytes(descriptor):
-    return descriptor.stat().st_size if "memfd:" in os.readlink(descriptor) else 0
+    return open(procfs.descriptors(guest.process.pid, "guest-memory")[0], "rb")
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import json
 import os
 
 import pytest
-from rig import hugepages
+from rig import hugepages, procfs
 from rig.units import MiB
 
 
@@ -48,7 +48,7 @@ def test_a_claim_that_cannot_be_met_in_full_takes_nothing():
 def test_the_claims_of_the_dead_are_given_back_and_those_of_the_living_are_not(tmp_path):
     claims = [
         dict(owner=owner, page_bytes=2 * MiB, pages=added, added=added)
-        for owner, added in [([1, "another start time"], 3), (hugepages.identity(1), 5)]
+        for owner, added in [([1, "another start time"], 3), (procfs.identity(1), 5)]
     ]
     (tmp_path / "ledger").write_text(json.dumps(claims))
     hugepages.release()
@@ -58,7 +58,7 @@ def test_the_claims_of_the_dead_are_given_back_and_those_of_the_living_are_not(t
 def test_pages_that_another_claim_counts_on_are_given_back_when_that_ends(tmp_path):
     claims = [
         dict(owner=[1, "another start time"], page_bytes=2 * MiB, pages=6, added=6),
-        dict(owner=hugepages.identity(os.getpid()), page_bytes=2 * MiB, pages=8, added=0),
+        dict(owner=procfs.identity(os.getpid()), page_bytes=2 * MiB, pages=8, added=0),
     ]
     (tmp_path / "ledger").write_text(json.dumps(claims))
     assert hugepages.claim(2 * MiB, 0)

@@ -1,22 +1,16 @@
 """Agents keep idle cores from sleeping deeply, but only while there are faults to serve."""
 
-import contextlib
 import os
-from pathlib import Path
 
 import pytest
-from rig import wait_until
+from rig import procfs, wait_until
 from staging import Staged
 
 DEVICE = "/dev/cpu_dma_latency"
 
 
 def keeps_vigil(host):
-    for descriptor in Path(f"/proc/{host.process.pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if os.readlink(descriptor) == DEVICE:
-                return True
-    return False
+    return bool(procfs.descriptors(host.process.pid, DEVICE))
 
 
 @pytest.mark.skipif(

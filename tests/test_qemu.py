@@ -3,13 +3,12 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 from qemu import FAULTS, Client, Guest, Shuttle, Site
 from qemu.guest import QEMU, NoHugePages
 from qemu.monitor import Monitor, monitor_options
-from rig import wait_until
+from rig import procfs, wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
@@ -120,8 +119,7 @@ def test_a_write_that_tracking_misses_arrives(site):
 
     def memory():
         pid = wait_until(shuttle.source.vms, "QEMU to attach")[guest.name].pid
-        files = Path(f"/proc/{pid}/fd").iterdir()
-        return open(next(f for f in files if "memory-backend" in str(f.resolve())), "r+b", 0)
+        return open(procfs.descriptors(pid, "memory-backend")[0], "r+b", 0)
 
     with memory() as file:
         shuttle.begin(passes=1_000_000_000)

@@ -3,13 +3,12 @@
 import contextlib
 import os
 import time
-from pathlib import Path
 
 import pytest
 from qemu.guest import QEMU
 from qemu.monitor import Monitor, monitor_options
 from relay import Relay
-from rig import wait_until
+from rig import procfs, wait_until
 from rig.process import Process
 from wire import Stage
 
@@ -37,8 +36,7 @@ class Counting:
         self.process = rig.adopt(Process(command, self.log, env=variables))
         wait_until(host.vms, "QEMU to attach")
         self.monitor = Monitor(host.directory / "qmp")
-        files = Path(f"/proc/{self.process.pid}/fd").iterdir()
-        self._memory = open(next(f for f in files if "memory-backend" in os.readlink(f)), "rb")
+        self._memory = open(procfs.descriptors(self.process.pid, "memory-backend")[0], "rb")
 
     def count(self):
         return os.pread(self._memory.fileno(), 4, COUNTER)

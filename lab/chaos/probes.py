@@ -1,8 +1,9 @@
 """What the kernel says of a process, so that no part vouches for itself."""
 
 import contextlib
-import os
 from pathlib import Path
+
+from rig import procfs
 
 _GUEST_MEMORY = "/memfd:guest-memory"
 
@@ -11,11 +12,10 @@ def memory_files(pid):
     """The bytes in each file of guest memory that the process has open, by device and inode."""
     files = {}
     with contextlib.suppress(OSError):
-        for link in Path(f"/proc/{pid}/fd").iterdir():
+        for link in procfs.descriptors(pid, _GUEST_MEMORY):
             with contextlib.suppress(OSError):
-                if os.readlink(link).startswith(_GUEST_MEMORY):
-                    status = link.stat()
-                    files[status.st_dev, status.st_ino] = status.st_blocks * 512
+                status = link.stat()
+                files[status.st_dev, status.st_ino] = status.st_blocks * 512
     return files
 
 

@@ -8,7 +8,7 @@ import secrets
 import time
 from pathlib import Path
 
-from rig import RigError, usage
+from rig import RigError, procfs
 from rig.process import Process
 
 from .checker import Checker, Limits
@@ -56,7 +56,7 @@ class _Meter:
 
     def sample(self):
         for process in filter(lambda process: process.alive, self._processes()):
-            self._cpu[process.pid] = usage.cpu_seconds(process.pid)
+            self._cpu[process.pid] = procfs.cpu_seconds(process.pid)
             peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
             self.most_mib = max(self.most_mib, int(peak[1]) // 1024)
         return sum(self._cpu.values())

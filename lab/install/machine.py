@@ -6,7 +6,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rig import RigError, wait_until
+from rig import RigError, procfs, wait_until
 from rig.process import PATIENCE_S, Process
 
 ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2"}
@@ -110,10 +110,10 @@ def boot(rig, name, template):
 def _init_of(nspawn):
     if not nspawn.alive:
         raise nspawn.failure("could not boot")
-    for child in Path(f"/proc/{nspawn.pid}/task/{nspawn.pid}/children").read_text().split():
+    for child in procfs.children(nspawn.pid):
         with contextlib.suppress(OSError):
             if Path(f"/proc/{child}/comm").read_text() == "systemd\n":
-                return int(child)
+                return child
 
 
 def connect(one, other):

@@ -6,9 +6,8 @@ import shlex
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from rig import RigError, hugepages, wait_until
+from rig import RigError, procfs, wait_until
 from rig.process import PATIENCE_S, Process
 from rig.units import SMALL_PAGE, format_size
 
@@ -36,8 +35,8 @@ def write_script(path, text):
 
 
 def child_of(process):
-    children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
-    return int(wait_until(children.read_text, "a child process"))
+    (child,) = wait_until(lambda: procfs.children(process.pid), "a child process")
+    return child
 
 
 class _Namespaces(Process):
@@ -48,7 +47,7 @@ class _Namespaces(Process):
     def kill(self):
         """Returns once every process inside has gone, and its huge pages are free."""
         super().kill()
-        wait_until(lambda: not hugepages.identity(self.init), "every QEMU to exit")
+        wait_until(lambda: not procfs.identity(self.init), "every QEMU to exit")
 
 
 class Site:

@@ -10,7 +10,7 @@ import threading
 from pathlib import Path
 from typing import NamedTuple
 
-from . import usage
+from . import procfs
 from .api import Api
 from .process import PATIENCE_S, Process, wait_until
 
@@ -132,13 +132,13 @@ class Host:
         """The CPU time of this agent and of those that were killed before it."""
         with self._accounting, contextlib.suppress(OSError):
             if self.process.alive:
-                return self._cpu_of_the_dead + usage.cpu_seconds(self.process.pid)
+                return self._cpu_of_the_dead + procfs.cpu_seconds(self.process.pid)
         return self._cpu_of_the_dead
 
     def extra_memory(self):
         """The agent's memory now, guest memory aside. It is 0 if it changed under our eyes."""
         with contextlib.suppress(OSError):
-            return usage.extra_memory(self.process.pid)
+            return procfs.extra_memory(self.process.pid)
         return 0
 
     # The agent's API. `vm` may also be a migration's id.

@@ -14,6 +14,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .procfs import identity
 from .units import GiB, MiB, SMALL_PAGE
 
 _LOCK = Path("/run/lock/pageferry-hugepages.lock")
@@ -79,15 +80,6 @@ def _defragment():
     for knob, value in (("drop_caches", "3"), ("compact_memory", "1")):
         with contextlib.suppress(OSError):
             Path("/proc/sys/vm", knob).write_text(value)
-
-
-def identity(pid):
-    """Tells a process from a later one with the same pid. It is None for the dead."""
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    except OSError:
-        return None
-    return None if fields[0] == "Z" else [pid, fields[19]]
 
 
 def _give_back(entries, is_over):

@@ -1,11 +1,41 @@
-"""What a process has used, read from /proc."""
+"""What the kernel says of a process, read from /proc."""
 
+import contextlib
 import os
 from pathlib import Path
 
 
+def _stat(pid):
+    """The fields that follow the process's name."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def identity(pid):
+    """Tells a process from a later one with the same pid. It is None for the dead."""
+    try:
+        fields = _stat(pid)
+    except OSError:
+        return None
+    return None if fields[0] == "Z" else [pid, fields[19]]
+
+
+def children(pid):
+    files = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for file in files for child in file.read_text().split()]
+
+
+def descriptors(pid, name):
+    """The links in /proc to the process's open files that have `name` in theirs."""
+    found = []
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            if name in os.readlink(link):
+                found.append(link)
+    return found
+
+
 def cpu_seconds(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    fields = _stat(pid)
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
