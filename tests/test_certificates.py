@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from fleet.control_plane import Authority, ControlPlane
+from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
 from support import ENDLESS, assert_moved, move, spec
@@ -79,7 +79,7 @@ def test_a_fleet_changes_its_authority_without_an_election(rig):
     plane.await_hosts(2)
     active = plane.active_planner("east")
 
-    old, new = plane.authority, Authority(rig.programs, rig.directory / "new-ca")
+    old, new = plane.authority, rig.authority("new-ca")
     in_use, fresh = (ca.issue("planner", "east", addresses) for ca in (old, new))
     overwrite(in_use, {"tls.key": fresh["tls.key"]})
     assert reload(active)["event"] == REFUSED

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from rig import Endpoint, Rig
+from rig.certificates import tls_settings
 
 from .move import record_ending
 from .record import Record, save
@@ -80,8 +81,7 @@ class _Shuttle:
 def main():
     options, record = _parse(), Record()
     record.add("episode", seed=0, tls=True, impatient=False)
-    files = {"ca": "ca.crt", "certificate": f"{options.name}.crt", "key": f"{options.name}.key"}
-    config = {f"tls.{key}": options.certs.resolve() / file for key, file in files.items()}
+    config = tls_settings(options.certs.resolve(), options.name)
     config |= {"link.listen": "0.0.0.0", "link.rate": options.rate}
 
     with Rig(keep_logs=options.record.parent) as rig:

@@ -6,35 +6,10 @@ import signal
 import subprocess
 
 from rig import wait_until
+from rig.host import write_toml
 from rig.process import PATIENCE_S, Process
 
 from .places import Loopback
-
-
-def write_toml(file, settings):
-    lines = (f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
-    file.write_text("".join(lines))
-
-
-class Authority:
-    """A CA in `folder`, which is made if it is not there."""
-
-    def __init__(self, programs, folder):
-        self._program, self.folder = programs / "pageferry", folder
-        if not (folder / "ca.crt").exists():
-            self._certs("ca")
-
-    def _certs(self, *arguments):
-        command = [self._program, "certs", *arguments, "--dir", self.folder]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-
-    def issue(self, kind, name, also=(), table="tls"):
-        """Returns the settings that use the certificate of a host, an operator or a planner."""
-        stem = name if kind == "host" else f"{name}.{kind}"
-        if not (self.folder / f"{stem}.crt").exists():
-            self._certs(kind, name, *(word for other in also for word in ("--also", other)))
-        files = {"ca": "ca.crt", "certificate": f"{stem}.crt", "key": f"{stem}.key"}
-        return {f"{table}.{key}": self.folder / file for key, file in files.items()}
 
 
 class Daemon:
@@ -124,8 +99,8 @@ class ControlPlane:
 
     def __init__(self, rig, cells, members=3, limits=None, etcd_folder=None, place=Loopback):
         self._rig, self._place = rig, place
-        self.authority = Authority(rig.programs, rig.directory / "ca")
-        etcd_authority = Authority(rig.programs, rig.directory / "etcd-ca")
+        self.authority = rig.authority()
+        etcd_authority = rig.authority("etcd-ca")
         places = {f"etcd-{n}": place() for n in range(members)}
         addresses = [at.address for at in places.values()]
         # Over loopback, the members' calls to each other come from 127.0.0.1.

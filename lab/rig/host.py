@@ -35,6 +35,12 @@ class Endpoint(NamedTuple):
         ]
 
 
+def write_toml(file, settings):
+    """`settings` are by dotted key."""
+    lines = (f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
+    file.write_text("".join(lines))
+
+
 def _request(vm, to, precopy_passes, lend_pages):
     return dict(
         vm=vm,
@@ -81,10 +87,7 @@ class Host:
 
     def spawn(self):
         """Starts the agent, and does not wait for it."""
-        settings = {key: json.dumps(value, default=str) for key, value in self.config.items()}
-        self.config_file.write_text(
-            "".join(f"{key} = {value}\n" for key, value in settings.items())
-        )
+        write_toml(self.config_file, self.config)
         flags = ["--config", self.config_file, *["--insecure-no-tls"] * (not self.tls)]
         self.process = Process([*self.wrapper, *self.agent_wrapper, self.agent, *flags], self.log)
 

@@ -3,11 +3,11 @@
 import contextlib
 import os
 import shutil
-import subprocess
 from collections import Counter
 from pathlib import Path
 
 from . import hugepages
+from .certificates import Authority
 from .guest import Vm
 from .host import Host
 from .janitor import Janitor
@@ -59,16 +59,13 @@ class Rig:
     def logs(self):
         return sorted(self.directory.glob("*.log"))
 
+    def authority(self, name="ca"):
+        """The CA of that name, which is made at its first use. Hosts trust "ca"."""
+        return Authority(self.programs, self.directory / name)
+
     def certificate(self, name, authority="ca"):
         """Makes a certificate for `name`, and returns the settings of an agent that uses it."""
-        folder = self.directory / authority
-        for file, arguments in (("ca.crt", ["ca"]), (f"{name}.crt", ["host", name])):
-            if not (folder / file).exists():
-                folder.mkdir(exist_ok=True)
-                command = [self.programs / "pageferry", "certs", *arguments, "--dir", folder]
-                subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        files = {"ca": "ca.crt", "certificate": f"{name}.crt", "key": f"{name}.key"}
-        return {f"tls.{key}": folder / file for key, file in files.items()}
+        return self.authority(authority).issue("host", name)
 
     def host(self, name, config=None, start=True, tls=True):
         """Adds a host. `config` holds its own settings, by dotted key."""
