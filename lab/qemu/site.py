@@ -1,13 +1,12 @@
 """A private network, with the rig's hosts and their QEMUs in it."""
 
-import ctypes
 import os
 import shlex
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import RigError, procfs, wait_until
+from rig import network, procfs, wait_until
 from rig.process import PATIENCE_S, Process
 from rig.units import SMALL_PAGE, format_size
 
@@ -63,7 +62,7 @@ class Site:
         self.in_network = ["nsenter", "--target", str(self._init), "--net"]
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         self.inside = ["taskset", "-c", cores, *self.in_network, "--mount", "--pid"]
-        subprocess.run([*self.in_network, "ip", "-batch", "-"], input=_NETWORK.encode(), check=True)
+        network.ip(_NETWORK, wrapper=self.in_network)
         self.tap_script = write_script(rig.directory / "tap-up", 'ip link set "$1" master br0 up')
         self.scripts = rig.directory / "vms"
         self.scripts.mkdir()
@@ -93,9 +92,7 @@ class Site:
         """Returns function(), which is called on a thread whose sockets are in the network."""
 
         def enter_and_call():
-            with open(f"/proc/{self._init}/ns/net") as namespace:
-                if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
-                    raise RigError("cannot enter the guests' network")
+            network.enter(self._init)
             return function()
 
         with ThreadPoolExecutor(1) as thread:

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import random
 import signal
 import socket
 import subprocess
@@ -12,6 +11,7 @@ from typing import NamedTuple
 
 from . import procfs
 from .api import Api
+from .network import loopback_address
 from .process import PATIENCE_S, Process, wait_until
 
 
@@ -61,9 +61,7 @@ class Host:
     def __init__(self, programs, directory, name, config, tls):
         self.name, self.directory, self.tls = name, directory / name, tls
         self.directory.mkdir()
-        # An address of its own lets every host keep the default ports, also across restarts.
-        octets = (random.SystemRandom().randint(1, 254) for _ in range(3))
-        self.endpoint = Endpoint(name, "127.{}.{}.{}".format(*octets))
+        self.endpoint = Endpoint(name, loopback_address())
         self.api_socket, self.vmm_socket = self.directory / "api.sock", self.directory / "vmm.sock"
         self.config = {
             "state_dir": self.directory / "state",

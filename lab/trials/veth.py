@@ -1,14 +1,14 @@
 """A rig whose two hosts are network namespaces, joined by a veth pair with `tc tbf` on it."""
 
-import os
 import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
-from rig import Endpoint, Rig, wait_until
-from rig.process import JsonProcess, Process
+from rig import Endpoint, Rig
+from rig.network import Namespace, ip
+from rig.process import JsonProcess
 
 # tbf counts whole Ethernet frames, and link.rate only their TCP payload.
 PAYLOAD_SHARE = 1448 / 1514
@@ -50,24 +50,19 @@ class TbfLink:
 class VethRig(Rig):
     def host(self, name):
         """Adds the source, or then the destination. link() joins and starts them."""
-        holder = self.adopt(Process(["unshare", "--net", "sleep", "inf"], os.devnull))
-        namespace, ours = f"/proc/{holder.pid}/ns/net", os.readlink("/proc/self/ns/net")
-        wait_until(lambda: os.readlink(namespace) != ours, "a network namespace")
+        namespace = Namespace(self)
         host = super().host(name, {"link.listen": "0.0.0.0"}, start=False)
-        host.wrapper = ["nsenter", f"--net={namespace}"]
+        host.wrapper = list(namespace.wrapper)
         host.endpoint = Endpoint(name, f"10.0.0.{len(self.hosts)}")
         if len(self.hosts) == 2:
-            _ip(self.hosts[0], f"link add eth0 type veth peer name eth0 netns {holder.pid}")
+            pair = f"link add eth0 type veth peer name eth0 netns {namespace.pid}"
+            ip(pair, wrapper=self.hosts[0].wrapper)
         return host
 
     def link(self, to, gbit, delay_us, cores):
         for host in self.hosts:
-            _ip(host, f"address add {host.endpoint.address}/24 dev eth0")
-            _ip(host, "link set eth0 up")
+            address = f"address add {host.endpoint.address}/24 dev eth0"
+            ip(address, "link set eth0 up", wrapper=host.wrapper)
             host.start()
         self.links.append(TbfLink(self.directory / "qdisc.log", self.hosts[0], to, gbit, cores))
         return self.links[0]
-
-
-def _ip(host, command):
-    subprocess.run([*host.wrapper, "ip", *command.split()], check=True)

@@ -1,0 +1,51 @@
+"""Addresses and network namespaces that no other run uses."""
+
+import ctypes
+import os
+import random
+import subprocess
+
+from .process import Process, RigError, wait_until
+
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def loopback_address():
+    """An address of its own lets a daemon keep its default ports, also across restarts."""
+    octets = (random.SystemRandom().randint(1, 254) for _ in range(3))
+    return "127.{}.{}.{}".format(*octets)
+
+
+def ip(*lines, wrapper=()):
+    """Runs those commands of ip(8), under the command `wrapper`."""
+    subprocess.run([*wrapper, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def enter_new():
+    """Moves the calling thread, and what it starts later, into a new network."""
+    _require(_libc.unshare(_CLONE_NEWNET), "making")
+
+
+def enter(pid):
+    """Moves the calling thread into the network of that process."""
+    with open(f"/proc/{pid}/ns/net") as namespace:
+        _require(_libc.setns(namespace.fileno(), _CLONE_NEWNET), "entering")
+
+
+def _require(result, step):
+    if result != 0:
+        raise RigError(f"{step} a network namespace: {os.strerror(ctypes.get_errno())}")
+
+
+class Namespace:
+    """A network that ends with the rig. `pid` is in it, and `wrapper` runs a command there."""
+
+    def __init__(self, rig):
+        self.pid = rig.adopt(Process(["unshare", "--net", "sleep", "inf"], os.devnull)).pid
+        file, ours = f"/proc/{self.pid}/ns/net", os.readlink("/proc/self/ns/net")
+        wait_until(lambda: os.readlink(file) != ours, "a network namespace")
+        self.wrapper = ("nsenter", f"--net={file}")
+
+    def ip(self, *lines):
+        ip(*lines, wrapper=self.wrapper)
