@@ -4,11 +4,10 @@ have, 1 if not, and 2 if the file is wrong. Limits do not change the exit code."
 import argparse
 import json
 import secrets
-import signal
 import sys
 from pathlib import Path
 
-from rig import PROGRAMS, Rig, RigError
+from rig import PROGRAMS, Rig, RigError, run_tool
 
 from . import display, limits
 from .run import Run
@@ -85,8 +84,4 @@ def main():
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        sys.exit(main())
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_tool(main)

@@ -3,10 +3,9 @@
 import os
 import secrets
 import subprocess
-import sys
 import time
 
-from rig import Rig, RigError, hugepages
+from rig import Rig, hugepages, run_tool
 from rig.units import GiB
 
 
@@ -72,11 +71,10 @@ def _demonstrate(rig):
     return 0 if is_right else 1
 
 
+def main():
+    with Rig() as rig:
+        return _demonstrate(rig)
+
+
 if __name__ == "__main__":
-    try:
-        with Rig() as the_rig:
-            sys.exit(_demonstrate(the_rig))
-    except RigError as error:
-        sys.exit(f"FAILED: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_tool(main)

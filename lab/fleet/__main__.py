@@ -1,9 +1,8 @@
 """./dev demo fleet, ./dev bench fleet and ./dev chaos fleet."""
 
 import argparse
-import sys
 
-from rig import Rig, RigError
+from rig import Rig, run_tool
 
 from . import audit, bench, chaos, demo
 
@@ -21,13 +20,12 @@ def _parse():
     return parser.parse_args()
 
 
-if __name__ == "__main__":
+def main():
     options = _parse()
-    try:
-        with Rig(keep_logs=options.keep_logs) as rig:
-            tool = audit if getattr(options, "audit", False) else TOOLS[options.tool]
-            sys.exit(tool.run(rig, options))
-    except RigError as error:
-        sys.exit(f"FAILED: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    tool = audit if getattr(options, "audit", False) else TOOLS[options.tool]
+    with Rig(keep_logs=options.keep_logs) as rig:
+        return tool.run(rig, options)
+
+
+if __name__ == "__main__":
+    run_tool(main)

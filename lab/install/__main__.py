@@ -4,7 +4,7 @@ import re
 import sys
 from pathlib import Path
 
-from rig import Rig, RigError
+from rig import Rig, RigError, run_tool
 from rig.units import MiB
 
 from .claims import CLAIMS
@@ -21,7 +21,8 @@ def follow_guide(machines):
                 print(*machine.run(script).splitlines()[-20:], sep="\n")
 
 
-def main(packages):
+def main():
+    packages = Path(sys.argv[1])
     with Rig() as rig:
         # A container cannot do that step of the guide.
         if not rig.reserve(2 * MiB, 512 * MiB):
@@ -39,7 +40,4 @@ def main(packages):
 
 
 if __name__ == "__main__":
-    try:
-        main(Path(sys.argv[1]))
-    except RigError as error:
-        sys.exit(str(error))
+    run_tool(main)

@@ -1,9 +1,8 @@
 """What `./dev demo qemu`, `./dev chaos qemu` and `./dev bench qemu` run."""
 
 import argparse
-import sys
 
-from rig import RigError
+from rig import run_tool
 
 from . import bench, chaos, demo
 
@@ -34,11 +33,10 @@ def _parser():
     return parser
 
 
-if __name__ == "__main__":
+def main():
     options = vars(_parser().parse_args())
-    try:
-        options.pop("run")(**options)
-    except RigError as error:
-        sys.exit(f"FAILED: {error}")
-    except KeyboardInterrupt:
-        sys.exit(130)
+    options.pop("run")(**options)
+
+
+if __name__ == "__main__":
+    run_tool(main)

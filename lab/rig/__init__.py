@@ -20,5 +20,6 @@ from .api import ApiError
 from .host import Endpoint
 from .process import RigError, wait_until
 from .rig import PROGRAMS, Rig
+from .tool import run_tool
 
-__all__ = ["PROGRAMS", "ApiError", "Endpoint", "Rig", "RigError", "wait_until"]
+__all__ = ["PROGRAMS", "ApiError", "Endpoint", "Rig", "RigError", "run_tool", "wait_until"]

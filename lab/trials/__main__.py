@@ -2,10 +2,8 @@
 
 import argparse
 import importlib
-import signal
-import sys
 
-from rig import RigError
+from rig import run_tool
 
 _TRIALS = ("kernel-queue", "throttle", "size", "cost", "dry-run", "plot")
 
@@ -19,15 +17,8 @@ def main():
         trial.add_arguments(command.add_argument)
         command.set_defaults(run=trial.run)
     arguments = parser.parse_args()
-    try:
-        arguments.run(arguments)
-    except RigError as error:
-        sys.exit(f"FAILED: {error}")
+    arguments.run(arguments)
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        main()
-    except KeyboardInterrupt:
-        sys.exit(130)
+    run_tool(main)
