@@ -3,7 +3,9 @@
 import json
 import signal
 import subprocess
+import threading
 
+import pytest
 from rig import wait_until
 from rig.process import JsonProcess
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, slow_link, spec
@@ -109,3 +111,23 @@ def test_the_cli_says_when_there_is_no_agent(rig):
     result = subprocess.run(rig.host("a", start=False).cli_command("list"), capture_output=True)
     assert result.returncode == 3
     assert b"start pageferry-agent" in result.stderr
+
+
+@pytest.mark.heavy
+def test_a_restarted_agent_shows_no_less_than_the_last(rig, a, b):
+    vm = rig.vm(spec())
+    guests = {a: vm.boot(a), b: vm.expect(b)}
+    a.migrate(vm.name, b, precopy_passes=ENDLESS)
+    a.wait(vm.name, lambda migration: migration.passes > 0)
+    before = {host: host.wait(vm.name, lambda m: m.progress > 0.5) for host in guests}
+    for host in guests:
+        host.kill()
+
+    for host, guest in guests.items():
+        # The VMM comes back a little late, so the first question finds only what is on the disk.
+        guest.process.signal(signal.SIGSTOP)
+        host.start()
+        threading.Timer(0.05, guest.process.signal, [signal.SIGCONT]).start()
+        after = host.status(vm.name)
+        assert after.phase == "precopy" and after.progress >= before[host].progress
+        host.kill()

@@ -2,6 +2,8 @@
 
 import os
 import re
+import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -227,3 +229,28 @@ def test_a_destination_vmm_that_dies_in_postcopy_takes_the_vm_with_it(rig, a, b)
         assert a.wait(move.id).outcome == b.wait(move.id).outcome == "lost"
         assert move.leaving.ending() == "discarded"
         assert not move.leaving.events("resumed")
+
+
+@pytest.mark.heavy
+def test_a_source_that_is_back_before_the_vmm_does_not_begin_a_second_migration(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("prepare").arriving.process.signal(signal.SIGSTOP)
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        wait_until(b.migrations, "the source to connect")
+        move.arriving.process.signal(signal.SIGCONT)
+        move.assert_moves()
+
+
+def test_a_destination_that_lost_power_does_not_say_that_the_vm_is_lost(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        b.kill()
+        move.arriving.process.kill()
+        a.cancel(move.id)
+        b.start()
+        move.assert_stays("cancelled")
+        assert b.abandon(move.id).outcome == b.status(move.id).outcome == "unknown"
+        said = b.cli("status", "--watch", move.id)
+        assert said.returncode == 15 and "Ask a." in said.stdout and "LOST" not in said.stdout

@@ -91,6 +91,21 @@ def test_an_accepted_cancel_outlives_both_agents_though_nobody_has_heard_it(rig,
         assert move.arriving.ending() == "discarded"
 
 
+def test_a_cancel_at_the_destination_outlives_its_agent_and_its_disk(rig, a, b):
+    with Staged(rig, a, b) as move:
+        relay = move.reach("given-up").relay
+        relay.closed_channels = ["urgent", "bulk"]
+        relay.cut()
+        wait_until(lambda: not relay.lanes(), "the link to go down")
+        b.cancel(move.id)
+        b.wait(move.id)
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        move.assert_stays("cancelled")
+        assert move.arriving.ending() == "discarded"
+
+
 def test_while_the_handover_is_unheard_neither_side_runs_the_vm(rig, a, b):
     with Staged(rig, a, b) as move:
         relay = move.reach("given-up").relay

@@ -2,16 +2,19 @@
 
 import contextlib
 import json
+import mmap
 import socket
+from pathlib import Path
 
 import pytest
+from fake_vmm import FakeVmm
 from relay import Relay
 from rig import wait_until
 from rig.process import PATIENCE_S
 from rig.units import MiB
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, move
-from wire import CHUNK, Chunk
 from support import need_hugetlb, slow_link, spec
+from wire import CHUNK, Chunk
 
 
 @pytest.mark.parametrize("passes", [0, 1, 3])
@@ -61,6 +64,35 @@ def test_regions_of_different_page_sizes_move_together(rig, a, b, passes):
 def test_writes_that_the_kernel_cannot_track_arrive(rig, a, b):
     vm = rig.vm(spec(groups=[QUERIES, REWRITER]), flags=["--untracked-writes"])
     move(vm, a, b, precopy_passes=1)
+
+
+def is_stopped(process):
+    threads = Path(f"/proc/{process.pid}/task").glob("*/stat")
+    return all(") T " in thread.read_text() for thread in threads)
+
+
+@pytest.mark.parametrize("passes_since", [0, 2])
+def test_a_hole_that_is_punched_and_then_read_arrives(rig, a, b, passes_since):
+    leaving, arriving = FakeVmm(b"\xab" * (8 * MiB)), FakeVmm(bytes(8 * MiB), incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    pages = range(0, leaving.size, 4096)
+    assert all(leaving.mapping[page] for page in pages)
+    a.migrate("fake", b, precopy_passes=ENDLESS * 1000)
+    a.wait("fake", lambda migration: migration.passes >= 2)
+
+    # No scan may find the holes while they are still open.
+    a.pause()
+    wait_until(lambda: is_stopped(a.process), "the agent to stop")
+    for page in pages[::3]:
+        leaving.mapping.madvise(mmap.MADV_REMOVE, page, 4096)
+        assert leaving.mapping[page] == 0
+    a.resume()
+    passes = a.status("fake").passes + passes_since
+    a.wait("fake", lambda migration: migration.passes >= passes)
+
+    a.switch_over("fake")
+    assert a.wait("fake").outcome == "completed"
+    assert arriving.read().count(0) == len(pages[::3]) * 4096
 
 
 def test_a_large_state_arrives_and_loading_it_may_touch_memory(rig, a, b):
