@@ -50,6 +50,13 @@ def seven_lanes(rig):
 
 
 @pytest.fixture
+def posing_as_a_peer(rig, seven_lanes, monkeypatch):
+    """Lanes that a test opens need no heartbeats, and freed memory is not kept for a sanitizer."""
+    rig.config["link.silence"] = "1min"
+    monkeypatch.setenv("ASAN_OPTIONS", "quarantine_size_mb=4", prepend=":")
+
+
+@pytest.fixture
 def grpc_over_tls(monkeypatch, tmp_path):
     """ThreadSanitizer cannot see how Debian's gRPC orders its TLS, or hands a new stream to
     another thread. Other tests go without these, so the lanes' own use of OpenSSL is checked."""

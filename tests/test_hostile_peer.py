@@ -1,32 +1,20 @@
-"""A hostile peer reads and writes nothing, ends only its own connections, and stops no one else."""
+"""A hostile peer reads and writes nothing, and ends only its own connections."""
 
-import collections
 import contextlib
-import itertools
-import os
 import random
-import socket
 import struct
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 import wire
-from fake_vmm import FakeVmm
-from rig import Endpoint, wait_until
-from rig.process import PATIENCE_S
-from rig.units import GiB, MiB
+from hostile import CHUNKS, NEVER_LAUNCHES, PAGES, fake_destination
+from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged
-from support import assert_runs_on, move, spec
-from wire import CHUNK, Ack, Chunk, Hello, Keep, Lane, Reject, Request, Stage, State, Status
+from support import assert_runs_on, move
+from wire import CHUNK, Ack, Chunk, Keep, Lane, Reject, Request, Stage, State, Status
 
-pytestmark = pytest.mark.usefixtures("seven_lanes")
+pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
-CHUNKS, PAGES = 64, 4096  # Of a SMALL VM.
 ALL_KEPT = b"\xff" * 8
-# A migration to such a host waits for its VMM for as long as the test lasts.
-NEVER_LAUNCHES = {"launcher.command": ["true"], "launcher.timeout": "1h"}
 
 
 def poison():
@@ -39,15 +27,6 @@ def assert_undisturbed(staged):
     staged.reach("postcopy")
     assert staged.a.status(staged.id).reconnects == 0
     staged.assert_moves()
-
-
-@pytest.fixture
-def rig(rig):
-    """Lanes that a test opens need no heartbeats, and freed memory is not kept for a sanitizer."""
-    rig.config["link.silence"] = "1min"
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("ASAN_OPTIONS", "quarantine_size_mb=4", prepend=":")
-        yield rig
 
 
 # Certificates.
@@ -95,14 +74,6 @@ def test_a_new_migration_cannot_write_into_the_vmm_of_another(rig, a, b):
 
         wait_until(is_told_that_it_failed, "the intruder's migration to fail")
         assert_undisturbed(staged)
-
-
-@contextlib.contextmanager
-def fake_destination():
-    """A listening socket, and the Endpoint by which a source takes it for the host b."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
-        yield server, Endpoint("b", "127.0.0.1", port, port)
 
 
 @pytest.mark.parametrize("name, authority", [("c", "ca"), ("b", "other")])
@@ -253,158 +224,3 @@ def test_cargo_is_refused_until_there_is_memory_for_it(rig, a):
         lane = Lane.dial(b, a.config, wire.hello_for(rig.vm(SMALL), id=number))
         lane.send(cargo)
         assert {frame.stage for frame in lane.drain()} <= {Stage.PREPARING}
-
-
-# Floods.
-
-# The worst case for a neighbour: lanes keep their cores as long as they like, and outnumber them.
-FEW_CORES = {
-    "threads.realtime": True,
-    "threads.cpus": ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:])),
-}
-
-
-@contextlib.contextmanager
-def flooding(host, *floods):
-    """Repeats each of `floods` on a thread of its own, and checks what that costs `host`."""
-    before, peak, stop = host.extra_memory(), [0], threading.Event()
-
-    def measure():
-        peak[0] = max(peak[0], host.extra_memory())
-        stop.wait(0.01)
-
-    def repeat(flood):
-        flood()
-        under_way.wait()
-        while not stop.is_set():
-            flood()
-
-    under_way = threading.Barrier(len(floods) + 2)
-    with ThreadPoolExecutor(len(floods) + 1) as pool:
-        runs = [pool.submit(repeat, flood) for flood in (measure, *floods)]
-        try:
-            under_way.wait(PATIENCE_S)
-            yield
-        finally:
-            stop.set()
-    for run in runs:
-        run.result()
-    assert peak[0] - before < (1 * GiB if is_thread_sanitized(host) else 256 * MiB)
-
-
-def is_thread_sanitized(host):
-    """Such an agent keeps several bytes for each of its own, and of its guests'."""
-    return "libtsan" in Path(f"/proc/{host.process.pid}/maps").read_text()
-
-
-def endless(lane, frames):
-    """A flood that sends `frames` over and over, and never reads."""
-    data = b"".join(map(wire.encode, frames))
-    data *= max(1, 256 * 1024 // len(data))
-    return lambda: lane.socket.sendall(data)
-
-
-def test_a_flood_of_strangers_stops_no_migration(rig, a, b):
-    callers = collections.deque(maxlen=600)
-    openings = itertools.cycle([b"", b"\x16\x03\x01\x3f\xff" + bytes(8000), b"GET / HTTP/1.1\r\n"])
-
-    def call():
-        for port in b.endpoint[2:]:
-            if len(callers) == callers.maxlen:
-                callers.popleft().close()
-            callers.append(socket.create_connection((b.endpoint.address, port)))
-            with contextlib.suppress(ConnectionError):
-                callers[-1].sendall(next(openings))
-
-    with flooding(b, call):
-        wait_until(lambda: len(callers) > 550, "the flood to rise")
-        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-        assert len(os.listdir(f"/proc/{b.process.pid}/fd")) < 400
-    for caller in callers:
-        caller.close()
-
-
-def test_one_peer_cannot_take_all_the_room_for_migrations(rig, a):
-    b, certificate = rig.host("b", NEVER_LAUNCHES), rig.certificate("c")
-    largest = struct.pack("<QQ", 16 * 1024 * GiB, 4096)
-    hellos = (
-        Hello(id=n, may_begin=True, vm=b"x%d" % n, shapes=largest) for n in itertools.count(1)
-    )
-    kept = [Lane.dial(b, certificate, next(hellos)) for _ in range(40)]
-    assert {type(lane.receive()) for lane in kept} == {Status, Reject}
-
-    with flooding(b, lambda: Lane.dial(b, certificate, next(hellos)).drain()):
-        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-
-
-def test_a_flood_of_migrations_that_fail_stops_no_other(rig, a, b):
-    certificate, ids = rig.certificate("c"), itertools.count(1)
-    hello = wire.hello_for(rig.vm(SMALL))
-    with flooding(b, lambda: Lane.dial(b, certificate, hello._replace(id=next(ids))).drain()):
-        wait_until(lambda: len(b.migrations()) > 40, "the flood to rise")
-        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-
-
-def begin_as(certificate, vm, host, lanes):
-    """Begins a migration to a VMM that waits, and returns that many of its lanes."""
-    vm.expect(host)
-    opened = [Lane.dial(host, certificate, wire.hello_for(vm, id=7, lane=n)) for n in range(lanes)]
-    for lane in opened:
-        lane.expect(Status, stage=Stage.COPYING)
-    return opened
-
-
-def test_a_source_that_floods_and_never_reads_stops_no_other(rig, a):
-    b = rig.host("b", FEW_CORES)
-    lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
-    # These cost the sender next to nothing, and the destination a chunk's worth of writing.
-    zeros = (Chunk(1, chunk, data=0, zeros=wire.ALL_BLOCKS) for chunk in range(CHUNKS))
-    floods = [endless(lane, [Status(Stage.COPYING), next(zeros)]) for lane in lanes]
-    with flooding(b, *floods):
-        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-
-
-def test_a_source_that_floods_many_migrations_stops_no_other(rig, a):
-    # These lanes share no lock, so they never have to wait for one another.
-    b, certificate = rig.host("b", FEW_CORES), rig.certificate("c")
-    lanes = []
-    for number in range(1, 11):
-        vmm = FakeVmm(bytes(CHUNK), f"flooded{number}", incoming=True)
-        assert vmm.attach(b)
-        shapes = struct.pack("<QQ", CHUNK, 4096)
-        hello = Hello(id=number, may_begin=True, vm=vmm.name.encode(), shapes=shapes)
-        lanes.append(Lane.dial(b, certificate, hello))
-        lanes[-1].expect(Status, stage=Stage.COPYING)
-    zeros = Chunk(1, 0, data=0, zeros=wire.ALL_BLOCKS)
-    with flooding(b, *(endless(lane, [zeros]) for lane in lanes)):
-        move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-
-
-@pytest.mark.heavy
-def test_a_source_that_sends_a_state_on_every_lane_is_given_room_for_one(rig, a, b):
-    lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
-    unfinished = bytes(wire.MAX_STATE - 1)
-    with flooding(b):
-        for sequence, lane in enumerate(lanes, 1):
-            lane.send(State(sequence, wire.MAX_STATE), unfinished)
-        move(rig.vm(SMALL), a, b)
-
-
-def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, b):
-    a, vm = rig.host("a", FEW_CORES), rig.vm(spec("64MiB", "4KiB"))
-    guest = vm.boot(a)
-    with fake_destination() as (server, endpoint):
-        a.migrate(vm.name, endpoint, precopy_passes=0)
-        lanes = {}
-        while len(lanes) < 7:
-            lane = Lane(server.accept()[0], b.config, server=True)
-            lanes[lane.expect(Hello).lane] = lane
-            lane.send(Status(Stage.COPYING, berth=1))
-        lanes[0].expect(Status, stage=Stage.PAUSED)
-
-        requests = [Request(page, waiters=2**32 - 1) for page in range(0, 16384, 2)]
-        with flooding(a, *(endless(lane, requests) for lane in lanes.values())):
-            move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
-        a.cancel(vm.name)
-    assert a.wait(vm.name).outcome == "cancelled"
-    assert_runs_on(guest)

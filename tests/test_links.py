@@ -1,11 +1,11 @@
 """Links that are reset, go silent, stall or corrupt bytes cost time, and nothing else."""
 
-import socket
 
 import pytest
 import wire
+from hostile import fake_destination
 from relay import all_but, final_memory, nothing
-from rig import Endpoint, wait_until
+from rig import wait_until
 from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
@@ -78,9 +78,8 @@ def test_by_default_a_lane_is_given_up_before_250ms_of_silence(rig):
     a, vm = rig.host("a"), rig.vm(SMALL)
     vm.boot(a)
     b = rig.host("b", start=False)
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
-        a.migrate(vm.name, Endpoint("b", "127.0.0.1", port, port))
+    with fake_destination() as (server, endpoint):
+        a.migrate(vm.name, endpoint)
         lanes = []
 
         def answer_once_and_listen():
