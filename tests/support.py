@@ -1,5 +1,8 @@
 """VMs and checks that many tests share."""
 
+import json
+import signal
+
 import pytest
 from rig import wait_until
 
@@ -8,6 +11,9 @@ ENDLESS = 1_000_000
 
 QUERIES = dict(vcpus=4, record="4KiB", write_fraction=0.5, ops_per_s=500)
 REWRITER = dict(vcpus=1, pattern="sequential", record="64KiB", write_fraction=1)
+
+# What a daemon's log says after reload().
+TAKEN, REFUSED = "certificates replaced", "keeping the old certificates"
 
 
 def spec(memory="64MiB", page_size="2MiB", groups=(QUERIES,), **more):
@@ -61,3 +67,16 @@ def move(vm, source, destination, over=None, **options):
     leaving.ask("start")
     source.migrate(vm.name, over or destination, **options)
     return assert_moved(vm, source, destination, leaving, arriving)
+
+
+def reload(daemon):
+    """Has it read its certificates anew, and returns the log's entry on how that went."""
+
+    def verdicts():
+        lines = daemon.log.read_text().split("\n")[:-1]
+        entries = (json.loads(line) for line in lines if line.startswith("{"))
+        return [entry for entry in entries if entry["event"] in (TAKEN, REFUSED)]
+
+    before = len(verdicts())
+    daemon.process.signal(signal.SIGHUP)
+    return wait_until(lambda: verdicts()[before:], "the certificates to be read")[0]

@@ -1,29 +1,12 @@
 """Certificates are replaced while agents and planners run."""
 
-import json
 import shutil
-import signal
 
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
-from support import ENDLESS, assert_moved, move, spec
-
-TAKEN, REFUSED = "certificates replaced", "keeping the old certificates"
-
-
-def reload(daemon):
-    """Returns the log's entry on how it went."""
-
-    def verdicts():
-        lines = daemon.log.read_text().split("\n")[:-1]
-        entries = (json.loads(line) for line in lines if line.startswith("{"))
-        return [entry for entry in entries if entry["event"] in (TAKEN, REFUSED)]
-
-    before = len(verdicts())
-    daemon.process.signal(signal.SIGHUP)
-    return wait_until(lambda: verdicts()[before:], "the certificates to be read")[0]
+from support import ENDLESS, REFUSED, TAKEN, assert_moved, move, reload, spec
 
 
 def overwrite(old, new):

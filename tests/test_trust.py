@@ -11,8 +11,7 @@ from fleet.machine import Machine, fleetlock
 from rig import wait_until
 from rig.units import MiB
 from staging import SMALL
-from support import ENDLESS, assert_moved, move
-from test_certificates import REFUSED, TAKEN, reload
+from support import ENDLESS, REFUSED, TAKEN, assert_moved, move, reload
 
 NOBODY = 65534
 
