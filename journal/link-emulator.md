@@ -2,7 +2,7 @@
 
 The mover is judged on round trips of about 1.1 ms at 25 Gbit, and this kernel has no netem. So the
 emulator's own cost and jitter are inside every figure of the project. All figures here come from
-`lab/link/accuracy.py` or variants of it, on a 32-core VM on which other builds were running.
+`./dev trial link` or variants of it, on a 32-core VM on which other builds were running.
 
 ## Accuracy
 Four runs with four threads, lowest to highest. A round trip with no link took 11 to 16 µs (p50).

@@ -14,4 +14,4 @@ pageferry_test(link SOURCES meter_test.cc wire_test.cc)
 add_test(NAME link_process
          COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/link_test.py)
 set_tests_properties(link_process PROPERTIES
-                     ENVIRONMENT PAGEFERRY_LINK=$<TARGET_FILE:pageferry-link>)
+                     ENVIRONMENT PAGEFERRY_BIN=$<TARGET_FILE_DIR:pageferry-link>)

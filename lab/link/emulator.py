@@ -1,20 +1,16 @@
-"""Runs pageferry-link for this folder's tests and measurements."""
+"""Runs pageferry-link with any routes, for its own tests and `./dev trial link`."""
 
 import json
-import os
 import subprocess
-from pathlib import Path
 
-BINARY = os.environ.get("PAGEFERRY_LINK") or str(
-    Path(__file__).resolve().parents[2] / "build/release/bin/pageferry-link"
-)
+from rig import PROGRAMS
 
 
 class Emulator:
     """A context manager. `targets` holds a class and a port on loopback for each route."""
 
     def __init__(self, targets, gbit=25, delay_us=200, flags=()):
-        command = [BINARY, f"--gbit={gbit}", f"--delay-us={delay_us}", *flags]
+        command = [PROGRAMS / "pageferry-link", f"--gbit={gbit}", f"--delay-us={delay_us}", *flags]
         command += [f"--route={name}:127.0.0.1:0:127.0.0.1:{to}" for name, to in targets]
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)

@@ -1,15 +1,13 @@
-#!/usr/bin/python3
-"""Measures the link emulator with iperf3 and a ping-pong. Arguments are passed on to it."""
+"""Measures the link emulator itself, with iperf3 and a ping-pong."""
 
 import contextlib
 import json
 import os
 import socket
 import subprocess
-import sys
 import time
 
-from emulator import Emulator
+from link.emulator import Emulator
 
 SECONDS = 4
 
@@ -96,17 +94,17 @@ def measure_round_trip(label, load_gbit, **options):
                 load.communicate()
 
 
-def main():
+def add_arguments(add):
+    add("flags", nargs="*", help="for pageferry-link, after -- [--precise, and then none]")
+
+
+def run(arguments):
     with listener() as server:
         print(f"round trip with no link: {ping_pong(server, server.getsockname()[1])} µs")
-    for flags in [sys.argv[1:]] if sys.argv[1:] else [["--precise"], []]:
+    for flags in [arguments.flags] if arguments.flags else [["--precise"], []]:
         print("pageferry-link", *flags)
         measure_round_trip("round trip, idle", 0, flags=flags)
         measure_round_trip("round trip beside 15 Gbit", 15, flags=flags)
         measure_rate("25 Gbit, 1 stream", 1, flags=flags)
         measure_rate("25 Gbit, 56 streams", 14, processes=4, flags=flags)
         measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, flags=flags)
-
-
-if __name__ == "__main__":
-    main()
