@@ -43,10 +43,6 @@ Result<Memory> Memory::create(std::span<const RegionShape> shapes, Options optio
   for (RegionShape shape : shapes) {
     if (options.backing == Backing::kShmem) shape.page_bytes = kSmallPageBytes;
     Result<Region> region = create_region(shape, options);
-    if (!region && options.backing == Backing::kAuto) {
-      options.backing = Backing::kShmem;
-      return create(shapes, options);
-    }
     if (!region) {
       return fail("getting {}: {}; reserve more huge pages, or pass --backing shmem",
                   describe({&shape, 1}), region.error().message);

@@ -10,14 +10,14 @@
 
 namespace pageferry::guest {
 
-enum class Backing { kAuto, kHugetlb, kShmem };
-inline constexpr std::array kBackingNames = {"auto", "hugetlb", "shmem"};
+enum class Backing { kHugetlb, kShmem };
+inline constexpr std::array kBackingNames = {"hugetlb", "shmem"};
 
 // The memory that moves: one file for each region. Offsets run through the regions in order.
 class Memory {
  public:
   struct Options {
-    Backing backing = Backing::kAuto;
+    Backing backing = Backing::kHugetlb;
     bool incoming = false;          // Reserve nothing: the agent allocates.
     bool untracked_writes = false;  // Write through a second mapping.
     std::string directory;          // Where to make the files. Empty: they are memfds.
@@ -26,7 +26,7 @@ class Memory {
   struct Region {
     uint64_t offset = 0;
     uint64_t bytes = 0;
-    uint64_t page_bytes = 0;  // Of the file, so 4 KiB after a fallback.
+    uint64_t page_bytes = 0;  // Of the file, so 4 KiB on shmem.
     uint64_t first_page = 0;
     Fd file;
     Mapping mapping;

@@ -1,7 +1,6 @@
 #include "guest/options.h"
 
 #include <CLI/CLI.hpp>
-#include <fstream>
 
 #include "guest/names.h"
 
@@ -12,20 +11,20 @@ namespace {
 struct Texts {
   std::string vm = "{}";
   std::string regions;
-  std::string backing = "auto";
+  std::string backing = "hugetlb";
   std::string state_bytes = "0";
   std::vector<std::string> tripwires;
   uint64_t seed = 1;
 };
 
 void declare(CLI::App& app, Options& options, Texts& texts) {
-  app.add_option("--vm", texts.vm, "The VM's object of a scenario file, or @FILE");
+  app.add_option("--vm", texts.vm, "The VM's object of a scenario file");
   app.add_option("--name", options.name, "The VM's name")->envname("PAGEFERRY_VM")->required();
   app.add_option("--socket", options.socket, "The agent's socket for VMMs");
   app.add_option("--seed", texts.seed, "Seeds all data and all draws");
   app.add_option("--truth", options.truth_path, "A file on tmpfs that the VM's guests share");
   app.add_flag("--incoming", options.memory.incoming, "Wait for the VM rather than boot it");
-  app.add_option("--backing", texts.backing, "auto, hugetlb or shmem");
+  app.add_option("--backing", texts.backing, "hugetlb, or shmem for 4 KiB pages throughout");
   app.add_option("--memory-dir", options.memory.directory, "A hugetlbfs or tmpfs, not memfds");
   app.add_option("--regions", texts.regions, "BYTES:PAGE,...")->envname("PAGEFERRY_REGIONS");
   app.add_flag("--untracked-writes", options.memory.untracked_writes,
@@ -34,13 +33,6 @@ void declare(CLI::App& app, Options& options, Texts& texts) {
   app.add_option("--on", texts.tripwires, "POINT=ACTION, such as load=fail or paused=hold");
   app.add_option("--load-touches", options.load_touches, "How many places load reads");
   app.add_option("--state-bytes", texts.state_bytes, "Pad the saved state to this size");
-}
-
-Result<std::string> text_or_file(const std::string& argument) {
-  if (!argument.starts_with('@')) return argument;
-  std::ifstream file(argument.substr(1));
-  if (!file) return fail_errno("opening {}", argument.substr(1));
-  return std::string(std::istreambuf_iterator<char>(file), {});
 }
 
 }  // namespace
@@ -58,8 +50,7 @@ Result<Options> parse_options(int argc, char** argv) {
     return fail(Error::Kind::kInvalid, "{}; see --help", error.what());
   }
 
-  std::string vm = PF_TRY(text_or_file(texts.vm));
-  options.workload = PF_TRY(parse_workload(vm, texts.regions, texts.seed));
+  options.workload = PF_TRY(parse_workload(texts.vm, texts.regions, texts.seed));
   options.memory.backing = PF_TRY(parse_name<Backing>(texts.backing, kBackingNames));
   options.state_bytes = PF_TRY(parse_bytes(texts.state_bytes));
   for (const std::string& text : texts.tripwires) {

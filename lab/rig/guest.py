@@ -78,8 +78,8 @@ class Guest:
         """Makes a callback wait at `point` until release(). wait("held") tells when it does."""
         self.ask("on", point=point, action="hold")
 
-    def release(self, fail=False):
-        self.ask("release", fail=fail)
+    def release(self):
+        self.ask("release")
 
 
 class Vm:
