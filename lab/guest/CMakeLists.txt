@@ -1,12 +1,8 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-
 pageferry_library(guest
   SOURCES arrivals.cc checker.cc commands.cc console.cc content.cc fault_timer.cc gate.cc
           latencies.cc machine.cc memory.cc pattern.cc random.cc report.cc saved_state.cc
           timeline.cc tripwires.cc truth.cc vcpu.cc workload.cc
   LINKS pf_os nlohmann_json::nlohmann_json)
-target_include_directories(pf_guest PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 
 add_executable(pageferry-guest main.cc options.cc vmm.cc)
 target_link_libraries(pageferry-guest PRIVATE pf_guest pageferry CLI11::CLI11)

@@ -1,11 +1,7 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-
 pageferry_library(link
   SOURCES commands.cc connection.cc link.cc meter.cc poller.cc sockets.cc spool.cc wire.cc
           wires.cc worker.cc
   LINKS pf_os nlohmann_json::nlohmann_json)
-target_include_directories(pf_link PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 
 add_executable(pageferry-link main.cc)
 target_link_libraries(pageferry-link PRIVATE pf_link CLI11::CLI11)

@@ -1,10 +1,7 @@
-find_package(CLI11 REQUIRED)
-
 add_library(sim OBJECT
   guest.cc host.cc incoming.cc lender.cc main.cc migration.cc mishaps.cc network.cc outgoing.cc pace.cc
   plan.cc run.cc threads.cc timeline.cc vmm.cc vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/standing.cc)
-target_include_directories(sim PRIVATE ${PROJECT_SOURCE_DIR}/lab)
 target_link_libraries(sim PUBLIC pf_core CLI11::CLI11)
 
 add_executable(pageferry-sim)

@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+include_directories(${CMAKE_CURRENT_SOURCE_DIR})
+
+add_subdirectory(link)
+add_subdirectory(guest)
+add_subdirectory(qemu)
+add_subdirectory(sim)
+add_subdirectory(fleet/hosts)
+add_subdirectory(fuzz)
