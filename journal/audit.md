@@ -153,3 +153,42 @@ and 658144684 failed: the source could not reach the destination for 15 s. With 
 two busy loops, the code from before these fixes failed alike, and 277 dead connections stood in the emulator's
 accept queue. It woke a worker and waited for it once for each connection, more slowly than lanes try again. It now
 hands over all that wait at once, and the same trial completes. That change too is still to be checked.
+
+# The audit of the fleet
+Someone who had not written it made 15 checks of what [docs/fleet.md](../docs/fleet.md) promises, in
+[promises.py](../lab/fleet/promises.py). A test shows that each can fail. `./dev chaos fleet --audit` records
+every command, FleetLock answer, guest callback and migration. Meanwhile an operator repeats commands,
+detaches, presses Ctrl-C and tries a host's certificate. To the faults of plain chaos it adds a frozen etcd, and one
+that is restored from an old snapshot, with and without the planners' death. No run lost or doubled a VM,
+or rebooted a host early.
+
+| what was wrong | how we knew | the fix |
+| --- | --- | --- |
+| `$PAGEFERRY_FLEET` beat `--fleet` in `drain`, `hosts` and others, so an order could go to the wrong fleet | on separate machines | the variable is read once, as the default |
+| A command that began while the planners were down never reached them | a new test waited 120 s | it waits on the broken channel, which lets gRPC mend it |
+| `uncordon` of a rebooting host freed its place, so repeating it was not safe | reading; then seed 1 had two hosts of a rack out | that takes `--dead` |
+| A host that was cordoned during its turn was still drained and rebooted | reading; then seed 1 | it loses the turn |
+| A new planner forgot earlier failures, and missed moves that ended before it, even a lost VM | seed 1 counted 34 of 54 moves | agents retell endings, and the intent says which were counted |
+| A move that paused the rollout during a roll call made an old intent outrank the hosts' newer one | reading | judging waits for the roll call |
+| A planner that had heard no host took orders on an empty etcd, which then outranked every cordon and grant | reading, then reproduced | it refuses, and a late host starts another roll call |
+| After an abort and a new rollout, hosts still rebooting into the old patch counted as having the new one | reading | a grant counts only for the rollout that made it |
+
+To count each move once, a write for each would have made eight times as many. An acknowledgement from the
+planner would count twice if it died after storing. Digests of the counted ids, in each host's mark, do neither.
+
+| run, on a saturated machine | moves | result |
+| --- | --- | --- |
+| seed 1, before the fixes | 54 | 3 of the 15 checks fail |
+| seed 1, after the first fixes | 57 | one fails, by a mistake of the recorder (a) |
+| seeds 1 and 2, before the last fix | 54, 59 | all hold |
+| seeds 1 and 2115518549, after all | 57 and 1 failed, 57 | all hold |
+
+The runs on separate machines are in [fleet-evidence.md](fleet-evidence.md#on-separate-machines). Rollouts that pause
+themselves, and a move that outlives etcd and every planner, have system tests instead.
+
+(a) It took the CLI's JSON error for a planner's reply, and so a refusal for an order obeyed. It now leaves
+errors out, and the check is unchanged. That is still to be checked by someone else.
+
+The tests with planners now run under ThreadSanitizer. All that it reported was inside OpenSSL, gRPC or httplib, or
+was a new stream that gRPC hands to another thread. Those are suppressed for these tests alone, so a race
+whose stack has one of gRPC's stream callbacks would be missed.

@@ -1,13 +1,37 @@
 # Draining 8,000 simulated hosts, and 20 real agents under faults
 
-All figures come from 12 cores that were shared with other work. They held etcd, the planners and the
-simulated hosts together, and at 8,000 hosts they were saturated, with load averages of 90 to 160.
-
 ## The benchmark
 `./dev bench fleet` fakes the memory transfer and the reboot, 250 times faster than life. Cells have
 500 hosts, of which 25 may be out, and 2 of each rack of 20. Huge page pools are fixed per host. A
 planner is killed at a quarter, the etcd leader at half, and both at three quarters. `failover_s` is
-the longest time in which a cell then begins no move and is granted no reboot. Seed 315810024:
+the longest time in which a cell then begins no move and is granted no reboot.
+
+These ran on 32 otherwise idle EPYC cores, at 2f7e8b2, which is before the
+[audit's](audit.md#the-audit-of-the-fleet) fixes. Each ran once, and the two small ones side by side.
+
+| hosts | 500 | 2,000 | 8,000 | 8,000 |
+| --- | --- | --- | --- | --- |
+| seed | 315810024 | 315810024 | 315810024 | 2371164594 |
+| `hosts_drained` | 500 | 2,000 | 8,000 | 8,000 |
+| seconds | 234 | 233 | 238 | 226 |
+| `moves_per_s` | 43 | 172 | 674 | 708 |
+| `moves_per_vm` | 1.000 | 1.000 | 1.000 | 1.000 |
+| `failover_s` | 10.5 | 10.3 | 11.2 | 10.3 |
+| `violations` | 0 | 0 | 0 | 0 |
+| CPU seconds of all planners | 89 | 330 | 1,401 | 1,319 |
+| largest planner, MiB | 153 | 153 | 152 | 152 |
+| CPU seconds of etcd | 28 | 65 | 191 | 181 |
+| largest etcd member, MiB | 88 | 188 | 622 | 590 |
+| writes to etcd | 1,390 | 5,597 | 21,709 | 20,947 |
+
+A host costs about 0.17 CPU seconds of planner and 2.7 writes at every size, and a planner does not grow.
+
+After the audit's fixes it has run only once, with 2,000 hosts on 16 shared cores at load averages of 160
+to 195. All were drained, with 1.001 moves for each VM, no violation and 5,869 writes, but **`failover_s` was
+22.6**. Starvation is our guess, as in the second run below. That has yet to be shown on idle cores.
+
+The earlier runs had 12 cores that were shared with other work, and at 8,000 hosts load averages of 90
+to 160. Seed 315810024:
 
 | hosts | 500 | 2,000 | 8,000, first | 8,000, second |
 | --- | --- | --- | --- | --- |
@@ -22,8 +46,7 @@ the longest time in which a cell then begins no move and is granted no reboot. S
 | CPU seconds of etcd | 28 | 69 | 142 | 153 |
 | writes to etcd | 1,325 | 5,641 | 20,404 | 20,179 |
 
-Cost grows with the number of cells, and a planner's does not grow at all. No run of 8,000 hosts has
-yet met every limit at once. All four came before the second fix below.
+All four came before the second fix below.
 
 The simulated hosts refuse to move a VM that they do not run, as real ones do, so the checker's
 count of owners says little here. The mover's own tests are the evidence for that.
@@ -48,7 +71,8 @@ It now drops the order and stays. One roll call had ended with 7 of 500 hosts he
 now goes on while hosts keep arriving. How much of the 44 s each cause had was not measured.
 
 A third run, with that fix, was stopped after 12 minutes with 7,388 hosts rebooted, while builds took
-about half of its cores. It was not checked, so the fix is unproven at this size.
+about half of its cores. It was not checked. The runs on idle cores have both fixes, but
+they do not show how the second does under such an overload.
 
 ## Real agents and guests under faults
 `./dev chaos fleet` gives each of 20 hosts, 2 planners and 3 etcd members a network namespace. It
@@ -62,10 +86,32 @@ empty disk, and wipes all of etcd while it kills both planners. Its reboots real
 | 2 | 16 | 161 s | 54, none failed | The same |
 | 1, after the last fix | 17 | 203 s | 54, none failed | The same |
 
-The rollout's own count of moves was 35 to 38, since it misses those that end between planners.
-
-This is one kernel and one clock. **No rollout has run on separate machines yet.**
+The rollout's own count of moves was 35 to 38, since it then missed those that ended between planners.
+After the audit, seed 1 passed again, and the count was exact: 54, and 1 failed.
 
 An independent review checked the shortening of the drain test's timeouts (3832c27). Its assertions
 were intact, but a stalled machine could have ended the held move before its destination was killed.
 The test now asserts that the move is still under way.
+
+## On separate machines
+There were 26 virtual machines on AMD EPYC, with Linux 6.18 or 7.3, joined by tunnels: 20 hosts of 2
+cores in 5 racks, 3 etcd members, 2 planners and an operator. Each host ran `fleet.station`. Two began
+empty, and the others had VMs of 256, 128 and 64 MiB that each wrote about 4,000 pages a second, on links
+of 0.2 Gbit. So every move ended in postcopy. Three hosts could be out, and one of each rack. The
+operator paused, aborted, drained and cordoned meanwhile. A reboot ends the agent and every VMM, but not the kernel.
+
+Each run had the same schedule of 535 s: six partitions of 10 to 20 s (one was one way, and four took a
+planner and an etcd member along), three frozen racks, all of etcd frozen, the active planner stopped
+twice and killed twice, both killed twice, each etcd member back once with an empty disk, and kills
+of every agent that was then in precopy or postcopy.
+
+| run | agents killed | moves | FleetLock answers | commands | result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 16 | 54, and 3 failed in a partition | 40,366 | 125 | **Failed**: a command that was meant to use a host's certificate drained a host. The other 14 checks held |
+| 2, with that mended | 16 | 54, and 1 failed | 39,613 | 125 | All 15 held |
+| 3, after the last fix | 17 | 55 | 38,839 | 125 | All 15 held |
+
+So each host rebooted once and empty, within the limits, and every VM ran once, with every byte right.
+The planner was not at fault in the first: the CLI had [ignored `--fleet`](audit.md#the-audit-of-the-fleet).
+The clocks agree only within tens of milliseconds, so two owners for less than 0.1 s would not show
+in the record. On one machine the guests themselves check that, exactly.
