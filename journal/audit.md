@@ -124,7 +124,8 @@ time would have hidden this. It is a fault of the system, it is not mended, and 
 cure may be to ease off for as long as a clock's least delay keeps falling.
 
 ## Open
-- Seed 95426, the slow recovery above, and a p99 of 52 ms when `link.rate` is 60 times too high.
+- A p99 of 52 ms when `link.rate` is 60 times too high. Seed 95426 and the slow recovery above
+  [have been mended since](pacing-in-noise.md), and the check is strict again.
 - Status still gives a pace and a time left while it waits for a destroyed host.
 - A source that has handed over cannot be told to take the VM back, even by an operator who knows that
   the destination is destroyed and never ran it. This and the smaller gaps are under "Limits" in the

@@ -65,6 +65,7 @@ We then tried to win back the idle tenth, by taking a shared queue as no sign of
 sharing out the nominal rate (89b706a). The link was 96% busy, but a queue stood: 2646 and 3973 KiB of
 bulk ahead at p99, and a fault p99 of 149 and 7.1 ms. A source reckons only with its own bytes, so
 waiting out a queue does not drain one that others fill. It was undone in 883b0cb.
+[A later design](pacing-in-noise.md#several-sources) fills the link.
 
 ## Wrong guesses
 These were seen on a noisy machine, or in the simulator.

@@ -25,6 +25,7 @@ pass, and QEMU sends the whole page again. Eight threads rewrite nearly all of t
   cases in 2.4 to 5.9 s, and pageferry in 3.3 to 18 s. Its precopy was the slow part: in a run that
   we traced, the link's rate kept falling from over 20 Gbit to 5. The likely cause is that the pacer
   takes a late thread for a queue, and backs off although no vCPU is waiting. QEMU just fills the link.
+  [That has since been eased](pacing-in-noise.md#late-threads), but this comparison was not repeated.
 
 ## A trap
 With its default downtime limit, QEMU counts a pass as over when 300 ms of it are left. The limit is

@@ -27,12 +27,12 @@ Two whole frames are just over 512 KiB, so at 9 Gbit the queue may be misjudged 
 ## Where the checks were wrong
 These were changed after they had failed. The bounds of 512 KiB, 5 ms and 85% were not.
 - Urgent data on a bulk lane was counted as bulk, and urgent data that was already queued did not excuse a wait.
-- Wire time left out framing (0.5%), and took a throttled link to be used in full, where 85% is asked. How soon a recovered link is used in full is not checked.
+- Wire time left out framing (0.5%), and took a throttled link to be used in full, where 85% is asked. For a while a link that had recovered still counted as slow; [it no longer does](pacing-in-noise.md).
 - The 50 ms for settling start once what was queued at the old rate has left. For a while they also grew on slow links, which [the audit](audit.md) undid.
 - A VMM whose load waits 8.6 s for a 1 GiB page rightly makes the handover time out. A paused source that has lost both its VMM and the destination host rightly needs an operator.
 
 ## Open
-Seed 95426 fails, as [the audit](audit.md#the-last-runs) explains. Five of 195,000 other seeds once failed, and pass now.
+Seed 95426 [is mended](pacing-in-noise.md). Five of 195,000 other seeds once failed, and pass now.
 - At 100 Gbit and 1 ms each way, a 1 GiB fault took up to 253 ms where 93.4 would do: seeds 2709700846, 2709710367, 2709712029 and 2709726316. Their sockets held less than a round trip. The model now gives them more, as an operator would have to.
 - With 16 lanes, a 1 GiB page and the bulk channel dark, the source woke over 2,000 times for nothing: seed 2709744352. Which change mended that is not known.
 

@@ -111,6 +111,12 @@ void draw_crowd(Dice& dice, Plan& plan, size_t sources, size_t count) {
 void draw_sources(Dice& dice, Plan& plan) {
   size_t sources = dice.pick({2, 3, 3, 4, 6});
   draw_crowd(dice, plan, sources, dice.one_in(3) ? 2 * sources : sources);
+  if (!dice.one_in(4)) return;
+  // Two hosts' faults together ask for twice the link.
+  for (VmPlan& vm : std::span(plan.vms).first(2)) {
+    vm.vcpus = 60;
+    vm.think = 100ms;
+  }
 }
 
 void draw_hiccups(Dice& dice, Plan& plan) {
@@ -118,6 +124,29 @@ void draw_hiccups(Dice& dice, Plan& plan) {
   plan.hiccup_gap = dice.spread(3ms, 50ms);
   if (!dice.one_in(3)) return;
   for (size_t i = 0; i < plan.vms.size(); ++i) plan.vms[i].from = source_host(i % 4);
+}
+
+// An agent that restarts on a throttled link fills its queue before it knows better. The VMs whose
+// VMMs attach later then connect through that queue.
+void draw_latecomers(Dice& dice, Plan& plan) {
+  plan.rate = Rate::gbit(dice.pick({1.0, 1.0, 10.0}));
+  for (int left = dice.pick({2, 3}); left > 0; --left) {
+    plan.vms.push_back(
+        {.shapes = {{plan.rate.bytes_in(300ms) / (2 * kMiB) * 2 * kMiB, kBlockBytes}},
+         .host = dice.between(1, 2),
+         .passes = 0,
+         .think = 5ms});
+  }
+  Duration length = dice.spread(20ms, 200ms);
+  plan.mishaps = {{.kind = kThrottle,
+                   .length = length,
+                   .stage = Stage::kHandedOver,
+                   .calls = 100,
+                   .rate_share = 0.02 + 0.5 * dice.fraction()},
+                  {.kind = kKillAgent,
+                   .length = dice.up_to(length),
+                   .stage = Stage::kHandedOver,
+                   .calls = 101}};
 }
 
 // Budgets and counts of mappings are small enough to be reached.
@@ -155,8 +184,10 @@ Plan draw_plan(Family family, uint64_t seed) {
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
   if (family == Family::kSources) draw_sources(dice, plan);
   if (family == Family::kHiccups) draw_hiccups(dice, plan);
-  if (family == Family::kMishaps)
-    dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
+  if (family == Family::kLatecomers) draw_latecomers(dice, plan);
+  if (family != Family::kMishaps) return plan;
+
+  dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   return plan;

@@ -86,8 +86,9 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The last two fill the target's link: from several hosts to one, and on a noisy machine.
-enum class Family : uint8_t { kMishaps, kSources, kHiccups };
+// The first draws anything. The others aim at the link: several hosts that send to one, a noisy
+// machine, and migrations that first see their path through a queue.
+enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers };
 
 Plan draw_plan(Family family, uint64_t seed);
 // 768 GiB and 300 vCPUs, with a cut and a crash of both agents in postcopy.

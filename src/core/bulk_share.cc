@@ -12,13 +12,18 @@ namespace {
 constexpr Duration kLeeway = 50us;
 // A queue is waited out, all but this much, which keeps the link busy.
 constexpr Duration kUsualWait = 40us;
+// After a pause, one frame goes alone. It finds out who else is sending and what they have queued,
+// and lets them know of us. If it meets a long queue, the next goes alone too. One that is stuck is
+// not waited for.
+constexpr Duration kStaleAfter = 3ms;
+constexpr Duration kLongQueue = 250us;
+constexpr Duration kLongestScouting = 5ms;
 // No sound count of the rivals' bytes jumps further, either way.
 constexpr uint64_t kLargestStep = 16 * kMiB;
 
 }  // namespace
 
 void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now) {
-  introduced_by_ = {};
   if (rivals && rivals_) {
     // Lanes overtake each other, and a restarted destination counts from nothing again.
     uint64_t behind = rivals_->urgent_bytes - rivals->urgent_bytes;
@@ -29,17 +34,22 @@ void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate li
   rivals_ = rivals;
 }
 
-Duration BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Duration round_trip,
-                                Instant now) {
+Duration BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Instant now) {
   bool bulk = channel == Channel::kBulk;
-  // After a pause, one frame finds out who else is sending, and lets them know of us.
-  if (bulk && now >= std::exchange(known_until_, now + kSendingFor))
-    introduced_by_ = now + 2 * round_trip;
+  if (bulk && now >= last_bulk_ + (rivals_ ? kStaleAfter : kSendingFor))
+    scout_until_ = now + kLongestScouting;
+  if (bulk) last_bulk_ = now;
   return book(rivals_ ? link.time_for(bulk ? bytes * rivals_->senders : bytes) : 0s, now);
 }
 
-void BulkShare::handle_report(Duration place, Instant started) {
-  origins_[report_count_++ % origins_.size()] = rivals_ ? started - place : Instant();
+void BulkShare::handle_report(Channel channel, Duration place, Instant started, Instant now) {
+  Instant origin = rivals_ ? started - place : Instant();
+  origins_[report_count_++ % origins_.size()] = origin;
+  if (channel != Channel::kBulk || scout_until_ == Instant()) return;
+  origins_.fill(origin);
+  scout_until_ = {};
+  bool met_faults = rivals_ && started - last_bulk_ > kLongQueue;
+  last_bulk_ = met_faults ? Instant() : now;
 }
 
 Instant BulkShare::booked_until() const {

@@ -17,15 +17,15 @@ class BulkShare {
  public:
   void handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now);
   // Returns the frame's place in the schedule, which goes back in with the report of it.
-  Duration handle_sent(Channel channel, uint64_t bytes, Rate link, Duration round_trip,
-                       Instant now);
-  void handle_report(Duration place, Instant started);
+  Duration handle_sent(Channel channel, uint64_t bytes, Rate link, Instant now);
+  void handle_report(Channel channel, Duration place, Instant started, Instant now);
 
   uint64_t senders() const { return rivals_ ? rivals_->senders : 1; }
+  bool is_scouting() const { return scout_until_ != Instant(); }
   bool has_rivals() const { return rivals_.has_value(); }
   // When the link should be done with all that is known of.
   Instant booked_until() const;
-  Instant next_turn() const { return std::max(introduced_by_, booked_until()); }
+  Instant next_turn() const { return std::max(scout_until_, booked_until()); }
   // Frames are smaller, since one from each rival may reach the queue at the same time.
   uint64_t most_blocks() const;
 
@@ -41,8 +41,8 @@ class BulkShare {
   // When the schedule began, by each of the latest reports.
   std::array<Instant, kWitnesses> origins_{};
   size_t report_count_ = 0;
-  Instant known_until_;  // To the destination, as one that is sending.
-  Instant introduced_by_;
+  Instant last_bulk_;
+  Instant scout_until_;
 };
 
 }  // namespace pageferry

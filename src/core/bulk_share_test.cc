@@ -9,19 +9,19 @@ using enum Channel;
 
 constexpr Instant kNow(1h);
 constexpr Rate kRate = Rate::gbit(25);
-constexpr Duration kRoundTrip = 400us;
 
 BulkShare one_of_three() {
   BulkShare share;
-  share.handle_sent(kBulk, kBlockBytes, kRate, kRoundTrip, kNow);
+  share.handle_sent(kBulk, kBlockBytes, kRate, kNow);
   share.handle_rivals(wire::Rivals{3, 0}, kRate, kNow);
+  share.handle_report(kBulk, {}, kNow - 1ms, kNow);
   return share;
 }
 
 TEST(BulkShare, HoldsBulkToItsShareAndBehindTheFaultsOfOthers) {
   BulkShare share = one_of_three();
   Instant turn = share.next_turn();
-  share.handle_sent(kBulk, kMiB, kRate, kRoundTrip, kNow);
+  share.handle_sent(kBulk, kMiB, kRate, kNow);
   share.handle_rivals(wire::Rivals{3, 2 * kMiB}, kRate, kNow);
   share.handle_rivals(wire::Rivals{3, kMiB}, kRate, kNow);  // From a lane that was overtaken.
   EXPECT_EQ(share.next_turn(), turn + kRate.time_for(3 * kMiB) + kRate.time_for(2 * kMiB));
@@ -34,22 +34,21 @@ TEST(BulkShare, HoldsBulkToItsShareAndBehindTheFaultsOfOthers) {
 TEST(BulkShare, WaitsOutAQueueButNotOneLateFrame) {
   BulkShare share = one_of_three();
   std::vector<Duration> places;
-  while (places.size() < 8)
-    places.push_back(share.handle_sent(kBulk, kMiB, kRate, kRoundTrip, kNow));
+  while (places.size() < 8) places.push_back(share.handle_sent(kBulk, kMiB, kRate, kNow));
   Instant turn = share.next_turn();
 
-  share.handle_report(places[0], kNow + places[0] + 5ms);
+  share.handle_report(kBulk, places[0], kNow + places[0] + 5ms, kNow);
   EXPECT_EQ(share.next_turn(), turn);
-  for (Duration place : places) share.handle_report(place, kNow + place + 2ms);
+  for (Duration place : places) share.handle_report(kBulk, place, kNow + place + 2ms, kNow);
   EXPECT_NEAR(to_seconds(share.next_turn() - turn), 2e-3, 1e-4);
 }
 
 TEST(BulkShare, BeginsWithOneFrameAndWaitsToHearOfRivals) {
   BulkShare share;
-  share.handle_sent(kBulk, kBlockBytes, kRate, kRoundTrip, kNow);
-  EXPECT_GT(share.next_turn(), kNow + kRoundTrip);
+  share.handle_sent(kBulk, kBlockBytes, kRate, kNow);
+  EXPECT_GT(share.next_turn(), kNow + 1ms);
 
-  share.handle_rivals(std::nullopt, kRate, kNow);
+  share.handle_report(kBulk, {}, kNow, kNow);
   EXPECT_LE(share.next_turn(), kNow);
 }
 

@@ -6,6 +6,7 @@ namespace pageferry {
 namespace {
 
 constexpr Duration kShortestWait = 30us;
+constexpr Duration kReservation = 500us;
 
 }  // namespace
 
@@ -13,6 +14,7 @@ void BulkWindow::handle_sent(MigrationId migration, const Slot& slot, Duration r
                              Instant overdue) {
   double share = to_seconds(slot.ends - slot.starts) / to_seconds(round_trip);
   frames_.push_back({migration, slot.position, share, slot.sent, overdue});
+  if (migration == drain_.migration) drain_ = {};
 }
 
 void BulkWindow::handle_delivered(const Slot& slot) {
@@ -29,8 +31,13 @@ void BulkWindow::forget(MigrationId migration) {
   std::erase_if(frames_, [&](const Frame& frame) { return frame.migration == migration; });
 }
 
+void BulkWindow::drain_for(MigrationId migration, Duration round_trip, Instant now) {
+  drain_ = {migration, now + round_trip, now + round_trip + kReservation};
+}
+
 std::optional<Wait> BulkWindow::poll(MigrationId migration, uint64_t senders, Instant now) {
-  if (now < closed_until_) return Wait{closed_until_};
+  if (now < drain_.dry) return Wait{drain_.dry};
+  if (is_draining(now) && migration != drain_.migration) return Wait{now + kShortestWait};
   std::erase_if(frames_, [&](const Frame& frame) {
     return frame.overdue <= now && frame.position < furthest_delivered_;
   });

@@ -31,8 +31,13 @@ class BulkWindow {
   // acknowledgement that makes room may go to another migration. One of several `senders` to a
   // destination gets only its part of the window, since the other hosts fill the rest.
   std::optional<Wait> poll(MigrationId migration, uint64_t senders, Instant now);
-  // Lets the link run dry.
-  void close_until(Instant time) { closed_until_ = std::max(closed_until_, time); }
+
+  // Lets the link run dry, and then lets that migration send first, so that it sees its bare path.
+  void drain_for(MigrationId migration, Duration round_trip, Instant now);
+  bool is_reserved_for(MigrationId migration, Instant now) const {
+    return is_draining(now) && migration == drain_.migration;
+  }
+  bool is_draining(Instant now) const { return now < drain_.reserved_until; }
 
  private:
   struct Frame {
@@ -43,9 +48,15 @@ class BulkWindow {
     Instant overdue;
   };
 
+  struct Drain {
+    MigrationId migration;
+    Instant dry;
+    Instant reserved_until;
+  };
+
   std::vector<Frame> frames_;  // In the order in which they were sent.
   uint64_t furthest_delivered_ = 0;
-  Instant closed_until_;
+  Drain drain_;
 };
 
 }  // namespace pageferry

@@ -63,6 +63,15 @@ TEST_F(BulkWindowTest, AStuckMigrationGivesWayOnceItHasBeenOvertaken) {
   EXPECT_EQ(fill(2), 8);
 }
 
+TEST_F(BulkWindowTest, AfterADrainTheMigrationThatAskedGoesFirst) {
+  window_.drain_for({1}, kRoundTrip, now_);
+  EXPECT_EQ(fill(1), 0);
+  now_ += kRoundTrip;
+  EXPECT_EQ(fill(2), 0);
+  EXPECT_EQ(fill(1, kRoundTrip, 1), 1);
+  EXPECT_EQ(fill(2), 7);
+}
+
 TEST_F(BulkWindowTest, ForgetsAMigrationThatHasEnded) {
   fill(1);
   window_.forget({1});

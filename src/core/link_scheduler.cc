@@ -39,6 +39,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   for (auto other = waiters_.begin(); other != waiter; ++other) {
     if (now < other->expected + kAbsence) ahead += other->bid.bytes;
   }
+  if (waiter->channel == Channel::kBulk && window_.is_reserved_for(bid.migration, now)) ahead = 0;
   Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
   if (waiter->channel == Channel::kBulk) {
     std::optional<Wait> full = window_.poll(bid.migration, bid.senders, now);

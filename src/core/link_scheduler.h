@@ -50,6 +50,7 @@ class LinkScheduler {
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
   Rate rate() const { return pacer_.rate(); }
+  Rate nominal() const { return pacer_.nominal(); }
   // No bulk wins while this is full. Senders tell it what becomes of their frames.
   BulkWindow& window() { return window_; }
 

@@ -88,7 +88,7 @@ void Sender::release_bulk(const Footprint& page) {
 }
 
 Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
-  share_.handle_rivals(ack.rivals, link_.rate(), now);
+  share_.handle_rivals(ack.rivals, link_.nominal(), now);
   if (ack.sequence == Sequence{}) return {};
 
   std::vector<Flight>& flights = lanes_[lane.value].flights;
@@ -112,12 +112,14 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   if (flight.priority != Priority::kUrgent)
     ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
-  share_.handle_report(flight.place, started);
+  if (share_.is_scouting()) wakeups_.add(up_ & LaneSet::of(Channel::kBulk));
+  share_.handle_report(channel_of(flight.priority), flight.place, started, now);
   // Waiting for the frames of rivals is no sign of a slow link.
   if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
   link_.handle_report(slot, {started, ended}, now);
   // No queue that hides in the path is longer than the round trip.
-  if (clock_.poll_doubt()) link_.window().close_until(now + ack_timer_.round_trip());
+  if (!link_.window().is_draining(now) && clock_.poll_doubt())
+    link_.window().drain_for(id_, ack_timer_.round_trip(), now);
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {
@@ -197,7 +199,9 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  flight.place = share_.handle_sent(channel, bytes, link_.rate(), ack_timer_.round_trip(), now);
+  // Faults come at the link's full rate, whatever part of it this host has been getting.
+  flight.place = share_.handle_sent(
+      channel, bytes, channel == Channel::kUrgent ? link_.nominal() : link_.rate(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
