@@ -57,9 +57,16 @@ Result<> GuestMemory::populate(Extent extent, int advice) const {
   uint64_t region_bytes = files_[extent.region].bytes;
   PF_CHECK(extent.offset <= region_bytes && extent.bytes <= region_bytes - extent.offset);
   if (!intact()) return fail("guest memory is broken: the VMM has shrunk its file");
-  if (::madvise(at(extent.region, extent.offset), extent.bytes, advice) == 0) return {};
-  if (errno == EFAULT || errno == ENOMEM) return std::unexpected(explain_shortage(extent.region));
-  return fail_errno("faulting guest memory in");
+  // Each call holds the lock on our address space, and a lane of another VM that needs memory
+  // waits.
+  uint64_t step = std::max(2 * kMiB, shapes()[extent.region].page_bytes);
+  for (uint64_t done = 0; done < extent.bytes; done += step) {
+    uint64_t bytes = std::min(step, extent.bytes - done);
+    if (::madvise(at(extent.region, extent.offset + done), bytes, advice) == 0) continue;
+    if (errno == EFAULT || errno == ENOMEM) return std::unexpected(explain_shortage(extent.region));
+    return fail_errno("faulting guest memory in");
+  }
+  return {};
 }
 
 Error GuestMemory::explain_shortage(size_t region) const {
