@@ -28,7 +28,7 @@ So it counts until a later one has overtaken it. Counting urgent frames too show
 | storm-2m | 191, 193 | 98.3, 98.9 | 384, 357 | 577, 364 |
 
 The emulator was 6.6 ms late in that run of shared-link. Four runs on the way there had 4.43, 4.73, 2.14
-and 2.74 ms. Other changes to the agent came between before and after. The machine had too few 1 GiB
+and 2.74 ms, and two later ones 2.11 and 2.15. Other changes to the agent came between before and after. The machine had too few 1 GiB
 pages to repeat noisy-neighbours.
 
 ## A queue that hides in the path
@@ -64,7 +64,8 @@ A wrong turn: believing that an early acknowledgement empties the queue let a fa
   3 ms, frames now go one at a time until one meets no queue.
 
 three-sources went from 81.7% busy to 98.1 and 97.5%, with 342 and 333 KiB of bulk ahead at p99 and a fault
-p99 of 3.2 and 2.8 ms. Those runs were before the last of these changes.
+p99 of 3.2 and 2.8 ms. Those runs were before the last of these changes. Two after it, with the emulator 16
+and 35 ms late, were 96.0 and 96.7% busy with 324 and 338 KiB ahead, and **missed with a p99 of 7.0 and 7.4 ms**.
 
 Earlier runs had single stalls of 30 ms and more. The one that was traced was at the destination, while
 it allocated another VM's memory. Our guess is the lock on the agent's address space, so memory is now
