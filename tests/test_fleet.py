@@ -7,7 +7,8 @@ import subprocess
 import pytest
 from fleet.checker import Checker, Limits
 from fleet.control_plane import ControlPlane
-from fleet.machine import Machine, fleetlock, mistakes
+from fleet.machine import Machine, fleetlock
+from fleet.rollout_check import mistakes
 from rig import wait_until
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
@@ -59,11 +60,7 @@ def test_a_rollout_reboots_each_host_empty_though_its_planner_is_paused(rig):
     assert fleetlock(deposed.address, machines["a"].host.config, "pre-reboot")[0] in (0, 503)
 
     assert plane.ask("rollout", "status", "--watch")[-1]["patched"] == 3
-    for machine in machines.values():
-        machine.stop_reboot_agent()
-        machine.verify()
-    record = [entry for machine in machines.values() for entry in machine.record]
-    assert not mistakes(record, {name: name for name in vms}, ["db.1", "db.2", "web"], 1, 1)
+    assert not mistakes(machines.values(), ["db.1", "db.2", "web"], 1, 1)
 
 
 def test_etcd_is_corrected_before_anything_is_granted_when_it_is_empty_or_old(rig):

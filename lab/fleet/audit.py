@@ -6,10 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import chaos, promises
-from .chaos import CELL, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK, OUTAGE_S
-from .control_plane import ControlPlane
+from .chaos import BIG_VM, CELL, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK, OUTAGE_S
 from .meddler import Operator
-from .places import Network
 
 FAULTS_S, PATIENCE_S = 420, 720
 
@@ -47,12 +45,7 @@ class Faults(chaos.Faults):
 
 
 def run(rig, options):
-    print(f"Seed {options.seed}. Starting etcd, planners and {options.hosts} hosts.", flush=True)
-    network = Network(rig)
-    limits = {"unplanned_reboots": 0, "big_vm": "64MiB"}
-    plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
-    machines, _ = chaos.start_machines(rig, network, plane, options.hosts)
-    plane.await_hosts(len(machines))
+    network, plane, machines, _ = chaos.start_cell(rig, options)
     files = plane.operator_file, plane.file_for(rig.certificate(machines[0].name))
     dice = random.Random(f"operator {options.seed}")
     operator = Operator(rig.programs, *files, dice, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
@@ -70,6 +63,6 @@ def run(rig, options):
     print(f"{time.monotonic() - began:5.0f} s: {plane.cli('rollout', 'status').stdout}", end="")
 
     record = operator.record + faults.record
-    record += [entry for machine in machines for entry in machine.testify(limits["big_vm"])]
+    record += [entry for machine in machines for entry in machine.testify(BIG_VM)]
     (rig.directory / "record.log").write_text("".join(json.dumps(e) + "\n" for e in record))
     return promises.report(record)

@@ -10,11 +10,13 @@ from collections import Counter
 from rig import RigError, wait_until
 
 from .control_plane import ControlPlane
-from .machine import Machine, mistakes
+from .machine import Machine
 from .places import Network
+from .rollout_check import mistakes
 
 CELL = "east"
 MAX_OUT_PER_CELL, MAX_OUT_PER_RACK = 3, 1
+BIG_VM = "64MiB"
 AGENT = {"link.rate": "0.1Gbit", "threads.realtime": False, "link.silence": "2s"}
 # Longer than a lease and a roll call, so that another planner is at work before a fault ends.
 OUTAGE_S = 10
@@ -121,8 +123,13 @@ class Faults:
             yield from self._dice.sample(names, len(names))
 
 
-def start_machines(rig, network, plane, count):
-    machines, vms = [], []
+def start_cell(rig, options):
+    """Returns the network, the control plane, the machines, and the names of their VMs."""
+    print(f"Seed {options.seed}. Starting etcd, planners and {options.hosts} hosts.", flush=True)
+    network = Network(rig)
+    limits = {"unplanned_reboots": 0, "big_vm": BIG_VM}
+    plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
+    count, machines, vms = options.hosts, [], []
     for n in range(count):
         where = (CELL, f"rack-{n % 5}", plane.addresses(CELL))
         machines.append(Machine(rig, f"host-{n}", *where, "160MiB", AGENT, network.place()))
@@ -131,7 +138,8 @@ def start_machines(rig, network, plane, count):
             machines[-1].vmms.boot(name, size)
             vms.append(name)
         machines[-1].start_reboot_agent(reboot_s=3)
-    return machines, vms
+    plane.await_hosts(count)
+    return network, plane, machines, vms
 
 
 def _is_rebooted(machine):
@@ -139,12 +147,7 @@ def _is_rebooted(machine):
 
 
 def run(rig, options):
-    print(f"Seed {options.seed}. Starting etcd, planners and {options.hosts} hosts.", flush=True)
-    network = Network(rig)
-    limits = {"unplanned_reboots": 0, "big_vm": "64MiB"}
-    plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
-    machines, vms = start_machines(rig, network, plane, options.hosts)
-    plane.await_hosts(len(machines))
+    network, plane, machines, vms = start_cell(rig, options)
     # These faults would rightly make it pause itself.
     start = ["rollout", "start", "--detach", "--max-failures", 100, "--max-fault-p99", "1h"]
     plane.ask(
@@ -167,13 +170,8 @@ def run(rig, options):
         wait_until(is_done, "the rollout", PATIENCE_AFTER_FAULTS_S, every=1)
         found = []
     print(f"{time.monotonic() - began:5.0f} s: {plane.cli('rollout', 'status').stdout}", end="")
-    for machine in machines:
-        machine.stop_reboot_agent()
-        machine.verify()
-    record = [entry for machine in machines for entry in machine.record]
-    racks = {machine.name: machine.rack for machine in machines}
-    found += mistakes(record, racks, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
-    seen = Counter(entry["event"] for entry in record)
+    found += mistakes(machines, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
+    seen = Counter(entry["event"] for machine in machines for entry in machine.record)
     print(f"The {len(vms)} VMs saw {seen['moved']} moves complete, and {seen['stayed']} fail.")
     print("FAILED: " + "; ".join(found) if found else "OK: no promise was broken.")
     return 1 if found else 0

@@ -6,7 +6,8 @@ import threading
 from rig import wait_until
 
 from .control_plane import ControlPlane
-from .machine import Machine, mistakes
+from .machine import Machine
+from .rollout_check import mistakes
 
 CELL = "east"
 # Eight hosts of 256 MiB in four racks. The three VMs named orders.N are kept apart.
@@ -58,13 +59,8 @@ def run(rig, _options):
     exit_code = _operate(plane, "rollout", "start", *limits, "--max-fault-p99", "5s")
     _operate(plane, "hosts")
 
-    for machine in machines:
-        machine.stop_reboot_agent()
-        machine.verify()
-    record = [entry for machine in machines for entry in machine.record]
-    racks = {machine.name: machine.rack for machine in machines}
     vms = [name for names in VMS.values() for name in names]
-    found = mistakes(record, racks, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
+    found = mistakes(machines, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
     if exit_code or found:
         print("\nFAILED: " + ("; ".join(found) or "the rollout did not finish"))
         return 1
