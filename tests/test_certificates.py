@@ -1,29 +1,12 @@
 """Certificates are replaced while agents and planners run."""
 
-import json
 import shutil
-import signal
 
 import pytest
-from fleet.control_plane import Authority, ControlPlane
+from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
-from support import ENDLESS, assert_moved, move, spec
-
-TAKEN, REFUSED = "certificates replaced", "keeping the old certificates"
-
-
-def reload(daemon):
-    """Returns the log's entry on how it went."""
-
-    def verdicts():
-        lines = daemon.log.read_text().split("\n")[:-1]
-        entries = (json.loads(line) for line in lines if line.startswith("{"))
-        return [entry for entry in entries if entry["event"] in (TAKEN, REFUSED)]
-
-    before = len(verdicts())
-    daemon.process.signal(signal.SIGHUP)
-    return wait_until(lambda: verdicts()[before:], "the certificates to be read")[0]
+from support import ENDLESS, REFUSED, TAKEN, assert_moved, move, reload, spec
 
 
 def overwrite(old, new):
@@ -79,7 +62,7 @@ def test_a_fleet_changes_its_authority_without_an_election(rig):
     plane.await_hosts(2)
     active = plane.active_planner("east")
 
-    old, new = plane.authority, Authority(rig.programs, rig.directory / "new-ca")
+    old, new = plane.authority, rig.authority("new-ca")
     in_use, fresh = (ca.issue("planner", "east", addresses) for ca in (old, new))
     overwrite(in_use, {"tls.key": fresh["tls.key"]})
     assert reload(active)["event"] == REFUSED

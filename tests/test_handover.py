@@ -5,10 +5,9 @@ import shutil
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from rig import ApiError, wait_until
+from rig import ApiError, procfs, wait_until
 from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import Stage
@@ -18,12 +17,7 @@ AFTER_HANDOVER = ["resume", "postcopy"]
 
 def open_memory(guest):
     """The guest's memory file. This keeps its pages alive, unless they are really freed."""
-    descriptors = Path(f"/proc/{guest.process.pid}/fd").iterdir()
-    return open(max(filter(Path.is_file, descriptors), key=memfd_bytes), "rb")
-
-
-def memfd_bytes(descriptor):
-    return descriptor.stat().st_size if "memfd:" in os.readlink(descriptor) else 0
+    return open(procfs.descriptors(guest.process.pid, "guest-memory")[0], "rb")
 
 
 @pytest.mark.parametrize(
@@ -94,6 +88,21 @@ def test_an_accepted_cancel_outlives_both_agents_though_nobody_has_heard_it(rig,
             restart(host)
         move.assert_stays("cancelled")
         assert b.wait(move.id).outcome == "cancelled"
+        assert move.arriving.ending() == "discarded"
+
+
+def test_a_cancel_at_the_destination_outlives_its_agent_and_its_disk(rig, a, b):
+    with Staged(rig, a, b) as move:
+        relay = move.reach("given-up").relay
+        relay.closed_channels = ["urgent", "bulk"]
+        relay.cut()
+        wait_until(lambda: not relay.lanes(), "the link to go down")
+        b.cancel(move.id)
+        b.wait(move.id)
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        move.assert_stays("cancelled")
         assert move.arriving.ending() == "discarded"
 
 

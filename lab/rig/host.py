@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import random
 import signal
 import socket
 import subprocess
@@ -10,8 +9,9 @@ import threading
 from pathlib import Path
 from typing import NamedTuple
 
-from . import usage
+from . import procfs
 from .api import Api
+from .network import loopback_address
 from .process import PATIENCE_S, Process, wait_until
 
 
@@ -35,6 +35,12 @@ class Endpoint(NamedTuple):
         ]
 
 
+def write_toml(file, settings):
+    """`settings` are by dotted key."""
+    lines = (f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
+    file.write_text("".join(lines))
+
+
 def _request(vm, to, precopy_passes, lend_pages):
     return dict(
         vm=vm,
@@ -55,9 +61,7 @@ class Host:
     def __init__(self, programs, directory, name, config, tls):
         self.name, self.directory, self.tls = name, directory / name, tls
         self.directory.mkdir()
-        # An address of its own lets every host keep the default ports, also across restarts.
-        octets = (random.SystemRandom().randint(1, 254) for _ in range(3))
-        self.endpoint = Endpoint(name, "127.{}.{}.{}".format(*octets))
+        self.endpoint = Endpoint(name, loopback_address())
         self.api_socket, self.vmm_socket = self.directory / "api.sock", self.directory / "vmm.sock"
         self.config = {
             "state_dir": self.directory / "state",
@@ -81,10 +85,7 @@ class Host:
 
     def spawn(self):
         """Starts the agent, and does not wait for it."""
-        settings = {key: json.dumps(value, default=str) for key, value in self.config.items()}
-        self.config_file.write_text(
-            "".join(f"{key} = {value}\n" for key, value in settings.items())
-        )
+        write_toml(self.config_file, self.config)
         flags = ["--config", self.config_file, *["--insecure-no-tls"] * (not self.tls)]
         self.process = Process([*self.wrapper, *self.agent_wrapper, self.agent, *flags], self.log)
 
@@ -132,13 +133,13 @@ class Host:
         """The CPU time of this agent and of those that were killed before it."""
         with self._accounting, contextlib.suppress(OSError):
             if self.process.alive:
-                return self._cpu_of_the_dead + usage.cpu_seconds(self.process.pid)
+                return self._cpu_of_the_dead + procfs.cpu_seconds(self.process.pid)
         return self._cpu_of_the_dead
 
     def extra_memory(self):
         """The agent's memory now, guest memory aside. It is 0 if it changed under our eyes."""
         with contextlib.suppress(OSError):
-            return usage.extra_memory(self.process.pid)
+            return procfs.extra_memory(self.process.pid)
         return 0
 
     # The agent's API. `vm` may also be a migration's id.

@@ -1,10 +1,7 @@
-find_package(CLI11 REQUIRED)
-
 add_library(sim OBJECT
   guest.cc host.cc incoming.cc lender.cc main.cc migration.cc mishaps.cc network.cc outgoing.cc pace.cc
   plan.cc run.cc threads.cc timeline.cc vmm.cc vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/standing.cc)
-target_include_directories(sim PRIVATE ${PROJECT_SOURCE_DIR}/lab)
 target_link_libraries(sim PUBLIC pf_core CLI11::CLI11)
 
 add_executable(pageferry-sim)
@@ -17,7 +14,7 @@ else()
   add_test(NAME sim COMMAND pageferry-sim --seeds 5000)
   add_test(NAME sim_sources COMMAND pageferry-sim --family sources --seeds 60)
   add_test(NAME sim_hiccups COMMAND pageferry-sim --family hiccups --seeds 200)
-  add_test(NAME sim_hidden_queue COMMAND pageferry-sim --seed 95426)
+  add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
   set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.
   include(planted_bugs.cmake)
