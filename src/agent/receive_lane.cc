@@ -47,6 +47,8 @@ void ReceiveLane::run() {
 
 Result<> ReceiveLane::serve(Connection& connection) {
   Duration patience = context_.host.settings().patience();
+  // Acknowledging a loan costs as much as making it.
+  const int frames_per_ack = context_.lender && lane_.channel() == Channel::kUrgent ? 4 : 1;
   bool more = true;
   while (!core_.stopped() && !has_successor_) {
     // A peer that does not read is sent nothing more.
@@ -61,6 +63,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
     PF_TRY(connection.flush());
     if (!more) PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
     more = PF_TRY(receive(connection));
+    for (int i = 1; more && i < frames_per_ack; ++i) more = PF_TRY(receive(connection));
   }
   return {};
 }

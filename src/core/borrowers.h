@@ -44,6 +44,8 @@ class Borrowers {
     });
   }
 
+  bool empty() const { return waiting_.empty(); }
+
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   // Only a lane that `leads` asks for what nobody has yet.
   std::optional<wire::Borrow> poll(LaneId lane, bool leads, Instant now) {

@@ -43,13 +43,15 @@ Instant Lending::plan_recalls(Instant now) {
   }
 
   uint64_t before = sealed_lent_bytes_;
+  // A round that is only due to age can wait for a storm to pass.
+  Instant due = oldest->sealed_at + kLongestSealed * (borrowers_.empty() ? 1 : 2);
   if (open_ == 0 || before >= std::min(kLongRoundBytes, budget_bytes_ / 3 * 2)) {
     for (; oldest != nullptr && before - sealed_lent_bytes_ < kLongRoundBytes;
          oldest = oldest_sealed()) {
       close_around(*oldest, kLongRoundBytes);
       round_ = {oldest, now + kLongestRound, now + kLongestRound};
     }
-  } else if (before >= kRoundBytes || now >= oldest->sealed_at + kLongestSealed) {
+  } else if (before >= kRoundBytes || now >= due) {
     close_around(*oldest, kRoundBytes);
     round_ = {oldest, now + kLongestSealed, now + kLongestHold};
   }
