@@ -3,6 +3,7 @@
 300 faults on whole 2 MiB pages need 201.7 ms of wire time, whatever the scheduler does.
 [docs/lending.md](../docs/lending.md) says what was built to get under that. All figures here are of
 single runs on 20 cores of a machine that others kept busy (a load of 15 to 30), unless noted.
+They are of the first design, up to [the second](#the-second-design), which is the one in use.
 
 ## Two ways
 | | small anonymous pages, taken back | transparent huge shmem, collapsed |
@@ -108,9 +109,93 @@ It read the code, and ran none of it, for ways to read wrong data or lose a writ
   closes only when its last thread has left the kernel, and one that stops joins its lenders first.
 - The library lends and folds a page on one worker at a time, and joins only mappings whose pages are
   taken back. A cancel leaves the file alone once the VM may have loaded, and a detach keeps the traps.
-- Not tested: lent pages are unlocked and can be swapped out, which takes `UFFDIO_MOVE` down another
+- Not tested then, and mended in the second design: lent pages are unlocked and can be swapped out, which takes `UFFDIO_MOVE` down another
   path. And if the `mmap()` of a whole page fails, the kernel may leave a hole until the next try, in
   which a vCPU would crash rather than wait.
 - `run_on_lent_pages` now counts from before it lets blocks through. No memory can arrive until then,
   so all that it counts still ran on lent pages. The budget's test went from 256 to 512 KiB in the same
   commit, which is 64 loans as before. Both are as strict.
+
+## The second design
+Each loan was traced from trap to wake-up, on 12 cores of the development machine ("here") and on the
+quiet machine ("there"). Figures are of single runs.
+
+### Where the time went
+- **Taking back could not keep up.** Pages were sealed at 12,000 a second and mapped at 5,000, so a page
+  waited 512 ms at the median. A woken vCPU needs the address space's lock, and is handed it while it
+  still has no core, so one `mmap()` right after another waits for the scheduler. That also held up loans
+  for 2.7 ms in a storm.
+- **A move costs what its TLB shootdown costs.** In a probe, `UFFDIO_MOVE` of 8 KiB took 1.5 µs with no
+  other thread running, 15 µs with one, and 29 µs with eight. We found no other way to ask about pins.
+- **In a storm, waking threads used up the cores here, and the source's lock was the limit there.** With 300
+  borrows queued, each call searched them all, and a borrow waited 3.9 ms at the source.
+
+### What was tried on the database, here
+| | `local_faults` p99 | stall | postcopy |
+| --- | --- | --- | --- |
+| the first design | 42 ms | 86 s | 1.44 s |
+| neighbours recalled together | 63 ms | 66 s | 1.16 s |
+| four threads fold, and one maps between their bouts * | 35 ms | 75 s | 1.41 s |
+| that, and sealed pages lend until their run is closed * | 46 ms | 62 s | 1.32 s |
+| that, one run at a time, and loans rationed to what comes back * | 12 ms | 170 s | 3.26 s |
+| one thread, and no loan during a short round * | 31 ms | 94 s | 1.99 s |
+| that, and a long round for what is left * | 24 ms | 65 s | 1.16 s |
+
+The starred rows had three bulk lanes. The fifth is the commit "Take lent pages back in runs, on four
+threads, and ration loans from sealed pages", whose tests were never brought up to date. It is gone with
+"Take lent pages back in rounds during which no loan wakes a vCPU, on one thread". Its threads interrupted
+each other, at 113 µs a move. With loans held back the median move took 2 µs, since a guest that is short
+of memory soon stops by itself. One thread is also far simpler.
+
+A vCPU that needs nothing that is missing runs on, though, and loans pile up in the pages that come last.
+Hence the long round. **It meets a p99 by making each vCPU wait long once.** With a guest that faults less
+often, those waits would be more than 1% of all, and would be its p99. We chose it for its stall and
+postcopy time, against the fifth row. Repeating short rounds until all is back was not tried.
+
+There, a scan's `Hurry` of 8 MiB kept bulk on the database's log, and the sweep sealed 3,000 pages a second.
+The budget ran out, and `local_faults` had a p99 of 31 ms. With 2 MiB it sealed 5,000, and the p99 was 3.1 ms.
+Holding loans for all of each 2 ms, or gathering faults for 1.2 ms, did not better that.
+
+### The storm, there
+| | p99 |
+| --- | --- |
+| One reader passes faults on in batches, few lanes repeat them, and taking back is rare | 8.1, 8.1 ms |
+| The source also sends borrows in turn, with no search, and ledgers are touched beforehand | 7.4, 4.4, 4.0 ms |
+| It wakes more lanes at 5 waiting borrows, not 17 | 3.9, 3.9, 4.3 ms |
+| At 9, after other changes to the agent, on a busier host | 6.1, 5.3, 5.2, 5.2, 4.7 ms |
+| Loans are acknowledged four at a time, and idle rounds let a storm pass | 4.0, 4.3, 3.8, 3.6, 3.4 ms |
+
+The last row also had a calmer host, so we do not know how much of it is the change.
+Having the destination's lanes take turns to ask did nothing: the lane that was awake took all.
+
+### Against whole pages
+There, with TLS. Lending has medians of five runs in a row of commit 34add41. Whole pages have one run, of a
+slightly earlier commit with tracing in it.
+
+| | storm-2m | lent | 1 GiB storm, lent | database-2m | lent |
+| --- | --- | --- | --- | --- | --- |
+| `faults`, p50 and p99 | 70.5, 192 ms | 2.0, 3.8 ms | 1.9, 4.0 ms | 6.4, 7.9 ms | 1.5, 3.5 ms |
+| `local_faults`, p99 | | 0.4 ms | | | 3.5 ms |
+| the slowest of either | 202 ms | 4.3 ms | 4.3 ms | 13 ms | 123 ms |
+| stall | 91 s | 2.2 s | 2.3 s | 44 s | 98 s |
+| operations in postcopy, p99 | 191 ms | 5 ms | 5 ms | 596 ms | 1,091 ms |
+| operations a second there | 645 | 630 | 629 | 221,000 | 112,000 |
+| postcopy, and total | 2.8, 3.1 s | 2.9, 3.1 s | 2.9, 3.2 s | 1.25, 12.2 s | 1.6, 12.3 s |
+| cores of the two agents | 3.4, 3.0 | 3.2, 2.8 | 3.2, 2.7 | 4.9, 3.4 | 4.9, 3.6 |
+| extra memory | 33 MiB | 37 MiB | 37 MiB | 100 MiB | 254 MiB |
+
+All three scenarios met their musts in all five runs. The five before them, one change earlier and on a busier host, did
+not: lend-storm-2m met them once, and lend-database-2m three times, with `local_faults` at 45 and 6.8 ms in the others.
+
+**The database is still better off without lending**, in all but its fault percentiles. The aim of five times the
+operations cannot be met: whole pages already finish 99% of those that fall due in postcopy. Whole pages come in the
+order in which they are wanted and each ends many faults, while a loan ends one.
+
+Two other scenarios ran once here with lending turned on. busy-2m had a p99 of 1.8 ms, and light-storm-2m of 17 ms,
+which was not traced.
+
+### The two doubts
+- **Swap.** Lent pages are now locked as they are filled. Where the VMM may not lock them and the host has
+  swap, lending is refused. That refusal has no test, and swap that is turned on later is not noticed.
+- **A hole.** The kernel has no way to replace a mapping that cannot fail halfway. The library now fills a
+  hole at once or ends the VMM, and tests make `mmap()` fail in both ways.
