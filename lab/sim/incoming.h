@@ -6,7 +6,7 @@
 
 namespace pageferry::sim {
 
-// The destination's threads: agent/incoming.cc and agent/receive_lane.cc.
+// The destination's threads: agent/migration/incoming.cc and agent/migration/receive_lane.cc.
 class Incoming : public Driver<Destination> {
  public:
   // Without a VMM, it launches one.

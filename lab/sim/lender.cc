@@ -1,4 +1,4 @@
-// The part of an Incoming that stands for agent/lender.cc.
+// The part of an Incoming that stands for agent/migration/lender.cc.
 
 #include "sim/incoming.h"
 

@@ -157,7 +157,7 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
   co_return !socket.broken();
 }
 
-// As agent/examiner.cc, with each content for its own fingerprint.
+// As agent/migration/examiner.cc, with each content for its own fingerprint.
 Task<> Outgoing::examine(Lane& lane, Piece piece) {
   co_await threads_->sleep(world_.dice.up_to(10us));
   std::span fingerprints = ledger_.fingerprints(piece.chunk);

@@ -5,7 +5,7 @@
 
 namespace pageferry::sim {
 
-// The source's threads: agent/outgoing.cc and agent/send_lane.cc.
+// The source's threads: agent/migration/outgoing.cc and agent/migration/send_lane.cc.
 class Outgoing : public Driver<Source> {
  public:
   Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm& vmm);

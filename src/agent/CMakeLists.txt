@@ -1,60 +1,45 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
-find_package(spdlog REQUIRED)
-find_package(tomlplusplus REQUIRED)
-pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
 find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 
+# Each folder depends only on those above it.
 pageferry_library(agent
   SOURCES
+    config/config.cc
+    host/history.cc
+    host/host_facts.cc
+    host/launcher.cc
+    host/metrics.cc
+    host/vm_registry.cc
+    observing/notes.cc
+    observing/observer.cc
+    observing/recorder.cc
+    observing/status.cc
+    observing/timeline.cc
+    migration/connection.cc
+    migration/examiner.cc
+    migration/fingerprinter.cc
+    migration/incoming.cc
+    migration/ledger_file.cc
+    migration/lender.cc
+    migration/outgoing.cc
+    migration/receive_lane.cc
+    migration/reception.cc
+    migration/send_lane.cc
+    dry_run/dry_run.cc
+    dry_run/inquiry.cc
+    dry_run/sampler.cc
+    api/api_server.cc
+    membership/fleet_member.cc
+    membership/planner_call.cc
+    membership/uplink.cc
+    membership/vmm_roster.cc
     agent.cc
     agent_metrics.cc
     agent_peers.cc
     agent_vmms.cc
-    api_server.cc
-    config.cc
-    config_reader.cc
-    connection.cc
-    dry_run.cc
-    daemon.cc
     descriptor_store.cc
-    examiner.cc
-    fingerprinter.cc
-    fleet_member.cc
-    fleet_tls.cc
-    history.cc
-    host_facts.cc
-    incoming.cc
-    inquiry.cc
-    launcher.cc
-    ledger_file.cc
-    lender.cc
-    log.cc
-    metrics.cc
-    metrics_server.cc
-    notes.cc
-    observer.cc
-    outgoing.cc
-    planner_call.cc
-    printable.cc
-    receive_lane.cc
-    reception.cc
-    recorder.cc
-    sampler.cc
-    send_lane.cc
     sockets.cc
-    status.cc
-    timeline.cc
-    uplink.cc
-    vm_registry.cc
-    vmm_roster.cc
-  LINKS
-    pf_core pf_memory pf_net pf_os pf_proto pf_vmm
-    nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::XXHASH
-    PkgConfig::PROMETHEUS PkgConfig::SYSTEMD ${GRPC_REFLECTION} ${IPSEC_MB})
-set_source_files_properties(metrics_server.cc
-  PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PROJECT_VERSION}")
+  LINKS pf_core pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
 
 add_executable(pageferry-agent main.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
@@ -63,16 +48,15 @@ install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
 pageferry_test(agent
   SOURCES
-    api_server_test.cc
-    config_test.cc
-    examiner_test.cc
-    fingerprinter_test.cc
-    history_test.cc
-    inquiry_test.cc
-    launcher_test.cc
-    log_test.cc
-    notes_test.cc
-    recorder_test.cc
-    sampler_test.cc
-    uplink_test.cc
+    config/config_test.cc
+    host/history_test.cc
+    host/launcher_test.cc
+    observing/notes_test.cc
+    observing/recorder_test.cc
+    migration/examiner_test.cc
+    migration/fingerprinter_test.cc
+    dry_run/inquiry_test.cc
+    dry_run/sampler_test.cc
+    api/api_server_test.cc
+    membership/uplink_test.cc
   LINKS pf_test_region)

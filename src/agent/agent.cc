@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "agent/dry_run.h"
-#include "agent/outgoing.h"
+#include "agent/dry_run/dry_run.h"
+#include "agent/migration/outgoing.h"
 #include "os/random.h"
 
 namespace pageferry {

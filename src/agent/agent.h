@@ -6,10 +6,10 @@
 #include <thread>
 #include <vector>
 
-#include "agent/control.h"
-#include "agent/host.h"
-#include "agent/migration.h"
-#include "agent/reception.h"
+#include "agent/api/control.h"
+#include "agent/host/host.h"
+#include "agent/migration/migration.h"
+#include "agent/migration/reception.h"
 #include "os/unix_listener.h"
 
 namespace pageferry {

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "agent/agent.h"
-#include "agent/gauges.h"
-#include "agent/printable.h"
+#include "daemon/gauges.h"
+#include "daemon/printable.h"
 
 namespace pageferry {
 namespace {

@@ -1,8 +1,8 @@
 // How the agent finds the migration that a peer's connection belongs to.
 
 #include "agent/agent.h"
-#include "agent/incoming.h"
-#include "agent/inquiry.h"
+#include "agent/dry_run/inquiry.h"
+#include "agent/migration/incoming.h"
 #include "os/random.h"
 
 namespace pageferry {

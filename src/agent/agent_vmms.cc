@@ -1,8 +1,8 @@
 // How the agent takes in VMMs, and picks up the migrations that their ledgers tell of.
 
 #include "agent/agent.h"
-#include "agent/incoming.h"
-#include "agent/outgoing.h"
+#include "agent/migration/incoming.h"
+#include "agent/migration/outgoing.h"
 
 namespace pageferry {
 namespace {

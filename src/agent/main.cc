@@ -4,12 +4,12 @@
 #include <CLI/CLI.hpp>
 
 #include "agent/agent.h"
-#include "agent/api_server.h"
-#include "agent/daemon.h"
-#include "agent/fleet_member.h"
-#include "agent/log.h"
-#include "agent/metrics_server.h"
+#include "agent/api/api_server.h"
+#include "agent/membership/fleet_member.h"
 #include "agent/sockets.h"
+#include "daemon/daemon.h"
+#include "daemon/log.h"
+#include "daemon/metrics_server.h"
 #include "memory/pagemap.h"
 #include "memory/probe.h"
 #include "net/tls_context.h"
@@ -34,8 +34,7 @@ Result<Config> configure(const Options& options) {
 
 Result<std::optional<TlsContext>> load_tls(const Config& config) {
   if (!config.tls) return std::nullopt;
-  return PF_TRY(
-      TlsContext::load(config.tls->ca, config.tls->certificate, config.tls->key, config.tls->crl));
+  return PF_TRY(config.tls->load());
 }
 
 Result<> check_config(const Options& options) {

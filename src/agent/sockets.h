@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "agent/config.h"
+#include "agent/config/config.h"
 #include "net/listener.h"
 #include "os/unix_listener.h"
 

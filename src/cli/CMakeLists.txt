@@ -7,10 +7,11 @@ pageferry_library(cli
     check_command.cc
     client.cc
     display.cc
-    fleet_client.cc
-    fleet_commands.cc
-    fleet_options.cc
-    fleet_text.cc
+    fleet/client.cc
+    fleet/commands.cc
+    fleet/options.cc
+    fleet/rollout_commands.cc
+    fleet/text.cc
     host_checks.cc
     live_text.cc
     migration_commands.cc
@@ -22,7 +23,6 @@ pageferry_library(cli
     report/time_axis.cc
     report/timeline_chart.cc
     report_command.cc
-    rollout_commands.cc
     run_command.cc
     text.cc
     watch.cc

@@ -7,7 +7,7 @@
 
 #include "base/units.h"
 #include "cli/exit_code.h"
-#include "cli/fleet_options.h"
+#include "cli/fleet/options.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry::cli {

@@ -84,8 +84,8 @@ Finding check_huge_pages(const std::filesystem::path& pools) {
                       pools.native())};
 }
 
-Finding check_certificates(const Config::Tls& tls) {
-  Result<TlsContext> context = TlsContext::load(tls.ca, tls.certificate, tls.key, tls.crl);
+Finding check_certificates(const TlsFiles& tls) {
+  Result<TlsContext> context = tls.load();
   if (!context) return {kProblem, context.error().message};
   int host_days = days_left(tls.certificate);
   int ca_days = days_left(tls.ca);

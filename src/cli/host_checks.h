@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "agent/config.h"
+#include "agent/config/config.h"
 #include "cli/client.h"
 
 // The questions that `pageferry check` asks of a host. None of them changes anything.
@@ -23,7 +23,7 @@ Finding check_realtime();
 Finding check_idle_cores();
 // `pools` is laid out as /sys/kernel/mm/hugepages is.
 Finding check_huge_pages(const std::filesystem::path& pools);
-Finding check_certificates(const Config::Tls& tls);
+Finding check_certificates(const TlsFiles& tls);
 Finding check_agent(Client& client);
 
 }  // namespace pageferry::cli

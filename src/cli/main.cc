@@ -3,7 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/display.h"
-#include "cli/fleet_commands.h"
+#include "cli/fleet/commands.h"
 #include "cli/text.h"
 
 namespace pageferry::cli {

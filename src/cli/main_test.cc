@@ -5,8 +5,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "agent/api_server.h"
-#include "agent/fake_control.h"
+#include "agent/api/api_server.h"
+#include "agent/api/fake_control.h"
 #include "os/scratch_dir.h"
 
 namespace pageferry {

@@ -1,4 +1,4 @@
-#include "agent/config.h"
+#include "agent/config/config.h"
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/display.h"

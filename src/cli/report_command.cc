@@ -1,6 +1,6 @@
 #include <fstream>
 
-#include "agent/config.h"
+#include "agent/config/config.h"
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/display.h"

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/printable.h"
+#include "daemon/printable.h"
 #include "pageferry/v1/agent.pb.h"
 
 // Puts the agent's answers into words. Nothing here prints.

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <nlohmann/json_fwd.hpp>
 
-#include "agent/fleet_tls.h"
-#include "agent/uplink.h"
+#include "agent/membership/uplink.h"
+#include "daemon/fleet_tls.h"
 #include "fleet/hosts/world.h"
 
 namespace pageferry::hosts {

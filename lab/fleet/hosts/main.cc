@@ -7,7 +7,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
-#include "agent/log.h"
+#include "daemon/log.h"
 #include "fleet/hosts/host.h"
 #include "net/certs.h"
 #include "os/wait.h"

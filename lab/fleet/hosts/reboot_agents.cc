@@ -2,7 +2,7 @@
 
 #include <httplib.h>
 
-#include "agent/fleet_tls.h"
+#include "daemon/fleet_tls.h"
 
 namespace pageferry::hosts {
 

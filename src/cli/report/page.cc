@@ -2,7 +2,7 @@
 
 #include <fmt/chrono.h>
 
-#include "agent/recorder.h"
+#include "agent/observing/recorder.h"
 #include "cli/report/parts.h"
 #include "cli/report/style.h"
 #include "cli/text.h"

@@ -1,7 +1,7 @@
 #include <span>
 #include <vector>
 
-#include "agent/recorder.h"
+#include "agent/observing/recorder.h"
 #include "cli/report/parts.h"
 #include "cli/report/time_axis.h"
 #include "cli/text.h"

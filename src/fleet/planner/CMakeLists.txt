@@ -1,6 +1,6 @@
 pageferry_library(planner
   SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc office.cc seal.cc seat.cc server.cc session.cc
-  LINKS pf_agent pf_fleet PkgConfig::HTTPLIB)
+  LINKS pf_daemon pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)
 target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")

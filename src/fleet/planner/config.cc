@@ -1,7 +1,7 @@
 #include "fleet/planner/config.h"
 
-#include "agent/config_reader.h"
 #include "base/limits.h"
+#include "daemon/config_reader.h"
 
 namespace pageferry::fleet {
 

@@ -1,7 +1,9 @@
 #pragma once
 
-#include "agent/config.h"
-#include "agent/fleet_tls.h"
+#include <string>
+#include <vector>
+
+#include "daemon/fleet_tls.h"
 #include "fleet/policy.h"
 
 namespace pageferry::fleet {
@@ -14,16 +16,19 @@ struct PlannerConfig {
   uint16_t port = kPlannerPort;
   uint16_t fleetlock_port = kPlannerPort + 1;
 
-  Config::Tls tls = {"/etc/pageferry/ca.crt", "/etc/pageferry/planner.crt",
-                     "/etc/pageferry/planner.key"};
+  TlsFiles tls = {"/etc/pageferry/ca.crt", "/etc/pageferry/planner.crt",
+                  "/etc/pageferry/planner.key"};
 
-  struct Etcd : Config::Tls {
+  struct Etcd : TlsFiles {
     std::vector<std::string> members;
   } etcd = {{"/etc/pageferry/etcd/ca.crt", "/etc/pageferry/etcd/client.crt",
              "/etc/pageferry/etcd/client.key"}};
 
   Policy limits;
-  Config::Metrics metrics;
+
+  struct Metrics {
+    std::string listen;
+  } metrics;
 };
 
 Result<PlannerConfig> load_planner_config(const std::filesystem::path& file);

@@ -3,7 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "agent/fleet_tls.h"
+#include "base/units.h"
+#include "daemon/fleet_tls.h"
 #include "etcd/rpc.grpc.pb.h"
 
 namespace pageferry::fleet {

@@ -1,9 +1,9 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "agent/daemon.h"
-#include "agent/log.h"
-#include "agent/metrics_server.h"
+#include "daemon/daemon.h"
+#include "daemon/log.h"
+#include "daemon/metrics_server.h"
 #include "fleet/planner/fleet_lock.h"
 #include "fleet/planner/metrics.h"
 #include "fleet/planner/server.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/printable.h"
+#include "daemon/printable.h"
 
 namespace pageferry::fleet {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/gauges.h"
+#include "daemon/gauges.h"
 #include "fleet/planner/office.h"
 
 namespace pageferry::fleet {

@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
-#include "agent/log.h"
 #include "base/fleet_timing.h"
+#include "daemon/log.h"
 #include "fleet/planner/seal.h"
 #include "os/wait.h"
 

@@ -1,7 +1,7 @@
 #include "fleet/planner/server.h"
 
-#include "agent/log.h"
-#include "agent/printable.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
 #include "fleet/planner/session.h"
 #include "net/certs.h"
 #include "pageferry/v1/fleet.grpc.pb.h"

@@ -1,0 +1,196 @@
+#include "agent/api/api_server.h"
+
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/grpcpp.h>
+#include <grpcpp/server_posix.h>
+
+#include <atomic>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+#include "grpc/health/v1/health.grpc.pb.h"
+#include "pageferry/v1/agent.grpc.pb.h"
+
+namespace pageferry {
+namespace {
+
+namespace health = grpc::health::v1;
+using grpc::ServerContext;
+using grpc::Status;
+
+constexpr Duration kWatchInterval = 100ms;
+constexpr Duration kAcceptRetry = 100ms;
+
+grpc::StatusCode code_of(Error::Kind kind) {
+  switch (kind) {
+    case Error::Kind::kInvalid:
+      return grpc::INVALID_ARGUMENT;
+    case Error::Kind::kNotFound:
+      return grpc::NOT_FOUND;
+    case Error::Kind::kRefused:
+      return grpc::FAILED_PRECONDITION;
+    case Error::Kind::kFailed:
+      break;
+  }
+  return grpc::INTERNAL;  // Not UNAVAILABLE, which tells a client that the agent is away.
+}
+
+Status status_of(const Error& error) { return {code_of(error.kind), printable(error.message)}; }
+
+Status answer(Result<v1::Migration> result, v1::Migration* reply) {
+  if (!result) return status_of(result.error());
+  *reply = printable(*std::move(result));
+  return Status::OK;
+}
+
+// Returns whether `bell` rang before `time` had passed.
+bool rings_within(const Doorbell& bell, Duration time) {
+  pollfd fds[] = {{.fd = bell.fd(), .events = POLLIN}};
+  wait_for(fds, now() + time);
+  return fds[0].revents != 0;
+}
+
+class Service final : public v1::Agent::Service {
+ public:
+  Service(Control& control, const Doorbell& stopping) : control_(control), stopping_(stopping) {}
+
+  Status Migrate(ServerContext*, const v1::MigrateRequest* request, v1::Migration* reply) override {
+    return answer(control_.migrate(*request), reply);
+  }
+
+  Status DryRun(ServerContext* context, const v1::DryRunRequest* request,
+                v1::Prediction* reply) override {
+    Result<v1::Prediction> result = fail(
+        Error::Kind::kRefused, "{} dry runs are under way already; try again later", kMaxDryRuns);
+    if (++dry_runs_ <= kMaxDryRuns)
+      result = control_.dry_run(*request, [&] { return !context->IsCancelled(); });
+    --dry_runs_;
+    if (!result) return status_of(result.error());
+    *reply = *std::move(result);
+    return Status::OK;
+  }
+
+  Status GetMigration(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return answer(control_.status(ref->id_or_vm()), reply);
+  }
+
+  Status Cancel(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return answer(control_.cancel(ref->id_or_vm()), reply);
+  }
+
+  Status SwitchOver(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return answer(control_.switch_over(ref->id_or_vm()), reply);
+  }
+
+  Status Abandon(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return answer(control_.abandon(ref->id_or_vm()), reply);
+  }
+
+  Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,
+                        v1::ListMigrationsResponse* reply) override {
+    for (v1::Migration& migration : control_.migrations()) {
+      *reply->add_migrations() = printable(std::move(migration));
+    }
+    return Status::OK;
+  }
+
+  Status GetReport(ServerContext*, const v1::MigrationRef* ref,
+                   v1::MigrationReport* reply) override {
+    Result<v1::MigrationReport> report = control_.report(ref->id_or_vm());
+    if (!report) return answer(std::unexpected(report.error()), nullptr);
+    *reply->mutable_recording() = report->recording();
+    return answer(report->migration(), reply->mutable_migration());
+  }
+
+  Status ListVms(ServerContext*, const v1::ListVmsRequest*, v1::ListVmsResponse* reply) override {
+    for (v1::Vm& vm : control_.vms()) *reply->add_vms() = std::move(vm);
+    return Status::OK;
+  }
+
+  Status WatchMigration(ServerContext*, const v1::MigrationRef* ref,
+                        grpc::ServerWriter<v1::Migration>* writer) override {
+    Status status(grpc::RESOURCE_EXHAUSTED, "too many are watching: poll GetMigration instead");
+    if (++watches_ <= ApiServer::kMaxWatches) status = watch(ref->id_or_vm(), *writer);
+    --watches_;
+    return status;
+  }
+
+ private:
+  Status watch(std::string id_or_vm, grpc::ServerWriter<v1::Migration>& writer) {
+    do {
+      v1::Migration migration;
+      if (Status status = answer(control_.status(id_or_vm), &migration); !status.ok()) {
+        return status;
+      }
+      if (!writer.Write(migration)) return Status::CANCELLED;
+      if (migration.outcome() != v1::OUTCOME_UNSPECIFIED) return Status::OK;
+      id_or_vm = migration.id();  // The VM's name may soon stand for its next migration.
+    } while (!rings_within(stopping_, kWatchInterval));
+    return {grpc::UNAVAILABLE, "the agent is stopping"};
+  }
+
+  Control& control_;
+  const Doorbell& stopping_;
+  std::atomic<int> watches_ = 0;
+  std::atomic<size_t> dry_runs_ = 0;
+};
+
+// gRPC's own health service brings threads that keep waking while the agent is idle.
+class Health final : public health::Health::Service {
+  Status Check(ServerContext*, const health::HealthCheckRequest* request,
+               health::HealthCheckResponse* reply) override {
+    if (!request->service().empty() && request->service() != v1::Agent::service_full_name()) {
+      return {grpc::NOT_FOUND, "no such service"};
+    }
+    reply->set_status(health::HealthCheckResponse::SERVING);
+    return Status::OK;
+  }
+};
+
+std::unique_ptr<grpc::Server> serve(grpc::Service& service, grpc::Service& health_service) {
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::ServerBuilder builder;
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(ApiServer::kMaxThreads));
+  builder.SetMaxReceiveMessageSize(64 * kKiB);
+  builder.RegisterService(&service);
+  builder.RegisterService(&health_service);
+  return builder.BuildAndStart();
+}
+
+}  // namespace
+
+ApiServer::ApiServer(UnixListener listener, Control& control)
+    : listener_(std::move(listener)),
+      service_(std::make_unique<Service>(control, stopping_)),
+      health_(std::make_unique<Health>()),
+      server_(serve(*service_, *health_)) {
+  PF_CHECK(server_ != nullptr);
+  acceptor_ = std::thread(&ApiServer::accept_callers, this);
+}
+
+ApiServer::~ApiServer() {
+  stopping_.ring();
+  acceptor_.join();
+  server_->Shutdown(std::chrono::system_clock::now() + 100ms);
+}
+
+// gRPC could listen by itself, but would not check who is calling.
+void ApiServer::accept_callers() {
+  while (true) {
+    pollfd fds[] = {{.fd = stopping_.fd(), .events = POLLIN},
+                    {.fd = listener_.fd(), .events = POLLIN}};
+    wait_for(fds);
+    if (fds[0].revents != 0) return;
+    Result<Fd> caller = listener_.accept();
+    if (!caller) {
+      log::warn("API caller turned away", {{"error", caller.error().message}});
+      if (caller.error().kind != Error::Kind::kRefused) rings_within(stopping_, kAcceptRetry);
+    } else if (*caller) {
+      grpc::AddInsecureChannelFromFd(server_.get(), caller->release());
+    }
+  }
+}
+
+}  // namespace pageferry

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "agent/api/control.h"
+#include "base/result.h"
+#include "os/unix_listener.h"
+#include "os/wait.h"
+
+namespace grpc {
+class Server;
+class Service;
+}  // namespace grpc
+
+namespace pageferry {
+
+// Serves agent.proto, with health and reflection, on the API socket, until it is destroyed.
+class ApiServer {
+ public:
+  // A call takes a thread. Watches get only some of them, so that a cancel always finds one.
+  static constexpr int kMaxWatches = 96;
+  static constexpr int kMaxThreads = 160;
+
+  // `control` must outlive the server.
+  ApiServer(UnixListener listener, Control& control);
+  ~ApiServer();
+
+ private:
+  void accept_callers();
+
+  UnixListener listener_;
+  Doorbell stopping_;  // Never cleared, so that every thread sees it.
+  std::unique_ptr<grpc::Service> service_;
+  std::unique_ptr<grpc::Service> health_;
+  std::unique_ptr<grpc::Server> server_;
+  std::thread acceptor_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,100 @@
+#include "agent/config/config.h"
+
+#include "base/limits.h"
+#include "daemon/config_reader.h"
+
+namespace pageferry {
+namespace {
+
+void read_keys(ConfigReader& in, Config& config) {
+  in.path("state_dir", config.state_dir);
+  in.choice("log_level", config.log_level, {"debug", "info", "warn", "error"});
+
+  in.path("local.api_socket", config.local.api_socket);
+  in.path("local.vmm_socket", config.local.vmm_socket);
+  in.users("local.api_users", config.local.api_users);
+  in.users("local.vmm_users", config.local.vmm_users);
+
+  in.text("link.listen", config.link.listen);
+  in.number("link.urgent_port", config.link.urgent_port, 1, 65535);
+  in.number("link.bulk_port", config.link.bulk_port, 1, 65535);
+  in.number("link.urgent_dscp", config.link.urgent_dscp, 0, 63);
+  in.number("link.bulk_dscp", config.link.bulk_dscp, 0, 63);
+  in.rate("link.rate", config.link.rate, Rate::gbit(0.01), Rate::gbit(1000));
+  in.size("link.bulk_ahead", config.link.bulk_ahead, 260 * kKiB, 64 * kMiB);
+  in.number("link.urgent_lanes", config.link.urgent_lanes, 1, kMaxLanesPerChannel);
+  in.number("link.bulk_lanes", config.link.bulk_lanes, 1, kMaxLanesPerChannel);
+  in.time("link.silence", config.link.silence, 10ms, 1min);
+
+  in.path("tls.ca", config.tls->ca);
+  in.path("tls.certificate", config.tls->certificate);
+  in.path("tls.key", config.tls->key);
+  in.path("tls.crl", config.tls->crl);
+
+  in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
+  in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
+  in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);
+
+  in.number("lending.budget_percent", config.lending.budget_percent, 0, 100);
+  in.size("lending.least_budget", config.lending.least_budget, 0, 1024 * kGiB);
+  in.number("lending.mappings", config.lending.mappings, 1, 1 << 20);
+
+  in.words("launcher.command", config.launcher.command);
+  in.time("launcher.timeout", config.launcher.timeout, 10ms, 1h);
+
+  in.cpus("threads.cpus", config.threads.cpus);
+  in.flag("threads.realtime", config.threads.realtime);
+  in.time("threads.wake_latency", config.threads.wake_latency, 0s, 1s);
+
+  in.text("metrics.listen", config.metrics.listen);
+}
+
+void read_pools(ConfigReader& in, std::string_view key, std::vector<RegionShape>& pools) {
+  std::vector<std::string> words;
+  in.words(key, words);
+  for (std::string_view word : words) {
+    size_t colon = word.find(':');
+    Result<uint64_t> bytes = parse_size(word.substr(0, colon));
+    uint64_t page = colon == word.npos ? 0 : parse_size(word.substr(colon + 1)).value_or(0);
+    if (!bytes || (page != 4 * kKiB && page != 2 * kMiB && page != kGiB)) {
+      return in.reject(key, "must list sizes with their page sizes, as in \"1536GiB:2MiB\"");
+    }
+    pools.push_back({*bytes, page});
+  }
+}
+
+void read_fleet(ConfigReader& in, Config::Fleet& fleet) {
+  in.words("fleet.planners", fleet.planners);
+  in.text("fleet.cell", fleet.cell);
+  in.text("fleet.rack", fleet.rack);
+  in.text("fleet.address", fleet.address);
+  read_pools(in, "fleet.memory", fleet.memory);
+  in.path("fleet.boot_id_file", fleet.boot_id_file);
+  if (!fleet.planners.empty() && (fleet.cell.empty() || fleet.rack.empty())) {
+    in.reject("fleet.planners", "needs fleet.cell and fleet.rack too");
+  }
+}
+
+void require_different(ConfigReader& in, bool different, std::string_view one,
+                       std::string_view other) {
+  if (different) return;
+  if (!in.has(one)) std::swap(one, other);
+  in.reject(one, fmt::format("must differ from {}", other));
+}
+
+}  // namespace
+
+Result<Config> load_config(const std::filesystem::path& file) {
+  ConfigReader in = PF_TRY(ConfigReader::open(file));
+  Config config;
+  read_keys(in, config);
+  read_fleet(in, config.fleet);
+  require_different(in, config.link.bulk_port != config.link.urgent_port, "link.bulk_port",
+                    "link.urgent_port");
+  require_different(in, config.local.vmm_socket != config.local.api_socket, "local.vmm_socket",
+                    "local.api_socket");
+  PF_TRY(in.finish());
+  return config;
+}
+
+}  // namespace pageferry

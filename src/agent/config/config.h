@@ -1,0 +1,99 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "base/vm_spec.h"
+#include "core/settings.h"
+#include "daemon/tls_files.h"
+
+namespace pageferry {
+
+// The agent's configuration. Each member is the TOML key of the same name, and each nested struct
+// is a table. Sizes, times and rates are strings with units.
+struct Config {
+  std::filesystem::path state_dir = "/var/lib/pageferry";
+  std::string log_level = "info";
+
+  struct Local {
+    std::filesystem::path api_socket = "/run/pageferry/api.sock";
+    std::filesystem::path vmm_socket = "/run/pageferry/vmm.sock";
+    // Who may connect, by name or number, besides root and the agent's own user.
+    std::vector<uid_t> api_users;
+    std::vector<uid_t> vmm_users;
+  } local;
+
+  struct Link {
+    std::string listen = "0.0.0.0";
+    uint16_t urgent_port = 7420;
+    uint16_t bulk_port = 7421;
+    uint8_t urgent_dscp = 46;
+    uint8_t bulk_dscp = 8;
+    // What the link can carry, in TCP payload.
+    Rate rate = Rate::gbit(25);
+    // The most bulk that may be queued on the link ahead of a fault.
+    uint64_t bulk_ahead = 512 * kKiB;
+    // Connections for each migration, from 1 to 8.
+    unsigned urgent_lanes = 8;
+    unsigned bulk_lanes = 6;
+    // A silent lane is noticed within this time.
+    Duration silence = 250ms;
+  } link;
+
+  // Unset only by the flag --insecure-no-tls.
+  std::optional<TlsFiles> tls = TlsFiles{};
+
+  struct Migration {
+    // A VM that can be copied whole in a pause this long needs no postcopy.
+    Duration max_blackout = 20ms;
+    // Before the handover, a migration fails when the other host is out of reach for this long.
+    Duration peer_timeout = 15s;
+    // Before the handover, it also fails when the VM has been paused for this long.
+    Duration pause_timeout = 5s;
+  } migration;
+
+  Settings::Lending lending;
+
+  struct Launcher {
+    // Starts the VMM for a VM that none is waiting for. Empty: there is no launcher.
+    std::vector<std::string> command;
+    Duration timeout = 30s;
+  } launcher;
+
+  struct Threads {
+    // The cores that the agent may use, as in "0-3,8". Empty: any.
+    std::vector<unsigned> cpus;
+    // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
+    bool realtime = true;
+    // With `realtime`: while faults are served, idle cores sleep so lightly as to wake this fast.
+    Duration wake_latency = 10us;
+  } threads;
+
+  struct Metrics {
+    // Where Prometheus can scrape them, as "host" or "host:port". Empty: nowhere.
+    std::string listen;
+  } metrics;
+
+  struct Fleet {
+    // The planners of this host's cell, as "host" or "host:port". Empty: it is in no fleet.
+    std::vector<std::string> planners;
+    std::string cell;
+    std::string rack;
+    // Where other hosts reach this one. Empty: at the name in its certificate.
+    std::string address;
+    // What VMs may have of each page size, as in "1536GiB:2MiB". Empty: what the kernel has.
+    std::vector<RegionShape> memory;
+    std::filesystem::path boot_id_file = "/proc/sys/kernel/random/boot_id";
+  } fleet;
+};
+
+// An unknown key or a bad value is an error that names the file, the line and the key.
+Result<Config> load_config(const std::filesystem::path& file);
+
+}  // namespace pageferry

@@ -1,0 +1,105 @@
+#include "agent/dry_run/dry_run.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "agent/dry_run/inquiry.h"
+#include "core/forecast.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+// Lanes that compare at once share the memory's bandwidth, and also frame what they find.
+constexpr double kLaneEfficiency = 0.3;
+
+std::string shortage_of(const wire::Prospect::Pool& pool) {
+  if (pool.page_bytes == kBlockBytes) {
+    return fmt::format("it has {} of ordinary memory free, and needs {}; free some there",
+                       format_size(pool.free_bytes), format_size(pool.needed_bytes));
+  }
+  return fmt::format(
+      "it has {} free pages of {}, and needs {}; raise "
+      "/sys/kernel/mm/hugepages/hugepages-{}kB/nr_hugepages there",
+      pool.free_bytes / pool.page_bytes, format_size(pool.page_bytes),
+      pool.needed_bytes / pool.page_bytes, pool.page_bytes / kKiB);
+}
+
+void write_fit(const Result<Inquiry>& inquiry, v1::Prediction& out) {
+  if (!inquiry) return out.add_obstacles(printable(inquiry.error().message));
+  const wire::Prospect& prospect = inquiry->prospect;
+  v1::Prediction::Destination& destination = *out.mutable_destination();
+  destination.set_protocol_version(prospect.version);
+  destination.set_round_trip_ms(to_seconds(inquiry->round_trip) * 1000);
+  destination.set_launches_vmm(prospect.launches);
+  if (std::string_view obstacle = prospect.obstacle.view(); !obstacle.empty()) {
+    out.add_obstacles(printable(std::string(obstacle)));
+  }
+  for (const wire::Prospect::Pool& pool : prospect.pools) {
+    v1::Prediction::Pool& entry = *destination.add_pools();
+    entry.set_page_bytes(pool.page_bytes);
+    entry.set_needed_bytes(pool.needed_bytes);
+    entry.set_free_bytes(pool.free_bytes);
+    if (pool.free_bytes < pool.needed_bytes) out.add_obstacles(shortage_of(pool));
+  }
+  out.set_fits(out.obstacles().empty());
+}
+
+void write_sample(const Sample& sample, std::span<const RegionShape> shapes, v1::Prediction& out) {
+  out.set_memory_bytes(Layout(shapes).bytes());
+  auto bytes_of_all = [&](auto share_of) {
+    double shares = std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(), share_of);
+    return std::llround(shares * static_cast<double>(out.memory_bytes()) /
+                        static_cast<double>(sample.size()));
+  };
+  out.set_zero_bytes(bytes_of_all([](const Part& part) { return part.zero_share; }));
+  for (ChangeCurve::Point point : std::span(sample.front().blocks.points()).subspan(1)) {
+    v1::Prediction::Change& change = *out.add_changes();
+    change.set_within_s(to_seconds(point.age));
+    change.set_bytes(bytes_of_all([&](const Part& part) { return part.blocks.at(point.age); }));
+  }
+}
+
+void write_forecast(const Forecast& course, v1::Prediction& out) {
+  out.set_passes(course.passes);
+  out.set_precopy_s(to_seconds(course.precopy));
+  out.set_postcopy_s(to_seconds(course.postcopy));
+  out.set_total_s(to_seconds(course.precopy + course.postcopy));
+  out.set_transferred_bytes(course.transferred_bytes);
+  out.set_postcopy_bytes(course.postcopy_bytes);
+  out.set_ideal_sample_s(to_seconds(course.longest_age));
+}
+
+Circumstances circumstances_of(Host& host, const Record& record, const VmmSession& vm) {
+  unsigned lanes = std::min(host.config.link.bulk_lanes, usable_cores());
+  Rate comparing = measure_fingerprinting() * (lanes * kLaneEfficiency);
+  std::scoped_lock lock(host.link_mutex);
+  return {.shapes = vm.memory().shapes(),
+          .untracked_writes = vm.untracked_writes(),
+          .fixed_passes = record.fixed_passes,
+          .max_blackout = host.settings_for(vm).max_blackout,
+          .link = host.link.rate(),
+          .comparing = comparing};
+}
+
+}  // namespace
+
+Result<v1::Prediction> predict(Host& host, const Record& record, const Vm& vm, Duration sample_time,
+                               const Rest& rest) {
+  Result<Inquiry> inquiry = inquire(host, record, vm, rest);
+  Sample sample = PF_TRY(sample_memory(vm->memory(), sample_time, rest));
+  Circumstances circumstances = circumstances_of(host, record, *vm);
+  if (inquiry) circumstances.round_trip = inquiry->round_trip;
+
+  v1::Prediction prediction;
+  prediction.set_vm(vm->name());
+  prediction.set_peer(printable(std::string(record.peer.view())));
+  prediction.set_tls(host.tls.has_value());
+  prediction.set_link_gbit(circumstances.link.as_gbit());
+  write_fit(inquiry, prediction);
+  write_sample(sample, circumstances.shapes, prediction);
+  write_forecast(forecast(sample, circumstances), prediction);
+  return prediction;
+}
+
+}  // namespace pageferry

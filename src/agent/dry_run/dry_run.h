@@ -1,0 +1,16 @@
+#pragma once
+
+#include "agent/dry_run/sampler.h"
+#include "agent/host/host.h"
+#include "core/ledger.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// Says what the migration of `record` would do, and changes nothing on either host. It takes a
+// little longer than `sample_time`. A destination that would not take the VM is no error: the
+// prediction lists that as an obstacle.
+Result<v1::Prediction> predict(Host& host, const Record& record, const Vm& vm, Duration sample_time,
+                               const Rest& rest);
+
+}  // namespace pageferry

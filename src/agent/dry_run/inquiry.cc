@@ -1,0 +1,115 @@
+#include "agent/dry_run/inquiry.h"
+
+#include <map>
+
+#include "agent/host/host_facts.h"
+#include "agent/migration/connection.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kPatience = 5s;
+constexpr Duration kGlance = 50ms;
+
+Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const Rest& rest) {
+  Instant deadline = now() + kPatience;
+  auto wait = [&]() -> Result<> {
+    if (now() >= deadline) return fail("no answer within {}", format_duration(kPatience));
+    pollfd socket = connection.stream().poll_request();
+    wait_for({&socket, 1}, now() + kGlance);
+    return rest(now());
+  };
+  while (!PF_TRY(connection.stream().handshake())) PF_TRY(wait());
+
+  Instant asked = now();
+  PF_TRY(connection.send(hello));
+  const wire::Frame* answer = nullptr;
+  for (;;) {
+    PF_TRY(connection.flush());
+    answer = PF_TRY(connection.receive());
+    if (answer != nullptr) break;
+    PF_TRY(wait());
+  }
+  if (const auto* prospect = std::get_if<wire::Prospect>(answer)) {
+    return Inquiry{*prospect, now() - asked};
+  }
+  const auto* reject = std::get_if<wire::Reject>(answer);
+  if (reject != nullptr && reject->for_good) return fail("{}", reject->reason.view());
+  return fail("its agent is too old to answer a dry run; upgrade it");
+}
+
+Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
+                    const wire::Hello& hello, const Rest& rest) {
+  const Config::Link& link = host.config.link;
+  bool urgent = channel == Channel::kUrgent;
+  Endpoint endpoint = PF_TRY(Endpoint::resolve(std::string(record.address.view()),
+                                               urgent ? record.urgent_port : record.bulk_port));
+  const TlsContext* tls = host.tls_context();
+  Connection connection(PF_TRY(Stream::connect(endpoint, urgent ? link.urgent_dscp : link.bulk_dscp,
+                                               tls, std::string(record.peer.view()))),
+                        tls != nullptr);
+  return exchange(connection, hello, rest);
+}
+
+using BytesByPageSize = std::map<uint64_t, uint64_t>;
+
+BytesByPageSize needs_of(const wire::Hello& hello, const Settings::Lending& lending) {
+  BytesByPageSize needed;
+  uint64_t total = 0;
+  for (auto [bytes, page_bytes] : hello.shapes) {
+    needed[page_bytes] += bytes;
+    total += bytes;
+  }
+  if (hello.lend_pages) needed[kBlockBytes] += lending.budget_for(total);
+  return needed;
+}
+
+// A VMM that waits may have allocated or reserved its pages already. The kernel does not say whose
+// a reservation is, so it is taken to be this one's.
+uint64_t set_aside_for(const VmmSession& vmm, uint64_t page_bytes,
+                       const std::filesystem::path& root) {
+  uint64_t size = 0;
+  uint64_t held = reserved_huge_pages(page_bytes, root);
+  std::span shapes = vmm.memory().shapes();
+  for (size_t region = 0; region < shapes.size(); ++region) {
+    if (shapes[region].page_bytes != page_bytes) continue;
+    size += shapes[region].bytes;
+    held += vmm.memory().allocated_bytes(region);
+  }
+  return std::min(held, size);
+}
+
+}  // namespace
+
+Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest) {
+  std::span shapes = vm->memory().shapes();
+  wire::Hello hello{.id = record.id,
+                    .vm = std::string_view(vm->name()),
+                    .shapes = {shapes.begin(), shapes.end()},
+                    .lend_pages = record.lend_pages != 0,
+                    .only_asks = true};
+  Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
+  if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
+  Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
+  if (!bulk) return fail("asking on its bulk port: {}", bulk.error().message);
+  urgent->round_trip = std::min(urgent->round_trip, bulk->round_trip);
+  return urgent;
+}
+
+wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
+                            const std::filesystem::path& root) {
+  Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes);
+  wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
+                                      !host.config.launcher.command.empty()};
+  if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
+
+  BytesByPageSize needed = needs_of(hello, host.config.lending);
+  for (auto [free, page_bytes] : memory_for_vms({}, root)) {
+    if (!needed.contains(page_bytes)) continue;
+    if (vmm) free += set_aside_for(**vmm, page_bytes, root);
+    prospect.pools.push_back({page_bytes, needed[page_bytes], free});
+  }
+  return prospect;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "agent/dry_run/sampler.h"
+#include "agent/host/host.h"
+#include "core/ledger.h"
+#include "wire/frames.h"
+
+// Asks, and answers, whether a host would take a VM. Nothing is begun or reserved.
+namespace pageferry {
+
+struct Inquiry {
+  wire::Prospect prospect;
+  Duration round_trip{};
+};
+
+// Asks the destination of `record` on both its ports, as the migration would reach them. It fails
+// if that agent cannot be reached, is not to be trusted, or rejects the question.
+Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest);
+
+// What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
+// where proc and sys are mounted.
+wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
+                            const std::filesystem::path& root = "/");
+
+}  // namespace pageferry

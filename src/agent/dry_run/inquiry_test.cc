@@ -1,0 +1,32 @@
+#include "agent/dry_run/inquiry.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "os/scratch_dir.h"
+
+namespace pageferry {
+namespace {
+
+using Pool = wire::Prospect::Pool;
+
+TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
+  ScratchDir root;
+  std::filesystem::path pool = root / "sys/kernel/mm/hugepages/hugepages-1048576kB";
+  std::filesystem::create_directories(pool);
+  std::ofstream(pool / "nr_hugepages") << 100;
+  std::ofstream(pool / "free_hugepages") << 40;
+  std::ofstream(pool / "resv_hugepages") << 5;
+  Host host({.state_dir = root / "state", .launcher = {.command = {"true"}}}, {});
+
+  wire::Hello hello{.vm = std::string_view("db"),
+                    .shapes = {{30 * kGiB, kGiB}, {kGiB, 2 * kMiB}, {6 * kGiB, kGiB}}};
+  wire::Prospect prospect = prospect_for(host, hello, "host-a", root.path());
+  EXPECT_TRUE(prospect.launches);
+  EXPECT_THAT(prospect.pools,
+              testing::ElementsAre(Pool{2 * kMiB, kGiB, 0}, Pool{kGiB, 36 * kGiB, 35 * kGiB}));
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,200 @@
+#include "agent/host/history.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "base/vm_spec.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+#include "os/fd.h"
+
+namespace pageferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kExtension = ".migration";
+constexpr std::string_view kRecordingExtension = ".recording";
+constexpr size_t kMaxFileBytes = 64 * kKiB;
+
+// A file is this line and then the serialised message.
+std::string header_for(std::string_view message) {
+  return fmt::format("pageferry 1 {:016x}\n", XXH3_64bits(message.data(), message.size()));
+}
+
+std::string content_for(const google::protobuf::Message& message) {
+  std::string bytes = message.SerializeAsString();
+  return header_for(bytes) + bytes;
+}
+
+template <typename Message>
+Result<Message> read_file(const fs::path& file) {
+  Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  char buffer[kMaxFileBytes];
+  ssize_t size = fd ? ::read(fd.get(), buffer, sizeof buffer) : -1;
+  if (size < 0) return fail_errno("reading it");
+
+  std::string_view content(buffer, size);
+  std::string message(content.substr(content.find('\n') + 1));
+  Message parsed;
+  if (content != header_for(message) + message || !parsed.ParseFromString(message)) {
+    return fail("it is damaged");
+  }
+  return parsed;
+}
+
+Result<v1::Migration> read_record(const fs::path& file) {
+  v1::Migration record = PF_TRY(read_file<v1::Migration>(file));
+  if (record.id() != file.stem()) return fail("it is damaged");
+  return record;
+}
+
+Result<> sync_directory(const fs::path& dir) {
+  Fd fd(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!fd || ::fsync(fd.get()) != 0) return fail_errno("syncing {}", dir.native());
+  return {};
+}
+
+// A new directory is only durable once its parent has been synced.
+Result<> make_directory(const fs::path& dir) {
+  std::error_code error;
+  if (fs::is_directory(dir, error)) return {};
+  fs::path parent = dir.has_parent_path() ? dir.parent_path() : ".";
+  if (parent != dir) PF_TRY(make_directory(parent));
+  fs::create_directory(dir, error);
+  if (error) return fail("creating {}: {}", dir.native(), error.message());
+  return sync_directory(parent);
+}
+
+Result<> write_record(const fs::path& file, const v1::Migration& record) {
+  std::string content = content_for(record);
+  PF_TRY(make_directory(file.parent_path()));
+
+  // All records share one draft, so crashes cannot litter the directory.
+  fs::path draft = file.parent_path() / "migration.draft";
+  Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (fd) errno = ENOSPC;  // What a short write means.
+  if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
+      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
+    return fail_errno("writing {}", file.native());
+  }
+  return sync_directory(file.parent_path());
+}
+
+}  // namespace
+
+double ended_unix_s(const v1::Migration& record) {
+  return static_cast<double>(record.started_unix_ms()) / 1000 + record.total_s();
+}
+
+std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
+  std::unique_ptr<History> history(new History(std::move(dir), kept_ended));
+  if (Result<> made = make_directory(history->dir_); !made) {
+    log::warn("state directory unusable", {{"error", made.error().message}});
+  }
+  history->load();
+  return history;
+}
+
+Result<> History::save(const v1::Migration& migration) {
+  if (!validate_vm_name(migration.id())) {
+    return fail(Error::Kind::kInvalid, "a migration's id must be safe as the name of a file");
+  }
+  v1::Migration record = printable(migration);
+  {
+    std::scoped_lock lock(mutex_);
+    records_[record.id()] = record;
+  }
+  std::scoped_lock disk_lock(disk_mutex_);
+  // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
+  Result<> written =
+      write_record(file_of(record.id(), kExtension), find(record.id()).value_or(record));
+  while (std::optional<std::string> id = take_surplus()) {
+    ::unlink(file_of(*id, kRecordingExtension).c_str());
+    ::unlink(file_of(*id, kExtension).c_str());
+  }
+  return written;
+}
+
+// It is written over in place, since ext4 starts writing out any file that replaces another.
+Result<> History::save_recording(std::string_view id, const v1::Recording& recording) {
+  if (!find(id)) return fail(Error::Kind::kNotFound, "its migration is not in the history");
+  std::string content = content_for(recording);
+  fs::path file = file_of(id, kRecordingExtension);
+  std::scoped_lock lock(recordings_mutex_);
+  Fd fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
+  if (fd) errno = ENOSPC;
+  if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
+      ::ftruncate(fd.get(), std::ssize(content)) != 0) {
+    return fail_errno("writing {}", file.native());
+  }
+  return {};
+}
+
+v1::Recording History::recording(std::string_view id) const {
+  if (!find(id)) return {};
+  std::scoped_lock lock(recordings_mutex_);
+  return read_file<v1::Recording>(file_of(id, kRecordingExtension)).value_or(v1::Recording());
+}
+
+std::optional<v1::Migration> History::find(std::string_view id) const {
+  std::scoped_lock lock(mutex_);
+  auto found = records_.find(id);
+  if (found == records_.end()) return std::nullopt;
+  return found->second;
+}
+
+std::vector<v1::Migration> History::all() const {
+  std::vector<v1::Migration> records;
+  {
+    std::scoped_lock lock(mutex_);
+    for (const auto& [id, record] : records_) records.push_back(record);
+  }
+  std::ranges::stable_sort(records, {}, &v1::Migration::started_unix_ms);
+  return records;
+}
+
+void History::load() {
+  std::error_code error;
+  for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
+    const fs::path& file = entry->path();
+    if (file.extension() != kExtension) continue;
+    if (Result<v1::Migration> record = read_record(file)) {
+      records_[record->id()] = *record;
+    } else {
+      log::warn("record skipped", {{"file", file.native()}, {"error", record.error().message}});
+    }
+  }
+}
+
+// A source may still need to hear an ending, so a peer with many pushes out only its own.
+std::optional<std::string> History::take_surplus() {
+  std::scoped_lock lock(mutex_);
+  if (records_.size() <= kept_ended_) return {};
+  std::vector<const v1::Migration*> ended;
+  std::map<std::string_view, size_t> by_peer;
+  for (const auto& [id, record] : records_) {
+    if (record.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    ended.push_back(&record);
+    ++by_peer[record.peer()];
+  }
+  if (ended.size() <= kept_ended_) return {};
+  auto busiest =
+      std::ranges::max_element(by_peer, {}, [](const auto& peer) { return peer.second; });
+  auto worth = [&](const v1::Migration* record) {
+    return std::pair(record->peer() != busiest->first, ended_unix_s(*record));
+  };
+  std::string id = (*std::ranges::min_element(ended, {}, worth))->id();
+  records_.erase(id);
+  return id;
+}
+
+fs::path History::file_of(std::string_view id, std::string_view extension) const {
+  return dir_ / fmt::format("{}{}", id, extension);
+}
+
+}  // namespace pageferry

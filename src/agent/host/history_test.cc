@@ -1,0 +1,104 @@
+#include "agent/host/history.h"
+
+#include <gmock/gmock.h>
+
+#include "os/scratch_dir.h"
+
+namespace pageferry {
+namespace {
+
+using testing::ElementsAre;
+
+v1::Migration record(std::string id, int64_t started_s, std::optional<double> took_s = {}) {
+  v1::Migration migration;
+  migration.set_id(std::move(id));
+  migration.set_started_unix_ms(started_s * 1000);
+  migration.set_total_s(took_s.value_or(0));
+  if (took_s) migration.set_outcome(v1::OUTCOME_COMPLETED);
+  return migration;
+}
+
+std::vector<std::string> ids(const History& history) {
+  std::vector<std::string> found;
+  for (const v1::Migration& migration : history.all()) found.push_back(migration.id());
+  return found;
+}
+
+TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 2);
+  for (const auto& migration : {record("open", 1), record("slow", 2), record("b", 3, 1),
+                                record("a", 5, 1), record("slow", 2, 100)}) {
+    ASSERT_TRUE(history->save(migration));
+  }
+  EXPECT_THAT(ids(*history), ElementsAre("open", "slow", "a"));
+  history = History::open(dir.path());
+  EXPECT_THAT(ids(*history), ElementsAre("open", "slow", "a"));
+  EXPECT_EQ(history->find("slow")->outcome(), v1::OUTCOME_COMPLETED);
+}
+
+TEST(History, KeepsARecordingExactlyAsLongAsItsMigration) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 1);
+  v1::Recording recording;
+  EXPECT_FALSE(history->save_recording("a", recording));
+  ASSERT_TRUE(history->save(record("a", 1, 1)));
+  for (uint64_t page_bytes : {1 << 30, 1}) {
+    recording.set_page_bytes(page_bytes);
+    ASSERT_TRUE(history->save_recording("a", recording));
+    EXPECT_EQ(History::open(dir.path())->recording("a").page_bytes(), page_bytes);
+  }
+  ASSERT_TRUE(history->save(record("b", 2, 1)));
+  EXPECT_FALSE(std::filesystem::exists(dir / "a.recording"));
+}
+
+TEST(History, LetsNoPeerPushOutTheEndingsOfAnother) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 3);
+  ASSERT_TRUE(history->save(record("quiet", 1, 1)));
+  for (int i = 2; i < 10; ++i) {
+    v1::Migration migration = record(std::to_string(i), i, 1);
+    migration.set_peer("flooder");
+    ASSERT_TRUE(history->save(migration));
+  }
+  EXPECT_THAT(ids(*history), ElementsAre("quiet", "8", "9"));
+}
+
+TEST(History, SkipsAFileWithAnyByteChangedOrCutOff) {
+  ScratchDir dir;
+  ASSERT_TRUE(History::open(dir.path())->save(record("good", 1)));
+  ASSERT_TRUE(History::open(dir.path())->save(record("bad", 2, 1)));
+  const std::string whole = dir.read("bad.migration");
+  for (size_t i = 0; i < whole.size(); ++i) {
+    std::string flipped = whole;
+    flipped[i] ^= 1;
+    for (const std::string& damaged : {flipped, whole.substr(0, i)}) {
+      dir.write("bad.migration", damaged);
+      EXPECT_THAT(ids(*History::open(dir.path())), ElementsAre("good"));
+    }
+  }
+}
+
+TEST(History, RemembersWithoutADiskAndMakesItsDirectoryAgain) {
+  ScratchDir dir;
+  dir.write("state", "a file in the way");
+  auto history = History::open(dir / "state/migrations");
+  EXPECT_FALSE(history->save(record("a", 1)));
+  EXPECT_TRUE(history->find("a"));
+  std::filesystem::remove(dir / "state");
+  EXPECT_TRUE(history->save(record("b", 2)));
+  EXPECT_THAT(ids(*History::open(dir / "state/migrations")), ElementsAre("b"));
+}
+
+TEST(History, WithstandsAPeersStrings) {
+  ScratchDir dir;
+  auto history = History::open(dir / "state");
+  EXPECT_FALSE(history->save(record("../escape", 1)));
+  v1::Migration migration = record("a", 1);
+  migration.set_reason("\xff" + std::string(100'000, 'x'));
+  ASSERT_TRUE(history->save(migration));
+  EXPECT_THAT(ids(*History::open(dir / "state")), ElementsAre("a"));
+}
+
+}  // namespace
+}  // namespace pageferry

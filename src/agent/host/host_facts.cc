@@ -1,0 +1,62 @@
+#include "agent/host/host_facts.h"
+
+#include <fstream>
+
+#include "base/units.h"
+
+namespace pageferry {
+namespace {
+
+using std::filesystem::path;
+
+uint64_t held_by(std::span<const v1::Vm> vms, uint64_t page_bytes) {
+  uint64_t bytes = 0;
+  for (const v1::Vm& vm : vms) {
+    if (vm.state() == v1::Vm::STATE_WAITING) continue;
+    for (const v1::Region& region : vm.regions()) {
+      if (region.page_bytes() == page_bytes) bytes += region.bytes();
+    }
+  }
+  return bytes;
+}
+
+uint64_t available_small_pages(const path& root) {
+  std::ifstream in(root / "proc/meminfo");
+  uint64_t kib = 0;
+  for (std::string word; in >> word;) {
+    if (word == "MemAvailable:") in >> kib;
+  }
+  return kib * kKiB;
+}
+
+uint64_t pool_bytes(const path& root, uint64_t page_bytes, const char* counter) {
+  uint64_t pages = 0;
+  std::ifstream(root / fmt::format("sys/kernel/mm/hugepages/hugepages-{}kB", page_bytes / kKiB) /
+                counter) >>
+      pages;
+  return pages * page_bytes;
+}
+
+uint64_t huge_pool(const path& root, uint64_t page_bytes, uint64_t held) {
+  uint64_t free = pool_bytes(root, page_bytes, "free_hugepages");
+  free -= std::min(free, reserved_huge_pages(page_bytes, root));
+  // A VM that has only begun to arrive does not yet hold all that it is counted with.
+  return std::min(free + held, pool_bytes(root, page_bytes, "nr_hugepages"));
+}
+
+}  // namespace
+
+std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms, const path& root) {
+  std::vector<RegionShape> pools = {
+      {available_small_pages(root) + held_by(vms, 4 * kKiB), 4 * kKiB}};
+  for (uint64_t page : {2 * kMiB, kGiB}) {
+    pools.push_back({huge_pool(root, page, held_by(vms, page)), page});
+  }
+  return pools;
+}
+
+uint64_t reserved_huge_pages(uint64_t page_bytes, const path& root) {
+  return pool_bytes(root, page_bytes, "resv_hugepages");
+}
+
+}  // namespace pageferry

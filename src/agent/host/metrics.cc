@@ -1,0 +1,108 @@
+#include "agent/host/metrics.h"
+
+#include <algorithm>
+
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+// In seconds. They are densest around the 5 ms that a 2 MiB fault is promised, and have one on
+// either side of the 344 ms that a 1 GiB page takes at 25 Gbit.
+constexpr std::array kFaultBounds = {0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003,
+                                     0.005,  0.01,    0.025,  0.05,  0.1,   0.25,
+                                     0.5,    1.0,     2.5,    5.0,   10.0};
+constexpr std::array kBlackoutBounds = {0.0025, 0.005, 0.01, 0.025, 0.05, 0.1,
+                                        0.25,   0.5,   1.0,  2.5,   5.0,  10.0};
+
+using FaultCounts = std::array<uint64_t, kFaultBounds.size() + 1>;
+
+FaultCounts count_by_bound(const Histogram& times) {
+  FaultCounts counts{};
+  for (auto [up_to, count] : times.buckets()) {
+    counts[std::ranges::lower_bound(kFaultBounds, to_seconds(up_to)) - kFaultBounds.begin()] +=
+        count;
+  }
+  return counts;
+}
+
+std::string_view page_label(uint64_t page_bytes, bool lent) {
+  return page_bytes < 2 * kMiB ? "4KiB" : lent ? "lent" : page_bytes < kGiB ? "2MiB" : "1GiB";
+}
+
+}  // namespace
+
+Metrics::Metrics()
+    : endings_(add_counters("pageferry_migrations_total", "Migrations that have ended.")),
+      transferred_(add_counters("pageferry_transferred_bytes_total",
+                                "Memory and state sent or received, with framing.")),
+      reconnects_(add_counters("pageferry_reconnects_total", "Lanes that were connected again.")),
+      stall_(add_counters("pageferry_vcpu_stall_seconds_total",
+                          "Time that threads of arriving VMs have waited for memory.")
+                 .Add({})),
+      placed_twice_(add_counters("pageferry_pages_placed_twice_total",
+                                 "Pages that were mapped a second time, which is a bug.")
+                        .Add({})),
+      disk_errors_(add_counters("pageferry_history_write_errors_total",
+                                "Records of migrations that could not be written to the disk.")
+                       .Add({})),
+      fault_times_(prometheus::BuildHistogram()
+                       .Name("pageferry_fault_duration_seconds")
+                       .Help("Time from reading a fault until its page is placed.")
+                       .Register(registry_)),
+      blackouts_(prometheus::BuildHistogram()
+                     .Name("pageferry_blackout_duration_seconds")
+                     .Help("Time for which VMs that left this host were paused.")
+                     .Register(registry_)
+                     .Add({}, std::vector(kBlackoutBounds.begin(), kBlackoutBounds.end()))) {
+  // A series that began at 1 would show no increase.
+  for (const char* role : {"source", "destination"}) {
+    transferred_.Add({{"role", role}});
+    reconnects_.Add({{"role", role}});
+    for (const char* result : {"completed", "cancelled", "failed", "lost", "unknown"}) {
+      endings_.Add({{"role", role}, {"result", result}});
+    }
+  }
+  for (const char* page : {"4KiB", "2MiB", "1GiB", "lent"}) fault_times(page);
+}
+
+void Metrics::count_progress(const Observation& before, const Observation& after,
+                             uint64_t page_bytes) {
+  auto growth = [&](auto Summary::* figure) {
+    return static_cast<double>(after.summary.*figure - before.summary.*figure);
+  };
+  const Record& record = after.summary.record;
+  prometheus::Labels role = {{"role", record.role == Role::kSource ? "source" : "destination"}};
+  transferred_.Add(role).Increment(growth(&Summary::transferred_bytes));
+  reconnects_.Add(role).Increment(growth(&Summary::reconnects));
+  placed_twice_.Increment(growth(&Summary::placed_twice));
+  stall_.Increment(to_seconds(after.stall() - before.stall()));
+
+  if (after.fault_times.count() == before.fault_times.count()) return;
+  std::vector<double> added;
+  std::ranges::transform(count_by_bound(after.fault_times), count_by_bound(before.fault_times),
+                         std::back_inserter(added), std::minus());
+  fault_times(page_label(page_bytes, record.lend_pages != 0))
+      .ObserveMultiple(added, after.fault_times.sum_seconds() - before.fault_times.sum_seconds());
+}
+
+void Metrics::count_ending(const v1::Migration& ended) {
+  endings_
+      .Add({{"role", word_of(v1::Role_Name(ended.role()))},
+            {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
+      .Increment();
+  if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED) {
+    blackouts_.Observe(ended.blackout_ms() / 1e3);
+  }
+}
+
+Metrics::Counters& Metrics::add_counters(const std::string& name, const std::string& help) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry_);
+}
+
+prometheus::Histogram& Metrics::fault_times(std::string_view page) {
+  return fault_times_.Add({{"page", std::string(page)}},
+                          std::vector(kFaultBounds.begin(), kFaultBounds.end()));
+}
+
+}  // namespace pageferry

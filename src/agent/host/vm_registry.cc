@@ -1,0 +1,154 @@
+#include "agent/host/vm_registry.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+using enum Error::Kind;
+
+constexpr auto kRunning = v1::Vm::STATE_RUNNING;
+constexpr auto kWaiting = v1::Vm::STATE_WAITING;
+constexpr auto kArriving = v1::Vm::STATE_ARRIVING;
+constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
+
+}  // namespace
+
+Result<> VmRegistry::add(Vm vm, State state) {
+  std::scoped_lock lock(mutex_);
+  if (closed_) return fail(kRefused, "the agent is stopping");
+  auto expected = expected_.find(vm->name());
+  if (state == kRunning && expected != expected_.end() && now() < expected->second) {
+    return fail(kRefused,
+                "{} runs on another host and is on its way here; start this VMM as incoming",
+                vm->name());
+  }
+  const Entry* twin = state == kRunning   ? find(vm->name(), {kRunning, kArriving, kLeaving})
+                      : state == kWaiting ? find(vm->name(), {kWaiting})
+                                          : nullptr;
+  if (twin != nullptr && twin->vm->alive()) {
+    return fail(kRefused, "process {} has already attached a VM named {}; choose another name",
+                twin->vm->pid(), vm->name());
+  }
+  entries_.push_back({std::move(vm), state});
+  return {};
+}
+
+void VmRegistry::expect(const std::string& name, Instant until) {
+  std::scoped_lock lock(mutex_);
+  std::erase_if(expected_, [](const auto& entry) { return entry.second <= now(); });
+  expected_[name] = until;
+}
+
+void VmRegistry::set_state(const Vm& vm, State state) {
+  std::scoped_lock lock(mutex_);
+  auto entry = std::ranges::find(entries_, vm, &Entry::vm);
+  if (entry != entries_.end()) entry->state = state;
+}
+
+void VmRegistry::remove(const Vm& vm) {
+  std::scoped_lock lock(mutex_);
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.vm == vm; });
+}
+
+Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
+  std::scoped_lock lock(mutex_);
+  Entry* entry = PF_TRY(running(name));
+  entry->state = kLeaving;
+  return entry->vm;
+}
+
+Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
+                                      std::span<const RegionShape> shapes) {
+  std::scoped_lock lock(mutex_);
+  Entry* entry = PF_TRY(waiting(name, source, shapes));
+  entry->state = kArriving;
+  expected_.erase(entry->vm->name());
+  return entry->vm;
+}
+
+Result<Vm> VmRegistry::find_running(std::string_view name) {
+  std::scoped_lock lock(mutex_);
+  return PF_TRY(running(name))->vm;
+}
+
+Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
+                                    std::span<const RegionShape> shapes) {
+  std::scoped_lock lock(mutex_);
+  return PF_TRY(waiting(name, source, shapes))->vm;
+}
+
+Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
+  if (find(name, {kLeaving, kArriving}) != nullptr) {
+    return fail(kRefused, "{0} is already being migrated; see `pageferry status {0}`", name);
+  }
+  Entry* entry = find(name, {kRunning});
+  if (entry == nullptr) {
+    return fail(kNotFound, "no VM named {} runs on this host; see `pageferry list --vms`", name);
+  }
+  return entry;
+}
+
+Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::string_view source,
+                                               std::span<const RegionShape> shapes) {
+  if (find(name, {kRunning}) != nullptr) {
+    return fail(kRefused, "another VM named {} already runs there; rename one of them", name);
+  }
+  Entry* entry = find(name, {kWaiting});
+  if (entry == nullptr) {
+    return fail(kNotFound,
+                "no VMM is waiting for {}; start one there first, or set launcher.command in that "
+                "agent's configuration",
+                name);
+  }
+  if (!entry->vm->source().empty() && entry->vm->source() != source) {
+    return fail(kRefused,
+                "the VMM that waits for {} expects it from another host than {}; restart it with "
+                "that source",
+                name, source);
+  }
+  std::span has = entry->vm->memory().shapes();
+  if (!std::ranges::equal(has, shapes)) {
+    return fail(kInvalid,
+                "the VM has {}, but the VMM that waits for it has {}; restart it to match",
+                describe(shapes), describe(has));
+  }
+  return entry;
+}
+
+bool VmRegistry::is_arriving(std::string_view name) {
+  std::scoped_lock lock(mutex_);
+  return find(name, {kArriving}) != nullptr;
+}
+
+std::vector<v1::Vm> VmRegistry::list() const {
+  std::scoped_lock lock(mutex_);
+  std::vector<v1::Vm> vms;
+  for (const Entry& entry : entries_) {
+    v1::Vm& vm = vms.emplace_back();
+    vm.set_name(entry.vm->name());
+    vm.set_state(entry.state);
+    vm.set_pid(entry.vm->pid());
+    for (RegionShape shape : entry.vm->memory().shapes()) {
+      v1::Region& region = *vm.add_regions();
+      region.set_bytes(shape.bytes);
+      region.set_page_bytes(shape.page_bytes);
+    }
+  }
+  return vms;
+}
+
+void VmRegistry::close_all() {
+  std::scoped_lock lock(mutex_);
+  closed_ = true;
+  for (const Entry& entry : entries_) entry.vm->close();
+}
+
+VmRegistry::Entry* VmRegistry::find(std::string_view name, std::initializer_list<State> states) {
+  auto entry = std::ranges::find_if(entries_, [&](const Entry& e) {
+    return e.vm->name() == name && std::ranges::count(states, e.state) > 0;
+  });
+  return entry == entries_.end() ? nullptr : &*entry;
+}
+
+}  // namespace pageferry

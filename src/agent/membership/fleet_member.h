@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "agent/api/control.h"
+#include "agent/config/config.h"
+#include "agent/membership/vmm_roster.h"
+#include "daemon/fleet_tls.h"
+#include "os/thread.h"
+#include "os/wait.h"
+
+namespace pageferry {
+
+class Uplink;
+
+// Keeps this host in touch with its cell's planner, on a thread of its own, until it is destroyed.
+class FleetMember {
+ public:
+  // Returns null if `config` names no planner. `control` must outlive the member.
+  static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control);
+  ~FleetMember();
+
+  // They are used from the next call to a planner.
+  Result<> replace_certificates(const Credentials& credentials);
+
+ private:
+  using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
+
+  FleetMember(const Config& config, Control& control);
+
+  void run(std::stop_token stop);
+
+  const Config::Fleet config_;
+  Control& control_;
+  Synchronized<Channels> fresh_channels_;
+  VmmRoster roster_;
+  Doorbell bell_;
+  std::unique_ptr<Uplink> uplink_;
+  std::jthread thread_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,138 @@
+#include "agent/membership/uplink.h"
+
+#include "base/fleet_timing.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+#include "os/wait.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kRedialDelay = 400ms;
+constexpr Duration kBusyInterval = 100ms;
+constexpr Duration kComplaintInterval = 1min;
+
+// The part of a report that cannot wait for the next regular one.
+std::string news_of(const v1::Report& report) {
+  std::string news;
+  for (const v1::Vm& vm : report.vms()) news += vm.name() + static_cast<char>(vm.state());
+  for (const v1::Migration& m : report.migrations()) news += m.id() + static_cast<char>(m.phase());
+  return news;
+}
+
+v1::Migration failure_to_start(const v1::MigrateRequest& request, const Error& error) {
+  v1::Migration migration;
+  migration.set_vm(request.vm());
+  migration.set_role(v1::ROLE_SOURCE);
+  migration.set_peer(request.destination_name());
+  migration.set_phase(v1::PHASE_ENDED);
+  migration.set_outcome(v1::OUTCOME_FAILED);
+  migration.set_reason(error.message);
+  return printable(std::move(migration));
+}
+
+}  // namespace
+
+Instant Uplink::step() {
+  if (!call_) {
+    if (now() < redial_at_) return redial_at_;
+    call_.emplace(planners_[attempts_ % planners_.size()], wake_);
+    session_ = {.heard = now()};
+  }
+  if (Result<> heard = listen(); !heard) {
+    hang_up(heard.error().message);
+    return redial_at_;
+  }
+  report();
+  return under_way_.empty() ? session_.report_due : now() + kBusyInterval;
+}
+
+Result<> Uplink::listen() {
+  for (const v1::Orders& orders : call_->take()) {
+    auto answered = session_.written.find(orders.answers());
+    if (answered == session_.written.end()) return fail("its orders answer no report");
+    session_.written.erase(session_.written.begin(), answered);
+    if (session_.obeyed == 0) log::info("attending a planner");
+    // The lease under which late orders were given may have run out. The next report shows that
+    // they had no effect, and a planner that is still in office gives them again.
+    if (now() <= answered->second + kOrderLife) obey(orders);
+    if (orders.has_copy()) copy_ = orders.copy();
+    if (orders.report_now()) session_.report_due = {};
+    session_.obeyed = orders.number();
+    session_.unanswered = 0;
+    session_.heard = now();
+    next_complaint_ = {};
+  }
+  if (std::optional<std::string> ending = call_->ending()) return fail("{}", *ending);
+  // If it was we who stalled, the planner has had nothing to answer.
+  if (now() > session_.heard + kFleetSilence &&
+      session_.unanswered >= kFleetSilence / kReportInterval) {
+    return fail("it is silent");
+  }
+  return {};
+}
+
+void Uplink::obey(const v1::Orders& orders) {
+  if (orders.has_closed()) control_.set_closed(closed_ = orders.closed());
+  for (const v1::MigrateRequest& request : orders.migrate()) {
+    Result<v1::Migration> started = control_.migrate(request);
+    if (started) under_way_.insert(started->id());
+    if (!started) not_started_.push_back(failure_to_start(request, started.error()));
+  }
+  // This is refused only when it is no longer needed.
+  for (const std::string& vm : orders.switch_over()) std::ignore = control_.switch_over(vm);
+}
+
+void Uplink::report() {
+  Instant written = now();
+  v1::Report report;
+  // In this order, a VM that arrives meanwhile is in at least one of the two lists.
+  add_migrations(report);
+  std::vector<v1::Vm> vms = control_.vms();
+  report.mutable_vms()->Add(vms.begin(), vms.end());
+  std::string news = news_of(report);
+  if (written < session_.report_due && news == session_.last_news) return;
+
+  report.set_number(++session_.reports);
+  report.set_obeyed(session_.obeyed);
+  *report.mutable_facts() = facts_(vms);
+  report.set_closed(closed_);
+  if (report.number() == 1) *report.mutable_copy() = copy_;
+  report.mutable_copy()->set_version(copy_.version());
+
+  session_.written[report.number()] = written;
+  ++session_.unanswered;
+  session_.report_due = written + kReportInterval;
+  session_.last_news = std::move(news);
+  call_->send(std::move(report));
+}
+
+void Uplink::add_migrations(v1::Report& report) {
+  std::vector<v1::Migration> all = control_.migrations();
+  // The last planner may have died before it heard or stored how these ended.
+  size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
+  for (size_t i = all.size(); i > 0 && to_retell > 0; --i) {
+    const v1::Migration& m = all[i - 1];
+    if (m.role() != v1::ROLE_SOURCE || m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    under_way_.insert(m.id());
+    --to_retell;
+  }
+  for (v1::Migration& migration : all) {
+    bool has_ended = migration.outcome() != v1::OUTCOME_UNSPECIFIED;
+    if (!has_ended) under_way_.insert(migration.id());
+    if (has_ended && under_way_.erase(migration.id()) == 0) continue;
+    *report.add_migrations() = printable(std::move(migration));
+  }
+  for (v1::Migration& failed : not_started_) *report.add_migrations() = std::move(failed);
+  not_started_.clear();
+}
+
+void Uplink::hang_up(std::string_view why) {
+  call_.reset();
+  redial_at_ = now() + (++attempts_ % planners_.size() == 0 ? kRedialDelay : 0s);
+  if (now() < next_complaint_) return;
+  next_complaint_ = now() + kComplaintInterval;
+  log::warn("looking for the active planner", {{"left_the_last_because", why}});
+}
+
+}  // namespace pageferry

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "agent/api/control.h"
+#include "agent/membership/planner_call.h"
+#include "base/units.h"
+
+namespace pageferry {
+
+// A host's side of the fleet protocol. It finds the cell's active planner, reports to it, and
+// carries out its orders. It attends one planner at a time, and nothing waits for it.
+class Uplink {
+ public:
+  using Facts = std::function<v1::HostFacts(std::span<const v1::Vm>)>;
+
+  // `wake` may be called on any thread, and asks for a step().
+  Uplink(Control& control, std::vector<std::shared_ptr<grpc::Channel>> planners, Facts facts,
+         std::function<void()> wake)
+      : control_(control),
+        planners_(std::move(planners)),
+        facts_(std::move(facts)),
+        wake_(std::move(wake)) {}
+
+  // Does what is due without waiting, and returns when it wants to be called again.
+  Instant step();
+  // Later calls go over these channels, to the same planners. One that is under way goes on.
+  void replace_channels(std::vector<std::shared_ptr<grpc::Channel>> planners) {
+    planners_ = std::move(planners);
+  }
+
+ private:
+  // What lasts for one call.
+  struct Session {
+    uint64_t reports = 0;
+    std::map<uint64_t, Instant> written;  // When each report was, of those not yet overtaken.
+    uint64_t obeyed = 0;
+    Instant heard;
+    int unanswered = 0;  // Reports since then.
+    Instant report_due;
+    std::string last_news;
+  };
+
+  Result<> listen();
+  void obey(const v1::Orders& orders);
+  void report();
+  void add_migrations(v1::Report& report);
+  void hang_up(std::string_view why);
+
+  Control& control_;
+  std::vector<std::shared_ptr<grpc::Channel>> planners_;
+  const Facts facts_;
+  const std::function<void()> wake_;
+
+  size_t attempts_ = 0;
+  Instant redial_at_;
+  Instant next_complaint_;
+  std::optional<PlannerCall> call_;
+  Session session_;
+
+  std::set<std::string> under_way_;  // The ids of migrations whose endings are yet to be reported.
+  std::vector<v1::Migration> not_started_;
+  bool closed_ = false;
+  v1::SealedIntent copy_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,81 @@
+#include "agent/membership/uplink.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "agent/api/fake_control.h"
+#include "agent/host/host_facts.h"
+#include "agent/membership/vmm_roster.h"
+#include "base/fleet_timing.h"
+#include "os/scratch_dir.h"
+
+namespace pageferry {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+// Once it stalls between deciding and sending, as a paused process would.
+class StallingPlanner final : public v1::Hosts::Service {
+  grpc::Status Attend(grpc::ServerContext*,
+                      grpc::ServerReaderWriter<v1::Orders, v1::Report>* stream) override {
+    for (v1::Report report; stream->Read(&report);) {
+      bool stalls = answers_++ == 0;
+      v1::Orders orders;
+      orders.set_number(report.number());
+      orders.set_answers(report.number());
+      orders.add_migrate()->set_vm(stalls ? "late" : "timely");
+      if (stalls) std::this_thread::sleep_for(kOrderLife + 50ms);
+      stream->Write(orders);
+    }
+    return grpc::Status::OK;
+  }
+
+  std::atomic<int> answers_ = 0;
+};
+
+TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
+  StallingPlanner planner;
+  std::unique_ptr<grpc::Server> server =
+      grpc::ServerBuilder().RegisterService(&planner).BuildAndStart();
+  FakeControl control;
+  Uplink uplink(
+      control, {server->InProcessChannel({})}, [](auto) { return v1::HostFacts(); }, [] {});
+  while (!testing::Value(control.calls(), Contains(HasSubstr("timely")))) {
+    uplink.step();
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_THAT(control.calls(), Not(Contains(HasSubstr("late"))));
+}
+
+TEST(VmmRoster, MissesALivingVmmButNotADeadOne) {
+  ScratchDir dir;
+  std::vector<v1::Vm> vms(2);
+  vms[0].set_pid(INT32_MAX);
+  vms[1].set_pid(::getpid());
+  VmmRoster(dir / "vmms").note(vms);
+  VmmRoster restarted(dir / "vmms");
+  EXPECT_EQ(restarted.absentee({}), ::getpid());
+  EXPECT_EQ(restarted.absentee(std::span(vms).last(1)), 0);
+}
+
+TEST(HostFacts, LeaveOutHugePagesThatOthersHoldOrHaveReserved) {
+  ScratchDir root;
+  std::filesystem::path pool = root / "sys/kernel/mm/hugepages/hugepages-1048576kB";
+  std::filesystem::create_directories(pool);
+  std::ofstream(pool / "nr_hugepages") << 100;
+  std::ofstream(pool / "free_hugepages") << 40;
+  std::ofstream(pool / "resv_hugepages") << 5;
+  std::vector<v1::Vm> vms(1);
+  v1::Region& region = *vms[0].add_regions();
+  region.set_bytes(50 * kGiB);
+  region.set_page_bytes(kGiB);
+  EXPECT_THAT(memory_for_vms(vms, root / ""), Contains(RegionShape{85 * kGiB, kGiB}));
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,111 @@
+#include "agent/migration/connection.h"
+
+#include <xxhash.h>
+
+#include "base/check.h"
+
+namespace pageferry {
+namespace {
+
+// A lane that keeps up with a sound peer runs out of input after every few frames.
+constexpr Duration kLongestBurst = 10ms;
+
+}  // namespace
+
+void Connection::FreeChecksum::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }
+
+Connection::Connection(Stream stream, bool tls) : stream_(std::move(stream)) {
+  if (tls) return;
+  for (Checksum* checksum : {&received_, &sent_}) {
+    checksum->reset(XXH3_createState());
+    PF_CHECK(XXH3_64bits_reset(checksum->get()) == XXH_OK);
+  }
+}
+
+std::string Connection::peer() const {
+  return received_ ? stream_.peer_address().host() : stream_.peer_name();
+}
+
+Result<const wire::Frame*> Connection::receive() {
+  while (size_t count = PF_TRY(stream_.read(decoder_.space()))) {
+    if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) {
+      note_frame();
+      return frame;
+    }
+  }
+  note_break();
+  return nullptr;
+}
+
+void Connection::note_frame() {
+  Instant time = now();
+  busy_since_ = std::min(busy_since_, time);
+  if (!demotion_ && time - busy_since_ > kLongestBurst) demotion_ = std::make_unique<Demotion>();
+}
+
+void Connection::note_break() {
+  busy_since_ = kNever;
+  demotion_.reset();
+}
+
+Result<size_t> Connection::read_payload(std::span<std::byte> into) {
+  size_t count = PF_TRY(stream_.read(into));
+  if (received_) XXH3_64bits_update(received_.get(), into.data(), count);
+  return count;
+}
+
+Result<bool> Connection::check_payload() {
+  if (!received_) return true;
+  std::span trailer = std::as_writable_bytes(std::span(&trailer_, 1));
+  while (trailer_bytes_ < trailer.size()) {
+    size_t count = PF_TRY(stream_.read(trailer.subspan(trailer_bytes_)));
+    if (count == 0) return false;
+    trailer_bytes_ += count;
+  }
+  if (trailer_ != XXH3_64bits_digest(received_.get())) return fail("a payload is damaged");
+  trailer_bytes_ = 0;
+  XXH3_64bits_reset(received_.get());
+  return true;
+}
+
+Result<> Connection::send(const wire::Frame& frame) {
+  return stream_.write(wire::encode(frame, encoded_));
+}
+
+Result<> Connection::send_payload(std::span<const std::byte> bytes) {
+  if (sent_) XXH3_64bits_update(sent_.get(), bytes.data(), bytes.size());
+  return stream_.write(bytes);
+}
+
+Result<> Connection::end_payload() {
+  if (!sent_) return {};
+  uint64_t trailer = XXH3_64bits_digest(sent_.get());
+  XXH3_64bits_reset(sent_.get());
+  return stream_.write(std::as_bytes(std::span(&trailer, 1)));
+}
+
+Result<> Connection::wait(const Doorbell& bell, Instant until, Duration patience) {
+  note_break();
+  if (stream_.bytes_received() != bytes_heard_) heard_ = now();
+  bytes_heard_ = stream_.bytes_received();
+  pollfd socket = stream_.poll_request();
+  Instant silent = heard_ + patience;
+  if (now() < silent) {
+    bell.wait(std::min(until, silent), socket);
+    return {};
+  }
+  // It may be this process that was held up, so look once more.
+  wait_for({&socket, 1}, silent);
+  if ((socket.revents & POLLIN) != 0) return {};
+  return fail("nothing heard for {}", format_duration(patience));
+}
+
+void Connection::close(Duration patience) {
+  Instant deadline = now() + patience;
+  while (!stream_.finish().value_or(true) && now() < deadline) {
+    pollfd socket = stream_.poll_request();
+    wait_for({&socket, 1}, deadline);
+  }
+}
+
+}  // namespace pageferry

@@ -1,0 +1,70 @@
+#include "agent/migration/examiner.h"
+
+#include <gtest/gtest.h>
+
+namespace pageferry {
+namespace {
+
+// Of the blocks of a chunk, only the first two hold anything.
+class ExaminerTest : public testing::Test {
+ protected:
+  ExaminerTest() { memory_[0] = memory_[2 * kBlockBytes - 1] = std::byte{1}; }
+
+  Changes examine(Piece piece) { return examiner_.examine(piece, memory_.data(), fingerprints_); }
+
+  std::vector<std::byte> memory_{kChunkBytes};
+  std::array<Fingerprint, kChunkBlocks> fingerprints_{};
+  Examiner examiner_{{0x0123456789abcdef, 0xfedcba9876543210}};
+};
+
+TEST_F(ExaminerTest, ZeroBlocksNeedNoPayload) {
+  Changes changes = examine({.blocks = 0b1111});
+  EXPECT_EQ(changes.data, 0b0011);
+  EXPECT_EQ(changes.zeros, 0b1100);
+}
+
+TEST_F(ExaminerTest, OnlyBlocksThatDifferFromTheirFingerprintTravel) {
+  examine({.blocks = 0b1111});
+  memory_[0] = std::byte{0};
+  memory_[3 * kBlockBytes] = std::byte{1};
+  Changes changes = examine({.blocks = 0b1111, .comparable = 0b1111});
+  EXPECT_EQ(changes.data, 0b1000);
+  EXPECT_EQ(changes.zeros, 0b0001);
+}
+
+TEST_F(ExaminerTest, EveryByteCounts) {
+  examine({.blocks = 1});
+  for (size_t at = 0; at < kBlockBytes; ++at) {
+    memory_[at] ^= std::byte{0x80};
+    ASSERT_EQ(examine({.blocks = 1, .comparable = 1}).data, 1) << at;
+  }
+}
+
+TEST_F(ExaminerTest, AFingerprintCountsOnlyWhereThePieceSaysSo) {
+  examine({.blocks = 0b11});
+  EXPECT_EQ(examine({.blocks = 0b11, .comparable = 0b01}).data, 0b10);
+  EXPECT_EQ(examine({.blocks = 0b11, .unchanged = 0b10, .final = true}).data, 0b01);
+}
+
+TEST_F(ExaminerTest, AFinalPieceThatIsSentAgainHasTheSameChanges) {
+  examine({.blocks = 0b11});
+  memory_[1] = std::byte{1};
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_EQ(examine({.blocks = 0b11, .comparable = 0b11, .final = true}).data, 0b01);
+  }
+}
+
+TEST_F(ExaminerTest, PrecopySendsTheVeryBytesThatItHashed) {
+  examine({.blocks = 1});
+  memory_[0] = std::byte{2};
+  EXPECT_EQ(examiner_.examined()[0], std::byte{1});
+}
+
+TEST_F(ExaminerTest, FingerprintsDependOnTheKey) {
+  examine({.blocks = 1});
+  Examiner other({1, 2});
+  EXPECT_EQ(other.examine({.blocks = 1, .comparable = 1}, memory_.data(), fingerprints_).data, 1);
+}
+
+}  // namespace
+}  // namespace pageferry

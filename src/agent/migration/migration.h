@@ -1,0 +1,162 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "agent/host/host.h"
+#include "agent/migration/ledger_file.h"
+#include "agent/migration/shared_core.h"
+#include "agent/observing/observer.h"
+#include "agent/observing/status.h"
+#include "daemon/log.h"
+#include "os/vigil.h"
+
+namespace pageferry {
+
+// One side of a migration that is under way on this host. Any thread may use it.
+class Migration {
+ public:
+  virtual ~Migration() = default;
+
+  // Carries the migration to its end on the calling thread, or until stop().
+  virtual void run() = 0;
+  virtual void stop() = 0;
+  // Makes it look whether its VMM is still there.
+  virtual void nudge() = 0;
+
+  virtual Record record() = 0;
+  virtual v1::Migration status() = 0;
+  virtual v1::Recording recording() = 0;
+  virtual Result<> cancel() = 0;
+  virtual Result<> abandon() = 0;
+  virtual Result<> switch_over() = 0;
+};
+
+// What the two sides have in common: a core, and a thread that does its chores.
+template <typename Core>
+class Driver : public Migration {
+ public:
+  void stop() override { core_.stop(); }
+  void nudge() override { core_.chore_bell()->ring(); }
+
+  Record record() override { return core_.lock()->summary(now()).record; }
+  v1::Migration status() override { return write_status(false); }
+  v1::Recording recording() override { return observer_.recording(); }
+  Result<> cancel() override { return core_.lock()->cancel(now()); }
+  Result<> abandon() override { return core_.lock()->abandon(now()); }
+
+ protected:
+  // The core is made from the ledger and `args`, and is guarded by `mutex` or else one of our own.
+  template <typename... Args>
+  Driver(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm,
+         std::mutex* mutex, Args&&... args)
+      : host_(host),
+        file_(std::move(file)),
+        vm_name_(std::move(vm_name)),
+        vm_(std::move(vm)),
+        core_(mutex != nullptr ? *mutex : own_mutex_, file_->ledger(), std::forward<Args>(args)...,
+              now()),
+        observer_(host, file_->layout(),
+                  [this](Observation& into) { core_.lock()->observe(into, now()); }),
+        status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
+
+  // Does the chore and hands in its result, or returns early if await() says so.
+  virtual void perform(Chore chore) = 0;
+
+  void do_chores() {
+    make_punctual("chores", host_.realtime());
+    log_status("migration under way", status());
+    std::jthread observing(&Observer::run, &observer_);
+    while (!await(Chore::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
+      perform(look().first);
+    }
+    if (core_.lock()->is_finished()) file_->ledger().mark_spent();
+    core_.stop();
+    vigil_.reset();
+    observer_.stop();
+  }
+
+  // Waits for `done()`, asking at least every `interval`. Returns false if `chore` has been
+  // overtaken by events.
+  bool await(Chore chore, auto done, Duration interval = 1h) {
+    for (;;) {
+      keep_vigil();
+      auto [wanted, deadline] = look();
+      if (wanted != chore || core_.stopped()) return false;
+      if (done()) return true;
+      core_.chore_bell()->wait(std::min(deadline, now() + interval));
+    }
+  }
+
+  // Calls `command(callback)`, and waits for the VMM's answer in the same way.
+  template <typename T = void>
+  std::optional<Result<T>> ask_vmm(Chore chore, auto command) {
+    auto answer = std::make_shared<std::promise<Result<T>>>();
+    std::future<Result<T>> future = answer->get_future();
+    command([answer, bell = core_.chore_bell()](Result<T> result) {
+      answer->set_value(std::move(result));
+      bell->ring();
+    });
+    if (!await(chore, [&] { return future.wait_for(0s) == std::future_status::ready; })) return {};
+    return future.get();
+  }
+
+  // Writes the migration into the host's history. The ledger is the truth, so a disk that fails
+  // stops nothing.
+  void remember(bool ended) {
+    v1::Migration status = write_status(ended);
+    // A restarted agent knows less of an ending than the one that saw it.
+    std::optional<v1::Migration> known = host_.history->find(status.id());
+    // A berth that the source never chose must not erase the word that the VM has arrived.
+    if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
+    bool is_known = known && known->berth() == status.berth() &&
+                    known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
+    if (is_known && known->waiting_for() == status.waiting_for()) return;
+    if (ended && !is_known) host_.metrics.count_ending(status);
+    if (ended) observer_.flush();
+    if (Result<> saved = host_.history->save(status); !saved) {
+      log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
+      host_.metrics.count_disk_error();
+    }
+    if (ended && !is_known) log_status("migration ended", status);
+  }
+
+  Host& host_;
+  const std::unique_ptr<LedgerFile> file_;
+  const std::string vm_name_;
+  Vm vm_;  // Only the chore thread changes it.
+  std::mutex own_mutex_;
+  SharedCore<Core> core_;
+  Observer observer_;
+
+ private:
+  std::pair<Chore, Instant> look() {
+    auto core = core_.lock();
+    if (vm_ && !vm_->alive() && !core_.stopped()) core->handle_vmm_gone(now());
+    Instant deadline = core->handle_time(now());
+    return {core->next_chore(), deadline};
+  }
+
+  // Without the permission, faults are only slower. `pageferry check` says so.
+  void keep_vigil() {
+    if (!host_.realtime()) return;
+    if (!core_.lock()->expects_faults()) return vigil_.reset();
+    if (!vigil_) vigil_ = Vigil::begin(host_.config.threads.wake_latency);
+  }
+
+  v1::Migration write_status(bool ended) {
+    std::scoped_lock lock(status_mutex_);
+    Summary summary = core_.lock()->summary(now());
+    summary.wound_up |= ended;
+    return status_writer_.write(summary, now());
+  }
+
+  std::optional<Result<Vigil>> vigil_;
+  std::mutex status_mutex_;
+  StatusWriter status_writer_;
+};
+
+}  // namespace pageferry

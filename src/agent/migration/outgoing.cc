@@ -1,0 +1,141 @@
+#include "agent/migration/outgoing.h"
+
+#include <thread>
+
+namespace pageferry {
+
+Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
+    : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
+             host.settings_for(*vm)),
+      lane_context_{
+          host, core_, file_->ledger(), file_->ledger().record(), vm_name_, observer_.notes(), vm} {
+}
+
+void Outgoing::run() {
+  std::vector<std::jthread> lanes;
+  const Config::Link& link = host_.config.link;
+  for (auto [channel, count] :
+       {std::pair(Channel::kUrgent, link.urgent_lanes), {Channel::kBulk, link.bulk_lanes}}) {
+    for (unsigned index = 0; index < count; ++index) {
+      lanes.emplace_back(
+          [this, lane = LaneId::of(channel, index)] { SendLane(lane_context_, lane).run(); });
+    }
+  }
+  do_chores();
+}
+
+// The chore thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
+// can still live on at the destination.
+Result<> Outgoing::cancel() {
+  Vm vm = lane_context_.vm.load();
+  auto core = core_.lock();
+  if (vm && !vm->alive() && !core_.stopped()) core->handle_vmm_gone(now());
+  return core->cancel(now());
+}
+
+void Outgoing::perform(Chore chore) {
+  if (chore == Chore::kPrepare) prepare();
+  if (chore == Chore::kScan) scan();
+  if (chore == Chore::kPause) pause();
+  if (chore == Chore::kResume) resume();
+  if (chore == Chore::kWindUp) wind_up();
+}
+
+void Outgoing::prepare() {
+  remember(false);
+  file_->populate();
+  std::optional<Result<>> result = track_changes();
+  if (*result) {
+    result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
+  }
+  if (result && *result) result = map_memory();
+  if (result) core_.lock()->handle_prepared(*result, now());
+}
+
+// Small pages take long to map, so the witness maps them meanwhile on a thread of its own.
+std::optional<Result<>> Outgoing::map_memory() {
+  const Layout& layout = file_->layout();
+  std::jthread watcher([&](const std::stop_token& stop) {
+    for (ChunkIndex chunk; holes_ && chunk < layout.chunk_limit() && !stop.stop_requested();) {
+      ChunkRange window = layout.window(chunk);
+      holes_->watch(layout.extent(window));
+      chunk = window.limit;
+    }
+  });
+  for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
+    if (!await(Chore::kPrepare, [] { return true; })) return {};
+    ChunkRange window = layout.window(chunk);
+    if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
+    chunk = window.limit;
+  }
+  watcher.join();
+  return Result<>();
+}
+
+Result<> Outgoing::track_changes() {
+  if (!vm_->untracked_writes() && lane_context_.record.fixed_passes != 0) {
+    holes_ = PF_TRY(HoleWitness::open(host_.pagemap, vm_->memory().files()));
+  }
+  return vm_->writes().start();
+}
+
+void Outgoing::scan() {
+  std::optional<Scan> scan = core_.lock()->next_scan();
+  if (!scan) return;
+  Extent pages = file_->layout().extent(scan->chunks);
+  std::vector<Extent> found;
+  auto collect = [&](Extent extent) { found.push_back(extent); };
+
+  Result<> scanned =
+      scan->last ? find_unchanged(pages, collect) : vm_->writes().protect(pages, collect);
+  Result<std::span<const Extent>> result = found;
+  if (!scanned) result = std::unexpected(scanned.error());
+  core_.lock()->handle_scanned(*scan, result, now());
+}
+
+Result<> Outgoing::find_unchanged(Extent pages, const WriteTracker::Report& report) const {
+  if (!holes_) return {};
+  Result<> scanned;
+  PF_TRY(holes_->unpunched(pages, [&](Extent run) {
+    if (scanned) scanned = vm_->writes().unwritten(run, report);
+  }));
+  return scanned;
+}
+
+void Outgoing::pause() {
+  auto state =
+      ask_vmm<std::vector<std::byte>>(Chore::kPause, [&](auto saved) { vm_->pause(saved); });
+  if (!state) return;
+  if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
+  lane_context_.state = std::move(**state);
+  core_.lock()->handle_paused(lane_context_.state.size(), now());
+}
+
+void Outgoing::resume() {
+  auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
+  if (result) core_.lock()->handle_resumed(*result);
+}
+
+void Outgoing::wind_up() {
+  Stage ending = core_.lock()->stage();
+  bool stays = stays_at_source(ending);
+  if (Result<> stopped = stays ? vm_->writes().stop() : Result<>(); !stopped && vm_->alive()) {
+    log::warn("cannot stop tracking writes",
+              {{"vm", vm_name_}, {"error", stopped.error().message}});
+  }
+  // A VMM that is told to exit takes the ledger with it. So the disk comes first.
+  remember(true);
+  vm_->end(stays                         ? PAGEFERRY_STAYED
+           : ending == Stage::kCompleted ? PAGEFERRY_MOVED
+                                         : PAGEFERRY_DISCARDED);
+  host_.vms.set_state(vm_, stays ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
+  core_.lock()->handle_wound_up();
+
+  // Telling the destination may take long, and must not keep the VM's memory alive.
+  lane_context_.vm.store(nullptr);
+  vm_.reset();
+  holes_.reset();
+  file_->drop_fingerprints();
+}
+
+}  // namespace pageferry

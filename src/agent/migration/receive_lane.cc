@@ -1,0 +1,198 @@
+#include "agent/migration/receive_lane.h"
+
+#include <cstring>
+#include <thread>
+
+#include "daemon/log.h"
+
+namespace pageferry {
+
+void ReceiveLane::Context::place(PageRange pages) const {
+  Extent extent = layout.extent(pages);
+  // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
+  Result<uint64_t> mapped = vm->faults().place(extent);
+  core.lock()->handle_placed(pages, mapped == extent.bytes, now());
+}
+
+void ReceiveLane::adopt(Greeted greeted) {
+  std::scoped_lock lock(mutex_);
+  successor_ = std::move(greeted);
+  has_successor_ = true;
+  core_.bell(lane_).ring();
+}
+
+std::optional<Greeted> ReceiveLane::take_successor() {
+  std::scoped_lock lock(mutex_);
+  has_successor_ = false;
+  return std::exchange(successor_, {});
+}
+
+void ReceiveLane::run() {
+  make_punctual(fmt::format("receive-{}", lane_.value), context_.host.realtime());
+  while (!core_.stopped()) {
+    std::optional<Greeted> greeted = take_successor();
+    if (!greeted) {
+      core_.bell(lane_).wait();
+      continue;
+    }
+    Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
+    if (served) served = serve(*greeted->connection);
+    frame_ = nullptr;
+    state_ = std::vector<std::byte>();
+    core_.lock(lane_)->handle_lane_down(lane_, now());
+    if (!served)
+      log::debug("lane down", {{"lane", lane_.value}, {"error", served.error().message}});
+  }
+}
+
+Result<> ReceiveLane::serve(Connection& connection) {
+  Duration patience = context_.host.settings().patience();
+  bool more = true;
+  while (!core_.stopped() && !has_successor_) {
+    // A peer that does not read is sent nothing more.
+    DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
+    for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
+      PF_TRY(send(connection, std::get<wire::Frame>(step)));
+    }
+    if (std::holds_alternative<HangUp>(step)) {
+      connection.close(patience);
+      break;
+    }
+    PF_TRY(connection.flush());
+    if (!more) PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
+    more = PF_TRY(receive(connection));
+  }
+  return {};
+}
+
+Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
+  if (auto* ack = std::get_if<wire::Ack>(&frame)) {
+    ack->rivals = context_.host.intake.with(
+        [&](Intake& intake) { return intake.rivals(context_.berth, now()); });
+  }
+  auto notes = context_.notes.attach_to(frame);
+  return connection.send(frame);
+}
+
+// Reads up to the end of one frame. Returns false if it has run out of input.
+Result<bool> ReceiveLane::receive(Connection& connection) {
+  if (frame_ == nullptr) {
+    const wire::Frame* frame = PF_TRY(connection.receive());
+    if (frame == nullptr) return false;
+    PF_TRY(begin(*frame, connection.stream().arrived_by()));
+  }
+  if (!state_.empty()) keeps_state();
+  if (!payload_read_) {
+    const auto* chunk = std::get_if<wire::Chunk>(frame_);
+    payload_read_ =
+        PF_TRY(chunk != nullptr ? read_chunk(connection, *chunk) : read_state(connection));
+    if (!payload_read_) return false;
+  }
+  if (wire::payload_bytes(*frame_) > 0 && !PF_TRY(connection.check_payload())) return false;
+  PF_TRY(finish());
+  return true;
+}
+
+Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
+  context_.notes.take_from(frame);
+  Instant time = now();
+  PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
+  const auto* chunk = std::get_if<wire::Chunk>(&frame);
+  context_.host.intake.with([&](Intake& intake) {
+    intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
+  });
+  frame_ = &frame;
+  unread_ = chunk != nullptr ? chunk->data : 0;
+  filled_ = 0;
+  payload_read_ =
+      chunk != nullptr ? (chunk->data | chunk->zeros) == 0 : wire::payload_bytes(frame) == 0;
+  return {};
+}
+
+Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& chunk) {
+  std::optional<BlockMask> writable;
+  while (!(writable = core_.lock(lane_)->begin_write(lane_))) std::this_thread::sleep_for(10us);
+
+  std::byte* memory = nullptr;
+  if (*writable != 0) {
+    Extent extent = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
+    memory = context_.vm->memory().at(extent.region, extent.offset);
+  }
+  Result<bool> done = read_blocks(connection, memory, *writable);
+  for (BlockMask zeros = done == true ? chunk.zeros & *writable : 0; zeros != 0;) {
+    BlockRun run = first_run(zeros);
+    std::memset(memory + run.offset(), 0, run.bytes());
+    zeros &= ~run.mask();
+  }
+
+  auto core = core_.lock(lane_);
+  core->end_write(lane_);
+  if (*writable != 0 && !context_.vm->memory().intact()) core->handle_memory_lost(now());
+  return done;
+}
+
+// Reads what has arrived of a chunk, and drops the blocks that this lane may not write.
+Result<bool> ReceiveLane::read_blocks(Connection& connection, std::byte* memory,
+                                      BlockMask writable) {
+  std::array<std::byte, kBlockBytes> dropped;
+  while (unread_ != 0) {
+    bool keep = (unread_ & -unread_ & writable) != 0;
+    BlockRun run = first_run(keep ? unread_ & writable : unread_);
+    std::span into = keep ? std::span(memory + run.offset(), run.bytes()) : std::span(dropped);
+    size_t count = PF_TRY(connection.read_payload(into.subspan(filled_)));
+    if (count == 0) return false;
+
+    filled_ += count;
+    run.count = filled_ / kBlockBytes;
+    unread_ &= ~run.mask();
+    filled_ %= kBlockBytes;
+  }
+  return true;
+}
+
+Result<bool> ReceiveLane::read_state(Connection& connection) {
+  uint64_t bytes = wire::payload_bytes(*frame_);
+  std::array<std::byte, 4 * kBlockBytes> part;
+  while (filled_ < bytes) {
+    size_t wanted = std::min<uint64_t>(part.size(), bytes - filled_);
+    size_t count = PF_TRY(connection.read_payload(std::span(part).first(wanted)));
+    if (count == 0) return false;
+    filled_ += count;
+    if (!keeps_state()) continue;
+    state_.reserve(bytes);
+    state_.insert(state_.end(), part.begin(), part.begin() + count);
+  }
+  return true;
+}
+
+// Frees what this lane has read of the state, if another has overtaken it.
+bool ReceiveLane::keeps_state() {
+  bool keeps =
+      std::holds_alternative<wire::StatePart>(*frame_) || core_.lock(lane_)->reads_state(lane_);
+  if (!keeps) state_ = std::vector<std::byte>();
+  return keeps;
+}
+
+void ReceiveLane::store_state() {
+  const auto* part = std::get_if<wire::StatePart>(frame_);
+  if (part != nullptr && core_.lock(lane_)->wants_state()) {
+    context_.state.with([&](std::vector<std::byte>& state) {
+      state.resize(part->state_bytes);
+      std::ranges::copy(state_, std::span(state).subspan(part->offset).begin());
+    });
+  } else if (std::holds_alternative<wire::State>(*frame_) && keeps_state()) {
+    context_.state.with([&](std::vector<std::byte>& state) { state.swap(state_); });
+  }
+  state_ = std::vector<std::byte>();
+}
+
+Result<> ReceiveLane::finish() {
+  store_state();
+  const wire::Frame& frame = *std::exchange(frame_, nullptr);
+  PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
+  for (PageRange pages : sealed_) context_.place(pages);
+  if (context_.lender) context_.lender->lend();
+  return {};
+}
+
+}  // namespace pageferry

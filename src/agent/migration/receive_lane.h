@@ -1,0 +1,80 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "agent/host/host.h"
+#include "agent/migration/connection.h"
+#include "agent/migration/lender.h"
+#include "agent/migration/shared_core.h"
+#include "agent/observing/notes.h"
+#include "core/destination.h"
+
+namespace pageferry {
+
+// A connection whose peer has authenticated and said hello.
+struct Greeted {
+  std::unique_ptr<Connection> connection;
+  wire::Hello hello;
+};
+
+// The thread of one lane at the destination. It reads chunks straight into the VM's memory, places
+// the pages that they complete, and sends acknowledgements and requests.
+class ReceiveLane {
+ public:
+  // What the lanes of a migration share.
+  struct Context {
+    Host& host;
+    const Berth berth;
+    SharedCore<Destination>& core;
+    const Layout& layout;
+    // Set before the core lets a lane write or place anything.
+    const Vm& vm;
+    Notes& notes;
+    Synchronized<std::vector<std::byte>> state;
+    std::optional<Lender> lender;  // Only if the migration lends pages.
+
+    // Maps sealed pages into the VM, and wakes the vCPUs that wait for them.
+    void place(PageRange pages) const;
+  };
+
+  ReceiveLane(Context& context, LaneId lane)
+      : context_(context), core_(context.core), lane_(lane) {}
+
+  // Replaces the lane's connection. Any thread may call it.
+  void adopt(Greeted greeted);
+  // Returns when the core is stopped.
+  void run();
+
+ private:
+  std::optional<Greeted> take_successor();
+  Result<> serve(Connection& connection);
+  Result<> send(Connection& connection, wire::Frame& frame);
+  Result<bool> receive(Connection& connection);
+  Result<> begin(const wire::Frame& frame, Instant arrival);
+  Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
+  Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
+  Result<bool> read_state(Connection& connection);
+  bool keeps_state();
+  void store_state();
+  Result<> finish();
+
+  Context& context_;
+  SharedCore<Destination>& core_;
+  const LaneId lane_;
+
+  std::mutex mutex_;
+  std::optional<Greeted> successor_;
+  std::atomic<bool> has_successor_ = false;
+
+  // The frame whose payload is being read.
+  const wire::Frame* frame_ = nullptr;
+  bool payload_read_ = false;
+  BlockMask unread_ = 0;
+  size_t filled_ = 0;  // Of the first unread block, or of the state.
+  std::vector<std::byte> state_;
+  std::vector<PageRange> sealed_;
+};
+
+}  // namespace pageferry

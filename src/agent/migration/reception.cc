@@ -1,0 +1,92 @@
+#include "agent/migration/reception.h"
+
+#include "daemon/log.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kGreetingTime = 5s;
+constexpr Duration kComplaintInterval = 1s;
+
+}  // namespace
+
+Reception::Reception(const Host& host, Route route, std::vector<Listener> listeners)
+    : host_(host),
+      route_(std::move(route)),
+      listeners_(std::move(listeners)),
+      thread_([this] { run(); }) {}
+
+Reception::~Reception() { stop_.ring(); }
+
+void Reception::run() {
+  make_punctual("reception", false);
+  RollCall::Member member(host_.roll_call, "the thread that accepts peers");
+  for (std::vector<pollfd> events;; events.clear()) {
+    for (Caller& caller : callers_) events.push_back(caller.connection->stream().poll_request());
+    for (const Listener& listener : listeners_) events.push_back({listener.fd(), POLLIN});
+    events.push_back(member.poll_request());
+    events.push_back({stop_.fd(), POLLIN});
+    wait_for(events, callers_.empty() ? kNever : callers_.front().deadline);
+    if (events.back().revents != 0) return;
+
+    auto event = events.begin();
+    callers_.remove_if([&](Caller& caller) {
+      if ((event++)->revents == 0) return now() >= caller.deadline;
+      Result<bool> done = advance(caller);
+      if (!done && now() >= next_complaint_) {
+        next_complaint_ = now() + kComplaintInterval;
+        log::warn("turned a connection away",
+                  {{"from", caller.connection->stream().peer_address().to_string()},
+                   {"error", done.error().message}});
+      }
+      return done.value_or(true) || now() >= caller.deadline;
+    });
+    for (const Listener& listener : listeners_) {
+      if ((event++)->revents != 0) accept(listener);
+    }
+    member.answer(*event);
+  }
+}
+
+void Reception::accept(const Listener& listener) {
+  // Few at a time, so that those who are here already get their turns before they are pushed out.
+  for (int accepted = 0; accepted < 8; ++accepted) {
+    Result<Fd> socket = listener.accept();
+    if (!socket) std::this_thread::sleep_for(10ms);
+    if (!socket || !*socket) return;
+    Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context());
+    if (!stream) continue;
+
+    if (callers_.size() == kMaxHandshakes) {
+      auto has_spoken = [](Caller& c) { return c.connection->stream().bytes_received() > 0; };
+      auto silent = std::ranges::find_if_not(callers_, has_spoken);
+      bool is_old = std::distance(callers_.begin(), silent) < std::ssize(callers_) / 2;
+      callers_.erase(is_old ? silent : callers_.begin());
+    }
+    callers_.push_back({std::make_unique<Connection>(*std::move(stream), host_.tls.has_value()),
+                        now() + kGreetingTime});
+  }
+}
+
+// Returns true when we are done with the caller.
+Result<bool> Reception::advance(Caller& caller) {
+  Stream& stream = caller.connection->stream();
+  if (caller.answered) return stream.finish().value_or(true);
+  if (!caller.authenticated && !PF_TRY(stream.handshake())) return false;
+  caller.authenticated = true;
+
+  const wire::Frame* frame = PF_TRY(caller.connection->receive());
+  if (frame == nullptr) return false;
+  const auto* hello = std::get_if<wire::Hello>(frame);
+  if (hello == nullptr) return fail("the first frame is not a hello");
+
+  Greeted greeted{std::move(caller.connection), *hello};
+  std::optional<wire::Frame> answer = route_(greeted);
+  if (!answer) return true;
+  caller.connection = std::move(greeted.connection);
+  caller.answered = true;
+  PF_TRY(caller.connection->send(*answer));
+  return stream.finish().value_or(true);
+}
+
+}  // namespace pageferry

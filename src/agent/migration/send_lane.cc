@@ -1,0 +1,152 @@
+#include "agent/migration/send_lane.h"
+
+#include <thread>
+
+#include "agent/observing/status.h"
+#include "daemon/log.h"
+
+namespace pageferry {
+namespace {
+
+// Once realtime threads have had 95% of a core for a second, Linux stops them for 50 ms. So a lane
+// that never has to wait, as when it only compares, takes short breaks.
+constexpr Duration kLongestRun = 1ms;
+constexpr Duration kBreak = 80us;
+
+}  // namespace
+
+SendLane::SendLane(Context& context, LaneId lane)
+    : context_(context),
+      core_(context.core),
+      lane_(lane),
+      settings_(context.host.settings()),
+      examiner_(context.record.key) {}
+
+void SendLane::run() {
+  make_punctual(fmt::format("send-{}", lane_.value), context_.host.realtime());
+  while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
+    Result<> served = connect_and_serve();
+    vm_.reset();
+    Error why = served ? Error{} : served.error();
+    core_.lock(lane_)->handle_lane_down(lane_, why, now());
+    if (attempts_ == 0 && !served) {
+      log::info(
+          "lane down",
+          {{"id", to_string(context_.record.id)}, {"lane", lane_.value}, {"error", why.message}});
+      last_up_ = now();
+    }
+    // An outage is made longer by a sixteenth at most.
+    Duration pause = std::clamp<Duration>((now() - last_up_) / 16, 1ms, settings_.silence);
+    core_.bell(lane_).wait(now() + pause);
+  }
+}
+
+Result<> SendLane::connect_and_serve() {
+  ++attempts_;
+  Connection connection = PF_TRY(connect());
+  vm_ = context_.vm.load();
+  wire::Hello hello = core_.lock(lane_)->hello(lane_, context_.vm_name, now());
+  PF_TRY(connection.send(hello));
+  return serve(connection);
+}
+
+Result<Connection> SendLane::connect() {
+  const Record& record = context_.record;
+  const Config::Link& link = context_.host.config.link;
+  bool urgent = lane_.channel() == Channel::kUrgent;
+  if (!endpoint_) {
+    endpoint_ = PF_TRY(Endpoint::resolve(std::string(record.address.view()),
+                                         urgent ? record.urgent_port : record.bulk_port));
+  }
+  const TlsContext* tls = context_.host.tls_context();
+  Connection connection(
+      PF_TRY(Stream::connect(*endpoint_, urgent ? link.urgent_dscp : link.bulk_dscp, tls,
+                             std::string(record.peer.view()))),
+      tls != nullptr);
+  while (!PF_TRY(connection.stream().handshake())) {
+    if (core_.stopped()) return fail("stopped");
+    PF_TRY(connection.wait(core_.bell(lane_), kNever, connect_patience()));
+  }
+  return connection;
+}
+
+// A connection that was opened during an outage may stay silent for good, so most attempts are
+// short. Some are long enough for a slow network or a busy host. Each lane of a channel makes those
+// half as often as the one before, so they are never all waiting when the outage ends.
+Duration SendLane::connect_patience() const {
+  uint64_t period = uint64_t{2} << lane_.value % kMaxLanesPerChannel;
+  return attempts_ % period == 0 ? 4 * settings_.silence : settings_.heartbeat();
+}
+
+Result<> SendLane::serve(Connection& connection) {
+  for (Instant rested = now(); !core_.stopped();) {
+    if (now() - rested > kLongestRun) {
+      std::this_thread::sleep_for(kBreak);
+      rested = now();
+    }
+    PF_TRY(receive(connection));
+    SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
+
+    if (const auto* wait = std::get_if<Wait>(&step)) {
+      Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience();
+      PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
+      rested = now();
+    } else if (const auto* piece = std::get_if<Piece>(&step)) {
+      examine(*piece);
+    } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
+      auto notes = context_.notes.attach_to(*frame);
+      PF_TRY(send(connection, *frame));
+    } else {
+      break;
+    }
+  }
+  return {};
+}
+
+Result<> SendLane::receive(Connection& connection) {
+  while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    context_.notes.take_from(*frame);
+    PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
+    attempts_ = 0;
+    if (core_.stopped()) break;
+  }
+  return {};
+}
+
+void SendLane::examine(const Piece& piece) {
+  Extent chunk = context_.ledger.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
+  Changes changes = examiner_.examine(piece, vm_->memory().at(chunk.region, chunk.offset),
+                                      context_.ledger.fingerprints(piece.chunk));
+  core_.lock(lane_)->handle_examined(lane_, changes);
+}
+
+Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
+  PF_TRY(connection.send(frame));
+  if (wire::payload_bytes(frame) > 0) PF_TRY(send_payload(connection, frame));
+
+  // Memory that was cut from under us reads as zeros, which must not pass for the guest's.
+  if (std::holds_alternative<wire::Chunk>(frame) && !vm_->memory().intact()) {
+    core_.lock(lane_)->handle_memory_lost(now());
+    return fail("the VM's memory was cut short");
+  }
+  PF_TRY(connection.flush());
+  return {};
+}
+
+Result<> SendLane::send_payload(Connection& connection, const wire::Frame& frame) {
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
+    for (BlockMask left = chunk->data; left != 0;) {
+      BlockRun run = first_run(left);
+      PF_TRY(connection.send_payload({examiner_.examined() + run.offset(), run.bytes()}));
+      left &= ~run.mask();
+    }
+  } else {
+    const auto* part = std::get_if<wire::StatePart>(&frame);
+    PF_TRY(connection.send_payload(
+        std::span(context_.state)
+            .subspan(part != nullptr ? part->offset : 0, wire::payload_bytes(frame))));
+  }
+  return connection.end_payload();
+}
+
+}  // namespace pageferry

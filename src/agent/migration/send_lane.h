@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+
+#include "agent/host/host.h"
+#include "agent/migration/connection.h"
+#include "agent/migration/examiner.h"
+#include "agent/migration/shared_core.h"
+#include "agent/observing/notes.h"
+#include "core/source.h"
+
+namespace pageferry {
+
+// The thread of one lane at the source. It keeps the lane connected, and does what the core says.
+class SendLane {
+ public:
+  // What the lanes of a migration share.
+  struct Context {
+    const Host& host;
+    SharedCore<Source>& core;
+    const Ledger& ledger;  // Only its layout and fingerprints, which need no lock.
+    const Record record;   // As it was at the start.
+    const std::string& vm_name;
+    Notes& notes;
+    // Null once the migration has let go of the VM. By then there is no memory to send.
+    Synchronized<Vm> vm;
+    // Set once, before the core hears of it.
+    std::vector<std::byte> state;
+  };
+
+  SendLane(Context& context, LaneId lane);
+
+  // Returns when the core hangs up or is stopped.
+  void run();
+
+ private:
+  Result<> connect_and_serve();
+  Result<Connection> connect();
+  Result<> serve(Connection& connection);
+  Result<> receive(Connection& connection);
+  void examine(const Piece& piece);
+  Result<> send(Connection& connection, const wire::Frame& frame);
+  Result<> send_payload(Connection& connection, const wire::Frame& frame);
+  Duration connect_patience() const;
+
+  Context& context_;
+  SharedCore<Source>& core_;
+  const LaneId lane_;
+  const Settings settings_;
+  Examiner examiner_;
+  Vm vm_;
+  std::optional<Endpoint> endpoint_;
+  uint64_t attempts_ = 0;  // Since the lane was last up.
+  Instant last_up_ = now();
+};
+
+}  // namespace pageferry

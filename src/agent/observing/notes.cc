@@ -1,0 +1,51 @@
+#include "agent/observing/notes.h"
+
+#include "agent/observing/recorder.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+
+void Notes::publish(const v1::Facts& facts) {
+  auto notes = std::make_shared<const std::string>(facts.SerializeAsString());
+  if (notes->size() > kMaxNotesBytes) return;
+  std::scoped_lock lock(mutex_);
+  own_.swap(notes);
+  unsent_ = true;
+}
+
+v1::Facts Notes::heard() const {
+  std::string notes;
+  {
+    std::scoped_lock lock(mutex_);
+    notes = heard_;
+  }
+  v1::Facts facts;
+  if (!facts.ParseFromString(notes)) return {};
+  facts.DiscardUnknownFields();
+  if (!facts.has_destination()) return facts;
+  auto& threads = *facts.mutable_destination()->mutable_worst_hit();
+  while (std::cmp_greater(threads.size(), Recorder::kWorstHit)) threads.RemoveLast();
+  for (auto& thread : threads) thread.set_name(printable(thread.name().substr(0, kMaxNameBytes)));
+  return facts;
+}
+
+std::shared_ptr<const std::string> Notes::attach_to(wire::Frame& frame) {
+  auto* status = std::get_if<wire::Status>(&frame);
+  if (status == nullptr) return {};
+  std::scoped_lock lock(mutex_);
+  if (!own_ || !(std::exchange(unsent_, false) || has_ended(status->stage))) return {};
+  status->notes = *own_;
+  return own_;
+}
+
+void Notes::take_from(const wire::Frame& frame) {
+  const auto* status = std::get_if<wire::Status>(&frame);
+  if (status == nullptr || status->notes.empty()) return;
+  std::scoped_lock lock(mutex_);
+  // A slow lane may bring older notes after the last.
+  if (heard_last_ && !has_ended(status->stage)) return;
+  heard_ = status->notes;
+  heard_last_ = has_ended(status->stage);
+}
+
+}  // namespace pageferry

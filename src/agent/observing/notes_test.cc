@@ -1,0 +1,58 @@
+#include "agent/observing/notes.h"
+
+#include <gtest/gtest.h>
+
+#include "agent/observing/recorder.h"
+
+namespace pageferry {
+namespace {
+
+using wire::Stage;
+
+v1::Facts faults(uint64_t count) {
+  v1::Facts facts;
+  facts.mutable_destination()->set_faults(count);
+  return facts;
+}
+
+// Returns whether the Status had notes.
+bool carry(Notes& from, Notes& to, Stage stage) {
+  wire::Frame frame = wire::Status{stage};
+  auto held = from.attach_to(frame);
+  to.take_from(frame);
+  return !std::get<wire::Status>(frame).notes.empty();
+}
+
+TEST(Notes, OneLaneCarriesEachAndAllCarryTheLast) {
+  Notes ours, theirs;
+  ours.publish(faults(1));
+  EXPECT_TRUE(carry(ours, theirs, Stage::kHandedOver));
+  EXPECT_FALSE(carry(ours, theirs, Stage::kHandedOver));
+  EXPECT_EQ(theirs.heard().destination().faults(), 1);
+  EXPECT_TRUE(carry(ours, theirs, Stage::kCompleted));
+}
+
+TEST(Notes, ASlowLaneDoesNotUndoTheLast) {
+  Notes ours, theirs;
+  ours.publish(faults(2));
+  carry(ours, theirs, Stage::kCompleted);
+  ours.publish(faults(1));
+  carry(ours, theirs, Stage::kHandedOver);
+  EXPECT_EQ(theirs.heard().destination().faults(), 2);
+}
+
+TEST(Notes, APeersThreadsAreFewAndPrintableAndItsGarbageIsNothing) {
+  v1::Facts facts;
+  for (int i = 0; i < 100; ++i) facts.mutable_destination()->add_worst_hit()->set_name("\033\xff");
+  Notes ours, theirs;
+  ours.publish(facts);
+  carry(ours, theirs, Stage::kHandedOver);
+  ASSERT_EQ(theirs.heard().destination().worst_hit().size(), Recorder::kWorstHit);
+  EXPECT_EQ(theirs.heard().destination().worst_hit(0).name(), "??");
+
+  theirs.take_from(wire::Status{.notes = "\xff\xff"});
+  EXPECT_FALSE(theirs.heard().has_destination());
+}
+
+}  // namespace
+}  // namespace pageferry

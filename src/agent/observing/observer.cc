@@ -1,0 +1,97 @@
+#include "agent/observing/observer.h"
+
+#include <fstream>
+
+#include "agent/observing/status.h"
+#include "daemon/log.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kLookInterval = 20ms;
+// What a killed agent's report lacks is this much, or this share of a long migration.
+constexpr Duration kLeastSaveInterval = 250ms;
+constexpr int kSavesPerLength = 100;
+
+uint64_t largest_page(const Layout& layout) {
+  return std::ranges::max(layout.shapes(), {}, &RegionShape::page_bytes).page_bytes;
+}
+
+}  // namespace
+
+Observer::Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe)
+    : host_(host), page_bytes_(largest_page(layout)), observe_(std::move(observe)) {
+  for (Observation* seen : {&before_, &latest_}) seen->stalls.reserve(Stalls::kMaxThreads);
+}
+
+void Observer::run() {
+  // An ordinary thread could lose its core while it holds a lock that faults need. But a
+  // realtime one could keep a lane waiting for that core, so it steps down for all the rest.
+  make_punctual("observer", host_.realtime());
+  Instant began = now();
+  Instant next_save = began + kLookInterval;
+  for (pollfd stop{stop_.fd(), POLLIN}; stop.revents == 0;) {
+    std::unique_lock lock(mutex_);
+    look();
+    if (now() >= next_save) {
+      save();
+      next_save = now() + std::max(kLeastSaveInterval, (now() - began) / kSavesPerLength);
+    }
+    Instant next_look = recorder_->recording().complete() ? kNever : now() + kLookInterval;
+    lock.unlock();
+    wait_for({&stop, 1}, next_look);
+  }
+  flush();
+}
+
+void Observer::flush() {
+  std::scoped_lock lock(mutex_);
+  look();
+  save();
+}
+
+v1::Recording Observer::recording() {
+  std::scoped_lock lock(mutex_);
+  look();
+  return recorder_->recording();
+}
+
+void Observer::look() {
+  std::swap(before_, latest_);
+  observe_(latest_);
+  add_up(notes_.heard());
+  notes_.publish(recorder_->own_facts());
+}
+
+void Observer::add_up(const v1::Facts& heard) {
+  Demotion demotion;
+  host_.metrics.count_progress(before_, latest_, page_bytes_);
+  if (!recorder_) {
+    std::string id = to_string(latest_.summary.record.id);
+    recorder_.emplace(Recorder::Setting{page_bytes_, host_.config.link.rate,
+                                        std::bind_front(&Observer::name_of, this)},
+                      host_.history->recording(id));
+  }
+  recorder_->add(latest_, heard);
+}
+
+void Observer::save() {
+  Demotion demotion;
+  const Record& record = latest_.summary.record;
+  std::string id = to_string(record.id);
+  // A second berth must not overwrite the recording of the one that the history tells of.
+  std::optional<v1::Migration> known = host_.history->find(id);
+  if (!known || (record.role == Role::kDestination && known->berth() != record.berth.value)) return;
+  if (Result<> saved = host_.history->save_recording(id, recorder_->recording()); !saved) {
+    log::debug("cannot save a recording", {{"id", id}, {"error", saved.error().message}});
+  }
+}
+
+std::string Observer::name_of(ThreadId thread) const {
+  std::string name;
+  std::ifstream file(fmt::format("/proc/{}/task/{}/comm", vmm_.load(), thread.value));
+  std::getline(file, name);
+  return name;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "agent/host/host.h"
+#include "agent/observing/notes.h"
+#include "agent/observing/recorder.h"
+#include "os/wait.h"
+
+namespace pageferry {
+
+// Looks at one side of a migration fifty times a second, on behalf of the host's metrics, the
+// migration's report and the peer's. Any thread may use it.
+class Observer {
+ public:
+  // `observe` is the only thing that takes the core's lock.
+  Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe);
+
+  // Looks until stop(), and now and then writes the recording into the history.
+  void run();
+  void stop() { stop_.ring(); }
+  // Looks once more, and writes the recording.
+  void flush();
+
+  v1::Recording recording();
+  Notes& notes() { return notes_; }
+  // Where to look up the names of threads.
+  void set_vmm(pid_t pid) { vmm_ = pid; }
+
+ private:
+  void look();
+  void add_up(const v1::Facts& heard);
+  void save();
+  std::string name_of(ThreadId thread) const;
+
+  Host& host_;
+  const uint64_t page_bytes_;
+  const std::function<void(Observation&)> observe_;
+  std::atomic<pid_t> vmm_ = 0;
+  Notes notes_;
+  Doorbell stop_;
+
+  std::mutex mutex_;
+  Observation before_;
+  Observation latest_;
+  std::optional<Recorder> recorder_;
+};
+
+}  // namespace pageferry

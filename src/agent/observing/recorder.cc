@@ -1,0 +1,159 @@
+#include "agent/observing/recorder.h"
+
+#include <algorithm>
+
+#include "agent/observing/timeline.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+using Thread = v1::DestinationFacts::Thread;
+
+uint64_t to_ns(Duration time) { return std::max<int64_t>(time.count(), 0); }
+
+v1::Cut make_cut(v1::Cut::Kind kind, uint64_t from_ns, uint64_t until_ns, bool recovered) {
+  v1::Cut cut;
+  cut.set_kind(kind);
+  cut.set_from_ns(from_ns);
+  cut.set_until_ns(std::max(from_ns, until_ns));
+  cut.set_recovered(recovered);
+  return cut;
+}
+
+}  // namespace
+
+const v1::Sample& last_sample(const v1::Recording& recording) {
+  if (!recording.after_pause().empty()) return *recording.after_pause().rbegin();
+  if (!recording.before_pause().empty()) return *recording.before_pause().rbegin();
+  return v1::Sample::default_instance();
+}
+
+Recorder::Recorder(Setting setting, v1::Recording earlier)
+    : setting_(std::move(setting)), earlier_(std::move(earlier)), recording_(earlier_) {
+  recording_.set_page_bytes(setting_.page_bytes);
+}
+
+void Recorder::add(const Observation& seen, const v1::Facts& heard) {
+  if (recording_.complete()) return;
+  const Record& record = seen.summary.record;
+  if (!first_seen_) first_seen_ = seen.time;
+
+  v1::Facts& facts = *recording_.mutable_facts();
+  if (record.role == Role::kSource) {
+    *facts.mutable_source() = *own_.mutable_source() = source_facts(seen);
+    if (heard.has_destination()) *facts.mutable_destination() = heard.destination();
+  } else {
+    *facts.mutable_destination() = *own_.mutable_destination() = destination_facts(seen);
+    if (heard.has_source()) *facts.mutable_source() = heard.source();
+  }
+  list_cuts(seen);
+
+  v1::Sample sample;
+  sample.set_time_ns(to_ns(seen.time - record.started));
+  sample.set_transferred_bytes(last_sample(earlier_).transferred_bytes() +
+                               seen.summary.transferred_bytes);
+  sample.set_remaining_bytes(seen.summary.progress.remaining_bytes);
+  sample.set_faults(facts.destination().faults());
+  sample.set_stall_ns(facts.destination().stall_ns());
+  bool paused = record.paused != kNever;
+  uint64_t since_pause_ns = facts.destination().since_pause_ns();
+  sample.set_counted_ns(paused ? to_ns(record.paused - record.started) + since_pause_ns
+                               : sample.time_ns());
+  if (recording_.prepared_ns() == 0 && sample.transferred_bytes() > 0) {
+    recording_.set_prepared_ns(std::max<uint64_t>(last_sample(recording_).time_ns(), 1));
+  }
+  extend(paused ? *recording_.mutable_after_pause() : *recording_.mutable_before_pause(), sample);
+  recording_.set_complete(has_ended(record.stage));
+}
+
+v1::SourceFacts Recorder::source_facts(const Observation& seen) const {
+  const Summary& summary = seen.summary;
+  v1::SourceFacts facts = earlier_.facts().source();
+  facts.set_link_bytes_per_s(setting_.link_rate.bytes_in(1s));
+  facts.set_examined_bytes(facts.examined_bytes() + seen.examined_bytes);
+  if (seen.round_trip > 0s) facts.set_round_trip_ns(to_ns(seen.round_trip));
+  if (summary.dirty_rate) facts.set_dirty_bytes_per_s(summary.dirty_rate->bytes_in(1s));
+  if (facts.blackout_ns() == 0 && summary.resumed != kNever) {
+    facts.set_blackout_ns(to_ns(summary.resumed - summary.record.paused));
+  }
+  return facts;
+}
+
+v1::DestinationFacts Recorder::destination_facts(const Observation& seen) {
+  const v1::DestinationFacts& earlier = earlier_.facts().destination();
+  Histogram times = seen.fault_times;
+  for (const auto& bucket : earlier.fault_times()) {
+    times.add(Duration(std::min(bucket.up_to_ns(), earlier.max_ns())), bucket.count());
+  }
+
+  v1::DestinationFacts facts;
+  facts.set_faults(times.count());
+  facts.set_p50_ns(to_ns(times.quantile(0.5)));
+  facts.set_p99_ns(to_ns(times.quantile(0.99)));
+  facts.set_max_ns(to_ns(times.max()));
+  for (auto [up_to, count] : times.buckets()) {
+    v1::DestinationFacts::Bucket& bucket = *facts.add_fault_times();
+    bucket.set_up_to_ns(to_ns(up_to));
+    bucket.set_count(count);
+  }
+  facts.set_stall_ns(earlier.stall_ns() + to_ns(seen.stall()));
+  facts.set_most_waiting(std::max<uint64_t>(earlier.most_waiting(), seen.most_waiting));
+  facts.set_threads(std::max<uint64_t>(earlier.threads(), seen.stalls.size()));
+  facts.set_since_pause_ns(to_ns(seen.time - std::min(seen.summary.record.paused, seen.time)));
+  list_worst_hit(seen, facts);
+  return facts;
+}
+
+void Recorder::list_worst_hit(const Observation& seen, v1::DestinationFacts& facts) {
+  std::vector<Stalls::Account> accounts;
+  for (const Stalls::Account& account : seen.stalls) accounts.push_back(account.settled(seen.time));
+  for (const Thread& earlier : earlier_.facts().destination().worst_hit()) {
+    auto account = std::ranges::find(accounts, ThreadId{earlier.id()}, &Stalls::Account::thread);
+    if (account == accounts.end()) account = accounts.insert(account, {{earlier.id()}});
+    account->waits += earlier.waits();
+    account->total += Duration(earlier.stall_ns());
+    account->longest = std::max(account->longest, Duration(earlier.longest_ns()));
+  }
+
+  std::span worst = std::span(accounts).first(std::min(accounts.size(), kWorstHit));
+  std::ranges::partial_sort(accounts, accounts.begin() + std::ssize(worst), std::greater(),
+                            &Stalls::Account::total);
+  for (const Stalls::Account& account : worst) {
+    auto [name, is_new] = names_.try_emplace(account.thread.value);
+    if (is_new) name->second = printable(setting_.name_of(account.thread));
+    Thread& thread = *facts.add_worst_hit();
+    thread.set_id(account.thread.value);
+    thread.set_name(name->second);
+    thread.set_waits(account.waits);
+    thread.set_stall_ns(to_ns(account.total));
+    thread.set_longest_ns(to_ns(account.longest));
+  }
+}
+
+void Recorder::list_cuts(const Observation& seen) {
+  auto since_start = [&](Instant time) { return to_ns(time - seen.summary.record.started); };
+  std::vector<v1::Cut> cuts(earlier_.cuts().begin(), earlier_.cuts().end());
+  // One that was open when the last agent stopped goes on as the restart.
+  for (v1::Cut& cut : cuts) cut.set_recovered(true);
+  if (earlier_.has_facts()) {
+    cuts.push_back(make_cut(v1::Cut::KIND_RESTART, last_sample(earlier_).time_ns(),
+                            since_start(*first_seen_), true));
+  }
+  for (const Cuts::Cut& cut : seen.cuts.kept()) {
+    // Lanes also go down because the migration has ended.
+    if (cut.from >= seen.summary.record.ended) continue;
+    auto kind = cut.channel == Channel::kUrgent ? v1::Cut::KIND_URGENT : v1::Cut::KIND_BULK;
+    cuts.push_back(make_cut(kind, since_start(cut.from),
+                            since_start(std::min(cut.until, seen.time)), cut.until != kNever));
+    cuts.back().set_lanes(cut.lanes);
+  }
+
+  auto length = [](const v1::Cut& cut) { return cut.until_ns() - cut.from_ns(); };
+  std::ranges::sort(cuts, std::greater(), length);
+  cuts.resize(std::min(cuts.size(), Cuts::kKept));
+  std::ranges::sort(cuts, {}, &v1::Cut::from_ns);
+  recording_.mutable_cuts()->Assign(cuts.begin(), cuts.end());
+}
+
+}  // namespace pageferry

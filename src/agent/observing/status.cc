@@ -1,0 +1,139 @@
+#include "agent/observing/status.h"
+
+#include "daemon/log.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kRateWindow = 200ms;
+
+constexpr std::pair<Stage, v1::Outcome> kEndings[] = {{Stage::kCompleted, v1::OUTCOME_COMPLETED},
+                                                      {Stage::kCancelled, v1::OUTCOME_CANCELLED},
+                                                      {Stage::kFailed, v1::OUTCOME_FAILED},
+                                                      {Stage::kLost, v1::OUTCOME_LOST}};
+
+double to_ms(Duration time) { return to_seconds(time) * 1e3; }
+
+v1::Phase phase_of(const Record& record) {
+  if (record.handed_over != kNever) return v1::PHASE_POSTCOPY;
+  if (record.paused != kNever) return v1::PHASE_HANDOVER;
+  return record.stage == Stage::kPreparing ? v1::PHASE_PREPARE : v1::PHASE_PRECOPY;
+}
+
+void write_times(const Summary& summary, Instant now, v1::Migration& status) {
+  const Record& record = summary.record;
+  Instant end = std::min(record.ended, now);
+  Instant paused = std::min(record.paused, end);
+  // A restarted agent no longer knows just when the VM resumed.
+  Instant resumed = std::min(summary.resumed == kNever ? record.handed_over : summary.resumed, end);
+  status.set_precopy_s(to_seconds(paused - record.started));
+  status.set_blackout_ms(to_ms(resumed - paused));
+  status.set_postcopy_s(record.needed_postcopy != 0 ? to_seconds(end - resumed) : 0);
+  status.set_total_s(to_seconds(end - record.started));
+}
+
+void write_lending(const wire::LendingFigures& figures, v1::Lending& lending) {
+  lending.set_lent_bytes(figures.lent_bytes);
+  lending.set_peak_bytes(figures.peak_bytes);
+  lending.set_over_budget(figures.over_budget);
+  lending.set_take_back_stall_s(to_seconds(figures.take_back_stall));
+}
+
+}  // namespace
+
+std::string to_string(MigrationId id) { return fmt::format("{:016x}", id.value); }
+
+StatusWriter::StatusWriter(std::string vm, const Ledger& ledger, bool tls)
+    : shown_(ledger.shown()), was_over_(shown_.ended != 0 && has_ended(ledger.stage())) {
+  fixed_.set_vm(std::move(vm));
+  fixed_.set_memory_bytes(ledger.layout().bytes());
+  fixed_.set_tls(tls);
+}
+
+v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
+  const Record& record = summary.record;
+  v1::Migration status = fixed_;
+  status.set_id(to_string(record.id));
+  status.set_berth(record.berth.value);
+  status.set_role(record.role == Role::kSource ? v1::ROLE_SOURCE : v1::ROLE_DESTINATION);
+  status.set_peer(std::string(record.peer.view()));
+  status.set_started_unix_ms(record.started_unix_ms);
+
+  bool over = summary.wound_up || was_over_;
+  status.set_phase(over ? v1::PHASE_ENDED : phase_of(record));
+  for (auto [stage, outcome] : kEndings) {
+    if (over && record.stage == stage) status.set_outcome(outcome);
+  }
+  status.set_reason(std::string(record.reason.view()));
+  status.set_waiting_for(summary.waiting_for);
+
+  if (shown_.ended == 0) shown_ = {std::max(shown_.millionths, summary.progress.millionths), over};
+  status.set_progress(std::min(shown_.millionths / 1e6, 1.0));
+  status.set_passes(summary.progress.passes);
+  status.set_remaining_bytes(summary.progress.remaining_bytes);
+  status.set_transferred_bytes(summary.transferred_bytes);
+  write_times(summary, now, status);
+  write_rate(summary, now, status);
+
+  v1::FaultTimes& faults = *status.mutable_faults();
+  faults.set_count(summary.faults.count);
+  faults.set_p50_ms(to_ms(summary.faults.p50));
+  faults.set_p99_ms(to_ms(summary.faults.p99));
+  faults.set_max_ms(to_ms(summary.faults.max));
+  status.set_reconnects(summary.reconnects);
+  status.set_placed_twice(summary.placed_twice);
+  if (summary.dirty_rate) status.set_dirty_gbit(summary.dirty_rate->as_gbit());
+  status.set_waiting_vcpus(summary.waiting_vcpus);
+  status.set_longest_wait_s(to_seconds(summary.longest_wait));
+  if (summary.lending) write_lending(*summary.lending, *status.mutable_lending());
+  return printable(std::move(status));
+}
+
+void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration& status) {
+  auto rate_of = [](uint64_t bytes, Duration time) {
+    return Rate{static_cast<double>(bytes) / to_seconds(std::max(time, Duration(1)))};
+  };
+  const Record& record = summary.record;
+  if (has_ended(record.stage)) {
+    rate_ = rate_of(summary.transferred_bytes, record.ended - record.started);
+  } else if (Instant since = std::max(sampled_at_, record.started); now - since >= kRateWindow) {
+    rate_ = rate_of(summary.transferred_bytes - sampled_bytes_, now - since);
+    sampled_at_ = now;
+    sampled_bytes_ = summary.transferred_bytes;
+  }
+  status.set_rate_gbit(rate_.as_gbit());
+  if (!has_ended(record.stage) && rate_.bytes_per_second > 0) {
+    status.set_time_left_s(static_cast<double>(status.remaining_bytes()) / rate_.bytes_per_second);
+  }
+}
+
+void log_status(std::string_view event, const v1::Migration& status) {
+  log::info(event, {{"id", status.id()},
+                    {"vm", status.vm()},
+                    {"role", v1::Role_Name(status.role())},
+                    {"peer", status.peer()},
+                    {"phase", v1::Phase_Name(status.phase())},
+                    {"outcome", v1::Outcome_Name(status.outcome())},
+                    {"reason", status.reason()},
+                    {"passes", status.passes()},
+                    {"total_s", status.total_s()},
+                    {"fault_p99_ms", status.faults().p99_ms()}});
+}
+
+wire::Status last_word(const v1::Migration& ended) {
+  // An unknown outcome is no promise that the VM never ran here, so it must not send the VM back.
+  wire::Status status{
+      .stage = Stage::kLost, .berth = {ended.berth()}, .reason = std::string_view(ended.reason())};
+  for (auto [stage, outcome] : kEndings) {
+    if (ended.outcome() == outcome) status.stage = stage;
+  }
+  // Its VMM may have yet to attach again, and would wait for ever if the source fell silent now.
+  status.awaits_echo = status.stage == Stage::kCancelled && !ended.waiting_for().empty();
+  const v1::FaultTimes& faults = ended.faults();
+  status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),
+                   from_seconds(faults.p99_ms() / 1e3), from_seconds(faults.max_ms() / 1e3)};
+  return status;
+}
+
+}  // namespace pageferry

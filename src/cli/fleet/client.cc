@@ -1,0 +1,113 @@
+#include "cli/fleet/client.h"
+
+#include <grpcpp/grpcpp.h>
+
+#include "cli/watch.h"
+#include "daemon/config_reader.h"
+#include "daemon/fleet_tls.h"
+#include "net/certs.h"
+#include "os/wait.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum ExitCode;
+
+constexpr Duration kCallTimeout = 4s;
+constexpr Duration kRetryInterval = 250ms;
+
+ExitCode code_of(const grpc::Status& status) {
+  switch (status.error_code()) {
+    case grpc::INVALID_ARGUMENT:
+      return kUsage;
+    case grpc::NOT_FOUND:
+      return kNotFound;
+    case grpc::FAILED_PRECONDITION:
+    case grpc::PERMISSION_DENIED:
+      return kRefused;
+    default:
+      return kNoAgent;
+  }
+}
+
+}  // namespace
+
+OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
+  ConfigReader in = PF_TRY(ConfigReader::open(options.file));
+  std::vector<std::string> planners;
+  TlsFiles tls{.certificate = "/etc/pageferry/operator.crt", .key = "/etc/pageferry/operator.key"};
+  in.words("planners", planners);
+  in.path("tls.ca", tls.ca);
+  in.path("tls.certificate", tls.certificate);
+  in.path("tls.key", tls.key);
+  for (const std::string& planner : planners) {
+    if (!planner.contains('=')) in.reject("planners", "must list \"CELL=HOST[:PORT]\"");
+  }
+  PF_TRY(in.finish());
+  Credentials credentials = PF_TRY(Credentials::load(tls));
+
+  hold_interrupts();
+  FleetClient client;
+  client.patience_ = options.patience;
+  for (const std::string& planner : planners) {
+    std::string cell = planner.substr(0, planner.find('='));
+    if (!options.cell.empty() && cell != options.cell) continue;
+    auto channel = PF_TRY(
+        dial(credentials, planner.substr(cell.size() + 1), kPlannerPort, planner_name(cell)));
+    client.cells_[cell].planners.push_back(std::move(channel));
+  }
+  if (!client.cells_.empty()) return client;
+  return give_up(kUsage, "{} lists no planner{}", options.file.native(),
+                 options.cell.empty() ? "" : " of the cell " + options.cell);
+}
+
+FleetClient::Answers<void> FleetClient::call_cells(const Call& call, Duration patience,
+                                                   bool one_is_enough) {
+  Answers<void> outcomes;
+  for (Instant deadline = now() + patience;;) {
+    bool is_waiting = false;
+    for (auto& [name, cell] : cells_) {
+      auto [outcome, is_first] = outcomes.try_emplace(name);
+      auto is_open = [&] { return !outcome->second && outcome->second.error().code == kNoAgent; };
+      if (is_first || is_open()) outcome->second = call_cell(name, cell, call);
+      if (outcome->second && one_is_enough) return {*outcome};
+      is_waiting = is_waiting || is_open();
+    }
+    if (!is_waiting || now() >= deadline) return outcomes;
+    if (interrupted_within(kRetryInterval)) deadline = {};
+  }
+}
+
+OrFailure<void> FleetClient::call_cell(const std::string& name, Cell& cell, const Call& call) {
+  std::string reasons;
+  for (size_t tried = 0; tried < cell.planners.size(); ++tried) {
+    const std::shared_ptr<grpc::Channel>& planner = cell.planners[cell.active];
+    // Calls on a broken channel fail at once, and gRPC mends it only while some thread waits.
+    if (planner->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+      planner->WaitForConnected(std::chrono::system_clock::now() + kRetryInterval);
+    }
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+    grpc::Status status = call(name, *v1::Fleet::NewStub(planner), &context);
+    if (status.ok()) return {};
+    if (code_of(status) != kNoAgent) {
+      return give_up(code_of(status), "cell {}: {}", name, status.error_message());
+    }
+    reasons += (tried == 0 ? "" : "; ") + status.error_message();
+    cell.active = (cell.active + 1) % cell.planners.size();
+  }
+  return give_up(kNoAgent, "cell {} has no active planner ({}); it is safe to try again", name,
+                 reasons);
+}
+
+OrFailure<v1::HostStatus> FleetClient::choose(const Answers<v1::HostStatus>& answers) {
+  // That one cell does not know the host says less than any other answer.
+  auto best = std::ranges::find_if(answers, [](const auto& entry) {
+    return entry.second || entry.second.error().code != kNotFound;
+  });
+  if (best == answers.end()) return answers.begin()->second;
+  if (best->second) std::erase_if(cells_, [&](auto& cell) { return cell.first != best->first; });
+  return best->second;
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,96 @@
+#include "cli/fleet/commands.h"
+
+#include "cli/fleet/client.h"
+#include "cli/fleet/text.h"
+#include "cli/live_text.h"
+#include "cli/text.h"
+#include "cli/watch.h"
+
+namespace pageferry::cli {
+namespace {
+
+using enum ExitCode;
+using Stub = FleetClient::Stub;
+
+constexpr Duration kWatchInterval = 250ms;
+
+v1::HostRef ref_to(const Options& options) {
+  v1::HostRef ref;
+  ref.set_host(options.target);
+  return ref;
+}
+
+Exit set_cordon(const Options& options, auto method, const auto& request) {
+  FleetClient client = PF_TRY(FleetClient::open(options.fleet));
+  v1::HostStatus host = PF_TRY(client.ask_about_host(method, request));
+  print(options.json ? json_line(host) : describe(host));
+  return kOk;
+}
+
+// A planner that is away is no reason to stop: the drain goes on when one is back.
+OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& client,
+                                      v1::HostStatus host) {
+  LiveText live;
+  std::string trouble;
+  while (host.state() == v1::HostStatus::STATE_DRAINING && !host.overdue()) {
+    options.json ? print(json_line(host)) : live.show(trouble + describe(host));
+    if (interrupted_within(kWatchInterval)) {
+      return give_up(kInterrupted,
+                     "stopped watching, but the drain goes on. Follow it with `pageferry drain "
+                     "{0}`, or stop it with `pageferry uncordon {0}`",
+                     host.name());
+    }
+    OrFailure<v1::HostStatus> next = client.poll(&Stub::GetHost, ref_to(options)).begin()->second;
+    if (!next && next.error().code != kNoAgent) return next;
+    trouble = next ? "" : "Waiting for a planner.\n";
+    if (next) host = *std::move(next);
+  }
+  return host;
+}
+
+}  // namespace
+
+Exit hosts(const Options& options) {
+  auto answers = PF_TRY(FleetClient::open(options.fleet)).ask(&Stub::ListHosts, v1::CellRef());
+  v1::ListHostsResponse all;
+  for (const auto& [cell, answer] : answers) {
+    if (answer) all.MergeFrom(*answer);
+  }
+  OrFailure<void> complete = check_all(answers);
+  if (complete || !all.hosts().empty()) print(options.json ? json_line(all) : table(all));
+  PF_TRY(complete);
+  return kOk;
+}
+
+Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon, ref_to(options)); }
+
+Exit uncordon(const Options& options) {
+  v1::UncordonRequest request;
+  request.set_host(options.target);
+  request.set_dead(options.fleet.dead);
+  return set_cordon(options, &Stub::Uncordon, request);
+}
+
+Exit drain(const Options& options) {
+  FleetClient client = PF_TRY(FleetClient::open(options.fleet));
+  v1::DrainRequest request;
+  request.set_host(options.target);
+  request.set_dry_run(options.fleet.dry_run);
+  request.set_deadline_s(to_seconds(options.fleet.deadline));
+  v1::HostStatus host = PF_TRY(client.ask_about_host(&Stub::Drain, request));
+  if (request.dry_run()) {
+    print(options.json ? json_line(host) : describe_dry_run(host));
+    return has_homeless(host) ? kNotDrained : kOk;
+  }
+  if (!options.detach) host = PF_TRY(watch_drain(options, client, host));
+  print(options.json ? json_line(host) : describe(host));
+
+  if (options.detach) return kOk;
+  if (host.overdue()) return give_up(kNotDrained, "the deadline has passed, and the drain goes on");
+  bool is_empty = host.state() == v1::HostStatus::STATE_DRAINED ||
+                  host.state() == v1::HostStatus::STATE_REBOOTING;
+  if (!is_empty) return give_up(kNotDrained, "somebody has uncordoned {}", host.name());
+  return kOk;
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,78 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/fleet/commands.h"
+
+namespace pageferry::cli {
+namespace {
+
+using Command = Exit (*)(const Options&);
+
+void add_time(CLI::App& command, const char* flag, Duration& value, const char* about) {
+  auto parse = [flag, &value](const std::string& text) {
+    Result<Duration> time = parse_duration(text);
+    if (!time) throw CLI::ValidationError(flag, time.error().message);
+    value = *time;
+  };
+  command.add_option_function<std::string>(flag, parse, about)->type_name("TIME");
+}
+
+void add_limits(CLI::App& start, FleetOptions& fleet) {
+  auto add = [&](const char* flag, uint32_t& value, const char* about) {
+    start.add_option(flag, value, about)->type_name("N");
+  };
+  start.add_option("--name", fleet.name, "Starting it again only sets its limits [today's date]")
+      ->type_name("NAME");
+  add("--max-out-per-cell", fleet.max_out_per_cell, "Hosts of a cell that may be out at once [10]");
+  add("--max-out-per-rack", fleet.max_out_per_rack, "Hosts of a rack that may be out at once [2]");
+  add("--max-failures", fleet.max_failures, "Pause when this many of 100 moves have failed [3]");
+  add_time(start, "--max-fault-p99", fleet.max_fault_p99,
+           "Pause when a move's faults take this much more than a page's wire time [50ms]");
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
+  FleetOptions& fleet = options.fleet;
+  // With envname(), the commands that were not chosen would overwrite the chosen one's --fleet.
+  if (const char* file = std::getenv("PAGEFERRY_FLEET"); file != nullptr && *file != '\0')
+    fleet.file = file;
+  auto add = [&](CLI::App& parent, const char* name, Command run, const char* about) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, about);
+    command.callback([&chosen, run] { chosen = run; });
+    command
+        .add_option("--fleet", fleet.file,
+                    "Planners and certificates [$PAGEFERRY_FLEET, or /etc/pageferry/fleet.toml]")
+        ->type_name("FILE");
+    command.add_option("--cell", fleet.cell, "Only this cell [all]")->type_name("CELL");
+    add_time(command, "--patience", fleet.patience, "How long to wait for a planner [30s]");
+    return command;
+  };
+  auto add_for_host = [&](const char* name, Command run, const char* about) -> CLI::App& {
+    CLI::App& command = add(app, name, run, about);
+    command.add_option("HOST", options.target, "As `hosts` names it")->required()->type_name("");
+    return command;
+  };
+
+  add(app, "hosts", hosts, "List a fleet's hosts");
+  add_for_host("cordon", cordon, "Move no more VMs to a host");
+  add_for_host("uncordon", uncordon, "Put a host back into service, and end its drain")
+      .add_flag("--dead", fleet.dead, "It will not be back soon: let another host have its turn");
+  CLI::App& emptying = add_for_host("drain", drain, "Cordon a host, and move every VM off it");
+  emptying.add_flag("--dry-run", fleet.dry_run, "Only say where each VM would go");
+  add_time(emptying, "--deadline", fleet.deadline, "Cut precopy short to be done in this time");
+
+  CLI::App& rollout = *app.add_subcommand("rollout", "Drain and reboot every host in turn");
+  rollout.require_subcommand(1);
+  CLI::App& start = add(rollout, "start", rollout_start, "Start one");
+  add_limits(start, fleet);
+  add(rollout, "status", rollout_status, "Show the latest")
+      .add_flag("-w,--watch", options.watch, "Follow it until it stops");
+  add(rollout, "pause", rollout_pause, "Start no more moves, and grant no more reboots");
+  add(rollout, "resume", rollout_resume, "Go on after a pause");
+  add(rollout, "abort", rollout_abort, "End it, and put its hosts back into service");
+  for (CLI::App* command : {&emptying, &start}) {
+    command->add_flag("-d,--detach", options.detach, "Return at once instead of watching");
+  }
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,151 @@
+#include "cli/fleet/text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/units.h"
+#include "cli/text.h"
+
+namespace pageferry::cli {
+namespace {
+
+constexpr int kHostsShown = 12;  // Of each kind, in a rollout.
+
+std::string count_of(size_t count, std::string_view thing) {
+  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
+}
+
+std::string roughly(double time_s) {
+  if (time_s < 120) return fmt::format("{:.0f} s", time_s + 0.5);
+  return time_s < 7200 ? fmt::format("{:.0f} min", time_s / 60)
+                       : fmt::format("{:.1f} h", time_s / 3600);
+}
+
+std::string state_of(const v1::HostStatus& host) {
+  bool is_expected = host.state() == v1::HostStatus::STATE_REBOOTING;
+  return word_of(v1::HostStatus::State_Name(host.state())) + (host.overdue() ? ", overdue" : "") +
+         (host.silent() && !is_expected ? ", silent" : "");
+}
+
+std::string state_of(const v1::Departure& vm) {
+  if (vm.phase() != v1::PHASE_UNSPECIFIED) return word_of(v1::Phase_Name(vm.phase()));
+  return vm.to().empty() && !vm.problem().empty() ? "stays: " + vm.problem() : "waiting";
+}
+
+bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.problem().empty(); }
+
+std::string departures_of(const v1::HostStatus& host) {
+  if (host.departures().empty()) return "";
+  std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "STATE"}};
+  for (const v1::Departure& vm : host.departures()) {
+    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm)});
+  }
+  return align(rows);
+}
+
+std::string headline_of(const v1::HostStatus& host) {
+  std::string line = fmt::format("{} is {}", host.name(), state_of(host));
+  if (host.state() != v1::HostStatus::STATE_DRAINING || host.vms() == 0) return line;
+  line +=
+      fmt::format(": {} left, about {}", count_of(host.vms(), "VM"), roughly(host.time_left_s()));
+  auto stuck = std::ranges::find_if(host.departures(), is_homeless);
+  if (stuck != host.departures().end())
+    line += fmt::format("; {} {}", stuck->vm(), state_of(*stuck));
+  return line;
+}
+
+std::string hold_up_of(const v1::HostStatus& host) {
+  auto stuck = std::ranges::find_if(host.departures(), is_homeless);
+  if (stuck == host.departures().end()) return fmt::format("{} is {}", host.name(), state_of(host));
+  return fmt::format("{} cannot be emptied: {} {}", host.name(), stuck->vm(), state_of(*stuck));
+}
+
+std::string headline_of(std::span<const v1::RolloutStatus> cells) {
+  std::set<std::string> names;
+  std::set<std::string> states;
+  uint64_t hosts = 0, patched = 0, out = 0, held_up = 0, moves = 0, failed = 0;
+  double left_s = 0;
+  for (const v1::RolloutStatus& cell : cells) {
+    if (!cell.has_rollout() || cell.rollout().hosts() == 0) continue;
+    names.insert(cell.rollout().plan().name());
+    states.insert(word_of(v1::Rollout::State_Name(cell.rollout().state())));
+    hosts += cell.rollout().hosts();
+    patched += cell.patched();
+    out += cell.out_size();
+    held_up += cell.held_up_size();
+    moves += cell.rollout().moves_completed();
+    failed += cell.rollout().moves_failed();
+    left_s = std::max(left_s, cell.time_left_s());
+  }
+  if (names.empty()) return "There has been no rollout.\n";
+  std::string line =
+      fmt::format("Rollout {} is {}: {} of {} patched, {} out", fmt::join(names, " and "),
+                  fmt::join(states, " and "), patched, count_of(hosts, "host"), out);
+  if (held_up > 0) line += fmt::format(", {} held up", held_up);
+  line += ", " + count_of(moves, "move");
+  if (failed > 0) line += fmt::format(" and {} failed", failed);
+  if (left_s > 0) line += fmt::format(", about {} left", roughly(left_s));
+  return line + ".\n";
+}
+
+void add_some(std::string& text, const std::vector<std::string>& lines) {
+  for (size_t i = 0; i < std::min<size_t>(lines.size(), kHostsShown); ++i)
+    text += "  " + lines[i] + "\n";
+  if (lines.size() > kHostsShown) {
+    text += fmt::format("  and {} more; see `pageferry hosts`\n", lines.size() - kHostsShown);
+  }
+}
+
+}  // namespace
+
+bool has_homeless(const v1::HostStatus& host) {
+  return std::ranges::any_of(host.departures(), is_homeless);
+}
+
+std::string table(const v1::ListHostsResponse& list) {
+  if (list.hosts().empty()) return "No host has reported.\n";
+  std::vector<Row> rows = {
+      {"HOST", "CELL", "RACK", "STATE", "VMS", "FREE 4K", "FREE 2M", "FREE 1G"}};
+  for (const v1::HostStatus& host : list.hosts()) {
+    Row& row = rows.emplace_back(Row{host.name(), host.cell(), host.rack(),
+                                     state_of(host) + (host.unpatched() ? ", unpatched" : ""),
+                                     std::to_string(host.vms())});
+    for (uint64_t page : {4 * kKiB, 2 * kMiB, kGiB}) {
+      auto pool = std::ranges::find(host.free(), page, &v1::Pool::page_bytes);
+      row.push_back(pool == host.free().end() ? "-" : format_size(pool->bytes()));
+    }
+  }
+  return align(rows);
+}
+
+std::string describe(const v1::HostStatus& host) {
+  return headline_of(host) + ".\n" + departures_of(host);
+}
+
+std::string describe_dry_run(const v1::HostStatus& host) {
+  return fmt::format("Draining {} would take about {}{}. Nothing has been changed.\n{}",
+                     host.name(), roughly(host.time_left_s()),
+                     has_homeless(host) ? ", and leave VMs behind" : "", departures_of(host));
+}
+
+std::string describe(std::span<const v1::RolloutStatus> cells) {
+  std::string text = headline_of(cells);
+  std::vector<std::string> out;
+  std::vector<std::string> held_up;
+  for (const v1::RolloutStatus& cell : cells) {
+    if (cell.rollout().state() == v1::Rollout::STATE_PAUSED) {
+      text +=
+          fmt::format("  cell {} is paused: {}\n", cell.cell(), cell.rollout().paused_because());
+    }
+    for (const v1::HostStatus& host : cell.out()) out.push_back(headline_of(host));
+    for (const v1::HostStatus& host : cell.held_up())
+      held_up.push_back("not patched: " + hold_up_of(host));
+  }
+  add_some(text, held_up);
+  add_some(text, out);
+  return text;
+}
+
+}  // namespace pageferry::cli

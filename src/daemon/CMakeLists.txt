@@ -1,0 +1,15 @@
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tomlplusplus REQUIRED)
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
+
+pageferry_library(daemon
+  SOURCES config_reader.cc daemon.cc fleet_tls.cc log.cc metrics_server.cc printable.cc
+  LINKS
+    pf_net pf_os pf_proto nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus
+    PkgConfig::PROMETHEUS PkgConfig::SYSTEMD)
+set_source_files_properties(metrics_server.cc
+  PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PROJECT_VERSION}")
+
+pageferry_test(daemon SOURCES log_test.cc)

@@ -1,0 +1,58 @@
+#include "daemon/fleet_tls.h"
+
+#include <absl/synchronization/mutex.h>
+#include <grpcpp/grpcpp.h>
+
+#include <array>
+#include <fstream>
+
+#include "net/endpoint.h"
+
+namespace pageferry {
+namespace {
+
+std::string read_all(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+}  // namespace
+
+Result<Credentials> Credentials::load(const TlsFiles& files) {
+  auto read = [&] {
+    return std::array{read_all(files.ca), read_all(files.certificate), read_all(files.key)};
+  };
+  auto pems = read();
+  TlsContext checked = PF_TRY(files.load());
+  if (pems != read()) return fail("the certificates changed while they were read; try again");
+  return Credentials{checked.name(), pems[0], pems[1], pems[2], checked};
+}
+
+Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
+                                            std::string_view address, uint16_t default_port,
+                                            const std::string& name) {
+  auto [host, port] = PF_TRY(parse_host_port(address, default_port));
+  // Debian builds gRPC's locks with a deadlock detector, which puts them all behind one more lock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  grpc::ChannelArguments arguments;
+  if (!name.empty()) arguments.SetSslTargetNameOverride(name);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  // By default gRPC would wait up to two minutes before it tried a server that had been away.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 500);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
+  // This also bounds how long TCP backs off on a connection that a partition has cut.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 30'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5'000);
+  return grpc::CreateCustomChannel(
+      join_host_port(host, port),
+      grpc::SslCredentials({credentials.ca, credentials.key, credentials.certificate}), arguments);
+}
+
+std::string join_host_port(std::string_view host, uint16_t port) {
+  return host.contains(':') ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+}  // namespace pageferry
