@@ -50,9 +50,6 @@ TEST_F(Handshake, EachEndLearnsTheOthersName) {
     connection.shake_hands();
     EXPECT_EQ(connection.server->peer_name(), "client");
     EXPECT_EQ(connection.client->peer_name(), "server");
-    EXPECT_TRUE(connection.client->peer_has_name(name));
-    EXPECT_FALSE(connection.client->peer_has_name(".example"));
-    EXPECT_FALSE(connection.server->peer_has_name(name));
   }
 }
 
@@ -69,6 +66,11 @@ TEST_F(Handshake, WrongAddress) {
 
 TEST_F(Handshake, AnEmptyNameDoesNotTurnTheCheckOff) {
   EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), 0, &*client_tls_, ""),
+              FailsWith(kInvalid, "not a host's name"));
+}
+
+TEST_F(Handshake, ADomainDoesNotStandForItsHosts) {
+  EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), 0, &*client_tls_, ".example"),
               FailsWith(kInvalid, "not a host's name"));
 }
 

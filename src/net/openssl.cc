@@ -76,10 +76,4 @@ std::string first_name(const X509* certificate) {
   return {};
 }
 
-bool has_name(X509* certificate, const std::string& name) {
-  if (!names_one_host(name)) return false;
-  if (is_ip_address(name)) return X509_check_ip_asc(certificate, name.c_str(), kNameRules) == 1;
-  return X509_check_host(certificate, name.data(), name.size(), kNameRules, nullptr) == 1;
-}
-
 }  // namespace pageferry::openssl

@@ -44,7 +44,6 @@ bool is_ip_address(const std::string& name);
 inline constexpr unsigned kNameRules =
     X509_CHECK_FLAG_NEVER_CHECK_SUBJECT | X509_CHECK_FLAG_NO_WILDCARDS;
 std::string first_name(const X509* certificate);
-bool has_name(X509* certificate, const std::string& name);
 
 // OpenSSL takes an empty name, or one that begins with a dot, to match many hosts.
 inline bool names_one_host(const std::string& name) {

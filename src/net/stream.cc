@@ -124,12 +124,6 @@ std::string Stream::peer_name() const {
                                                              : "";
 }
 
-bool Stream::peer_has_name(const std::string& name) const {
-  X509* certificate = state_->transport->peer_certificate();
-  return state_->phase == State::Phase::kOpen && certificate &&
-         openssl::has_name(certificate, name);
-}
-
 const Endpoint& Stream::peer_address() const { return state_->peer; }
 
 Result<size_t> Stream::read(std::span<std::byte> into) {

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "base/tls_record.h"
 #include "base/units.h"
 #include "net/endpoint.h"
 #include "net/tls_context.h"
@@ -46,8 +47,6 @@ class Stream {
 
   // The first name in the peer's verified certificate. It is empty without TLS.
   std::string peer_name() const;
-  // Whether any name or address in that certificate is `name`. It is false without TLS.
-  bool peer_has_name(const std::string& name) const;
   const Endpoint& peer_address() const;
 
   // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.
@@ -76,13 +75,7 @@ class Stream {
   // When the last of those reached this host. An accepted stream tells it even if it was read late.
   Instant arrived_by() const;
 
-  // The most TCP payload that `payload` bytes and one flush() cost, apart from a rare key update.
-  static constexpr uint64_t wire_bytes(uint64_t payload) {
-    return payload + (payload / kRecordBytes + 1) * kRecordOverhead;
-  }
-
-  static constexpr size_t kRecordBytes = 16384;
-  static constexpr size_t kRecordOverhead = 22;  // Header, content type and tag.
+  static constexpr size_t kRecordBytes = kTlsRecordBytes;
 
  private:
   struct State;

@@ -8,6 +8,11 @@
 namespace pageferry::test {
 namespace {
 
+// What `payload` bytes and one flush() cost, apart from a key update.
+constexpr uint64_t wire_bytes(uint64_t payload) {
+  return payload + (payload / kTlsRecordBytes + 1) * kTlsRecordOverhead;
+}
+
 using enum Error::Kind;
 
 std::string noise(size_t size) {
@@ -141,14 +146,14 @@ TEST_P(TlsStreamTest, SmallWritesShareRecords) {
   must(client_.write(bytes_of(noise(50))));
   for (int i = 0; i < 64; ++i) must(client_.write(bytes_of(block)));
   deliver(50 + 64 * 4096);
-  EXPECT_EQ(server_.bytes_received() - before, Stream::wire_bytes(50 + 64 * 4096));
+  EXPECT_EQ(server_.bytes_received() - before, wire_bytes(50 + 64 * 4096));
 }
 
 TEST_P(TlsStreamTest, ADamagedRecordLeavesMemoryUntouched) {
   must(client_.write(bytes_of("secret")));
   must(client_.flush());
   // The record is taken off the wire, and put back with one bit flipped.
-  std::string record(Stream::wire_bytes(6), '\0');
+  std::string record(wire_bytes(6), '\0');
   until([&] { return ::recv(server_.poll_request().fd, record.data(), record.size(), 0) > 0; });
   record[7] ^= 1;
   ASSERT_GT(::send(client_.poll_request().fd, record.data(), record.size(), 0), 0);
@@ -167,7 +172,7 @@ TEST_P(TlsStreamTest, KeysAreChangedAsTheyWear) {
     must(client_.write(bytes_of("x")));
     ASSERT_EQ(deliver(1), "x");
   }
-  EXPECT_GT(server_.bytes_received() - before, kRecords * Stream::wire_bytes(1));
+  EXPECT_GT(server_.bytes_received() - before, kRecords * wire_bytes(1));
 }
 
 }  // namespace

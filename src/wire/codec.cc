@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/tls_record.h"
 
 namespace pageferry::wire {
 namespace {
@@ -208,10 +209,10 @@ uint64_t payload_bytes(const Frame& frame) {
 }
 
 uint64_t link_bytes(const Frame& frame) {
-  constexpr uint64_t kFixedBytes = 96, kRecordBytes = 16 * kKiB, kRecordOverhead = 22;
+  constexpr uint64_t kFixedBytes = 96;
   const auto* keep = std::get_if<Keep>(&frame);
   uint64_t bytes = keep != nullptr ? keep->masks.size_bytes() : payload_bytes(frame);
-  return kFixedBytes + bytes + bytes / kRecordBytes * kRecordOverhead;
+  return kFixedBytes + bytes + bytes / kTlsRecordBytes * kTlsRecordOverhead;
 }
 
 std::span<const std::byte> encode(const Frame& frame, FrameBuffer& buffer) {
