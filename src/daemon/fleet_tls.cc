@@ -51,8 +51,4 @@ Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
       grpc::SslCredentials({credentials.ca, credentials.key, credentials.certificate}), arguments);
 }
 
-std::string join_host_port(std::string_view host, uint16_t port) {
-  return host.contains(':') ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
-}
-
 }  // namespace pageferry

@@ -34,7 +34,4 @@ Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
                                             std::string_view address, uint16_t default_port,
                                             const std::string& name);
 
-// "host:port" or "[v6]:port".
-std::string join_host_port(std::string_view host, uint16_t port);
-
 }  // namespace pageferry

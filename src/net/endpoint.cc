@@ -42,6 +42,10 @@ Result<HostPort> parse_host_port(std::string_view text, uint16_t default_port) {
   return HostPort{std::string(host), port};
 }
 
+std::string join_host_port(std::string_view host, uint16_t port) {
+  return host.contains(':') ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
 Result<Endpoint> Endpoint::resolve(const std::string& host, uint16_t port) {
   addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -96,9 +100,6 @@ Endpoint Endpoint::with_port(uint16_t port) const {
   return other;
 }
 
-std::string Endpoint::to_string() const {
-  return family() == AF_INET6 ? fmt::format("[{}]:{}", host(), port())
-                              : fmt::format("{}:{}", host(), port());
-}
+std::string Endpoint::to_string() const { return join_host_port(host(), port()); }
 
 }  // namespace pageferry

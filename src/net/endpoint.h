@@ -20,6 +20,9 @@ struct HostPort {
 // Parses "host", "host:port", "[v6]", "[v6]:port" or a bare IPv6 address.
 Result<HostPort> parse_host_port(std::string_view text, uint16_t default_port);
 
+// "host:port" or "[v6]:port".
+std::string join_host_port(std::string_view host, uint16_t port);
+
 // An IPv4 or IPv6 address with a port.
 class Endpoint {
  public:

@@ -6,6 +6,7 @@
 #include "agent/membership/uplink.h"
 #include "daemon/log.h"
 #include "net/certs.h"
+#include "net/endpoint.h"
 
 namespace pageferry {
 namespace {

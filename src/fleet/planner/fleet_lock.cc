@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/certs.h"
+#include "net/endpoint.h"
 #include "net/openssl.h"
 #include "os/fd.h"
 

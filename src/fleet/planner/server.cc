@@ -4,6 +4,7 @@
 #include "daemon/printable.h"
 #include "fleet/planner/session.h"
 #include "net/certs.h"
+#include "net/endpoint.h"
 #include "pageferry/v1/fleet.grpc.pb.h"
 
 namespace pageferry::fleet {
