@@ -16,6 +16,7 @@ pageferry_library(agent
     observing/status.cc
     observing/timeline.cc
     migration/connection.cc
+    migration/dial.cc
     migration/examiner.cc
     migration/fingerprinter.cc
     migration/incoming.cc

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "agent/host/host_facts.h"
-#include "agent/migration/connection.h"
+#include "agent/migration/dial.h"
 
 namespace pageferry {
 namespace {
@@ -40,14 +40,8 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
 
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
                     const wire::Hello& hello, const Rest& rest) {
-  const Config::Link& link = host.config.link;
-  bool urgent = channel == Channel::kUrgent;
-  Endpoint endpoint = PF_TRY(Endpoint::resolve(std::string(record.address.view()),
-                                               urgent ? record.urgent_port : record.bulk_port));
-  const TlsContext* tls = host.tls_context();
-  Connection connection(PF_TRY(Stream::connect(endpoint, urgent ? link.urgent_dscp : link.bulk_dscp,
-                                               tls, std::string(record.peer.view()))),
-                        tls != nullptr);
+  Endpoint endpoint = PF_TRY(locate_destination(record, channel));
+  Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
   return exchange(connection, hello, rest);
 }
 

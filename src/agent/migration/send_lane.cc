@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "agent/migration/dial.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
 
@@ -52,17 +53,9 @@ Result<> SendLane::connect_and_serve() {
 
 Result<Connection> SendLane::connect() {
   const Record& record = context_.record;
-  const Config::Link& link = context_.host.config.link;
-  bool urgent = lane_.channel() == Channel::kUrgent;
-  if (!endpoint_) {
-    endpoint_ = PF_TRY(Endpoint::resolve(std::string(record.address.view()),
-                                         urgent ? record.urgent_port : record.bulk_port));
-  }
-  const TlsContext* tls = context_.host.tls_context();
-  Connection connection(
-      PF_TRY(Stream::connect(*endpoint_, urgent ? link.urgent_dscp : link.bulk_dscp, tls,
-                             std::string(record.peer.view()))),
-      tls != nullptr);
+  if (!endpoint_) endpoint_ = PF_TRY(locate_destination(record, lane_.channel()));
+  Connection connection =
+      PF_TRY(dial_destination(context_.host, record, lane_.channel(), *endpoint_));
   while (!PF_TRY(connection.stream().handshake())) {
     if (core_.stopped()) return fail("stopped");
     PF_TRY(connection.wait(core_.bell(lane_), kNever, connect_patience()));
