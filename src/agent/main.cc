@@ -17,9 +17,6 @@
 namespace pageferry {
 namespace {
 
-constexpr int kExitFailed = 1;
-constexpr int kExitInvalid = 2;
-
 struct Options {
   std::filesystem::path config;
   bool insecure_no_tls = false;
@@ -109,8 +106,7 @@ int run(const Options& options) {
     if (!result) log::error("cannot start", {{"error", result.error().message}});
     log::flush();
   }
-  if (result) return 0;
-  return result.error().kind == Error::Kind::kInvalid ? kExitInvalid : kExitFailed;
+  return exit_code_of(result);
 }
 
 }  // namespace

@@ -7,6 +7,14 @@
 // The main thread of the agent and of the planner. Under systemd it also speaks to that.
 namespace pageferry {
 
+inline constexpr int kExitFailed = 1;
+inline constexpr int kExitInvalid = 2;  // Starting again would not help.
+
+inline int exit_code_of(const Result<>& result) {
+  if (result) return 0;
+  return result.error().kind == Error::Kind::kInvalid ? kExitInvalid : kExitFailed;
+}
+
 // Threads inherit the signal mask, so call this before the first is started, as by a log line.
 void become_daemon();
 

@@ -13,9 +13,6 @@
 namespace pageferry::fleet {
 namespace {
 
-constexpr int kExitFailed = 1;
-constexpr int kExitInvalid = 2;
-
 struct Keys {
   Credentials own;
   Etcd store;
@@ -115,12 +112,11 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : fleet::kExitInvalid;
+    return app.exit(error) == 0 ? 0 : kExitInvalid;
   }
   Result<> result = fleet::run(config, check_config);
   if (!result)
     log::error(check_config ? "invalid" : "cannot start", {{"error", result.error().message}});
   log::flush();
-  if (result) return 0;
-  return result.error().kind == Error::Kind::kInvalid ? fleet::kExitInvalid : fleet::kExitFailed;
+  return exit_code_of(result);
 }
