@@ -9,11 +9,11 @@ pageferry_library(cli
     display.cc
     fleet/client.cc
     fleet/commands.cc
+    fleet/live_text.cc
     fleet/options.cc
     fleet/rollout_commands.cc
     fleet/text.cc
     host_checks.cc
-    live_text.cc
     migration_commands.cc
     prediction_text.cc
     report/html.cc

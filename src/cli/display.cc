@@ -45,7 +45,7 @@ class PlainDisplay final : public Display {
 
 class TerminalDisplay final : public Display {
  public:
-  ~TerminalDisplay() override { draw({}); }
+  ~TerminalDisplay() override { canvas_.draw({}); }
 
  private:
   static constexpr size_t kBarCells = 24;
@@ -60,7 +60,7 @@ class TerminalDisplay final : public Display {
                     pace_of(m))};
     if (!faults_of(m).empty()) lines.push_back(fmt::format("  {:<16} {}", "faults", faults_of(m)));
     if (!m.waiting_for().empty()) add_folded(lines, "waiting for " + m.waiting_for());
-    draw(lines);
+    canvas_.draw(lines);
   }
 
   void add_folded(std::vector<std::string>& lines, std::string_view text) const {
@@ -91,14 +91,6 @@ class TerminalDisplay final : public Display {
     return colour_ ? fmt::format("\033[{}m{}\033[0m", style, text) : std::string(text);
   }
 
-  // Wrapping is off while drawing: a wrapped line would spoil the count of lines to go back up.
-  void draw(const std::vector<std::string>& lines) {
-    std::string frame = drawn_ > 0 ? fmt::format("\r\033[{}A\033[?7l", drawn_) : "\r\033[?7l";
-    for (const std::string& line : lines) frame += line + "\033[K\n";
-    print(frame + "\033[J\033[?7h");
-    drawn_ = lines.size();
-  }
-
   static bool locale_is_utf8() {
     for (const char* name : {"LC_ALL", "LC_CTYPE", "LANG"}) {
       std::string_view value = environment(name);
@@ -109,7 +101,7 @@ class TerminalDisplay final : public Display {
 
   const bool colour_ = environment("NO_COLOR").empty();
   const bool unicode_ = locale_is_utf8();
-  size_t drawn_ = 0;
+  Canvas canvas_;
 };
 
 }  // namespace
@@ -117,6 +109,14 @@ class TerminalDisplay final : public Display {
 void print(std::string_view text) {
   std::fwrite(text.data(), 1, text.size(), stdout);
   std::fflush(stdout);
+}
+
+// Wrapping is off while drawing: a wrapped line would spoil the count of lines to go back up.
+void Canvas::draw(const std::vector<std::string>& lines) {
+  std::string frame = drawn_ > 0 ? fmt::format("\r\033[{}A\033[?7l", drawn_) : "\r\033[?7l";
+  for (const std::string& line : lines) frame += line + "\033[K\n";
+  print(frame + "\033[J\033[?7h");
+  drawn_ = lines.size();
 }
 
 std::unique_ptr<Display> make_display(bool json) {

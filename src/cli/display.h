@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "pageferry/v1/agent.pb.h"
 
@@ -9,6 +11,15 @@ namespace pageferry::cli {
 
 // Writes to stdout at once, so that whoever reads a pipe is not kept waiting.
 void print(std::string_view text);
+
+// Lines on a terminal that are drawn again in place.
+class Canvas {
+ public:
+  void draw(const std::vector<std::string>& lines);
+
+ private:
+  size_t drawn_ = 0;
+};
 
 // Shows a migration while it is under way. Destroying it leaves stdout ready for other output.
 class Display {

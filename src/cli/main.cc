@@ -5,6 +5,7 @@
 #include "cli/display.h"
 #include "cli/fleet/commands.h"
 #include "cli/text.h"
+#include "cli/time_option.h"
 
 namespace pageferry::cli {
 namespace {
@@ -68,16 +69,6 @@ class CommandLine {
                         const char* about = "A migration's id, or a VM for its latest migration") {
     command.add_option(name, options_.target, about)->required()->type_name("");
     return command;
-  }
-
-  static CLI::Option* add_time(CLI::App& command, const char* name, Duration& value,
-                               const char* about) {
-    auto parse = [name, &value](const std::string& text) {
-      Result<Duration> time = parse_duration(text);
-      if (!time) throw CLI::ValidationError(name, time.error().message);
-      value = *time;
-    };
-    return command.add_option_function<std::string>(name, parse, about)->type_name("TIME");
   }
 
   void add_patience(CLI::App& command) {

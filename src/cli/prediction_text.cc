@@ -54,7 +54,7 @@ bool is_far_fetched(const v1::Prediction& p) {
 std::string summary(const v1::Prediction& p) {
   std::string text = headline(p) + " Nothing was changed.\n";
   auto add = [&](std::string_view label, const std::string& value) {
-    text += fmt::format("  {:<13}{}\n", label, value);
+    text += labelled(label, value);
   };
   for (const std::string& obstacle : p.obstacles()) add("obstacle", obstacle);
   if (p.has_destination()) add("destination", destination_of(p));
@@ -64,8 +64,7 @@ std::string summary(const v1::Prediction& p) {
   add("changes", writes_of(p));
   add("transfer", fmt::format("{}, with a link of {} to itself", format_size(p.transferred_bytes()),
                               format_rate(Rate::gbit(p.link_gbit()))));
-  add("precopy", fmt::format("{}, {} {}", seconds(p.precopy_s()), p.passes(),
-                             p.passes() == 1 ? "pass" : "passes"));
+  add("precopy", fmt::format("{}, {}", seconds(p.precopy_s()), passes(p.passes())));
   add("postcopy", postcopy_of(p));
   if (is_far_fetched(p)) {
     add("doubt", fmt::format("the sample is much shorter than a pass; try --sample-time {}s",

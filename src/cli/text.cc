@@ -44,8 +44,7 @@ std::string headline(const v1::Migration& m) {
 
 std::string precopy_of(const v1::Migration& m) {
   if (m.precopy_s() == 0) return "";
-  return fmt::format("{}, {} {}", seconds(m.precopy_s()), m.passes(),
-                     m.passes() == 1 ? "pass" : "passes");
+  return fmt::format("{}, {}", seconds(m.precopy_s()), passes(m.passes()));
 }
 
 std::string postcopy_of(const v1::Migration& m) {
@@ -80,6 +79,14 @@ std::string align(const std::vector<Row>& rows) {
 }
 
 std::string seconds(double time) { return format_duration(from_seconds(std::min(time, 1e9))); }
+
+std::string passes(uint32_t count) {
+  return fmt::format("{} pass{}", count, count == 1 ? "" : "es");
+}
+
+std::string labelled(std::string_view label, std::string_view value) {
+  return fmt::format("  {:<13}{}\n", label, value);
+}
 
 std::string route_of(const v1::Migration& m) { return m.vm() + " " + direction_of(m); }
 
@@ -116,7 +123,7 @@ std::string lending_of(const v1::Lending& lending) {
 std::string summary(const v1::Migration& m) {
   std::string text = headline(m) + "\n";
   auto add = [&](std::string_view label, const std::string& value, bool wanted = true) {
-    if (wanted && !value.empty()) text += fmt::format("  {:<13}{}\n", label, value);
+    if (wanted && !value.empty()) text += labelled(label, value);
   };
   add("reason", m.reason());
   add("waiting for", m.waiting_for());

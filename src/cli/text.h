@@ -25,6 +25,10 @@ std::string pace_of(const v1::Migration& migration);
 std::string faults_of(const v1::Migration& migration);
 std::string lending_of(const v1::Lending& lending);
 std::string seconds(double time);
+// "1 pass", or "2 passes".
+std::string passes(uint32_t count);
+// One line of a summary's figures.
+std::string labelled(std::string_view label, std::string_view value);
 
 using Row = std::vector<std::string>;
 std::string align(const std::vector<Row>& rows);

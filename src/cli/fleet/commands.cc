@@ -1,8 +1,8 @@
 #include "cli/fleet/commands.h"
 
 #include "cli/fleet/client.h"
+#include "cli/fleet/live_text.h"
 #include "cli/fleet/text.h"
-#include "cli/live_text.h"
 #include "cli/text.h"
 #include "cli/watch.h"
 

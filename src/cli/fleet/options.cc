@@ -1,20 +1,12 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/fleet/commands.h"
+#include "cli/time_option.h"
 
 namespace pageferry::cli {
 namespace {
 
 using Command = Exit (*)(const Options&);
-
-void add_time(CLI::App& command, const char* flag, Duration& value, const char* about) {
-  auto parse = [flag, &value](const std::string& text) {
-    Result<Duration> time = parse_duration(text);
-    if (!time) throw CLI::ValidationError(flag, time.error().message);
-    value = *time;
-  };
-  command.add_option_function<std::string>(flag, parse, about)->type_name("TIME");
-}
 
 void add_limits(CLI::App& start, FleetOptions& fleet) {
   auto add = [&](const char* flag, uint32_t& value, const char* about) {

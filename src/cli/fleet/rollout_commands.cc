@@ -4,8 +4,8 @@
 
 #include "cli/fleet/client.h"
 #include "cli/fleet/commands.h"
+#include "cli/fleet/live_text.h"
 #include "cli/fleet/text.h"
-#include "cli/live_text.h"
 #include "cli/text.h"
 #include "cli/watch.h"
 

@@ -1,11 +1,10 @@
-#include "cli/live_text.h"
+#include "cli/fleet/live_text.h"
 
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <sstream>
 
-#include "cli/display.h"
 #include "os/wait.h"
 
 namespace pageferry::cli {
@@ -20,17 +19,14 @@ void LiveText::show(const std::string& text) {
     next_line_ = now() + 2s;
     return;
   }
-  // Lines that wrapped, or scrolled off the top, would spoil the count of lines to go back up.
+  // Lines that scrolled off the top would spoil the count of lines to go back up.
   winsize size{};
   ::ioctl(STDOUT_FILENO, TIOCGWINSZ, &size);
   size_t most = size.ws_row > 1 ? size.ws_row - 1 : 23;
-  std::string frame = drawn_ > 0 ? fmt::format("\r\033[{}A\033[?7l", drawn_) : "\r\033[?7l";
-  std::istringstream lines(text);
-  drawn_ = 0;
-  for (std::string line; drawn_ < most && std::getline(lines, line); ++drawn_) {
-    frame += line + "\033[K\n";
-  }
-  print(frame + "\033[J\033[?7h");
+  std::istringstream stream(text);
+  std::vector<std::string> lines;
+  for (std::string line; lines.size() < most && std::getline(stream, line);) lines.push_back(line);
+  canvas_.draw(lines);
 }
 
 }  // namespace pageferry::cli

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "cli/display.h"
 
 namespace pageferry::cli {
 
@@ -18,7 +19,7 @@ class LiveText {
 
  private:
   const bool is_terminal_;
-  size_t drawn_ = 0;
+  Canvas canvas_;
   std::string printed_;
   Instant next_line_;
 };
