@@ -18,6 +18,7 @@ pageferry_library(core
     links.cc
     observation.cc
     pacer.cc
+    passes.cc
     read_ahead.cc
     receiver.cc
     sender.cc

@@ -22,7 +22,7 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       links_(settings, now),
       stock_(ledger),
       sender_(ledger.record().id, stock_, link, wakeups_),
-      switchover_(ledger.record().fixed_passes, settings.max_blackout),
+      passes_(ledger, stock_, sender_, settings.max_blackout),
       owes_farewell_(stage() != kCompleted) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
@@ -252,7 +252,7 @@ Instant Source::handle_time(Instant now) {
   }
 
   Instant next = std::min(give_up_at(), owes_farewell_ ? farewell_until() : kNever);
-  Instant commit = stage() == kPaused ? ledger_.record().paused + switchover_.allowance() : now;
+  Instant commit = stage() == kPaused ? ledger_.record().paused + passes_.allowance() : now;
   return commit > now ? std::min(next, commit) : next;
 }
 
@@ -262,29 +262,19 @@ void Source::step(Instant now) {
   if (stage() == kCopying && prepared_) step_precopy(now);
   if (stage() == kPaused && peer_stage_ == kPaused) {
     bool whole = stock_.pass_is_done();
-    if (!whole && now < ledger_.record().paused + switchover_.allowance()) return;
+    if (!whole && now < ledger_.record().paused + passes_.allowance()) return;
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
     advance(kHandedOver, now);
   }
 }
 
 void Source::step_precopy(Instant now) {
-  if (pass_began_ && stock_.pass_is_done()) {
-    Mark began = *std::exchange(pass_began_, {});
-    uint64_t left_out =
-        switchover_.sets_rewritten_aside() ? stock_.rewritten_bytes() - began.rewritten_bytes : 0;
-    dirty_rate_.handle_pass(now - began.time, sender_.sent_bytes() - began.sent_bytes + left_out);
-    switchover_.handle_pass({now - began.time, sender_.examined_bytes() - began.examined_bytes,
-                             sender_.sent_bytes() - began.sent_bytes,
-                             stock_.rewritten_bytes() - began.rewritten_bytes});
-    ledger_.update([](Record& record) { ++record.passes; });
-  }
-  if (switchover_.is_due(ledger_.record().passes)) {
+  passes_.end_if_done(now);
+  if (passes_.are_enough()) {
     // Postcopy is not begun over a link that is already half down.
     if (links_.degraded_since() == kNever) advance(kPausing, now);
-  } else if (!pass_began_) {
-    pass_began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), stock_.rewritten_bytes()};
-    stock_.begin_pass(switchover_.sets_rewritten_aside());
+  } else if (!passes_.under_way()) {
+    passes_.begin(now);
     wakeups_.chores = true;
   }
 }
@@ -327,7 +317,7 @@ Result<> Source::cancel(Instant now) {
 
 Result<> Source::switch_over(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  switchover_.handle_order();
+  passes_.handle_order();
   step(now);
   return {};
 }
@@ -354,7 +344,7 @@ Summary Source::summary(Instant now) const {
           .resumed = peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
           .reconnects = links_.reconnects(),
-          .dirty_rate = dirty_rate_.get()};
+          .dirty_rate = passes_.dirty_rate()};
 }
 
 // The first pass counts for 70%, each later one for half of what is left to 85%, and the last for
@@ -367,7 +357,7 @@ wire::Progress Source::progress() const {
   if (stock_.frozen()) {
     share = std::lerp(std::min(record.progress_at_pause / 1e6, 1.0), 1.0, swept);
   } else {
-    double passes = record.passes + (pass_began_ ? swept : 0);
+    double passes = record.passes + (passes_.under_way() ? swept : 0);
     share = passes < 1 ? 0.7 * passes : 0.85 - 0.15 * std::exp2(1 - passes);
   }
   return {static_cast<uint32_t>(share * 1e6), record.passes, remaining};

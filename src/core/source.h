@@ -3,12 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "core/dirty_rate.h"
 #include "core/links.h"
 #include "core/observation.h"
+#include "core/passes.h"
 #include "core/sender.h"
 #include "core/summary.h"
-#include "core/switchover.h"
 
 namespace pageferry {
 
@@ -66,13 +65,6 @@ class Source {
     bool carrying = false;  // It leads to our berth, and that has its memory ready.
   };
 
-  struct Mark {
-    Instant time;
-    uint64_t examined_bytes;
-    uint64_t sent_bytes;
-    uint64_t rewritten_bytes;
-  };
-
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   bool is_possible(Stage peer_stage) const;
@@ -93,12 +85,10 @@ class Source {
   Links links_;
   Stock stock_;
   Sender sender_;
-  Switchover switchover_;
-  DirtyRate dirty_rate_;
+  Passes passes_;
   std::array<Lane, LaneId::kCount> lanes_;
 
   bool prepared_ = false;
-  std::optional<Mark> pass_began_;
   std::optional<uint64_t> state_bytes_;
   bool vmm_gone_ = false;
   bool resumed_here_ = false;
