@@ -43,7 +43,7 @@ plant(stale_fingerprint "right memory" stock.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" source.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
-plant(cancel_after_handover "cancel holds" source.cc
+plant(cancel_after_handover "cancel holds" source_operator.cc
       "if (stage() == kHandedOver) {" "if (false) {")
 plant(run_before_handover "one runner" destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")

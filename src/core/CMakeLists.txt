@@ -8,6 +8,7 @@ pageferry_library(core
     cuts.cc
     demand.cc
     destination.cc
+    destination_operator.cc
     faults.cc
     forecast.cc
     intake.cc
@@ -23,6 +24,7 @@ pageferry_library(core
     receiver.cc
     sender.cc
     source.cc
+    source_operator.cc
     spans.cc
     stalls.cc
     stock.cc

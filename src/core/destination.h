@@ -80,7 +80,7 @@ class Destination {
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
-  // The operator.
+  // The operator. These are in destination_operator.cc.
   Result<> cancel(Instant now);
   Result<> abandon(Instant now);
   Summary summary(Instant now) const;
@@ -91,11 +91,11 @@ class Destination {
   // After a cancel here, the source may have handed the VM over, and only our word gives it back.
   // A disk can lose that word, so the VMM must keep the ledger for as long as this is true.
   bool awaits_echo() const;
-  // A source that has yet to hear any other ending gets it from the host's history.
   // From the pause to the end, unless the source is out of reach.
   bool expects_faults() const {
     return receiver_.frozen() && !has_ended(stage()) && !links_.up().empty();
   }
+  // A source that has yet to hear any other ending gets it from the host's history.
   bool is_finished() const { return wound_up_ && !awaits_echo() && links_.up().empty(); }
 
  private:

@@ -43,7 +43,7 @@ class Source {
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
-  // The operator.
+  // The operator. These are in source_operator.cc.
   Result<> cancel(Instant now);
   Result<> switch_over(Instant now);
   Result<> abandon(Instant now);
@@ -52,11 +52,11 @@ class Source {
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
-  // Nothing is left to do, or to tell the destination.
   // From the pause to the end, unless the destination is out of reach.
   bool expects_faults() const {
     return stage() >= Stage::kPausing && !has_ended(stage()) && !links_.up().empty();
   }
+  // Nothing is left to do, or to tell the destination.
   bool is_finished() const { return wound_up_ && !owes_farewell_; }
 
  private:
