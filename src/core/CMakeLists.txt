@@ -5,6 +5,7 @@ pageferry_library(core
     bulk_share.cc
     bulk_window.cc
     change_curve.cc
+    crew.cc
     cuts.cc
     demand.cc
     destination.cc

@@ -5,7 +5,6 @@
 namespace pageferry {
 namespace {
 
-constexpr size_t kUsualLanes = 3;
 // With this much queued, the lanes that are at work will be back before the link runs dry. Bulk
 // alone never queues as much as urgent frames need.
 constexpr Duration kBulkBacklog = 100us;
@@ -21,8 +20,9 @@ Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeu
       link_(link),
       wakeups_(wakeups),
       demand_(stock),
-      bulk_order_(stock, demand_) {
-  for (Lane& lane : lanes_) lane.flights.reserve(kMaxFlights);
+      bulk_order_(stock, demand_),
+      crew_(lanes_, demand_, wakeups) {
+  for (LaneLoad& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
 Sender::~Sender() { link_.forget(id_); }
@@ -35,17 +35,16 @@ void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
 
 void Sender::handle_lane_up(LaneId lane) {
   release_lane(lane);
-  up_.add(lane);
+  crew_.handle_up(lane);
 }
 
 void Sender::handle_lane_down(LaneId lane) {
-  up_.remove(lane);
-  idle_.remove(lane);
+  crew_.handle_down(lane);
   release_next(lane);
   // A precopy frame might still arrive after a newer one for its blocks, and undo it. So it stays
   // in flight until the lane's next connection has replaced this one at the destination.
   if (stock_.frozen()) release_lane(lane);
-  wakeups_.add(up_);
+  wakeups_.add(crew_.up());
 }
 
 void Sender::freeze() {
@@ -58,12 +57,12 @@ void Sender::freeze() {
 
 void Sender::offer_state(uint64_t bytes, uint16_t peer_version) {
   state_.offer(bytes, peer_version);
-  wakeups_.add(up_);
+  wakeups_.add(crew_.up());
 }
 
 void Sender::stop() {
-  for (Lane& lane : lanes_) lane.next.reset();
-  up_ = {};
+  for (LaneLoad& lane : lanes_) lane.next.reset();
+  crew_.dismiss();
   link_.forget(id_);
 }
 
@@ -80,7 +79,7 @@ void Sender::handle_borrow(const Footprint& blocks, Instant now) {
 
 // Bulk that has yet to be sent would wait behind the very fault that needs it.
 void Sender::release_bulk(const Footprint& page) {
-  for (LaneId lane : up_) {
+  for (LaneId lane : crew_.up()) {
     const std::optional<Flight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
     const auto* piece = std::get_if<Piece>(&next->cargo);
@@ -113,7 +112,7 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   if (flight.priority != Priority::kUrgent)
     ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
-  if (share_.is_scouting()) wakeups_.add(up_ & LaneSet::of(Channel::kBulk));
+  if (share_.is_scouting()) wakeups_.add(crew_.up() & LaneSet::of(Channel::kBulk));
   share_.handle_report(channel_of(flight.priority), flight.place, started, now);
   // Waiting for the frames of rivals is no sign of a slow link.
   if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
@@ -129,24 +128,25 @@ void Sender::handle_examined(LaneId lane, Changes changes) {
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<Flight>& next = lanes_[lane.value].next;
-  bool spare = is_spare(lane, now);
-  idle_.remove(lane);
+  bool spare = crew_.is_spare(lane, now);
+  crew_.handle_busy(lane);
   make_way(lane, now);
 
   bool fresh = !next;
-  if (fresh && !spare && is_fit(lane, now)) next = take(lane, now);
-  if (!next && up_.contains(lane)) idle_.add(lane);
-  if (has_urgent_work()) staff(urgent_carriers(now));
+  if (fresh && !spare && crew_.is_fit(lane, now)) next = take(lane, now);
+  if (!next) crew_.handle_idle(lane);
+  if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
   bool more_bulk = !spare && has_bulk_work(lane, now);
-  if (more_bulk && fresh && next && !bulk_yields(now)) staff(fit_lanes(Channel::kBulk, now));
+  if (more_bulk && fresh && next && !crew_.bulk_yields(now))
+    crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
-    if (!is_fit(lane, now)) return Wait{};
+    if (!crew_.is_fit(lane, now)) return Wait{};
     if (more_bulk) return Wait{now};
     bool wants_room =
-        lane.channel() == Channel::kBulk && stock_.can_sweep() && !is_crowded(Channel::kBulk);
-    return Wait{wants_room || !demand_.empty() ? next_overdue(now) : kNever};
+        lane.channel() == Channel::kBulk && stock_.can_sweep() && !crew_.is_crowded(Channel::kBulk);
+    return Wait{wants_room || !demand_.empty() ? crew_.next_overdue(now) : kNever};
   }
   if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
     return *piece;
@@ -158,7 +158,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
 void Sender::make_way(LaneId lane, Instant now) {
   const std::optional<Flight>& next = lanes_[lane.value].next;
   if (!next || next->priority == Priority::kUrgent) return;
-  if (urgent_carriers(now).contains(lane)) {
+  if (crew_.urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
     if (state_.is_due() || demand_.is_open()) return release_next(lane);
   }
@@ -167,14 +167,14 @@ void Sender::make_way(LaneId lane, Instant now) {
   }
 }
 
-std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
-  if (urgent_carriers(now).contains(lane)) {
+std::optional<Flight> Sender::take(LaneId lane, Instant now) {
+  if (crew_.urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
     if (auto part = state_.take()) return Flight{*part, Priority::kUrgent};
-    if (is_crowded(Channel::kUrgent)) return {};
+    if (crew_.is_crowded(Channel::kUrgent)) return {};
     if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
   }
-  if (!may_take_bulk(lane, now)) return {};
+  if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
@@ -183,7 +183,7 @@ std::optional<Sender::Flight> Sender::take(LaneId lane, Instant now) {
 }
 
 SourceStep Sender::launch(LaneId lane, Instant now) {
-  Lane& state = lanes_[lane.value];
+  LaneLoad& state = lanes_[lane.value];
   Flight& flight = *state.next;
   // The destination lets the later of two frames for a block win, so number them as they leave.
   flight.sequence = sequence_ + 1;
@@ -219,9 +219,10 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
 
   Duration backlog = slot->ends - now;
   if (channel == Channel::kUrgent) {
-    if (backlog < kUrgentBacklog && has_urgent_work()) call_for_help(urgent_carriers(now));
-  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !bulk_yields(now)) {
-    call_for_help(fit_lanes(Channel::kBulk, now));
+    if (backlog < kUrgentBacklog && has_urgent_work())
+      crew_.call_for_help(crew_.urgent_carriers(now));
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !crew_.bulk_yields(now)) {
+    crew_.call_for_help(crew_.fit_lanes(Channel::kBulk, now));
   }
   return frame;
 }
@@ -256,7 +257,7 @@ void Sender::release(Cargo& cargo) {
     state_.release(*part);
   }
   cargo = {};
-  wakeups_.add(idle_);
+  wakeups_.add(crew_.idle());
 }
 
 void Sender::release_lane(LaneId lane) {
@@ -277,7 +278,7 @@ void Sender::release_next(LaneId lane) {
 }
 
 void Sender::rescue_overdue(Instant now) {
-  for (LaneId lane : up_) {
+  for (LaneId lane : crew_.up()) {
     for (Flight& flight : lanes_[lane.value].flights) {
       if (flight.overdue > now) break;
       const auto* piece = std::get_if<Piece>(&flight.cargo);
@@ -286,69 +287,12 @@ void Sender::rescue_overdue(Instant now) {
   }
 }
 
-// A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is sent.
-bool Sender::is_fit(LaneId lane, Instant now) const {
-  const std::vector<Flight>& flights = lanes_[lane.value].flights;
-  return up_.contains(lane) && flights.size() < kMaxFlights &&
-         (flights.empty() || now < flights.front().overdue);
-}
-
-LaneSet Sender::fit_lanes(Channel channel, Instant now) const {
-  LaneSet fit;
-  for (LaneId lane : LaneSet::of(channel)) {
-    if (is_fit(lane, now)) fit.add(lane);
-  }
-  return fit;
-}
-
-LaneSet Sender::urgent_carriers(Instant now) const {
-  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
-}
-
 bool Sender::has_urgent_work() const {
-  return state_.is_due() || (demand_.wants_help() && !is_crowded(Channel::kUrgent));
+  return state_.is_due() || (demand_.wants_help() && !crew_.is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {
-  return stock_.can_sweep() && may_take_bulk(lane, now);
-}
-
-// Lanes are many so that comparing can use many cores. But a few fill the link, and each one more
-// is a thread at either end that a fault has to wait for. So the others stay idle until a frame
-// leaves the link short of work.
-bool Sender::is_staffed(LaneSet lanes) const {
-  return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
-}
-
-bool Sender::is_spare(LaneId lane, Instant now) const {
-  LaneSet others = fit_lanes(lane.channel(), now);
-  others.remove(lane);
-  if (lane.channel() == Channel::kBulk && bulk_yields(now)) return (others & idle_) != others;
-  return idle_.contains(lane) && is_staffed(others);
-}
-
-// Faults that need every urgent lane are held up by comparing, and not by the link. Bulk then makes
-// do with one lane, or it would take half of the memory's bandwidth from them.
-bool Sender::bulk_yields(Instant now) const {
-  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && demand_.is_open();
-}
-
-void Sender::staff(LaneSet lanes) {
-  if (!is_staffed(lanes)) call_for_help(lanes);
-}
-
-void Sender::call_for_help(LaneSet lanes) {
-  LaneSet helpers = lanes & idle_;
-  if (helpers.empty()) return;
-  wakeups_.lanes.add(*helpers);
-  idle_.remove(*helpers);
-}
-
-bool Sender::may_take_bulk(LaneId lane, Instant now) const {
-  if (lane.channel() != Channel::kBulk || is_crowded(Channel::kBulk)) return false;
-  return !is_crowded(Channel::kUrgent) || !urgent_carriers(now).contains(lane);
+  return stock_.can_sweep() && crew_.may_take_bulk(lane, now);
 }
 
 uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }
@@ -357,26 +301,6 @@ uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), shar
 Duration Sender::bulk_round_trip() const {
   Duration frame = link_.rate().time_for(bulk_blocks() * kBlockBytes);
   return kWindowSlack + frame + ack_timer_.usual();
-}
-
-bool Sender::is_crowded(Channel channel) const {
-  auto waits = [&](const Lane& lane) {
-    return lane.next && lane.next->held && channel_of(lane.next->priority) == channel;
-  };
-  return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
-}
-
-// When a lane may next be found to be stuck, so that others can take over from it.
-Instant Sender::next_overdue(Instant now) const {
-  Instant next = kNever;
-  for (LaneId lane : up_) {
-    const std::vector<Flight>& flights = lanes_[lane.value].flights;
-    if (flights.empty()) continue;
-    // Once a lane is held up, there is no need to look again at each of its frames in turn.
-    Instant overdue = (flights.front().overdue > now ? flights.front() : flights.back()).overdue;
-    if (overdue > now) next = std::min(next, overdue);
-  }
-  return next;
 }
 
 }  // namespace pageferry

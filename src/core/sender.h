@@ -1,26 +1,18 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <variant>
-#include <vector>
 
 #include "core/ack_timer.h"
 #include "core/bulk_order.h"
 #include "core/bulk_share.h"
+#include "core/crew.h"
 #include "core/demand.h"
 #include "core/link_scheduler.h"
 #include "core/state_parts.h"
 #include "core/stock.h"
 
 namespace pageferry {
-
-// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
-// become zero.
-struct Changes {
-  BlockMask data = 0;
-  BlockMask zeros = 0;
-};
 
 // A lane's next step at the source. A Piece has to be examined, and its Changes handed in. A frame
 // has to be sent, with its payload.
@@ -62,24 +54,6 @@ class Sender {
   }
 
  private:
-  // Cargo that was taken back is replaced by nothing. Its frame still has to be acknowledged.
-  using Cargo = std::variant<std::monostate, Piece, ChunkRange, UnsentState::Part>;
-
-  struct Flight {
-    Cargo cargo;
-    Priority priority;
-    Changes changes;
-    bool held = false;  // By the link scheduler.
-    Sequence sequence;
-    Slot slot;
-    Duration place{};  // In the schedule of BulkShare.
-    Instant overdue;
-  };
-  struct Lane {
-    std::optional<Flight> next;  // Taken, and yet to be sent.
-    std::vector<Flight> flights;
-  };
-
   void learn(const Flight& flight, const wire::Ack& ack, Instant now);
   void make_way(LaneId lane, Instant now);
   std::optional<Flight> take(LaneId lane, Instant now);
@@ -92,21 +66,10 @@ class Sender {
   void release_next(LaneId lane);
   void rescue_overdue(Instant now);
 
-  bool is_fit(LaneId lane, Instant now) const;
-  LaneSet fit_lanes(Channel channel, Instant now) const;
-  LaneSet urgent_carriers(Instant now) const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
-  bool is_staffed(LaneSet lanes) const;
-  bool is_spare(LaneId lane, Instant now) const;
-  bool bulk_yields(Instant now) const;
-  void staff(LaneSet lanes);
-  void call_for_help(LaneSet lanes);
-  bool may_take_bulk(LaneId lane, Instant now) const;
   uint64_t bulk_blocks() const;
   Duration bulk_round_trip() const;
-  bool is_crowded(Channel channel) const;
-  Instant next_overdue(Instant now) const;
 
   const MigrationId id_;
   Stock& stock_;
@@ -118,9 +81,8 @@ class Sender {
   PathClock clock_;
   AckTimer ack_timer_;
 
-  std::array<Lane, LaneId::kCount> lanes_;
-  LaneSet up_;
-  LaneSet idle_;  // Waiting with nothing to send.
+  LaneLoads lanes_;
+  Crew crew_;
   UnsentState state_;
   Sequence sequence_;
   uint64_t examined_bytes_ = 0;
