@@ -12,8 +12,6 @@ namespace pageferry {
 template <size_t N>
 class Text {
  public:
-  static constexpr size_t kCapacity = N;
-
   Text() = default;
   // Keeps as much as fits.
   Text(std::string_view text) : size_(std::min(text.size(), N)) {
