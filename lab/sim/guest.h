@@ -23,7 +23,6 @@ class Guest {
   const Layout& layout() const { return layout_; }
   const Memory& truth() const { return truth_; }
   Vmm* runner() const { return runner_; }
-  bool has_moved() const { return has_moved_; }
   // It has run on at the source since it was paused, so what was sent is out of date.
   bool has_stayed() const { return has_stayed_; }
 
