@@ -56,13 +56,15 @@ Result<> GuestMemory::populate(Extent extent, int advice) const {
   PF_CHECK(extent.region < files_.size());
   uint64_t region_bytes = files_[extent.region].bytes;
   PF_CHECK(extent.offset <= region_bytes && extent.bytes <= region_bytes - extent.offset);
-  if (!intact()) return fail("guest memory is broken: the VMM has shrunk its file");
-  // Each call holds the lock on our address space, and a lane of another VM that needs memory
-  // waits.
+  // Each call holds the lock on our address space, and any thread that needs memory waits. So a
+  // 1 GiB page, which takes long to zero, is first touched, which locks only its own mapping.
   uint64_t step = std::max(2 * kMiB, shapes()[extent.region].page_bytes);
   for (uint64_t done = 0; done < extent.bytes; done += step) {
     uint64_t bytes = std::min(step, extent.bytes - done);
-    if (::madvise(at(extent.region, extent.offset + done), bytes, advice) == 0) continue;
+    std::byte* start = at(extent.region, extent.offset + done);
+    if (step == kGiB) std::ignore = std::byte{*static_cast<volatile std::byte*>(start)};
+    if (!intact()) return std::unexpected(explain_shortage(extent.region));
+    if (::madvise(start, bytes, advice) == 0) continue;
     if (errno == EFAULT || errno == ENOMEM) return std::unexpected(explain_shortage(extent.region));
     return fail_errno("faulting guest memory in");
   }
