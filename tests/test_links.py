@@ -62,6 +62,14 @@ def test_a_fault_in_every_phase_and_again_during_recovery(rig, fault, tls, chann
         assert move.assert_moves()["faults"]["count"] >= 50
 
 
+def test_every_lane_comes_up_though_each_answer_takes_longer_than_a_heartbeat(rig):
+    a, b = (rig.host(name, {"link.silence": "1s"}) for name in "ab")
+    with Staged(rig, a, b, over=rig.link(b, delay_us=110_000)) as move:
+        move.reach("prepare")
+        wait_for_lanes(move.relay, "all")
+        move.assert_moves()
+
+
 @pytest.mark.parametrize("tls", [True, False])
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_migration_that_begins_during_a_fault_outlasts_it(rig, fault, tls):

@@ -44,6 +44,7 @@ void SendLane::run() {
 
 Result<> SendLane::connect_and_serve() {
   ++attempts_;
+  connect_patience_ = choose_connect_patience();
   Connection connection = PF_TRY(connect());
   vm_ = context_.vm.load();
   wire::Hello hello = core_.lock(lane_)->hello(lane_, context_.vm_name, now());
@@ -58,7 +59,7 @@ Result<Connection> SendLane::connect() {
       PF_TRY(dial_destination(context_.host, record, lane_.channel(), *endpoint_));
   while (!PF_TRY(connection.stream().handshake())) {
     if (core_.stopped()) return fail("stopped");
-    PF_TRY(connection.wait(core_.bell(lane_), kNever, connect_patience()));
+    PF_TRY(connection.wait(core_.bell(lane_), kNever, connect_patience_));
   }
   return connection;
 }
@@ -66,9 +67,15 @@ Result<Connection> SendLane::connect() {
 // A connection that was opened during an outage may stay silent for good, so most attempts are
 // short. Some are long enough for a slow network or a busy host. Each lane of a channel makes those
 // half as often as the one before, so they are never all waiting when the outage ends.
-Duration SendLane::connect_patience() const {
+// Once another lane has come up, it has ended.
+Duration SendLane::choose_connect_patience() const {
   uint64_t period = uint64_t{2} << lane_.value % kMaxLanesPerChannel;
-  return attempts_ % period == 0 ? 4 * settings_.silence : settings_.heartbeat();
+  bool patient = attempts_ % period == 0 || connected().load() > last_up_;
+  return patient ? 4 * settings_.silence : settings_.heartbeat();
+}
+
+std::atomic<Instant>& SendLane::connected() const {
+  return context_.connected[std::to_underlying(lane_.channel())];
 }
 
 Result<> SendLane::serve(Connection& connection) {
@@ -81,7 +88,7 @@ Result<> SendLane::serve(Connection& connection) {
     SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
-      Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience();
+      Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience_;
       PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
       rested = now();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
@@ -100,7 +107,7 @@ Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
     context_.notes.take_from(*frame);
     PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
-    attempts_ = 0;
+    if (std::exchange(attempts_, 0) != 0) connected() = now();
     if (core_.stopped()) break;
   }
   return {};

@@ -26,6 +26,8 @@ class SendLane {
     Synchronized<Vm> vm;
     // Set once, before the core hears of it.
     std::vector<std::byte> state;
+    // By channel: when a lane last came up.
+    std::array<std::atomic<Instant>, 2> connected{};
   };
 
   SendLane(Context& context, LaneId lane);
@@ -41,7 +43,8 @@ class SendLane {
   void examine(const Piece& piece);
   Result<> send(Connection& connection, const wire::Frame& frame);
   Result<> send_payload(Connection& connection, const wire::Frame& frame);
-  Duration connect_patience() const;
+  Duration choose_connect_patience() const;
+  std::atomic<Instant>& connected() const;
 
   Context& context_;
   SharedCore<Source>& core_;
@@ -51,6 +54,7 @@ class SendLane {
   Vm vm_;
   std::optional<Endpoint> endpoint_;
   uint64_t attempts_ = 0;  // Since the lane was last up.
+  Duration connect_patience_{};
   Instant last_up_ = now();
 };
 
