@@ -49,8 +49,10 @@ NhSums nh_portable(const NhKey& key, const std::byte* block) {
                                       _mm256_loadu_si256(&keys[at + 2 * pass]));
       __m256i right = _mm256_add_epi32(_mm256_loadu_si256(&halves[at + 1]),
                                        _mm256_loadu_si256(&keys[at + 2 * pass + 1]));
-      sums[pass] += _mm256_mul_epu32(left, right) +
-                    _mm256_mul_epu32(_mm256_srli_epi64(left, 32), _mm256_srli_epi64(right, 32));
+      __m256i even = _mm256_mul_epu32(left, right);
+      __m256i odd = _mm256_mul_epu32(_mm256_srli_epi64(left, 32), _mm256_srli_epi64(right, 32));
+      // The sums wrap, which `+` on these signed vectors may not.
+      sums[pass] = _mm256_add_epi64(sums[pass], _mm256_add_epi64(even, odd));
     }
   }
   NhSums totals{};
