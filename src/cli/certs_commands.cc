@@ -30,7 +30,7 @@ Exit certs_host(const Options& options) {
   PF_TRY(make_host_certificate(options.dir, options.target, options.also));
   return report(options, options.target,
                 fmt::format("Copy them to /etc/pageferry on {} as host.crt and host.key, along "
-                            "with ca.crt.",
+                            "with ca.crt.\nThe agent's user must be able to read all three.",
                             options.target));
 }
 
@@ -42,9 +42,10 @@ Exit certs_operator(const Options& options) {
 
 Exit certs_planner(const Options& options) {
   PF_TRY(make_planner_certificate(options.dir, options.target, options.also));
-  return report(options, options.target + ".planner",
-                "Copy them to /etc/pageferry on each of the cell's planners as planner.crt and "
-                "planner.key, along with ca.crt.");
+  return report(
+      options, options.target + ".planner",
+      "Copy them to /etc/pageferry on each of the cell's planners as planner.crt and "
+      "planner.key, along with ca.crt.\nThe planner's user must be able to read all three.");
 }
 
 Exit certs_revoke(const Options& options) {

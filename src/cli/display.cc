@@ -26,7 +26,8 @@ class JsonDisplay final : public Display {
 // A line each second, and one whenever something happens.
 class PlainDisplay final : public Display {
   void show(const v1::Migration& m) override {
-    std::string news = state_of(m) + m.waiting_for();
+    // A wait tells how long it has lasted, and that is no news.
+    std::string news = state_of(m) + m.waiting_for().substr(0, m.waiting_for().find(','));
     if (news == news_ && now() < next_line_) return;
     if (news_.empty()) print(fmt::format("Moving {} (migration {}).\n", route_of(m), m.id()));
     news_ = news;

@@ -148,7 +148,7 @@ class CommandLine {
   }
 
   void add_certs() {
-    CLI::App& certs = *app_.add_subcommand("certs", "Make a CA and host certificates");
+    CLI::App& certs = *app_.add_subcommand("certs", "Make and revoke certificates");
     certs.require_subcommand(1);
     CLI::App& ca = add(certs, "ca", certs_ca, "Make a certificate authority");
     CLI::App& host = add(certs, "host", certs_host, "Make a host's certificate and key");

@@ -139,6 +139,19 @@ TEST_F(Cli, AWatchSurvivesARestartAndNeverRunsBackwards) {
   EXPECT_EQ(objects().back()["outcome"], "OUTCOME_COMPLETED");
 }
 
+TEST_F(Cli, AWaitThatOnlyGrowsLongerGetsOneLine) {
+  std::deque<Result<v1::Migration>> answers;
+  for (int seconds = 1; seconds <= 4; ++seconds) {
+    answers.emplace_back(at(0.5, kUnderWay))
+        ->set_waiting_for(fmt::format("the agent on host-b, out of reach for {} s", seconds));
+  }
+  answers.emplace_back(at(1, v1::OUTCOME_COMPLETED));
+  control_.script(answers);
+  ASSERT_EQ(run("status db --watch"), 0);
+  ASSERT_THAT(out_, HasSubstr("out of reach"));
+  EXPECT_EQ(out_.find("out of reach"), out_.rfind("out of reach")) << out_;
+}
+
 TEST_F(Cli, AWatchRunsOutOfPatience) {
   control_.script({at(0.5, kUnderWay), fail(kNotFound, "unknown")});
   EXPECT_EQ(run("status db --watch --patience 300ms"), 4);

@@ -138,6 +138,7 @@ class Destination {
   ArrivingState state_parts_;
   bool has_state_ = false;
   Instant resumed_ = kNever;
+  const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   bool vmm_gone_ = false;
   bool wound_up_ = false;
 

@@ -39,7 +39,7 @@ Summary Destination::summary(Instant now) const {
           .progress = progress,
           .faults = faults_.times(),
           .lending = lending_figures(),
-          .resumed = resumed_,
+          .resumed = began_after_handover_ ? kNever : resumed_,
           .transferred_bytes = received_bytes_,
           .reconnects = links_.reconnects(),
           .placed_twice = placed_twice_,

@@ -55,6 +55,17 @@ TEST_F(Handover, NoTimeoutOrRestartUndoesIt) {
   expect_ending(kCompleted);
 }
 
+TEST_F(Handover, ARestartInPostcopyIsNotTakenForTheResume) {
+  ASSERT_TRUE(run_until([&] { return destination_->summary(now_).resumed != kNever; }));
+  ASSERT_NE(source_->summary(now_).resumed, kNever);
+  ASSERT_EQ(destination_->stage(), kHandedOver);
+  restart_source();
+  restart_destination();
+  expect_ending(kCompleted);
+  EXPECT_EQ(source_->summary(now_).resumed, kNever);
+  EXPECT_EQ(destination_->summary(now_).resumed, kNever);
+}
+
 TEST_F(Handover, ATimeoutBeforeItResumesTheVmAtTheSource) {
   urgent_.delivers = bulk_.delivers = false;
   ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));

@@ -98,6 +98,7 @@ class Source {
   Stage peer_stage_ = Stage::kPreparing;
   uint16_t peer_version_ = wire::kOldestVersion;
   Instant peer_resumed_ = kNever;
+  const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;
   std::optional<wire::LendingFigures> lending_;
   std::string last_trouble_;

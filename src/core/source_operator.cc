@@ -47,7 +47,7 @@ Summary Source::summary(Instant now) const {
           .progress = progress(),
           .faults = faults_,
           .lending = lending_,
-          .resumed = peer_resumed_,
+          .resumed = began_after_handover_ ? kNever : peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
           .reconnects = links_.reconnects(),
           .dirty_rate = passes_.dirty_rate()};

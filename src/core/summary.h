@@ -14,7 +14,8 @@ struct Summary {
   wire::Progress progress;
   wire::FaultTimes faults;
   std::optional<wire::LendingFigures> lending;
-  Instant resumed = kNever;  // At the destination, as far as this side knows.
+  // At the destination, as far as this side knows. One that restarts after the handover does not.
+  Instant resumed = kNever;
   uint64_t transferred_bytes = 0;
   uint32_t reconnects = 0;
   uint64_t placed_twice = 0;

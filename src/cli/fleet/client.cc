@@ -33,6 +33,10 @@ ExitCode code_of(const grpc::Status& status) {
 }  // namespace
 
 OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
+  if (std::error_code error; !std::filesystem::exists(options.file, error) && !error) {
+    return give_up(kUsage, "there is no {} to name the planners; write it, or use --fleet FILE",
+                   options.file.native());
+  }
   ConfigReader in = PF_TRY(ConfigReader::open(options.file));
   std::vector<std::string> planners;
   TlsFiles tls{.certificate = "/etc/pageferry/operator.crt", .key = "/etc/pageferry/operator.key"};

@@ -23,6 +23,8 @@ v1::HostRef ref_to(const Options& options) {
 Exit set_cordon(const Options& options, auto method, const auto& request) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
   v1::HostStatus host = PF_TRY(client.ask_about_host(method, request));
+  // Those of a drain that has just been ended would read as if it went on.
+  if (host.state() == v1::HostStatus::STATE_READY) host.clear_departures();
   print(options.json ? json_line(host) : describe(host));
   return kOk;
 }
