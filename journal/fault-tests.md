@@ -53,3 +53,10 @@ One run each, on a machine that was busy with other work. Every event fired and 
 - A waiting VMM does not name its source, so any host of the same CA can begin a migration into it.
 - Two hostile hosts together can still fill the 32 places.
 - A VMM can forge a ledger, and so make its agent send that VM to any host of the CA (found by reading).
+
+## Lanes that took minutes to come back
+At a load of 180, a test waited 120 s in vain for all lanes to return after a reset. Most attempts to
+connect wait only one heartbeat, so as to notice the end of an outage quickly, and the last lane of a
+channel made a long attempt only once in 256. Where every answer takes longer than a heartbeat, that is
+minutes. A lane now waits long whenever another has come up since it went down. A test with a round
+trip of 220 ms fails without that.

@@ -24,3 +24,10 @@ A probe touched 1,024 pages of 2 MiB at once, while another process zeroed 4 GiB
 None was built. It takes a VM on 1 GiB pages that is being prepared on a host where another VM is
 in postcopy, and then hits under 2% of faults, fewer with more cores. An operator who minds starts
 the one after the other.
+
+## The other half
+That was not the whole cause. In two later runs the slowest fault took 429 and 498 ms, and the whole
+link stood idle for about as long, which one stuck page cannot explain. The agent zeroed pages with
+`MADV_POPULATE_WRITE`, which holds its address space's lock for reading. A thread that then wants it
+for writing, to start a thread or grow the heap, waits, and so does every reader after it. A 1 GiB
+page is now zeroed by a plain touch, which locks only its own mapping.
