@@ -3,8 +3,9 @@
 
 #include "cli/commands.h"
 #include "cli/display.h"
-#include "cli/fleet_commands.h"
+#include "cli/fleet/commands.h"
 #include "cli/text.h"
+#include "cli/time_option.h"
 
 namespace pageferry::cli {
 namespace {
@@ -14,7 +15,7 @@ constexpr const char* kExitCodes =
     "  0 done    1 error    2 bad usage    3 no agent or planner    4 not found    5 refused\n"
     "  10 migration failed    11 migration cancelled    12 VM lost    130 stopped watching\n"
     "  13 drain overdue, or a VM fits nowhere    14 rollout paused or aborted\n"
-    "  16 dry run: the destination would not take the VM";
+    "  15 outcome unknown here    16 dry run: the destination would not take the VM";
 
 class CommandLine {
  public:
@@ -68,16 +69,6 @@ class CommandLine {
                         const char* about = "A migration's id, or a VM for its latest migration") {
     command.add_option(name, options_.target, about)->required()->type_name("");
     return command;
-  }
-
-  static CLI::Option* add_time(CLI::App& command, const char* name, Duration& value,
-                               const char* about) {
-    auto parse = [name, &value](const std::string& text) {
-      Result<Duration> time = parse_duration(text);
-      if (!time) throw CLI::ValidationError(name, time.error().message);
-      value = *time;
-    };
-    return command.add_option_function<std::string>(name, parse, about)->type_name("TIME");
   }
 
   void add_patience(CLI::App& command) {
@@ -157,7 +148,7 @@ class CommandLine {
   }
 
   void add_certs() {
-    CLI::App& certs = *app_.add_subcommand("certs", "Make a CA and host certificates");
+    CLI::App& certs = *app_.add_subcommand("certs", "Make and revoke certificates");
     certs.require_subcommand(1);
     CLI::App& ca = add(certs, "ca", certs_ca, "Make a certificate authority");
     CLI::App& host = add(certs, "host", certs_host, "Make a host's certificate and key");

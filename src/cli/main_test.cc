@@ -5,8 +5,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "agent/api_server.h"
-#include "agent/fake_control.h"
+#include "agent/api/api_server.h"
+#include "agent/api/fake_control.h"
 #include "os/scratch_dir.h"
 
 namespace pageferry {
@@ -137,6 +137,19 @@ TEST_F(Cli, AWatchSurvivesARestartAndNeverRunsBackwards) {
   ASSERT_EQ(finish(), 0);
   for (const json& object : objects()) EXPECT_GE(object["progress"], 0.6);
   EXPECT_EQ(objects().back()["outcome"], "OUTCOME_COMPLETED");
+}
+
+TEST_F(Cli, AWaitThatOnlyGrowsLongerGetsOneLine) {
+  std::deque<Result<v1::Migration>> answers;
+  for (int seconds = 1; seconds <= 4; ++seconds) {
+    answers.emplace_back(at(0.5, kUnderWay))
+        ->set_waiting_for(fmt::format("the agent on host-b, out of reach for {} s", seconds));
+  }
+  answers.emplace_back(at(1, v1::OUTCOME_COMPLETED));
+  control_.script(answers);
+  ASSERT_EQ(run("status db --watch"), 0);
+  ASSERT_THAT(out_, HasSubstr("out of reach"));
+  EXPECT_EQ(out_.find("out of reach"), out_.rfind("out of reach")) << out_;
 }
 
 TEST_F(Cli, AWatchRunsOutOfPatience) {

@@ -5,9 +5,11 @@ pageferry_library(core
     bulk_share.cc
     bulk_window.cc
     change_curve.cc
+    crew.cc
     cuts.cc
     demand.cc
     destination.cc
+    destination_operator.cc
     faults.cc
     forecast.cc
     intake.cc
@@ -18,10 +20,12 @@ pageferry_library(core
     links.cc
     observation.cc
     pacer.cc
+    passes.cc
     read_ahead.cc
     receiver.cc
     sender.cc
     source.cc
+    source_operator.cc
     spans.cc
     stalls.cc
     stock.cc

@@ -3,12 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "core/dirty_rate.h"
 #include "core/links.h"
 #include "core/observation.h"
+#include "core/passes.h"
 #include "core/sender.h"
 #include "core/summary.h"
-#include "core/switchover.h"
 
 namespace pageferry {
 
@@ -44,7 +43,7 @@ class Source {
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
-  // The operator.
+  // The operator. These are in source_operator.cc.
   Result<> cancel(Instant now);
   Result<> switch_over(Instant now);
   Result<> abandon(Instant now);
@@ -53,24 +52,17 @@ class Source {
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
-  // Nothing is left to do, or to tell the destination.
   // From the pause to the end, unless the destination is out of reach.
   bool expects_faults() const {
     return stage() >= Stage::kPausing && !has_ended(stage()) && !links_.up().empty();
   }
+  // Nothing is left to do, or to tell the destination.
   bool is_finished() const { return wound_up_ && !owes_farewell_; }
 
  private:
   struct Lane {
     Instant greeted;
     bool carrying = false;  // It leads to our berth, and that has its memory ready.
-  };
-
-  struct Mark {
-    Instant time;
-    uint64_t examined_bytes;
-    uint64_t sent_bytes;
-    uint64_t rewritten_bytes;
   };
 
   Result<> handle_lending(const wire::Frame& frame, Instant now);
@@ -93,12 +85,10 @@ class Source {
   Links links_;
   Stock stock_;
   Sender sender_;
-  Switchover switchover_;
-  DirtyRate dirty_rate_;
+  Passes passes_;
   std::array<Lane, LaneId::kCount> lanes_;
 
   bool prepared_ = false;
-  std::optional<Mark> pass_began_;
   std::optional<uint64_t> state_bytes_;
   bool vmm_gone_ = false;
   bool resumed_here_ = false;
@@ -108,6 +98,7 @@ class Source {
   Stage peer_stage_ = Stage::kPreparing;
   uint16_t peer_version_ = wire::kOldestVersion;
   Instant peer_resumed_ = kNever;
+  const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;
   std::optional<wire::LendingFigures> lending_;
   std::string last_trouble_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+
+// The main thread of the agent and of the planner. Under systemd it also speaks to that.
+namespace pageferry {
+
+inline constexpr int kExitFailed = 1;
+inline constexpr int kExitInvalid = 2;  // Starting again would not help.
+
+inline int exit_code_of(const Result<>& result) {
+  if (result) return 0;
+  return result.error().kind == Error::Kind::kInvalid ? kExitInvalid : kExitFailed;
+}
+
+// Threads inherit the signal mask, so call this before the first is started, as by a log line.
+void become_daemon();
+
+struct Duties {
+  // Takes up new certificates. After an error the old ones must still be in use.
+  std::function<Result<>()> reload;
+  // Fails, or never returns, if the daemon is stuck. It is called only for a watchdog.
+  std::function<Result<>()> check_pulse;
+};
+
+// Says that the daemon is ready, reloads on each SIGHUP, and returns on SIGTERM or SIGINT.
+void serve_until_stopped(const Duties& duties);
+
+}  // namespace pageferry
