@@ -9,8 +9,8 @@ namespace {
 // a scan, which is lent this many times as much as it has had.
 constexpr unsigned kLeastBlocks = 2;
 constexpr unsigned kGrowth = 3;
-// What follows a scan is hurried this far. Any further, and a fast scan would leave bulk no time for
-// the pages that all other vCPUs are borrowing from.
+// What follows a scan is hurried this far. Any further, and a fast scan would leave bulk no time
+// for the pages that all other vCPUs are borrowing from.
 constexpr uint64_t kReadAheadChunks = 2 * kMiB / kChunkBytes;
 // A span is hurried when this much is lent from it, and again whenever that has doubled. Any
 // less, and so many would arrive out of order that none could be taken back with its neighbours.
