@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "cli/keep_grpc.h"
 #include "os/fd.h"
 
 namespace pageferry::cli {
@@ -88,11 +89,8 @@ OrFailure<void> Client::connect() {
         std::generic_category().message(error),
         error == EACCES ? kNotAllowed : "start pageferry-agent, or name its socket with --socket");
   }
-  auto channel = grpc::CreateInsecureChannelFromFd("agent", fd.release());
-  // With its last channel, gRPC ends its threads and waits for them. On a busy host that takes
-  // seconds, and it complains on stderr. So the first channel lasts as long as the process.
-  [[maybe_unused]] static const auto* const kFirst = new std::shared_ptr(channel);
-  stub_ = v1::Agent::NewStub(channel);
+  keep_grpc_until_exit();
+  stub_ = v1::Agent::NewStub(grpc::CreateInsecureChannelFromFd("agent", fd.release()));
   return {};
 }
 

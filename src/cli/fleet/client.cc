@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include "cli/keep_grpc.h"
 #include "cli/watch.h"
 #include "daemon/config_reader.h"
 #include "daemon/fleet_tls.h"
@@ -51,6 +52,7 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
   Credentials credentials = PF_TRY(Credentials::load(tls));
 
   hold_interrupts();
+  keep_grpc_until_exit();
   FleetClient client;
   client.patience_ = options.patience;
   for (const std::string& planner : planners) {
