@@ -115,7 +115,9 @@ def test_the_watchdog_goes_hungry_while_a_thread_is_stuck(rig, a, name, role):
             move.assert_moves()
 
 
-@pytest.mark.parametrize("daemon, folder", [("agent", "agent"), ("planner", "fleet/planner")])
+@pytest.mark.parametrize(
+    "daemon, folder", [("agent", "agent/config"), ("planner", "fleet/planner")]
+)
 def test_the_packaged_configuration_shows_every_key(rig, daemon, folder):
     text = re.sub(r"^#(?=\w)", "", (PACKAGED / f"{daemon}.toml").read_text(), flags=re.M)
     shown = set()
