@@ -48,7 +48,7 @@ plant(cancel_after_handover "cancel holds" source_operator.cc
 plant(run_before_handover "one runner" destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" source.cc
-      "state_bytes_ && std::max(status.stage, peer_stage_) < kPaused" "false" 6241)
+      "state_witnesses_.remove(lane);" "" 6241)
 plant(frames_lost_with_their_lane "it ends" stock.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" sender.cc

@@ -13,6 +13,18 @@ class Handover : public TestPair {
     ASSERT_EQ(destination_->stage(), kPaused);
   }
 
+  // The largest state takes 21 ms to send, and the lanes are reset every 5.
+  void load_while_resetting(std::initializer_list<Lane*> lanes) {
+    state_bytes_ = kMaxStateBytes;
+    for (int resets = 0; resets < 8; ++resets) {
+      Instant next = now_ + 5ms;
+      ASSERT_TRUE(run_until([&] { return now_ >= next || destination_->stage() >= kPaused; }));
+      if (destination_->stage() >= kPaused) return;
+      for (Lane* lane : lanes) reset(*lane);
+    }
+    FAIL() << "the state never arrived";
+  }
+
   void expect_ending(Stage ending) {
     ASSERT_TRUE(run_to_end());
     EXPECT_EQ(source_->stage(), ending);
@@ -40,6 +52,17 @@ TEST_F(Handover, ACancelThatCrossesItGivesTheVmBack) {
   run_to_handover();
   EXPECT_TRUE(destination_->cancel(now_));
   expect_ending(kCancelled);
+}
+
+TEST_F(Handover, ALargeStateIsSentOnceThoughAnotherLaneKeepsBreaking) {
+  load_while_resetting({&bulk_});
+  expect_ending(kCompleted);
+  EXPECT_LT(source_->summary(now_).transferred_bytes, kMaxStateBytes + 5 * kMiB);
+}
+
+TEST_F(Handover, ALargeStateArrivesThoughAllLanesKeepBreaking) {
+  load_while_resetting({&urgent_, &bulk_});
+  expect_ending(kCompleted);
 }
 
 TEST_F(Handover, NoTimeoutOrRestartUndoesIt) {

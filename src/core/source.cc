@@ -98,15 +98,23 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   }
   if (ready && !state.carrying && !has_ended(stage())) {
     state.carrying = true;
-    peer_version_ = status.version.value_or(wire::kOldestVersion);
+    uint16_t version = status.version.value_or(wire::kOldestVersion);
+    if (std::exchange(peer_version_, version) != version) state_witnesses_ = {};
     sender_.handle_lane_up(lane);
-    // A restarted destination may have acknowledged the state without having loaded it.
-    if (state_bytes_ && std::max(status.stage, peer_stage_) < kPaused) {
-      sender_.offer_state(*state_bytes_, peer_version_);
-    }
   }
   follow_peer(status, now);
+  offer_state();
   return {};
+}
+
+// A restarted destination may have acknowledged the state without having loaded it. But a restart
+// breaks every lane, so while one lasts, there is no need to begin again.
+void Source::offer_state() {
+  if (!state_bytes_ || peer_stage_ >= kPaused || !state_witnesses_.empty()) return;
+  for (LaneId lane : LaneSet::all()) {
+    if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
+  }
+  sender_.offer_state(*state_bytes_, peer_version_);
 }
 
 // A destination is no further than what we have done allows, and never refuses a VM that it owns.
@@ -144,6 +152,8 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   if (std::exchange(lanes_[lane.value].carrying, false)) sender_.handle_lane_down(lane);
   links_.handle_down(lane, now);
+  state_witnesses_.remove(lane);
+  offer_state();
   last_trouble_ = why.message;
   wakeups_.chores = true;
 
@@ -205,7 +215,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
     advance(kPaused, now);
     sender_.freeze();
   }
-  if (peer_stage_ < kPaused) sender_.offer_state(*state_bytes_, peer_version_);
+  offer_state();
   step(now);
 }
 

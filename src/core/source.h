@@ -65,6 +65,7 @@ class Source {
     bool carrying = false;  // It leads to our berth, and that has its memory ready.
   };
 
+  void offer_state();
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   bool is_possible(Stage peer_stage) const;
@@ -97,6 +98,7 @@ class Source {
 
   Stage peer_stage_ = Stage::kPreparing;
   uint16_t peer_version_ = wire::kOldestVersion;
+  LaneSet state_witnesses_;  // Up ever since the state was last offered.
   Instant peer_resumed_ = kNever;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;

@@ -17,12 +17,15 @@ class UnsentState {
   };
 
   // Makes all of it due, again if need be. Only a destination of version 1 takes a large one whole.
+  // It goes on from the part whose turn it was, or repeated cuts would keep the last from going.
   void offer(uint64_t bytes, uint16_t peer_version) {
     bytes_ = bytes;
     whole_ = bytes <= kChunkBytes || peer_version < wire::kVersionOfStateParts;
+    uint64_t parts = whole_ ? 1 : divide_up(bytes, kChunkBytes);
+    uint64_t first = due_.empty() ? 0 : due_.back() / kChunkBytes;
     due_.clear();
-    for (uint64_t left = whole_ ? 1 : divide_up(bytes, kChunkBytes); left > 0; --left) {
-      due_.push_back((left - 1) * kChunkBytes);
+    for (uint64_t left = parts; left > 0; --left) {
+      due_.push_back((first + left - 1) % parts * kChunkBytes);
     }
   }
 

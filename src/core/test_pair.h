@@ -35,6 +35,13 @@ class TestPair : public testing::Test {
     reconnect();
   }
 
+  void reset(Lane& lane) {
+    lane.in_transit.clear();
+    source_->handle_lane_down(lane.id, {}, now_);
+    destination_->handle_lane_down(lane.id, now_);
+    EXPECT_TRUE(destination_->handle_hello(source_->hello(lane.id, "vm", now_), now_));
+  }
+
   [[nodiscard]] bool run_until(auto done) {
     for (int round = 0; round < 10'000 && !done(); ++round) {
       now_ += 10us;
@@ -78,6 +85,7 @@ class TestPair : public testing::Test {
   Lane bulk_{kBulkLane};
 
   Instant now_ = kStart;
+  uint64_t state_bytes_ = 100;
   bool runs_at_source_ = true;
   bool runs_at_destination_ = false;
   std::vector<uint64_t> placed_;
@@ -85,19 +93,14 @@ class TestPair : public testing::Test {
  private:
   void reconnect() {
     if (!destination_) return;
-    for (Lane* lane : {&urgent_, &bulk_}) {
-      lane->in_transit.clear();
-      source_->handle_lane_down(lane->id, {}, now_);
-      destination_->handle_lane_down(lane->id, now_);
-      EXPECT_TRUE(destination_->handle_hello(source_->hello(lane->id, "vm", now_), now_));
-    }
+    for (Lane* lane : {&urgent_, &bulk_}) reset(*lane);
   }
 
   void do_chores() {
     source_->handle_time(now_);
     Chore chore = source_->next_chore();
     if (chore == Chore::kPrepare) source_->handle_prepared({}, now_);
-    if (chore == Chore::kPause) source_->handle_paused(100, now_);
+    if (chore == Chore::kPause) source_->handle_paused(state_bytes_, now_);
     if (chore == Chore::kResume) source_->handle_resumed({});
     if (chore == Chore::kWindUp) source_->handle_wound_up();
     runs_at_source_ = chore == Chore::kResume || (runs_at_source_ && chore != Chore::kPause);
