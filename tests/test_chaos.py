@@ -8,7 +8,7 @@ import pytest
 from chaos.checker import PROMISES, check
 from chaos.episode import play
 from chaos.move import Move
-from chaos.plan import Fault, Round, Trip, draw_episode
+from chaos.plan import Fault, Round, Trip, draw_episode, draw_lively_episode
 from chaos.story import select
 
 
@@ -22,6 +22,13 @@ def test_random_faults_break_no_promise(episode, tmp_path):
     drawn = next(light_episodes(random.randrange(10**9)))
     violations = check(play(drawn, keep_logs=tmp_path))
     assert not violations, f"./dev chaos --seed {drawn.seed} --migrations 1; logs in {tmp_path}"
+
+
+@pytest.mark.heavy
+def test_bystanders_and_balloons_break_no_promise(tmp_path):
+    seed = next(light_episodes(random.randrange(10**9))).seed
+    violations = check(play(draw_lively_episode(seed), keep_logs=tmp_path))
+    assert not violations, f"./dev chaos --lively --seed {seed} --migrations 1; logs in {tmp_path}"
 
 
 def test_a_seed_always_draws_the_same_episode():
@@ -68,7 +75,16 @@ def event(entries, side, name):
     return last(entries, "guest", side=side, event=name)
 
 
+def scrape(stall_s):
+    series = {"process_start_time_seconds": 1, "pageferry_pages_placed_twice_total": 0}
+    series["pageferry_vcpu_stall_seconds_total"] = stall_s
+    return {"kind": "scrape", "host": "a", "series": series}
+
+
 LIES = {
+    "scrapes_are_answered_and_counters_never_fall": lambda r: r.extend([scrape(2), scrape(1)]),
+    "good_certificates_are_taken": lambda r: r.append(dict(kind="reload", host="a", verdict=None)),
+    "dry_runs_and_reports_make_sense": lambda r: r.append(dict(kind="dry_run", error="INTERNAL")),
     "nothing_hangs": lambda r: r.append({"kind": "hang", "what": "waited"}),
     "nothing_crashes": lambda r: r.append({"kind": "crash", "who": "a", "code": -11}),
     "agents_hold_only_running_vms": lambda r: last(r, "agents").update(leaked=1),
@@ -108,4 +124,16 @@ def test_a_host_that_saw_the_vm_arrive_may_not_call_it_lost(sound_record, host):
     for call in select(entries, "call", verb="status", host=host):
         if call.get("reply", {}).get("outcome"):
             call["reply"].update(outcome="lost", reason="abandoned")
+    assert "hosts_tell_the_truth" in dict(check(entries))
+
+
+@pytest.mark.heavy
+def test_a_host_whose_agent_was_never_killed_may_not_say_unknown(sound_record):
+    entries = copy.deepcopy(sound_record)
+    last(entries, "call", verb="cancel").update(verb="abandon", host="a", reply={})
+    for call in select(entries, "call", verb="status", host="a"):
+        if call["reply"]["outcome"]:
+            call["reply"].update(outcome="unknown", reason="abandoned")
+        else:
+            call["reply"].update(waiting_for="its VMM to attach again")
     assert "hosts_tell_the_truth" in dict(check(entries))

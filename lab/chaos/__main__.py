@@ -11,7 +11,7 @@ from pathlib import Path
 from . import record
 from .checker import check
 from .episode import play
-from .plan import draw_episode
+from .plan import draw_episode, draw_lively_episode
 from .tally import Tally
 
 
@@ -22,15 +22,16 @@ def _parse():
     add = parser.add_argument
     add("--migrations", type=int, default=500, help="at least this many [500]")
     add("--seed", type=int, default=random.randrange(10**9), help="of the first episode [random]")
+    add("--lively", action="store_true", help="with scrapes, dry runs, balloons and the like")
     add("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="episodes at once")
     add("--keep", type=Path, default=Path("build/chaos"), help="where failed episodes' logs go")
     add("--check", type=Path, nargs="+", metavar="RECORD", help="only check these, as one record")
     return parser.parse_args()
 
 
-def _episodes(seed, migrations):
+def _episodes(draw, seed, migrations):
     while migrations > 0:
-        episode = draw_episode(seed)
+        episode = draw(seed)
         yield episode
         seed, migrations = seed + 1, migrations - episode.migrations
 
@@ -63,7 +64,9 @@ def main():
         return bool(violations)
 
     print(f"episodes from seed {options.seed}, {options.jobs} at once", flush=True)
-    jobs = [(episode, options.keep) for episode in _episodes(options.seed, options.migrations)]
+    draw = draw_lively_episode if options.lively else draw_episode
+    episodes = _episodes(draw, options.seed, options.migrations)
+    jobs = [(episode, options.keep) for episode in episodes]
     tally, failed = Tally(), []
     with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
         for seed, entries, violations in pool.imap_unordered(_run, jobs):
@@ -73,7 +76,8 @@ def main():
     print(tally)
     if failed:
         print(f"\n{len(failed)} of {len(jobs)} episodes broke a promise; see {options.keep}")
-        print(f"To replay one: ./dev chaos --seed {failed[0]} --migrations 1")
+        flag = " --lively" * options.lively
+        print(f"To replay one: ./dev chaos{flag} --seed {failed[0]} --migrations 1")
     else:
         print(f"\nAll {len(jobs)} episodes kept every promise.")
     return bool(failed)

@@ -35,6 +35,52 @@ def agents_hold_only_running_vms(entries):
             yield f"after a round: {agents}"
 
 
+def _was_killed_lately(entries, asked):
+    """Whether that host's agent was killed during the request, or had not served metrics since."""
+    served = (s["at_ns"] for s in select(entries, "scrape", host=asked["host"]) if "series" in s)
+    since_ns = max((at_ns for at_ns in served if at_ns < asked["asked_ns"]), default=0)
+    kills = select(entries, "harm", do="kill", host=asked["host"])
+    # A kill is recorded just before it happens, so one more scrape may be answered.
+    return any(since_ns - 10**9 < kill["at_ns"] < asked["at_ns"] for kill in kills)
+
+
+def scrapes_are_answered_and_counters_never_fall(entries):
+    latest = {}
+    for scrape in select(entries, "scrape"):
+        host = scrape["host"]
+        if "error" in scrape:
+            if not _was_killed_lately(entries, scrape):
+                yield f"{host} did not answer a scrape: {scrape['error']}"
+            continue
+        series = scrape["series"]
+        before = latest.get(agent := (host, series["process_start_time_seconds"]), {})
+        yield from (f"{n} fell on {host}" for n in before if series.get(n, -1) < before[n])
+        if series["pageferry_pages_placed_twice_total"]:
+            yield f"{host} counts a page that was placed twice"
+        latest[agent] = series
+
+
+def good_certificates_are_taken(entries):
+    for reload in select(entries, "reload"):
+        if reload["verdict"] != "certificates replaced":
+            yield f"{reload['host']} answered new certificates with: {reload['verdict']}"
+
+
+def dry_runs_and_reports_make_sense(entries):
+    for run in select(entries, "dry_run"):
+        if reply := run.get("reply"):
+            sound = reply["memory_bytes"] == run["memory"] and 0 < reply["total_s"] < math.inf
+            sound &= reply["fits"] != bool(reply["obstacles"])
+        else:
+            sound = run["error"] in ("NOT_FOUND", "FAILED_PRECONDITION", *_UNANSWERED)
+        if not sound:
+            yield f"a dry run was answered so: {run}"
+    for report in select(entries, "report"):
+        # The others say that the agent is away, or does not know the migration.
+        if not report["is_whole"] and report["code"] not in (3, 4):
+            yield f"a report ended with {report['code']}: {report['message']}"
+
+
 def no_wrong_read(story):
     for side in SIDES:
         if (story.remains(side) or {}).get("bad_reads"):
@@ -158,6 +204,7 @@ def hosts_tell_the_truth(story):
         # A host that was left with only its disk cannot know, and may claim nothing.
         open_ended = [status for status in story.statuses(side) if not status["outcome"]]
         had_only_disk = any("attach again" in status["waiting_for"] for status in open_ended[-1:])
+        had_only_disk &= bool(story.agent_kills(side))
         if abandoned and had_only_disk and story.vmm_gone_ns(side) < math.inf:
             expected = {"unknown"}
         if len(outcomes) > 1 or outcomes - expected:
@@ -186,7 +233,14 @@ def status_never_runs_backwards(story):
                 yield f"the {side}'s progress fell from {before['progress']} to {after['progress']}"
 
 
-_OF_EPISODES = (nothing_hangs, nothing_crashes, agents_hold_only_running_vms)
+_OF_EPISODES = (
+    nothing_hangs,
+    nothing_crashes,
+    agents_hold_only_running_vms,
+    scrapes_are_answered_and_counters_never_fall,
+    good_certificates_are_taken,
+    dry_runs_and_reports_make_sense,
+)
 _OF_MIGRATIONS = (
     no_wrong_read,
     memory_is_identical,

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from rig import Rig, RigError, wait_until
 
 from . import probes
+from .bystanders import Bystanders
 from .move import Move
 from .record import Record
 from .victim import Victim
@@ -36,7 +37,11 @@ def play(episode, keep_logs=None):
 
 
 def _play_rounds(rig, episode, record):
-    hosts = [rig.host("a"), rig.host("b")]
+    hosts = [rig.host(name, start=False) for name in "ab"]
+    for host in hosts:
+        if episode.has_bystanders:
+            host.config["metrics.listen"] = host.endpoint.address
+        host.start()
     links = {host: rig.link(host, gbit=episode.gbit) for host in hosts}
     victims = {host: Victim(host, record, episode.seed) for host in hosts}
     vms = [
@@ -49,8 +54,10 @@ def _play_rounds(rig, episode, record):
 
     for plan in episode.rounds:
         moves = [Move(record, vm, *home, trip) for vm, home, trip in zip(vms, homes, plan.trips)]
+        bystanders = Bystanders(record, moves, links, victims, episode.seed)
         try:
-            _Round(record, moves, links, victims).play(plan.faults)
+            errands = bystanders.errands() if episode.has_bystanders else ()
+            _Round(record, moves, links, victims).play(plan.faults, errands)
         finally:
             keepers = [move.conclude() for move in moves if move.id]
         _await_release(record, hosts, [m.guests[k] for m, k in zip(moves, keepers) if k])
@@ -80,7 +87,7 @@ class _Round:
         self._record, self._moves, self._links, self._victims = record, moves, links, victims
         self._started, self._over = threading.Event(), threading.Event()
 
-    def play(self, faults):
+    def play(self, faults, errands):
         chains = []
         for fault in faults:
             chains += [[]] * (fault.at != "recovery" or not chains)
@@ -90,12 +97,19 @@ class _Round:
             try:
                 injections = [threads.submit(self._inject_chain, chain) for chain in chains]
                 self._start(threads)
+                repeats = [threads.submit(self._repeat, errand) for errand in errands]
                 for injection in injections:
                     injection.result()
                 self._settle()
             finally:
                 self._over.set()
                 self._started.set()
+        for repeat in repeats:
+            repeat.result()
+
+    def _repeat(self, errand):
+        while errand() and not self._over.wait(0.05):
+            pass
 
     def _start(self, threads):
         for move in self._moves:

@@ -52,6 +52,7 @@ class Episode:
     impatient: bool
     vms: list  # Of (spec, the guest's flags).
     rounds: list
+    has_bystanders: bool = False
 
     @property
     def migrations(self):
@@ -78,6 +79,22 @@ def draw_episode(seed):
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]
     return Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
+
+
+def draw_lively_episode(seed):
+    """That seed's episode with bystanders, and with VMs that have a log, a balloon and more state."""
+    episode, rng = draw_episode(seed), random.Random(f"lively {seed}")
+    for spec, flags in episode.vms:
+        log = {"name": "log", "vcpus": 1, "pattern": "sequential", "record": "256KiB"}
+        # It is rewritten about twice as fast as the link carries it.
+        log |= {"range": [0, 0.125], "write_fraction": 1, "ops_per_s": min(episode.gbit, 2) * 1000}
+        spec["groups"][0]["range"] = [0.125, 0.75]
+        spec["groups"].append(log)
+        flags[flags.index("--state-bytes") + 1] = rng.choice(("256KiB", "257KiB", "2MiB", "8MiB"))
+    for trip in (trip for plan in episode.rounds for trip in plan.trips):
+        trip.passes = None if rng.random() < 0.6 else trip.passes
+    episode.has_bystanders = True
+    return episode
 
 
 def _draw_vm(rng, mib, page_size):

@@ -10,6 +10,7 @@ _PHASES = ("prepare", "precopy", "handover", "postcopy", "after")
 class Tally:
     def __init__(self):
         self.outcomes, self.kinds, self.faults = Counter(), Counter(), Counter()
+        self.errands = Counter()
 
     @property
     def migrations(self):
@@ -23,6 +24,9 @@ class Tally:
             self.kinds["{page_size} on {backing}".format(**vms[story.vm])] += 1
             self.kinds["TLS" if entries[0]["tls"] else "no TLS"] += 1
             self.kinds["{source} to {destination}".format(**story.hosts)] += 1
+        for entry in entries:
+            if entry["kind"] in ("scrape", "reload", "dry_run", "report", "balloon"):
+                self.errands[entry["kind"]] += "error" not in entry and not entry.get("code")
         for fault in select(entries, "fault"):
             story = next(
                 (s for s in told if s.vm == fault["vm"] and s.last_ns > fault["at_ns"]), None
@@ -40,4 +44,6 @@ class Tally:
         lines.append(f"{'faults that landed in':22}" + "".join(f"{p:>10}" for p in _PHASES))
         for row in sorted({row for row, _ in self.faults}):
             lines.append(f"{row:22}" + "".join(f"{self.faults[row, p]:10}" for p in _PHASES))
+        if self.errands:
+            lines += ["", f"done meanwhile: {listing(self.errands)}"]
         return "\n".join(lines)

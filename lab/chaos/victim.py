@@ -20,17 +20,17 @@ class Victim:
         self.host, self._record, self._rng = host, record, random.Random(seed)
         self._state, self._backup = host.config["state_dir"], host.directory / "backup"
         self._backup.mkdir()
-        self._turn = threading.Lock()
+        self.turn = threading.Lock()
 
     def stop(self, for_s):
-        with self._turn:
+        with self.turn:
             self._record.add("harm", do="stop", host=self.host.name)
             self.host.pause()
             time.sleep(for_s)
             self.host.resume()
 
     def kill(self, for_s, disk, meanwhile=lambda: None):
-        with self._turn:
+        with self.turn:
             if not self.host.process.alive:
                 self._record.add("crash", who=self.host.name, code=self.host.process.wait())
             self._record.add("harm", do="kill", host=self.host.name, disk=disk)

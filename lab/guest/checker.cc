@@ -125,6 +125,10 @@ uint64_t Checker::verify() {
   return bad_units;
 }
 
+void Checker::expect_zeros(uint64_t offset, uint64_t bytes) {
+  for (uint64_t at = offset; at < offset + bytes; at += unit_bytes_) version_at(at) = kZeros;
+}
+
 void Checker::plant(Damage damage, uint64_t offset, uint64_t bytes) {
   for (uint64_t at = offset; at < offset + bytes; at += unit_bytes_) {
     uint32_t version = next_version(lock(version_at(at)));

@@ -28,6 +28,9 @@ class Checker {
   // Compares all memory, on every core, and returns how many units are wrong.
   uint64_t verify();
 
+  // These units are zeros from now on. No vCPU may be using them.
+  void expect_zeros(uint64_t offset, uint64_t bytes);
+
   // Makes a write that goes wrong in the given way, as a faulty mover would.
   void plant(Damage damage, uint64_t offset, uint64_t bytes);
 

@@ -7,8 +7,9 @@ namespace {
 
 using nlohmann::json;
 
-enum class Verb { kStart, kReport, kVerify, kPlant, kOn, kRelease, kQuit };
-constexpr std::array kVerbNames = {"start", "report", "verify", "plant", "on", "release", "quit"};
+enum class Verb { kStart, kReport, kVerify, kPlant, kPunch, kRefill, kOn, kRelease, kQuit };
+constexpr std::array kVerbNames = {"start",  "report", "verify",  "plant", "punch",
+                                   "refill", "on",     "release", "quit"};
 
 struct Answer {
   const char* event = "ok";
@@ -33,6 +34,12 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
       PF_TRY(machine.plant(damage, command.at("offset"), command.value("bytes", 4 * kKiB)));
       break;
     }
+    case Verb::kPunch:
+      PF_TRY(machine.punch(command.at("offset"), command.value("read", false)));
+      break;
+    case Verb::kRefill:
+      PF_TRY(machine.refill(command.at("offset")));
+      break;
     case Verb::kOn:
       PF_TRY(tripwires.set(text("point"), text("action")));
       break;

@@ -1,5 +1,7 @@
 #include "guest/machine.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -185,6 +187,33 @@ Result<> Machine::plant(Damage damage, uint64_t offset, uint64_t bytes) {
   }
   board_.fault_timer.touch(offset, bytes);
   board_.checker.plant(damage, offset, bytes);
+  return {};
+}
+
+Result<uint64_t> Machine::running_page_at(uint64_t offset) const {
+  PF_TRY(require_running());
+  if (offset < board_.memory.bytes()) {
+    const Memory::Region& region = board_.memory.region_at(offset);
+    if ((offset - region.offset) % region.page_bytes == 0) return region.page_bytes;
+  }
+  return fail(Error::Kind::kInvalid, "no page begins at offset {}", offset);
+}
+
+Result<> Machine::punch(uint64_t offset, bool then_read) {
+  std::lock_guard lock(mutex_);
+  uint64_t bytes = PF_TRY(running_page_at(offset));
+  if (::madvise(board_.memory.for_writing(offset), bytes, MADV_REMOVE) != 0) {
+    return fail_errno("punching a hole");
+  }
+  board_.checker.expect_zeros(offset, bytes);
+  if (then_read && !board_.checker.read(offset, bytes)) ++board_.truth.ledger().bad_reads;
+  return {};
+}
+
+Result<> Machine::refill(uint64_t offset) {
+  std::lock_guard lock(mutex_);
+  uint64_t bytes = PF_TRY(running_page_at(offset));
+  if (!board_.checker.rewrite(offset, bytes)) ++board_.truth.ledger().bad_reads;
   return {};
 }
 

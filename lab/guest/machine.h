@@ -43,6 +43,10 @@ class Machine {
 
   Result<> plant(Damage damage, uint64_t offset, uint64_t bytes);
 
+  // What a balloon does to the page at `offset`, which no vCPU may use.
+  Result<> punch(uint64_t offset, bool then_read);
+  Result<> refill(uint64_t offset);
+
  private:
   enum class Stage { kEmpty, kLoaded, kRunning, kPaused };
 
@@ -56,6 +60,7 @@ class Machine {
   uint64_t identity() const;
   Fields fields(SavedHeader& header, std::span<uint64_t> pages_taken);
   Result<> require_running() const;
+  Result<uint64_t> running_page_at(uint64_t offset) const;  // Returns its size.
   void begin_precopy(Instant time);
   nlohmann::json report_locked();
 
