@@ -50,7 +50,9 @@ def _parse_arguments():
 
 def _run_once(scenario, arguments, number):
     seed = scenario.get("seed", secrets.randbits(32)) if arguments.seed is None else arguments.seed
-    config = {"link.rate": f"{scenario['link']['gbit']}Gbit", **dict(arguments.set)}
+    # The agent takes no rate beyond these.
+    gbit = min(max(scenario["link"]["gbit"], 0.01), 1000)
+    config = {"link.rate": f"{gbit}Gbit", **dict(arguments.set)}
     logs = arguments.keep_logs
     if logs and arguments.runs > 1:
         logs /= f"run{number}"

@@ -44,7 +44,8 @@ class Move:
             except ApiError as error:
                 if error.code not in (*_AGENT_IS_DOWN, "NOT_FOUND"):
                     self.poll()
-                    if self.status is None:
+                    # An earlier call may have got through, and the agent be down again by now.
+                    if self.status is None and "already being migrated" not in error.message:
                         raise
                 return self.status
 
