@@ -48,9 +48,12 @@ def connect(host):
 class FakeVmm:
     """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one."""
 
-    def __init__(self, content, name="fake", incoming=False, hangs_at=None, state=b"state"):
+    def __init__(
+        self, content, name="fake", incoming=False, hangs_at=None, state=b"state", file=None
+    ):
         self.name, self.incoming, self.size = name, incoming, len(content)
-        self.memory, self.state, self.ledger = memfd(content), memfd(state, sealed=True), None
+        self.memory = file or memfd(content)
+        self.state, self.ledger = memfd(state, sealed=True), None
         self.commands, self.hangs_at, self.loaded = [], hangs_at, None
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
         self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))

@@ -2,6 +2,7 @@
 
 import json
 import signal
+from pathlib import Path
 
 import pytest
 from rig import wait_until
@@ -80,3 +81,8 @@ def reload(daemon):
     before = len(verdicts())
     daemon.process.signal(signal.SIGHUP)
     return wait_until(lambda: verdicts()[before:], "the certificates to be read")[0]
+
+
+def is_stopped(process):
+    threads = Path(f"/proc/{process.pid}/task").glob("*/stat")
+    return all(") T " in thread.read_text() for thread in threads)

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 import socket
+import ssl
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ from rig import wait_until
 from rig.process import PATIENCE_S
 from rig.units import GiB, MiB
 from staging import SMALL, SMALL_STORM
-from support import assert_runs_on, move, spec
+from support import assert_runs_on, is_stopped, move, spec
 from wire import CHUNK, Chunk, Hello, Lane, Reject, Request, Stage, State, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
@@ -174,3 +175,20 @@ def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, 
         a.cancel(vm.name)
     assert a.wait(vm.name).outcome == "cancelled"
     assert_runs_on(guest)
+
+
+def test_no_handshake_is_spent_on_a_caller_that_has_given_up(a, b):
+    hello = ssl.MemoryBIO()
+    client = wire.tls_context(a.config).wrap_bio(ssl.MemoryBIO(), hello, server_hostname="b")
+    with pytest.raises(ssl.SSLWantReadError):
+        client.do_handshake()
+    b.pause()
+    wait_until(lambda: is_stopped(b.process), "the agent to stop")
+    with socket.create_connection((b.endpoint.address, b.endpoint.urgent_port)) as caller:
+        caller.sendall(hello.read())
+        caller.shutdown(socket.SHUT_WR)
+        b.resume()
+        with contextlib.suppress(ConnectionResetError):
+            assert caller.recv(1) == b""
+    # A handshake that had begun would have failed, and been complained of.
+    assert b.stop() == 0 and "turned a connection away" not in b.log.read_text()

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import mmap
+import random
 import socket
 from pathlib import Path
 
@@ -10,10 +11,10 @@ import pytest
 from fake_vmm import FakeVmm
 from relay import Relay
 from rig import wait_until
-from rig.process import PATIENCE_S
+from rig.process import PATIENCE_S, Process
 from rig.units import MiB
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, move
-from support import need_hugetlb, slow_link, spec
+from support import is_stopped, need_hugetlb, slow_link, spec
 from wire import CHUNK, Chunk
 
 
@@ -66,11 +67,6 @@ def test_writes_that_the_kernel_cannot_track_arrive(rig, a, b):
     move(vm, a, b, precopy_passes=1)
 
 
-def is_stopped(process):
-    threads = Path(f"/proc/{process.pid}/task").glob("*/stat")
-    return all(") T " in thread.read_text() for thread in threads)
-
-
 @pytest.mark.parametrize("passes_since", [0, 2])
 def test_a_hole_that_is_punched_and_then_read_arrives(rig, a, b, passes_since):
     leaving, arriving = FakeVmm(b"\xab" * (8 * MiB)), FakeVmm(bytes(8 * MiB), incoming=True)
@@ -93,6 +89,40 @@ def test_a_hole_that_is_punched_and_then_read_arrives(rig, a, b, passes_since):
     a.switch_over("fake")
     assert a.wait("fake").outcome == "completed"
     assert arriving.read().count(0) == len(pages[::3]) * 4096
+
+
+def file_on_a_full_tmpfs(rig, content):
+    """Returns the file, and a function that takes whatever room the tmpfs has got back."""
+    (folder := rig.directory / "tmpfs").mkdir()
+    script = f'mount -t tmpfs -o size={len(content)} tmpfs "$0" && touch "$0/up" && exec sleep inf'
+    holder = rig.adopt(
+        Process(["unshare", "--mount", "sh", "-c", script, folder], rig.directory / "tmpfs.log")
+    )
+    folder = Path(f"/proc/{holder.pid}/root{folder}")
+    wait_until((folder / "up").exists, "the tmpfs")
+    file = open(folder / "memory", "w+b", buffering=0)
+    file.write(content)
+    return file, lambda size: (folder / "filler").write_bytes(bytes(size))
+
+
+# So it is with huge pages that a balloon gave back, and that another VM has taken since.
+@pytest.mark.parametrize("found_in", ["precopy", "postcopy"])
+def test_holes_that_cannot_be_filled_again_arrive_as_zeros(rig, a, b, found_in):
+    content = random.Random(1).randbytes(8 * MiB)
+    file, take_room = file_on_a_full_tmpfs(rig, content)
+    leaving, arriving = FakeVmm(content, file=file), FakeVmm(bytes(8 * MiB), incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    assert leaving.mapping[:] == content
+    with contextlib.closing(Relay(a, b)) as relay:
+        # The holes are in the first chunk, which the first pass has read by the time it is held.
+        relay.hold(lambda frame: getattr(frame, "chunk", None) == 0)
+        a.migrate("fake", relay, precopy_passes=3 if found_in == "precopy" else 1)
+        relay.wait_for_held(Chunk)
+        leaving.mapping.madvise(mmap.MADV_REMOVE, 4096, 8192)
+        take_room(8192)
+        relay.release()
+        assert a.wait("fake").outcome == "completed"
+    assert arriving.read() == content[:4096] + bytes(8192) + content[12288:]
 
 
 def test_a_large_state_arrives_and_loading_it_may_touch_memory(rig, a, b):

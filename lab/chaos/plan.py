@@ -82,7 +82,7 @@ def draw_episode(seed):
 
 
 def draw_lively_episode(seed):
-    """That seed's episode with bystanders, and with VMs that have a log, a balloon and more state."""
+    """That seed's episode with bystanders, and VMs that have a log, a balloon and more state."""
     episode, rng = draw_episode(seed), random.Random(f"lively {seed}")
     for spec, flags in episode.vms:
         log = {"name": "log", "vcpus": 1, "pattern": "sequential", "record": "256KiB"}

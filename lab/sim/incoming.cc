@@ -122,6 +122,7 @@ Task<> Incoming::run_lane(Lane& lane) {
 }
 
 Task<> Incoming::serve(Lane& lane, Socket& socket) {
+  const Instant greeted = socket.last_heard();
   for (Input input = Input::kMore; input != Input::kBad && !lane.successor;) {
     co_await threads_->yield();
     DestinationStep step = poll_lane(lane.id);
@@ -136,7 +137,10 @@ Task<> Incoming::serve(Lane& lane, Socket& socket) {
     if (std::holds_alternative<HangUp>(step)) break;
     if (input == Input::kDry) {
       Instant until = std::get<Wait>(step).until;
-      bool heard = co_await wait(socket, lane.id, until, world_.plan.settings.patience());
+      const Settings& settings = world_.plan.settings;
+      Duration patience =
+          socket.last_heard() > greeted ? settings.patience() : 4 * settings.silence;
+      bool heard = co_await wait(socket, lane.id, until, patience);
       if (!heard) break;
     }
     input = co_await receive(lane, socket);

@@ -46,9 +46,10 @@ void ReceiveLane::run() {
 }
 
 Result<> ReceiveLane::serve(Connection& connection) {
-  Duration patience = context_.host.settings().patience();
   // Acknowledging a loan costs as much as making it.
   const int frames_per_ack = context_.lender && lane_.channel() == Channel::kUrgent ? 4 : 1;
+  const Settings settings = context_.host.settings();
+  const uint64_t greeting_bytes = connection.stream().bytes_received();
   bool more = true;
   while (!core_.stopped() && !has_successor_) {
     // A peer that does not read is sent nothing more.
@@ -57,10 +58,13 @@ Result<> ReceiveLane::serve(Connection& connection) {
       PF_TRY(send(connection, std::get<wire::Frame>(step)));
     }
     if (std::holds_alternative<HangUp>(step)) {
-      connection.close(patience);
+      connection.close(settings.patience());
       break;
     }
     PF_TRY(connection.flush());
+    // The source says nothing more until it has our answer, which takes a round trip.
+    bool has_spoken = connection.stream().bytes_received() > greeting_bytes;
+    Duration patience = has_spoken ? settings.patience() : 4 * settings.silence;
     if (!more) PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
     more = PF_TRY(receive(connection));
     for (int i = 1; more && i < frames_per_ack; ++i) more = PF_TRY(receive(connection));

@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kGreetingTime = 5s;
 constexpr Duration kComplaintInterval = 1s;
 
+bool has_hung_up(const Fd& socket) {
+  pollfd event{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&event, 1, 0) > 0;
+}
+
 }  // namespace
 
 Reception::Reception(const Host& host, Route route, std::vector<Listener> listeners)
@@ -50,10 +55,14 @@ void Reception::run() {
 
 void Reception::accept(const Listener& listener) {
   // Few at a time, so that those who are here already get their turns before they are pushed out.
-  for (int accepted = 0; accepted < 8; ++accepted) {
+  for (size_t accepted = 0, seen = 0; accepted < 8 && seen < kMaxHandshakes; ++seen) {
     Result<Fd> socket = listener.accept();
     if (!socket) std::this_thread::sleep_for(10ms);
     if (!socket || !*socket) return;
+    // Lanes soon give up and call again. Shaking hands with the dead would leave us ever further
+    // behind the living.
+    if (host_.tls && has_hung_up(*socket)) continue;
+    ++accepted;
     Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context());
     if (!stream) continue;
 

@@ -68,8 +68,13 @@ Result<Connection> SendLane::connect() {
 // short. Some are long enough for a slow network or a busy host. Each lane of a channel makes those
 // half as often as the one before, so they are never all waiting when the outage ends.
 // Once another lane has come up, it has ended.
+//
+// But a busy host may be silent because of all those attempts. So once an outage has lasted, only
+// the first two lanes of each channel go on making short ones.
 Duration SendLane::choose_connect_patience() const {
-  uint64_t period = uint64_t{2} << lane_.value % kMaxLanesPerChannel;
+  unsigned index = lane_.value % kMaxLanesPerChannel;
+  bool has_lasted = now() - last_up_ > 8 * settings_.silence;
+  uint64_t period = has_lasted && index >= 2 ? 1 : uint64_t{2} << index;
   bool patient = attempts_ % period == 0 || connected().load() > last_up_;
   return patient ? 4 * settings_.silence : settings_.heartbeat();
 }
@@ -92,7 +97,7 @@ Result<> SendLane::serve(Connection& connection) {
       PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
       rested = now();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
-      examine(*piece);
+      PF_TRY(examine(*piece));
     } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
       auto notes = context_.notes.attach_to(*frame);
       PF_TRY(send(connection, *frame));
@@ -113,22 +118,36 @@ Result<> SendLane::receive(Connection& connection) {
   return {};
 }
 
-void SendLane::examine(const Piece& piece) {
-  Extent chunk = context_.ledger.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
-  Changes changes = examiner_.examine(piece, vm_->memory().at(chunk.region, chunk.offset),
-                                      context_.ledger.fingerprints(piece.chunk));
+Result<> SendLane::examine(const Piece& piece) {
+  const std::byte* chunk = PF_TRY(read(piece.chunk));
+  Changes changes = examiner_.examine(piece, chunk, context_.ledger.fingerprints(piece.chunk));
+  PF_TRY(check_reading());
   core_.lock(lane_)->handle_examined(lane_, changes);
+  return {};
+}
+
+// The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page to
+// fill with. Reading the file is slower, and fails only in the first case.
+Result<const std::byte*> SendLane::read(ChunkIndex index) {
+  const GuestMemory& memory = vm_->memory();
+  Extent chunk = context_.ledger.layout().extent(ChunkRange{index, index + 1});
+  peeked_.resize(memory.intact() ? 0 : chunk.bytes);
+  if (peeked_.empty()) return memory.at(chunk.region, chunk.offset);
+  if (memory.peek(chunk.region, chunk.offset, peeked_)) return peeked_.data();
+  core_.lock(lane_)->handle_memory_lost(now());
+  return fail("the VM's memory was cut short");
+}
+
+// A mapping that has broken reads as zeros, which must not pass for the guest's.
+Result<> SendLane::check_reading() const {
+  if (!peeked_.empty() || vm_->memory().intact()) return {};
+  return fail("the mapping of the VM's memory broke while it was read");
 }
 
 Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
   PF_TRY(connection.send(frame));
   if (wire::payload_bytes(frame) > 0) PF_TRY(send_payload(connection, frame));
-
-  // Memory that was cut from under us reads as zeros, which must not pass for the guest's.
-  if (std::holds_alternative<wire::Chunk>(frame) && !vm_->memory().intact()) {
-    core_.lock(lane_)->handle_memory_lost(now());
-    return fail("the VM's memory was cut short");
-  }
+  if (std::holds_alternative<wire::Chunk>(frame)) PF_TRY(check_reading());
   PF_TRY(connection.flush());
   return {};
 }

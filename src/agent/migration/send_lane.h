@@ -40,7 +40,9 @@ class SendLane {
   Result<Connection> connect();
   Result<> serve(Connection& connection);
   Result<> receive(Connection& connection);
-  void examine(const Piece& piece);
+  Result<> examine(const Piece& piece);
+  Result<const std::byte*> read(ChunkIndex index);
+  Result<> check_reading() const;
   Result<> send(Connection& connection, const wire::Frame& frame);
   Result<> send_payload(Connection& connection, const wire::Frame& frame);
   Duration choose_connect_patience() const;
@@ -52,6 +54,7 @@ class SendLane {
   const Settings settings_;
   Examiner examiner_;
   Vm vm_;
+  std::vector<std::byte> peeked_;  // The last chunk, if it was not read through the mapping.
   std::optional<Endpoint> endpoint_;
   uint64_t attempts_ = 0;  // Since the lane was last up.
   Duration connect_patience_{};
