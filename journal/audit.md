@@ -193,3 +193,52 @@ errors out, and the check is unchanged. That is still to be checked by someone e
 The tests with planners now run under ThreadSanitizer. All that it reported was inside OpenSSL, gRPC or httplib, or
 was a new stream that gRPC hands to another thread. Those are suppressed for these tests alone, so a race
 whose stack has one of gRPC's stream callbacks would be missed.
+
+# The third audit
+By someone who had written none of it, of what came after 2f7e8b2 but the fleet and lending. The machine
+had about ten times more work than cores throughout, so no time here means anything.
+
+| what was wrong | how we knew | the fix |
+| --- | --- | --- |
+| **A running VM was lost**, even in precopy, if it punched a hole and the kernel had no page to fill it with. The agent's read got SIGBUS, and took that for a shrunk file | reading, then reproduced on a full tmpfs | lanes then read the file, where a hole is zeros. Only a short file loses the VM |
+| Each lane that came back began a large state again. With 12 MiB on 0.2 Gbit and a reset every 250 ms, it took 86 MiB if bulk was reset, and failed if both were | reading, then reproduced | it begins again only when every lane has broken, and from the part whose turn it was: 21 and 32 MiB, and both complete |
+| No lane stayed up if a round trip was over 200 ms: the destination gave up before its answer had been answered | a scenario, and reading | a new lane gets as long there as at the source |
+| The bench refused links under 10 Mbit, and failed if the source's agent died as a VM started | scenarios | it clamps `link.rate`, and asks again |
+
+The fingerprint is sound. NH's four shifted passes collide once in 2^128 for blocks of one length, GHASH
+over two blocks adds 2^-127, and what is stored is hashed from a private copy.
+
+## Runs
+Chaos had no log, balloon, scrape, dry run, report or new certificate, so it got `--lively`. Whether its
+logs do make the mover set memory aside was not observed.
+
+| run | result |
+| --- | --- |
+| `--lively` from seed 1, with the first three fixes | 103 migrations, 4,586 scrapes, 95 dry runs, 742 reports, 361 reloads, 3,662 balloon steps: no violation |
+| the same seeds without it and without lending; one agent and all guests of wire version 1 | 55 migrations: no violation. That agent refuses a VMM with today's library |
+| `./dev chaos qemu` | 9 moves and a cancel, all 6,278 writes there |
+| ten odd scenarios | no wrong byte. Seven end right, one of them with the bench's fix. A round trip of 600 ms is beyond the default `link.silence`, which the promises now say. For two, see below |
+
+## Open: a starved destination may never be reached again
+With 12 VMs and agents killed four times, migrations failed in most runs, "out of reach for 15 s", and
+their VMs stayed at the source. Up to 1,853 dead connections stood in the agent's accept queue, and its
+thread got 49 ms of a core in 3 s. The agent now drops callers that have hung up before it shakes hands, and most lanes
+wait longer once an outage has lasted 2 s. In runs that failed, the queue peaked at 383 to 1,056 where it had at 1,230 to 1,606,
+**but the scenario still failed**. So it did with a realtime thread and a queue of 120, which was not kept. The rest
+of the cause is unknown, and may be the link emulator. A scenario of a 1 GiB page and two blackholes failed
+alike once, and passed when it was run again to watch it. Both need a quiet machine.
+
+## Changes to tests
+| change | as strict? |
+| --- | --- |
+| `unknown` in `test_a_source_that_returns_without_the_vm…` | Yes: still one exact outcome, and the true one |
+| `unknown` in `hosts_tell_the_truth` | Nearly: it took the agent's own word that it had only its disk. The record must now show that agent killed, and a test shows it |
+| The emulator's accepts (8f4a51c) | Yes. No limit or seed changed, and new connections still suffer lasting faults. But the agent's own accept queue can fill too, as above |
+| The packages' postcopy hands over at 200 Mbit | Yes. Every blow still falls in postcopy at 10 Mbit, which is asserted, on memory without zeros. A handover at 10 Mbit is no longer tried |
+| The ledger's refusal is matched by "go back to the last agent"; the certificate test resets | Yes, as they stand: only that refusal has those words, and a reset makes every lane shake hands anew. Their earlier forms were never committed |
+| Simulator: a recovered link is held to its present rate | Stricter |
+| Simulator: 3 MiB ahead, no check of waits, excused idling, and a joining host as a mishap | They apply only to the new families. Other seeds keep their plans and limits |
+| Simulator: `latecomers` replaced the test of seed 95426 | Yes, since a planted bug proves it. The seed is a test again all the same |
+
+This audit's own changes to tests are still to be checked by someone else: the tighter `hosts_tell_the_truth`,
+the new text of the planted bug `state_sent_once`, and the simulator's patience with a new lane.
