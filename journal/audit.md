@@ -215,7 +215,8 @@ logs do make the mover set memory aside was not observed.
 | run | result |
 | --- | --- |
 | `--lively` from seed 1, with the first three fixes | 103 migrations, 4,586 scrapes, 95 dry runs, 742 reports, 361 reloads, 3,662 balloon steps: no violation |
-| the same seeds without it and without lending; one agent and all guests of wire version 1 | 55 migrations: no violation. That agent refuses a VMM with today's library |
+| `--lively` from seeds 1000 and 2000, after all fixes | 133 and 80 migrations: no violation |
+| seeds from 1 without it and without lending; one agent and all guests of wire version 1 | 55 migrations: no violation. That agent refuses a VMM with today's library |
 | `./dev chaos qemu` | 9 moves and a cancel, all 6,278 writes there |
 | ten odd scenarios | no wrong byte. Seven end right, one of them with the bench's fix. A round trip of 600 ms is beyond the default `link.silence`, which the promises now say. For two, see below |
 
@@ -226,7 +227,8 @@ thread got 49 ms of a core in 3 s. The agent now drops callers that have hung up
 wait longer once an outage has lasted 2 s. In runs that failed, the queue peaked at 383 to 1,056 where it had at 1,230 to 1,606,
 **but the scenario still failed**. So it did with a realtime thread and a queue of 120, which was not kept. The rest
 of the cause is unknown, and may be the link emulator. A scenario of a 1 GiB page and two blackholes failed
-alike once, and passed when it was run again to watch it. Both need a quiet machine.
+alike once, and passed when it was run again to watch it. Both need a quiet machine. When the load had fallen
+to about a third, the 12 VMs moved in both of two runs, which proves no fix.
 
 ## Changes to tests
 | change | as strict? |
