@@ -27,7 +27,11 @@ Result<> GuestMemory::allocate(Extent extent) const {
   return populate(extent, MADV_POPULATE_WRITE);
 }
 
-Result<> GuestMemory::prefault(Extent extent) const { return populate(extent, MADV_POPULATE_READ); }
+Result<> GuestMemory::prefault(Extent extent) const {
+  if (intact()) return populate(extent, MADV_POPULATE_READ);
+  std::byte last{};
+  return peek(extent.region, extent.offset + extent.bytes - 1, {&last, 1});
+}
 
 Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> into) const {
   const RegionFile& file = files_[region];
@@ -62,7 +66,9 @@ Result<> GuestMemory::populate(Extent extent, int advice) const {
   for (uint64_t done = 0; done < extent.bytes; done += step) {
     uint64_t bytes = std::min(step, extent.bytes - done);
     std::byte* start = at(extent.region, extent.offset + done);
-    if (step == kGiB) std::ignore = std::byte{*static_cast<volatile std::byte*>(start)};
+    if (step == kGiB && advice == MADV_POPULATE_WRITE) {
+      std::ignore = std::byte{*static_cast<volatile std::byte*>(start)};
+    }
     if (!intact()) return std::unexpected(explain_shortage(extent.region));
     if (::madvise(start, bytes, advice) == 0) continue;
     if (errno == EFAULT || errno == ENOMEM) return std::unexpected(explain_shortage(extent.region));

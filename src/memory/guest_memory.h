@@ -29,7 +29,8 @@ class GuestMemory {
   // extent already holds is kept. The offset is a multiple of 4 KiB.
   Result<> allocate(Extent extent) const;
 
-  // Source: maps the extent for reading, so that sending it takes no page faults.
+  // Source: maps the extent for reading, so that sending it takes no page faults. Once the mapping
+  // is no longer intact, it only checks that peek() can stand in.
   Result<> prefault(Extent extent) const;
 
   // Copies bytes out without mapping them. Unlike a touch, it allocates nothing where the file has

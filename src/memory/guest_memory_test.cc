@@ -75,6 +75,16 @@ TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
   EXPECT_TRUE(untouched.intact());
 }
 
+TEST_P(GuestMemoryTest, MemoryWhoseMappingOnceBrokeCanStillBeSent) {
+  GuestMemory memory = must(map(region_->file()));
+  ASSERT_EQ(::ftruncate(region_->fd(), 0), 0);
+  *memory.at(0, 0) = std::byte{1};
+  ASSERT_FALSE(memory.intact());
+  EXPECT_THAT(memory.prefault(region_->pages(0, 2)), FailsWith("shrunk"));
+  ASSERT_EQ(::ftruncate(region_->fd(), static_cast<off_t>(2 * GetParam())), 0);
+  must(memory.prefault(region_->pages(0, 2)));
+}
+
 TEST_P(GuestMemoryTest, RefusesLies) {
   auto map_changed = [&](auto change) {
     RegionFile file = region_->file();
