@@ -36,7 +36,8 @@ Strings environment_for(std::string_view vm, std::string_view source,
   for (char** entry = environ; *entry != nullptr; ++entry) {
     std::string_view name(*entry, std::string_view(*entry).find('=') + 1);
     auto replaces = [&](const std::string& our) { return our.starts_with(name); };
-    if (std::ranges::none_of(ours, replaces)) all.emplace_back(*entry);
+    // That socket is for the agent to speak to systemd.
+    if (name != "NOTIFY_SOCKET=" && std::ranges::none_of(ours, replaces)) all.emplace_back(*entry);
   }
   return all;
 }
