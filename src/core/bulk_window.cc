@@ -29,6 +29,7 @@ void BulkWindow::handle_lost(const Slot& slot) {
 
 void BulkWindow::forget(MigrationId migration) {
   std::erase_if(frames_, [&](const Frame& frame) { return frame.migration == migration; });
+  if (migration == drain_.migration) drain_ = {};
 }
 
 void BulkWindow::drain_for(MigrationId migration, Duration round_trip, Instant now) {

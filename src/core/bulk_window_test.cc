@@ -74,6 +74,7 @@ TEST_F(BulkWindowTest, AfterADrainTheMigrationThatAskedGoesFirst) {
 
 TEST_F(BulkWindowTest, ForgetsAMigrationThatHasEnded) {
   fill(1);
+  window_.drain_for({1}, kRoundTrip, now_);
   window_.forget({1});
   EXPECT_EQ(fill(2), 8);
 }
