@@ -68,7 +68,10 @@ plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
       "figures_.lent_bytes += account.lent_bytes" "" 424)
 plant(done_before_taking_back "right memory" destination.cc
       "lending_->all_taken_back())) {" "true)) {")
-plant(new_agent_lends_from_a_recalled_span "no loan after recall|it ends" lending.cc
+plant(held_loan_after_recall "no loan after recall" lending.cc
+      "if (!account.lends()) return"
+      "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 23420)
+plant(seals_forgotten_by_a_new_agent "it ends" lending.cc
       "note_seals(account, {})" "")
 plant(endless_window "bulk ahead" bulk_window.cc
       "taken < 1 && own * senders < 1" "true" 1 --family hiccups)

@@ -73,6 +73,7 @@ TEST_F(LendingTest, ARecallWaitsForTheLastLoanAndNoneFollowsIt) {
   EXPECT_FALSE(lending_->poll_recall());
   lending_->handle_lent(loan);
   EXPECT_EQ(lending_->poll_recall().value().wanted, 0);
+  lending_->plan_recalls(kLater + 1s);  // The round holds back no loan any more.
   EXPECT_FALSE(lending_->poll_loan());
 
   lending_->handle_taken_back({{0}, {1}}, kStart + 1ms);
@@ -128,6 +129,18 @@ TEST_F(LendingTest, ARoundHoldsLoansUntilItIsOver) {
   lending_->plan_recalls(kLater);
   EXPECT_TRUE(makes_a_loan());
   EXPECT_EQ(lending_->figures().take_back_stall, kLater - kStart);
+}
+
+TEST_F(LendingTest, AHeldLoanIsDroppedIfItsPageIsRecalledMeanwhile) {
+  seal(0);
+  seal(2);
+  lending_->plan_recalls(kLater);
+  EXPECT_EQ(recalled(), (PageRange{{0}, {1}}));
+  fault(2, 0);
+  fault(2, 2);  // The budget is spent, so this one has the page recalled.
+  EXPECT_EQ(recalled(), (PageRange{{2}, {3}}));
+  lending_->plan_recalls(kLater + 1s);
+  EXPECT_FALSE(lending_->poll_loan());
 }
 
 TEST_F(LendingTest, ARoundThatAPinHoldsUpStopsNeitherLoansNorTheNextRound) {
