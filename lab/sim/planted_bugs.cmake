@@ -78,4 +78,4 @@ plant(endless_window "bulk ahead" bulk_window.cc
 plant(rivals_not_told "bulk ahead" intake.cc
       "other.listener(*news)" "(void)news" 1 --family sources)
 plant(hidden_queue "bulk ahead" sender.cc
-      "clock_.poll_doubt()" "false" 1 --family latecomers)
+      "clock_.poll_doubt(now)" "false" 1 --family latecomers)

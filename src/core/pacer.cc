@@ -28,6 +28,10 @@ constexpr Duration kLeastTolerance = 80us;
 // A queue that reports show is waited out, all but this much. It would otherwise stay for good.
 constexpr Duration kIgnoredQueue = 25us;
 
+// A path that was first measured while in use is measured again so often, with nothing in the way.
+constexpr int kChecks = 2;
+constexpr Duration kCheckInterval = 15ms;
+
 constexpr int kDriftOneIn = 5000;
 // A large frame's first bytes are sent only once this many are encrypted, which takes a moment.
 constexpr uint64_t kLargeFrameBytes = 64 * kKiB;
@@ -111,11 +115,14 @@ void Pacer::slow_down(Duration lateness) {
 
 // Over `count` reports, going back from the one of that age.
 Rate Pacer::carried_rate(size_t age, size_t count) const {
-  uint64_t bytes = 0;
-  for (size_t step = 1; step <= count; ++step) bytes += report(age + step).slot.bytes;
+  double bytes = 0;
+  for (size_t step = 1; step <= count; ++step) {
+    const Slot& slot = report(age + step).slot;
+    bytes += static_cast<double>(slot.bytes) * slot.crowding;
+  }
   Duration time = report(age).passage.started - report(age + count).passage.started;
   if (time <= 0s || bytes < kChunkBytes) return nominal_;
-  return {static_cast<double>(bytes) / to_seconds(time)};
+  return {bytes / to_seconds(time)};
 }
 
 // The latest frames all crossed between the first being sent and the last being done. Late threads
@@ -157,10 +164,19 @@ Instant PathClock::started(uint64_t bytes, Instant sent, Instant arrival, Instan
   return std::min(arrival - offset, now);
 }
 
-bool PathClock::poll_doubt() {
+void PathClock::handle_busy_path(Instant now) {
+  if (any_.at != kNever) return;
+  checks_left_ = kChecks;
+  next_check_ = now + kCheckInterval;
+}
+
+bool PathClock::poll_doubt(Instant now) {
   bool fell = trusted_ && any_.value < *trusted_ - kIgnoredQueue;
   if (fell || !trusted_ || any_.value > *trusted_) trusted_ = any_.value;
-  return fell;
+  if (fell || checks_left_ == 0 || now < next_check_) return fell;
+  --checks_left_;
+  next_check_ = now + kCheckInterval;
+  return true;
 }
 
 Duration PathClock::Least::add(Duration sample, Instant taken) {

@@ -15,6 +15,8 @@ struct Slot {
   Instant sent;
   Instant starts;  // When the link should get to its first byte,
   Instant ends;    // and be done with its last.
+  // The link carries about this many bytes for each of ours, if other hosts send on it too.
+  double crowding = 1;
 };
 
 // What an acknowledgement tells of a frame, on this host's clock.
@@ -88,7 +90,10 @@ class PathClock {
   Instant started(uint64_t bytes, Instant sent, Instant arrival, Instant now);
   // True once, after the path has turned out clearly shorter than was thought. It was then measured
   // through a queue, which may still stand, and which no report will show.
-  bool poll_doubt();
+  // A queue that stands quite still gives no such sign. So it is also true a few times soon after
+  // handle_busy_path(), which counts if it comes before the first measurement.
+  bool poll_doubt(Instant now);
+  void handle_busy_path(Instant now);
 
  private:
   struct Least {
@@ -100,6 +105,8 @@ class PathClock {
 
   Least any_;
   Least large_;
+  int checks_left_ = 0;
+  Instant next_check_;
   std::optional<Duration> trusted_;  // The highest that the offset has been since the last doubt.
 };
 

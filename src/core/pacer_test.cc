@@ -95,13 +95,26 @@ TEST(PathClock, DoubtsAPathThatKeepsGettingShorter) {
   Instant sent(1h);
   auto doubts_after = [&](Duration delay) {
     clock.started(0, sent, sent + delay, sent + 10ms);
-    return clock.poll_doubt();
+    return clock.poll_doubt(sent + 10ms);
   };
   EXPECT_FALSE(doubts_after(4ms));
   EXPECT_FALSE(doubts_after(5ms));
   EXPECT_FALSE(doubts_after(4ms - 15us));
   EXPECT_TRUE(doubts_after(4ms - 30us));
   EXPECT_FALSE(doubts_after(4ms - 30us));
+}
+
+TEST(PathClock, ChecksAPathThatWasInUseWhenItWasFirstMeasured) {
+  PathClock busy, idle;
+  Instant sent(1h);
+  busy.handle_busy_path(sent);
+  for (PathClock* clock : {&busy, &idle}) {
+    clock->started(0, sent, sent + 1ms, sent + 2ms);
+    clock->handle_busy_path(sent);
+    int doubts = 0;
+    for (Instant now = sent; now < sent + 1s; now += 1ms) doubts += clock->poll_doubt(now) ? 1 : 0;
+    EXPECT_EQ(doubts, clock == &busy ? 2 : 0);
+  }
 }
 
 TEST(PathClock, AllowsForDriftSinceAFrameWasSentAndNotSinceItWasHeardOf) {

@@ -11,6 +11,8 @@ constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
 // A frame is sent about this much before the link gets to it.
 constexpr Duration kWindowSlack = 100us;
+// A link that was last used longer ago than this has no queue of ours.
+constexpr Duration kLongestHiddenQueue = 100ms;
 
 }  // namespace
 
@@ -30,7 +32,9 @@ Sender::~Sender() { link_.forget(id_); }
 // The path is measured before it is loaded, or a queue that is already there would pass for delay.
 void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
   ack_timer_.handle_round_trip(now - sent);
-  if (arrival != Instant()) clock_.started(0, sent, arrival, now);
+  if (arrival == Instant()) return;
+  if (link_.backlog(sent) > -kLongestHiddenQueue) clock_.handle_busy_path(now);
+  clock_.started(0, sent, arrival, now);
 }
 
 void Sender::handle_lane_up(LaneId lane) {
@@ -118,8 +122,10 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
   link_.handle_report(slot, {started, ended}, now);
   // No queue that hides in the path is longer than the round trip.
-  if (!link_.window().is_draining(now) && clock_.poll_doubt())
-    link_.window().drain_for(id_, ack_timer_.round_trip(), now);
+  if (!link_.window().is_draining(now) && clock_.poll_doubt(now)) {
+    Duration known = std::max<Duration>(link_.backlog(now), 0s);
+    link_.window().drain_for(id_, known + ack_timer_.round_trip(), now);
+  }
 }
 
 void Sender::handle_examined(LaneId lane, Changes changes) {
