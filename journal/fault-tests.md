@@ -60,3 +60,9 @@ connect wait only one heartbeat, so as to notice the end of an outage quickly, a
 channel made a long attempt only once in 256. Where every answer takes longer than a heartbeat, that is
 minutes. A lane now waits long whenever another has come up since it went down. A test with a round
 trip of 220 ms fails without that.
+
+## A state that was stuck on a bulk lane
+Under a sanitizer, three runs of the test that cuts the urgent channel in every phase never got their
+state loaded. With no urgent lane up it had gone on a bulk lane, behind memory that the relay held. Each
+new lane used to send the state again, which hid this, until an audit stopped that as wasteful. An
+overdue state on a bulk lane is now taken back as soon as an urgent lane is fit.

@@ -90,3 +90,15 @@ agents' 12 cores and no realtime priority:
 A window that followed all lateness, the queue's included, fed on its own queue: 6691 KiB at p99 with the
 emulator on the crowded cores too. It now follows only what comes after the link. A sender that wakes
 late still loses its turn, since making up for it would break the bound.
+
+## Two more, from more seeds
+Thousands of seeds of the new families found what hundreds had not.
+- **`latecomers` broke the bound in 5 of 33,000.** The hidden queue stood so still that the path never
+  seemed to get shorter, and no doubt arose. A migration that first measures its path on a link in
+  use now checks it twice, 15 ms apart, whatever it has seen.
+- **`hiccups` left the link under 85% busy in 2 of 3,000**, both with four sources. After a stall, a
+  source took what the link had carried *of its own bytes* for the link's rate, and then took a quarter
+  of that as its share. Rivals' bytes now count. The worst of those 3,000 seeds is then 93.2% busy. My
+  first guess was the scouting after a pause; every change to that seemed to cure it, by chance.
+
+The same seeds pass now. A fuzzer also found that a pause of bulk could outlive the migration that had asked for it.

@@ -202,6 +202,19 @@ def test_faults_are_served_without_bulk_though_a_chunk_is_stuck_halfway(rig, bul
         move.assert_moves()
 
 
+def test_a_state_that_is_stuck_on_bulk_goes_again_once_urgent_is_back(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("pause")
+        move.relay.closed_channels = ("urgent",)
+        move.relay.cut("urgent")
+        move.reach("state")
+        move.relay.hold(lambda frame: True, "bulk")
+        move.relay.closed_channels = ()
+        wait_until(lambda: move.relay.delivered(wire.State, "urgent"), "the state to be sent again")
+        move.arriving.wait("loaded")
+        move.assert_moves()
+
+
 def test_while_urgent_is_down_faults_go_first_on_bulk(rig, b):
     a = rig.host("a", {"link.rate": "1Gbit"})
     with Staged(rig, a, b, spec("64MiB", groups=[LAST_PAGE]), passes=0) as move:

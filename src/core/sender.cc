@@ -283,12 +283,17 @@ void Sender::release_next(LaneId lane) {
   wakeups_.lanes.add(lane);
 }
 
+// Takes back what is waited for and held up. That includes the VM's state, if it went on a bulk
+// lane only for want of an urgent one.
 void Sender::rescue_overdue(Instant now) {
   for (LaneId lane : crew_.up()) {
     for (Flight& flight : lanes_[lane.value].flights) {
       if (flight.overdue > now) break;
       const auto* piece = std::get_if<Piece>(&flight.cargo);
-      if (piece != nullptr && demand_.wants(*piece)) release(flight.cargo);
+      bool stray_state = std::holds_alternative<UnsentState::Part>(flight.cargo) &&
+                         lane.channel() == Channel::kBulk &&
+                         !crew_.fit_lanes(Channel::kUrgent, now).empty();
+      if (stray_state || (piece != nullptr && demand_.wants(*piece))) release(flight.cargo);
     }
   }
 }
