@@ -26,9 +26,11 @@ These ran on 32 otherwise idle EPYC cores, at 2f7e8b2, which is before the
 
 A host costs about 0.17 CPU seconds of planner and 2.7 writes at every size, and a planner does not grow.
 
-After the audit's fixes it has run only once, with 2,000 hosts on 16 shared cores at load averages of 160
+After the audit's fixes it first ran with 2,000 hosts on 16 shared cores at load averages of 160
 to 195. All were drained, with 1.001 moves for each VM, no violation and 5,869 writes, but **`failover_s` was
-22.6**. Starvation is our guess, as in the second run below. That has yet to be shown on idle cores.
+22.6**. Starvation is our guess, as in the second run below. A later run with those fixes had 8,000 hosts
+(seed 3544247837). All were drained, at 706 moves a second, with 1.0 moves for each VM and no violation,
+and `failover_s` was 10.6.
 
 The earlier runs had 12 cores that were shared with other work, and at 8,000 hosts load averages of 90
 to 160. Seed 315810024:

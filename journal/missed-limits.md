@@ -1,32 +1,57 @@
 # The limits that are still missed
 
-[docs/performance.md](../docs/performance.md) has the figures. This is what stands in the way.
+[docs/performance.md](../docs/performance.md) has the figures, of commit 7e6a43a with TLS on. This is what
+was tried, on earlier commits, and what stands in the way.
 
-## Fault p99: 3 ms on busy-2m, 1.4 ms alone, 2.5 ms on shared-link
-A trace of single faults (AMD EPYC family 26, on a busy machine, before lanes were raised to eight)
-gave these medians, in µs after the agent read the fault.
+## Fault p99: 3 ms on busy-2m and slow-link, 1.4 ms alone, 2.5 ms on shared-link
+The medians are 3.18, 3.18, 2.12 and 3.62 ms. Faults queue behind each other: a trace on the benchmark
+machine, with spinning cores, put the p99 of an ideal queue for busy-2m's own arrivals at 2.2 to 2.3 ms.
+On top of that, each fault took a near-constant 0.45 ms.
 
-| request sent | read at the source | first chunk begun | its header read | last chunk in | placed |
-| --- | --- | --- | --- | --- | --- |
-| 31 | 299 | 366 | 754 | 1445 | 1477 |
+| until the request is read | until the first chunk is begun | the bulk ahead, and encrypting the first 64 KiB | the last decryption |
+| --- | --- | --- | --- |
+| 0.06 | 0.05 | 0.2 | 0.14 |
 
-So 400 µs above the floor is spread over five wake-ups of 20 to 30 µs each, the first 64 KiB of
-encryption, and the bulk that is ahead. Polling won back about 70 µs for one more core on each side,
-and a shorter lead for bulk won at most 50 µs for 6% of the link
-([threads-and-polling.md](threads-and-polling.md), [bounding-bulk.md](bounding-bulk.md)). Neither moved the
-p99. In the tail, the emulator's own threads are up to 6.5 ms late, on a VM whose host has other tenants.
-Their bytes then join the queue in a clump, which also sets the most bulk ahead.
+That alone puts a lone fault, whose floor is 1.07 ms, over 1.4. The other two scenarios were not traced.
 
-## Comparing: 20 ms on light-storm-2m, 120 ms on light-1g, and the database's total
-Without AVX-512, GHASH does 3.9 GB/s on a core, and eight lanes need 20 ms for 600 MiB before any
-other work. The database's later passes are bound by the same, and slow down when the host is busy. A
-faster hash, or ending precopy one pass sooner, are the next things to try: one pass finishes in 7.8 s.
+| tried | gain | why it is not used |
+| --- | --- | --- |
+| [Polling](threads-and-polling.md) | 0.07 ms off the median, nothing clear off the p99 | 1.5 more cores |
+| [Spinning idle cores](sleeping-cores.md) | 0.2 ms off the median, and a p99 of 3.14 against 3.29 | It keeps all 32 cores busy, so it is only a setting |
+| [A shorter lead for bulk](bounding-bulk.md) | At most 0.05 ms | 6% of the link |
+| [Rescuing a stuck frame sooner](threads-and-polling.md#rescuing-a-stuck-frame-sooner) | None | Most slow faults are of moments when every lane is late |
+
+## 512 KiB of bulk ahead at the most, and a link that is 97% busy
+These pull against each other. The bytes of a late thread join the queue in a clump, and a sender that
+wakes late cannot make up its turn without breaking the bound. [One window for the host](pacing-in-noise.md)
+made the clumps smaller: busy-2m's largest is 521 to 875 KiB, against 870 to 1,660 on 883b0cb. Pushing the
+pacer's estimate back whenever a frame was written late cut the bulk ahead at p99 from about 350 to
+230 KiB. But it left the link 90 to 93% busy instead of 99%, and was dropped uncommitted.
 
 ## Three cores a side
-Fourteen lanes cost about a core more than the baseline's seven on that processor, and did not improve
-the headline's p99. They are what brought light-storm-2m within its must.
+busy-2m takes 4.0 to 4.3 and 3.2 to 3.5. A lane on that machine needs 250 µs for a chunk, and AES-GCM is 28%
+of the source's samples and 37% of the destination's, since the library has no 256-bit VAES code. The
+baseline stays under three cores with seven lanes against fourteen, but has 91% of the link, and
+misses the musts of light-storm-2m and database-2m. Spare lanes already join in only while the link is short.
 
-## Stalls of 321 and 411 ms in noisy-neighbours
-Not traced. The guess is the kernel's table of hugetlb fault locks, which all files share: in that
-scenario the destination is still zeroing another VM's 1 GiB pages, each under one of those locks,
-while the quiet VM already faults. Starting the quiet VM later would test that.
+## Comparing: 20 ms on light-storm-2m, 120 ms on light-1g, and the database's total
+[A faster hash](fingerprints.md#the-hash), and [bulk that yields its lanes](threads-and-polling.md#which-lanes-work),
+took the medians from 38.7 and 204 ms on 883b0cb to 21.7 and 133. Fourteen lanes compare about 31 GB/s together, which looks
+like the limit of the memory. The database went from 15.1 to 12.1 s, and missed its 13.7 once. Ending
+precopy sooner is what is left to try: with one pass it took 7.8 s.
+
+## Lending: 2 ms in a storm, and half of the database's operations
+The storms' p99 fell from 9 to 4 ms through [less work for each loan](page-lending.md#the-storm-there) at both
+ends. Their median fault is still 2.0 to 2.5 ms. The database does 45 to 62% of its operations, since a
+loan ends one fault where a whole page ends many, and the last lent pages are taken back in one long round.
+
+## Misses of single runs
+None of these was traced.
+- In the first round the host held the machine's cores up for 132 s, and shared-link, noisy-neighbours
+  and stuck-bulk missed their p99, and cut-1g its aim. The host is our guess. It may also be why
+  shared-link missed in the third round, with the emulator 8.8 ms late.
+- lone-fault-1g has 4.6 ms to spare over its floor, so the link must be nearly 99% full throughout a
+  fault. Two runs were about 3 ms over. On 883b0cb all five were within it, so a regression is not ruled out.
+- storm-2m took 219.9 ms once, in the quietest round, and cut-urgent 87.3 ms once.
+
+The stalls of 300 to 500 ms in noisy-neighbours [have not come back](zeroing-gigantic-pages.md).

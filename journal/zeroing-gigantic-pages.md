@@ -31,3 +31,6 @@ link stood idle for about as long, which one stuck page cannot explain. The agen
 `MADV_POPULATE_WRITE`, which holds its address space's lock for reading. A thread that then wants it
 for writing, to start a thread or grow the heap, waits, and so does every reader after it. A 1 GiB
 page is now zeroed by a plain touch, which locks only its own mapping.
+
+After that fix, the slowest fault of six runs of noisy-neighbours was 3.1 to 9.9 ms. In five more, on
+commit 7e6a43a, it was 3.3 to 7.8 ms, and once 38.8 ms while the host held the machine up. TLS was on.
