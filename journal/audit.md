@@ -249,3 +249,57 @@ the new text of the planted bug `state_sent_once`, and the simulator's patience 
 No wrong answer or hang was found, and their tests are as strict: the stuck state's test waits in vain without its fix (3 of 3, stopped at 35 s), and `hidden_queue` is still caught. 100,000 ordinary seeds, 30,000 `latecomers` and 8,000 `hiccups` pass.
 **Open: 2 of 10,000 `sources` seeds break "bulk ahead"**, as they did before a494c57. In 71006413 (641 KiB) a source sends bulk while rivals' faults are still queued, seemingly because the time it had booked for them ran out first.
 In 71007597 (513 KiB) a queue of 16 MiB outlasts the 5 ms of scouting, and the late report of one scout is taken for the next one's, so the queue passes for short.
+
+# The last audit
+By someone who had written none of it. The list is [the promises](../docs/promises.md), with those of lending,
+QEMU and the fleet. All seeds were fresh, and the 16 cores had several times more work than they could do.
+Real processes broke no promise. **The simulator found one broken, which is open.**
+
+| run, and its seed | at 7e6a43a | at d57d2b2 | at eea44d3 |
+| --- | --- | --- | --- |
+| `./dev chaos`, with lending: migrations | 404 from 506985609 | 500 from 2554364 | 501 from 875078383 |
+| `--lively` | 207 from 902208590 | 251 from 522319066 | 253 from 190572534 |
+| `chaos qemu`: 20 moves, and writes that were all there | 16,172, seed not kept | 19,710 with 896023001 | 13,498 with 192983656 |
+| `chaos fleet --audit`: moves | 62 with 1785419999 | 59 with 661897358 | 57 with 3127717229 |
+
+At eea44d3 the simulator passed 100,000 seeds from 1532956108, and 1,000 each of `latecomers` and `hiccups`.
+It caught every planted bug.
+
+## Open: with several sources, the bound on bulk is rarely passed
+`./dev sim --family sources` fails 3 of 9,000 seeds from 1872902395: 1872904355, 1872907446 and 1872907624.
+A fault meets 577 to 644 KiB of bulk, where 512 are promised. All three have storms. In the first, six hosts had held bulk back for a
+storm, and the queue formed as it ended. Our guess is that they all begin again at once. At d57d2b2 three other
+seeds of those failed, so the pacer's last change is not the cause. It is not mended, and the check stays.
+
+## Taking back in rounds
+Reading found no wrong read, lost write or deadlock. For a stress, the guest was changed to write records of 16 KiB
+to 1 MiB by `pread()`, mostly with `O_DIRECT` and also across huge pages, so that threads held pins while they
+waited. Some runs had a budget of 512 KiB or four spans. All 460 moves on 2 MiB pages, with 2,085 killed agents,
+and all 8 on a 1 GiB page, with 76, ended with every byte right and in one mapping. That guest was not kept.
+
+## The starved destination
+The scenarios of 12 VMs and of a 1 GiB page each passed 8 of 8 runs, at a load of 45 to 98. The first also passed
+4 of 4 beside 50 or 100 busy loops on six cores, so its failure was not reproduced. But it crawled. With 100,
+the one thread that shakes hands was nearly always runnable and got 5% of a core, and the emulator's threads 3%.
+Lanes kept being taken for silent, and each called again.
+
+| `link.silence` | lanes that went down | seconds for the first VM |
+| --- | --- | --- |
+| 250 ms | 1,135 and 793 | 57 and 33 |
+| 2 s | 99 and 52 | 5.3 and 3.3 |
+
+That is likely what failed before, and the promises now list it as a limit. The one failure with a 1 GiB page
+stays unexplained.
+
+## Changes to tests
+| change | as strict? |
+| --- | --- |
+| Planted `loan_after_recall`, `recall_during_a_loan` and `state_sent_once` | Yes: the same bugs, caught by the same checks |
+| Planted `new_agent_lends_from_a_recalled_span` | Yes, but it plants a hang, as it did before. It is now `seals_forgotten_by_a_new_agent`, and only "it ends" counts. The simulator missed the bug of the old name in 40 s of seeds, and `ANewAgentKeepsTheSpansAndLendsFromNoneThatIsSealed` catches it |
+| Three cases of `LendingTest` | Two are. In `ARecallWaitsForTheLastLoanAndNoneFollowsIt` the round would have hidden a late loan, so it now ends first. No unit test noticed a held loan that follows a recall: one does now, and a planted bug |
+| `hosts_tell_the_truth` | Stricter: it only narrows an excuse |
+| The simulator's patience with a new lane | Yes. It mirrors the agent, and no check changed |
+| `sources` checks from 50 ms after a host joins | No older seed is touched. But the promises spoke only of "a round trip or two", and checking from 10 ms fails 14 of 1,500 seeds, with up to 1,025 KiB. They now give the 50 ms |
+| The fleet's recorder leaves errors out | Yes. No reply has a field `error`, and exit codes are still recorded and checked |
+
+This audit's own changes to tests only add or narrow checks. Nobody else has looked at them.
