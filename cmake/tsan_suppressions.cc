@@ -15,10 +15,12 @@ extern "C" const char* __tsan_default_suppressions() {
       "race:grpc::internal::CallbackWithSuccessTag::StaticRun\n"
       "race:grpc::SerializationTraits<*>::Deserialize\n"
       // Nor is gRPC seen to close a caller's socket, so the next descriptor with that number is
-      // taken for the same one.
-      "race:pageferry::ApiServer::accept_callers\n"
+      // taken for the same one. This names where that thread began, which outlasts its own stacks.
+      "race:pageferry::ApiServer::start_accepting\n"
       // Mapping the same bytes anew under a running guest is taken for a write to all of them.
       "race:pageferry::vmm::LentRegion::map_over\n"
+      // So is covering a file that has shrunk with scratch memory, under lanes that are writing.
+      "race:map_scratch\n"
       // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
       "race:pageferry::BufferedSocket::finish\n";
 }

@@ -167,13 +167,17 @@ ApiServer::ApiServer(UnixListener listener, Control& control)
       health_(std::make_unique<Health>()),
       server_(serve(*service_, *health_)) {
   PF_CHECK(server_ != nullptr);
-  acceptor_ = std::thread(&ApiServer::accept_callers, this);
+  start_accepting();
 }
 
 ApiServer::~ApiServer() {
   stopping_.ring();
-  acceptor_.join();
+  acceptor_.wait();
   server_->Shutdown(std::chrono::system_clock::now() + 100ms);
+}
+
+void ApiServer::start_accepting() {
+  acceptor_.spawn([this] { accept_callers(); });
 }
 
 // gRPC could listen by itself, but would not check who is calling.

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <thread>
 
 #include "agent/api/control.h"
 #include "base/result.h"
+#include "os/thread.h"
 #include "os/unix_listener.h"
 #include "os/wait.h"
 
@@ -27,6 +27,7 @@ class ApiServer {
   ~ApiServer();
 
  private:
+  void start_accepting();
   void accept_callers();
 
   UnixListener listener_;
@@ -34,7 +35,7 @@ class ApiServer {
   std::unique_ptr<grpc::Service> service_;
   std::unique_ptr<grpc::Service> health_;
   std::unique_ptr<grpc::Server> server_;
-  std::thread acceptor_;
+  ThreadGroup acceptor_;
 };
 
 }  // namespace pageferry
