@@ -17,6 +17,14 @@ Medians of three runs, as pageferry / QEMU, on a quiet VM with 32 EPYC cores and
 Part of the lead with one thread is fewer bytes: it rewrites only some blocks of each page during the
 pass, and QEMU sends the whole page again. Eight threads rewrite nearly all of them.
 
+The 2 MiB cases were repeated on commit 7a4cdc0, on the same kind of machine and without TLS.
+**The lead in blackout is gone there**, and we have not looked into why.
+
+| case | faults | p50 ms | p99 ms | slowest ms | stall s | blackout ms | total s | client p99 ms | client's slowest ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2m-one | 94 / 326 | 0.98 / 3.30 | 3.44 / 16.0 | 3.44 / 21.9 | 0.11 / 1.37 | 30 / 32 | 1.63 / 3.31 | 8.4 / 4.1 | 241 / 201 |
+| 2m-many | 1559 / 1002 | 3.00 / 7.48 | 4.43 / 27.5 | 7.62 / 37.5 | 4.53 / 8.96 | 36 / 32 | 2.24 / 3.31 | 8.7 / 5.3 | 258 / 314 |
+
 ## Where QEMU is better
 - **The client's p99, in every case.** The client sends one write at a time, so a long stall is one
   sample, and the rest come mostly from precopy, of which QEMU has more. Whether our precopy also
@@ -25,7 +33,7 @@ pass, and QEMU sends the whole page again. Eight threads rewrite nearly all of t
   cases in 2.4 to 5.9 s, and pageferry in 3.3 to 18 s. Its precopy was the slow part: in a run that
   we traced, the link's rate kept falling from over 20 Gbit to 5. The likely cause is that the pacer
   takes a late thread for a queue, and backs off although no vCPU is waiting. QEMU just fills the link.
-  [That has since been eased](pacing-in-noise.md#late-threads), but this comparison was not repeated.
+  [That has since been eased](pacing-in-noise.md#late-threads), but not compared again on crowded cores.
 
 ## A trap
 With its default downtime limit, QEMU counts a pass as over when 300 ms of it are left. The limit is
