@@ -248,7 +248,7 @@ the new text of the planted bug `state_sent_once`, and the simulator's patience 
 ## A check of b645470, 28932f9, a494c57 and eea44d3
 No wrong answer or hang was found, and their tests are as strict: the stuck state's test waits in vain without its fix (3 of 3, stopped at 35 s), and `hidden_queue` is still caught. 100,000 ordinary seeds, 30,000 `latecomers` and 8,000 `hiccups` pass.
 **Open: 2 of 10,000 `sources` seeds break "bulk ahead"**, as they did before a494c57. In 71006413 (641 KiB) a source sends bulk while rivals' faults are still queued, seemingly because the time it had booked for them ran out first.
-In 71007597 (513 KiB) a queue of 16 MiB outlasts the 5 ms of scouting, and the late report of one scout is taken for the next one's, so the queue passes for short.
+In 71007597 (513 KiB) a queue of 16 MiB outlasts the 5 ms of scouting, and the late report of one scout is taken for the next one's, so the queue passes for short. That is mended: each report is now judged by when its own frame was sent. Of the same 5,000 seeds from 71005000, only 71006413 still fails.
 
 # The last audit
 By someone who had written none of it. The list is [the promises](../docs/promises.md), with those of lending,

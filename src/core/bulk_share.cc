@@ -42,13 +42,14 @@ Duration BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Inst
   return book(rivals_ ? link.time_for(bulk ? bytes * rivals_->senders : bytes) : 0s, now);
 }
 
-void BulkShare::handle_report(Channel channel, Duration place, Instant started, Instant now) {
+void BulkShare::handle_report(Channel channel, Duration place, Instant sent, Instant started,
+                              Instant now) {
   Instant origin = rivals_ ? started - place : Instant();
   origins_[report_count_++ % origins_.size()] = origin;
   if (channel != Channel::kBulk || scout_until_ == Instant()) return;
   origins_.fill(origin);
   scout_until_ = {};
-  bool met_faults = rivals_ && started - last_bulk_ > kLongQueue;
+  bool met_faults = rivals_ && started - sent > kLongQueue;
   last_bulk_ = met_faults ? Instant() : now;
 }
 

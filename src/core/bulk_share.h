@@ -18,7 +18,7 @@ class BulkShare {
   void handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now);
   // Returns the frame's place in the schedule, which goes back in with the report of it.
   Duration handle_sent(Channel channel, uint64_t bytes, Rate link, Instant now);
-  void handle_report(Channel channel, Duration place, Instant started, Instant now);
+  void handle_report(Channel channel, Duration place, Instant sent, Instant started, Instant now);
 
   uint64_t senders() const { return rivals_ ? rivals_->senders : 1; }
   bool is_scouting() const { return scout_until_ != Instant(); }

@@ -117,7 +117,7 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
     ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
   if (share_.is_scouting()) wakeups_.add(crew_.up() & LaneSet::of(Channel::kBulk));
-  share_.handle_report(channel_of(flight.priority), flight.place, started, now);
+  share_.handle_report(channel_of(flight.priority), flight.place, slot.sent, started, now);
   // Waiting for the frames of rivals is no sign of a slow link.
   if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
   link_.handle_report(slot, {started, ended}, now);
