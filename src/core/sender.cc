@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
 // A page that takes far longer than any thread is late loses every moment in which the link idles.
-constexpr Duration kLongPageBacklog = 1000us;
+constexpr Duration kLongPageBacklog = 2ms;
 constexpr uint64_t kLongPageChunks = 16 * kMiB / kChunkBytes;
 // A frame is sent about this much before the link gets to it.
 constexpr Duration kWindowSlack = 100us;
