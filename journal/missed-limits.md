@@ -51,7 +51,7 @@ None of these was traced.
   and stuck-bulk missed their p99, and cut-1g its aim. The host is our guess. It may also be why
   shared-link missed in the third round, with the emulator 8.8 ms late.
 - lone-fault-1g has 4.6 ms to spare over its floor, so the link must be nearly 99% full throughout a
-  fault. Two runs were about 3 ms over. On 883b0cb all five were within it, so a regression is not ruled out.
+  fault. Two runs were about 3 ms over. On 883b0cb all five were within it, so spare lanes were suspect: [they were a cause](threads-and-polling.md#which-lanes-work).
 - storm-2m took 219.9 ms once, in the quietest round, and cut-urgent 87.3 ms once.
 
 The stalls of 300 to 500 ms in noisy-neighbours [have not come back](zeroing-gigantic-pages.md).

@@ -41,6 +41,18 @@ for whatever reason, took work, and called another before anything had been sent
 waited for sixteen threads. Now three lanes work, and one more is called only by a frame that leaves
 the link short. That took the wake-ups of a run of short-busy from 131,000 to 108,000.
 
+That cost 1 GiB faults, which lose every moment in which the link idles: three or four lanes only just
+fill it on that machine. So a long page now calls for help until much more is queued. Six runs each of
+lone-fault-1g, in turns, on two machines of that kind:
+
+| help is called below | slowest fault, ms: one machine | the other | within 348.6 |
+| --- | --- | --- | --- |
+| 200 µs, as for any page | 348.7 to 430.5 | | 0 of 6 |
+| 1 ms | 348.1 to 361.1, and once 450.9 | 345.9 to 357.0 | 1 of 6, 4 of 6 |
+| **2 ms**, which is every lane | | 345.7 to 349.0 | 5 of 6 |
+
+The last costs the source about 0.7 cores more. The run of 450.9 ms was not traced.
+
 When faults do need all the urgent lanes, they are bound by memory and not by the link. Bulk then
 keeps to one lane. Three runs each:
 
