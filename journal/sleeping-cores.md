@@ -40,7 +40,11 @@ its price, which the agents' own cores do not show.
 
 A twentieth off the p99 is not worth twenty hidden cores. So the default is 10 µs, from the pause to the
 end, while the peer is in reach. Real cores may then still halt, but not sleep deeply; in a VM it does
-nothing, and **no published figure has spinning cores**. Zero is there for whoever has cores to burn.
+nothing, and **no figure in docs/ has spinning cores**. Zero is there for whoever has cores to burn.
+
+Cores did spin in the trials made while that was the default: the runs with NH in
+[fingerprints.md](fingerprints.md), of bulk yielding in [threads-and-polling.md](threads-and-polling.md), and of
+setting memory aside in [read-ahead-and-heat.md](read-ahead-and-heat.md). Their rows with GHASH had none.
 
 ## Wrong guess
 That the emulator was being preempted by the kernel's own threads. A record of its context switches
