@@ -20,7 +20,8 @@ class Guest:
         self._changed = threading.Condition()
         self._answers = queue.SimpleQueue()
         self._asking = threading.Lock()
-        threading.Thread(target=self._listen, daemon=True).start()
+        self._listener = threading.Thread(target=self._listen, daemon=True)
+        self._listener.start()
 
     def _listen(self):
         while event := self.process.receive():
@@ -36,14 +37,19 @@ class Guest:
             self._changed.notify_all()
 
     def events(self, name):
-        """The events of that name so far, oldest first."""
+        """The events of that name so far, oldest first: all of them, once the guest has exited."""
+        if not self.process.alive:
+            self._listener.join()
+        return self._heard(name)
+
+    def _heard(self, name):
         return [event for event in self._events if event["event"] == name]
 
     def await_event(self, name, nth=1, timeout=None):
         """Returns the `nth` event of that name, or None if the guest exits or time runs out."""
         with self._changed:
-            self._changed.wait_for(lambda: len(self.events(name)) >= nth or self._exited, timeout)
-        return next(iter(self.events(name)[nth - 1 :]), None)
+            self._changed.wait_for(lambda: len(self._heard(name)) >= nth or self._exited, timeout)
+        return next(iter(self._heard(name)[nth - 1 :]), None)
 
     def wait(self, name, nth=1):
         """Returns the `nth` event of that name, which must come, and may have come already."""
