@@ -90,6 +90,25 @@ TEST_F(Handshake, ClientOfAnotherCa) {
   EXPECT_THAT(server_, FailsWith(kInvalid, "not trusted"));
 }
 
+TEST_F(Handshake, AnOperatorIsNoHost) {
+  must(make_operator_certificate(ca_.dir, "alex"));
+  client_tls_ = must(ca_.load("alex.operator"));
+  run_to_failure();
+  EXPECT_THAT(server_, FailsWith(kInvalid, "names no host"));
+}
+
+TEST_F(Handshake, APlannerIsNoHostEvenAtItsOwnAddress) {
+  must(make_planner_certificate(ca_.dir, "east", {"127.0.0.1"}));
+  server_tls_ = must(ca_.load("east.planner"));
+  Connection connection(&*client_tls_, &*server_tls_, "127.0.0.1");
+  Result<bool> client = false;
+  until([&] {
+    must(connection.server->handshake());
+    return (client = connection.client->handshake()).value_or(true);
+  });
+  EXPECT_THAT(client, FailsWith(kInvalid, "names no host"));
+}
+
 TEST_F(Handshake, ExpiredClient) {
   must(make_host_certificate(ca_.dir, "old", {}, std::chrono::days(-1)));
   present(*client_tls_, ca_, "old");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "net/certs.h"
 #include "net/openssl.h"
 #include "net/stream.h"
 #include "net/tls_error.h"
@@ -43,9 +44,10 @@ class TlsTransport final : public Transport {
       PF_TRY(check_waiting(result));
       return false;
     }
-    if (openssl::first_name(peer_certificate()).empty()) {
+    // Operators and planners have the same CA, and a planner may hold a host's address too.
+    if (!is_host_name(openssl::first_name(peer_certificate()))) {
       return fail(Error::Kind::kInvalid,
-                  "the peer's certificate names no host: make it one with `pageferry certs`");
+                  "the peer's certificate names no host: make it one with `pageferry certs host`");
     }
     return true;
   }
