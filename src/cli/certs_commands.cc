@@ -51,10 +51,11 @@ Exit certs_planner(const Options& options) {
 Exit certs_revoke(const Options& options) {
   PF_TRY(revoke_certificate(options.dir, options.target));
   std::string list = options.dir / "ca.crl";
-  print(options.json ? json_line({{"crl", list}})
-                     : fmt::format("Wrote {}.\nCopy it to every host and planner, name it as "
-                                   "tls.crl, and reload them.\n",
-                                   list));
+  print(options.json
+            ? json_line({{"crl", list}})
+            : fmt::format("Wrote {}.\nCopy it to every host, planner and operator, name it "
+                          "as tls.crl, and reload the daemons.\n",
+                          list));
   return ExitCode::kOk;
 }
 

@@ -16,6 +16,40 @@ std::string read_all(const std::filesystem::path& file) {
   return {std::istreambuf_iterator<char>(in), {}};
 }
 
+namespace tls = grpc::experimental;
+
+// gRPC has checked the chain. Its own check of revocations would refuse everyone over a late list.
+class ServerCheck final : public tls::ExternalCertificateVerifier {
+ public:
+  explicit ServerCheck(TlsContext trust) : trust_(std::move(trust)) {}
+
+  // Returning true says that the verdict is in, and that `later` is not needed.
+  bool Verify(tls::TlsCustomVerificationCheckRequest* server,
+              std::function<void(grpc::Status)> later, grpc::Status* verdict) override {
+    if (!trust_.revokes({server->peer_cert().data(), server->peer_cert().size()})) {
+      return name_check_.Verify(server, std::move(later), verdict);
+    }
+    *verdict = {grpc::UNAUTHENTICATED, "its certificate is revoked"};
+    return true;
+  }
+  void Cancel(tls::TlsCustomVerificationCheckRequest*) override {}
+
+ private:
+  const TlsContext trust_;
+  tls::HostNameCertificateVerifier name_check_;
+};
+
+std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& credentials) {
+  tls::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(std::make_shared<tls::StaticDataCertificateProvider>(
+      credentials.ca,
+      std::vector<tls::IdentityKeyCertPair>{{credentials.key, credentials.certificate}}));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  options.set_certificate_verifier(ServerCheck::Create<ServerCheck>(credentials.context));
+  return tls::TlsCredentials(options);
+}
+
 }  // namespace
 
 Result<Credentials> Credentials::load(const TlsFiles& files) {
@@ -46,9 +80,7 @@ Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
   // This also bounds how long TCP backs off on a connection that a partition has cut.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 30'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5'000);
-  return grpc::CreateCustomChannel(
-      join_host_port(host, port),
-      grpc::SslCredentials({credentials.ca, credentials.key, credentials.certificate}), arguments);
+  return grpc::CreateCustomChannel(join_host_port(host, port), for_grpc(credentials), arguments);
 }
 
 }  // namespace pageferry

@@ -29,7 +29,7 @@ struct Credentials {
 
 // Returns a channel with a connection of its own, which is made when it is first used. `address` is
 // "host" or "host:port". The server's certificate must be for `name` or, if that is empty, for
-// host.
+// host, and must not be revoked.
 Result<std::shared_ptr<grpc::Channel>> dial(const Credentials& credentials,
                                             std::string_view address, uint16_t default_port,
                                             const std::string& name);

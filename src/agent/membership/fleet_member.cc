@@ -78,6 +78,7 @@ FleetMember::~FleetMember() {
 
 Result<> FleetMember::replace_certificates(const Credentials& credentials) {
   fresh_channels_.store(PF_TRY(dial_planners(config_, credentials)));
+  bell_.ring();
   return {};
 }
 

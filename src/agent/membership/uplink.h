@@ -30,8 +30,10 @@ class Uplink {
 
   // Does what is due without waiting, and returns when it wants to be called again.
   Instant step();
-  // Later calls go over these channels, to the same planners. One that is under way goes on.
+  // Calls again over these channels, to the same planners. The present one may have been revoked.
   void replace_channels(std::vector<std::shared_ptr<grpc::Channel>> planners) {
+    call_.reset();
+    next_complaint_ = {};
     planners_ = std::move(planners);
   }
 

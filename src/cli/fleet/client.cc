@@ -45,6 +45,7 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
   in.path("tls.ca", tls.ca);
   in.path("tls.certificate", tls.certificate);
   in.path("tls.key", tls.key);
+  in.path("tls.crl", tls.crl);
   for (const std::string& planner : planners) {
     if (!planner.contains('=')) in.reject("planners", "must list \"CELL=HOST[:PORT]\"");
   }
