@@ -74,16 +74,21 @@ Result<Fd> UnixListener::accept() const {
     if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return Fd();
     return fail_errno("accepting a local connection");
   }
-  ucred caller{};
-  socklen_t size = sizeof caller;
-  if (::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size) != 0) {
-    return fail_errno("asking who is calling");
-  }
+  ucred caller = PF_TRY(caller_of(connection.get()));
   if (std::ranges::find(allowed_, caller.uid) == allowed_.end()) {
     return fail(kRefused, "user {} (process {}) is not among those listed under [local]",
                 caller.uid, caller.pid);
   }
   return connection;
+}
+
+Result<ucred> caller_of(int connection) {
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  if (::getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &caller, &size) != 0) {
+    return fail_errno("asking who is calling");
+  }
+  return caller;
 }
 
 }  // namespace pageferry

@@ -38,4 +38,7 @@ class UnixListener {
   std::vector<uid_t> allowed_;
 };
 
+// The user and the process that made a connection, as the kernel saw them then.
+Result<ucred> caller_of(int connection);
+
 }  // namespace pageferry

@@ -5,6 +5,7 @@
 #include <grpcpp/server_posix.h>
 
 #include <atomic>
+#include <charconv>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -45,6 +46,23 @@ Status answer(Result<v1::Migration> result, v1::Migration* reply) {
   return Status::OK;
 }
 
+// gRPC names a connection that it was handed "fd:N", and keeps that open until its calls have
+// ended.
+Result<ucred> who_made(const ServerContext& call) {
+  std::string peer = call.peer();
+  int connection = -1;
+  if (peer.starts_with("fd:")) std::from_chars(&peer[3], peer.data() + peer.size(), connection);
+  return caller_of(connection);
+}
+
+// The log comes first, so that it also has the orders that are refused.
+Status obey(const ServerContext& call, std::string_view order, v1::Migration* reply, auto action) {
+  Result<ucred> caller = who_made(call);
+  if (!caller) return status_of(caller.error());
+  log::info("order", {{"uid", caller->uid}, {"pid", caller->pid}, {"order", order}});
+  return answer(action(), reply);
+}
+
 // Returns whether `bell` rang before `time` had passed.
 bool rings_within(const Doorbell& bell, Duration time) {
   pollfd fds[] = {{.fd = bell.fd(), .events = POLLIN}};
@@ -56,8 +74,10 @@ class Service final : public v1::Agent::Service {
  public:
   Service(Control& control, const Doorbell& stopping) : control_(control), stopping_(stopping) {}
 
-  Status Migrate(ServerContext*, const v1::MigrateRequest* request, v1::Migration* reply) override {
-    return answer(control_.migrate(*request), reply);
+  Status Migrate(ServerContext* call, const v1::MigrateRequest* request,
+                 v1::Migration* reply) override {
+    return obey(*call, fmt::format("migrate {} --to {}", request->vm(), request->destination()),
+                reply, [&] { return control_.migrate(*request); });
   }
 
   Status DryRun(ServerContext* context, const v1::DryRunRequest* request,
@@ -76,16 +96,20 @@ class Service final : public v1::Agent::Service {
     return answer(control_.status(ref->id_or_vm()), reply);
   }
 
-  Status Cancel(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
-    return answer(control_.cancel(ref->id_or_vm()), reply);
+  Status Cancel(ServerContext* call, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return obey(*call, "cancel " + ref->id_or_vm(), reply,
+                [&] { return control_.cancel(ref->id_or_vm()); });
   }
 
-  Status SwitchOver(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
-    return answer(control_.switch_over(ref->id_or_vm()), reply);
+  Status SwitchOver(ServerContext* call, const v1::MigrationRef* ref,
+                    v1::Migration* reply) override {
+    return obey(*call, "postcopy " + ref->id_or_vm(), reply,
+                [&] { return control_.switch_over(ref->id_or_vm()); });
   }
 
-  Status Abandon(ServerContext*, const v1::MigrationRef* ref, v1::Migration* reply) override {
-    return answer(control_.abandon(ref->id_or_vm()), reply);
+  Status Abandon(ServerContext* call, const v1::MigrationRef* ref, v1::Migration* reply) override {
+    return obey(*call, "abandon " + ref->id_or_vm(), reply,
+                [&] { return control_.abandon(ref->id_or_vm()); });
   }
 
   Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,
