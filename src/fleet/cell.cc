@@ -12,9 +12,8 @@ namespace {
 constexpr Duration kSurveyInterval = 100ms;
 // A roll call goes on for up to twice its time while new hosts keep coming at most this far apart.
 constexpr Duration kStragglerTime = 500ms;
-// These hosts are given every version of the intent. The others' copies may be this old.
+// These hosts are given every version of the intent. The others get the latest, one in each poll.
 constexpr size_t kWitnesses = 5;
-constexpr uint64_t kCopyLagMs = 30'000;
 
 }  // namespace
 
@@ -37,8 +36,14 @@ void Cell::call_roll() {
 void Cell::recall(v1::Intent intent) {
   if (intent.version() <= intent_.version()) return;
   intent_ = std::move(intent);
+  recalled_ = intent_.version();
   // Other hosts may have been cut off too, and have a later one still.
   if (!in_roll_call()) call_roll();
+}
+
+// This term's own versions are no lower than the time at which it began.
+bool Cell::has_missed(uint64_t version) const {
+  return recalled_ < version && version < std::min<uint64_t>(intent_.version(), began_unix_ms_);
 }
 
 void Cell::handle_report(const std::string& name, const v1::Report& report, Instant now) {
@@ -94,18 +99,18 @@ void Cell::tend_copies() {
     if (host.present) ranked.push_back({{host.closed, std::hash<std::string>()(name)}, &host});
   }
   size_t witnesses = std::min(kWitnesses, ranked.size());
-  std::ranges::nth_element(ranked, ranked.begin() + static_cast<ptrdiff_t>(witnesses));
+  auto others = ranked.begin() + static_cast<ptrdiff_t>(witnesses);
+  std::ranges::nth_element(ranked, others);
 
   std::vector<uint64_t> witnessed;
-  for (size_t i = 0; i < ranked.size(); ++i) {
-    Host& host = *ranked[i].second;
-    if (i < witnesses) witnessed.push_back(host.copy_version);
-    uint64_t lag = i < witnesses ? 0 : kCopyLagMs;
-    if (std::max(host.copy_version, host.copy_sent) + lag >= stored_) continue;
-    host.outbox.mutable_copy();
-    host.copy_sent = stored_;
-    if (i < witnesses) host.ask();
+  for (auto [rank, host] : std::span(ranked).first(witnesses)) {
+    witnessed.push_back(host->copy_version);
+    if (host->offer_copy(stored_)) host->ask();
   }
+  auto stalest = std::ranges::min_element(
+      others, ranked.end(), {}, [](const auto& entry) { return entry.second->copy_offered; });
+  if (stalest != ranked.end()) stalest->second->offer_copy(stored_);
+
   std::ranges::sort(witnessed, std::greater());
   uint64_t with_most = witnessed.empty() ? stored_ : witnessed[witnessed.size() / 2];
   safe_ = std::max(safe_, std::min(stored_, with_most));

@@ -29,6 +29,8 @@ class Cell {
 
   // Takes an intent that the store or a host had, if it is the latest yet.
   void recall(v1::Intent intent);
+  // Whether an earlier term stored this version, and this one has gone on from an older one.
+  bool has_missed(uint64_t version) const;
   const v1::Intent& intent() const { return intent_; }
   void handle_stored(uint64_t version) { stored_ = version; }
   uint64_t safe_version() const { return safe_; }
@@ -115,6 +117,7 @@ class Cell {
 
   Hosts hosts_;
   v1::Intent intent_;
+  uint64_t recalled_ = 0;
   uint64_t stored_ = 0;
   uint64_t safe_ = 0;
   std::vector<std::string> news_;

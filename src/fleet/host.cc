@@ -83,7 +83,6 @@ void Host::rejoin() {
   obeyed = next_orders++;
   outbox.Clear();
   told = {};
-  copy_sent = 0;
 }
 
 std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy, Instant now) {
@@ -93,7 +92,9 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
   facts = report.facts();
   closed = report.closed();
-  copy_version = report.copy().version();
+  // Only a first report has a seal to check. Later ones repeat the version, even of a bad copy.
+  if (report.number() == 1) copy_offered = report.copy().version();
+  if (report.copy().version() <= copy_offered) copy_version = report.copy().version();
 
   vms = vms_of(report, policy);
   free = Memory::of(facts.pools());
@@ -111,6 +112,13 @@ uint64_t Host::ask() {
   outbox.set_report_now(true);
   outbox_due = true;
   return next_orders;
+}
+
+bool Host::offer_copy(uint64_t version) {
+  if (copy_offered >= version) return false;
+  copy_offered = version;
+  outbox.mutable_copy();
+  return true;
 }
 
 const Vm* Host::find(std::string_view vm) const {

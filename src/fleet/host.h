@@ -63,6 +63,8 @@ struct Host {
 
   // Asks for a report. It has come once `obeyed` reaches the number that this returns.
   uint64_t ask();
+  // Has the next orders carry the intent, unless this version was offered. Returns whether they do.
+  bool offer_copy(uint64_t version);
 
   const Vm* find(std::string_view vm) const;
   // It runs no VM, serves no pages, and is owed none.
@@ -92,8 +94,8 @@ struct Host {
   uint64_t next_orders = 1;
   bool outbox_due = false;
   Instant told;
-  uint64_t copy_sent = 0;
-  uint64_t door_orders = 0;  // The latest that opened or closed it.
+  uint64_t copy_offered = 0;  // Or else what it had as it called.
+  uint64_t door_orders = 0;   // The latest that opened or closed it.
 };
 
 using Hosts = std::map<std::string, Host, std::less<>>;

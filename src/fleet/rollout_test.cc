@@ -238,6 +238,47 @@ TEST_F(Rollout, DecidesNothingOnAnOldStoreWhileHostsComeBackLate) {
   EXPECT_EQ(state(), v1::Rollout::STATE_ABORTED);
 }
 
+TEST_F(Rollout, EveryHostSoonHasTheLatestIntent) {
+  for (int i = 0; i < 20; ++i) add_host(std::to_string(i), 100);
+  elect();
+  for (const char* cordoned : {"0", "1"}) {
+    ASSERT_TRUE(cell_->cordon(cordoned));
+    pass(2s);
+    for (auto& [name, host] : hosts_) EXPECT_EQ(host.report.copy().version(), store_.version());
+  }
+}
+
+TEST_F(Rollout, ACopyWhoseSealWasNotCheckedIsReplacedAndIsNoWitness) {
+  FakeHost& host = add_host("a", 100);
+  elect();
+  host.report.mutable_copy()->set_version(UINT64_MAX / 2);
+  pass();
+  ASSERT_TRUE(cell_->cordon("a"));
+  pass(50ms);
+  EXPECT_LT(cell_->safe_version(), store_.version());
+  pass();
+  EXPECT_EQ(host.report.copy().version(), store_.version());
+  EXPECT_EQ(cell_->safe_version(), store_.version());
+}
+
+TEST_F(Rollout, KnowsAnIntentThatCameTooLate) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  drain("a");
+  v1::Intent old = store_;
+  drain("b");
+  uint64_t lost = std::exchange(store_, old).version();
+
+  elect();
+  EXPECT_FALSE(cell_->has_missed(lost));  // It could still be recalled.
+  drain("c");
+  uint64_t own = store_.version();
+  start(1, 1);
+  EXPECT_TRUE(cell_->has_missed(lost));
+  EXPECT_FALSE(cell_->has_missed(old.version()));
+  EXPECT_FALSE(cell_->has_missed(own));
+}
+
 TEST_F(Rollout, ARebootThatAnEarlierRolloutGrantedIsNoPatch) {
   add_host("a", 100);
   elect();

@@ -149,6 +149,9 @@ void Office::hear(const std::string& host, Line& line, v1::Report& report) {
     log::warn("etcd was behind a host's copy of the intent",
               {{"host", host}, {"had", cell_->intent().version()}, {"now", copy->version()}});
     cell_->recall(*std::move(copy));
+  } else if (copy && cell_->has_missed(copy->version())) {
+    log::error("changes were lost with etcd's data; check cordons, drains and the rollout",
+               {{"host", host}, {"its_copy", copy->version()}});
   }
   cell_->handle_report(host, report, now());
 }
