@@ -92,6 +92,13 @@ def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
     a.run("sh other.preinst upgrade")
 
 
+def a_host_that_is_not_listed_can_start_no_vm(a, b):
+    sources = "sed -i 's/^sources.*/sources = [{}]/' /etc/pageferry/agent.toml"
+    b.run(f"{sources.format('')}; systemctl restart {AGENT}")
+    assert "migration.sources" in a.attempt("pageferry migrate demo --to host-b").stdout
+    b.run(sources.format('"host-a"'))
+
+
 def a_new_address_replaces_the_sockets_that_were_kept(a, b):
     b.run("""sed -i 's/^#listen.*/listen = "host-b"/' /etc/pageferry/agent.toml""")
     b.run(f"systemctl restart {AGENT}")
@@ -149,6 +156,7 @@ CLAIMS = [
     the_guest_finds_no_error,
     nothing_runs_as_root,
     a_postcopy_survives_upgrades_kills_and_new_certificates,
+    a_host_that_is_not_listed_can_start_no_vm,
     a_new_address_replaces_the_sockets_that_were_kept,
     the_library_the_manuals_and_the_completion_work,
     the_planner_runs_and_reloads,

@@ -51,8 +51,9 @@ class Agent : public Control {
 
   // agent_peers.cc
   std::optional<wire::Frame> route(Greeted& greeted);
+  Result<> check_open_to(const std::string& peer) const;
   Result<> check_room_for(std::string_view peer);
-  wire::Prospect answer_dry_run(const wire::Hello& hello, std::string_view peer);
+  wire::Prospect answer_dry_run(const wire::Hello& hello, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);
 

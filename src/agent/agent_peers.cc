@@ -1,5 +1,7 @@
 // How the agent finds the migration that a peer's connection belongs to.
 
+#include <fnmatch.h>
+
 #include "agent/agent.h"
 #include "agent/dry_run/inquiry.h"
 #include "agent/migration/incoming.h"
@@ -7,8 +9,6 @@
 
 namespace pageferry {
 namespace {
-
-constexpr std::string_view kClosed = "that host is being drained; uncordon it, or name another";
 
 wire::Frame reject(bool for_good, std::string_view reason) {
   return wire::Reject{for_good, reason};
@@ -55,18 +55,29 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
     return reject(false, "its agent has no record of this migration's VMM");
   }
 
-  if (closed_) return reject(true, kClosed);
+  if (Result<> open = check_open_to(peer); !open) return reject(true, open.error().message);
   Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
   if (!migration) return reject(false, migration.error().message);
   return hand_to(**migration);
 }
 
-wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, std::string_view peer) {
+wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
   wire::Prospect prospect = prospect_for(host_, hello, peer);
-  if (Result<> room = check_room_for(peer); !room)
-    prospect.obstacle = std::string_view(room.error().message);
-  if (closed_) prospect.obstacle = kClosed;
+  Result<> welcome = check_open_to(peer);
+  if (welcome) welcome = check_room_for(peer);
+  if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
   return prospect;
+}
+
+Result<> Agent::check_open_to(const std::string& peer) const {
+  auto matches = [&](const std::string& pattern) {
+    return ::fnmatch(pattern.c_str(), peer.c_str(), FNM_CASEFOLD) == 0;
+  };
+  if (std::ranges::none_of(host_.config.migration.sources, matches)) {
+    return fail("that host takes no VMs from {}; add it to migration.sources there", peer);
+  }
+  if (closed_) return fail("that host is being drained; uncordon it, or name another");
+  return {};
 }
 
 Result<> Agent::check_room_for(std::string_view peer) {

@@ -31,6 +31,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.path("tls.key", config.tls->key);
   in.path("tls.crl", config.tls->crl);
 
+  in.words("migration.sources", config.migration.sources);
   in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);

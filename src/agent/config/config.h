@@ -50,6 +50,8 @@ struct Config {
   std::optional<TlsFiles> tls = TlsFiles{};
 
   struct Migration {
+    // The hosts that may send VMs here, as patterns of fnmatch(3).
+    std::vector<std::string> sources = {"*"};
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 20ms;
     // Before the handover, a migration fails when the other host is out of reach for this long.
