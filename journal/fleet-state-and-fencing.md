@@ -16,9 +16,25 @@ path to test, and every election runs it.
 
 Reports cannot restore everything. A host that is rebooting says nothing, so after a wipe nobody
 would know that it is out, and the next reboot would pass the limit. Hence the copies on the hosts.
-Sending each version to all 500 would be quadratic, so five witnesses get each, and the others one
-that is at most 30 s behind. An unsealed copy would have let a host's certificate give orders.
+Sending each version to all 500 would be quadratic, so five witnesses get each, and the others the
+latest, in turn. An unsealed copy would have let a host's certificate give orders.
 For the same reason the planner refuses to start if etcd trusts the fleet's CA.
+
+## Can a new planner be sure of the newest intent?
+Not without waiting for hosts that may be dead. A restored etcd looks like a sound one, and a host that is
+cut off looks like one that is gone. These too were weighed on paper.
+
+| option | why not |
+| --- | --- |
+| Confirm on most of the cell, and hear most of it before deciding | 250 copies of each version, a roster that has to be agreed on, and a cell of two stops while one reboots |
+| Name the witnesses in the intent, and wait for three | An old intent names old witnesses, unless each change of them is confirmed by the last. That is Raft again, among agents that would need disks. Three dead hosts would stop a cell whose etcd is sound |
+| Wait for them a minute | It is no surer, and slows each failover at which one is down |
+| **Spread each change quickly, state the limit, and log a loss** | Chosen |
+
+Looking into it showed two bugs. "At most 30 s behind" compared versions, not times, so a change made
+within 30 s of the one before stayed on five hosts until the next change, for weeks perhaps. And a host's
+word on its copy's version was taken from its second report on, even if the first had shown a bad seal.
+After a change of the planners' key, such a copy could count as a witness's and never be replaced.
 
 ## Fencing
 | option | why not |

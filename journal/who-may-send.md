@@ -22,3 +22,10 @@ user can still forge one, but it can read the host's key too. Stages and maps ca
 expired or a CA has none, which would stall VMs in postcopy at their next reconnection. It also picks lists
 by the CA's name, and all of ours have one name. So signatures are checked once, on loading, and a handshake
 only looks the serial number up.
+
+gRPC's `crl_directory` turns on that same check, so its clients ask the same list through a verifier.
+
+**The packaged launcher started a VM for any host of the CA.** A list in the launcher's script would not have
+been enough: its unit cannot be told the source, so a refused host could still fill a VMM that was started
+for another. So the agent has the list, `migration.sources`, and refuses before anything begins. The package
+sets it to none. Without the key it is everyone, so that an upgrade does not cut a running fleet apart.

@@ -1,7 +1,9 @@
 """Who may send a VM where."""
 
+import json
 import os
 import signal
+import subprocess
 
 import fake_vmm
 import pytest
@@ -27,6 +29,35 @@ def test_a_waiting_vmm_takes_its_vm_only_from_the_source_that_it_names(rig, a, b
 
     a.migrate(vm.name, b)
     assert_moved(vm, a, b, leaving, arriving)
+
+
+def test_a_host_takes_vms_only_from_its_sources(rig, a):
+    c, launched = rig.host("c"), rig.directory / "launched"
+    b = rig.host("b", {"migration.sources": ["x", "A*"], "launcher.command": ["touch", launched]})
+    vm = rig.vm(SMALL)
+    vm.boot(c)
+    assert "takes no VMs from c" in c.dry_run(vm.name, b).obstacles[0]
+    c.migrate(vm.name, b)
+    refused = c.wait(vm.name)
+    assert refused.outcome == "failed" and "migration.sources" in refused.reason
+    assert not b.migrations() and not launched.exists()
+    move(rig.vm(SMALL), a, b)
+
+
+def test_the_log_names_whoever_gave_an_order(rig):
+    a = rig.host("a", {"local.api_users": [NOBODY]})
+    a.directory.chmod(0o755)
+    # The user may not be able to reach the build, but can run a program that is open.
+    with open(rig.programs / "pageferry") as program:
+        command = [f"/proc/self/fd/{program.fileno()}", "--socket", "api.sock"]
+        as_nobody, given = dict(user=NOBODY, cwd=a.directory, pass_fds=[program.fileno()]), []
+        for order in ("migrate db --to b", "postcopy db", "cancel db", "abandon db"):
+            words = [*command, *order.split(), *["--yes"] * order.startswith("abandon")]
+            with subprocess.Popen(words, **as_nobody) as cli:
+                given.append((NOBODY, cli.pid, order))
+    assert a.stop() == 0
+    entries = (json.loads(line) for line in a.log.read_text().splitlines() if line[:1] == "{")
+    assert [(e["uid"], e["pid"], e["order"]) for e in entries if e["event"] == "order"] == given
 
 
 @pytest.mark.parametrize("forgery", [None, "route", "vm", "own memfd", "revived"])
@@ -61,6 +92,16 @@ def test_a_vmm_cannot_forge_its_ledger_to_be_sent_elsewhere(rig, a, b, forgery):
 def revoke(host, name, folder):
     assert host.cli("certs", "revoke", name, "--dir", folder).returncode == 0
     return folder / "ca.crl"
+
+
+def assert_no_planner_will_do(rig, fleet_file, why):
+    def says_why():
+        command = [rig.programs / "pageferry", "hosts", "--fleet", fleet_file, "--patience", "1ms"]
+        answer = subprocess.run(command, capture_output=True, text=True)
+        assert answer.returncode == 3
+        return why in answer.stderr  # A slow handshake says only that the call timed out.
+
+    wait_until(says_why, "the command to refuse a planner")
 
 
 def test_a_revoked_host_can_neither_send_nor_receive(rig, a):
@@ -107,3 +148,38 @@ def test_a_planner_refuses_revoked_hosts_and_operators(rig):
     assert "operator's certificate" in plane.cli("hosts", file=thief).stderr
     active = plane.active_planner("east").address
     assert [fleetlock(active, m.host.config, "steady-state")[0] for m in (a, b)] == [200, 0]
+
+
+@pytest.mark.usefixtures("grpc_over_tls")
+def test_agents_and_operators_leave_a_revoked_planner(rig):
+    plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
+    ca, addresses = plane.authority, plane.addresses("east")
+    rig.certificate("spare")
+    listed = {"tls.crl": revoke(rig.host("other"), "spare", ca.folder)}
+    a = Machine(rig, "a", "east", "r1", addresses, "64MiB", listed)
+    careful = plane.file_for(ca.issue("operator", "sam") | listed)
+    plane.await_hosts(1)
+    assert plane.cli("hosts", file=careful).returncode == 0
+
+    # The planners do not read the list, as a thief would not.
+    revoke(a.host, "east.planner", ca.folder)
+    assert_no_planner_will_do(rig, careful, "certificate is revoked")
+
+    def has_refused():  # After a reload it complains of its first call alone, which may time out.
+        assert reload(a.host)["event"] == TAKEN
+        return "certificate is revoked" in a.host.log.read_text()
+
+    wait_until(has_refused, "a to refuse a planner", every=1)
+    plane.await_hosts(0)
+
+    for file in ca.folder.glob("east.planner.*"):
+        file.unlink()
+    ca.issue("planner", "east", addresses)
+    for planner in plane.planners["east"]:
+        assert reload(planner)["event"] == TAKEN
+    plane.await_hosts(1)
+    assert plane.cli("hosts", file=careful).returncode == 0
+
+    # A certificate that is not revoked must still be for the cell.
+    careful.write_text(careful.read_text().replace("east=", "west="))
+    assert_no_planner_will_do(rig, careful, "Hostname Verification")
