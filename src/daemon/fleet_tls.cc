@@ -5,6 +5,7 @@
 
 #include <array>
 #include <fstream>
+#include <mutex>
 
 #include "net/endpoint.h"
 
@@ -21,11 +22,13 @@ namespace tls = grpc::experimental;
 // gRPC has checked the chain. Its own check of revocations would refuse everyone over a late list.
 class ServerCheck final : public tls::ExternalCertificateVerifier {
  public:
-  explicit ServerCheck(TlsContext trust) : trust_(std::move(trust)) {}
+  explicit ServerCheck(TlsContext trust) : trust_(std::move(trust)) { take_turn(); }
+  ~ServerCheck() override { take_turn(); }
 
   // Returning true says that the verdict is in, and that `later` is not needed.
   bool Verify(tls::TlsCustomVerificationCheckRequest* server,
               std::function<void(grpc::Status)> later, grpc::Status* verdict) override {
+    auto turn = take_turn();
     if (!trust_.revokes({server->peer_cert().data(), server->peer_cert().size()})) {
       return name_check_.Verify(server, std::move(later), verdict);
     }
@@ -35,6 +38,12 @@ class ServerCheck final : public tls::ExternalCertificateVerifier {
   void Cancel(tls::TlsCustomVerificationCheckRequest*) override {}
 
  private:
+  // gRPC passes this object among threads in ways that ThreadSanitizer cannot see. This it can.
+  static std::unique_lock<std::mutex> take_turn() {
+    static std::mutex mutex;
+    return std::unique_lock(mutex);
+  }
+
   const TlsContext trust_;
   tls::HostNameCertificateVerifier name_check_;
 };
