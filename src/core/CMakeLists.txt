@@ -37,6 +37,7 @@ pageferry_test(core
     bulk_share_test.cc
     bulk_window_test.cc
     change_curve_test.cc
+    crew_test.cc
     cuts_test.cc
     demand_test.cc
     faults_test.cc

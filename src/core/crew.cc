@@ -18,6 +18,11 @@ void Crew::handle_idle(LaneId lane) {
   if (up_.contains(lane)) idle_.add(lane);
 }
 
+void Crew::handle_ack(LaneId lane, Sequence sequence) {
+  Sequence& heard = heard_[std::to_underlying(lane.channel())];
+  heard = std::max(heard, sequence);
+}
+
 bool Crew::is_fit(LaneId lane, Instant now) const {
   const std::vector<Flight>& flights = lanes_[lane.value].flights;
   return up_.contains(lane) && flights.size() < kMaxFlights &&
@@ -46,7 +51,23 @@ Instant Crew::next_overdue(Instant now) const {
 
 LaneSet Crew::urgent_carriers(Instant now) const {
   LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.empty() ? fit_lanes(Channel::kBulk, now) : urgent;
+  if (!urgent.empty() && !urgent_is_stuck(now)) return urgent;
+  LaneSet bulk = fit_lanes(Channel::kBulk, now);
+  return bulk.empty() ? urgent : bulk;
+}
+
+// One lane may be stuck by itself. If bulk has overtaken two, and nothing urgent has, then trying
+// the others in turn would only cost a timeout each.
+bool Crew::urgent_is_stuck(Instant now) const {
+  auto [urgent_heard, bulk_heard] = heard_;
+  int overtaken = 0;
+  for (LaneId lane : up_& LaneSet::of(Channel::kUrgent)) {
+    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    if (flights.empty() || now < flights.front().overdue) continue;
+    Sequence oldest = flights.front().sequence;
+    overtaken += urgent_heard < oldest && oldest < bulk_heard ? 1 : 0;
+  }
+  return overtaken >= 2;
 }
 
 bool Crew::may_take_bulk(LaneId lane, Instant now) const {

@@ -19,6 +19,7 @@ class Crew {
   void handle_down(LaneId lane);
   void handle_busy(LaneId lane) { idle_.remove(lane); }
   void handle_idle(LaneId lane);
+  void handle_ack(LaneId lane, Sequence sequence);
   void dismiss() { up_ = {}; }
   LaneSet up() const { return up_; }
   LaneSet idle() const { return idle_; }
@@ -30,7 +31,7 @@ class Crew {
   // When a lane may next be found to be stuck, so that others can take over from it.
   Instant next_overdue(Instant now) const;
 
-  // The urgent lanes that are fit, or the bulk lanes in their stead.
+  // The urgent lanes that are fit, or the bulk lanes if there is none or their channel is stuck.
   LaneSet urgent_carriers(Instant now) const;
   bool may_take_bulk(LaneId lane, Instant now) const;
   // Enough of the channel's frames wait for the link already.
@@ -46,12 +47,14 @@ class Crew {
 
  private:
   bool is_staffed(LaneSet lanes) const;
+  bool urgent_is_stuck(Instant now) const;
 
   const LaneLoads& lanes_;
   const Demand& demand_;
   Wakeups& wakeups_;
   LaneSet up_;
-  LaneSet idle_;  // Waiting with nothing to send.
+  LaneSet idle_;                     // Waiting with nothing to send.
+  std::array<Sequence, 2> heard_{};  // The latest frame that each channel has delivered.
 };
 
 }  // namespace pageferry

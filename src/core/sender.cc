@@ -103,6 +103,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
 
   learn(*last, ack, now);
+  crew_.handle_ack(lane, ack.sequence);
   for (const Flight& flight : std::span(flights.begin(), last + 1)) {
     link_.window().handle_delivered(flight.slot);
     deliver(flight.cargo);
