@@ -41,6 +41,7 @@ class Layout {
   // All blocks, except in the last chunk of a region of small pages.
   BlockMask blocks(ChunkIndex chunk) const;
   Footprint footprint(PageIndex page) const;
+  uint64_t page_bytes(ChunkIndex chunk) const { return region_of(chunk).shape.page_bytes; }
 
   // The pages that lie in `chunks`, wholly or in part.
   PageRange pages(ChunkRange chunks) const;

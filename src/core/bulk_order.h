@@ -15,7 +15,7 @@ namespace pageferry {
 class BulkOrder {
  public:
   BulkOrder(Stock& stock, const Demand& demand)
-      : stock_(stock), demand_(demand), read_ahead_(stock.chunk_limit()) {}
+      : stock_(stock), demand_(demand), read_ahead_(stock.layout().chunk_limit()) {}
 
   void handle_fault(const Footprint& page) { read_ahead_.handle_fault(page); }
   void handle_hurry(const wire::Hurry& hurry);

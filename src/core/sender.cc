@@ -9,9 +9,8 @@ namespace {
 // alone never queues as much as urgent frames need.
 constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
-// A page that takes far longer than any thread is late loses every moment in which the link idles.
+// A 1 GiB page takes far longer than any thread is late, so it loses whenever the link idles.
 constexpr Duration kLongPageBacklog = 2ms;
-constexpr uint64_t kLongPageChunks = 16 * kMiB / kChunkBytes;
 // A frame is sent about this much before the link gets to it.
 constexpr Duration kWindowSlack = 100us;
 // A link that was last used longer ago than this has no queue of ours.
@@ -230,8 +229,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   Duration backlog = slot->ends - now;
   if (channel == Channel::kUrgent) {
     const auto* chunk = std::get_if<wire::Chunk>(&frame);
-    bool long_page =
-        chunk != nullptr && demand_.wanted(chunk->chunk).chunks.size() > kLongPageChunks;
+    bool long_page = chunk != nullptr && stock_.layout().page_bytes(chunk->chunk) == kGiB;
     if (backlog < (long_page ? kLongPageBacklog : kUrgentBacklog) && has_urgent_work())
       crew_.call_for_help(crew_.urgent_carriers(now));
   } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !crew_.bulk_yields(now)) {

@@ -80,7 +80,7 @@ class Stock {
   void handle_kept(ChunkRange chunks);
   void release_keep(ChunkRange chunks) { kept_ = std::min(kept_, chunks.first); }
 
-  ChunkIndex chunk_limit() const { return layout_.chunk_limit(); }
+  const Layout& layout() const { return layout_; }
   bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
   // What the present pass has yet to look at, or in the last pass, to settle.
   uint64_t remaining_bytes() const;
