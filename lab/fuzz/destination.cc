@@ -119,7 +119,8 @@ class DestinationFuzzer {
       return {};
     }
     std::vector<PageRange> sealed;
-    PF_TRY(destination_->finish_frame(id, *std::exchange(lane.frame, nullptr), sealed, now_));
+    const wire::Frame& frame = *std::exchange(lane.frame, nullptr);
+    PF_TRY(destination_->finish_frame(id, frame, sealed, now_));
     for (PageRange pages : sealed) {
       for (PageIndex page = pages.first; page < pages.limit; ++page) {
         PF_CHECK(layout_.contains(page) && (!sealed_[page.value] || ledger_.scribbled()));
@@ -129,7 +130,29 @@ class DestinationFuzzer {
       PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
       placing_.push_back(pages);
     }
+    if (const auto* keep = std::get_if<wire::Keep>(&frame)) note_kept(*keep);
     return {};
+  }
+
+  // Small pages that are kept are sealed without a word to the lane.
+  void note_kept(const wire::Keep& keep) {
+    ChunkRange chunks{keep.first, keep.first + keep.masks.size()};
+    if (!layout_.contains(chunks) || layout_.page_bytes(keep.first) != kBlockBytes) return;
+    PageRange pages = layout_.pages(chunks);
+    for (PageIndex page = pages.first; page < pages.limit; ++page) {
+      if (ledger_.get().is_sealed(page)) sealed_[page.value] = true;
+    }
+  }
+
+  void take_unplaced() {
+    std::vector<PageRange> runs;
+    destination_->take_unplaced(runs);
+    for (PageRange pages : runs) {
+      for (PageIndex page = pages.first; page < pages.limit; ++page) {
+        PF_CHECK(layout_.contains(page) && (sealed_[page.value] || ledger_.scribbled()));
+      }
+      placing_.push_back(pages);
+    }
   }
 
   // Faults are served from just before the core hears that memory is ready.
@@ -195,6 +218,7 @@ class DestinationFuzzer {
     if (chore == Chore::kPrepare) destination_->handle_prepared(any_result(input_), now_);
     if (chore == Chore::kLoad) destination_->handle_loaded(any_result(input_), now_);
     if (chore == Chore::kResume) destination_->handle_resumed(any_result(input_), now_);
+    if (chore == Chore::kPlace) take_unplaced();
     if (chore == Chore::kWindUp) destination_->handle_wound_up();
   }
 

@@ -31,6 +31,7 @@ void Incoming::adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello) {
 Task<> Incoming::perform(Chore chore) {
   if (chore == Chore::kNone) co_return;
   if (chore == Chore::kPrepare) co_return co_await prepare();
+  if (chore == Chore::kPlace) co_return co_await place_more();
   if (chore == Chore::kWindUp) co_return co_await wind_up();
 
   std::optional<Result<>> result = co_await ask_vmm(chore);
@@ -104,6 +105,12 @@ Task<> Incoming::place(PageRange pages) {
   bool mapped = vmm_->place(pages);
   co_await threads_->yield();
   core()->handle_placed(pages, mapped, now());
+}
+
+Task<> Incoming::place_more() {
+  std::vector<PageRange> runs;
+  core()->take_unplaced(runs);
+  for (PageRange pages : runs) co_await place(pages);
 }
 
 Task<> Incoming::run_lane(Lane& lane) {
@@ -217,6 +224,9 @@ Task<Incoming::Input> Incoming::finish(Lane& lane) {
   std::vector<PageRange> sealed;
   if (!core(lane.id)->finish_frame(lane.id, frame, sealed, now())) co_return Input::kBad;
   for (PageRange pages : sealed) vmm_->note_sealed(pages);
+  if (const auto* keep = std::get_if<wire::Keep>(&frame); keep != nullptr && vmm_ != nullptr)
+    vmm_->note_kept(guest_.layout().pages({keep->first, keep->first + keep->masks.size()}),
+                    ledger_);
   for (PageRange pages : sealed) co_await place(pages);
   if (record().lend_pages != 0) co_await lend();
   co_return Input::kMore;

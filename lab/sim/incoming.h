@@ -35,6 +35,7 @@ class Incoming : public Driver<Destination> {
   Task<> wind_up();
   Task<> serve_faults();
   Task<> place(PageRange pages);
+  Task<> place_more();
 
   void start_lending();
   Task<> serve_block_faults();

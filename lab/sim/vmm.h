@@ -55,6 +55,7 @@ class Vmm {
   // The agent's hold on the destination, as in memory/fault_queue.h.
   void write(ChunkIndex chunk, unsigned block, Content content);
   void note_sealed(PageRange pages);
+  void note_kept(PageRange pages, const Ledger& ledger);
   // Returns true if all of them were mapped anew.
   bool place(PageRange pages);
   // Reports every waiting vCPU anew, and rings the bell for each fault from now on.

@@ -57,6 +57,13 @@ void Vmm::note_sealed(PageRange pages) {
   }
 }
 
+// Small pages that are kept are sealed without a word to the lane.
+void Vmm::note_kept(PageRange pages, const Ledger& ledger) {
+  for (PageIndex page = pages.first; page < pages.limit; ++page) {
+    if (ledger.is_sealed(page)) sealed_[page.value] = true;
+  }
+}
+
 bool Vmm::place(PageRange pages) {
   bool all_new = true;
   for (PageIndex page = pages.first; page < pages.limit; ++page) {

@@ -48,6 +48,7 @@ pageferry_test(core
     lending_test.cc
     link_scheduler_test.cc
     pacer_test.cc
+    placing_test.cc
     postcopy_test.cc
     read_ahead_test.cc
     receiver_test.cc

@@ -1,8 +1,14 @@
 #include "core/destination.h"
 
 namespace pageferry {
+namespace {
 
 using enum Stage;
+
+// A more pressing chore waits for this many to be placed.
+constexpr uint64_t kPagesPerChore = 512;
+
+}  // namespace
 
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
     : ledger_(ledger), settings_(settings), links_(settings, now), receiver_(ledger) {
@@ -34,6 +40,7 @@ void Destination::drop(LaneId lane, Instant now) {
   receiver_.revoke(lane);
   if (reads_state(lane)) state_lane_.reset();
   links_.handle_down(lane, now);
+  faults_.handle_lane_down(lane);
   // Another lane may have to lead with the requests now.
   wakeups_.everyone();
 }
@@ -56,7 +63,7 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (wound_up_)
     return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
   if (receiver_.frozen()) {
-    if (std::optional<wire::Request> request = faults_.poll(lane)) return *request;
+    if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
     if (auto frame = lending_ ? lending_->poll_lane(lane, links_.up(), now) : std::nullopt)
       return *frame;
   }
@@ -121,9 +128,10 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else if (const auto* keep = std::get_if<wire::Keep>(&frame)) {
     sequence = keep->sequence;
     PF_TRY(receiver_.keep(*keep, sealed));
-    if (lending_)
-      lending_->handle_settled({keep->first, keep->first + keep->masks.size()}, sealed, now);
-    faults_.put_first(sealed);
+    ChunkRange chunks{keep->first, keep->first + keep->masks.size()};
+    if (lending_) lending_->handle_settled(chunks, sealed, now);
+    if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
+      leave_unplaced(ledger_.layout().pages(chunks), sealed);
   } else if (const auto* state = std::get_if<wire::State>(&frame)) {
     sequence = state->sequence;
     if (reads_state(lane)) finish_state(now);
@@ -135,7 +143,29 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   }
   lanes_[lane.value].ack = wire::Ack{sequence, lanes_[lane.value].arrival};
   placing_ += sealed.size();
+  step(now);
   return {};
+}
+
+// One Keep seals tens of thousands of small pages, and placing them would stop its lane for tens of
+// milliseconds. So the lane places only those that vCPUs wait for, and the rest are a chore. Those
+// that are left at the end need no placing, since nothing traps any more.
+void Destination::leave_unplaced(PageRange pages, std::vector<PageRange>& sealed) {
+  sealed = faults_.awaited_among(sealed);
+  unplaced_.push_back(pages);
+  wakeups_.chores = true;
+}
+
+void Destination::take_unplaced(std::vector<PageRange>& runs) {
+  runs.clear();
+  if (next_chore() != Chore::kPlace) return;
+  PageRange& rest = unplaced_.back();
+  for (PageIndex limit = std::min(rest.limit, rest.first + kPagesPerChore); rest.first < limit;
+       ++rest.first) {
+    if (ledger_.is_sealed(rest.first) && !mapped_[rest.first.value]) append(runs, rest.first);
+  }
+  if (rest.size() == 0) unplaced_.pop_back();
+  placing_ += runs.size();
 }
 
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
@@ -229,7 +259,9 @@ Chore Destination::next_chore() const {
   if (stage() == kPreparing) return Chore::kPrepare;
   if (stage() == kCopying && has_state_) return Chore::kLoad;
   if (stage() == kHandedOver && resumed_ == kNever) return Chore::kResume;
-  return Chore::kNone;
+  // Not in the blackout, which it could make longer, and not once it only puts off the end.
+  bool pays = resumed_ != kNever && receiver_.missing_bytes() > 0;
+  return pays && !unplaced_.empty() ? Chore::kPlace : Chore::kNone;
 }
 
 void Destination::handle_prepared(const Result<>& result, Instant now) {

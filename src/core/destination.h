@@ -53,6 +53,8 @@ class Destination {
   // Returns true if the page is sealed already. Then it only has to be placed.
   bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
   size_t waiting_pages() const { return faults_.waiting_pages(); }
+  // For Chore::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
+  void take_unplaced(std::vector<PageRange>& runs);
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
 
@@ -108,6 +110,7 @@ class Destination {
   Result<> handle_status(const wire::Status& status, Instant now);
   void begin_state(LaneId lane, const wire::State& state);
   void finish_state(Instant now);
+  void leave_unplaced(PageRange pages, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
   void step(Instant now);
   void advance(Stage stage, Instant now, std::string_view reason = {});
@@ -143,7 +146,8 @@ class Destination {
   bool wound_up_ = false;
 
   uint64_t placing_ = 0;
-  std::vector<bool> mapped_;  // By page. It only serves to count pages that are placed twice.
+  std::vector<PageRange> unplaced_;  // Each has sealed pages that nobody is placing.
+  std::vector<bool> mapped_;         // By page. It may lack some that are.
   uint64_t placed_twice_ = 0;
   uint64_t received_bytes_ = 0;
   wire::Progress progress_;

@@ -20,7 +20,7 @@ struct HangUp {};
 
 // Work with the VMM or the kernel. A chore is asked for until its result is handed in, and may be
 // dropped halfway when another is asked for instead. All are safe to repeat after a restart.
-enum class Chore : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kWindUp };
+enum class Chore : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kPlace, kWindUp };
 
 class LaneSet {
  public:

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace pageferry {
+namespace {
+
+constexpr size_t kFewFaults = 8;
+constexpr Duration kOverdue = 10ms;
+
+}  // namespace
 
 void Faults::add(PageIndex page, Instant now) {
   Waiting entry{{page, 1}, now, ++serial_};
@@ -16,18 +22,14 @@ void Faults::add(PageIndex page, Instant now) {
   if (waiting_.size() < kMaxRequests) waiting_.push_back(entry);
 }
 
-void Faults::put_first(std::vector<PageRange>& runs) const {
+std::vector<PageRange> Faults::awaited_among(std::span<const PageRange> runs) const {
   std::vector<PageRange> awaited;
   for (const Waiting& entry : waiting_) {
     PageIndex page = entry.request.page;
     auto run = std::ranges::upper_bound(runs, page, {}, &PageRange::limit);
-    if (run == runs.end() || !run->contains(page)) continue;
-    awaited.push_back({page, page + 1});
-    PageRange before{std::exchange(run->first, page + 1), page};
-    runs.insert(run, before);
+    if (run != runs.end() && run->contains(page)) awaited.push_back({page, page + 1});
   }
-  std::erase_if(runs, [](PageRange run) { return run.size() == 0; });
-  runs.insert(runs.begin(), awaited.begin(), awaited.end());
+  return awaited;
 }
 
 void Faults::handle_placed(PageRange pages, Instant now) {
@@ -38,10 +40,19 @@ void Faults::handle_placed(PageRange pages, Instant now) {
   });
 }
 
-std::optional<wire::Request> Faults::poll(LaneId lane) {
-  auto next = std::ranges::upper_bound(waiting_, asked_[lane.value], {}, &Waiting::serial);
+std::optional<wire::Request> Faults::poll(LaneId lane, Instant now) {
+  auto after = [&](uint64_t serial) {
+    return std::ranges::upper_bound(waiting_, serial, {}, &Waiting::serial);
+  };
+  uint64_t& led = led_[std::to_underlying(lane.channel())];
+  auto next = after(asked_[lane.value]);
   if (next == waiting_.end()) return {};
-  asked_[lane.value] = next->serial;
+  if (waiting_.size() <= kFewFaults || now - next->since >= kOverdue || next->serial > led) {
+    asked_[lane.value] = next->serial;
+  } else if (next = after(led); next == waiting_.end()) {
+    return {};
+  }
+  led = std::max(led, next->serial);
   return next->request;
 }
 

@@ -9,9 +9,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using wire::Request;
 
-std::vector<Request> drain(Faults& faults, LaneId lane) {
+std::vector<Request> drain(Faults& faults, LaneId lane, Instant now = kStart) {
   std::vector<Request> requests;
-  while (std::optional<Request> request = faults.poll(lane)) requests.push_back(*request);
+  while (std::optional<Request> request = faults.poll(lane, now)) requests.push_back(*request);
   return requests;
 }
 
@@ -38,13 +38,34 @@ TEST(Faults, AnotherWaiterIsAnnouncedAndThePageIsTimedFromTheFirst) {
   EXPECT_EQ(faults.times(), (wire::FaultTimes{1, 3ms, 3ms, 3ms}));
 }
 
-TEST(Faults, PagesThatAreWaitedForArePlacedFirstAndOnce) {
-  Faults faults;
-  for (uint64_t page : {25, 10, 15, 29}) faults.add({page}, kStart);
-  std::vector<PageRange> runs = {{{10}, {11}}, {{20}, {30}}};
-  faults.put_first(runs);
-  EXPECT_EQ(runs, (std::vector<PageRange>{
-                      {{25}, {26}}, {{10}, {11}}, {{29}, {30}}, {{20}, {25}}, {{26}, {29}}}));
+class FaultsInAStorm : public testing::Test {
+ protected:
+  static constexpr size_t kCount = 100;
+  static constexpr LaneId kOtherLane = LaneId::of(Channel::kUrgent, 1);
+
+  FaultsInAStorm() {
+    for (uint64_t page = 0; page < kCount; ++page) faults_.add({page}, kStart);
+    EXPECT_EQ(drain(faults_, kUrgentLane).size(), kCount);
+  }
+
+  Faults faults_;
+};
+
+TEST_F(FaultsInAStorm, EachChannelAsksOnce) {
+  EXPECT_THAT(drain(faults_, kOtherLane), IsEmpty());
+  EXPECT_EQ(drain(faults_, kBulkLane).size(), kCount);
+  faults_.add({kCount}, kStart);
+  EXPECT_THAT(drain(faults_, kOtherLane), ElementsAre(Request{{kCount}}));
+  EXPECT_THAT(drain(faults_, kUrgentLane, kStart + 1ms), IsEmpty());
+}
+
+TEST_F(FaultsInAStorm, EveryLaneAsksForWhatIsOverdue) {
+  EXPECT_EQ(drain(faults_, kOtherLane, kStart + 1s).size(), kCount);
+}
+
+TEST_F(FaultsInAStorm, AnotherLaneAsksAtOnceForWhatWasLostWithOne) {
+  faults_.handle_lane_down(kUrgentLane);
+  EXPECT_EQ(drain(faults_, kOtherLane).size(), kCount);
 }
 
 TEST(Faults, AFloodTakesBoundedMemory) {

@@ -86,7 +86,7 @@ TEST_F(LendingTest, BeyondTheBudgetAFaultAsksForItsPageAndTakesRoomThatComesFree
   lending_->handle_lent(lending_->poll_loan().value());
   fault(1, 0);
   EXPECT_FALSE(lending_->poll_loan());
-  EXPECT_EQ(faults_.poll(kUrgentLane), wire::Request{{1}});
+  EXPECT_EQ(faults_.poll(kUrgentLane, kStart), wire::Request{{1}});
 
   seal(0);
   lending_->plan_recalls(kLater);

@@ -4,6 +4,11 @@
 
 namespace pageferry {
 
+void append(std::vector<PageRange>& runs, PageIndex page) {
+  if (runs.empty() || runs.back().limit != page) runs.push_back({page, page});
+  ++runs.back().limit;
+}
+
 Receiver::Receiver(Ledger& ledger) : ledger_(ledger), layout_(ledger.layout()) {
   if (ledger.stage() == Stage::kPreparing) return;
   settled_bytes_ = ledger.settled().bytes();
@@ -93,11 +98,7 @@ void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
   for (PageIndex page = pages.first; page < pages.limit; ++page) {
     if (ledger_.is_sealed(page) || !ledger_.is_settled(layout_.footprint(page))) continue;
     ledger_.seal(page);
-    if (page > pages.first && !sealed.empty() && sealed.back().limit == page) {
-      ++sealed.back().limit;
-    } else {
-      sealed.push_back({page, page + 1});
-    }
+    append(sealed, page);
   }
 }
 

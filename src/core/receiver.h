@@ -9,6 +9,9 @@
 
 namespace pageferry {
 
+// Adds a page to runs of pages that all lie in its region.
+void append(std::vector<PageRange>& runs, PageIndex page);
+
 // Decides which lane may write which blocks of the destination's memory, and when a page is whole.
 //
 // A block has one writer at a time, and none once it is settled. Of two frames for a block the

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <string>
 
+#include "base/units.h"
+
 namespace pageferry {
 
 // Names the calling thread, and makes its timers precise. With `realtime` it also runs ahead of all
@@ -23,6 +25,18 @@ class Demotion {
  private:
   int policy_;
   sched_param priority_{};
+};
+
+// Once realtime threads have had 95% of a core for a second, Linux stops them for 50 ms. So one
+// that may never have to wait takes short breaks.
+class Breaks {
+ public:
+  void take_if_due();
+  // The thread has slept for a reason of its own.
+  void note_rest();
+
+ private:
+  Instant rested_;
 };
 
 // The cores that this thread may run on.

@@ -61,6 +61,7 @@ void Incoming::perform(Chore chore) {
   if (chore == Chore::kPrepare) prepare();
   if (chore == Chore::kLoad) load();
   if (chore == Chore::kResume) resume();
+  if (chore == Chore::kPlace) place();
   if (chore == Chore::kWindUp) wind_up();
 }
 
@@ -164,6 +165,13 @@ void Incoming::load() {
 void Incoming::resume() {
   auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
   if (result) core_.lock()->handle_resumed(*result, now());
+}
+
+void Incoming::place() {
+  std::vector<PageRange> runs;
+  core_.lock()->take_unplaced(runs);
+  for (PageRange pages : runs) lane_context_.place(pages);
+  breaks_.take_if_due();
 }
 
 void Incoming::wind_up() {

@@ -29,6 +29,7 @@ class Incoming : public Driver<Destination> {
   std::optional<Result<>> allocate();
   void load();
   void resume();
+  void place();
   void wind_up();
   void discard();
   void start_lending(const VmmSession::Done& done);
@@ -40,6 +41,7 @@ class Incoming : public Driver<Destination> {
   std::mutex lanes_mutex_;
   std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_;
   Doorbell fault_bell_;
+  Breaks breaks_;  // Of the chore thread.
   ThreadGroup threads_;
 };
 

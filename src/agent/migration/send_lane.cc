@@ -1,20 +1,10 @@
 #include "agent/migration/send_lane.h"
 
-#include <thread>
-
 #include "agent/migration/dial.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
 
 namespace pageferry {
-namespace {
-
-// Once realtime threads have had 95% of a core for a second, Linux stops them for 50 ms. So a lane
-// that never has to wait, as when it only compares, takes short breaks.
-constexpr Duration kLongestRun = 1ms;
-constexpr Duration kBreak = 80us;
-
-}  // namespace
 
 SendLane::SendLane(Context& context, LaneId lane)
     : context_(context),
@@ -84,18 +74,14 @@ std::atomic<Instant>& SendLane::connected() const {
 }
 
 Result<> SendLane::serve(Connection& connection) {
-  for (Instant rested = now(); !core_.stopped();) {
-    if (now() - rested > kLongestRun) {
-      std::this_thread::sleep_for(kBreak);
-      rested = now();
-    }
+  for (Breaks breaks; !core_.stopped(); breaks.take_if_due()) {
     PF_TRY(receive(connection));
     SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
       Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience_;
       PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
-      rested = now();
+      breaks.note_rest();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       PF_TRY(examine(*piece));
     } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
