@@ -2,10 +2,9 @@
 
 import json
 import signal
-from pathlib import Path
 
 import pytest
-from rig import wait_until
+from rig import procfs, wait_until
 
 # So many passes that precopy lasts until the test ends it.
 ENDLESS = 1_000_000
@@ -84,5 +83,4 @@ def reload(daemon):
 
 
 def is_stopped(process):
-    threads = Path(f"/proc/{process.pid}/task").glob("*/stat")
-    return all(") T " in thread.read_text() for thread in threads)
+    return all(") T " in stat for stat in procfs.threads(process.pid, "stat").values())

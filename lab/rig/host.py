@@ -6,7 +6,6 @@ import signal
 import socket
 import subprocess
 import threading
-from pathlib import Path
 from typing import NamedTuple
 
 from . import procfs
@@ -123,11 +122,7 @@ class Host:
 
     def threads(self):
         """The names of the agent's threads, by id."""
-        names = {}
-        for task in Path(f"/proc/{self.process.pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                names[int(task.name)] = (task / "comm").read_text().strip()
-        return names
+        return procfs.threads(self.process.pid, "comm")
 
     def cpu_seconds(self):
         """The CPU time of this agent and of those that were killed before it."""

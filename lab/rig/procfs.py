@@ -19,9 +19,17 @@ def identity(pid):
     return None if fields[0] == "Z" else [pid, fields[19]]
 
 
+def threads(pid, file):
+    """That file of each thread, by its id. One that ends meanwhile is left out."""
+    texts = {}
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            texts[int(task.name)] = (task / file).read_text().strip()
+    return texts
+
+
 def children(pid):
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for file in files for child in file.read_text().split()]
+    return [int(child) for text in threads(pid, "children").values() for child in text.split()]
 
 
 def descriptors(pid, name):
