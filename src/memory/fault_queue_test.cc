@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
-#include "memory/guest_memory.h"
 #include "memory/linux_abi.h"
 #include "memory/test_region.h"
 #include "os/descriptor.h"
@@ -18,8 +17,7 @@ class FaultQueueTest : public OnEachPageSize {
   void SetUp() override {
     OnEachPageSize::SetUp();
     if (IsSkipped()) return;
-    RegionFile file = region_->file();
-    memory_ = must(GuestMemory::map({&file, 1}));
+    memory_ = region_->map();
     Userfaultfd userfaultfd = must(Userfaultfd::create());
     must(userfaultfd.watch(memory_->layout(), Userfaultfd::Watch::kAbsentPages));
     vmm_copy_ = must(duplicate(userfaultfd.fd()));

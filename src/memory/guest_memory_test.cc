@@ -37,7 +37,7 @@ TEST_P(GuestMemoryTest, SharesTheVmmsMemoryFromItsOffsetOn) {
 }
 
 TEST_P(GuestMemoryTest, AllocatesOnlyWhenAskedAndKeepsWhatIsThere) {
-  GuestMemory memory = must(map(region_->file()));
+  GuestMemory memory = region_->map();
   EXPECT_EQ(allocated_bytes(*region_), 0);
   *region_->page(1) = 7;
   must(memory.allocate(region_->pages(0, 3)));
@@ -63,8 +63,8 @@ TEST_P(GuestMemoryTest, PeeksWithoutFillingHoles) {
 }
 
 TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
-  GuestMemory memory = must(map(region_->file()));
-  GuestMemory untouched = must(map(region_->file()));
+  GuestMemory memory = region_->map();
+  GuestMemory untouched = region_->map();
   ASSERT_EQ(::ftruncate(region_->fd(), static_cast<off_t>(GetParam())), 0);
   EXPECT_THAT(memory.allocate(region_->pages(2, 1)), FailsWith("shrunk"));
 
@@ -76,7 +76,7 @@ TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
 }
 
 TEST_P(GuestMemoryTest, MemoryWhoseMappingOnceBrokeCanStillBeSent) {
-  GuestMemory memory = must(map(region_->file()));
+  GuestMemory memory = region_->map();
   ASSERT_EQ(::ftruncate(region_->fd(), 0), 0);
   *memory.at(0, 0) = std::byte{1};
   ASSERT_FALSE(memory.intact());
@@ -118,7 +118,7 @@ TEST_P(GuestMemoryTest, RefusesRegionsThatOverlap) {
 }
 
 TEST_P(GuestMemoryTest, StaysOutOfCoreDumps) {
-  GuestMemory memory = must(map(region_->file()));
+  GuestMemory memory = region_->map();
   std::string start = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(memory.at(0, 0)));
   std::ifstream maps("/proc/self/smaps");
   std::string line;
@@ -146,7 +146,7 @@ TEST(GuestMemory, SaysHowManyHugePagesItNeeds) {
 
 TEST(GuestMemoryDeathTest, LeavesOtherBusErrorsFatal) {
   auto region = TestRegion::create(4 * kKiB, 1);
-  GuestMemory memory = must(map(region->file()));
+  GuestMemory memory = region->map();
   ASSERT_EQ(::ftruncate(region->fd(), 0), 0);
   EXPECT_DEATH(region->read(0), "");
 }

@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include "memory/guest_memory.h"
 #include "memory/pagemap.h"
 #include "memory/test_region.h"
 
@@ -17,8 +16,7 @@ class HoleWitnessTest : public OnEachPageSize {
   void SetUp() override {
     OnEachPageSize::SetUp();
     if (IsSkipped()) return;
-    RegionFile file = region_->file();
-    memory_ = must(GuestMemory::map({&file, 1}));
+    memory_ = region_->map();
     witness_ = must(HoleWitness::open(pagemap_, memory_->files()));
   }
 

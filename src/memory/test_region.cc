@@ -55,15 +55,20 @@ std::unique_ptr<TestRegion> TestRegion::create(uint64_t page_bytes, uint64_t pag
 }
 
 TestRegion::~TestRegion() {
+  // Nobody may count on the pages between their being freed and their leaving the pool.
+  Fd lock = added_to_pool_ > 0 ? lock_pools() : Fd();
   if (start_ != nullptr) ::munmap(start_, bytes());
   fd_ = Fd();
-  if (added_to_pool_ <= 0) return;
-  Fd lock = lock_pools();
-  grow_pool(shape_.page_bytes, -added_to_pool_);
+  if (added_to_pool_ > 0) grow_pool(shape_.page_bytes, -added_to_pool_);
 }
 
 RegionFile TestRegion::file() const {
   return {must(duplicate(fd())), 0, bytes(), reinterpret_cast<uintptr_t>(start_)};
+}
+
+GuestMemory TestRegion::map() const {
+  RegionFile only = file();
+  return must(GuestMemory::map({&only, 1}));
 }
 
 }  // namespace pageferry

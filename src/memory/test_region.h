@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
-#include "memory/region_file.h"
+#include "memory/guest_memory.h"
 
 // What the tests of src/memory and src/vmm share.
 namespace pageferry {
@@ -40,6 +40,8 @@ class TestRegion {
     return {0, first * shape_.page_bytes, count * shape_.page_bytes};
   }
   RegionFile file() const;
+  // The same memory, as an agent maps it.
+  GuestMemory map() const;
 
   // Reads the page's first byte, now or on a thread of its own.
   char read(uint64_t index) const { return *static_cast<volatile char*>(page(index)); }

@@ -6,7 +6,6 @@
 #include <atomic>
 #include <thread>
 
-#include "memory/guest_memory.h"
 #include "memory/test_region.h"
 #include "os/descriptor.h"
 
@@ -26,8 +25,7 @@ class WriteTrackerTest : public OnEachPageSize {
   }
 
   void track() {
-    RegionFile file = region_->file();
-    memory_ = must(GuestMemory::map({&file, 1}));
+    memory_ = region_->map();
     userfaultfd_ = must(duplicate(must(Userfaultfd::create()).fd()));
     restart_agent();
   }

@@ -2,9 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
-
-#include "os/scratch_dir.h"
+#include "agent/host/fake_pool.h"
 
 namespace pageferry {
 namespace {
@@ -13,11 +11,7 @@ using Pool = wire::Prospect::Pool;
 
 TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
   ScratchDir root;
-  std::filesystem::path pool = root / "sys/kernel/mm/hugepages/hugepages-1048576kB";
-  std::filesystem::create_directories(pool);
-  std::ofstream(pool / "nr_hugepages") << 100;
-  std::ofstream(pool / "free_hugepages") << 40;
-  std::ofstream(pool / "resv_hugepages") << 5;
+  fake_pool(root, /*total=*/100, /*free=*/40, /*reserved=*/5);
   Host host({.state_dir = root / "state", .launcher = {.command = {"true"}}}, {});
 
   wire::Hello hello{.vm = std::string_view("db"),

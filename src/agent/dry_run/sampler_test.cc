@@ -26,8 +26,7 @@ using Sampler = OnEachPageSize;
 INSTANTIATE_TEST_SUITE_P(, Sampler, OnEachPageSize::sizes());
 
 TEST_P(Sampler, TellsChangedBlocksFromWrittenStretchesAndFromZeros) {
-  RegionFile file = region_->file();
-  GuestMemory memory = must(GuestMemory::map({&file, 1}));
+  GuestMemory memory = region_->map();
   // Of the eight pages, four have data. Before each look, one block changes in two of them.
   std::fill_n(region_->page(0), 4 * GetParam(), 1);
   uint64_t counter = 0;
@@ -47,8 +46,7 @@ TEST_P(Sampler, TellsChangedBlocksFromWrittenStretchesAndFromZeros) {
 
 TEST(Sampling, TellsRewrittenChunksFromThoseThatAreHalfWritten) {
   std::unique_ptr<TestRegion> region = TestRegion::create(kBlockBytes, 4 * kChunkBlocks);
-  RegionFile file = region->file();
-  GuestMemory memory = must(GuestMemory::map({&file, 1}));
+  GuestMemory memory = region->map();
   uint64_t counter = 0;
   Sample sample = must(sample_memory(memory, 10ms, [&](Instant until) {
     for (uint64_t page = 0; page < kChunkBlocks * 3 / 2; ++page) {
@@ -78,8 +76,7 @@ TEST(Sampling, CoversAllRegionsOfAHugeVmAndAllocatesNothing) {
 }
 
 TEST_P(Sampler, EndsWhenItsRestFails) {
-  RegionFile file = region_->file();
-  GuestMemory memory = must(GuestMemory::map({&file, 1}));
+  GuestMemory memory = region_->map();
   EXPECT_THAT(sample_memory(memory, 1h, [](Instant) -> Result<> { return fail("enough"); }),
               FailsWith("enough"));
 }

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <thread>
 
 #include "agent/api/fake_control.h"
+#include "agent/host/fake_pool.h"
 #include "agent/host/host_facts.h"
 #include "agent/membership/vmm_roster.h"
 #include "base/fleet_timing.h"
@@ -65,11 +65,7 @@ TEST(VmmRoster, MissesALivingVmmButNotADeadOne) {
 
 TEST(HostFacts, LeaveOutHugePagesThatOthersHoldOrHaveReserved) {
   ScratchDir root;
-  std::filesystem::path pool = root / "sys/kernel/mm/hugepages/hugepages-1048576kB";
-  std::filesystem::create_directories(pool);
-  std::ofstream(pool / "nr_hugepages") << 100;
-  std::ofstream(pool / "free_hugepages") << 40;
-  std::ofstream(pool / "resv_hugepages") << 5;
+  fake_pool(root, /*total=*/100, /*free=*/40, /*reserved=*/5);
   std::vector<v1::Vm> vms(1);
   v1::Region& region = *vms[0].add_regions();
   region.set_bytes(50 * kGiB);
