@@ -151,7 +151,10 @@ class Staged:
 def restart(host):
     """Starts a killed agent, and waits until it has picked up what its VMM remembers."""
     host.start()
+    await_pick_up(host)
 
+
+def await_pick_up(host):
     def has_picked_up():
         return any("attach again" not in known.waiting_for for known in host.migrations())
 

@@ -27,8 +27,8 @@ def assert_error(host, to, exit_code, words, vm="db"):
 
 
 def assert_untouched(guest):
+    assert_runs_on(guest)  # Its answers come after all that it had said before.
     assert not guest.events("paused")
-    assert_runs_on(guest)
 
 
 def test_an_unknown_vm(a, b, vm):

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from rig import ApiError, procfs, wait_until
-from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, restart
+from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, await_pick_up, restart
 from support import assert_moved, spec
 from wire import Stage
 
@@ -182,8 +182,9 @@ def test_agents_that_return_with_bad_disks_find_out_the_truth(rig, a, b, point, 
         for host in (a, b):
             return_with(DISKS[disk], host, old[host])
         for host in (a, b):
-            wait_until(host.vms, "the VMM to attach again")
+            await_pick_up(host)
         move.assert_moves()
+        assert a.stop() == 0  # Only then is its log whole.
         assert ("cannot save a migration" in a.log.read_text()) == (disk == "full")
 
 

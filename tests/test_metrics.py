@@ -152,7 +152,7 @@ def test_strangers_hold_up_neither_scrapes_nor_migrations(rig, a, b):
 def test_an_agent_serves_its_guests_though_its_metrics_port_is_taken(rig, a):
     b = rig.host("b", {"metrics.listen": a.endpoint.address})
     move(rig.vm(spec("16MiB")), a, b)
-    assert "cannot serve metrics" in b.log.read_text()
+    assert b.stop() == 0 and "cannot serve metrics" in b.log.read_text()
 
 
 @pytest.mark.usefixtures("grpc_over_tls")

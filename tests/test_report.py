@@ -44,7 +44,7 @@ def test_a_report_goes_on_where_a_killed_agent_left_it(rig, a, b):
     with Staged(rig, a, b, SMALL_STORM) as staged:
         staged.reach("postcopy")
         file = b.config["state_dir"] / f"{staged.id}.recording"
-        wait_until(lambda: b"vcpu" in file.read_bytes(), "a stall to be on the disk")
+        wait_until(lambda: file.exists() and b"vcpu" in file.read_bytes(), "a stall to be saved")
         before = recording(b, staged.id)
         b.kill()
         restart(b)

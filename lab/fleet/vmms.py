@@ -27,15 +27,15 @@ class Vmm:
         self.name, self._booted = words[words.index("--name") + 1], "--regions" in words
         # It has memory that the VM cannot do without from when it runs it until it has moved.
         self.is_needed = False
-        self._connection, self._note, self._reports = connection, note, queue.SimpleQueue()
+        self._connection, self._note, self._answers = connection, note, queue.SimpleQueue()
         threading.Thread(target=self._listen, daemon=True).start()
 
     def _listen(self):
         with contextlib.suppress(OSError):
             for event in map(json.loads, self._connection.makefile()):
                 what = event.get("ending", event["event"])
-                if what in ("report", "error"):
-                    self._reports.put(event)
+                if what in ("ok", "report", "error"):
+                    self._answers.put(event)
                     continue
                 self.is_needed |= what == "resumed" or (what == "ready" and self._booted)
                 self.is_needed &= what not in ("moved", "discarded")
@@ -43,11 +43,12 @@ class Vmm:
         self.is_needed = False
 
     def tell(self, **command):
+        """Returns the answer, once the command has been obeyed."""
         self._connection.sendall(json.dumps(command).encode() + b"\n")
+        return self._answers.get(timeout=PATIENCE_S)
 
     def verify(self):
-        self.tell(do="verify", resume=True)
-        return self._reports.get(timeout=PATIENCE_S)
+        return self.tell(do="verify", resume=True)
 
     def close(self):
         with contextlib.suppress(OSError):
