@@ -52,6 +52,7 @@ pageferry_test(agent
     config/config_test.cc
     host/history_test.cc
     host/launcher_test.cc
+    host/vm_registry_test.cc
     observing/notes_test.cc
     observing/recorder_test.cc
     migration/examiner_test.cc

@@ -57,18 +57,12 @@ void Agent::serve_vmm(Fd socket) {
 }
 
 Result<> Agent::attach(const Vm& vm) {
-  auto admit = [&](VmRegistry::State state) -> Result<> {
-    PF_TRY(host_.vms.add(vm, state));
-    // If this fails the VMM has gone, which serve() finds out too.
-    std::ignore = vm->admit();
-    return {};
-  };
   Fd memfd = vm->take_ledger();
-  if (!memfd) return admit(state_at_rest(vm));
+  if (!memfd) return host_.vms.admit(vm, state_at_rest(vm));
 
   // A VMM whose ledger cannot be read is left just as it is, running or paused.
   auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
-  if (!file) return admit(state_at_rest(vm));
+  if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
   for (const auto& migration : under_way()) {
     Record other = migration->record();
@@ -80,10 +74,10 @@ Result<> Agent::attach(const Vm& vm) {
     if (!has_ended(record.stage) && has_stayed(host_.history->find(to_string(record.id)))) {
       return fail(Error::Kind::kRefused, "its ledger revives a migration that has ended");
     }
-    PF_TRY(admit(v1::Vm::STATE_LEAVING));
+    PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {
-    PF_TRY(admit(v1::Vm::STATE_ARRIVING));
+    PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));
     run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
   }
   return {};

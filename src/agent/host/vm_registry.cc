@@ -14,7 +14,7 @@ constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
 
 }  // namespace
 
-Result<> VmRegistry::add(Vm vm, State state) {
+Result<> VmRegistry::admit(Vm vm, State state) {
   std::scoped_lock lock(mutex_);
   if (closed_) return fail(kRefused, "the agent is stopping");
   auto expected = expected_.find(vm->name());
@@ -30,6 +30,8 @@ Result<> VmRegistry::add(Vm vm, State state) {
     return fail(kRefused, "process {} has already attached a VM named {}; choose another name",
                 twin->vm->pid(), vm->name());
   }
+  // If this fails the VMM has gone, which its session finds out too.
+  std::ignore = vm->admit();
   entries_.push_back({std::move(vm), state});
   return {};
 }

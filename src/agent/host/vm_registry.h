@@ -17,8 +17,9 @@ class VmRegistry {
  public:
   using State = v1::Vm::State;
 
-  // Refuses a second running VM of one name, and a second VMM that waits for one.
-  Result<> add(Vm vm, State state);
+  // Tells the VMM that it is admitted, before any migration can find it and give it a command.
+  // Fails for a second running VM of one name, and for a second VMM that waits for one.
+  Result<> admit(Vm vm, State state);
   // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
   // copy, and is refused until the time given.
   void expect(const std::string& name, Instant until);
