@@ -19,8 +19,6 @@ extern "C" const char* __tsan_default_suppressions() {
       "race:pageferry::ApiServer::start_accepting\n"
       // Mapping the same bytes anew under a running guest is taken for a write to all of them.
       "race:pageferry::vmm::LentRegion::map_over\n"
-      // So is covering a file that has shrunk with scratch memory, under lanes that are writing.
-      "race:map_scratch\n"
       // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
       "race:pageferry::BufferedSocket::finish\n";
 }

@@ -2,6 +2,8 @@
 
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -31,9 +33,11 @@ constinit struct {
   bool installed = false;
 } registry;
 
+// This runs in a signal handler, so it bypasses mmap(), to which sanitizers add work of their own.
 bool map_scratch(std::byte* start, uint64_t bytes) {
-  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE;
-  if (::mmap(start, bytes, PROT_READ | PROT_WRITE, kFlags, -1, 0) == MAP_FAILED) return false;
+  constexpr long kAccess = PROT_READ | PROT_WRITE;
+  constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE;
+  if (::syscall(SYS_mmap, start, bytes, kAccess, kFlags, -1L, 0L) == -1) return false;
   ::madvise(start, bytes, MADV_DONTDUMP);  // A peer's chunks may yet land here.
   return true;
 }
