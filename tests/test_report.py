@@ -40,6 +40,12 @@ def test_both_hosts_tell_of_a_cut_and_of_the_vcpus_and_still_do_after_a_restart(
     assert recording(a, staged.id).facts.destination == recording(b, staged.id).facts.destination
 
 
+def test_a_report_knows_a_round_trip_however_long(rig, a, b):
+    vm = rig.vm(spec("1MiB", "4KiB"))
+    move(vm, a, b, over=rig.link(b, delay_us=60_000), precopy_passes=1)
+    assert recording(a, vm.name).facts.source.round_trip_ns >= 120e6
+
+
 def test_a_report_goes_on_where_a_killed_agent_left_it(rig, a, b):
     with Staged(rig, a, b, SMALL_STORM) as staged:
         staged.reach("postcopy")

@@ -49,9 +49,7 @@ class Sender {
   uint64_t examined_bytes() const { return examined_bytes_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
   // The shortest, or zero until one is known.
-  Duration round_trip() const {
-    return ack_timer_.knows_round_trip() ? ack_timer_.round_trip() : 0s;
-  }
+  Duration round_trip() const { return ack_timer_.shortest_round_trip().value_or(0s); }
 
  private:
   void learn(const Flight& flight, const wire::Ack& ack, Instant now);
