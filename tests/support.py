@@ -12,6 +12,9 @@ ENDLESS = 1_000_000
 QUERIES = dict(vcpus=4, record="4KiB", write_fraction=0.5, ops_per_s=500)
 REWRITER = dict(vcpus=1, pattern="sequential", record="64KiB", write_fraction=1)
 
+# For a test that keeps a VMM from a restarted agent, and cannot say for how long.
+AWAITS_VMMS = {"local.reattach_time": "10min"}
+
 # What a daemon's log says after reload().
 TAKEN, REFUSED = "certificates replaced", "keeping the old certificates"
 

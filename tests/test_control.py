@@ -8,7 +8,7 @@ import threading
 import pytest
 from rig import wait_until
 from rig.process import JsonProcess
-from support import ENDLESS, QUERIES, REWRITER, assert_moved, slow_link, spec
+from support import AWAITS_VMMS, ENDLESS, QUERIES, REWRITER, assert_moved, slow_link, spec
 
 PHASES = ["prepare", "precopy", "handover", "postcopy", "ended"]
 
@@ -126,6 +126,7 @@ def test_a_restarted_agent_shows_no_less_than_the_last(rig, a, b):
     for host, guest in guests.items():
         # The VMM comes back a little late, so the first question finds only what is on the disk.
         guest.process.signal(signal.SIGSTOP)
+        host.config |= AWAITS_VMMS
         host.start()
         threading.Timer(0.05, guest.process.signal, [signal.SIGCONT]).start()
         after = host.status(vm.name)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from rig import ApiError, wait_until
 from staging import POINTS, SMALL_STORM, Staged, restart
-from support import assert_healthy, spec
+from support import AWAITS_VMMS, assert_healthy, spec
 from wire import Keep
 
 SIDES = {"source": "a", "destination": "b", "both": "ab"}
@@ -237,6 +237,7 @@ def test_a_source_that_is_back_before_the_vmm_does_not_begin_a_second_migration(
         move.reach("prepare").arriving.process.signal(signal.SIGSTOP)
         b.kill()
         shutil.rmtree(b.config["state_dir"])
+        b.config |= AWAITS_VMMS
         b.start()
         wait_until(b.migrations, "the source to connect")
         move.arriving.process.signal(signal.SIGCONT)

@@ -14,6 +14,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.path("local.vmm_socket", config.local.vmm_socket);
   in.users("local.api_users", config.local.api_users);
   in.users("local.vmm_users", config.local.vmm_users);
+  in.time("local.reattach_time", config.local.reattach_time, 100ms, 10min);
 
   in.text("link.listen", config.link.listen);
   in.number("link.urgent_port", config.link.urgent_port, 1, 65535);

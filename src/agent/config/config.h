@@ -27,6 +27,8 @@ struct Config {
     // Who may connect, by name or number, besides root and the agent's own user.
     std::vector<uid_t> api_users;
     std::vector<uid_t> vmm_users;
+    // For this long after it starts, an agent expects the VMMs of its predecessor to come back.
+    Duration reattach_time = 1s;
   } local;
 
   struct Link {

@@ -42,8 +42,7 @@ struct Host {
 
   const Config config;
   const std::optional<TlsContext> tls;
-  // After a restart, VMMs take a moment to attach again.
-  const Instant reattached_by = now() + 1s;
+  const Instant reattached_by = now() + config.local.reattach_time;
   const std::unique_ptr<History> history;
   VmRegistry vms;
   Metrics metrics;
