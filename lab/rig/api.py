@@ -60,6 +60,8 @@ class Api:
 
     def _connect(self):
         options = [("grpc.use_local_subchannel_pool", 1)]
+        # Despite its name, this is how long an agent that listens may take to speak: else 20 s.
+        options += [("grpc.min_reconnect_backoff_ms", PATIENCE_S * 1000)]
         self.channel = grpc.insecure_channel(f"unix:{self._socket}", options)
 
     def _failure(self, error):
