@@ -196,6 +196,18 @@ which was not traced.
 
 ### The two doubts
 - **Swap.** Lent pages are now locked as they are filled. Where the VMM may not lock them and the host has
-  swap, lending is refused. That refusal has no test, and swap that is turned on later is not noticed.
+  swap, lending is refused. Swap that is turned on later is not noticed.
 - **A hole.** The kernel has no way to replace a mapping that cannot fail halfway. The library now fills a
   hole at once or ends the VMM, and tests make `mmap()` fail in both ways.
+
+### Can the hole be closed?
+No. This is from reading the kernel's `mm/vma.c` and `mm/mremap.c`; we did not bring a real kernel to it.
+`mmap()` checks its limits and splits the old mapping first, and a failure up to there changes nothing. It then
+clears the page tables, and only then allocates the new mapping and its tree nodes. With `MAP_NORESERVE`, hugetlb
+has nothing more to refuse. Allocations so small fail only for a process that is dying, or when nothing may be killed.
+
+- **Map elsewhere, and `mremap()` into place.** That unmaps the target first too, and then allocates the same.
+- **A handler for `SIGSEGV`** would miss KVM and system calls, which get `EFAULT`.
+
+Reading did find a bug. If another thread's `mmap()` was given all of the hole, the library took that for the old
+mapping, and the guest ran on it until the next try. It now checks that the range still traps, and a test forces that.

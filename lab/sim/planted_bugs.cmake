@@ -59,7 +59,7 @@ plant(idle_link "busy link" pacer.cc
       "nominal * kHeadroom" "nominal * 0.8")
 plant(loan_after_recall "no loan after recall" lending.cc
       "if (!waiter.account->lends()) {"
-      "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push_back({chunk, 1ULL << waiter.block}), false)")
+      "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push({chunk, 1ULL << waiter.block}), false)")
 plant(recall_during_a_loan "no loan after recall" lending_recalls.cc
       "if (closed_loans_ > 0)" "if (false)")
 plant(loan_of_an_unsettled_block "right memory" lending.cc

@@ -1,3 +1,3 @@
 pageferry_library(base SOURCES check.cc histogram.cc layout.cc units.cc vm_spec.cc LINKS fmt::fmt)
 
-pageferry_test(base SOURCES histogram_test.cc layout_test.cc units_test.cc)
+pageferry_test(base SOURCES histogram_test.cc layout_test.cc ring_test.cc units_test.cc)

@@ -21,7 +21,7 @@ bool Demand::handle_request(const Footprint& footprint, uint32_t waiters, Rate l
 }
 
 void Demand::handle_borrow(const Footprint& blocks, Instant now) {
-  if (borrows_.size() < kMaxRequests) borrows_.emplace_back(blocks, now);
+  if (!borrows_.full()) borrows_.push({blocks, now});
 }
 
 bool Demand::add(const Footprint& footprint, Duration leeway, Instant now) {
@@ -49,8 +49,7 @@ std::optional<Piece> Demand::take() {
 
 std::optional<Piece> Demand::take_borrowed() {
   while (!borrows_.empty() && (overtaking_bytes_ < kOvertakingBytes || !has_open_page())) {
-    auto [blocks, asked] = borrows_.front();
-    borrows_.pop_front();
+    auto [blocks, asked] = borrows_.pop();
     std::optional<Piece> piece = stock_.take(blocks.chunks.first, blocks.mask);
     if (!piece || piece->blocks != blocks.mask) add(blocks, {}, asked);
     if (!piece) continue;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
+#include "base/ring.h"
 #include "core/stock.h"
 
 namespace pageferry {
@@ -58,7 +58,7 @@ class Demand {
 
   Stock& stock_;
   std::vector<Page> pages_;  // Oldest first.
-  std::deque<std::pair<Footprint, Instant>> borrows_;
+  Ring<std::pair<Footprint, Instant>> borrows_{kMaxRequests};
   uint64_t overtaking_bytes_ = 0;
 };
 

@@ -25,15 +25,8 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
     : ledger_(ledger),
       layout_(ledger.layout()),
       faults_(faults),
-      budget_bytes_(settings.budget_for(layout_.bytes())) {
-  // An agent with other settings must not lend from a span that this one has recalled.
-  if (ledger.record().span_bytes == 0) {
-    ledger.update([&](Record& r) { r.span_bytes = span_bytes_for(layout_, settings.mappings); });
-  }
-  for (Span span : cut_into_spans(layout_, ledger.record().span_bytes)) {
-    accounts_.push_back({.span = span, .unsealed = span.pages.first});
-  }
-  open_ = accounts_.size();
+      budget_bytes_(settings.budget_for(layout_.bytes())),
+      accounts_(open_accounts(ledger, settings)) {
   if (ledger.stage() == Stage::kPreparing) return;
   for (Account& account : accounts_) {
     for (ChunkIndex chunk = account.span.chunks.first; chunk < account.span.chunks.limit; ++chunk) {
@@ -43,6 +36,20 @@ Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faul
     note_seals(account, {});
   }
   for (Account& account : accounts_) close_around(account);
+}
+
+auto Lending::open_accounts(Ledger& ledger, const Settings::Lending& settings)
+    -> std::vector<Account> {
+  const Layout& layout = ledger.layout();
+  // An agent with other settings must not lend from a span that this one has recalled.
+  if (ledger.record().span_bytes == 0) {
+    ledger.update([&](Record& r) { r.span_bytes = span_bytes_for(layout, settings.mappings); });
+  }
+  std::vector<Account> accounts;
+  for (Span span : cut_into_spans(layout, ledger.record().span_bytes)) {
+    accounts.push_back({.span = span, .unsealed = span.pages.first});
+  }
+  return accounts;
 }
 
 bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
@@ -81,24 +88,22 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn, Instant now) {
   return true;
 }
 
-// One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
 void Lending::starve(const Waiter& waiter) {
   ++figures_.over_budget;
   waiter.account->starves = true;
   close_around(*waiter.account);
   if (!waiter.account->lends()) return await_vmm(waiter);
-  if (starved_.size() < kMaxRequests) starved_.push_back(waiter);
+  if (!starved_.full()) starved_.push(waiter);
   feed_starved(waiter.since);
 }
 
 void Lending::feed_starved(Instant now) {
   while (!starved_.empty() &&
          (!starved_.front().account->lends() || borrow(starved_.front(), true, now))) {
-    starved_.pop_front();
+    starved_.pop();
   }
-  for (auto next = starved_.begin(); next != starved_.end() && requested_ < kMostRequested;
-       ++next) {
-    Account& account = *next->account;
+  for (size_t place = 0; place < starved_.size() && requested_ < kMostRequested; ++place) {
+    Account& account = *starved_[place].account;
     if (account.state != State::kOpen || std::exchange(account.requested, true)) continue;
     ++requested_;
     news_ = true;
@@ -137,11 +142,11 @@ bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
 }
 
 void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
-  if (account.state != State::kOpen || hurries_.size() >= kMaxRequests) return;
-  if (scanning) hurries_.push_back({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
+  if (account.state != State::kOpen || hurries_.size() + 2 > kMaxRequests) return;
+  if (scanning) hurries_.push({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
   if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
   account.hurried_at = account.lent_bytes;
-  hurries_.push_back({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
+  hurries_.push({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
   news_ = true;
 }
 
@@ -166,24 +171,24 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
   bool leads = lane.channel() == Channel::kUrgent || lane == *up;
   if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane, leads, now)) return *borrow;
-  if (!hurries_.empty()) return take_front(hurries_);
+  if (!hurries_.empty()) return hurries_.pop();
   return {};
 }
 
 void Lending::lend(Loan loan, Instant now) {
   Account& account = account_of(loan.chunk);
   if (!account.lends()) return;
-  if (round_.holds_until == Instant()) {
+  if (round_.holds_until != Instant()) {
+    if (!held_.full()) held_.push({loan, now});
+  } else if (!loans_.full()) {
     ++account.loans;
-    loans_.push_back(loan);
-  } else if (round_.held.size() < kMaxRequests) {
-    round_.held.emplace_back(loan, now);
+    loans_.push(loan);
   }
 }
 
 std::optional<Loan> Lending::poll_loan() {
   if (loans_.empty()) return {};
-  return take_front(loans_);
+  return loans_.pop();
 }
 
 void Lending::handle_lent(const Loan& loan) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
+#include "base/ring.h"
 #include "core/borrowers.h"
 #include "core/faults.h"
 #include "core/ledger.h"
@@ -89,7 +89,6 @@ class Lending {
     const Account* last = nullptr;  // The round is over when this is back,
     Instant ends;                   // or else at this time, so that a pin holds up no other.
     Instant holds_until;
-    std::deque<std::pair<Loan, Instant>> held;  // And since when.
   };
   // A thread that waits.
   struct Waiter {
@@ -99,13 +98,7 @@ class Lending {
     Instant since;
   };
 
-  template <typename T>
-  static T take_front(std::deque<T>& queue) {
-    T front = queue.front();
-    queue.pop_front();
-    return front;
-  }
-
+  static std::vector<Account> open_accounts(Ledger& ledger, const Settings::Lending& settings);
   std::vector<Account>::iterator first_from(PageIndex page);
   Account& account_of(ChunkIndex chunk);
   bool borrow(const Waiter& waiter, bool its_turn, Instant now);
@@ -130,24 +123,27 @@ class Lending {
   Faults& faults_;
   const uint64_t budget_bytes_;
   std::vector<Account> accounts_;
-  size_t open_ = 0;
+  size_t open_ = accounts_.size();
   size_t taken_back_ = 0;
 
+  // A fault that finds a queue full is not lost: bulk brings every page, and taking it back wakes
+  // all who wait for it.
   bool news_ = false;
   Borrowers borrowers_;
-  std::deque<wire::Hurry> hurries_;
-  std::deque<Loan> loans_;
-  std::deque<Waiter> starved_;  // For room in the budget, or their whole span.
-  size_t requested_ = 0;        // Spans that are still open.
+  Ring<wire::Hurry> hurries_{kMaxRequests};
+  Ring<Loan> loans_{kMaxRequests};
+  Ring<std::pair<Loan, Instant>> held_{kMaxRequests};  // By a round, and since when.
+  Ring<Waiter> starved_{kMaxRequests};  // For room in the budget, or their whole span.
+  size_t requested_ = 0;                // Spans that are still open.
 
-  std::deque<Account*> sealed_;  // Oldest first. Some have been closed since.
+  Ring<Account*> sealed_{accounts_.size()};  // Oldest first. Some have been closed since.
   uint64_t sealed_lent_bytes_ = 0;
   bool planning_ = false;  // The driver will call plan_recalls() by itself.
   Round round_;
   Instant next_round_;
-  std::deque<PageRange> recalls_;
-  uint64_t closed_loans_ = 0;  // Under way from closed spans.
-  std::deque<Waiter> wanted_;  // For the VMM.
+  Ring<PageRange> recalls_{accounts_.size()};
+  uint64_t closed_loans_ = 0;          // Under way from closed spans.
+  Ring<Waiter> wanted_{kMaxRequests};  // For the VMM.
   wire::LendingFigures figures_;
 };
 

@@ -30,7 +30,7 @@ void Lending::note_seals(Account& account, Instant now) {
   --open_;
   requested_ -= account.requested ? 1 : 0;
   sealed_lent_bytes_ += account.lent_bytes;
-  sealed_.push_back(&account);
+  sealed_.push(&account);
 }
 
 Instant Lending::plan_recalls(Instant now) {
@@ -64,7 +64,8 @@ Instant Lending::watch_round(Instant now) {
   bool over = round_.last->state == State::kTakenBack || now >= round_.ends;
   if (!over && now < round_.holds_until) return round_.holds_until;
   round_.holds_until = {};
-  for (auto [loan, since] : std::exchange(round_.held, {})) {
+  while (!held_.empty()) {
+    auto [loan, since] = held_.pop();
     figures_.take_back_stall += now - since;
     lend(loan, now);
   }
@@ -74,7 +75,7 @@ Instant Lending::watch_round(Instant now) {
 }
 
 Lending::Account* Lending::oldest_sealed() {
-  while (!sealed_.empty() && !sealed_.front()->lends()) sealed_.pop_front();
+  while (!sealed_.empty() && !sealed_.front()->lends()) sealed_.pop();
   return sealed_.empty() ? nullptr : sealed_.front();
 }
 
@@ -97,11 +98,12 @@ void Lending::close_around(Account& account, uint64_t most_lent_bytes) {
   Account* last = reach(1, &accounts_.back());
   Account* first = reach(-1, &accounts_.front());
 
-  recalls_.push_back({first->span.pages.first, last->span.pages.limit});
+  PageRange run{first->span.pages.first, last->span.pages.limit};
+  recalls_.push(run);
   for (Account& member : std::span(first, last + 1)) {
     if (member.state != State::kSealed) continue;
     member.state = State::kClosed;
-    member.run = recalls_.back();
+    member.run = run;
     sealed_lent_bytes_ -= member.lent_bytes;
     closed_loans_ += member.loans;
   }
@@ -112,7 +114,7 @@ void Lending::await_vmm(const Waiter& waiter) {
   if (waiter.account->state == State::kTakenBack) return;
   count_stall(*waiter.account, waiter.since);
   ++waiter.account->waiters;
-  if (wanted_.size() < kMaxRequests) wanted_.push_back(waiter);
+  if (!wanted_.full()) wanted_.push(waiter);
 }
 
 bool Lending::has_recall() const {
@@ -123,12 +125,12 @@ bool Lending::has_recall() const {
 std::optional<Recall> Lending::poll_recall() {
   if (closed_loans_ > 0) return {};
   if (!wanted_.empty()) {
-    auto [account, chunk, block, since] = take_front(wanted_);
+    auto [account, chunk, block, since] = wanted_.pop();
     return Recall{account->run,
                   layout_.extent(ChunkRange{chunk, chunk + 1}).offset + block * kBlockBytes};
   }
   if (recalls_.empty()) return {};
-  return Recall{take_front(recalls_)};
+  return Recall{recalls_.pop()};
 }
 
 void Lending::handle_taken_back(PageRange pages, Instant now) {

@@ -129,7 +129,8 @@ bool Userfaultfd::move(uint64_t from, uint64_t to, uint64_t bytes) const {
 }
 
 bool Userfaultfd::can_move(uint64_t absent) const {
-  return !move(absent, absent + kBlockBytes, kBlockBytes) && errno == ENOENT;
+  // It needs memory only once it has accepted the range.
+  return !move(absent, absent + kBlockBytes, kBlockBytes) && (errno == ENOENT || errno == ENOMEM);
 }
 
 void Userfaultfd::wake(uint64_t address, uint64_t bytes) const {

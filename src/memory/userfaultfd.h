@@ -35,7 +35,7 @@ class Userfaultfd {
   void fill(uint64_t address, const std::byte* from, uint64_t bytes) const;
   // Moves pages of this process to a watched range. If it returns false, some may have moved.
   bool move(uint64_t from, uint64_t to, uint64_t bytes) const;
-  // Whether the kernel can do that. It is tried on two absent pages that are watched.
+  // Whether the kernel can do that and watches these two pages, which are mapped but absent.
   bool can_move(uint64_t absent) const;
 
   // Makes the threads that wait in this range try again.

@@ -197,8 +197,10 @@ bool LentRegion::map_whole(uint64_t first, uint64_t limit) {
   return true;
 }
 
-// Nearly every refusal leaves the old mapping. But a kernel that runs out of memory halfway leaves
-// a hole, which the process's next mmap() could be given. No guest may run on that.
+// Nearly every refusal leaves the old mapping. But the kernel clears it away before it allocates
+// the new one, as it does for mremap(), and if that fails all of the range is a hole. Another
+// thread's mmap() may be given it at once, so only a page that still traps shows that there was
+// none.
 bool LentRegion::map_over(uint64_t offset, uint64_t bytes) const {
   void* start = pointer(file_.vmm_address + offset);
   auto map = [&](int how) {
@@ -206,7 +208,10 @@ bool LentRegion::map_over(uint64_t offset, uint64_t bytes) const {
                   static_cast<off_t>(file_.offset + offset)) == start;
   };
   if (map(MAP_FIXED) || map(MAP_FIXED_NOREPLACE)) return true;
-  bool guest_memory_has_no_hole = ::msync(start, bytes, MS_ASYNC) == 0;
+  uint64_t folded = first_not_whole(offset, bytes);
+  bool guest_memory_has_no_hole =
+      ::msync(start, bytes, MS_ASYNC) == 0 &&
+      queues_[queue_at(shape_, folded)].can_move(file_.vmm_address + folded);
   PF_CHECK(guest_memory_has_no_hole);
   return false;
 }

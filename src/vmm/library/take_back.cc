@@ -48,9 +48,9 @@ void TakeBackThread::run() {
   while (!stopped_) {
     read_recalls();
     Instant next = work();
-    if (!channel_) answers_.clear();
-    while (!answers_.empty() && send(channel_, TakenBack{answers_.front()})) answers_.pop_front();
-    auto events = static_cast<short>(POLLIN | (answers_.empty() ? 0 : POLLOUT));
+    if (!channel_) done_.clear();
+    while (!done_.empty() && send(channel_, TakenBack{done_.front().pages})) done_.pop_front();
+    auto events = static_cast<short>(POLLIN | (done_.empty() ? 0 : POLLOUT));
     if (next > now()) bell_.wait(next, {channel_.get(), events});
   }
 }
@@ -67,7 +67,7 @@ void TakeBackThread::read_recalls() {
   std::scoped_lock lock(mutex_);
   if (!next_channel_) return;
   channel_ = std::exchange(next_channel_, {});
-  answers_.clear();
+  done_.clear();
 }
 
 void TakeBackThread::accept(const TakeBack& recall) {
@@ -92,10 +92,7 @@ Instant TakeBackThread::work() {
     return j.due <= time || (j.resting && !j.wanted.empty());
   });
   if (job == jobs_.end()) return next;
-  if (advance(*job)) {
-    answers_.push_back(job->pages);
-    jobs_.erase(job);
-  }
+  if (advance(*job)) done_.splice(done_.end(), jobs_, job);
   return time;
 }
 

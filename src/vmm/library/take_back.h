@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -53,7 +52,7 @@ class TakeBackThread {
   std::vector<std::unique_ptr<LentRegion>> regions_;  // Null for those of small pages.
   Fd channel_;
   std::list<Job> jobs_;  // Those that threads wait for come first.
-  std::deque<Extent> answers_;
+  std::list<Job> done_;  // Which the agent has yet to be told of.
 
   std::mutex mutex_;
   Fd next_channel_;

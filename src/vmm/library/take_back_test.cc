@@ -3,6 +3,7 @@
 #include <linux/io_uring.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,23 +15,42 @@
 
 namespace {
 
-// How many mappings in a fixed place fail next, and whether they take the old one with them.
+// How many mappings in a fixed place fail next, and what they leave there.
+enum class Left { kOldMapping, kHole, kAnotherThreadsMapping };
 std::atomic<int> failing_mappings = 0;
-std::atomic<bool> failures_leave_holes = false;
+std::atomic<Left> failures_leave = Left::kOldMapping;
+
+std::atomic<bool> may_lock = true;
+std::atomic<unsigned long> swap_bytes = 0;
 
 }  // namespace
 
 // A sanitizer calls this before it is ready itself.
 extern "C" [[gnu::no_sanitize("thread")]] void* mmap(void* at, size_t bytes, int access, int flags,
                                                      int fd, off_t offset) noexcept {
+  auto* real = reinterpret_cast<decltype(&mmap)>(::dlsym(RTLD_NEXT, "mmap"));
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 || failing_mappings == 0) {
-    auto* real = reinterpret_cast<decltype(&mmap)>(::dlsym(RTLD_NEXT, "mmap"));
     return real(at, bytes, access, flags, fd, offset);
   }
   --failing_mappings;
-  if (failures_leave_holes) ::munmap(at, bytes);
+  if (failures_leave == Left::kHole) ::munmap(at, bytes);
+  if (failures_leave == Left::kAnotherThreadsMapping) {
+    real(at, bytes, access, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  }
   errno = ENOMEM;
   return MAP_FAILED;
+}
+
+extern "C" int mlock2(const void* start, size_t bytes, unsigned flags) noexcept {
+  if (may_lock) return static_cast<int>(::syscall(SYS_mlock2, start, bytes, flags));
+  errno = ENOMEM;
+  return -1;
+}
+
+extern "C" int sysinfo(struct sysinfo* host) noexcept {
+  auto result = static_cast<int>(::syscall(SYS_sysinfo, host));
+  host->totalswap = swap_bytes / host->mem_unit;
+  return result;
 }
 
 namespace pageferry {
@@ -44,6 +64,9 @@ constexpr uint64_t kPageWords = kPageBytes / 8, kBlockWords = kBlockBytes / 8;
 class TakeBackTest : public LibraryTest {
  protected:
   void SetUp() override {
+    failures_leave = Left::kOldMapping;
+    may_lock = true;
+    swap_bytes = 0;
     region_ = TestRegion::create(kPageBytes, kPages);
     if (!region_) GTEST_SKIP() << "huge pages cannot be had";
     regions_ = {{region_->page(0), region_->bytes(), region_->fd(), 0}};
@@ -250,10 +273,26 @@ TEST_F(TakeBackTest, APinHoldsUpOnlyItsOwnPageOfARun) {
 TEST_F(TakeBackTest, KeepsLentPagesOutOfSwap) {
   if (::mlock2(words_, region_->bytes(), MLOCK_ONFAULT) != 0)
     GTEST_SKIP() << "RLIMIT_MEMLOCK is low";
+  swap_bytes = kGiB;
   must(begin());
   ++words_[0];
   EXPECT_EQ(::madvise(words_, kBlockBytes, MADV_PAGEOUT), -1);
   EXPECT_EQ(errno, EINVAL);
+}
+
+TEST_F(TakeBackTest, IsRefusedIfLentPagesCouldBeSwappedOut) {
+  may_lock = false;
+  swap_bytes = kGiB;
+  EXPECT_THAT(begin(), FailsWith("RLIMIT_MEMLOCK"));
+}
+
+TEST_F(TakeBackTest, NeedsNoLockOnAHostWithoutSwap) {
+  may_lock = false;
+  must(begin());
+  ++words_[0];
+  recall(0);
+  is_answered(0);
+  EXPECT_EQ(in_file(0), 1);
 }
 
 TEST_F(TakeBackTest, ThreadsWaitWhileTheKernelRefusesAMapping) {
@@ -271,7 +310,7 @@ TEST_F(TakeBackTest, ThreadsWaitWhileTheKernelRefusesAMapping) {
 TEST_F(TakeBackTest, FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess) {
   must(begin());
   ++words_[0];
-  failures_leave_holes = true;
+  failures_leave = Left::kHole;
   failing_mappings = 1;
   recall(0);
   is_answered(0);
@@ -279,7 +318,13 @@ TEST_F(TakeBackTest, FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess) {
 
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_DEATH((failing_mappings = 2, recall(1), is_answered(1)), "no_hole");
-  failures_leave_holes = false;
+}
+
+TEST_F(TakeBackTest, EndsTheProcessIfAnotherThreadIsGivenTheHole) {
+  must(begin());
+  failures_leave = Left::kAnotherThreadsMapping;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH((failing_mappings = 1, recall(0), is_answered(0)), "no_hole");
 }
 
 TEST_F(TakeBackTest, IsNotHeldUpByAChild) {
