@@ -211,3 +211,40 @@ has nothing more to refuse. Allocations so small fail only for a process that is
 
 Reading did find a bug. If another thread's `mmap()` was given all of the hole, the library took that for the old
 mapping, and the guest ran on it until the next try. It now checks that the range still traps, and a test forces that.
+
+## Why the database stays worse off
+We counted open, sealed and lent pages every 150 or 200 ms of lend-database-2m, on the quiet machine. As built, one run had:
+
+| ms into postcopy | 300 | 600 | 900 | 1,200 | 1,350 | 1,680 |
+| --- | --- | --- | --- | --- | --- | --- |
+| pages yet to arrive | 6,753 | 5,201 | 3,462 | 1,616 | 458 | 0 |
+| sealed, and not yet back | 33 | 16 | 84 | 507 | 1,276 | 0 |
+| MiB lent | 91 | 149 | 155 | 141 | 168 | 0 |
+
+- **The stall is 66 vCPUs times the time until their pages are mapped.** They want 768,000 touches a second, and loans
+  give them 40,000. So lending only changes how that wait is cut up.
+- **Pages come more slowly**, at 5,000 to 6,000 a second, with the link 57% busy. Only bulk lanes compare, and the log's
+  two vCPUs have their pages hurried. Whole pages make the log wait its turn, and its 2 GiB come last.
+- **The last tenth feeds itself.** All loans fall on it, while vCPUs have enough memory to run through a hold. A round
+  then takes back 100 MiB a second, and the guest borrows 300. Only stopping every vCPU, as the long round does, ends that.
+
+Not lending from pages that precopy has brought would be whole pages again, whose p99 of 7.9 ms misses the scenario's 5.
+So we tried the following. A scan is *outnumbered* while it makes under a quarter of the faults. Each row is one run, unless noted.
+
+| | p99 of `faults`, `local_faults` | slowest | stall | postcopy | share of operations done |
+| --- | --- | --- | --- | --- | --- |
+| as built | 3.9, 4.1 ms | 151 ms | 102 s | 1.70 s | 0.49 |
+| an outnumbered scan gets 64 KiB at a time, and no read-ahead | 3.8, 4.5 ms | 165 ms | 92 s | 1.70 s | 0.97 |
+| 32 KiB, and no hurry at all | 4.2, 4.2 ms | 230 ms | 94 s | 1.90 s | 0.91 |
+| 32 KiB, and short rounds to the end, 0.3 ms apart | 4.1, 4.7 ms | 45 ms | 78 s | 2.63 s | 1.00 |
+| that with no hurry, and rounds of 2 MiB, 0.1 ms apart | 3.9, 9.0 ms | 86 ms | 74 s | 2.66 s | 1.00 |
+| rounds sized to take 2 ms, and scans recall sooner; 6 variants * | 3.7 to 4.8, 22 to 36 ms | 57 to 559 ms | 98 to 135 s | 1.8 to 3.5 s | 0.55 to 1.00 |
+| that, and other scans wait for whole pages; 5 runs of one variant * | 4.2 to 4.9, 9 to 32 ms | 52 to 88 ms | 78 to 118 s | 2.9 to 4.3 s | 1.00 |
+
+None was kept. The share of operations flatters them: it rises because the vCPUs catch up before a longer postcopy or
+the log's pages end, while the p99 of operations stayed between 0.9 and 1.5 s. The fourth row is a real gain, but one run at 4.7 ms
+does not show that the limit holds. The starred rows took 64 KiB in a row for a scan. That probably caught the database's hot
+clusters too, and recalled their pages outside rounds, so those two ideas have not had a fair trial. My guess that the
+last tenth was mostly the log's loans was wrong: it stayed when the log was lent next to nothing.
+
+In lend-storm-2m, loans of one block had a p99 of 4.1 and 4.5 ms, and of two 3.6 and 4.1. So bytes are not what a storm waits for.
