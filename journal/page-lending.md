@@ -241,10 +241,10 @@ So we tried the following. A scan is *outnumbered* while it makes under a quarte
 | rounds sized to take 2 ms, and scans recall sooner; 6 variants * | 3.7 to 4.8, 22 to 36 ms | 57 to 559 ms | 98 to 135 s | 1.8 to 3.5 s | 0.55 to 1.00 |
 | that, and other scans wait for whole pages; 5 runs of one variant * | 4.2 to 4.9, 9 to 32 ms | 52 to 88 ms | 78 to 118 s | 2.9 to 4.3 s | 1.00 |
 
-None was kept. The share of operations flatters them: it rises because the vCPUs catch up before a longer postcopy or
-the log's pages end, while the p99 of operations stayed between 0.9 and 1.5 s. The fourth row is a real gain, but one run at 4.7 ms
+Four more variants were worse. None was kept. The share of operations flatters them: it rises because the vCPUs catch up before a longer postcopy or
+the log's pages end, while the p99 of operations stayed between 0.9 and 1.4 s. The fourth row is a real gain, but one run at 4.7 ms
 does not show that the limit holds. The starred rows took 64 KiB in a row for a scan. That probably caught the database's hot
 clusters too, and recalled their pages outside rounds, so those two ideas have not had a fair trial. My guess that the
-last tenth was mostly the log's loans was wrong: it stayed when the log was lent next to nothing.
+last tenth was mostly the log's loans seems wrong: it stayed in the last row, where the log was lent little.
 
-In lend-storm-2m, loans of one block had a p99 of 4.1 and 4.5 ms, and of two 3.6 and 4.1. So bytes are not what a storm waits for.
+In lend-storm-2m, loans of one block had a p99 of 4.1 and 4.5 ms, and of two 3.6 and 4.1. So smaller loans do not help a storm.
