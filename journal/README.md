@@ -24,6 +24,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [ledger](ledger.md): the truth of a migration is in memory that the VMM holds, and not on disk.
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
+- [slow-destination](slow-destination.md): one lane keeps its place in the queue, and the rest stand by.
 - [who-may-send](who-may-send.md): named sources, ledgers that cannot be forged, and revocation.
 - [control-api](control-api.md): an idle agent sleeps, and a watch polls.
 - [metrics-and-reports](metrics-and-reports.md): the core only counts, and an observer does the sums.

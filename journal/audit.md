@@ -288,7 +288,7 @@ Lanes kept being taken for silent, and each called again.
 | 250 ms | 1,135 and 793 | 57 and 33 |
 | 2 s | 99 and 52 | 5.3 and 3.3 |
 
-That is likely what failed before, and the promises now list it as a limit. The one failure with a 1 GiB page
+That is likely what failed before, and [it has been mended since](slow-destination.md). The one failure with a 1 GiB page
 stays unexplained.
 
 ## Changes to tests

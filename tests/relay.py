@@ -57,6 +57,7 @@ class Relay:
         # The latest that each side has really told.
         self.source_stage = self.destination_stage = Stage.PREPARING
         self.closed_channels = ()
+        self.answers_after_s = 0  # Each call waits this long, as at a busy destination.
         self.mangle = lambda frame, payload: payload
         self.greet = lambda hello: hello
         self._holds = dict.fromkeys(CHANNELS, nothing)
@@ -169,6 +170,8 @@ class Relay:
         pumps = []
         try:
             self.connections.append(connection)
+            if self.answers_after_s:
+                await asyncio.sleep(self.answers_after_s)
             from_destination, connection.to_destination = await asyncio.open_connection(
                 self._target.address, port, ssl=self._as_source
             )

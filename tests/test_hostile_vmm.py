@@ -214,6 +214,20 @@ def test_a_vmm_that_hangs_blocks_only_its_own_migration(rig, a, b, side, command
             assert a.wait("fake").outcome == "cancelled"
 
 
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_status_names_a_vmm_that_hangs_as_it_prepares(rig, side):
+    a, b = (rig.host(name, {"link.silence": "1s"}) for name in "ab")
+    hung = FakeVmm(CONTENT, incoming=side == "destination", hangs_at=BEGIN)
+    with fakes(a, b, **{"leaving" if side == "source" else "arriving": hung}):
+        wait_until(lambda: BEGIN in hung.commands, "the VMM to hang")
+        host = a if side == "source" else b
+        host.wait("fake", lambda now: now.waiting_for == "the VMM here to prepare")
+        if side == "destination":
+            a.wait("fake", lambda now: now.waiting_for == "b to prepare a VMM and its memory")
+        a.cancel("fake")
+        assert host.wait("fake").waiting_for == ""
+
+
 def test_a_destination_that_hangs_in_load_does_not_keep_the_vm_paused(rig, b):
     a = rig.host("a", {"migration.pause_timeout": "200ms"})
     with fakes(a, b, arriving=FakeVmm(CONTENT, incoming=True, hangs_at=LOAD)) as (_, vmms):

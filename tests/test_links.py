@@ -1,15 +1,12 @@
 """Links that are reset, go silent, stall or corrupt bytes cost time, and nothing else."""
 
 import contextlib
-import socket
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import wire
 from hostile import fake_destination
-from relay import all_but, final_memory, nothing
-from rig import Endpoint, wait_until
+from relay import Relay, all_but, final_memory, nothing
+from rig import wait_until
 from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
@@ -105,26 +102,15 @@ def test_by_default_a_lane_is_given_up_before_250ms_of_silence(rig):
         wait_until(answer_once_and_listen, "the source to notice")
 
 
-def test_a_long_outage_makes_most_lanes_wait_longer_for_an_answer(rig):
-    rig.config["link.silence"] = "100ms"
-    a, vm = rig.host("a"), rig.vm(SMALL)
-    vm.boot(a)
-
-    def lifetime(connection):
-        began = time.monotonic()
-        with connection, contextlib.suppress(OSError):
-            while connection.recv(4096):
-                pass
-        return time.monotonic() - began
-
-    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(64) as threads:
-        port = server.getsockname()[1]
-        a.migrate(vm.name, Endpoint("b", "127.0.0.1", port, port))
-        lasted, attempts = time.monotonic() + 1, []
-        while len(attempts) < 60:
-            attempt = threads.submit(lifetime, server.accept()[0])
-            attempts += [attempt] * (time.monotonic() > lasted)
-        assert sum(attempt.result() > 0.1 for attempt in attempts) > 25
+def test_a_destination_that_keeps_every_caller_waiting_costs_only_time(rig):
+    rig.config["link.silence"] = "500ms"
+    a, b, vm = rig.host("a"), rig.host("b"), rig.vm(spec("1MiB", "4KiB"))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("start")
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.answers_after_s = 2.5
+        a.migrate(vm.name, relay, precopy_passes=1)
+        assert_moved(vm, a, b, leaving, arriving)
 
 
 def test_a_lane_comes_up_though_a_round_trip_is_longer_than_the_silence(rig):

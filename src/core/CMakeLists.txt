@@ -23,6 +23,7 @@ pageferry_library(core
     passes.cc
     read_ahead.cc
     receiver.cc
+    redial.cc
     sender.cc
     source.cc
     source_operator.cc
@@ -52,6 +53,7 @@ pageferry_test(core
     postcopy_test.cc
     read_ahead_test.cc
     receiver_test.cc
+    redial_test.cc
     stalls_test.cc
     stock_test.cc
     switchover_test.cc)

@@ -54,6 +54,21 @@ TEST_F(Handover, ACancelThatCrossesItGivesTheVmBack) {
   expect_ending(kCancelled);
 }
 
+TEST_F(Handover, IsNotGivenUpWhileTheDestinationAnswersTheCallsOfAnotherVm) {
+  TestLedger queued_ledger{{.id = {2}}, shapes_};
+  TestLedger elsewhere_ledger{{.id = {3}, .peer = std::string_view("elsewhere")}, shapes_};
+  Source queued(queued_ledger.ledger, link_, Settings{}, now_);
+  Source elsewhere(elsewhere_ledger.ledger, link_, Settings{}, now_);
+  now_ += 10s;
+  ASSERT_TRUE(run_to_end());
+
+  for (Source* source : {&queued, &elsewhere}) source->handle_time(now_ + 14s);
+  EXPECT_EQ(queued.stage(), kPreparing);
+  EXPECT_EQ(elsewhere.stage(), kFailed);
+  queued.handle_time(now_ + 15s);
+  EXPECT_EQ(queued.stage(), kFailed);
+}
+
 TEST_F(Handover, ALargeStateIsSentOnceThoughAnotherLaneKeepsBreaking) {
   load_while_resetting({&bulk_});
   expect_ending(kCompleted);

@@ -8,6 +8,7 @@
 #include "core/bulk_window.h"
 #include "core/driving.h"
 #include "core/pacer.h"
+#include "core/switchboard.h"
 
 namespace pageferry {
 
@@ -53,6 +54,7 @@ class LinkScheduler {
   Rate nominal() const { return pacer_.nominal(); }
   // No bulk wins while this is full. Senders tell it what becomes of their frames.
   BulkWindow& window() { return window_; }
+  Switchboard& switchboard() { return switchboard_; }
 
  private:
   // Start-time fair queueing: a frame's turn is the count of bytes that its migration has sent.
@@ -74,6 +76,7 @@ class LinkScheduler {
   const uint64_t bulk_bound_;
   Pacer pacer_;
   BulkWindow window_;
+  Switchboard switchboard_;
   std::array<Fairness, 2> fairness_;  // By channel.
   std::vector<Waiter> waiters_;       // In the order in which they should go.
 };

@@ -26,6 +26,7 @@ class Links {
 
   // Since when a channel has had no lane, or kNever while both have one.
   Instant degraded_since() const;
+  Instant last_loss(Channel channel) const { return last_loss_[std::to_underlying(channel)]; }
   // What an operator should know of that, or nothing if it is too recent to matter.
   std::string describe_outage(std::string_view peer, Instant now) const;
 

@@ -17,6 +17,7 @@ constexpr Duration kLongFarewell = 1h;
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
     : ledger_(ledger),
       settings_(settings),
+      switchboard_(link.switchboard()),
       links_(settings, now),
       stock_(ledger),
       sender_(ledger.record().id, stock_, link, wakeups_),
@@ -94,6 +95,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   if (!links_.up().contains(lane)) {
     wakeups_.chores |= links_.up().empty();
     links_.handle_up(lane, now);
+    switchboard_.handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }
   if (ready && !state.carrying && !has_ended(stage())) {
@@ -299,10 +301,15 @@ void Source::give_up(std::string_view reason, Instant now) {
 
 Instant Source::give_up_at() const {
   if (stage() >= kHandedOver || vmm_gone_) return kNever;
-  bool paused = stage() >= kPausing;
-  Instant since = paused ? ledger_.record().paused : links_.degraded_since();
-  if (since == kNever) return kNever;
-  return since + (paused ? settings_.pause_timeout : settings_.peer_timeout);
+  Instant paused = ledger_.record().paused;
+  if (stage() >= kPausing) return paused == kNever ? kNever : paused + settings_.pause_timeout;
+  Instant deadline = kNever;
+  for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
+    if (links_.has(channel)) continue;
+    Instant since = std::max(links_.last_loss(channel), switchboard_.last_answer(peer(), channel));
+    deadline = std::min(deadline, since + settings_.peer_timeout);
+  }
+  return deadline;
 }
 
 Instant Source::farewell_until() const {

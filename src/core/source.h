@@ -27,6 +27,7 @@ class Source {
   Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
   // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
+  bool has_lane(Channel channel) const { return links_.has(channel); }
   SourceStep poll_lane(LaneId lane, Instant now);
   void handle_examined(LaneId lane, Changes changes) { sender_.handle_examined(lane, changes); }
 
@@ -83,6 +84,7 @@ class Source {
   Ledger& ledger_;
   const Settings settings_;
   Wakeups wakeups_;
+  Switchboard& switchboard_;
   Links links_;
   Stock stock_;
   Sender sender_;

@@ -9,6 +9,9 @@ namespace pageferry {
 using enum Stage;
 using Error::Kind::kRefused;
 
+// A destination may have to launch a VMM, and has to allocate all memory.
+constexpr Duration kUsualPreparation = 2s;
+
 Result<> Source::cancel(Instant now) {
   if (stays_at_source(stage())) return {};
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
@@ -83,6 +86,10 @@ std::string Source::waiting_for(Instant now) const {
   if (has_ended(stage())) return {};
   if (std::string outage = links_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
+  }
+  if (stage() == kPreparing && prepared_ &&
+      ledger_.record().started < now - kUsualPreparation - settings_.notable_wait()) {
+    return fmt::format("{} to prepare a VMM and its memory", peer());
   }
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   if (links_.up().empty()) return fmt::format("the agent on {}", peer());

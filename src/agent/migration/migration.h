@@ -100,7 +100,10 @@ class Driver : public Migration {
       answer->set_value(std::move(result));
       bell->ring();
     });
-    if (!await(chore, [&] { return future.wait_for(0s) == std::future_status::ready; })) return {};
+    if (chore == Chore::kPrepare) vmm_preparing_since_ = now();
+    bool ready = await(chore, [&] { return future.wait_for(0s) == std::future_status::ready; });
+    vmm_preparing_since_ = kNever;
+    if (!ready) return {};
     return future.get();
   }
 
@@ -151,10 +154,14 @@ class Driver : public Migration {
     std::scoped_lock lock(status_mutex_);
     Summary summary = core_.lock()->summary(now());
     summary.wound_up |= ended;
+    // To the core, preparing is one chore, of which the VMM's part is only a step.
+    bool vmm_is_late = vmm_preparing_since_.load() < now() - host_.settings().notable_wait();
+    if (vmm_is_late && summary.waiting_for.empty()) summary.waiting_for = "the VMM here to prepare";
     return status_writer_.write(summary, now());
   }
 
   std::optional<Result<Vigil>> vigil_;
+  std::atomic<Instant> vmm_preparing_since_ = kNever;
   std::mutex status_mutex_;
   StatusWriter status_writer_;
 };

@@ -62,8 +62,7 @@ std::optional<Result<>> Outgoing::map_memory() {
       chunk = window.limit;
     }
   });
-  // Lanes do without a mapping that has broken.
-  for (ChunkIndex chunk; vm_->memory().intact() && chunk < layout.chunk_limit();) {
+  for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
     if (!await(Chore::kPrepare, [] { return true; })) return {};
     ChunkRange window = layout.window(chunk);
     if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;

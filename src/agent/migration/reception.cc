@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kGreetingTime = 5s;
 constexpr Duration kComplaintInterval = 1s;
 
-bool has_hung_up(const Fd& socket) {
-  pollfd event{.fd = socket.get(), .events = POLLRDHUP};
+// Lanes soon give up and call again. Shaking hands with the dead would leave us ever further behind
+// the living.
+bool has_hung_up(int socket) {
+  pollfd event{.fd = socket, .events = POLLRDHUP};
   return ::poll(&event, 1, 0) > 0;
 }
 
@@ -27,24 +29,26 @@ void Reception::run() {
   make_punctual("reception", false);
   RollCall::Member member(host_.roll_call, "the thread that accepts peers");
   for (std::vector<pollfd> events;; events.clear()) {
-    for (Caller& caller : callers_) events.push_back(caller.connection->stream().poll_request());
+    Instant deadline = kNever;
+    for (Caller& caller : callers_) {
+      events.push_back(caller.connection->stream().poll_request());
+      deadline = std::min(deadline, caller.deadline);
+    }
     for (const Listener& listener : listeners_) events.push_back({listener.fd(), POLLIN});
     events.push_back(member.poll_request());
     events.push_back({stop_.fd(), POLLIN});
-    wait_for(events, callers_.empty() ? kNever : callers_.front().deadline);
+    wait_for(events, deadline);
     if (events.back().revents != 0) return;
 
     auto event = events.begin();
+    const Instant polled = now();
     callers_.remove_if([&](Caller& caller) {
-      if ((event++)->revents == 0) return now() >= caller.deadline;
-      Result<bool> done = advance(caller);
-      if (!done && now() >= next_complaint_) {
-        next_complaint_ = now() + kComplaintInterval;
-        log::warn("turned a connection away",
-                  {{"from", caller.connection->stream().peer_address().to_string()},
-                   {"error", done.error().message}});
-      }
-      return done.value_or(true) || now() >= caller.deadline;
+      bool late = polled >= caller.deadline;
+      if ((event++)->revents == 0) return late;
+      if (attend(caller)) return true;
+      // The time for which we keep a caller waiting is not held against it.
+      caller.deadline += now() - polled;
+      return late;
     });
     for (const Listener& listener : listeners_) {
       if ((event++)->revents != 0) accept(listener);
@@ -59,9 +63,7 @@ void Reception::accept(const Listener& listener) {
     Result<Fd> socket = listener.accept();
     if (!socket) std::this_thread::sleep_for(10ms);
     if (!socket || !*socket) return;
-    // Lanes soon give up and call again. Shaking hands with the dead would leave us ever further
-    // behind the living.
-    if (host_.tls && has_hung_up(*socket)) continue;
+    if (host_.tls && has_hung_up(socket->get())) continue;
     ++accepted;
     Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context());
     if (!stream) continue;
@@ -78,6 +80,19 @@ void Reception::accept(const Listener& listener) {
 }
 
 // Returns true when we are done with the caller.
+bool Reception::attend(Caller& caller) {
+  Stream& stream = caller.connection->stream();
+  bool is_new = host_.tls && stream.bytes_received() == 0;
+  if (is_new && has_hung_up(stream.poll_request().fd)) return true;
+  Result<bool> done = advance(caller);
+  if (!done && now() >= next_complaint_) {
+    next_complaint_ = now() + kComplaintInterval;
+    log::warn("turned a connection away",
+              {{"from", stream.peer_address().to_string()}, {"error", done.error().message}});
+  }
+  return done.value_or(true);
+}
+
 Result<bool> Reception::advance(Caller& caller) {
   Stream& stream = caller.connection->stream();
   if (caller.answered) return stream.finish().value_or(true);

@@ -31,6 +31,7 @@ class Reception {
 
   void run();
   void accept(const Listener& listener);
+  bool attend(Caller& caller);
   Result<bool> advance(Caller& caller);
 
   const Host& host_;

@@ -10,31 +10,32 @@ SendLane::SendLane(Context& context, LaneId lane)
     : context_(context),
       core_(context.core),
       lane_(lane),
-      settings_(context.host.settings()),
+      redial_(context.redial, lane, context.host.settings(), context.record.berth == Berth{},
+              now()),
       examiner_(context.record.key) {}
 
 void SendLane::run() {
   make_punctual(fmt::format("send-{}", lane_.value), context_.host.realtime());
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
-    Result<> served = connect_and_serve();
-    vm_.reset();
-    Error why = served ? Error{} : served.error();
-    core_.lock(lane_)->handle_lane_down(lane_, why, now());
-    if (attempts_ == 0 && !served) {
-      log::info(
-          "lane down",
-          {{"id", to_string(context_.record.id)}, {"lane", lane_.value}, {"error", why.message}});
-      last_up_ = now();
-    }
-    // An outage is made longer by a sixteenth at most.
-    Duration pause = std::clamp<Duration>((now() - last_up_) / 16, 1ms, settings_.silence);
-    core_.bell(lane_).wait(now() + pause);
+    bool channel_is_up = core_.lock()->has_lane(lane_.channel());
+    if (redial_.take_turn(channel_is_up, now())) call();
+    core_.bell(lane_).wait(now() + redial_.pause(now()));
+  }
+}
+
+void SendLane::call() {
+  Result<> served = connect_and_serve();
+  vm_.reset();
+  Error why = served ? Error{} : served.error();
+  core_.lock(lane_)->handle_lane_down(lane_, why, now());
+  if (redial_.handle_down(now()) && !served) {
+    log::info(
+        "lane down",
+        {{"id", to_string(context_.record.id)}, {"lane", lane_.value}, {"error", why.message}});
   }
 }
 
 Result<> SendLane::connect_and_serve() {
-  ++attempts_;
-  connect_patience_ = choose_connect_patience();
   Connection connection = PF_TRY(connect());
   vm_ = context_.vm.load();
   wire::Hello hello = core_.lock(lane_)->hello(lane_, context_.vm_name, now());
@@ -49,28 +50,9 @@ Result<Connection> SendLane::connect() {
       PF_TRY(dial_destination(context_.host, record, lane_.channel(), *endpoint_));
   while (!PF_TRY(connection.stream().handshake())) {
     if (core_.stopped()) return fail("stopped");
-    PF_TRY(connection.wait(core_.bell(lane_), kNever, connect_patience_));
+    PF_TRY(connection.wait(core_.bell(lane_), kNever, redial_.patience(now())));
   }
   return connection;
-}
-
-// A connection that was opened during an outage may stay silent for good, so most attempts are
-// short. Some are long enough for a slow network or a busy host. Each lane of a channel makes those
-// half as often as the one before, so they are never all waiting when the outage ends.
-// Once another lane has come up, it has ended.
-//
-// But a busy host may be silent because of all those attempts. So once an outage has lasted, only
-// the first two lanes of each channel go on making short ones.
-Duration SendLane::choose_connect_patience() const {
-  unsigned index = lane_.value % kMaxLanesPerChannel;
-  bool has_lasted = now() - last_up_ > 8 * settings_.silence;
-  uint64_t period = has_lasted && index >= 2 ? 1 : uint64_t{2} << index;
-  bool patient = attempts_ % period == 0 || connected().load() > last_up_;
-  return patient ? 4 * settings_.silence : settings_.heartbeat();
-}
-
-std::atomic<Instant>& SendLane::connected() const {
-  return context_.connected[std::to_underlying(lane_.channel())];
 }
 
 Result<> SendLane::serve(Connection& connection) {
@@ -79,8 +61,7 @@ Result<> SendLane::serve(Connection& connection) {
     SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
-      Duration patience = attempts_ == 0 ? settings_.patience() : connect_patience_;
-      PF_TRY(connection.wait(core_.bell(lane_), wait->until, patience));
+      PF_TRY(connection.wait(core_.bell(lane_), wait->until, redial_.patience(now())));
       breaks.note_rest();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       PF_TRY(examine(*piece));
@@ -98,7 +79,7 @@ Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
     context_.notes.take_from(*frame);
     PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
-    if (std::exchange(attempts_, 0) != 0) connected() = now();
+    redial_.handle_frame(now());
     if (core_.stopped()) break;
   }
   return {};

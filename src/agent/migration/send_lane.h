@@ -7,6 +7,7 @@
 #include "agent/migration/examiner.h"
 #include "agent/migration/shared_core.h"
 #include "agent/observing/notes.h"
+#include "core/redial.h"
 #include "core/source.h"
 
 namespace pageferry {
@@ -26,8 +27,7 @@ class SendLane {
     Synchronized<Vm> vm;
     // Set once, before the core hears of it.
     std::vector<std::byte> state;
-    // By channel: when a lane last came up.
-    std::array<std::atomic<Instant>, 2> connected{};
+    Redial::Shared redial;
   };
 
   SendLane(Context& context, LaneId lane);
@@ -36,6 +36,7 @@ class SendLane {
   void run();
 
  private:
+  void call();
   Result<> connect_and_serve();
   Result<Connection> connect();
   Result<> serve(Connection& connection);
@@ -45,20 +46,15 @@ class SendLane {
   Result<> check_reading() const;
   Result<> send(Connection& connection, const wire::Frame& frame);
   Result<> send_payload(Connection& connection, const wire::Frame& frame);
-  Duration choose_connect_patience() const;
-  std::atomic<Instant>& connected() const;
 
   Context& context_;
   SharedCore<Source>& core_;
   const LaneId lane_;
-  const Settings settings_;
+  Redial redial_;
   Examiner examiner_;
   Vm vm_;
   std::vector<std::byte> peeked_;  // The last chunk, if it was not read through the mapping.
   std::optional<Endpoint> endpoint_;
-  uint64_t attempts_ = 0;  // Since the lane was last up.
-  Duration connect_patience_{};
-  Instant last_up_ = now();
 };
 
 }  // namespace pageferry

@@ -1,0 +1,82 @@
+#include "core/redial.h"
+
+#include <utility>
+
+#include "base/limits.h"
+
+namespace pageferry {
+namespace {
+
+// These are in units of Settings::silence.
+constexpr int kSlowAnswer = 4;
+constexpr int kLastingOutage = 8;
+constexpr int kLongestQueue = 32;
+
+constexpr unsigned kQueuingLane = 2;
+
+// A late answer is forgotten once the destination has been prompt for this many times as long.
+constexpr int kMemory = 8;
+
+}  // namespace
+
+Redial::Redial(Shared& shared, LaneId lane, const Settings& settings, bool is_new, Instant now)
+    : shared_(shared),
+      came_up_(shared.came_up[std::to_underlying(lane.channel())]),
+      index_(lane.value % kMaxLanesPerChannel),
+      settings_(settings),
+      is_new_(is_new),
+      down_since_(now) {}
+
+bool Redial::take_turn(bool channel_is_up, Instant now) {
+  Duration haste = is_new_ ? settings_.heartbeat() : kLastingOutage * settings_.silence;
+  bool has_lasted = now - down_since_ > haste;
+  bool slow = now < shared_.slow_until.load();
+  // A slow destination has no use for more lanes, and other VMs may be waiting for their first.
+  bool is_spare = channel_is_up ? slow && index_ != kQueuingLane : index_ > kQueuingLane;
+  if (has_lasted && is_spare) return false;
+
+  // Most calls are short. Some are long enough for a slow network. Each lane makes those half as
+  // often as the one before, so they are never all waiting when an outage ends. Once another lane
+  // has come up, it has ended.
+  bool patient = ++calls_ % (uint64_t{2} << index_) == 0 || came_up_.load() > down_since_;
+  bool queues = index_ == kQueuingLane && (has_lasted || slow);
+  call_patience_ = queues    ? kLongestQueue * settings_.silence
+                   : patient ? kSlowAnswer * settings_.silence
+                             : settings_.heartbeat();
+  heard_ = now;
+  return true;
+}
+
+void Redial::handle_frame(Instant now) {
+  Duration silence = now - std::exchange(heard_, now);
+  if (silence > settings_.patience()) note_slowness(silence, now);
+  if (std::exchange(up_, true)) return;
+  is_new_ = false;
+  calls_ = 0;
+  came_up_ = now;
+}
+
+void Redial::note_slowness(Duration silence, Instant now) {
+  silence = std::min(silence, kLongestQueue * settings_.silence);
+  slowness_ = now < slow_until_ ? std::max(slowness_, silence) : silence;
+  slow_until_ = std::max(slow_until_, now + kMemory * silence);
+  shared_.slow_until = std::max(shared_.slow_until.load(), slow_until_);
+}
+
+bool Redial::handle_down(Instant now) {
+  if (up_) down_since_ = now;
+  return std::exchange(up_, false);
+}
+
+// Only the lane that queues makes allowance, so the others notice a cut as soon as ever.
+Duration Redial::patience(Instant now) const {
+  if (!up_) return call_patience_;
+  return index_ == kQueuingLane && now < slow_until_ ? 2 * slowness_ : settings_.patience();
+}
+
+// An outage is made longer by a sixteenth at most.
+Duration Redial::pause(Instant now) const {
+  return std::clamp<Duration>((now - down_since_) / 16, 1ms, settings_.silence);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,86 @@
+#include "core/redial.h"
+
+#include "base/limits.h"
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+using testing::ElementsAre;
+
+class RedialTest : public testing::Test {
+ protected:
+  // All lanes of a channel go down at kStart, after they had been up.
+  void SetUp() override {
+    begin(false);
+    for (Redial& lane : lanes_) come_up(lane, kStart - 1ms, 0s);
+    for (Redial& lane : lanes_) lane.handle_down(kStart);
+  }
+
+  void begin(bool is_new) {
+    lanes_.clear();
+    for (unsigned index = 0; index < kMaxLanesPerChannel; ++index) {
+      lanes_.emplace_back(shared_, LaneId::of(Channel::kBulk, index), Settings{}, is_new, kStart);
+    }
+  }
+
+  static void come_up(Redial& lane, Instant now, Duration took) {
+    EXPECT_TRUE(lane.take_turn(false, now - took));
+    lane.handle_frame(now);
+  }
+
+  std::vector<size_t> callers(bool channel_is_up, Instant now) {
+    std::vector<size_t> indices;
+    for (size_t index = 0; index < lanes_.size(); ++index) {
+      if (lanes_[index].take_turn(channel_is_up, now)) indices.push_back(index);
+    }
+    return indices;
+  }
+
+  Redial::Shared shared_;
+  std::vector<Redial> lanes_;
+};
+
+TEST_F(RedialTest, AfterACutEveryLaneMakesAShortCall) {
+  EXPECT_EQ(callers(false, kStart + 1900ms).size(), lanes_.size());
+  for (const Redial& lane : lanes_) EXPECT_EQ(lane.patience(kStart + 1900ms), 50ms);
+}
+
+TEST_F(RedialTest, InALastingOutageTwoProbeOneQueuesAndTheRestStandBy) {
+  Instant now = kStart + 2100ms;
+  EXPECT_THAT(callers(false, now), ElementsAre(0, 1, 2));
+  EXPECT_EQ(lanes_[0].patience(now), 50ms);
+  EXPECT_EQ(lanes_[1].patience(now), 50ms);
+  EXPECT_EQ(lanes_[2].patience(now), 8s);
+
+  come_up(lanes_[0], now, 1ms);
+  EXPECT_EQ(callers(true, now).size(), lanes_.size());
+}
+
+TEST_F(RedialTest, ANewMigrationQueuesAsSoonAsAShortCallHasFailed) {
+  begin(true);
+  EXPECT_EQ(callers(false, kStart).size(), lanes_.size());
+  EXPECT_THAT(callers(false, kStart + 60ms), ElementsAre(0, 1, 2));
+  EXPECT_EQ(lanes_[2].patience(kStart + 60ms), 8s);
+}
+
+TEST_F(RedialTest, ASlowDestinationGetsNoMoreLanesUntilItHasLongBeenPrompt) {
+  Instant now = kStart + 4s;
+  come_up(lanes_[2], now, 1s);
+  EXPECT_EQ(lanes_[2].patience(now), 2s);
+  for (; now < kStart + 12s; now += 50ms) {
+    lanes_[2].handle_frame(now);
+    EXPECT_FALSE(lanes_[0].take_turn(true, now));
+    EXPECT_FALSE(lanes_[3].take_turn(true, now));
+  }
+  EXPECT_EQ(lanes_[2].patience(now), 200ms);
+  EXPECT_TRUE(lanes_[3].take_turn(true, now));
+}
+
+TEST_F(RedialTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
+  come_up(lanes_[0], kStart + 1s, 900ms);
+  EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
+}
+
+}  // namespace
+}  // namespace pageferry
