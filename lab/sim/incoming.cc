@@ -7,7 +7,8 @@ namespace pageferry::sim {
 Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
     : Driver(host, guest, file, vmm, host.world().plan.settings), intake_(host.intake()) {
   intake_.join(record().berth, record().peer.view(),
-               [this](const wire::Rivals& news) { core()->handle_rivals(news); });
+               {[this] { return core()->waiting_pages(); },
+                [this](const wire::Rivals& news) { core()->handle_rivals(news); }});
   Stage stage = record().stage;
   if (stage != Stage::kPreparing && !has_ended(stage)) {
     start_lending();
@@ -96,7 +97,7 @@ Task<> Incoming::serve_faults() {
     PageRange pages{*page, *page + 1};
     if (sealed) co_await place(pages);
     if (after > before)
-      intake_.handle_fault(record().berth, guest_.layout().footprint(*page).bytes(), after, now());
+      intake_.handle_fault(record().berth, guest_.layout().footprint(*page).bytes(), now());
   }
 }
 
@@ -163,7 +164,6 @@ Task<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
     note_work();
     if (!core(lane.id)->begin_frame(lane.id, *lane.frame, now(), socket.unread_for()))
       co_return Input::kBad;
-    intake_.handle_data(record().berth, lane.id.channel(), wire::payload_bytes(*lane.frame), now());
     const auto* chunk = std::get_if<wire::Chunk>(lane.frame);
     lane.unread = chunk != nullptr ? chunk->data : 0;
     lane.payload_read = wire::payload_bytes(*lane.frame) == 0;
@@ -223,6 +223,7 @@ Task<Incoming::Input> Incoming::finish(Lane& lane) {
   co_await threads_->yield();
   std::vector<PageRange> sealed;
   if (!core(lane.id)->finish_frame(lane.id, frame, sealed, now())) co_return Input::kBad;
+  intake_.handle_data(record().berth, lane.id.channel(), wire::payload_bytes(frame), now());
   for (PageRange pages : sealed) vmm_->note_sealed(pages);
   if (const auto* keep = std::get_if<wire::Keep>(&frame); keep != nullptr && vmm_ != nullptr)
     vmm_->note_kept(guest_.layout().pages({keep->first, keep->first + keep->masks.size()}),

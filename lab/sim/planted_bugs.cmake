@@ -76,6 +76,6 @@ plant(seals_forgotten_by_a_new_agent "it ends" lending.cc
 plant(endless_window "bulk ahead" bulk_window.cc
       "taken < 1 && own * senders < 1" "true" 1 --family hiccups)
 plant(rivals_not_told "bulk ahead" intake.cc
-      "other.listener(*news)" "(void)news" 1 --family sources)
+      "other.destination.tell(*news)" "(void)news" 1 --family sources)
 plant(hidden_queue "bulk ahead" sender.cc
       "clock_.poll_doubt(now)" "false" 1 --family latecomers)

@@ -12,58 +12,69 @@ namespace {
 constexpr Duration kLeeway = 50us;
 // A queue is waited out, all but this much, which keeps the link busy.
 constexpr Duration kUsualWait = 40us;
-// After a pause, one frame goes alone. It finds out who else is sending and what they have queued,
-// and lets them know of us. If it meets a long queue, the next goes alone too. One that is stuck is
-// not waited for.
-constexpr Duration kStaleAfter = 3ms;
-constexpr Duration kLongQueue = 250us;
+// After a pause, one frame goes alone. It finds out who else is sending, and lets them know of us.
+// One that is stuck is not waited for.
 constexpr Duration kLongestScouting = 5ms;
-// No sound count of the rivals' bytes jumps further, either way.
+// No sound count of the faults' bytes jumps further, either way.
 constexpr uint64_t kLargestStep = 16 * kMiB;
+// What is due may be a guess, so one piece of news holds bulk back for no more than this much.
+constexpr uint64_t kLongestHold = 4 * kMiB;
+// However much is due, the sources of a storm hold the rest back before this much is queued.
+constexpr uint64_t kLongestQueue = 32 * kMiB;
 
 }  // namespace
 
-void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link, Instant now) {
-  if (rivals && rivals_) {
-    // Lanes overtake each other, and a restarted destination counts from nothing again.
-    uint64_t behind = rivals_->urgent_bytes - rivals->urgent_bytes;
-    if (behind > 0 && behind <= kLargestStep) return;
-    uint64_t more = rivals->urgent_bytes - rivals_->urgent_bytes;
-    if (more > 0 && more <= kLargestStep) book(link.time_for(more), now);
-  }
+// Faults are reckoned to take the link from when they are announced. But their source may be late
+// or slow, and a reckoning drifts. What the destination still waits for sets it right: no more than
+// that is yet to cross the link, and no more than a round trip's worth of it has crossed since.
+void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate link,
+                              Duration round_trip, Instant now) {
+  uint64_t more = rivals && rivals_ ? rivals->urgent_bytes - rivals_->urgent_bytes : 0;
+  // Lanes overtake each other, and a restarted destination counts from nothing again.
+  if (more != 0 && -more <= kLargestStep) return;
   rivals_ = rivals;
+  if (!rivals) return;
+
+  Duration reckoned = std::max<Duration>(faults_until_ - now, 0s);
+  Duration left = reckoned + link.time_for(more <= kLargestStep ? more : 0);
+  if (rivals->due_bytes) {
+    Duration due = link.time_for(std::min(*rivals->due_bytes, kLongestQueue));
+    due_until_ = now + due;
+    left = std::min(left, due);
+    held_until_ =
+        std::max(held_until_, now + std::min(due - round_trip, link.time_for(kLongestHold)));
+  }
+  faults_until_ = now + left;
+  if (left != reckoned) book(left - reckoned, now);
 }
 
-Duration BulkShare::handle_sent(Channel channel, uint64_t bytes, Rate link, Instant now) {
-  bool bulk = channel == Channel::kBulk;
-  if (bulk && now >= last_bulk_ + (rivals_ ? kStaleAfter : kSendingFor))
-    scout_until_ = now + kLongestScouting;
-  if (bulk) last_bulk_ = now;
-  return book(rivals_ ? link.time_for(bulk ? bytes * rivals_->senders : bytes) : 0s, now);
+Duration BulkShare::handle_sent(uint64_t bytes, Rate link, Instant now) {
+  if (now >= std::exchange(last_bulk_, now) + kSendingFor) scout_until_ = now + kLongestScouting;
+  // All senders are held until the same instant, so none may make up for that wait.
+  Instant earliest = std::max(held_until_, now - kLeeway);
+  return book(rivals_ ? link.time_for(bytes * rivals_->senders) : 0s, earliest);
 }
 
-void BulkShare::handle_report(Channel channel, Duration place, Instant sent, Instant started,
-                              Instant now) {
+void BulkShare::handle_report(Duration place, Instant started, Instant now) {
   Instant origin = rivals_ ? started - place : Instant();
   origins_[report_count_++ % origins_.size()] = origin;
-  if (channel != Channel::kBulk || scout_until_ == Instant()) return;
+  if (!is_scouting()) return;
   origins_.fill(origin);
   scout_until_ = {};
-  bool met_faults = rivals_ && started - sent > kLongQueue;
-  last_bulk_ = met_faults ? Instant() : now;
+  last_bulk_ = now;
 }
 
 Instant BulkShare::booked_until() const {
   if (!rivals_) return {};
-  return std::max(counted_until_, std::ranges::min(origins_) + booked_ - kUsualWait);
+  return std::max({held_until_, counted_until_, std::ranges::min(origins_) + booked_ - kUsualWait});
 }
 
 uint64_t BulkShare::most_blocks() const {
   return rivals_ ? std::bit_floor((2 * kChunkBlocks - 1) / rivals_->senders) : kChunkBlocks;
 }
 
-Duration BulkShare::book(Duration time, Instant now) {
-  counted_until_ = std::max(counted_until_, now - kLeeway) + time;
+Duration BulkShare::book(Duration time, Instant earliest) {
+  counted_until_ = std::max(counted_until_, earliest) + time;
   return std::exchange(booked_, booked_ + time);
 }
 

@@ -5,60 +5,82 @@
 namespace pageferry {
 namespace {
 
-using enum Channel;
-
 constexpr Instant kNow(1h);
 constexpr Rate kRate = Rate::gbit(25);
+constexpr Duration kRoundTrip = 400us;
 
-BulkShare one_of_three() {
-  BulkShare share;
-  share.handle_sent(kBulk, kBlockBytes, kRate, kNow);
-  share.handle_rivals(wire::Rivals{3, 0}, kRate, kNow);
-  share.handle_report(kBulk, {}, kNow, kNow - 1ms, kNow);
-  return share;
+// One of three senders.
+class BulkShareTest : public testing::Test {
+ protected:
+  BulkShareTest() {
+    share_.handle_sent(kBlockBytes, kRate, kNow - 1ms);
+    tell(0, 0, kNow - 1ms);
+    share_.handle_report({}, kNow - 1ms, kNow - 1ms);
+  }
+
+  void tell(uint64_t urgent_bytes, std::optional<uint64_t> due_bytes, Instant now = kNow) {
+    share_.handle_rivals(wire::Rivals{3, urgent_bytes, due_bytes}, kRate, kRoundTrip, now);
+  }
+
+  BulkShare share_;
+};
+
+TEST_F(BulkShareTest, HoldsBulkToItsShareAndBehindTheFaultsOfOthers) {
+  share_.handle_sent(kMiB, kRate, kNow);
+  Instant turn = share_.next_turn();
+  share_.handle_sent(kMiB, kRate, kNow);
+  tell(2 * kMiB, 2 * kMiB);
+  tell(kMiB, kMiB);  // From a lane that was overtaken.
+  EXPECT_EQ(share_.next_turn(), turn + kRate.time_for(3 * kMiB) + kRate.time_for(2 * kMiB));
+  EXPECT_LE(3 * share_.most_blocks() * kBlockBytes, 512 * kKiB);
+
+  share_.handle_rivals(std::nullopt, kRate, kRoundTrip, kNow);
+  EXPECT_LE(share_.next_turn(), kNow);
 }
 
-TEST(BulkShare, HoldsBulkToItsShareAndBehindTheFaultsOfOthers) {
-  BulkShare share = one_of_three();
-  Instant turn = share.next_turn();
-  share.handle_sent(kBulk, kMiB, kRate, kNow);
-  share.handle_rivals(wire::Rivals{3, 2 * kMiB}, kRate, kNow);
-  share.handle_rivals(wire::Rivals{3, kMiB}, kRate, kNow);  // From a lane that was overtaken.
-  EXPECT_EQ(share.next_turn(), turn + kRate.time_for(3 * kMiB) + kRate.time_for(2 * kMiB));
-  EXPECT_LE(3 * share.most_blocks() * kBlockBytes, 512 * kKiB);
-
-  share.handle_rivals(std::nullopt, kRate, kNow);
-  EXPECT_LE(share.next_turn(), kNow);
+TEST_F(BulkShareTest, WaitsForFaultsThatComeLateAndThenSendsNoFasterThanItsShare) {
+  tell(2 * kMiB, 2 * kMiB);
+  tell(2 * kMiB, 2 * kMiB, kNow + 5ms);
+  Instant turn = share_.next_turn();
+  EXPECT_EQ(turn, kNow + 5ms + kRate.time_for(2 * kMiB) - kRoundTrip);
+  share_.handle_sent(kChunkBytes / 2, kRate, turn);
+  EXPECT_EQ(share_.next_turn(), turn + kRate.time_for(3 * kChunkBytes / 2));
 }
 
-TEST(BulkShare, WaitsOutAQueueButNotOneLateFrame) {
-  BulkShare share = one_of_three();
+TEST_F(BulkShareTest, ExpectsFramesToQueueBehindAllThatIsDue) {
+  tell(4 * kMiB, 10 * kMiB);
+  EXPECT_EQ(share_.clear_at(), kNow + kRate.time_for(10 * kMiB));
+}
+
+TEST_F(BulkShareTest, DoesNotWaitForBytesThatFaultsTurnOutNotToNeed) {
+  tell(kMiB, kMiB);
+  tell(kMiB, 0);
+  EXPECT_EQ(share_.next_turn(), kNow);
+}
+
+TEST_F(BulkShareTest, GoesByTheCountAloneIfAnOlderDestinationSaysNoMore) {
+  tell(2 * kMiB, std::nullopt);
+  EXPECT_EQ(share_.next_turn(), kNow + kRate.time_for(2 * kMiB));
+}
+
+TEST_F(BulkShareTest, WaitsOutAQueueButNotOneLateFrame) {
   std::vector<Duration> places;
-  while (places.size() < 8) places.push_back(share.handle_sent(kBulk, kMiB, kRate, kNow));
-  Instant turn = share.next_turn();
+  while (places.size() < 8) places.push_back(share_.handle_sent(kMiB, kRate, kNow));
+  Instant turn = share_.next_turn();
 
-  share.handle_report(kBulk, places[0], kNow, kNow + places[0] + 5ms, kNow);
-  EXPECT_EQ(share.next_turn(), turn);
-  for (Duration place : places) share.handle_report(kBulk, place, kNow, kNow + place + 2ms, kNow);
-  EXPECT_NEAR(to_seconds(share.next_turn() - turn), 2e-3, 1e-4);
+  share_.handle_report(places[0], kNow + places[0] + 5ms, kNow);
+  EXPECT_EQ(share_.next_turn(), turn);
+  for (Duration place : places) share_.handle_report(place, kNow + place + 2ms, kNow);
+  EXPECT_NEAR(to_seconds(share_.next_turn() - turn), 2e-3, 1e-4);
 }
 
 TEST(BulkShare, BeginsWithOneFrameAndWaitsToHearOfRivals) {
   BulkShare share;
-  share.handle_sent(kBulk, kBlockBytes, kRate, kNow);
+  share.handle_sent(kBlockBytes, kRate, kNow);
   EXPECT_GT(share.next_turn(), kNow + 1ms);
 
-  share.handle_report(kBulk, {}, kNow, kNow, kNow);
+  share.handle_report({}, kNow, kNow);
   EXPECT_LE(share.next_turn(), kNow);
-}
-
-TEST(BulkShare, AScoutThatComesBackAfterTheNextHasLeftStillTellsOfItsQueue) {
-  BulkShare share = one_of_three();
-  Duration first = share.handle_sent(kBulk, kBlockBytes, kRate, kNow + 10ms);
-  share.handle_sent(kBulk, kBlockBytes, kRate, kNow + 16ms);
-  share.handle_report(kBulk, first, kNow + 10ms, kNow + 16ms, kNow + 17ms);
-  share.handle_sent(kBulk, kBlockBytes, kRate, kNow + 17ms);
-  EXPECT_TRUE(share.is_scouting());
 }
 
 }  // namespace

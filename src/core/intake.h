@@ -13,18 +13,23 @@ namespace pageferry {
 inline constexpr Duration kSendingFor = 20ms;
 
 // Shares out the link into a host that several others send to. Each source paces itself, but only
-// their destination sees them all. It tells each how many are sending, and how much of the link the
-// faults of the others take, so that it can hold its bulk back before that meets them in the queue.
+// their destination sees them all. It tells each how many are sending, what faults have asked for,
+// and how much of that is still to come, so that no bulk joins the queue behind them.
 class Intake {
  public:
-  // Is called from within Intake, with news that cannot wait for the next acknowledgement.
-  using Listener = std::function<void(const wire::Rivals&)>;
+  // A migration's Destination. Both are called from within Intake.
+  struct Hooks {
+    std::function<size_t()> waiting_pages;
+    // Is given news that cannot wait for the next acknowledgement.
+    std::function<void(const wire::Rivals&)> tell;
+  };
 
-  void join(Berth id, std::string_view peer, Listener listener);
+  void join(Berth id, std::string_view peer, Hooks destination);
   void leave(Berth id) { members_.erase(id); }
 
-  // After this fault, the migration's vCPUs wait for `waiting_pages` pages in all.
-  void handle_fault(Berth id, uint64_t page_bytes, size_t waiting_pages, Instant now);
+  // The Destination has begun to wait for another page.
+  void handle_fault(Berth id, uint64_t page_bytes, Instant now);
+  // A whole frame has come, and its pages are yet to be placed.
   void handle_data(Berth id, Channel channel, uint64_t bytes, Instant now);
   // Nothing while no other host is sending.
   std::optional<wire::Rivals> rivals(Berth id, Instant now) const;
@@ -33,21 +38,26 @@ class Intake {
   // Faults that overlap.
   struct Spell {
     uint64_t page_bytes = 0;
+    uint64_t largest_page = 0;
     uint64_t received_bytes = 0;
     uint64_t announced_bytes = 0;
+    uint64_t due_bytes = 0;
+    Instant stuck_at;  // Unless more of it comes. Others do not wait for it after that.
   };
   struct Member {
     std::string peer;
-    Listener listener;
+    Hooks destination;
     Instant sending_until;
+    uint64_t bulk_seen = 0;  // What bulk_bytes_ was at its last frame.
     Spell spell;
     double need = 1;  // The share of their pages' bytes that its faults have lately needed.
-    uint64_t rival_bytes = 0;
   };
 
   void announce(Member& member, Instant now);
 
   std::map<Berth, Member> members_;
+  uint64_t urgent_bytes_ = 0;  // Announced, in all.
+  uint64_t bulk_bytes_ = 0;    // Received, in all.
 };
 
 }  // namespace pageferry

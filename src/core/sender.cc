@@ -94,7 +94,8 @@ void Sender::release_bulk(const Footprint& page) {
 }
 
 Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
-  share_.handle_rivals(ack.rivals, link_.nominal(), now);
+  // Faults come at the link's full rate, whatever part of it this host has been getting.
+  share_.handle_rivals(ack.rivals, link_.nominal(), ack_timer_.usual(), now);
   if (ack.sequence == Sequence{}) return {};
 
   std::vector<Flight>& flights = lanes_[lane.value].flights;
@@ -120,7 +121,7 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
     ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
   if (share_.is_scouting()) wakeups_.add(crew_.up() & LaneSet::of(Channel::kBulk));
-  share_.handle_report(channel_of(flight.priority), flight.place, slot.sent, started, now);
+  if (flight.priority != Priority::kUrgent) share_.handle_report(flight.place, started, now);
   // Waiting for the frames of rivals is no sign of a slow link.
   if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
   link_.handle_report(slot, {started, ended}, now);
@@ -209,9 +210,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  // Faults come at the link's full rate, whatever part of it this host has been getting.
-  flight.place = share_.handle_sent(
-      channel, bytes, channel == Channel::kUrgent ? link_.nominal() : link_.rate(), now);
+  if (channel == Channel::kBulk) flight.place = share_.handle_sent(bytes, link_.rate(), now);
   ++sequence_;
   sent_bytes_ += bytes;
   if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
@@ -220,7 +219,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   }
   flight.slot = *slot;
   // The faults of other hosts may be ahead of it. Sending it again would only add to them.
-  flight.overdue = std::max(slot->ends, share_.booked_until()) + ack_timer_.timeout(link_.rate());
+  flight.overdue = std::max(slot->ends, share_.clear_at()) + ack_timer_.timeout(link_.rate());
   if (channel == Channel::kBulk)
     link_.window().handle_sent(id_, *slot, bulk_round_trip(), flight.overdue);
   state.flights.push_back(flight);

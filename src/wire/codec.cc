@@ -31,6 +31,10 @@ void fields(auto& io, Status& f) {
 void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
+void fields(auto& io, Rivals& f) {
+  io(f.senders, f.urgent_bytes);
+  io.trailing(f.due_bytes);
+}
 void fields(auto& io, Ack& f) {
   io(f.sequence, f.arrival);
   io.trailing(f.rivals);
@@ -79,6 +83,7 @@ class Writer {
   void put(const std::vector<T>& items) {
     put_list(std::span(items));
   }
+  void put(Rivals rivals) { fields(*this, rivals); }
   void put(const std::span<const BlockMask>& masks) { put_list(masks); }
   template <size_t N>
   void put(const Text<N>& text) {
@@ -137,6 +142,7 @@ class Reader {
     items.resize(kMaxRegions);
     items.resize(get_list(std::span(items)));
   }
+  void get(Rivals& rivals) { fields(*this, rivals); }
   void get(std::span<const BlockMask>& masks) { masks = masks_.first(get_list(masks_)); }
   template <size_t N>
   void get(Text<N>& text) {

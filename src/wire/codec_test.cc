@@ -65,6 +65,8 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       StatePart{{1}, kMaxStateBytes, kChunkBytes},
       Status{.lending = LendingFigures{1, 2, 3}, .version = 4},
       Ack{{1}, Instant(2s)},
+      Ack{.rivals = Rivals{2, 3}},
+      Ack{.rivals = Rivals{2, 3, 4}},
       Request{{1}, 2}};
   Decoder decoder;
   for (const Frame& frame : frames) {

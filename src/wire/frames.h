@@ -157,8 +157,9 @@ struct StatePart {
 
 // Who else is sending to the destination.
 struct Rivals {
-  uint64_t senders = 1;       // Migrations, this one included.
-  uint64_t urgent_bytes = 0;  // That the faults of the others have taken, in all.
+  uint64_t senders = 1;               // Migrations, this one included.
+  uint64_t urgent_bytes = 0;          // That the faults of all of them have asked for, ever.
+  std::optional<uint64_t> due_bytes;  // That they still wait for. Older destinations do not say.
 
   bool operator==(const Rivals&) const = default;
 };

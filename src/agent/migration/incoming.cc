@@ -17,7 +17,8 @@ Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_
   std::string_view peer = file_->ledger().record().peer.view();
   host.intake.with([&](Intake& intake) {
     intake.join(lane_context_.berth, peer,
-                [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); });
+                {[this] { return core_.lock()->waiting_pages(); },
+                 [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); }});
   });
   if (file_->ledger().record().lend_pages != 0)
     lane_context_.lender.emplace(host, core_, file_->layout(), vm_);
@@ -251,7 +252,7 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
   if (after == before) return;
   uint64_t bytes = file_->layout().footprint(page).bytes();
   host_.intake.with(
-      [&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes, after, now()); });
+      [&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes, now()); });
 }
 
 }  // namespace pageferry

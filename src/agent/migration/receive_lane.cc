@@ -105,9 +105,6 @@ Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
   Instant time = now();
   PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
-  context_.host.intake.with([&](Intake& intake) {
-    intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
-  });
   frame_ = &frame;
   unread_ = chunk != nullptr ? chunk->data : 0;
   filled_ = 0;
@@ -197,6 +194,9 @@ Result<> ReceiveLane::finish() {
   store_state();
   const wire::Frame& frame = *std::exchange(frame_, nullptr);
   PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
+  context_.host.intake.with([&](Intake& intake) {
+    intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
+  });
   for (PageRange pages : sealed_) context_.place(pages);
   if (context_.lender) context_.lender->lend();
   return {};
