@@ -19,7 +19,9 @@ Outgoing::Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm&
   for (auto [channel, count] : {std::pair(Channel::kUrgent, world_.plan.urgent_lanes),
                                 {Channel::kBulk, world_.plan.bulk_lanes}}) {
     for (unsigned index = 0; index < count; ++index) {
-      threads_->spawn(run_lane(lanes_.emplace_back(Lane{LaneId::of(channel, index)})));
+      LaneId id = LaneId::of(channel, index);
+      Redial redial(redial_, id, world_.plan.settings, record().berth == Berth{}, now());
+      threads_->spawn(run_lane(lanes_.emplace_back(Lane{id, redial})));
     }
   }
 }
@@ -76,54 +78,48 @@ Task<> Outgoing::wind_up() {
 }
 
 Task<> Outgoing::run_lane(Lane& lane) {
-  Instant last_up = now();
   set_missing(lane, true);
   while (!std::holds_alternative<HangUp>(poll_lane(lane.id))) {
-    bool served = co_await connect_and_serve(lane);
-    world_.timeline.trace("  VM {} source lane {} is down", guest_.number(), lane.id.value);
-    set_missing(lane, !has_ended(record().stage));
-    note_work();
-    co_await threads_->yield();
-    core(lane.id)->handle_lane_down(lane.id, Error{}, now());
-    if (lane.attempts == 0 && !served) last_up = now();
-    Duration pause =
-        std::clamp<Duration>((now() - last_up) / 16, 1ms, world_.plan.settings.silence);
-    co_await threads_->wait(bells_[lane.id.value], when(now() + pause));
+    bool channel_is_up = core(lane.id)->has_lane(lane.id.channel());
+    if (lane.redial.take_turn(channel_is_up, now())) co_await call(lane);
+    co_await threads_->wait(bells_[lane.id.value], when(now() + lane.redial.pause(now())));
   }
   set_missing(lane, false);
 }
 
-Task<bool> Outgoing::connect_and_serve(Lane& lane) {
-  ++lane.attempts;
+Task<> Outgoing::call(Lane& lane) {
+  co_await connect_and_serve(lane);
+  world_.timeline.trace("  VM {} source lane {} is down", guest_.number(), lane.id.value);
+  set_missing(lane, !has_ended(record().stage));
+  note_work();
+  co_await threads_->yield();
+  core(lane.id)->handle_lane_down(lane.id, Error{}, now());
+  lane.redial.handle_down(now());
+}
+
+Task<> Outgoing::connect_and_serve(Lane& lane) {
   std::unique_ptr<Socket> socket = host_.connect(guest_.plan().host, lane.id.channel());
   socket->watch(bells_[lane.id.value]);
   socket->send_handshake();
   while (!socket->read()) {
-    if (socket->broken()) co_return false;
-    bool heard = co_await wait(*socket, lane.id, kNever, connect_patience(lane));
-    if (!heard) co_return false;
+    if (socket->broken()) co_return;
+    bool heard = co_await wait(*socket, lane.id, kNever, lane.redial.patience(now()));
+    if (!heard) co_return;
   }
   wire::Frame hello = core(lane.id)->hello(lane.id, "vm", now());
   co_await threads_->yield();
   send(lane, *socket, hello);
-  co_return co_await serve(lane, *socket);
+  co_await serve(lane, *socket);
 }
 
-Duration Outgoing::connect_patience(const Lane& lane) const {
-  const Settings& settings = world_.plan.settings;
-  return (lane.attempts + lane.id.value) % 4 == 0 ? 4 * settings.silence : settings.heartbeat();
-}
-
-Task<bool> Outgoing::serve(Lane& lane, Socket& socket) {
+Task<> Outgoing::serve(Lane& lane, Socket& socket) {
   for (bool sound = true; sound;) {
     if (socket.has_news()) sound = co_await receive(lane, socket);
     if (!sound) break;
     SourceStep step = socket.is_full() ? Wait{} : poll_lane(lane.id);
 
     if (const auto* idle = std::get_if<Wait>(&step)) {
-      Duration patience =
-          lane.attempts == 0 ? world_.plan.settings.patience() : connect_patience(lane);
-      sound = co_await wait(socket, lane.id, idle->until, patience);
+      sound = co_await wait(socket, lane.id, idle->until, lane.redial.patience(now()));
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       co_await examine(lane, *piece);
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
@@ -132,10 +128,9 @@ Task<bool> Outgoing::serve(Lane& lane, Socket& socket) {
       send(lane, socket, *frame);
       co_await threads_->yield();
     } else {
-      co_return true;
+      co_return;
     }
   }
-  co_return false;
 }
 
 Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
@@ -150,7 +145,7 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
     if (const auto* request = std::get_if<wire::Request>(frame)) note_requested(request->page);
     if (const auto* borrow = std::get_if<wire::Borrow>(frame))
       requested_[borrow->chunk.value] |= borrow->blocks;
-    lane.attempts = 0;
+    lane.redial.handle_frame(now());
     set_missing(lane, false);
     co_await threads_->yield();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/redial.h"
 #include "core/source.h"
 #include "sim/migration.h"
 
@@ -16,7 +17,7 @@ class Outgoing : public Driver<Source> {
  private:
   struct Lane {
     LaneId id;
-    uint64_t attempts = 0;  // Since it was last up.
+    Redial redial;
     bool missing = false;
     std::array<Content, kChunkBlocks> copy{};
   };
@@ -26,17 +27,18 @@ class Outgoing : public Driver<Source> {
   Task<> wind_up();
 
   Task<> run_lane(Lane& lane);
-  Task<bool> connect_and_serve(Lane& lane);
-  Task<bool> serve(Lane& lane, Socket& socket);
+  Task<> call(Lane& lane);
+  Task<> connect_and_serve(Lane& lane);
+  Task<> serve(Lane& lane, Socket& socket);
   Task<bool> receive(Lane& lane, Socket& socket);
   Task<> examine(Lane& lane, Piece piece);
   void send(Lane& lane, Socket& socket, const wire::Frame& frame);
-  Duration connect_patience(const Lane& lane) const;
   void note_requested(PageIndex page);
   void set_missing(Lane& lane, bool missing);
 
   std::deque<Lane> lanes_;
   std::vector<BlockMask> requested_;  // By chunk.
+  Redial::Shared redial_;
 };
 
 }  // namespace pageferry::sim
