@@ -201,6 +201,7 @@ def test_a_vmm_that_hangs_blocks_only_its_own_migration(rig, a, b, side, command
     hung = FakeVmm(CONTENT, incoming=side == "destination", hangs_at=command)
     with fakes(a, b, **{"leaving" if side == "source" else "arriving": hung}):
         wait_until(lambda: command in hung.commands, "the VMM to hang")
+        wait_until(b.migrations, "the destination to hear of the migration")
         assert_still_serves(rig, a, b)
         assert not a.status("fake").outcome
         if command == RESUME:
