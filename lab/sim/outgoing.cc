@@ -80,8 +80,8 @@ Task<> Outgoing::wind_up() {
 Task<> Outgoing::run_lane(Lane& lane) {
   set_missing(lane, true);
   while (!std::holds_alternative<HangUp>(poll_lane(lane.id))) {
-    bool channel_is_up = core(lane.id)->has_lane(lane.id.channel());
-    if (lane.redial.take_turn(channel_is_up, now())) co_await call(lane);
+    Redial::Need need = core(lane.id)->need_for(lane.id);
+    if (lane.redial.take_turn(need, now())) co_await call(lane);
     co_await threads_->wait(bells_[lane.id.value], when(now() + lane.redial.pause(now())));
   }
   set_missing(lane, false);

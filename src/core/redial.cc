@@ -27,19 +27,20 @@ Redial::Redial(Shared& shared, LaneId lane, const Settings& settings, bool is_ne
       is_new_(is_new),
       down_since_(now) {}
 
-bool Redial::take_turn(bool channel_is_up, Instant now) {
+bool Redial::take_turn(Need need, Instant now) {
   Duration haste = is_new_ ? settings_.heartbeat() : kLastingOutage * settings_.silence;
   bool has_lasted = now - down_since_ > haste;
   bool slow = now < shared_.slow_until.load();
+  bool is_chosen = index_ == kQueuingLane || need == Need::kThisLane;
   // A slow destination has no use for more lanes, and other VMs may be waiting for their first.
-  bool is_spare = channel_is_up ? slow && index_ != kQueuingLane : index_ > kQueuingLane;
+  bool is_spare = need == Need::kAnyLane ? index_ > kQueuingLane : slow && !is_chosen;
   if (has_lasted && is_spare) return false;
 
   // Most calls are short. Some are long enough for a slow network. Each lane makes those half as
   // often as the one before, so they are never all waiting when an outage ends. Once another lane
   // has come up, it has ended.
   bool patient = ++calls_ % (uint64_t{2} << index_) == 0 || came_up_.load() > down_since_;
-  bool queues = index_ == kQueuingLane && (has_lasted || slow);
+  bool queues = is_chosen && (has_lasted || slow);
   call_patience_ = queues    ? kLongestQueue * settings_.silence
                    : patient ? kSlowAnswer * settings_.silence
                              : settings_.heartbeat();
@@ -57,9 +58,9 @@ void Redial::handle_frame(Instant now) {
 }
 
 void Redial::note_slowness(Duration silence, Instant now) {
-  silence = std::min(silence, kLongestQueue * settings_.silence);
   slowness_ = now < slow_until_ ? std::max(slowness_, silence) : silence;
-  slow_until_ = std::max(slow_until_, now + kMemory * silence);
+  slow_until_ =
+      std::max(slow_until_, now + std::min(kMemory * silence, kLongestQueue * settings_.silence));
   shared_.slow_until = std::max(shared_.slow_until.load(), slow_until_);
 }
 

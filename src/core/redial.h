@@ -23,11 +23,18 @@ class Redial {
     std::atomic<Instant> slow_until{};              // Till then, the destination counts as slow.
   };
 
+  // What the migration needs in order to go on, when this lane is down.
+  enum class Need : uint8_t {
+    kAnyLane,   // Of its channel, which has none.
+    kThisLane,  // A pass cannot end until it is back, since it went down with frames in flight.
+    kNone,
+  };
+
   // `is_new` says that the migration has yet to reach its destination, so no vCPU can be waiting.
   Redial(Shared& shared, LaneId lane, const Settings& settings, bool is_new, Instant now);
 
   // True if the lane is to call now, and false if it stands by for another pause.
-  bool take_turn(bool channel_is_up, Instant now);
+  bool take_turn(Need need, Instant now);
   void handle_frame(Instant now);
   // Returns true if the lane had been up.
   bool handle_down(Instant now);

@@ -6,6 +6,7 @@
 namespace pageferry {
 namespace {
 
+using enum Redial::Need;
 using testing::ElementsAre;
 
 class RedialTest : public testing::Test {
@@ -25,14 +26,14 @@ class RedialTest : public testing::Test {
   }
 
   static void come_up(Redial& lane, Instant now, Duration took) {
-    EXPECT_TRUE(lane.take_turn(false, now - took));
+    EXPECT_TRUE(lane.take_turn(kAnyLane, now - took));
     lane.handle_frame(now);
   }
 
-  std::vector<size_t> callers(bool channel_is_up, Instant now) {
+  std::vector<size_t> callers(Redial::Need need, Instant now) {
     std::vector<size_t> indices;
     for (size_t index = 0; index < lanes_.size(); ++index) {
-      if (lanes_[index].take_turn(channel_is_up, now)) indices.push_back(index);
+      if (lanes_[index].take_turn(need, now)) indices.push_back(index);
     }
     return indices;
   }
@@ -42,25 +43,25 @@ class RedialTest : public testing::Test {
 };
 
 TEST_F(RedialTest, AfterACutEveryLaneMakesAShortCall) {
-  EXPECT_EQ(callers(false, kStart + 1900ms).size(), lanes_.size());
+  EXPECT_EQ(callers(kAnyLane, kStart + 1900ms).size(), lanes_.size());
   for (const Redial& lane : lanes_) EXPECT_EQ(lane.patience(kStart + 1900ms), 50ms);
 }
 
 TEST_F(RedialTest, InALastingOutageTwoProbeOneQueuesAndTheRestStandBy) {
   Instant now = kStart + 2100ms;
-  EXPECT_THAT(callers(false, now), ElementsAre(0, 1, 2));
+  EXPECT_THAT(callers(kAnyLane, now), ElementsAre(0, 1, 2));
   EXPECT_EQ(lanes_[0].patience(now), 50ms);
   EXPECT_EQ(lanes_[1].patience(now), 50ms);
   EXPECT_EQ(lanes_[2].patience(now), 8s);
 
   come_up(lanes_[0], now, 1ms);
-  EXPECT_EQ(callers(true, now).size(), lanes_.size());
+  EXPECT_EQ(callers(kNone, now).size(), lanes_.size());
 }
 
 TEST_F(RedialTest, ANewMigrationQueuesAsSoonAsAShortCallHasFailed) {
   begin(true);
-  EXPECT_EQ(callers(false, kStart).size(), lanes_.size());
-  EXPECT_THAT(callers(false, kStart + 60ms), ElementsAre(0, 1, 2));
+  EXPECT_EQ(callers(kAnyLane, kStart).size(), lanes_.size());
+  EXPECT_THAT(callers(kAnyLane, kStart + 60ms), ElementsAre(0, 1, 2));
   EXPECT_EQ(lanes_[2].patience(kStart + 60ms), 8s);
 }
 
@@ -70,11 +71,22 @@ TEST_F(RedialTest, ASlowDestinationGetsNoMoreLanesUntilItHasLongBeenPrompt) {
   EXPECT_EQ(lanes_[2].patience(now), 2s);
   for (; now < kStart + 12s; now += 50ms) {
     lanes_[2].handle_frame(now);
-    EXPECT_FALSE(lanes_[0].take_turn(true, now));
-    EXPECT_FALSE(lanes_[3].take_turn(true, now));
+    EXPECT_FALSE(lanes_[0].take_turn(kNone, now));
+    EXPECT_FALSE(lanes_[3].take_turn(kNone, now));
   }
   EXPECT_EQ(lanes_[2].patience(now), 200ms);
-  EXPECT_TRUE(lanes_[3].take_turn(true, now));
+  EXPECT_TRUE(lanes_[3].take_turn(kNone, now));
+}
+
+TEST_F(RedialTest, ALaneThatAPassWaitsForQueuesThoughTheDestinationIsSlow) {
+  come_up(lanes_[2], kStart + 4s, 1s);
+  EXPECT_TRUE(lanes_[3].take_turn(kThisLane, kStart + 4s));
+  EXPECT_EQ(lanes_[3].patience(kStart + 4s), 8s);
+}
+
+TEST_F(RedialTest, OneLongStopOfTheDestinationIsSoonForgotten) {
+  come_up(lanes_[2], kStart + 10s, 7s);
+  EXPECT_EQ(callers(kNone, kStart + 18s).size(), lanes_.size());
 }
 
 TEST_F(RedialTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {

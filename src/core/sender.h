@@ -47,6 +47,7 @@ class Sender {
   SourceStep poll(LaneId lane, Instant now);
 
   uint64_t examined_bytes() const { return examined_bytes_; }
+  bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
   // The shortest, or zero until one is known.
   Duration round_trip() const { return ack_timer_.shortest_round_trip().value_or(0s); }

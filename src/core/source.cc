@@ -165,6 +165,11 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   }
 }
 
+Redial::Need Source::need_for(LaneId lane) const {
+  if (!links_.has(lane.channel())) return Redial::Need::kAnyLane;
+  return sender_.has_flights(lane) ? Redial::Need::kThisLane : Redial::Need::kNone;
+}
+
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!owes_farewell_) return HangUp{};
   if (!links_.up().contains(lane)) return Wait{};

@@ -6,6 +6,7 @@
 #include "core/links.h"
 #include "core/observation.h"
 #include "core/passes.h"
+#include "core/redial.h"
 #include "core/sender.h"
 #include "core/summary.h"
 
@@ -27,7 +28,7 @@ class Source {
   Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
   // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
-  bool has_lane(Channel channel) const { return links_.has(channel); }
+  Redial::Need need_for(LaneId lane) const;
   SourceStep poll_lane(LaneId lane, Instant now);
   void handle_examined(LaneId lane, Changes changes) { sender_.handle_examined(lane, changes); }
 

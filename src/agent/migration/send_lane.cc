@@ -17,8 +17,8 @@ SendLane::SendLane(Context& context, LaneId lane)
 void SendLane::run() {
   make_punctual(fmt::format("send-{}", lane_.value), context_.host.realtime());
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
-    bool channel_is_up = core_.lock()->has_lane(lane_.channel());
-    if (redial_.take_turn(channel_is_up, now())) call();
+    Redial::Need need = core_.lock()->need_for(lane_);
+    if (redial_.take_turn(need, now())) call();
     core_.bell(lane_).wait(now() + redial_.pause(now()));
   }
 }
