@@ -136,6 +136,7 @@ class Sweep {
     }
     clock_ += given_.round_trip;
     pass.length = clock_ - began;
+    pass.link_idle = pass.length - given_.link.time_for(pass.sent_bytes);
     return pass;
   }
 

@@ -51,6 +51,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
   turn_now = std::max(turn_now, waiter->turn);
   Slot slot = pacer_.send(bid.bytes, now);
+  busy_time_ += slot.ends - slot.starts;
   if (waiter->channel == Channel::kBulk) {
     size_t own_senders = fairness_[std::to_underlying(Channel::kBulk)].next_turn.size();
     slot.crowding = std::max(1.0, 1.0 * bid.senders / own_senders);

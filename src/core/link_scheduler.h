@@ -48,6 +48,8 @@ class LinkScheduler {
   }
   // How long the link will be busy with what it has. Negative if it has been idle.
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
+  // A running total of how long all frames have held it.
+  Duration busy_time() const { return busy_time_; }
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
   Rate rate() const { return pacer_.rate(); }
@@ -76,6 +78,7 @@ class LinkScheduler {
   const uint64_t bulk_bound_;
   Pacer pacer_;
   BulkWindow window_;
+  Duration busy_time_{};
   Switchboard switchboard_;
   std::array<Fairness, 2> fairness_;  // By channel.
   std::vector<Waiter> waiters_;       // In the order in which they should go.

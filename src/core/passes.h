@@ -32,6 +32,7 @@ class Passes {
     uint64_t examined_bytes;
     uint64_t sent_bytes;
     uint64_t rewritten_bytes;
+    Duration link_time;
   };
 
   Ledger& ledger_;

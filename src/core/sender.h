@@ -49,6 +49,7 @@ class Sender {
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  Duration link_time() const { return link_.busy_time(); }
   // The shortest, or zero until one is known.
   Duration round_trip() const { return ack_timer_.shortest_round_trip().value_or(0s); }
 

@@ -1,5 +1,7 @@
 #include "core/switchover.h"
 
+#include <utility>
+
 namespace pageferry {
 namespace {
 
@@ -30,12 +32,20 @@ void Switchover::handle_pass(const Pass& pass) {
     if (aside_ == Aside::kRuledOut) return;
   }
   converged_ = aside_ != Aside::kForGood && is_short(pass.length);
-  shrinking_ = !last_ || shrinks(work_of(*last_), work_of(pass));
+  shrinking_ = !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
   if (aside_ == Aside::kNotYet && is_worth_setting_aside(pass)) {
     aside_ = Aside::kOnTrial;
     shrinking_ = true;
   }
-  last_ = pass;
+  last_was_first_ = !std::exchange(last_, pass);
+}
+
+// On huge pages, a pass may have to compare as much as the one before although it sends far less.
+// If that is what took its time, the next will be no shorter, and there is no need to try. The
+// first pass tells nothing of this, since it takes all memory whether written or not.
+bool Switchover::is_bound_by_comparing(const Pass& pass) const {
+  return !last_was_first_ && !shrinks(last_->examined_bytes, pass.examined_bytes) &&
+         to_seconds(pass.link_idle) > to_seconds(pass.length) * (1 - kLeastGain);
 }
 
 // It is if the rewritten part is much of the pass, and by itself rules out converging.

@@ -23,6 +23,7 @@ class Switchover {
     uint64_t examined_bytes = 0;
     uint64_t sent_bytes = 0;
     uint64_t rewritten_bytes = 0;  // See Stock.
+    Duration link_idle{};          // For this long no migration used the link.
   };
 
   // Negative `fixed_passes` leaves the choice to us.
@@ -47,10 +48,12 @@ class Switchover {
 
   bool is_short(Duration pass) const { return pass <= max_blackout_ / 2; }
   bool is_worth_setting_aside(const Pass& pass) const;
+  bool is_bound_by_comparing(const Pass& pass) const;
 
   const int64_t fixed_passes_;
   const Duration max_blackout_;
   std::optional<Pass> last_;
+  bool last_was_first_ = false;
   bool shrinking_ = true;
   bool converged_ = false;
   Aside aside_ = Aside::kNotYet;

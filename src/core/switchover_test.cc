@@ -17,6 +17,20 @@ TEST(Switchover, GoesOnWhilePassesShrinkAndThenUsesPostcopy) {
   EXPECT_EQ(switchover.allowance(), 0ms);
 }
 
+TEST(Switchover, StopsOnceComparingAsMuchAsEverIsWhatTakesTheTime) {
+  auto is_due_after = [](Switchover::Pass third) {
+    Switchover switchover(-1, 20ms);
+    switchover.handle_pass({6s, 16 * kGiB, 16 * kGiB});
+    switchover.handle_pass({3s, 16 * kGiB, 6 * kGiB, 0, 1s});
+    EXPECT_FALSE(switchover.is_due(2));
+    switchover.handle_pass(third);
+    return switchover.is_due(3);
+  };
+  EXPECT_TRUE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 0, 1s}));
+  EXPECT_FALSE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 0, 100ms}));
+  EXPECT_FALSE(is_due_after({2s, 8 * kGiB, 2 * kGiB, 0, 1s}));
+}
+
 TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
   Switchover switchover(-1, 20ms);
   EXPECT_FALSE(switchover.is_due(0));
