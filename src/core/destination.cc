@@ -162,7 +162,8 @@ void Destination::take_unplaced(std::vector<PageRange>& runs) {
   PageRange& rest = unplaced_.back();
   for (PageIndex limit = std::min(rest.limit, rest.first + kPagesPerChore); rest.first < limit;
        ++rest.first) {
-    if (ledger_.is_sealed(rest.first) && !mapped_[rest.first.value]) append(runs, rest.first);
+    PageIndex page = rest.first;
+    if (ledger_.is_sealed(page) && !mapped_[page.value]) append(runs, {page, page + 1});
   }
   if (rest.size() == 0) unplaced_.pop_back();
   placing_ += runs.size();

@@ -120,9 +120,13 @@ uint64_t Ledger::fingerprints_offset() const {
 
 bool Ledger::is_sealed(PageIndex page) const { return (seal_word(page) >> page.value % 64) & 1; }
 
-void Ledger::seal(PageIndex page) {
-  uint64_t& word = seal_word(page);
-  std::atomic_ref(word).store(word | uint64_t{1} << page.value % 64, std::memory_order_release);
+void Ledger::seal(PageIndex page) { seal(page, uint64_t{1} << page.value % 64); }
+
+BlockMask Ledger::seal(PageIndex first, BlockMask pages) {
+  uint64_t& word = seal_word(first);
+  BlockMask before = word;
+  std::atomic_ref(word).store(before | pages, std::memory_order_release);
+  return pages & ~before;
 }
 
 BlockMap Ledger::lent() const {

@@ -102,6 +102,9 @@ class Ledger {
   // Destination: the pages whose blocks are all settled. The VMM reads this bitmap too.
   bool is_sealed(PageIndex page) const;
   void seal(PageIndex page);
+  // Seals small pages, given as blocks of the chunk that begins with `first`. Returns those that
+  // were not sealed before.
+  BlockMask seal(PageIndex first, BlockMask pages);
   uint64_t seals_offset() const { return second_map_offset(); }
   // Destination: the blocks that count against the budget for lending.
   BlockMap lent() const;

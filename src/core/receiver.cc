@@ -4,9 +4,9 @@
 
 namespace pageferry {
 
-void append(std::vector<PageRange>& runs, PageIndex page) {
-  if (runs.empty() || runs.back().limit != page) runs.push_back({page, page});
-  ++runs.back().limit;
+void append(std::vector<PageRange>& runs, PageRange pages) {
+  if (runs.empty() || runs.back().limit != pages.first) runs.push_back(pages);
+  runs.back().limit = pages.limit;
 }
 
 Receiver::Receiver(Ledger& ledger) : ledger_(ledger), layout_(ledger.layout()) {
@@ -94,11 +94,25 @@ void Receiver::settle(ChunkIndex chunk, BlockMask blocks) {
 }
 
 void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
+  if (layout_.page_bytes(chunks.first) == kBlockBytes) return seal_small(chunks, sealed);
   PageRange pages = layout_.pages(chunks);
   for (PageIndex page = pages.first; page < pages.limit; ++page) {
     if (ledger_.is_sealed(page) || !ledger_.is_settled(layout_.footprint(page))) continue;
     ledger_.seal(page);
-    append(sealed, page);
+    append(sealed, {page, page + 1});
+  }
+}
+
+// Page by page, a Keep would hold the lock for a millisecond.
+void Receiver::seal_small(ChunkRange chunks, std::vector<PageRange>& sealed) {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
+    PageIndex first = layout_.pages({chunk, chunk + 1}).first;
+    BlockMask fresh = ledger_.seal(first, ledger_.settled()[chunk] & layout_.blocks(chunk));
+    while (fresh != 0) {
+      BlockRun run = first_run(fresh);
+      append(sealed, {first + run.first, first + run.first + run.count});
+      fresh &= ~run.mask();
+    }
   }
 }
 

@@ -9,8 +9,8 @@
 
 namespace pageferry {
 
-// Adds a page to runs of pages that all lie in its region.
-void append(std::vector<PageRange>& runs, PageIndex page);
+// Adds pages to runs that all lie in their region.
+void append(std::vector<PageRange>& runs, PageRange pages);
 
 // Decides which lane may write which blocks of the destination's memory, and when a page is whole.
 //
@@ -57,6 +57,7 @@ class Receiver {
 
   void settle(ChunkIndex chunk, BlockMask blocks);
   void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
+  void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
 
   Ledger& ledger_;
   const Layout& layout_;
