@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace pageferry {
+namespace {
+
+// Toward the end most hints are stale. Faults wait for the lock while those are passed over, so
+// each call passes over few.
+constexpr int kMostTries = 8;
+constexpr uint64_t kMostSkippedChunks = 128;
+
+}  // namespace
 
 void BulkOrder::handle_hurry(const wire::Hurry& hurry) {
   hurries_.insert(std::ranges::lower_bound(hurries_, hurry.weight, {}, &wire::Hurry::weight),
@@ -12,12 +20,13 @@ void BulkOrder::handle_hurry(const wire::Hurry& hurry) {
 
 // What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
 std::optional<Piece> BulkOrder::take(uint64_t most_blocks) {
-  for (uint64_t tries = 0; tries < kWindowChunks; ++tries) {
+  for (int tries = 0; tries < kMostTries; ++tries) {
     std::optional<ChunkIndex> chunk = next_hint();
     if (!chunk) break;
-    if (auto piece = stock_.take_due(*chunk, ~demand_.wanted(*chunk).mask, most_blocks))
-      return piece;
-    pass_hint(*chunk);
+    Footprint wanted = demand_.wanted(*chunk);
+    if (auto piece = stock_.take_due(*chunk, ~wanted.mask, most_blocks)) return piece;
+    ChunkIndex rest = wanted.chunks.limit;
+    skip_hint_to(stock_.first_due(rest, rest + kMostSkippedChunks));
   }
   return stock_.take_next(demand_.wanted(stock_.sweep()), most_blocks);
 }
@@ -26,10 +35,11 @@ std::optional<ChunkIndex> BulkOrder::next_hint() {
   return hurries_.empty() ? read_ahead_.next() : hurries_.back().chunks.first;
 }
 
-void BulkOrder::pass_hint(ChunkIndex chunk) {
-  if (hurries_.empty()) return read_ahead_.handle_done(chunk);
+void BulkOrder::skip_hint_to(ChunkIndex chunk) {
+  if (hurries_.empty()) return read_ahead_.skip_to(chunk);
   ChunkRange& rest = hurries_.back().chunks;
-  if (++rest.first == rest.limit) hurries_.pop_back();
+  rest.first = chunk;
+  if (rest.first >= rest.limit) hurries_.pop_back();
 }
 
 }  // namespace pageferry

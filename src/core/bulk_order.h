@@ -25,7 +25,7 @@ class BulkOrder {
 
  private:
   std::optional<ChunkIndex> next_hint();
-  void pass_hint(ChunkIndex chunk);
+  void skip_hint_to(ChunkIndex chunk);
 
   Stock& stock_;
   const Demand& demand_;

@@ -46,8 +46,8 @@ std::optional<ChunkIndex> ReadAhead::next() {
   return current_ != nullptr ? std::optional(current_->next) : std::nullopt;
 }
 
-void ReadAhead::handle_done(ChunkIndex chunk) {
-  current_->next = chunk + 1;
+void ReadAhead::skip_to(ChunkIndex chunk) {
+  current_->next = chunk;
   bool between_pages = (current_->next - current_->chunks.first) % current_->page_chunks == 0;
   if (between_pages || current_->is_done()) current_ = nullptr;
 }

@@ -18,9 +18,9 @@ class ReadAhead {
 
   void handle_fault(const Footprint& page);
 
-  // The chunk that bulk should send next. It stays the same until it is done.
+  // The chunk that bulk should send next. It stays the same until skip_to() a later one.
   std::optional<ChunkIndex> next();
-  void handle_done(ChunkIndex chunk);
+  void skip_to(ChunkIndex chunk);
 
  private:
   struct Stretch {

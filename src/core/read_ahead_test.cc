@@ -21,7 +21,7 @@ class ReadAheadTest : public testing::Test {
     while (std::optional<ChunkIndex> chunk = read_ahead_.next()) {
       uint64_t page = chunk->value / kPageChunks;
       if (pages.empty() || pages.back() != page) pages.push_back(page);
-      read_ahead_.handle_done(*chunk);
+      read_ahead_.skip_to(*chunk + 1);
     }
     return pages;
   }
@@ -38,7 +38,7 @@ TEST_F(ReadAheadTest, GoesFurtherEachTimeAScanCatchesUp) {
 
 TEST_F(ReadAheadTest, FinishesAPageBeforeItTurnsToAnother) {
   fault(10);
-  read_ahead_.handle_done(*read_ahead_.next());
+  read_ahead_.skip_to(*read_ahead_.next() + 1);
   fault(50);
   EXPECT_THAT(pages_sent(), ElementsAre(11, 51, 12, 52));
 }

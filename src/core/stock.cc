@@ -141,9 +141,13 @@ BlockMask Stock::due(ChunkIndex chunk) const {
   return is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
 }
 
+ChunkIndex Stock::first_due(ChunkIndex from, ChunkIndex limit) const {
+  for (limit = std::min(limit, layout_.chunk_limit()); from < limit && due(from) == 0;) ++from;
+  return from;
+}
+
 void Stock::skip_idle_chunks() {
-  ChunkIndex limit = std::min(scanned_, sweep_ + kGiB / kChunkBytes);
-  while (sweep_ < limit && due(sweep_) == 0) ++sweep_;
+  sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kGiB / kChunkBytes));
 }
 
 void Stock::settle(ChunkIndex chunk, BlockMask blocks) {

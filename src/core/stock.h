@@ -64,6 +64,9 @@ class Stock {
   // The same, but only what the sweep would send, and no more than `most_blocks`.
   std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks);
 
+  // The first chunk from `from` on that has something due. It looks no further than `limit`.
+  ChunkIndex first_due(ChunkIndex from, ChunkIndex limit) const;
+
   // `changed` are the blocks of a piece that are being sent.
   void handle_sent(const Piece& piece, BlockMask changed);
   // A running total of the chunks that a pass found rewritten, or left out though they were
