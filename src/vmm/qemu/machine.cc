@@ -71,6 +71,7 @@ Result<> Machine::pause() {
   hints_ = Hints::gather(monitor_, ram_);
   PF_TRY(prepare_stream());
   gate_.expect_save();
+  has_saved_ = true;
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it.
   PF_TRY(monitor_.migrate("migrate", kStreamUri));
   return gate_.shut();
@@ -116,7 +117,7 @@ Result<> Machine::load(std::span<const char> state) {
 Result<> Machine::resume() {
   gate_.open();
   if (!ours_to_run_) return {};
-  PF_TRY(run_state());
+  if (std::exchange(has_saved_, false)) PF_TRY(run_state());
   PF_TRY(monitor_.execute("cont"));
   return {};
 }

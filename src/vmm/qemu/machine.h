@@ -44,6 +44,7 @@ class Machine {
   Fd stream_;
   Hints hints_;
   bool ours_to_run_ = true;
+  bool has_saved_ = false;  // Or tried to, since it last ran.
 };
 
 }  // namespace pageferry::qemu
