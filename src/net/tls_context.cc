@@ -73,6 +73,9 @@ int verify_own_certificate(SSL_CTX* context, int purpose) {
 
 Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key,
                                     const path& crl) {
+  // OpenSSL would take itself apart at exit, under those of gRPC's threads that still use it. Only
+  // a program's first call of OpenSSL can forbid that, and in those with gRPC this is the first.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   std::shared_ptr<SSL_CTX> tls = PF_TRY(make_context());
   PF_TRY(load_certificates(tls.get(), ca, certificate));
   if (!crl.empty()) PF_TRY(load_revocations(SSL_CTX_get_cert_store(tls.get()), crl));
