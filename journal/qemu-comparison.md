@@ -18,12 +18,18 @@ Part of the lead with one thread is fewer bytes: it rewrites only some blocks of
 pass, and QEMU sends the whole page again. Eight threads rewrite nearly all of them.
 
 The 2 MiB cases were repeated on commit 7a4cdc0, on the same kind of machine and without TLS.
-**The lead in blackout is gone there**, and we have not looked into why.
+The lead in blackout is gone there, but [that figure varies more than the two differ](blackout.md).
 
 | case | faults | p50 ms | p99 ms | slowest ms | stall s | blackout ms | total s | client p99 ms | client's slowest ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2m-one | 94 / 326 | 0.98 / 3.30 | 3.44 / 16.0 | 3.44 / 21.9 | 0.11 / 1.37 | 30 / 32 | 1.63 / 3.31 | 8.4 / 4.1 | 241 / 201 |
 | 2m-many | 1559 / 1002 | 3.00 / 7.48 | 4.43 / 27.5 | 7.62 / 37.5 | 4.53 / 8.96 | 36 / 32 | 2.24 / 3.31 | 8.7 / 5.3 | 258 / 314 |
+
+Five later runs, on a machine whose host was busier:
+
+| case | faults | p50 ms | p99 ms | slowest ms | stall s | blackout ms | total s | client p99 ms | client's slowest ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2m-many | 1467 / 1111 | 2.92 / 9.66 | 5.09 / 24.3 | 6.85 / 30.9 | 4.31 / 12.2 | 41 / 51 | 2.50 / 4.08 | 13.3 / 7.7 | 280 / 328 |
 
 ## Where QEMU is better
 - **The client's p99, in every case.** The client sends one write at a time, so a long stall is one
