@@ -61,12 +61,13 @@ Result<> GuestMemory::populate(Extent extent, int advice) const {
   uint64_t region_bytes = files_[extent.region].bytes;
   PF_CHECK(extent.offset <= region_bytes && extent.bytes <= region_bytes - extent.offset);
   // Each call holds the lock on our address space, and any thread that needs memory waits. So a
-  // 1 GiB page, which takes long to zero, is first touched, which locks only its own mapping.
-  uint64_t step = std::max(2 * kMiB, shapes()[extent.region].page_bytes);
+  // huge page, which takes long to zero, is first touched, which locks only its own mapping.
+  uint64_t page_bytes = shapes()[extent.region].page_bytes;
+  uint64_t step = std::max(2 * kMiB, page_bytes);
   for (uint64_t done = 0; done < extent.bytes; done += step) {
     uint64_t bytes = std::min(step, extent.bytes - done);
     std::byte* start = at(extent.region, extent.offset + done);
-    if (step == kGiB && advice == MADV_POPULATE_WRITE) {
+    if (step == page_bytes && advice == MADV_POPULATE_WRITE) {
       std::ignore = std::byte{*static_cast<volatile std::byte*>(start)};
     }
     if (!intact()) return std::unexpected(explain_shortage(extent.region));
