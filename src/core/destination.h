@@ -55,6 +55,7 @@ class Destination {
   size_t waiting_pages() const { return faults_.waiting_pages(); }
   // For Chore::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
   void take_unplaced(std::vector<PageRange>& runs);
+  uint64_t missing_bytes() const { return receiver_.missing_bytes(); }
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
   void handle_placed(PageRange pages, bool mapped, Instant now);
 

@@ -31,6 +31,8 @@ class Demotion {
 // that may never have to wait takes short breaks.
 class Breaks {
  public:
+  Breaks() { note_rest(); }
+
   void take_if_due();
   // The thread has slept for a reason of its own.
   void note_rest();

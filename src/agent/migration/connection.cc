@@ -43,6 +43,10 @@ void Connection::note_frame() {
   if (!demotion_ && time - busy_since_ > kLongestBurst) demotion_ = std::make_unique<Demotion>();
 }
 
+void Connection::excuse(Duration time) {
+  if (busy_since_ != kNever) busy_since_ += time;
+}
+
 void Connection::note_break() {
   busy_since_ = kNever;
   demotion_.reset();

@@ -26,6 +26,8 @@ class Connection {
   // payload has to be read and checked first. While frames come with no break, the calling thread
   // is an ordinary one: a peer that floods us must not keep a core at realtime priority.
   Result<const wire::Frame*> receive();
+  // That much of the time spent on frames was no flood.
+  void excuse(Duration time);
   Result<size_t> read_payload(std::span<std::byte> into);
   // True once the whole payload is known to be sound.
   Result<bool> check_payload();

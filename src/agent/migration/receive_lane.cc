@@ -6,6 +6,13 @@
 #include "daemon/log.h"
 
 namespace pageferry {
+namespace {
+
+// A lane that has fallen behind in postcopy must keep its priority, or it waits for a core behind
+// the very vCPUs that wait for it. A block is settled only once, so a flood gains little by this.
+constexpr Duration kExcusedPerBlock = 20us;
+
+}  // namespace
 
 void ReceiveLane::Context::place(PageRange pages) const {
   Extent extent = layout.extent(pages);
@@ -51,7 +58,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
   const Settings settings = context_.host.settings();
   const uint64_t greeting_bytes = connection.stream().bytes_received();
   bool more = true;
-  while (!core_.stopped() && !has_successor_) {
+  for (Breaks breaks; !core_.stopped() && !has_successor_; breaks.take_if_due()) {
     // A peer that does not read is sent nothing more.
     DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
@@ -65,7 +72,10 @@ Result<> ReceiveLane::serve(Connection& connection) {
     // The source says nothing more until it has our answer, which takes a round trip.
     bool has_spoken = connection.stream().bytes_received() > greeting_bytes;
     Duration patience = has_spoken ? settings.patience() : 4 * settings.silence;
-    if (!more) PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
+    if (!more) {
+      PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
+      breaks.note_rest();
+    }
     more = PF_TRY(receive(connection));
     for (int i = 1; more && i < frames_per_ack; ++i) more = PF_TRY(receive(connection));
   }
@@ -96,7 +106,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
     if (!payload_read_) return false;
   }
   if (wire::payload_bytes(*frame_) > 0 && !PF_TRY(connection.check_payload())) return false;
-  PF_TRY(finish());
+  connection.excuse(kExcusedPerBlock * PF_TRY(finish()));
   return true;
 }
 
@@ -190,16 +200,23 @@ void ReceiveLane::store_state() {
   state_ = std::vector<std::byte>();
 }
 
-Result<> ReceiveLane::finish() {
+// Returns how many blocks the frame has settled.
+Result<int64_t> ReceiveLane::finish() {
   store_state();
   const wire::Frame& frame = *std::exchange(frame_, nullptr);
-  PF_TRY(core_.lock(lane_)->finish_frame(lane_, frame, sealed_, now()));
+  uint64_t settled_bytes = 0;
+  {
+    auto core = core_.lock(lane_);
+    uint64_t missing = core->missing_bytes();
+    PF_TRY(core->finish_frame(lane_, frame, sealed_, now()));
+    settled_bytes = missing - core->missing_bytes();
+  }
   context_.host.intake.with([&](Intake& intake) {
     intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
   });
   for (PageRange pages : sealed_) context_.place(pages);
   if (context_.lender) context_.lender->lend();
-  return {};
+  return settled_bytes / kBlockBytes;
 }
 
 }  // namespace pageferry

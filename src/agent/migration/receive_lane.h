@@ -58,7 +58,7 @@ class ReceiveLane {
   Result<bool> read_state(Connection& connection);
   bool keeps_state();
   void store_state();
-  Result<> finish();
+  Result<int64_t> finish();
 
   Context& context_;
   SharedCore<Destination>& core_;
