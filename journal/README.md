@@ -8,6 +8,8 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window.
 - [pacing-in-noise](pacing-in-noise.md): one window for the host, several sources, and late threads.
 - [faults-still-due](faults-still-due.md): a destination tells its sources what faults still wait for.
+- [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
+- [levelling](levelling.md): bulk sends whole pages, and not a part of each.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
 - [storm-order](storm-order.md): whole pages, the one that is due first, so that none starves.
 - [state-in-parts](state-in-parts.md): a large device state yields to other VMs' faults.
