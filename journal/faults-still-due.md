@@ -43,6 +43,10 @@ with storms, and 451 KiB in 1,999 harsh ones, with the link 99.1% busy.
 One more harsh run had 513 KiB ahead of a fault. Three urgent frames behind a queue of 9 MiB were taken for
 stuck and sent again, unannounced. A frame's timeout now begins after all that is due.
 
+Of 28,900 fresh seeds of the family none broke the bound, but one came within 15 KiB. The last rival had left
+about 70 KiB in the queue, which the pacer ignores, and full frames went on top. Frames now stay at half
+size for 64 MiB after the last rival has gone.
+
 A wrong turn: the count of waiting pages was first read under one lock and handed to `Intake` under another,
 after placing. A stale zero could then cancel a new fault, and 24 of 1,000 runs broke the bound. `Intake`
 now asks for it, and hears of a frame before its pages are placed.

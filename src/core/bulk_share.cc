@@ -21,6 +21,9 @@ constexpr uint64_t kLargestStep = 16 * kMiB;
 constexpr uint64_t kLongestHold = 4 * kMiB;
 // However much is due, the sources of a storm hold the rest back before this much is queued.
 constexpr uint64_t kLongestQueue = 32 * kMiB;
+// The last rival may leave a queue too short for the pacer to wait out. It drains while this much
+// is sent, and until then frames stay small, to leave room for it.
+constexpr uint64_t kAftermath = 64 * kMiB;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate li
   if (more != 0 && -more <= kLargestStep) return;
   rivals_ = rivals;
   if (!rivals) return;
+  aftermath_ = kAftermath;
 
   Duration reckoned = std::max<Duration>(faults_until_ - now, 0s);
   Duration left = reckoned + link.time_for(more <= kLargestStep ? more : 0);
@@ -50,6 +54,7 @@ void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate li
 
 Duration BulkShare::handle_sent(uint64_t bytes, Rate link, Instant now) {
   if (now >= std::exchange(last_bulk_, now) + kSendingFor) scout_until_ = now + kLongestScouting;
+  aftermath_ -= std::min(aftermath_, bytes);
   // All senders are held until the same instant, so none may make up for that wait.
   Instant earliest = std::max(held_until_, now - kLeeway);
   return book(rivals_ ? link.time_for(bytes * rivals_->senders) : 0s, earliest);
@@ -70,7 +75,8 @@ Instant BulkShare::booked_until() const {
 }
 
 uint64_t BulkShare::most_blocks() const {
-  return rivals_ ? std::bit_floor((2 * kChunkBlocks - 1) / rivals_->senders) : kChunkBlocks;
+  if (!rivals_) return aftermath_ > 0 ? kChunkBlocks / 2 : kChunkBlocks;
+  return std::bit_floor((2 * kChunkBlocks - 1) / rivals_->senders);
 }
 
 Duration BulkShare::book(Duration time, Instant earliest) {

@@ -50,6 +50,7 @@ class BulkShare {
   // When the schedule began, by each of the latest reports.
   std::array<Instant, kWitnesses> origins_{};
   size_t report_count_ = 0;
+  uint64_t aftermath_ = 0;  // Bytes yet to be sent in small frames.
   Instant last_bulk_;
   Instant scout_until_;
 };

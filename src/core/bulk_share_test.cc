@@ -74,6 +74,14 @@ TEST_F(BulkShareTest, WaitsOutAQueueButNotOneLateFrame) {
   EXPECT_NEAR(to_seconds(share_.next_turn() - turn), 2e-3, 1e-4);
 }
 
+TEST_F(BulkShareTest, KeepsFramesSmallForAWhileAfterTheLastRivalHasGone) {
+  share_.handle_rivals(std::nullopt, kRate, kRoundTrip, kNow);
+  share_.handle_sent(32 * kMiB, kRate, kNow);
+  EXPECT_LT(share_.most_blocks(), kChunkBlocks);
+  share_.handle_sent(32 * kMiB, kRate, kNow);
+  EXPECT_EQ(share_.most_blocks(), kChunkBlocks);
+}
+
 TEST(BulkShare, BeginsWithOneFrameAndWaitsToHearOfRivals) {
   BulkShare share;
   share.handle_sent(kBlockBytes, kRate, kNow);
