@@ -20,11 +20,14 @@ the others of its kind, the suites ran over and over with 60 to 240 tasks ready 
 | A restarted destination said that no VMM was waiting | The test had one second in which to let its VMM come back | `local.reattach_time`, which that test raises |
 | Dry runs missed the command's deadline under ThreadSanitizer | One took 18 s of CPU, and the deadline was 34 s | The fingerprint's inner loop is not instrumented |
 | A destination did not know a cancelled migration | The cancel had overtaken the first hello | The test waits until it knows |
+| An agent with a frozen thread stopped complaining of it | The test froze it anywhere, so perhaps with a lock in hand, as lanes were still connecting | It is frozen as it polls |
+| Two threads were named `reception` | A lane's thread had yet to take its own name | The test waits until there is one |
 
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a
 thousand operations through the relay once outlasted a silence of a minute. Episodes of chaos use the
-default timeouts, and draw new seeds in every run.
+default timeouts, and draw new seeds in every run. Growing the pool of 1 GiB pages holds the lock
+that every rig needs, and tests once waited 135 s for huge pages.
 
 ## Wrong guesses
 - A QEMU that did not attach within 30 s seemed to hang. Most likely it had inherited the naps.

@@ -16,6 +16,7 @@ from staging import HUGE_STORM, SMALL_STORM, Staged, restart
 
 PACKAGED = Path(__file__).parents[1] / "packaging/config"
 AGENT_USER = 61001
+SYS_PPOLL = 271
 
 
 def unprivileged_host(rig, name, capabilities=""):
@@ -64,13 +65,26 @@ def test_agents_need_no_privilege(rig, vm_spec):
         move.assert_moves()
 
 
+def only_thread(host, name):
+    """None unless there is just one. A new thread has its parent's name until it takes its own."""
+    threads = [thread for thread, its_name in host.threads().items() if its_name == name]
+    return threads[0] if len(threads) == 1 else None
+
+
 @contextlib.contextmanager
 def frozen(thread):
-    """Stops one thread, and lets the rest of its process run."""
+    """Stops one thread as it polls. Elsewhere it may hold a lock, and stop the others too."""
     seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
     ptrace = ctypes.CDLL(None).ptrace
-    assert ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
-    os.waitpid(thread, any_child)
+
+    def is_caught_polling():
+        assert ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
+        os.waitpid(thread, any_child)
+        if Path(f"/proc/{thread}/syscall").read_text().split()[0] == str(SYS_PPOLL):
+            return True
+        ptrace(detach, thread, None, None)
+
+    wait_until(is_caught_polling, "the thread to poll")
     try:
         yield
     finally:
@@ -106,8 +120,7 @@ def test_the_watchdog_goes_hungry_while_a_thread_is_stuck(rig, a, name, role):
         b.connect()
         with Staged(rig, a, b) as move:
             move.reach("precopy")
-            (thread,) = (tid for tid, its_name in b.threads().items() if its_name == name)
-            with frozen(thread):
+            with frozen(wait_until(lambda: only_thread(b, name), f"one thread named {name}")):
                 await_complaints(2)
                 assert b"WATCHDOG=1" not in await_complaints(3)
             wait_until(lambda: b"WATCHDOG=1" in news(), "the watchdog to be fed again")
