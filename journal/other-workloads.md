@@ -30,8 +30,8 @@ foreseen: a pass compared as much as the one before, and the link was idle for o
 
 ## What is left
 - **A storm on 4 KiB pages has a p99 of 8 to 10 ms.** The source now has all 300 pages out within 3 ms, but
-  the destination takes some 20 µs for each, however many lanes it has. We guess at its lock, or at
-  the kernel's waking of vCPUs.
+  the destination takes some 20 µs for each. On a faster machine, eight lanes (p99 6 to 7 ms) were not twice
+  as quick as one (11 to 12 ms). We guess at the one userfaultfd: lending has several, and takes 4 ms.
 - **A bulk lane can fall 25 ms behind** on scattered small pages. Its late acknowledgements lengthen
   the timeout of all lanes, so what it holds is rescued late.
 - A VM that rewrites all of its memory is sent twice before that is noticed: 5.2 s of precopy for 6 GiB.

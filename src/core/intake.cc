@@ -68,8 +68,12 @@ std::optional<wire::Rivals> Intake::rivals(Berth id, Instant now) const {
 void Intake::announce(Member& member, Instant now) {
   Spell& spell = member.spell;
   auto guess = static_cast<uint64_t>(std::min(1.0, 2 * member.need) * spell.page_bytes);
-  spell.due_bytes = std::min(guess - std::min(guess, spell.received_bytes),
-                             member.destination.waiting_pages() * spell.largest_page);
+  spell.due_bytes = guess - std::min(guess, spell.received_bytes);
+  // Asking takes the Destination's lock, which a storm of loans has no time for.
+  if (spell.due_bytes > 0) {
+    spell.due_bytes =
+        std::min(spell.due_bytes, member.destination.waiting_pages() * spell.largest_page);
+  }
   spell.stuck_at = now + kSendingFor;
   uint64_t total = spell.received_bytes + std::min(spell.due_bytes, kMostAhead);
   bool more = total >= spell.announced_bytes + kLeastStep;
