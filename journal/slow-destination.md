@@ -36,6 +36,8 @@ Each count is of three runs, but for the 4 of 24. The old code ran beside each s
 - That a lane which is down can always be spared. One with precopy frames in flight holds up the pass until it is back,
   so it never stands by. The simulator found that, with seed 2719968881, in which one stop of 10 s also kept lanes
   away for a minute. A late answer is now forgotten within 8 s.
+- That the lane which queues does no harm after a real outage. Its call stayed silent for all 8 s, and its frames held
+  up a pass meanwhile, as an audit found. It now gives up once a later call has been answered promptly.
 - That tenfold was the trouble. At nice 10, which is that, the old code moved all 12 in 4.7 s.
 
 More threads for handshakes were not tried. They would wait for the same lock, and give a flood more cores.

@@ -103,7 +103,8 @@ Task<> Outgoing::connect_and_serve(Lane& lane) {
   socket->send_handshake();
   while (!socket->read()) {
     if (socket->broken()) co_return;
-    bool heard = co_await wait(*socket, lane.id, kNever, lane.redial.patience(now()));
+    bool heard =
+        co_await wait(*socket, lane.id, lane.redial.next_look(now()), lane.redial.patience(now()));
     if (!heard) co_return;
   }
   wire::Frame hello = core(lane.id)->hello(lane.id, "vm", now());
@@ -119,7 +120,8 @@ Task<> Outgoing::serve(Lane& lane, Socket& socket) {
     SourceStep step = socket.is_full() ? Wait{} : poll_lane(lane.id);
 
     if (const auto* idle = std::get_if<Wait>(&step)) {
-      sound = co_await wait(socket, lane.id, idle->until, lane.redial.patience(now()));
+      sound = co_await wait(socket, lane.id, std::min(idle->until, lane.redial.next_look(now())),
+                            lane.redial.patience(now()));
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       co_await examine(lane, *piece);
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {

@@ -22,6 +22,7 @@ constexpr int kMemory = 8;
 Redial::Redial(Shared& shared, LaneId lane, const Settings& settings, bool is_new, Instant now)
     : shared_(shared),
       came_up_(shared.came_up[std::to_underlying(lane.channel())]),
+      answered_(shared.answered[std::to_underlying(lane.channel())]),
       index_(lane.value % kMaxLanesPerChannel),
       settings_(settings),
       is_new_(is_new),
@@ -49,12 +50,13 @@ bool Redial::take_turn(Need need, Instant now) {
 }
 
 void Redial::handle_frame(Instant now) {
-  Duration silence = now - std::exchange(heard_, now);
-  if (silence > settings_.patience()) note_slowness(silence, now);
+  Instant silent_since = std::exchange(heard_, now);
+  if (now - silent_since > settings_.patience()) note_slowness(now - silent_since, now);
   if (std::exchange(up_, true)) return;
   is_new_ = false;
   calls_ = 0;
   came_up_ = now;
+  answered_ = silent_since;
 }
 
 void Redial::note_slowness(Duration silence, Instant now) {
@@ -69,10 +71,13 @@ bool Redial::handle_down(Instant now) {
   return std::exchange(up_, false);
 }
 
-// Only the lane that queues makes allowance, so the others notice a cut as soon as ever.
 Duration Redial::patience(Instant now) const {
-  if (!up_) return call_patience_;
-  return index_ == kQueuingLane && now < slow_until_ ? 2 * slowness_ : settings_.patience();
+  // Only the lane that queues makes allowance, so the others notice a cut as soon as ever.
+  if (up_)
+    return index_ == kQueuingLane && now < slow_until_ ? 2 * slowness_ : settings_.patience();
+  // A call is in no queue if a later one was answered promptly. It was lost in an outage.
+  bool overtaken = answered_.load() > heard_ && now >= shared_.slow_until.load();
+  return overtaken ? std::min(call_patience_, kSlowAnswer * settings_.silence) : call_patience_;
 }
 
 // An outage is made longer by a sixteenth at most.

@@ -19,8 +19,9 @@ class Redial {
  public:
   // What the lanes of a migration learn from each other. It needs no lock.
   struct Shared {
-    std::array<std::atomic<Instant>, 2> came_up{};  // By channel: when a lane last did.
-    std::atomic<Instant> slow_until{};              // Till then, the destination counts as slow.
+    std::array<std::atomic<Instant>, 2> came_up{};   // By channel: when a lane last did.
+    std::array<std::atomic<Instant>, 2> answered{};  // And when that lane had called.
+    std::atomic<Instant> slow_until{};               // Till then, the destination counts as slow.
   };
 
   // What the migration needs in order to go on, when this lane is down.
@@ -41,6 +42,8 @@ class Redial {
 
   // The connection is given up after this long without a byte.
   Duration patience(Instant now) const;
+  // When to ask for that again, since other lanes may shorten it.
+  Instant next_look(Instant now) const { return up_ ? kNever : now + settings_.silence; }
   // How long to wait before the next turn.
   Duration pause(Instant now) const;
 
@@ -49,6 +52,7 @@ class Redial {
 
   Shared& shared_;
   std::atomic<Instant>& came_up_;
+  std::atomic<Instant>& answered_;
   const unsigned index_;  // Within its channel.
   const Settings settings_;
 

@@ -58,6 +58,15 @@ TEST_F(RedialTest, InALastingOutageTwoProbeOneQueuesAndTheRestStandBy) {
   EXPECT_EQ(callers(kNone, now).size(), lanes_.size());
 }
 
+TEST_F(RedialTest, ALaneStopsQueuingOnceALaterCallIsAnsweredPromptly) {
+  Instant now = kStart + 2100ms;
+  EXPECT_TRUE(lanes_[2].take_turn(kAnyLane, now));
+  come_up(lanes_[0], now + 1ms, 2ms);
+  EXPECT_EQ(lanes_[2].patience(now + 1ms), 8s);
+  come_up(lanes_[1], now + 900ms, 1ms);
+  EXPECT_EQ(lanes_[2].patience(now + 900ms), 1s);
+}
+
 TEST_F(RedialTest, ANewMigrationQueuesAsSoonAsAShortCallHasFailed) {
   begin(true);
   EXPECT_EQ(callers(kAnyLane, kStart).size(), lanes_.size());

@@ -50,7 +50,7 @@ Result<Connection> SendLane::connect() {
       PF_TRY(dial_destination(context_.host, record, lane_.channel(), *endpoint_));
   while (!PF_TRY(connection.stream().handshake())) {
     if (core_.stopped()) return fail("stopped");
-    PF_TRY(connection.wait(core_.bell(lane_), kNever, redial_.patience(now())));
+    PF_TRY(sleep(connection, kNever));
   }
   return connection;
 }
@@ -61,7 +61,7 @@ Result<> SendLane::serve(Connection& connection) {
     SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
-      PF_TRY(connection.wait(core_.bell(lane_), wait->until, redial_.patience(now())));
+      PF_TRY(sleep(connection, wait->until));
       breaks.note_rest();
     } else if (const auto* piece = std::get_if<Piece>(&step)) {
       PF_TRY(examine(*piece));
@@ -73,6 +73,12 @@ Result<> SendLane::serve(Connection& connection) {
     }
   }
   return {};
+}
+
+Result<> SendLane::sleep(Connection& connection, Instant until) {
+  Instant time = now();
+  until = std::min(until, redial_.next_look(time));
+  return connection.wait(core_.bell(lane_), until, redial_.patience(time));
 }
 
 Result<> SendLane::receive(Connection& connection) {

@@ -40,6 +40,7 @@ class SendLane {
   Result<> connect_and_serve();
   Result<Connection> connect();
   Result<> serve(Connection& connection);
+  Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
   Result<> examine(const Piece& piece);
   Result<const std::byte*> read(ChunkIndex index);
