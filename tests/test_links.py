@@ -113,6 +113,21 @@ def test_a_destination_that_keeps_every_caller_waiting_costs_only_time(rig):
         assert_moved(vm, a, b, leaving, arriving)
 
 
+def test_a_destination_that_never_answers_is_called_again_by_three_lanes_of_a_channel(rig):
+    a, vm = rig.host("a", {"link.silence": "200ms"}, tls=False), rig.vm(SMALL)
+    vm.boot(a)
+    callers = []
+    with fake_destination() as (server, endpoint), contextlib.ExitStack() as calls:
+        a.migrate(vm.name, endpoint)
+        while len(callers) < 30:
+            call = calls.enter_context(server.accept()[0])
+            with contextlib.suppress(ConnectionError):  # That call had run out of patience.
+                call.sendall(call.recv(4096))  # Without TLS, both sides begin with the same word.
+                if hello := call.recv(4096):
+                    callers.append(wire.decode(hello).lane)
+    assert {lane % 8 for lane in callers if callers.count(lane) > 1} <= {0, 1, 2}
+
+
 def test_a_lane_comes_up_though_a_round_trip_is_longer_than_the_silence(rig):
     rig.config["link.silence"] = "500ms"
     a, b, vm = rig.host("a"), rig.host("b"), rig.vm(spec("1MiB", "4KiB"))
