@@ -33,13 +33,13 @@ class PlacingSmallPages : public testing::Test {
 };
 
 TEST_F(PlacingSmallPages, ALanePlacesWhatIsWaitedForAndAChoreTheRest) {
-  for (uint64_t page : {2, 9}) EXPECT_FALSE(destination_->handle_fault({page}, kStart));
-  EXPECT_THAT(keep({0}, 0xff), ElementsAre(PageRange{{2}, {3}}));
+  for (uint64_t page : {11, 2, 5, 40}) EXPECT_FALSE(destination_->handle_fault({page}, kStart));
+  EXPECT_THAT(keep({0}, 0xf0f), ElementsAre(PageRange{{11}, {12}}, PageRange{{2}, {3}}));
 
   ASSERT_EQ(destination_->next_chore(), Chore::kPlace);
   std::vector<PageRange> runs;
   destination_->take_unplaced(runs);
-  EXPECT_THAT(runs, ElementsAre(PageRange{{0}, {2}}, PageRange{{3}, {8}}));
+  EXPECT_THAT(runs, ElementsAre(PageRange{{0}, {2}}, PageRange{{3}, {4}}, PageRange{{8}, {11}}));
   EXPECT_EQ(destination_->next_chore(), Chore::kNone);
 }
 
