@@ -5,11 +5,11 @@ import itertools
 import random
 
 import pytest
-from chaos.checker import PROMISES, check
+from chaos.checker import PROMISES, check, fails_only_for_a_reason
 from chaos.episode import play
 from chaos.move import Move
 from chaos.plan import Fault, Round, Trip, draw_episode, draw_lively_episode
-from chaos.story import select
+from chaos.story import select, stories
 
 
 def light_episodes(seed):
@@ -137,3 +137,28 @@ def test_a_host_whose_agent_was_never_killed_may_not_say_unknown(sound_record):
         else:
             call["reply"].update(waiting_for="its VMM to attach again")
     assert "hosts_tell_the_truth" in dict(check(entries))
+
+
+@pytest.mark.parametrize(
+    "canceller, disk, reason, is_excused",
+    [
+        ("b", "empty", "its agent has no record", True),
+        ("b", "intact", "its agent has no record", False),
+        ("a", "empty", "its agent has no record", False),
+        ("b", "empty", "reset", False),
+    ],
+)
+def test_a_cancel_may_end_as_a_failure_only_if_lost_with_a_disk(
+    canceller, disk, reason, is_excused
+):
+    failed = {"outcome": "failed", "reason": reason}
+    entries = [
+        dict(kind="episode", impatient=False),
+        dict(kind="move", id="1", vm="db", told_to_fail=False, source="a", destination="b"),
+        dict(kind="call", target="1", verb="cancel", host=canceller, reply={}),
+        dict(kind="guest", id="1", side="destination", event="ended", ending="discarded"),
+        dict(kind="harm", do="kill", host="b", disk=disk),
+        dict(kind="call", target="1", verb="status", host="a", reply=failed),
+    ]
+    (story,) = stories([entry | {"at_ns": at_ns} for at_ns, entry in enumerate(entries)])
+    assert any(fails_only_for_a_reason(story)) != is_excused

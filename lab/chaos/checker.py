@@ -133,6 +133,18 @@ def only_an_operator_gives_up(story):
         yield "the destination never said that it was waiting for memory"
 
 
+def _cancel_was_forgotten(story):
+    """The destination obeyed a cancel, and then had neither its VMM nor its disk to say so."""
+    errors = {call.get("error") for call in story.calls("cancel", "destination")}
+    if not {None, *_UNANSWERED} & errors or story.endings("destination") != ["discarded"]:
+        return False
+    gone_ns, kills = story.vmm_gone_ns("destination"), story.agent_kills("destination")
+    before = [kill["disk"] for kill in kills if kill["at_ns"] < gone_ns]
+    after = [kill["disk"] for kill in kills if kill["at_ns"] >= gone_ns]
+    # What an agent on a full disk knows dies with it.
+    return any(disk != "intact" for disk in after) or (bool(after) and before[-1:] == ["full"])
+
+
 def fails_only_for_a_reason(story):
     for side in SIDES:
         for status in story.statuses(side)[-1:]:
@@ -140,6 +152,7 @@ def fails_only_for_a_reason(story):
                 yield f"the {side} gives no reason"
             timed_out = story.impatient and any(text in status["reason"] for text in _TIMEOUTS)
             excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
+            excused |= "has no record" in status["reason"] and _cancel_was_forgotten(story)
             if status["outcome"] == "failed" and not excused:
                 yield f"the {side} failed where it should have recovered: {status['reason']}"
             cancels = [call.get("error") for call in story.calls("cancel")]
