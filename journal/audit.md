@@ -303,3 +303,57 @@ stays unexplained.
 | The fleet's recorder leaves errors out | Yes. No reply has a field `error`, and exit codes are still recorded and checked |
 
 This audit's own changes to tests only add or narrow checks. Nobody else has looked at them.
+
+# The audit of afd0814
+By someone who had written none of it, of all that changed in `src` after eea44d3. The list is
+[the promises](../docs/promises.md), with those of lending, the fleet and the threat model. All seeds were fresh,
+and the 32 cores had up to seven times more work than they could do. No run showed a wrong byte, a hang,
+or a VM in two places.
+
+| what was wrong | how we knew | the fix |
+| --- | --- | --- |
+| After a blackhole of over 2 s in precopy, the pass stood still until 10 s after the cut. The lane that queues had called during the outage, and its frames were in flight | reading, then a scenario: 11.1 s of precopy in 7 of 7 runs | it stops queuing once a later call is answered promptly: 4.6 to 4.7 s. 36 of 36 VMs still reach a starved destination |
+| A thread that touches a hole punched at the destination in postcopy waits until the end. It is no different at 6f2a77f | a trial: about 2.3 s, with every byte right | the VMM is now [told not to](../docs/vmm.md#what-the-vmm-must-keep-to) |
+| Chaos wanted a migration to recover after its destination had obeyed a cancel, and then lost its disk before the source heard. The source said `failed`, as the promises allow, and the VM stayed | `--lively`, seed 918409960 | the checker excuses just that, and a test shows its bounds |
+
+## Runs
+All came after the first fix. Except in the first two rows, the episodes were drawn anew for this audit, and then
+played and checked as ever. Those draws were not kept.
+
+| chaos | migrations | first seeds |
+| --- | --- | --- |
+| as it is, with lending | 704 | 113896964, 819003551 |
+| `--lively` | 362 | 149857311, 918409939 |
+| 1 GiB pages | 43 | |
+| 4 KiB pages that precopy leaves mostly clean; a third with balloons | 539 | |
+| the same in four regions of 4 KiB and 2 MiB pages, most with lending | 354 | |
+| storms of up to 300 vCPUs, with cuts of the urgent channel | 285 | |
+| outages of up to 3.2 s | 283 | |
+| one agent from 6f2a77f, in both directions, or either version at each restart | 565 | |
+
+Of these 3,135, only the one above failed a check.
+
+| other runs | result |
+| --- | --- |
+| `chaos qemu`, on 4 KiB and 2 MiB pages | 80 moves, and all 105,596 writes there |
+| `chaos fleet --audit`, seeds 2243554317 and 3086548793 | 112 moves, and all 15 promises held |
+| seven scenarios with failures, one of them with three sources | 78 moves in 42 runs, all right |
+| a hugetlbfs that is 2 to 510 MiB too small, with lending and without | 24 clean refusals |
+| the simulator | 200,000 seeds from 3228921005, 4,000 of `sources` from 2045916629 and 30,000 from 3911789409, 10,000 of `latecomers` and 3,000 of `hiccups`: all pass |
+
+Fault times were not judged, and nothing ran between separate machines.
+
+## Changes to tests since 6f2a77f
+| change | as strict? |
+| --- | --- |
+| `test_a_long_outage_makes_most_lanes_wait_longer_for_an_answer` was replaced | **No.** An agent whose lanes never stood by passed the new test. One more system test now catches that |
+| `Faults.PagesThatAreWaitedForArePlacedFirstAndOnce` was replaced | **Nearly.** It lost the page between two runs, which only the simulator still caught. That is back |
+| `note_kept` in the simulator and the fuzzer | Yes. Sealing twice, placing an unsealed page and leaving a waiter out were each planted, and the simulator caught them within 20 seeds |
+| The test of a late scout went with the code that it tested | Yes. Its seed, 71007597, passes, and four others are now tests |
+| The simulator's lanes use `Redial`; two planted bugs have new words | Yes. No check changed |
+| Waits for events, logs, ledgers, answers and a hello; the rig's patience with a new agent | Yes. No assertion changed, and three now see all events or the whole log |
+| Two tests raise `local.reattach_time` | Yes in what they assert. They no longer depend on the default of 1 s, and so no longer try it |
+| The watchdog's thread is frozen only as it polls | Narrower: a thread that is stuck with a lock in hand is no longer tried by chance. The assertions are the same |
+| ThreadSanitizer lost a suppression, and skips the fingerprint's inner loop | The first is stricter. The second is looser, but that loop only reads |
+
+This audit's own changes to tests are still to be checked by someone else: that system test, and the checker's excuse.

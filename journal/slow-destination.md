@@ -45,4 +45,4 @@ More threads for handshakes were not tried. They would wait for the same lock, a
 ## A change to a test
 `test_a_long_outage_makes_most_lanes_wait_longer_for_an_answer` counted long calls among all calls, and most lanes
 now make none. `RedialTest` checks which lanes call and for how long, and a system test moves a VM to a
-destination that keeps every caller waiting. That change is still to be checked by someone else.
+destination that keeps every caller waiting. [An audit](audit.md#the-audit-of-afd0814) added one that sees the other lanes stand by.
