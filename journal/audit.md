@@ -356,4 +356,5 @@ Fault times were not judged, and nothing ran between separate machines.
 | The watchdog's thread is frozen only as it polls | Narrower: a thread that is stuck with a lock in hand is no longer tried by chance. The assertions are the same |
 | ThreadSanitizer lost a suppression, and skips the fingerprint's inner loop | The first is stricter. The second is looser, but that loop only reads |
 
-This audit's own changes to tests are still to be checked by someone else: that system test, and the checker's excuse.
+Someone who had not written them read this audit's own changes to tests, and found them sound: that system test,
+and the checker's excuse, which needs a cancel at the destination, its VMM's exit, a lost disk and that one reason.

@@ -1,7 +1,7 @@
 # The limits that are still missed
 
-[docs/performance.md](../docs/performance.md) has the figures, of commit 7e6a43a with TLS on. This is what
-was tried, on earlier commits, and what stands in the way.
+[docs/performance.md](../docs/performance.md) has the latest figures. Those here are of commit 7e6a43a, with TLS on. This is what
+was tried, and what stands in the way.
 
 ## Fault p99: 3 ms on busy-2m and slow-link, 1.4 ms alone, 2.5 ms on shared-link
 The medians are 3.18, 3.18, 2.12 and 3.62 ms. Faults queue behind each other: a trace on the benchmark
@@ -19,6 +19,7 @@ That alone puts a lone fault, whose floor is 1.07 ms, over 1.4. The other two sc
 | [Polling](threads-and-polling.md) | 0.07 ms off the median, nothing clear off the p99 | 1.5 more cores |
 | [Spinning idle cores](sleeping-cores.md) | 0.2 ms off the median, and a p99 of 3.14 against 3.29 | It keeps all 32 cores busy, so it is only a setting |
 | [A shorter lead for bulk](bounding-bulk.md) | At most 0.05 ms | 6% of the link |
+| [Levelling pages](levelling.md) | 0.3 ms in a model, half of it by dilution | 28% more stall |
 | [Rescuing a stuck frame sooner](threads-and-polling.md#rescuing-a-stuck-frame-sooner) | None | Most slow faults are of moments when every lane is late |
 
 ## 512 KiB of bulk ahead at the most, and a link that is 97% busy
@@ -37,16 +38,34 @@ misses the musts of light-storm-2m and database-2m. Spare lanes already join in 
 ## Comparing: 20 ms on light-storm-2m, 120 ms on light-1g, and the database's total
 [A faster hash](fingerprints.md#the-hash), and [bulk that yields its lanes](threads-and-polling.md#which-lanes-work),
 took the medians from 38.7 and 204 ms on 883b0cb to 21.7 and 133. Fourteen lanes compare about 31 GB/s together, which looks
-like the limit of the memory. The database went from 15.1 to 12.1 s, and missed its 13.7 once. Ending
-precopy sooner is what is left to try: with one pass it took 7.8 s.
+like the limit of the memory. The database went from 15.1 to 12.1 s, and missed its 13.7 once. [Ending
+precopy a pass sooner](other-workloads.md#the-last-pass-of-precopy) later made that 10.7 s.
 
 ## Lending: 2 ms in a storm, and half of the database's operations
 The storms' p99 fell from 9 to 4 ms through [less work for each loan](page-lending.md#the-storm-there) at both
 ends. Their median fault is still 2.0 to 2.5 ms. The database does 45 to 62% of its operations, since a
 loan ends one fault where a whole page ends many, and the last lent pages are taken back in one long round.
 
-## Misses of single runs
-None of these was traced.
+## Musts on a busy host
+In those five rounds the machine's cores waited 132, 12, 21, 27 and 17 s for its host's.
+"Late" is the most by which the emulator itself delivered late in that run. Runs that met all their
+musts had 0.3 to 9.0 ms, so lateness alone excuses none of these.
+
+| scenario | round | figure | must | late, ms |
+| --- | --- | --- | --- | --- |
+| lone-fault-1g | 1, 3 | slowest fault 352.0, 351.5 ms | 348.6 | 2.0, 1.0 |
+| storm-2m | 2 | slowest fault 219.9 ms | 215 | 1.1 |
+| shared-link | 1 | fault p99 26.9 ms, link 58.6% busy, bulk ahead p99 601 KiB | 5, 90%, 512 | 8.5 |
+| shared-link | 3 | link 89.6% busy, bulk ahead p99 532 KiB | 90%, 512 | 8.8 |
+| noisy-neighbours | 1 | fault p99 22.7 ms | 5 | 7.9 |
+| database-2m | 4 | total 14.1 s | 13.7 | 3.6 |
+| stuck-bulk | 1 | fault p99 5.73 ms | 5 | 4.8 |
+
+Four of the eight are of the round in which the host held the machine up most. The baseline missed in
+7 of its 14 runs: light-storm-2m and database-2m every time, and busy-2m once (87.3% busy, and at most
+4,033 KiB of bulk ahead).
+
+None of these was traced. None came back in five rounds on commit 85b3b1e, whose host was quieter.
 - In the first round the host held the machine's cores up for 132 s, and shared-link, noisy-neighbours
   and stuck-bulk missed their p99, and cut-1g its aim. The host is our guess. It may also be why
   shared-link missed in the third round, with the emulator 8.8 ms late.

@@ -14,7 +14,7 @@ Figures are of single runs on a quiet 32-core EPYC VM, with TLS and whole pages,
 | small-page-database | A lane placed the tens of thousands of pages of each Keep, and what it carried waited | That is a chore. Sealing goes by the word | slowest 124, 143 ms; stall 6.2, 9.2 s | 29, 42 ms; 2.6, 3.7 s |
 | stuck-urgent | A fault tried all eight urgent lanes, three at a time and a timeout each | Bulk lanes take over once they have overtaken two | slowest 11.6, 13.1 ms | 8.6 ms |
 | eight-at-once | Lanes read late while other VMs' memory was zeroed | 2 MiB pages too are [zeroed by a touch](zeroing-gigantic-pages.md#the-other-half) | slowest 16 to 57 ms (three runs) | 6.9, 11.9 ms |
-| database-2m | One lane read nothing for 27 ms, and threads of ordinary priority held the lock. A lane that is 10 ms behind counted as flooded, and lost its priority | Settling blocks excuses a lane | slowest 27.7 ms | see [the figures](../docs/performance.md) |
+| database-2m | One lane read nothing for 27 ms, and threads of ordinary priority held the lock. A lane that is 10 ms behind counted as flooded, and lost its priority | Settling blocks excuses a lane | slowest 27.7 ms | 8.7 to 10.8 ms (five runs) |
 | small-page-storm | All fourteen lanes asked for each of 300 pages | In a storm, one lane of each channel asks | p99 8.6, 10.1 ms | 7.8, 9.6 ms |
 
 ## The last pass of precopy
