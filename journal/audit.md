@@ -269,7 +269,7 @@ It caught every planted bug.
 `./dev sim --family sources` fails 3 of 9,000 seeds from 1872902395: 1872904355, 1872907446 and 1872907624.
 A fault meets 577 to 644 KiB of bulk, where 512 are promised. All three have storms. In the first, six hosts had held bulk back for a
 storm, and the queue formed as it ended. Our guess is that they all begin again at once. At d57d2b2 three other
-seeds of those failed, so the pacer's last change is not the cause. It is not mended, and the check stays.
+seeds of those failed, so the pacer's last change is not the cause. The check stayed, and [it has been mended since](faults-still-due.md).
 
 ## Taking back in rounds
 Reading found no wrong read, lost write or deadlock. For a stress, the guest was changed to write records of 16 KiB
