@@ -15,6 +15,10 @@ constexpr Duration kBulkLead = 70us;
 // little if it has not, and otherwise proves it.
 constexpr uint64_t kUrgentProbe = kMiB;
 
+// The queue that is reckoned may be of frames that were lost, and only a new frame's report can
+// show that. So a fault waits for it no longer than this, once nothing has been sent.
+constexpr Duration kLongestLull = 50ms;
+
 // No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
 constexpr Duration kAbsence = 10ms;
 
@@ -44,6 +48,8 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   if (waiter->channel == Channel::kBulk) {
     std::optional<Wait> full = window_.poll(bid.migration, bid.senders, now);
     if (full) turn = std::max(turn, full->until + rate().time_for(ahead));
+  } else {
+    turn = std::min(turn, last_sent_ + kLongestLull + rate().time_for(ahead + 2 * kChunkBytes));
   }
   waiter->expected = turn;
   if (now < turn) return std::unexpected(Wait{turn});
@@ -52,6 +58,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   turn_now = std::max(turn_now, waiter->turn);
   Slot slot = pacer_.send(bid.bytes, now);
   busy_time_ += slot.ends - slot.starts;
+  last_sent_ = now;
   if (waiter->channel == Channel::kBulk) {
     size_t own_senders = fairness_[std::to_underlying(Channel::kBulk)].next_turn.size();
     slot.crowding = std::max(1.0, 1.0 * bid.senders / own_senders);

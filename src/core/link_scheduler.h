@@ -79,6 +79,7 @@ class LinkScheduler {
   Pacer pacer_;
   BulkWindow window_;
   Duration busy_time_{};
+  Instant last_sent_;
   Switchboard switchboard_;
   std::array<Fairness, 2> fairness_;  // By channel.
   std::vector<Waiter> waiters_;       // In the order in which they should go.
