@@ -4,6 +4,7 @@ import contextlib
 import socket
 
 from rig import Endpoint
+from rig.network import loopback_address
 
 CHUNKS, PAGES = 64, 4096  # Of a SMALL VM.
 # A migration to such a host waits for its VMM for as long as the test lasts.
@@ -13,6 +14,6 @@ NEVER_LAUNCHES = {"launcher.command": ["true"], "launcher.timeout": "1h"}
 @contextlib.contextmanager
 def fake_destination():
     """A listening socket, and the Endpoint by which a source takes it for the host b."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
-        yield server, Endpoint("b", "127.0.0.1", port, port)
+    with socket.create_server((loopback_address(), 0)) as server:
+        address, port = server.getsockname()
+        yield server, Endpoint("b", address, port, port)

@@ -11,6 +11,7 @@ import threading
 
 import wire
 from rig import Endpoint, wait_until
+from rig.network import loopback_address
 from wire import Chunk, Request, Stage, Status
 
 CHANNELS = ("urgent", "bulk")
@@ -70,8 +71,10 @@ class Relay:
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         self._servers, self._tasks = [], set()
+        # Migrations that have ended may still call the ports of earlier relays.
+        self._address = loopback_address()
         ports = [self._run(self._listen(channel)) for channel in CHANNELS]
-        self.endpoint = Endpoint(destination.name, "127.0.0.1", *ports)
+        self.endpoint = Endpoint(destination.name, self._address, *ports)
 
     def hold(self, cargo, channel="all"):
         """From now on, holds the frames of wire.CARGO for which `cargo(frame)` is true."""
@@ -160,7 +163,7 @@ class Relay:
             self._tasks.add(asyncio.create_task(self._serve(Connection(channel, writer), reader)))
 
         server = await asyncio.start_server(
-            accept, "127.0.0.1", 0, family=socket.AF_INET, ssl=self._as_destination, limit=1 << 20
+            accept, self._address, 0, family=socket.AF_INET, ssl=self._as_destination, limit=1 << 20
         )
         self._servers.append(server)
         return server.sockets[0].getsockname()[1]
