@@ -358,3 +358,8 @@ Fault times were not judged, and nothing ran between separate machines.
 
 Someone who had not written them read this audit's own changes to tests, and found them sound: that system test,
 and the checker's excuse, which needs a cancel at the destination, its VMM's exit, a lost disk and that one reason.
+
+## A check of 94f3fbc and 12d85f8
+By someone who had written neither. 940 migrations of chaos from seed 118025637, none on 1 GiB pages, and 69,000 seeds
+of the simulator broke no promise. The relay's tests are as strict as they were. The scheduler's change caps
+the wait behind lost frames and does not remove it, so a rare seed may still break "fault service".

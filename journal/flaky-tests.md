@@ -23,7 +23,7 @@ the others of its kind, the suites ran over and over with 60 to 240 tasks ready 
 | An agent with a frozen thread stopped complaining of it | The test froze it anywhere, so perhaps with a lock in hand, as lanes were still connecting | It is frozen as it polls |
 | Two threads were named `reception` | A lane's thread had yet to take its own name | The test waits until there is one |
 | A relay never saw its destination become ready | It had the port of an earlier relay, which a cancelled migration still called | Each relay and fake destination has an address of its own |
-| The simulator's seed 4283928585: a fault waited 928 ms on an idle link | The pacer had measured a very slow link, and seems still to have counted the frames that a reset had dropped. Nothing was sent, so no report set it right | A fault waits at most 50 ms and two chunks' time after the last frame |
+| The simulator's seed 4283928585: a fault waited 928 ms on an idle link | The pacer had measured a very slow link, and still counted the frames of lanes that had broken. Nothing was sent, so no report set it right | A fault waits at most 50 ms and two chunks' time after the last frame |
 
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a
