@@ -29,18 +29,52 @@ def best_accelerator(site):
     return "tcg"
 
 
-class Guest:
-    """`memory` lists each backend's size and page size, as in [("1GiB", "2MiB")].
+class Machine:
+    """A QEMU command line, and the ways to start it. A site has one machine.
 
-    `threads` rewrite `load_mib` of it, each on a vCPU of its own. If `disk_mib` is not 0, the guest
-    also reads a shared disk with cache=none into that much more. A site has one guest.
+    A subclass sets `command`, calls install(), and has await_boot(process).
     """
 
     name = "db1"
 
-    def __init__(self, site, memory, threads=1, load_mib=64, disk_mib=0, accelerator="tcg"):
+    def __init__(self, site):
         self._site, self._rig = site, site.rig
         self.log = self._rig.directory / "qemu.log"
+
+    def install(self, command=None):
+        """Writes the script that starts the VM on any host, by hand or from the launcher."""
+        run = [self._rig.programs / "pageferry", "run", "--name", self.name]
+        run = shlex.join(map(str, [*self._site.inside, *run]))
+        qemu, log = shlex.join(command or self.command), shlex.quote(str(self.log))
+        write_script(
+            self._site.scripts / self.name, f'exec {run} $INCOMING -- {qemu} "$@" 2>>{log}'
+        )
+
+    def start(self, host, *options, incoming=False):
+        """Runs the script on `host`, with more `options` for QEMU, and returns the process."""
+        variables = {"PAGEFERRY_VMM_SOCKET": host.vmm_socket, "INCOMING": "--incoming" * incoming}
+        command = [self._site.scripts / self.name, *options]
+        return self._rig.adopt(Process(command, self.log, env={**os.environ, **variables}))
+
+    def start_alone(self, *options):
+        """Runs the same QEMU without pageferry."""
+        return self._rig.adopt(Process([*self._site.inside, *self.command, *options], self.log))
+
+    def boot(self, host, *options):
+        process = self.start(host, *options)
+        self.await_boot(process)
+        return process
+
+
+class Guest(Machine):
+    """`memory` lists each backend's size and page size, as in [("1GiB", "2MiB")].
+
+    `threads` rewrite `load_mib` of it, each on a vCPU of its own. If `disk_mib` is not 0, the guest
+    also reads a shared disk with cache=none into that much more.
+    """
+
+    def __init__(self, site, memory, threads=1, load_mib=64, disk_mib=0, accelerator="tcg"):
+        super().__init__(site)
         self.memory = [(parse_size(size), parse_size(page)) for size, page in memory]
         kernel_line = (
             f"console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp "
@@ -73,30 +107,6 @@ class Guest:
         disk = self._rig.directory / "disk.img"
         disk.write_bytes(array.array("Q", range(_DISK_BYTES // 8)))
         return ["-drive", f"file={disk},if=virtio,format=raw,cache=none,aio=native"]
-
-    def install(self, command=None):
-        """Writes the script that starts the VM on any host, by hand or from the launcher."""
-        run = [self._rig.programs / "pageferry", "run", "--name", self.name]
-        run = shlex.join(map(str, [*self._site.inside, *run]))
-        qemu, log = shlex.join(command or self.command), shlex.quote(str(self.log))
-        write_script(
-            self._site.scripts / self.name, f'exec {run} $INCOMING -- {qemu} "$@" 2>>{log}'
-        )
-
-    def start(self, host, *options, incoming=False):
-        """Runs the script on `host`, with more `options` for QEMU, and returns the process."""
-        variables = {"PAGEFERRY_VMM_SOCKET": host.vmm_socket, "INCOMING": "--incoming" * incoming}
-        command = [self._site.scripts / self.name, *options]
-        return self._rig.adopt(Process(command, self.log, env={**os.environ, **variables}))
-
-    def start_alone(self, *options):
-        """Runs the same QEMU without pageferry."""
-        return self._rig.adopt(Process([*self._site.inside, *self.command, *options], self.log))
-
-    def boot(self, host, *options):
-        process = self.start(host, *options)
-        self.await_boot(process)
-        return process
 
     def await_boot(self, process):
         def answers():

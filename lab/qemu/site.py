@@ -51,11 +51,13 @@ class _Namespaces(Process):
 
 class Site:
     """Namespaces for the network, for mounts and for processes. They end with the rig, and take
-    every QEMU with them, even one that an agent launched."""
+    every QEMU with them, even one that an agent launched. Without `linux`, no Linux guest can boot there.
+    """
 
-    def __init__(self, rig):
+    def __init__(self, rig, linux=True):
         self.rig = rig
-        self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
+        if linux:
+            self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
         self._init = rig.adopt(_Namespaces(rig.directory / "site.log")).init
 
         # What hosts and links run under, and what QEMUs do. A launcher would get all cores.
@@ -78,13 +80,13 @@ class Site:
     def link(self, to, **options):
         return self.rig.link(to, wrapper=self.in_network, **options)
 
-    def memory_folder(self, page_bytes):
-        """Where QEMU finds hugetlbfs with such pages, or tmpfs."""
+    def memory_folder(self, page_bytes, tmpfs_bytes="50%"):
+        """Where QEMU finds hugetlbfs with such pages, or a tmpfs that can hold `tmpfs_bytes`."""
         folder = self.rig.directory / f"memory-{format_size(page_bytes)}"
         if not folder.exists():
             folder.mkdir()
             kind = ["hugetlbfs", "-o", f"pagesize={page_bytes}"]
-            kind = ["tmpfs"] if page_bytes == SMALL_PAGE else kind
+            kind = ["tmpfs", "-o", f"size={tmpfs_bytes}"] if page_bytes == SMALL_PAGE else kind
             subprocess.run([*self.inside, "mount", "-t", *kind, "none", folder], check=True)
         return folder
 
