@@ -66,6 +66,23 @@ def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
     assert "missed vms[0].total_s" in runner.log.read_text()
 
 
+def test_vms_are_dealt_out_among_sources_and_queries_held_up_by_one_are_late(bench, tmp_path):
+    groups = [{**QUERIES, "name": "a.b-c", "ops_per_s": 1000}, {"vcpus": 1, "burst_every_ms": 50}]
+    aim = {"groups.a.b-c.late_s": ">= 0.3", "groups.group1.late_s": ">= 0.3"}
+    vms = [spec(precopy_passes=0, groups=groups, aim=aim), spec("16MiB"), spec("16MiB")]
+    events = [{"at": "switchover", "do": "pause_agent", "host": "source", "for_ms": 700}]
+    runner = bench(link={"gbit": 0.5}, sources=2, vms=vms, events=events)
+    assert runner.wait() == 0
+
+    logs = {log.stem for log in tmp_path.glob("vm*-on-source*.log")}
+    assert logs == {"vm0-on-source", "vm1-on-source1", "vm2-on-source"}
+    report = report_of(runner)
+    late = [verdict["value"] for verdict in report["limits"]]
+    assert min(late) >= 0.3
+    assert max(late) == report["vms"][0]["late_s"] < report["vms"][0]["total_s"] + 1.5
+    assert 0 < report["link"]["mover_gbit"] <= 0.5
+
+
 def test_a_cancelled_migration_ends_as_it_should(bench):
     events = [{"at": "start", "after_ms": 100, "do": "cancel"}]
     runner = bench(vms=[spec(precopy_passes=ENDLESS)], events=events)

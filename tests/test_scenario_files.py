@@ -2,6 +2,7 @@
 
 import copy
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -27,11 +28,15 @@ def load_with(tmp_path):
     return load_changed
 
 
-def test_all_our_scenarios_load():
+def test_all_our_scenarios_load_unless_they_have_a_key_that_is_not_yet_supported():
     files = sorted(SCENARIOS.glob("*.json"))
     assert files
     for file in files:
-        assert load(file)["name"] == file.stem
+        if unsupported := re.search(r'"(packets|max_postcopy_ms)":', file.read_text()):
+            with pytest.raises(ScenarioError, match=rf"\.{unsupported[1]}: not yet supported"):
+                load(file)
+        else:
+            assert load(file)["name"] == file.stem
 
 
 @pytest.mark.parametrize(
@@ -40,6 +45,7 @@ def test_all_our_scenarios_load():
         ("", {"colour": "red"}, "colour"),
         ("", {"seed": "7"}, "seed"),
         ("", {"vms": []}, "vms"),
+        ("", {"sources": 0}, "sources"),
         ("", {"must": {"link.speed": "> 1"}}, "must.link.speed"),
         ("", {"aim": {"link.bytes": "small"}}, "aim.link.bytes"),
         ("link", {"gbit": 0}, "link.gbit"),
@@ -48,6 +54,8 @@ def test_all_our_scenarios_load():
         ("vms[0]", {"memory": "3MiB"}, "vms[0].memory"),
         ("vms[0]", {"page_size": "8KiB"}, "vms[0].page_size"),
         ("vms[0]", {"precopy_passes": 1.5}, "vms[0].precopy_passes"),
+        ("vms[0]", {"dirty_log": 1}, "vms[0].dirty_log"),
+        ("vms[0]", {"aim": {"groups.other.late_s": "< 1"}}, "vms[0].aim.groups.other.late_s"),
         ("vms[0]", {"groups": [{}]}, "vms[0].groups[0].vcpus"),
         ("vms[0]", {"must": {"outcome": "< 3"}}, "vms[0].must.outcome"),
         ("vms[0].groups[0]", {"vcpu": 1}, "vms[0].groups[0].vcpu"),

@@ -38,7 +38,6 @@ def _parse_arguments():
         help="a setting for both agents, such as link.bulk_lanes=2; may be repeated",
     )
     add("--runs", type=int, default=1, metavar="N", help="run N times, and sum up each limit")
-    add("--sources", type=int, default=1, metavar="N", help="deal the VMs out among N hosts")
     add("--brief", action="store_true", help="print one line for each run")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
@@ -58,7 +57,7 @@ def _run_once(scenario, arguments, number):
         logs /= f"run{number}"
     with Rig(arguments.bin.resolve(), not arguments.no_tls, config, logs) as rig:
         try:
-            report = Run(rig, scenario, seed, arguments.sources).execute()
+            report = Run(rig, scenario, seed).execute()
         except RigError as error:
             sys.exit(f"FAILED: {scenario['name']}, seed {seed}: {error}")
     report["limits"] = limits.judge(scenario, report)

@@ -27,7 +27,7 @@ def _vm_lines(vm):
     )
     yield (
         f"  faults {_faults(vm['faults'])}; local {_faults(vm['local_faults'])}; "
-        f"stall {vm['stall_s']:.2f} s"
+        f"stall {vm['stall_s']:.2f} s, late {vm['late_s']:.3f} s"
     )
     if lending := vm.get("lending"):
         yield (
@@ -45,7 +45,7 @@ def report_lines(scenario, report):
     yield (
         f"link: {link['postcopy_busy_share']:.1%} busy in postcopy, bulk ahead "
         f"p99 {link['bulk_ahead_p99_kib']:.0f} max {link['bulk_ahead_max_kib']:.0f} KiB, "
-        f"{link['bytes']} bytes"
+        f"{link['bytes']} bytes at {link['mover_gbit']:.1f} Gbit"
     )
     yield (
         f"agents: {agents['source_cores']:.2f} and {agents['destination_cores']:.2f} cores, "
@@ -72,6 +72,7 @@ def brief_lines(scenario, report):
     yield " ".join(
         [
             f"{report['scenario']} {faults}ms stall {vm['stall_s']:.1f}",
+            f"late_s {vm['late_s']:.3f}",
             f"out {vm['blackout_ms']:.1f}ms post {vm['postcopy_s']:.2f}/{vm['total_s']:.1f}s",
             f"busy {100 * link['postcopy_busy_share']:.1f}",
             f"ahead {link['bulk_ahead_p99_kib']:.0f}/{link['bulk_ahead_max_kib']:.0f}",

@@ -18,9 +18,9 @@ _OPERATORS = {
 }
 _NOT_NUMBERS = ("scenario", "tls", "fired", "backing", "outcome", "identical")
 
-VM_FIELDS = {
+_VM_FIELDS = {
     *("backing", "outcome", "identical", "bad_reads", "placed_twice", "stall_s", "blackout_ms"),
-    *("precopy_s", "postcopy_s", "total_s", "double_runs", "passes", "reconnects"),
+    *("precopy_s", "postcopy_s", "total_s", "late_s", "double_runs", "passes", "reconnects"),
     *(
         f"{kind}.{figure}"
         for kind in ("faults", "local_faults")
@@ -34,14 +34,25 @@ VM_FIELDS = {
 }
 
 
+def fields_of_vm(vm):
+    """The fields that a VM's limit may name."""
+    paced = (group for group in vm["groups"] if group["ops_per_s"] or "burst_every_ms" in group)
+    return _VM_FIELDS | {f"groups.{group['name']}.late_s" for group in paced}
+
+
 def fields_of(scenario):
     """The fields that a limit at the top level may name."""
     return {
         *("scenario", "seed", "tls", "link.bytes", "link.postcopy_busy_share"),
         *("link.bulk_ahead_p99_kib", "link.bulk_ahead_max_kib"),
+        *("link.mover_gbit", "link.tenant_gbit", "link.dropped"),
         *("agents.source_cores", "agents.destination_cores", "agents.extra_memory_mib"),
         *(f"events[{index}].fired" for index in range(len(scenario["events"]))),
-        *(f"vms[{index}].{field}" for index in range(len(scenario["vms"])) for field in VM_FIELDS),
+        *(
+            f"vms[{n}].{field}"
+            for n, vm in enumerate(scenario["vms"])
+            for field in fields_of_vm(vm)
+        ),
     }
 
 
@@ -56,12 +67,12 @@ def _parse(limit):
         return match[1], match[2]
 
 
-def check(owner, at, is_field):
+def check(owner, at, fields):
     """Checks the limits of a scenario or a VM, before anything runs."""
     for kind in ("must", "aim"):
         for field, limit in owner[kind].items():
             path = f"{at}{kind}.{field}"
-            require(is_field(field), path, "is not a field of the report")
+            require(field in fields, path, "is not a field of the report")
             sign, bound = _parse(limit) or (None, None)
             if field.endswith(_NOT_NUMBERS):
                 require(sign in ("==", "!="), path, 'must be a limit such as "== completed"')
@@ -70,8 +81,9 @@ def check(owner, at, is_field):
 
 
 def look_up(report, field):
-    for key in re.findall(r"\w+", field):
-        report = report[int(key) if key.isdigit() else key]
+    # A group's name may hold any character.
+    for key in re.findall(r"(?<=groups\.).+(?=\.late_s$)|\w+", field):
+        report = report[int(key) if isinstance(report, list) else key]
     return report
 
 

@@ -12,15 +12,16 @@ from . import clock
 from .events import Event, Saboteur
 from .move import Move
 
-_LEAD_IN_S = _LEAD_OUT_S = 1
+_LEAD_IN_S = 1
+# An operation that falls due at the end of the last second has 20 ms before it is late.
+_LEAD_OUT_S = 1.02
 _STALL_S = 60
 _POLL_S = 0.05
 
 
 class Run:
-    def __init__(self, rig, scenario, seed, sources=1):
-        """VMs are dealt out among the `sources`. Events and figures are of the first."""
-        self._rig, self._scenario, self._seed, self._sources = rig, scenario, seed, sources
+    def __init__(self, rig, scenario, seed):
+        self._rig, self._scenario, self._seed = rig, scenario, seed
         self._timeline = clock.Timeline()
         self._problems = []
         self._peak_memory = 0
@@ -51,11 +52,11 @@ class Run:
                 print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
         rig.warm()
         link_cores = clock.set_link_cores_aside()
-        self._hosts = {name: rig.host(name) for name in ("source", "destination")}
+        names = ("destination", "source", *(f"source{n}" for n in range(1, scenario["sources"])))
+        self._hosts = {name: rig.host(name) for name in names}
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
-        self._link = rig.link(self._hosts["destination"], cores=link_cores, **scenario["link"])
-        source, destination = self._hosts.values()
-        sources = [source, *(rig.host(f"source{n}") for n in range(1, self._sources))]
+        destination, *sources = self._hosts.values()
+        self._link = rig.link(destination, cores=link_cores, **scenario["link"])
         self._moves = [Move(vm, host, destination) for vm, host in zip(vms, cycle(sources))]
         for move in self._moves:
             move.wait_until_ready()
@@ -68,16 +69,19 @@ class Run:
         for event in self._events:
             self._timeline.launch(event.run)
         origin = time.monotonic_ns()
-        cpu_before = {name: host.cpu_seconds() for name, host in self._hosts.items()}
+        cpu_before = {host: host.cpu_seconds() for host in self._hosts.values()}
         for move in self._moves:
             self._timeline.launch(self._start, move, origin + move.vm.spec["start_after_ms"] * 1e6)
         self._supervise()
         self._over_ns = time.monotonic_ns()
         first = min(move.started_ns or self._over_ns for move in self._moves)
         last = max(move.ended_ns or self._over_ns for move in self._moves)
-        for name, host in self._hosts.items():
-            cpu_ns = (host.cpu_seconds() - cpu_before[name]) * 1e9
-            self._cores[f"{name}_cores"] = cpu_ns / max(1, last - first)
+        self._span_ns = [first, max(last, first + 1)]
+        destination, *sources = (
+            (host.cpu_seconds() - before) * 1e9 / (self._span_ns[1] - first)
+            for host, before in cpu_before.items()
+        )
+        self._cores = {"source_cores": max(sources), "destination_cores": destination}
 
     def _start(self, move, when):
         if self._timeline.sleep_until(when):
@@ -93,9 +97,9 @@ class Run:
                 last_state, last_change = state, time.monotonic()
             elif time.monotonic() - last_change > _STALL_S:
                 self._problems.append(f"nothing has moved for {_STALL_S} s")
-            source, destination = (host.extra_memory() for host in self._hosts.values())
+            destination, *sources = (host.extra_memory() for host in self._hosts.values())
             lent = sum(move.lending["peak_bytes"] for move in self._moves)
-            self._peak_memory = max(self._peak_memory, source, destination + lent)
+            self._peak_memory = max(self._peak_memory, *sources, destination + lent)
             self._problems += map(str, self._timeline.errors + self._crashes())
 
     def _crashes(self):
@@ -128,7 +132,16 @@ class Run:
         windows = [[move.resumed_ns, move.ended_ns or self._over_ns] for move in moved]
         whole, postcopy = self._link.stats(), self._link.stats(windows=windows)
         del whole["busy_share"], whole["window_bytes"]
-        return {**whole, "postcopy_busy_share": postcopy["busy_share"]}
+        first, last = self._span_ns
+        bits = 8 * self._link.stats(windows=[self._span_ns])["window_bytes"]
+        return {
+            **whole,
+            "postcopy_busy_share": postcopy["busy_share"],
+            "mover_gbit": bits / (last - first),
+            # Only a link of packets has tenants, or a buffer that overflows.
+            "tenant_gbit": 0.0,
+            "dropped": 0,
+        }
 
     def _vm_report(self, move):
         guest = move.guest_report()

@@ -7,7 +7,7 @@ from rig.units import GiB, KiB, MiB, parse_size
 from . import limits
 from .schema import OPTIONAL, REQUIRED, ScenarioError
 from .schema import boolean, fraction, integer, list_of, mapping, not_negative, number, one_of
-from .schema import positive, require, size, table, text
+from .schema import not_yet_supported, positive, require, size, table, text
 
 CHANNEL_FAULTS = ("reset", "blackhole", "stall", "corrupt")
 AGENT_FAULTS = ("kill_agent", "pause_agent")
@@ -49,7 +49,8 @@ def _check_vm(vm, at):
     for index, group in enumerate(vm["groups"]):
         fits = (group["range"][1] - group["range"][0]) * memory >= parse_size(group["record"])
         require(fits, f"{at}groups[{index}].range", "is smaller than one record")
-    limits.check(vm, at, lambda field: field in limits.VM_FIELDS)
+        group.setdefault("name", f"group{index}")
+    limits.check(vm, at, limits.fields_of_vm(vm))
 
 
 _VM = table(
@@ -60,6 +61,8 @@ _VM = table(
     start_after_ms=(not_negative, 0),
     precopy_passes=(integer(0), OPTIONAL),
     lend_pages=(boolean, False),
+    dirty_log=(boolean, False),
+    max_postcopy_ms=(not_yet_supported, OPTIONAL),
     groups=(list_of(_GROUP), []),
     must=(mapping, {}),
     aim=(mapping, {}),
@@ -95,15 +98,20 @@ def _check_scenario(scenario, _):
     require(scenario["vms"], "vms", "must list at least one VM")
     for index, event in enumerate(scenario["events"]):
         require(event["vm"] < len(scenario["vms"]), f"events[{index}].vm", "is not in vms")
-    limits.check(scenario, "", limits.fields_of(scenario).__contains__)
+    limits.check(scenario, "", limits.fields_of(scenario))
 
+
+_LINK = table(
+    gbit=(positive, 25), delay_us=(not_negative, 200), packets=(not_yet_supported, OPTIONAL)
+)
 
 _SCENARIO = table(
     _check_scenario,
     name=(text, OPTIONAL),
     about=(text, OPTIONAL),
     seed=(integer(0, 2**64 - 1), OPTIONAL),
-    link=(table(gbit=(positive, 25), delay_us=(not_negative, 200)), {}),
+    link=(_LINK, {}),
+    sources=(integer(1), 1),
     vms=(list_of(_VM), REQUIRED),
     events=(list_of(_EVENT), []),
     must=(mapping, {}),

@@ -52,6 +52,7 @@ void Machine::begin_precopy(Instant time) {
     timeline.rewind();
     for (Tally& tally : board_.truth.tallies()) {
       for (Phase phase : {kPrecopy, kPostcopy, kAfter}) tally.slots[timeline.slot(phase)].clear();
+      tally.late_ops = 0;
     }
     for (Vcpu& vcpu : vcpus_) vcpu.forget_faults();
   }

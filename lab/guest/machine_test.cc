@@ -157,6 +157,47 @@ TEST_P(MachineTest, AFrozenVcpuBuildsABacklog) {
   EXPECT_GE(std::max(report["ops"]["precopy"]["p99_ms"], report["ops"]["after"]["p99_ms"]), 100);
 }
 
+TEST_P(MachineTest, OperationsAreLateWhetherTheyFinishLateOrNotAtAll) {
+  const char* groups = R"({"name":"queries","vcpus":2,"ops_per_s":5000},
+                          {"name":"bursts","vcpus":2,"burst_every_ms":10}, {"name":"flat out"})";
+  Machine& source = boot(groups);
+  EXPECT_EQ(source.report()["late_s"], 0);
+  source.pause();
+  std::this_thread::sleep_for(300ms);
+  json frozen = source.report();
+  double seconds = frozen["ops"]["precopy"]["seconds"].get<double>() - to_seconds(Vcpu::kLate);
+  EXPECT_GE(frozen["groups"]["queries"]["late_s"], 0.25);
+  EXPECT_LE(frozen["groups"]["queries"]["late_s"], seconds * 1.1);
+  EXPECT_GE(frozen["groups"]["bursts"]["late_s"], 0.269);
+  EXPECT_LE(frozen["groups"]["bursts"]["late_s"], seconds + 0.011);
+  EXPECT_EQ(frozen["groups"].size(), 2);
+  EXPECT_EQ(frozen["late_s"],
+            std::max(frozen["groups"]["queries"]["late_s"], frozen["groups"]["bursts"]["late_s"]));
+
+  Machine& destination = move(source, groups);
+  ASSERT_TRUE(reaches(destination, "/ops/postcopy/done", 10'000));
+  json caught_up = destination.verify(true).value();
+  for (const char* name : {"queries", "bursts"}) {
+    EXPECT_GE(caught_up["groups"][name]["late_ops"], frozen["groups"][name]["late_ops"]);
+  }
+  destination.end_migration();
+  Instant restarted = now();
+  ASSERT_TRUE(destination.start_migration());
+  double afresh = destination.report()["groups"]["bursts"]["late_s"];
+  EXPECT_LE(afresh, to_seconds(now() - restarted) + 0.011);
+}
+
+TEST(TimelineTest, LatenessCountsFromTheStartUntilASecondAfterTheEnd) {
+  Timeline timeline{};
+  timeline.boot(Instant(1s));
+  EXPECT_FALSE(timeline.watched_period().contains(Instant(2s)));
+  timeline.enter(kPrecopy, Instant(3s));
+  EXPECT_TRUE(timeline.watched_period().contains(Instant(1000s)));
+  timeline.enter(kAfter, Instant(5s));
+  EXPECT_EQ(timeline.watched_period().begin, Instant(3s));
+  EXPECT_EQ(timeline.watched_period().end, Instant(6s));
+}
+
 TEST_P(MachineTest, ADamagedOrForeignStateIsRefused) {
   Machine& source = boot(kBusy);
   source.pause();

@@ -1,6 +1,7 @@
 #include "guest/report.h"
 
 #include <algorithm>
+#include <map>
 
 namespace pageferry::guest {
 namespace {
@@ -62,6 +63,29 @@ json describe_phase(const Board& board, const std::deque<Vcpu>& vcpus, Phase pha
           {"seconds", seconds}};
 }
 
+// Groups that share a name count as one.
+void add_lateness(json& report, const std::deque<Vcpu>& vcpus, Instant time) {
+  struct Sum {
+    uint64_t late = 0;
+    double due_per_s = 0;
+  };
+  std::map<std::string, Sum> sums;
+  for (const Vcpu& vcpu : vcpus) {
+    if (vcpu.group().flat_out()) continue;
+    Sum& sum = sums[vcpu.group().name];
+    sum.late += vcpu.late_by(time);
+    sum.due_per_s += vcpu.group().due_per_s();
+  }
+  double worst = 0;
+  report["groups"] = json::object();
+  for (const auto& [name, sum] : sums) {
+    double late_s = static_cast<double>(sum.late) / sum.due_per_s;
+    report["groups"][name] = {{"late_s", late_s}, {"late_ops", sum.late}};
+    worst = std::max(worst, late_s);
+  }
+  report["late_s"] = worst;
+}
+
 // While any vCPU has yet to resume, the blackout is still growing.
 Duration blackout(const Board& board, Instant time) {
   Instant begin = board.timeline().paused_at();
@@ -89,6 +113,7 @@ json make_report(const Board& board, const std::deque<Vcpu>& vcpus, Instant time
   for (Phase phase : {kAfter, kPostcopy, kPrecopy, kBefore}) {
     report["ops"][kPhaseNames[phase]] = describe_phase(board, vcpus, phase, time);
   }
+  add_lateness(report, vcpus, time);
   add_faults(report, vcpus);
   return report;
 }

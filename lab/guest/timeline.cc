@@ -33,6 +33,12 @@ Period Timeline::period(Phase which, Instant time) const {
   return {std::min(begins_[which].load(), time), std::min(end, time)};
 }
 
+Period Timeline::watched_period() const {
+  Phase present = phase();
+  if (present == kBefore) return {};
+  return {begins_[kPrecopy], present == kAfter ? begins_[kAfter].load() + 1s : kNever};
+}
+
 Period Timeline::working_period(const Group& group) const {
   switch (group.active) {
     case Group::Active::kAlways:

@@ -40,6 +40,9 @@ class Timeline {
   // How long `phase` had lasted by `time`.
   Period period(Phase phase, Instant time) const;
 
+  // From the migration's start until a second after its end: when late operations count.
+  Period watched_period() const;
+
   // When `group` works. A start or end that has not happened yet is kNever.
   Period working_period(const Group& group) const;
 

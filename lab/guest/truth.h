@@ -24,6 +24,8 @@ struct alignas(64) Tally {
   std::atomic<uint64_t> ops;
   std::atomic<Instant> resumed_at;
   std::atomic<Instant> retired_at;  // When its group ran out of pages, or zero.
+  std::atomic<Instant> next_due;    // Operations that fell due before this are over.
+  std::atomic<uint64_t> late_ops;   // Those of them that were late, in this migration.
   std::array<Latencies, kPhases> slots;
 };
 

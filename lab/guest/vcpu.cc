@@ -73,10 +73,29 @@ bool Vcpu::touch(Duration age) {
 }
 
 void Vcpu::finish_operation(Instant time) {
-  tally_.slots[board_.timeline().present_slot()].add(time - state_.arrivals.due());
+  Instant due = state_.arrivals.due();
+  tally_.slots[board_.timeline().present_slot()].add(time - due);
   bump(tally_.ops);
   state_.touches_done = 0;
   state_.arrivals.advance(group_, time);
+  tally_.next_due.store(state_.arrivals.due(), std::memory_order_relaxed);
+  if (time - due > kLate) count_late(due);
+  if (group_.burst_every == 0s) return;
+  for (Instant missed = due + group_.burst_every; missed <= time; missed += group_.burst_every) {
+    count_late(missed);
+  }
+}
+
+void Vcpu::count_late(Instant due) {
+  if (board_.timeline().watched_period().contains(due)) ++tally_.late_ops;
+}
+
+uint64_t Vcpu::late_by(Instant time) const {
+  Period watched = board_.timeline().watched_period();
+  uint64_t late = tally_.late_ops;
+  Period overdue{std::max(watched.begin, tally_.next_due.load()),
+                 std::min(watched.end, time - kLate)};
+  return late + due_in(overdue).value_or(0);
 }
 
 std::vector<Fault> Vcpu::faults() const {

@@ -13,6 +13,8 @@ namespace pageferry::guest {
 // A thread that runs its group's operations whenever the board's gate is open.
 class Vcpu {
  public:
+  static constexpr Duration kLate = 20ms;
+
   // All that it needs to carry on elsewhere, even from the middle of an operation.
   struct State {
     Walk walk;
@@ -34,12 +36,19 @@ class Vcpu {
   // vCPU runs flat out, and so has no schedule to fall behind.
   std::optional<uint64_t> due_in(Period period) const;
 
+  // How many operations of the timeline's watched period were late by `time`: they took over
+  // kLate, have been waiting for longer than that, or were bursts that it missed.
+  uint64_t late_by(Instant time) const;
+
+  const Group& group() const { return group_; }
+
  private:
   Arrivals first_arrivals(Instant start) const;
   void run();
   Instant work();
   bool touch(Duration age);
   void finish_operation(Instant time);
+  void count_late(Instant due);
 
   Board& board_;
   const Group& group_;

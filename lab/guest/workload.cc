@@ -51,8 +51,9 @@ Result<> validate(const Group& group, uint64_t memory_bytes) {
                  "ops_per_s, burst_every_ms and shift_every_ms must not be negative");
 }
 
-Result<Group> parse_group(const json& object) {
+Result<Group> parse_group(const json& object, size_t index) {
   Group group;
+  group.name = get(object, "name", fmt::format("group{}", index));
   group.vcpus = get(object, "vcpus", group.vcpus);
   std::tie(group.range_begin, group.range_end) = get(object, "range", std::pair(0.0, 1.0));
   group.record_bytes = PF_TRY(get_size(object, "record", group.record_bytes));
@@ -97,7 +98,7 @@ Result<Workload> parse_vm(const json& vm, std::string_view regions, uint64_t see
   PF_TRY(require(workload.zero_fraction >= 0 && workload.zero_fraction <= 1,
                  "zero_fraction must be 0 to 1"));
   for (const json& object : get(vm, "groups", json::array())) {
-    workload.groups.push_back(PF_TRY(parse_group(object)));
+    workload.groups.push_back(PF_TRY(parse_group(object, workload.groups.size())));
     PF_TRY(validate(workload.groups.back(), workload.memory_bytes()));
   }
   return workload;

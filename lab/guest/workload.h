@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct Group {
   enum class Pattern { kUniform, kZipf, kSequential, kDistinct };
   enum class Active { kAlways, kBeforeSwitchover, kAfterSwitchover };
 
+  std::string name;
   size_t vcpus = 1;
   double range_begin = 0;
   double range_end = 1;
@@ -31,6 +33,9 @@ struct Group {
   Active active = Active::kAlways;
 
   bool flat_out() const { return ops_per_s == 0 && burst_every == Duration::zero(); }
+
+  // How many of one vCPU's operations fall due in a second, unless it runs flat out.
+  double due_per_s() const { return burst_every > 0s ? 1 / to_seconds(burst_every) : ops_per_s; }
 };
 
 // What random numbers are drawn for. Each purpose has its own stream.
