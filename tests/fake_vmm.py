@@ -46,15 +46,26 @@ def connect(host):
 
 
 class FakeVmm:
-    """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one."""
+    """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one.
+
+    Each entry in `truncates` cuts short one reply to that command.
+    """
 
     def __init__(
-        self, content, name="fake", incoming=False, hangs_at=None, state=b"state", file=None
+        self,
+        content,
+        name="fake",
+        incoming=False,
+        hangs_at=None,
+        state=b"state",
+        file=None,
+        truncates=(),
     ):
         self.name, self.incoming, self.size = name, incoming, len(content)
         self.memory = file or memfd(content)
         self.state, self.ledger = memfd(state, sealed=True), None
         self.commands, self.hangs_at, self.loaded = [], hangs_at, None
+        self.truncates = list(truncates)
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
         self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
         # What attach() tells the agent.
@@ -77,9 +88,6 @@ class FakeVmm:
             threading.Thread(target=self._serve, args=[self.socket], daemon=True).start()
         return admitted
 
-    def leave(self):
-        self.socket.shutdown(socket.SHUT_RDWR)
-
     def read(self):
         return os.pread(self.memory.fileno(), self.size, 0)
 
@@ -101,4 +109,8 @@ class FakeVmm:
                 if command == self.hangs_at:
                     return
                 saves = command == PAUSE
-                self._send(message(REPLY, bytes([False, saves])), [self.state] * saves)
+                reply = message(REPLY, bytes([False, saves]))
+                if command in self.truncates:
+                    self.truncates.remove(command)
+                    reply = reply[:-1]
+                self._send(reply, [self.state] * saves)

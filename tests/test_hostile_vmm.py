@@ -240,11 +240,12 @@ def test_vmms_that_say_nothing_or_nonsense_block_no_other(rig, a, b):
     with contextlib.ExitStack() as stack:
         for _ in range(100):
             stack.enter_context(fake_vmm.connect(a))
+        babbler = FakeVmm(CONTENT)
         for packet in (b"x", CONTENT[:60000], fake_vmm.message(fake_vmm.REPLY, bytes(2))):
-            babbler = FakeVmm(CONTENT)
             assert babbler.attach(a)
             babbler.socket.send(packet)
-            wait_until(lambda: not a.vms(), "the agent to hang up")
+            assert babbler.socket.recv(1) == b""
+            assert list(a.vms()) == ["fake"], "its process lives, so its VM may too"
         assert_still_serves(rig, a, b)
 
 

@@ -54,7 +54,6 @@ Agent::~Agent() {
     stopping_ = true;
     for (const auto& migration : migrations_) migration->stop();
   }
-  // Only then the VMMs, or a migration would take its VMM for dead.
   migration_threads_.wait();
   host_.vms.close_all();
   vmm_threads_.wait();

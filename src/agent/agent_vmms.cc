@@ -44,10 +44,12 @@ void Agent::serve_vmm(Fd socket) {
   auto session = VmmSession::accept(std::move(socket), now() + kAttachTime);
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
-  if (Result<> attached = attach(vm); !attached) {
+  Vm known = host_.vms.find_same(*vm);
+  if (Result<> attached = known ? known->reconnect(*vm) : attach(vm); !attached) {
     log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", attached.error().message}});
     return vm->refuse(attached.error().message);
   }
+  if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
 
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->serve();

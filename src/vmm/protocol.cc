@@ -125,6 +125,7 @@ void fields(auto&, Resume&) {}
 void fields(auto& io, End& end) { io(end.ending); }
 void fields(auto& io, Lend& lend) { io(lend.realtime); }
 void fields(auto&, Queues&) {}
+void fields(auto&, Detach&) {}
 void fields(auto& io, Extent& pages) {
   io(pages.region);
   io(pages.offset);

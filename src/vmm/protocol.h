@@ -87,9 +87,14 @@ struct TakenBack {
   bool operator==(const TakenBack&) const = default;
 };
 
+// The library's last message, which is not answered: the VMM has called pageferry_detach().
+struct Detach {
+  bool operator==(const Detach&) const = default;
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
-using Message =
-    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack, Queues>;
+using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
+                             TakenBack, Queues, Detach>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -12,6 +12,8 @@ namespace {
 using enum Error::Kind;
 using Status = vmm::Received::Status;
 
+constexpr Duration kSendRetry = 10ms;
+
 Result<vmm::Received> await_message(const Fd& socket, Instant deadline) {
   for (;;) {
     vmm::Received received = vmm::receive(socket);
@@ -50,6 +52,7 @@ Result<std::unique_ptr<VmmSession>> VmmSession::accept(Fd socket, Instant deadli
 
 Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, Instant deadline) {
   ucred peer = PF_TRY(vmm::peer_of(socket));
+  Fd process = PF_TRY(vmm::process_of(socket));
   vmm::Received received = PF_TRY(await_message(socket, deadline));
   vmm::Message message = PF_TRY(std::move(received.message));
   const auto* attach = std::get_if<vmm::Attach>(&message);
@@ -72,31 +75,66 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
       new VmmSession(*attach, std::move(memory), std::move(faults), std::move(writes)));
   session->ledger_ = std::move(ledger);
   session->pid_ = peer.pid;
+  session->process_ = std::move(process);
+  session->userfaultfd_ = PF_TRY(FileId::of(userfaultfd));
   return session;
 }
 
-Result<> VmmSession::admit() { return vmm::send(socket_, vmm::Reply{}); }
+Result<> VmmSession::admit() {
+  Result<> sent = vmm::send(socket_, vmm::Reply{});
+  // The VMM would wait for ever.
+  if (!sent) ::shutdown(socket_.get(), SHUT_RDWR);
+  return sent;
+}
 
 void VmmSession::refuse(std::string_view reason) {
   std::ignore = vmm::send(socket_, vmm::Reply{.failure = std::string(reason)});
   close();
 }
 
-void VmmSession::serve() {
-  while (alive_) {
-    doorbell_.wait(kNever, {.fd = socket_.get(), .events = POLLIN});
-    if (!read_reply()) close();
-    report_unsent();
-  }
-  std::deque<Pending>
-      dropped;  // They are destroyed outside the lock: they hold the caller's state.
+bool VmmSession::is_same_vmm(const VmmSession& other) const {
+  return pid_ == other.pid_ && userfaultfd_ == other.userfaultfd_ && name() == other.name();
+}
+
+Result<> VmmSession::reconnect(VmmSession& other) {
   std::lock_guard lock(mutex_);
-  dropped.swap(pending_);
+  if (socket_ && !vmm::hung_up(socket_)) return fail(kRefused, "this VM is attached already");
+  PF_TRY(other.admit());
+  next_socket_ = std::move(other.socket_);
+  doorbell_.ring();
+  return {};
+}
+
+void VmmSession::serve() {
+  while (alive_ && !closed_) {
+    std::unique_lock lock(mutex_);
+    Instant retry = socket_ && !unsent_.empty() ? now() + kSendRetry : kNever;
+    lock.unlock();
+    pollfd events[] = {{process_.get(), POLLIN}, {socket_.get(), POLLIN}, {doorbell_.fd(), POLLIN}};
+    wait_for(events, retry);
+    if (events[2].revents != 0) doorbell_.clear();
+
+    lock.lock();
+    send_unsent();
+    lock.unlock();
+    // What a VMM said before it exited still counts. It may be the VM's state.
+    if (!read_message() && (events[0].revents & POLLIN) != 0) alive_ = false;
+    take_next_socket();
+    report_failures();
+  }
+  close();
+  // They hold the caller's state, so they are destroyed outside the lock.
+  std::unique_lock lock(mutex_);
+  auto dropped = std::tuple(std::move(unsent_), std::move(unanswered_), std::move(failed_));
+  next_socket_ = Fd();
+  lock.unlock();
 }
 
 void VmmSession::close() {
-  alive_ = false;
-  ::shutdown(socket_.get(), SHUT_RDWR);  // This also wakes serve().
+  std::lock_guard lock(mutex_);
+  closed_ = true;
+  ::shutdown(socket_.get(), SHUT_RDWR);
+  doorbell_.ring();
 }
 
 void VmmSession::begin(const Fd& ledger, std::optional<uint64_t> bitmap_offset, Done done) {
@@ -126,8 +164,7 @@ void VmmSession::load(std::span<const std::byte> state, Done done) {
 void VmmSession::resume(Done done) { send(vmm::Resume{}, {}, without_state(std::move(done))); }
 
 void VmmSession::end(pageferry_ending ending) {
-  // Nobody hears of a failure here. A VMM that lives will attach again, and can be told then.
-  if (!send(vmm::End{ending}, {}, [](Result<Fd>) {})) close();
+  send(vmm::End{ending}, {}, [](Result<Fd>) {});
 }
 
 Result<Fd> VmmSession::lend(bool realtime, Done done) {
@@ -140,53 +177,112 @@ Result<Fd> VmmSession::lend(bool realtime, Done done) {
   return ours;
 }
 
-bool VmmSession::send(const vmm::Message& command, std::span<const int> fds, Answered answered) {
+void VmmSession::send(const vmm::Message& message, std::span<const int> fds, Answered answered) {
+  std::vector<Fd> copies;
+  for (int fd : fds) {
+    Result<Fd> copy = duplicate(fd);
+    if (!copy) return fail_later(copy.error(), std::move(answered));
+    copies.push_back(*std::move(copy));
+  }
   std::lock_guard lock(mutex_);
-  if (!alive_) return false;
-  Result<> sent = vmm::send(socket_, command, fds);
-  pending_.push_back({std::move(answered), sent ? std::nullopt : std::optional(sent.error())});
-  if (!sent) doorbell_.ring();
-  return sent.has_value();
+  if (closed_) return;
+  unsent_.push_back({message, std::move(copies), std::move(answered)});
+  send_unsent();
+  if (!unsent_.empty()) doorbell_.ring();
+}
+
+// Whatever keeps a command from being sent will pass, or the VMM will exit.
+void VmmSession::send_unsent() {
+  for (; socket_ && !unsent_.empty(); unsent_.pop_front()) {
+    Command& command = unsent_.front();
+    std::vector<int> fds;
+    for (const Fd& fd : command.fds) fds.push_back(fd.get());
+    if (!vmm::send(socket_, command.message, fds)) return;
+    command.fds.clear();
+    unanswered_.push_back(std::move(command));
+  }
 }
 
 void VmmSession::fail_later(Error error, Answered answered) {
   std::lock_guard lock(mutex_);
-  if (!alive_) return;
-  pending_.push_back({std::move(answered), std::move(error)});
+  if (closed_) return;
+  failed_.emplace_back(std::move(answered), std::move(error));
   doorbell_.ring();
 }
 
-std::optional<VmmSession::Pending> VmmSession::take_oldest(bool only_if_unsent) {
-  std::lock_guard lock(mutex_);
-  if (!alive_ || pending_.empty() || (only_if_unsent && !pending_.front().unsent)) {
-    return std::nullopt;
-  }
-  Pending oldest = std::move(pending_.front());
-  pending_.pop_front();
-  return oldest;
-}
-
-void VmmSession::report_unsent() {
-  while (auto command = take_oldest(/*only_if_unsent=*/true)) {
-    command->answered(std::unexpected(*command->unsent));
+void VmmSession::report_failures() {
+  std::unique_lock lock(mutex_);
+  auto failed = std::exchange(failed_, {});
+  lock.unlock();
+  for (auto& [answered, error] : failed) {
+    if (alive_ && !closed_) answered(std::unexpected(error));
   }
 }
 
-bool VmmSession::read_reply() {
-  vmm::Received received = vmm::receive(socket_);
-  if (received.status != Status::kMessage) return received.status == Status::kNothing;
-  const auto* reply = received.message ? std::get_if<vmm::Reply>(&*received.message) : nullptr;
-  if (reply == nullptr) return false;
-
-  report_unsent();
-  auto command = take_oldest(/*only_if_unsent=*/false);
-  if (!command || command->unsent) return false;
-  if (reply->failure) {
-    command->answered(fail("{}", *reply->failure));
+// After the handover a Resume that fails loses the VM, and nothing follows an End to make up for
+// it.
+void VmmSession::lose_reply(Command command, const Error& why) {
+  if (std::holds_alternative<vmm::Resume>(command.message) ||
+      std::holds_alternative<vmm::End>(command.message)) {
+    unsent_.push_front(std::move(command));
   } else {
-    command->answered(reply->has_state ? std::move(received.fds[0]) : Fd());
+    failed_.emplace_back(std::move(command.answered), why);
+  }
+}
+
+bool VmmSession::read_message() {
+  if (!socket_) return false;
+  vmm::Received received = vmm::receive(socket_);
+  if (received.status == Status::kNothing) return vmm::hung_up(socket_);  // More may follow.
+  if (received.status == Status::kClosed) {
+    hang_up();
+    return false;
+  }
+  if (received.message && std::holds_alternative<vmm::Detach>(*received.message)) {
+    alive_ = false;
+    return true;
+  }
+
+  std::unique_lock lock(mutex_);
+  if (closed_) return false;
+  if (unanswered_.empty() ||
+      (received.message && !std::holds_alternative<vmm::Reply>(*received.message))) {
+    lock.unlock();
+    hang_up();  // Replies can no longer be matched to commands.
+    return false;
+  }
+  Command command = std::move(unanswered_.front());
+  unanswered_.pop_front();
+  if (!received.message) {
+    lose_reply(std::move(command), received.message.error());
+    return true;
+  }
+  lock.unlock();
+
+  const auto& reply = std::get<vmm::Reply>(*received.message);
+  if (reply.failure) {
+    command.answered(fail("{}", *reply.failure));
+  } else {
+    command.answered(reply.has_state ? std::move(received.fds[0]) : Fd());
   }
   return true;
+}
+
+void VmmSession::hang_up() {
+  std::lock_guard lock(mutex_);
+  ::shutdown(socket_.get(), SHUT_RDWR);  // A launcher that is being started may hold a copy.
+  socket_ = Fd();
+}
+
+// Unanswered commands fail only now, because until now the VMM might have been exiting.
+void VmmSession::take_next_socket() {
+  std::lock_guard lock(mutex_);
+  if (socket_ || !next_socket_) return;
+  for (; !unanswered_.empty(); unanswered_.pop_back()) {
+    lose_reply(std::move(unanswered_.back()), fail("the VMM's connection broke").error());
+  }
+  socket_ = std::move(next_socket_);
+  send_unsent();
 }
 
 }  // namespace pageferry

@@ -15,15 +15,17 @@
 #include "memory/fault_queue.h"
 #include "memory/guest_memory.h"
 #include "memory/write_tracker.h"
+#include "os/descriptor.h"
 #include "os/wait.h"
 #include "pageferry.h"
 #include "vmm/protocol.h"
 
 namespace pageferry {
 
-// The agent's end of one VMM's connection. A VMM can stall the thread that calls accept() and
-// serve(), so each gets a thread of its own. Everything else may be called from any thread, and
-// never waits for the VMM. The memory, faults and writes stay usable after the connection is gone.
+// The agent's end of one VMM's attachment, which outlasts any one connection. A VMM can stall the
+// thread that calls accept() and serve(), so each gets a thread of its own. Everything else may be
+// called from any thread, and never waits for the VMM. The memory, faults and writes stay usable
+// after the VMM has gone.
 class VmmSession {
  public:
   using Done = std::function<void(Result<>)>;
@@ -36,10 +38,16 @@ class VmmSession {
   Result<> admit();
   void refuse(std::string_view reason);
 
-  // Reads replies until the VMM goes away or breaks the protocol, or close() is called. Commands
-  // that are unanswered by then are dropped.
+  // Whether `other` was accepted from the same attachment of the same process.
+  bool is_same_vmm(const VmmSession& other) const;
+  // Admits such a session, and carries on over its connection. Fails unless ours has broken.
+  Result<> reconnect(VmmSession& other);
+
+  // Reads replies until the VMM has gone, or close() is called. Commands that are unanswered by
+  // then are dropped. If the connection breaks, it waits for reconnect().
   void serve();
   void close();
+  // True until there is proof that the VMM has gone: its process has exited, or it has sent Detach.
   bool alive() const { return alive_; }
 
   const GuestMemory& memory() const { return memory_; }
@@ -59,8 +67,12 @@ class VmmSession {
   Fd take_ledger() { return std::move(ledger_); }
 
   // The VMM carries commands out in order, and each may be repeated: see docs/vmm.md. Callbacks run
-  // on the thread in serve(), never inline, and none starts once the connection has closed. They
-  // may call any method but serve().
+  // on the thread in serve(), never inline, and none starts after close(). They may call any
+  // method but serve().
+  //
+  // A command whose reply is unreadable, or is lost with a connection, fails, though the VMM may
+  // have carried it out. Resume and End are sent again instead, so they fail only if the VMM says
+  // so.
   //
   // `ledger` comes from create_memfd(), and the caller keeps it. An incoming VM needs
   // `bitmap_offset`, a multiple of 8. On a source, call writes().start() first: it may drop the
@@ -78,32 +90,45 @@ class VmmSession {
   // Gets the descriptor that came with the reply, if any.
   using Answered = std::function<void(Result<Fd>)>;
 
-  struct Pending {
+  struct Command {
+    vmm::Message message;
+    std::vector<Fd> fds;
     Answered answered;
-    std::optional<Error> unsent;  // Set if the VMM never got the command, and will not answer.
   };
 
   VmmSession(vmm::Attach attach, GuestMemory memory, FaultQueue faults, WriteTracker writes);
 
   static Result<std::unique_ptr<VmmSession>> read_attach(const Fd& socket, Instant deadline);
-  bool send(const vmm::Message& command, std::span<const int> fds, Answered answered);
+  void send(const vmm::Message& message, std::span<const int> fds, Answered answered);
   void fail_later(Error error, Answered answered);
-  std::optional<Pending> take_oldest(bool only_if_unsent);
-  void report_unsent();
-  bool read_reply();  // False if the connection must end.
+  void report_failures();
+  bool read_message();  // False if there is nothing more to read.
+  void hang_up();
+  void take_next_socket();
+
+  // These two need `mutex_`.
+  void send_unsent();
+  void lose_reply(Command command, const Error& why);
 
   const vmm::Attach attach_;
   const GuestMemory memory_;
   const FaultQueue faults_;
   const WriteTracker writes_;
   Fd ledger_;
-  Fd socket_;
   pid_t pid_ = 0;
+  Fd process_;          // A pidfd.
+  FileId userfaultfd_;  // Each attachment has one of its own.
 
   std::atomic<bool> alive_ = true;
+  std::atomic<bool> closed_ = false;
   Doorbell doorbell_;
-  std::mutex mutex_;  // Keeps `pending_` in the order of the socket.
-  std::deque<Pending> pending_;
+
+  std::mutex mutex_;  // Covers the rest.
+  Fd socket_;         // Empty while the connection is broken. Only serve() changes it.
+  Fd next_socket_;
+  std::deque<Command> unsent_;
+  std::deque<Command> unanswered_;  // In the order of the socket.
+  std::vector<std::pair<Answered, Error>> failed_;
 };
 
 }  // namespace pageferry

@@ -91,17 +91,18 @@ TEST_F(HostileVmmTest, StateMustBeABoundedMemfd) {
   EXPECT_EQ(must(answer_pause(must(create_memfd("small", 3)))).size(), 3);
 }
 
-TEST_F(HostileVmmTest, AReplyThatNobodyAskedForEndsTheConnection) {
+TEST_F(HostileVmmTest, AReplyThatNobodyAskedForEndsTheConnectionButProvesNoDeath) {
   attach();
   must(vmm::send(vmm_, vmm::Reply{}));
-  agent_->await_close();
-  EXPECT_FALSE(agent_->session().alive());
+  while (!vmm::hung_up(vmm_)) std::this_thread::yield();
+  EXPECT_TRUE(agent_->session().alive());
 }
 
-TEST_F(HostileVmmTest, CommandsAreDroppedOnceTheConnectionIsOver) {
+TEST_F(HostileVmmTest, CommandsAreDroppedOnceTheVmmHasDetached) {
   auto before = attach().resume();
-  must(vmm::send(vmm_, vmm::Resume{}));
+  must(vmm::send(vmm_, vmm::Detach{}));
   agent_->await_close();
+  EXPECT_FALSE(agent_->session().alive());
   EXPECT_THROW(before.get(), std::future_error);
   EXPECT_THROW(agent_->resume().get(), std::future_error);
 }
@@ -109,14 +110,17 @@ TEST_F(HostileVmmTest, CommandsAreDroppedOnceTheConnectionIsOver) {
 TEST_F(HostileVmmTest, AVmmThatNeverReadsBlocksNobody) {
   attach();
   std::future<Result<>> last;
-  for (int i = 0; i < 20000; ++i) last = agent_->resume();
+  constexpr int kCommands = 20000;
+  for (int i = 0; i < kCommands; ++i) last = agent_->resume();
   EXPECT_TRUE(agent_->session().alive());
 
-  // Once it wakes up, the commands that found no room fail in their turn.
-  while (vmm::receive(vmm_).status == vmm::Received::Status::kMessage) {
+  // Once it wakes up, it gets the commands that found no room too.
+  for (int answered = 0; answered < kCommands; std::this_thread::yield()) {
+    if (vmm::receive(vmm_).status != vmm::Received::Status::kMessage) continue;
     while (!vmm::send(vmm_, vmm::Reply{})) std::this_thread::yield();
+    ++answered;
   }
-  EXPECT_THAT(last.get(), FailsWith("sending"));
+  EXPECT_TRUE(last.get());
 }
 
 TEST_F(HostileVmmTest, AnOversizedLoadFailsThroughItsCallback) {

@@ -11,6 +11,7 @@ namespace pageferry::vmm {
 namespace {
 
 constexpr size_t kMaxDescriptors = kMaxRegions + 3;
+constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, from Linux 6.5.
 
 struct alignas(cmsghdr) Control {
   std::byte bytes[CMSG_SPACE(kMaxDescriptors * sizeof(int))];
@@ -91,6 +92,15 @@ Result<ucred> peer_of(const Fd& socket) {
     return fail_errno("asking who is at the other end of the VMM socket");
   }
   return peer;
+}
+
+Result<Fd> process_of(const Fd& socket) {
+  int process = -1;
+  socklen_t size = sizeof(process);
+  if (::getsockopt(socket.get(), SOL_SOCKET, kPeerPidfd, &process, &size) != 0) {
+    return fail_errno("watching the process at the other end of the VMM socket");
+  }
+  return Fd(process);
 }
 
 }  // namespace pageferry::vmm

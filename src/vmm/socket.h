@@ -15,7 +15,7 @@ struct Received {
   enum class Status {
     kMessage,  // A packet was taken, and `message` is what the decoder made of it.
     kNothing,  // Poll, and try again.
-    kClosed,   // The other end is gone, and all that it sent has been received.
+    kClosed,   // The connection is over, and all that was sent has been received.
   };
 
   Status status = Status::kNothing;
@@ -32,5 +32,8 @@ bool hung_up(const Fd& socket);
 
 // Who was at the other end when the connection was made.
 Result<ucred> peer_of(const Fd& socket);
+
+// A pidfd of that process, which is readable once the process has exited.
+Result<Fd> process_of(const Fd& socket);
 
 }  // namespace pageferry::vmm

@@ -30,7 +30,7 @@ Result<> VmRegistry::admit(Vm vm, State state) {
     return fail(kRefused, "process {} has already attached a VM named {}; choose another name",
                 twin->vm->pid(), vm->name());
   }
-  // If this fails the VMM has gone, which its session finds out too.
+  // If this fails, the VMM has gone or will attach again. Its session waits to see which.
   std::ignore = vm->admit();
   entries_.push_back({std::move(vm), state});
   return {};
@@ -116,6 +116,13 @@ Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::strin
                 describe(shapes), describe(has));
   }
   return entry;
+}
+
+Vm VmRegistry::find_same(const VmmSession& vmm) const {
+  std::scoped_lock lock(mutex_);
+  auto entry = std::ranges::find_if(
+      entries_, [&](const Entry& e) { return e.vm->alive() && e.vm->is_same_vmm(vmm); });
+  return entry == entries_.end() ? nullptr : entry->vm;
 }
 
 bool VmRegistry::is_arriving(std::string_view name) {

@@ -36,6 +36,8 @@ class VmRegistry {
   Result<Vm> find_waiting(std::string_view name, std::string_view source,
                           std::span<const RegionShape> shapes);
 
+  // The session that this VMM had before it connected again, or null.
+  Vm find_same(const VmmSession& vmm) const;
   bool is_arriving(std::string_view name);
   std::vector<v1::Vm> list() const;
   void close_all();

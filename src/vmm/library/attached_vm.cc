@@ -99,14 +99,14 @@ void AttachedVm::stay_attached(Fd socket) {
   for (; socket; socket = reattach()) {
     auto shared = std::make_shared<const Fd>(std::move(socket));  // Unanswered commands share it.
     obey(shared);
+    if (detaching_) std::ignore = send(*shared, Detach{});
     ::shutdown(shared->get(), SHUT_RDWR);
   }
 }
 
 Fd AttachedVm::reattach() const {
   // A guest may be waiting for every millisecond, so the pause is a small share of the outage so
-  // far. There is no deadline, because an agent that is merely slow would take hanging up for
-  // death.
+  // far. There is no deadline, because giving up on a slow agent would be to detach.
   for (Instant lost = now(); !detaching_;) {
     detach_bell_.wait(now() + std::clamp((now() - lost) / 100, kShortestRetry, kLongestRetry));
     if (detaching_) break;

@@ -56,6 +56,7 @@ Result<> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline)
     pollfd fds[] = {{.fd = stop.fd(), .events = POLLIN}, {.fd = socket.get(), .events = POLLIN}};
     wait_for(fds, deadline);
     if (fds[0].revents != 0 || now() >= deadline) {
+      std::ignore = send(socket, Detach{});  // It may yet read the Attach.
       return fail("the agent does not answer; check that it is not stopped");
     }
   }
