@@ -56,7 +56,8 @@ typedef struct pageferry_callbacks {
   /* Takes in what the source saved. It may touch guest memory, but the VM is not ours yet: it must
    * not run, or be seen from outside. If this fails, the VM runs on at the source. */
   int (*load)(void* context, const void* state, size_t length);
-  /* Runs the VM. */
+  /* Runs the VM. If this fails at the destination, it is called again every second, until it
+   * succeeds or an operator gives the VM up. */
   int (*resume)(void* context);
   /* A migration is over. */
   void (*ended)(void* context, pageferry_ending ending);

@@ -121,6 +121,12 @@ class Staged:
         except RigError:
             guest.process.wait()  # It was killed, or is discarded and exits before it answers.
 
+    def cut_off(self):
+        """Takes the link down until go_on()."""
+        self.relay.closed_channels = ["urgent", "bulk"]
+        self.relay.cut()
+        wait_until(lambda: not self.relay.lanes(), "the link to go down")
+
     def go_on(self):
         """Holds nothing back any more."""
         self.release_guest()

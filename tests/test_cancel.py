@@ -1,7 +1,9 @@
 """A cancel before the handover leaves the VM at the source, and one after it is refused."""
 
 import pytest
+from relay import nothing
 from rig import ApiError
+from staging import Staged
 from support import ENDLESS, assert_moved, assert_runs_on, spec
 
 
@@ -49,3 +51,17 @@ def test_a_cancel_after_the_handover_is_refused(rig, a, b):
     assert refusal.value.code == "FAILED_PRECONDITION"
     arriving.release()
     assert_moved(vm, a, b, leaving, arriving)
+
+
+def test_a_cancel_of_a_migration_that_has_failed_says_so(rig, b):
+    a = rig.host("a", {"migration.pause_timeout": "100ms"})
+    with Staged(rig, a, b) as move:
+        move.reach("precopy").leaving.hold("save")
+        # The destination's ending goes unheard, so the source still has the migration under way.
+        move.relay.hold(nothing)
+        move.leaving.wait("held")
+        assert b.wait(move.id).outcome == "failed"
+        move.leaving.release()
+        for host in (a, b):
+            said = host.cli("cancel", move.id)
+            assert (said.returncode, said.stdout) == (5, "") and "already failed" in said.stderr

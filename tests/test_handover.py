@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from rig import ApiError, procfs, wait_until
 from staging import BEFORE_HANDOVER, SMALL_STORM, Staged, await_pick_up, restart
-from support import assert_moved, spec
+from support import assert_healthy, assert_moved, spec
 from wire import Stage
 
 AFTER_HANDOVER = ["resume", "postcopy"]
@@ -20,10 +20,8 @@ def open_memory(guest):
     return open(procfs.descriptors(guest.process.pid, "guest-memory")[0], "rb")
 
 
-@pytest.mark.parametrize(
-    "point, side",
-    [(point, side) for point in BEFORE_HANDOVER for side in "ab"] + [("given-up", "b")],
-)
+@pytest.mark.parametrize("side", "ab")
+@pytest.mark.parametrize("point", BEFORE_HANDOVER)
 def test_an_accepted_cancel_keeps_the_vm_and_frees_the_destination(rig, a, b, point, side):
     with Staged(rig, a, b) as move, open_memory(move.arriving) as memory:
         move.reach(point)
@@ -74,15 +72,21 @@ def test_the_answer_to_a_cancel_that_races_with_the_handover_is_the_truth(rig, a
                 move.assert_moves()
 
 
-@pytest.mark.parametrize("side, point", [("a", "loaded"), ("b", "loaded"), ("b", "given-up")])
-def test_an_accepted_cancel_outlives_both_agents_though_nobody_has_heard_it(rig, a, b, side, point):
+def ask_unheard(host, migration):
+    with pytest.raises(ApiError, match="DEADLINE_EXCEEDED: .* The request stands"):
+        host.cancel(migration)
+    assert "to decide on the cancel" in host.status(migration).waiting_for
+
+
+@pytest.mark.parametrize("side", "ab")
+def test_a_cancel_outlives_both_agents_though_nobody_has_heard_it(rig, a, b, side):
     with Staged(rig, a, b) as move:
-        relay = move.reach(point).relay
-        relay.closed_channels = ["urgent", "bulk"]
-        relay.cut()
-        wait_until(lambda: not relay.lanes(), "the link to go down")
-        getattr(move, side).cancel(move.id)
-        getattr(move, side).wait(move.id)
+        move.reach("loaded").cut_off()
+        if side == "a":
+            a.cancel(move.id)
+            a.wait(move.id)
+        else:
+            ask_unheard(b, move.id)
         for host in (a, b):
             host.kill()
             restart(host)
@@ -93,17 +97,60 @@ def test_an_accepted_cancel_outlives_both_agents_though_nobody_has_heard_it(rig,
 
 def test_a_cancel_at_the_destination_outlives_its_agent_and_its_disk(rig, a, b):
     with Staged(rig, a, b) as move:
-        relay = move.reach("given-up").relay
-        relay.closed_channels = ["urgent", "bulk"]
-        relay.cut()
-        wait_until(lambda: not relay.lanes(), "the link to go down")
-        b.cancel(move.id)
-        b.wait(move.id)
+        move.reach("loaded").cut_off()
+        ask_unheard(b, move.id)
         b.kill()
         shutil.rmtree(b.config["state_dir"])
         b.start()
         move.assert_stays("cancelled")
         assert move.arriving.ending() == "discarded"
+
+
+def test_a_cancel_that_crosses_the_handover_is_never_said_to_hold(rig, a, b):
+    with Staged(rig, a, b) as move:
+        said = move.reach("given-up").b.cli("cancel", move.id)
+        assert (said.returncode, said.stdout) == (15, "") and "has not answered" in said.stderr
+        move.assert_moves()
+
+
+@pytest.mark.parametrize("point", ["state", "loaded", "given-up"])
+def test_a_cancel_at_the_destination_never_destroys_the_only_copy(rig, a, b, point):
+    with Staged(rig, a, b) as move:
+        move.reach(point).leaving.process.kill()
+        wait_until(lambda: not a.vms(), "the source to notice")
+        said = b.cli("cancel", move.id)
+        assert said.returncode != 0 and not said.stdout
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        assert_healthy(move.arriving)
+
+
+def test_a_destination_hears_of_a_cancel_though_the_vm_has_gone_elsewhere(rig, a, b):
+    c = rig.host("c")
+    with Staged(rig, a, b) as move, open_memory(move.arriving) as memory:
+        move.reach("loaded").cut_off()
+        a.cancel(move.id)
+        a.wait(move.id)
+        elsewhere = move.vm.expect(c)
+        wait_until(lambda: a.vms()[move.vm.name].state == "running", "the VM to be free")
+        a.migrate(move.vm.name, c)
+        assert_moved(move.vm, a, c, move.leaving, elsewhere)
+        a.kill()
+        a.start()
+
+        move.go_on()
+        assert b.wait(move.id).outcome == "cancelled"
+        wait_until(lambda: os.fstat(memory.fileno()).st_blocks == 0, "the memory to be freed")
+        wait_until(lambda: not a.status(move.id).untold_destination, "the source to stop calling")
+
+
+def test_a_resume_that_fails_at_the_destination_loses_nothing(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").arriving.ask("on", point="resume", action="fail")
+        move.go_on()
+        b.wait(move.id, lambda now: "keeps failing" in now.waiting_for)
+        move.arriving.ask("on", point="resume", action="none")
+        move.assert_moves()
 
 
 def test_while_the_handover_is_unheard_neither_side_runs_the_vm(rig, a, b):

@@ -47,7 +47,7 @@ class Status(NamedTuple):
     berth: int = 0
     reason: bytes = b""
     figures: bytes = bytes(56)
-    awaits_echo: bool = False
+    asks_to_cancel: bool = False
     trailing: bytes = b""
 
 

@@ -168,9 +168,12 @@ def accepted_cancel_keeps_the_vm(story):
 
 def cancel_is_refused_only_when_late(story):
     too_early = min(story.first("source", "paused"), story.first("source", "ended"))
-    for call in story.calls("cancel"):
-        if call.get("error") == "FAILED_PRECONDITION" and call["at_ns"] < too_early:
-            yield f"a cancel was refused before the pause: {call['message']}"
+    for side in SIDES:
+        for call in story.calls("cancel", side):
+            if call.get("error") != "FAILED_PRECONDITION" or call["at_ns"] >= too_early:
+                continue
+            if "already failed" not in call["message"] or story.outcomes(side) != {"failed"}:
+                yield f"a cancel was refused before the pause: {call['message']}"
 
 
 def leaves_nothing_behind(story):

@@ -223,7 +223,7 @@ class DestinationFuzzer {
   }
 
   void upset() {
-    switch (input_.below(7)) {
+    switch (input_.below(8)) {
       case 0:
         std::ignore = destination_->cancel(now_);
         return;
@@ -238,6 +238,9 @@ class DestinationFuzzer {
         return input_.flag() ? ledger_.scribble(input_) : ledger_.forge(input_);
       case 5:
         std::ignore = destination_->summary(now_);
+        return;
+      case 6:
+        handed_over_ |= destination_->take_over(now_).has_value();
         return;
       default:
         destination_.reset();

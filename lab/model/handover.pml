@@ -28,6 +28,7 @@ bool ran_at_destination;
 /* The ledgers. Each can be read only while an agent holds it, and lasts while its VMM does. */
 byte s_stage, s_berth;
 byte d_stage[BERTHS + 1];
+bool d_asks_to_cancel[BERTHS + 1];
 
 /* What dies with an agent. */
 bool s_held = true, s_vmm_gone, s_has_state;
@@ -45,7 +46,7 @@ byte s_said, d_said[BERTHS + 1];
 #define say(set, stage)  set = set | (1 << (stage))
 #define said(set, stage) ((set & (1 << (stage))) != 0)
 
-/* An operator has given the VM up, or its VMM has failed to resume it. */
+/* An operator has given the VM up. */
 bool abandoned;
 
 /* ---- The source ---- */
@@ -77,10 +78,23 @@ bool abandoned;
 #define s_wants_state ((s_stage == PAUSING || s_stage == PAUSED) && !s_has_state)
 #endif
 
+#ifdef BUG_CANCEL_NEEDS_NO_VMM
+#define s_may_cancel (s_stage < HANDED_OVER)
+#else
+#define s_may_cancel (s_stage < HANDED_OVER && !s_vmm_gone)
+#endif
+
+/* No cancel, from either side, ends a migration that is the VM's only way to live on. */
+#define cancel_is_safe (!s_vmm_gone)
+
 /* Source::handle_status and Source::follow_peer. */
 inline follow_peer(b, stage) {
   if
   :: s_berth == 0 && !has_ended(stage) -> s_berth = b
+  :: else
+  fi;
+  if
+  :: s_stage == PAUSED && (stage == HANDED_OVER || stage == COMPLETED) -> s_advance(HANDED_OVER)
   :: else
   fi;
   if
@@ -102,7 +116,9 @@ inline follow_peer(b, stage) {
 
 #define s_hears_berth(b) \
   s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
-  s_hears(b, STAYED) s_hears(b, LOST)
+  s_hears(b, STAYED) s_hears(b, LOST) \
+  :: d_step { s_held && d_asks_to_cancel[b] && is_ours(b) && s_may_cancel -> \
+              assert(cancel_is_safe); s_advance(STAYED) }
 
 active proctype source() {
 end:
@@ -125,7 +141,10 @@ end:
               assert(!ran_at_destination); s_running = true }
   :: d_step { s_held && !s_vmm && !s_vmm_gone ->
               s_vmm_gone = true;
-              if :: s_stage < HANDED_OVER && !s_has_state -> s_advance(LOST) :: else fi }
+              if
+              :: s_stage < HANDED_OVER && !s_has_state && s_peer_stage != PAUSED -> s_advance(LOST)
+              :: else
+              fi }
   :: d_step { !s_held && s_vmm -> s_held = true }
   od
 }
@@ -142,10 +161,26 @@ end:
 #define GO HANDED_OVER
 #endif
 
-#ifdef BUG_CANCEL_AFTER_HANDOVER
-#define d_may_cancel(b) (d_stage[b] <= HANDED_OVER)
+#ifdef BUG_REFUSAL_AFTER_HANDOVER
+#define d_may_refuse(b) (d_stage[b] <= HANDED_OVER)
 #else
-#define d_may_cancel(b) (d_stage[b] < HANDED_OVER)
+#define d_may_refuse(b) (d_stage[b] < HANDED_OVER)
+#endif
+
+#ifdef BUG_DESTINATION_CANCELS_ALONE
+#define d_cancels_alone(b) (d_stage[b] < HANDED_OVER)
+#else
+#define d_cancels_alone(b) (d_stage[b] == PREPARING)
+#endif
+
+/*
+ * What an operator states for a take-over: the source is powered off, or has said that it lost the
+ * VM. A source that is only cut off, but has handed the VM over or has no VMM, does no harm either.
+ */
+#ifdef BUG_SOURCE_WAS_NOT_OFF
+#define source_is_off true
+#else
+#define source_is_off (!s_vmm || s_stage == LOST || s_stage == HANDED_OVER)
 #endif
 
 #ifdef BUG_OWNER_FAILS
@@ -197,7 +232,12 @@ end:
 #define kill_destination_agent() d_held[1] = false; d_held[2] = false
 
 #define d_suffers(b) \
-  :: d_step { d_held[b] && d_may_cancel(b) -> d_stage[b] = STAYED } \
+  :: d_step { d_held[b] && d_may_refuse(b) -> d_stage[b] = STAYED } \
+  :: d_step { d_held[b] && d_cancels_alone(b) -> \
+              assert(s_berth != b || cancel_is_safe); d_stage[b] = STAYED } \
+  :: d_step { d_held[b] && d_stage[b] > PREPARING && d_stage[b] < HANDED_OVER -> \
+              d_asks_to_cancel[b] = true } \
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off -> d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
   :: d_step { b <= berths -> kill_destination_agent(); disk_berth = b; disk_stage = PREPARING }
@@ -213,7 +253,7 @@ progress:
   :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0 }
-  /* The same for each berth, and an agent that comes back with an old disk. */
+  /* For each berth: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
   d_suffers(1)
   d_suffers(2)
   :: d_step { kill_destination_agent() }

@@ -174,6 +174,9 @@ class Host:
     def abandon(self, vm):
         return self.api.call("Abandon", id_or_vm=vm)
 
+    def take_over(self, vm):
+        return self.api.call("TakeOver", id_or_vm=vm, source_is_powered_off=True)
+
     def migrations(self):
         return self.api.call("ListMigrations").migrations
 

@@ -154,10 +154,7 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
   if (auto past = agent_->history.find(hello.id); past != agent_->history.end()) {
     const Record& record = past->second.record;
     if (is_meant(record.berth) && has_ended(record.stage)) {
-      return wire::Status{.stage = record.stage,
-                          .berth = record.berth,
-                          .reason = record.reason,
-                          .awaits_echo = !past->second.waiting_for.empty()};
+      return wire::Status{.stage = record.stage, .berth = record.berth, .reason = record.reason};
     }
     id_is_taken = true;
   }

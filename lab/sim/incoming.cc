@@ -71,11 +71,6 @@ Task<> Incoming::wind_up() {
   if (arrived || vmm_ == nullptr) co_return;
 
   co_await threads_->yield();
-  std::function<bool()> may_dismiss_vmm = [this] { return !core()->awaits_echo(); };
-  bool dismiss = co_await await(Chore::kNone, may_dismiss_vmm);
-  if (!dismiss) co_return;
-  remember();
-  co_await threads_->yield();
   vmm_->end(PAGEFERRY_DISCARDED);
 }
 

@@ -14,6 +14,7 @@ class Incoming : public Driver<Destination> {
   ~Incoming() override;
 
   // Replaces the connection of the lane that `hello` names.
+  Result<> take_over() { return core()->take_over(now()); }
   void adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello);
 
  private:

@@ -1,5 +1,6 @@
 // How a Run lets the mishaps of its plan strike.
 
+#include "sim/incoming.h"
 #include "sim/outgoing.h"
 #include "sim/run.h"
 
@@ -149,11 +150,15 @@ void Run::cancel(size_t vm, Role side) {
     Result<> result = migration->cancel();
     world_.timeline.trace("cancel at the {}: {}", name_of(side),
                           result ? "accepted" : result.error().message);
-    bool too_late = stage >= Stage::kHandedOver && !stays_at_source(stage);
-    world_.timeline.require(too_late ? !result : result || !fate.source->alive(), "cancel holds",
-                            "the {} is {}, and gives the wrong answer", name_of(side),
-                            name_of(stage));
+    bool too_late = stage >= Stage::kHandedOver && stage != Stage::kCancelled;
+    bool pending = !result && result.error().kind == Error::Kind::kPending;
+    bool may_wait = side == Role::kDestination && stage > Stage::kPreparing && !has_ended(stage);
+    bool cannot_stay = !fate.source->alive() || fate.furthest[0] == Stage::kLost;
+    world_.timeline.require(
+        too_late ? !result && !pending : result || (pending && may_wait) || cannot_stay,
+        "cancel holds", "the {} is {}, and gives the wrong answer", name_of(side), name_of(stage));
     fate.may_stay |= result.has_value();
+    fate.asked_to_cancel |= pending;
     // A berth that the source has not chosen speaks only for itself.
     bool chosen = side == Role::kSource ||
                   (fate.source->ledger() &&
@@ -169,8 +174,23 @@ void Run::abandon(size_t vm, Role side) {
     Result<> result = migration->abandon();
     world_.timeline.trace("abandon at the {}: {}", name_of(side),
                           result ? "accepted" : result.error().message);
-    fates_[vm].may_be_lost |= result.has_value();
+    bool never_ran = migration->record().stage == Stage::kFailed;
+    (never_ran ? fates_[vm].may_stay : fates_[vm].may_be_lost) |= result.has_value();
   }
+}
+
+// Returns true if the operator leaves it at that for now. This one knows for sure that the source
+// is off, and whether it ran the VM again.
+bool Run::take_over(size_t vm) {
+  Host& host = host_of(vm, Role::kDestination);
+  if (!host.takes_orders() || !host_of(vm, Role::kSource).destroyed()) return false;
+  if (stays_at_source(fates_[vm].furthest[std::to_underlying(Role::kSource)])) return false;
+  for (Migration* migration : host.migrations_of(guests_[vm])) {
+    Result<> result = static_cast<Incoming*>(migration)->take_over();
+    world_.timeline.trace("take-over: {}", result ? "accepted" : result.error().message);
+    if (result || result.error().message.contains("try again")) return true;
+  }
+  return false;
 }
 
 }  // namespace pageferry::sim

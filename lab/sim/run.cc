@@ -81,7 +81,6 @@ bool Run::has_settled(size_t vm) {
     if (!host.is_whole() && !host.destroyed()) return false;
     for (Migration* migration : host.migrations_of(guests_[vm])) {
       if (!has_ended(migration->record().stage) || !migration->summary().wound_up) return false;
-      // A cancelled destination keeps its VMM until the source has heard, if that can still hear.
       Vmm* vmm = migration->vmm();
       if (vmm != nullptr && vmm->alive() && !vmm->ending() && !has_lost_a_ledger(vm)) return false;
     }
@@ -107,7 +106,7 @@ void Run::call_operator(size_t vm) {
       waiting |= !migration->summary().waiting_for.empty();
     }
     // An operator acts only on a status that says that something is amiss.
-    if (!waiting) continue;
+    if (!waiting || (side == Role::kDestination && take_over(vm))) continue;
     cancel(vm, side);
     abandon(vm, side);
   }
@@ -121,7 +120,6 @@ void Run::judge(size_t vm, Tally& tally) {
   bool may_be_lost =
       fate.may_be_lost || has_lost_a_ledger(vm) || fate.source->has_failed_to_resume();
   for (Vmm* vmm : host_of(vm, Role::kDestination).vmms_of(guest)) {
-    may_be_lost |= vmm->has_failed_to_resume();
     timeline.require(
         vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending() || has_lost_a_ledger(vm),
         "memory is freed", "the destination of VM {} still holds a copy", vm);
@@ -140,7 +138,8 @@ void Run::judge(size_t vm, Tally& tally) {
     if (layout.contains(page)) guest.check_page(*runner, page);
   }
   if (runner == fate.source) {
-    timeline.require(may_stay, "it completes", "VM {} stayed for no good reason", vm);
+    timeline.require(may_stay || fate.asked_to_cancel, "it completes",
+                     "VM {} stayed for no good reason", vm);
     timeline.require(runner->ending() == PAGEFERRY_STAYED && !runner->is_tracked(), "unchanged",
                      "VM {} runs on at the source, but as if it were still leaving", vm);
     ++tally.stayed;

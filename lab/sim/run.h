@@ -33,6 +33,7 @@ class Run {
     bool may_stay = false;
     bool may_be_lost = false;
     bool cancelled = false;
+    bool asked_to_cancel = false;  // At the destination. The VM may stay for that, and not be lost.
 
     // By role.
     std::array<bool, 2> vmm_killed{};
@@ -57,6 +58,7 @@ class Run {
   void destroy(Host& host);
   void cancel(size_t vm, Role side);
   void abandon(size_t vm, Role side);
+  bool take_over(size_t vm);
 
   void watch();
   bool has_settled(size_t vm);

@@ -92,6 +92,12 @@ groups:
         annotations:
           summary: The agent on {{ $labels.instance }} mapped a page twice, which is a bug.
 
+      - alert: PageferryVmRunsTwice
+        expr: pageferry_double_runs_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A VM that stayed on {{ $labels.instance }} was also taken over elsewhere.
+
       - alert: PageferryHistoryUnwritable
         expr: increase(pageferry_history_write_errors_total[1h]) > 0
         labels: {severity: warning}

@@ -157,6 +157,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pageferry_double_runs_total{instance="a"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: PageferryVmRunsTwice, eval_time: 0m}
+      - alertname: PageferryVmRunsTwice
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "A VM that stayed on a was also taken over elsewhere."}
+
+  - interval: 1m
+    input_series:
       - {series: 'pageferry_history_write_errors_total{instance="a"}', values: 0 1x70}
     alert_rule_test:
       - {alertname: PageferryHistoryUnwritable, eval_time: 65m}

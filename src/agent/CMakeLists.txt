@@ -18,6 +18,7 @@ pageferry_library(agent
     migration/connection.cc
     migration/dial.cc
     migration/examiner.cc
+    migration/farewells.cc
     migration/fingerprinter.cc
     migration/incoming.cc
     migration/ledger_file.cc

@@ -160,32 +160,37 @@ Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
 }
 
 Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
-  return order(id_or_vm, Command::kCancel);
+  return order(id_or_vm, &Migration::cancel);
 }
 
 Result<v1::Migration> Agent::switch_over(std::string_view id_or_vm) {
-  return order(id_or_vm, Command::kSwitchOver);
+  return order(id_or_vm, &Migration::switch_over);
 }
 
 Result<v1::Migration> Agent::abandon(std::string_view id_or_vm) {
-  return order(id_or_vm, Command::kAbandon);
+  return order(id_or_vm, &Migration::abandon);
+}
+
+Result<v1::Migration> Agent::take_over(std::string_view id_or_vm) {
+  return order(id_or_vm, &Migration::take_over);
 }
 
 Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   v1::Migration known = PF_TRY(status(id_or_vm));
   for (const auto& migration : under_way()) {
     if (to_string(migration->record().id) != known.id()) continue;
-    PF_TRY(command == Command::kCancel       ? migration->cancel()
-           : command == Command::kSwitchOver ? migration->switch_over()
-                                             : migration->abandon());
+    PF_TRY(std::invoke(command, *migration));
     return migration->status();
   }
 
   known = PF_TRY(status(known.id()));
-  if (command == Command::kCancel && known.outcome() == v1::OUTCOME_CANCELLED) return known;
+  if (command == &Migration::cancel && has_ended(known)) {
+    PF_TRY(answer_to_late_cancel(last_word(known).stage));
+    return known;
+  }
   if (has_ended(known)) return fail(kRefused, "the migration has already ended");
   // The disk may be out of date, so without the ledger we cannot tell who owns the VM.
-  if (command != Command::kAbandon) {
+  if (command != &Migration::abandon) {
     return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
   }
   known.set_phase(v1::PHASE_ENDED);
@@ -210,6 +215,7 @@ void Agent::run(std::shared_ptr<Migration> migration) {
   migrations_.push_back(migration);
   migration_threads_.spawn([this, migration = std::move(migration)] {
     migration->run();
+    farewells_.add(to_string(migration->record().id));
     std::scoped_lock end_lock(mutex_);
     std::erase(migrations_, migration);
   });

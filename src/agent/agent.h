@@ -8,6 +8,7 @@
 
 #include "agent/api/control.h"
 #include "agent/host/host.h"
+#include "agent/migration/farewells.h"
 #include "agent/migration/migration.h"
 #include "agent/migration/reception.h"
 #include "os/unix_listener.h"
@@ -29,6 +30,7 @@ class Agent : public Control {
   Result<v1::Migration> cancel(std::string_view id_or_vm) override;
   Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
+  Result<v1::Migration> take_over(std::string_view id_or_vm) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
@@ -42,7 +44,7 @@ class Agent : public Control {
 
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
-  enum class Command { kCancel, kSwitchOver, kAbandon };
+  using Command = Result<> (Migration::*)();
 
   // agent_vmms.cc
   void accept_vmms();
@@ -65,6 +67,7 @@ class Agent : public Control {
   Result<v1::Migration> order(std::string_view id_or_vm, Command command);
 
   Host host_;
+  Farewells farewells_{host_};
   const UnixListener vmm_listener_;
 
   std::mutex mutex_;

@@ -16,6 +16,7 @@ struct Error {
     kInvalid,   // The input is wrong, and would be wrong again.
     kNotFound,  // No such VM or migration.
     kRefused,   // Not in the present state.
+    kPending,   // The request stands, and another host has yet to decide on it.
   };
 
   Kind kind = Kind::kFailed;

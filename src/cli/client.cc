@@ -49,6 +49,10 @@ OrFailure<v1::Migration> Client::abandon(const std::string& id_or_vm) {
   return call(&Stub::Abandon, ref_to(id_or_vm));
 }
 
+OrFailure<v1::Migration> Client::take_over(const v1::TakeOverRequest& request) {
+  return call(&Stub::TakeOver, request);
+}
+
 OrFailure<v1::MigrationReport> Client::report(const std::string& id_or_vm) {
   return call(&Stub::GetReport, ref_to(id_or_vm));
 }
@@ -69,6 +73,11 @@ OrFailure<Reply> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
   Reply reply;
   grpc::Status status = (*stub_.*method)(&context, request, &reply);
   if (status.ok()) return reply;
+  // Well before our own deadline, it is the agent that has stopped waiting, for another host.
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED &&
+      std::chrono::system_clock::now() < context.deadline() - timeout / 10) {
+    return give_up(kOutcomeUnknown, "{}", status.error_message());
+  }
   Failure failure = explain(status);
   if (failure.code == kNoAgent) stub_.reset();
   return std::unexpected(failure);

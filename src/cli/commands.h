@@ -35,6 +35,7 @@ struct Options {
   Duration patience = 60s;
   bool vms = false;
   bool yes = false;
+  bool source_is_powered_off = false;
   std::string output;
 
   std::filesystem::path config = "/etc/pageferry/agent.toml";
@@ -57,6 +58,7 @@ Exit write_report(const Options& options);
 Exit cancel(const Options& options);
 Exit postcopy(const Options& options);
 Exit abandon(const Options& options);
+Exit take_over(const Options& options);
 Exit check(const Options& options);
 Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);

@@ -137,6 +137,10 @@ class CommandLine {
     with_target(add(app_, "postcopy", postcopy, "End precopy and switch over now"));
     with_target(add(app_, "abandon", abandon, "Give up a VM whose other host is gone for good"))
         .add_flag("--yes", options_.yes, "Confirm that the VM is to be lost");
+    with_target(add(app_, "take-over", take_over,
+                    "Run a VM that is all here, if its source is gone for good"))
+        .add_flag("--source-is-powered-off", options_.source_is_powered_off,
+                  "State that you have made sure of this");
   }
 
   void add_check() {

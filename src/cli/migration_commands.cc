@@ -115,4 +115,27 @@ Exit abandon(const Options& options) {
                             migration.id(), migration.vm()));
 }
 
+Exit take_over(const Options& options) {
+  constexpr std::string_view kWarning =
+      "If the source ran the VM again before it went, this copy is older than the VM's disks, and "
+      "running it can corrupt them";
+  if (!options.source_is_powered_off) {
+    return give_up(
+        kUsage,
+        "taking {} over runs it without the source's word, and cannot be undone. {}. If "
+        "in doubt, abandon it and boot it afresh. Otherwise make sure that the source is "
+        "powered off, and repeat this with --source-is-powered-off",
+        options.target, kWarning);
+  }
+  v1::TakeOverRequest request;
+  request.set_id_or_vm(options.target);
+  request.set_source_is_powered_off(true);
+  v1::Migration migration = PF_TRY(client_for(options).take_over(request));
+  fmt::print(stderr, "pageferry: warning: {}.\n", kWarning);
+  return report(
+      options, migration,
+      fmt::format("Taking {} over from {}. Follow it with `pageferry status --watch {}`.\n",
+                  migration.vm(), migration.peer(), migration.id()));
+}
+
 }  // namespace pageferry::cli

@@ -25,6 +25,11 @@ std::string direction_of(const v1::Migration& m) {
 }
 
 std::string headline(const v1::Migration& m) {
+  if (m.runs_twice()) {
+    return fmt::format(
+        "{} RUNS TWICE: it stayed here, and was taken over on {}. Stop both at once.", m.vm(),
+        m.peer());
+  }
   std::string stays = fmt::format("{} runs on at the source.", m.vm());
   switch (m.outcome()) {
     case v1::OUTCOME_COMPLETED:
@@ -32,6 +37,10 @@ std::string headline(const v1::Migration& m) {
     case v1::OUTCOME_CANCELLED:
       return fmt::format("Moving {} was cancelled. {}", route_of(m), stays);
     case v1::OUTCOME_FAILED:
+      // A destination can fail by itself, with no word from the source.
+      if (m.role() == v1::ROLE_DESTINATION) {
+        stays = fmt::format("It never ran here. Ask {} whether it runs on there.", m.peer());
+      }
       return fmt::format("Moving {} failed. {}", route_of(m), stays);
     case v1::OUTCOME_LOST:
       return fmt::format("{} was LOST on its way {}.", m.vm(), direction_of(m));
@@ -91,6 +100,7 @@ std::string labelled(std::string_view label, std::string_view value) {
 std::string route_of(const v1::Migration& m) { return m.vm() + " " + direction_of(m); }
 
 std::string state_of(const v1::Migration& m) {
+  if (m.runs_twice()) return "RUNS TWICE";
   if (has_ended(m)) return word_of(v1::Outcome_Name(m.outcome()));
   if (m.phase() == v1::PHASE_PRECOPY) return fmt::format("precopy, pass {}", m.passes() + 1);
   return word_of(v1::Phase_Name(m.phase()));

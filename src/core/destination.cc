@@ -8,6 +8,8 @@ using enum Stage;
 // A more pressing chore waits for this many to be placed.
 constexpr uint64_t kPagesPerChore = 512;
 
+constexpr Duration kResumeRetry = 1s;
+
 }  // namespace
 
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
@@ -49,19 +51,8 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (!links_.up().contains(lane)) return HangUp{};
   // An ending is told only once this host has dealt with it, and has it on disk.
   Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
-  if (links_.take_status_turn(lane, told, now)) {
-    const Record& record = ledger_.record();
-    return wire::Status{.stage = told,
-                        .berth = record.berth,
-                        .reason = record.reason,
-                        .faults = faults_.times(),
-                        .awaits_echo = awaits_echo(),
-                        .greeted = lanes_[lane.value].greeted,
-                        .lending = lending_figures(),
-                        .version = version_to_tell_};
-  }
-  if (wound_up_)
-    return awaits_echo() ? DestinationStep(Wait{links_.next_heartbeat(lane)}) : HangUp{};
+  if (links_.take_status_turn(lane, told, now)) return status_for(lane, told);
+  if (wound_up_) return HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
     if (auto frame = lending_ ? lending_->poll_lane(lane, links_.up(), now) : std::nullopt)
@@ -70,6 +61,21 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
   return Wait{links_.next_heartbeat(lane)};
+}
+
+wire::Status Destination::status_for(LaneId lane, Stage told) {
+  const Record& record = ledger_.record();
+  if (record.cancel_request == CancelRequest::kUnsent) {
+    ledger_.update([](Record& r) { r.cancel_request = CancelRequest::kSent; });
+  }
+  return {.stage = told,
+          .berth = record.berth,
+          .reason = record.reason,
+          .faults = faults_.times(),
+          .asks_to_cancel = asks_to_cancel(),
+          .greeted = lanes_[lane.value].greeted,
+          .lending = lending_figures(),
+          .version = version_to_tell_};
 }
 
 Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
@@ -142,6 +148,11 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     return {};
   }
   lanes_[lane.value].ack = wire::Ack{sequence, lanes_[lane.value].arrival};
+  for (PageRange pages : sealed) {
+    for (PageIndex page = pages.first; page < pages.limit; ++page) {
+      placed_twice_ += mapped_[page.value] ? 1 : 0;
+    }
+  }
   placing_ += sealed.size();
   step(now);
   return {};
@@ -171,10 +182,6 @@ void Destination::take_unplaced(std::vector<PageRange>& runs) {
 
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
-  if (has_ended(status.stage) && ledger_.record().source_has_ended == 0) {
-    ledger_.update([](Record& record) { record.source_has_ended = 1; });
-    wakeups_.everyone();
-  }
   if (has_ended(stage())) return {};
 
   bool owner = stage() == kHandedOver;
@@ -182,10 +189,13 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
       (stays_at_source(status.stage) && owner)) {
     return fail("the source is in a stage that is out of place");
   }
+  if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
+    ledger_.update([](Record& record) { record.source_has_paused = 1; });
+  }
   if (status.stage == kHandedOver && !owner) {
-    ledger_.update([&](Record& r) { r.needed_postcopy = receiver_.missing_bytes() > 0 ? 1 : 0; });
-    advance(kHandedOver, now);
-  } else if (status.stage == kLost && owner) {
+    take_ownership(now);
+  } else if (status.stage == kLost && (owner || holds_whole_vm())) {
+    // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;
   } else if (has_ended(status.stage)) {
     advance(status.stage, now, fmt::format("{}: {}", peer(), status.reason.view()));
@@ -216,7 +226,6 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   faults_.handle_placed(pages, now);
   stalls_.handle_placed(pages, now);
   for (PageIndex page = pages.first; mapped && page < pages.limit; ++page) {
-    placed_twice_ += mapped_[page.value] ? 1 : 0;
     mapped_[page.value] = true;
   }
   --placing_;
@@ -259,7 +268,9 @@ Chore Destination::next_chore() const {
   }
   if (stage() == kPreparing) return Chore::kPrepare;
   if (stage() == kCopying && has_state_) return Chore::kLoad;
-  if (stage() == kHandedOver && resumed_ == kNever) return Chore::kResume;
+  if (stage() == kHandedOver && resumed_ == kNever && retry_resume_at_ == kNever) {
+    return Chore::kResume;
+  }
   // Not in the blackout, which it could make longer, and not once it only puts off the end.
   bool pays = resumed_ != kNever && receiver_.missing_bytes() > 0;
   return pays && !unplaced_.empty() ? Chore::kPlace : Chore::kNone;
@@ -278,8 +289,15 @@ void Destination::handle_loaded(const Result<>& result, Instant now) {
   advance(kPaused, now);
 }
 
+// A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
+// it is still there, and the cause may pass.
 void Destination::handle_resumed(const Result<>& result, Instant now) {
-  if (!result) return give_up(result.error().message, now);
+  if (!result) {
+    resume_failure_ = result.error().message;
+    retry_resume_at_ = now + kResumeRetry;
+    return;
+  }
+  resume_failure_.reset();
   resumed_ = now;
   step(now);
 }
@@ -289,21 +307,14 @@ void Destination::handle_wound_up() {
   wakeups_.everyone();
 }
 
-bool Destination::awaits_echo() const {
-  const Record& record = ledger_.record();
-  return stage() == kCancelled && record.paused != kNever && record.source_has_ended == 0 &&
-         !vmm_gone_;
-}
-
-void Destination::handle_vmm_gone(Instant now) {
-  vmm_gone_ = true;
-  give_up("the VMM has exited", now);
-}
+void Destination::handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
 
 void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was cut short", now); }
 
 Instant Destination::handle_time(Instant now) {
-  if (stage() >= kPaused || !links_.up().empty()) return kNever;
+  if (now >= retry_resume_at_) retry_resume_at_ = kNever;
+  if (stage() >= kPaused) return retry_resume_at_;
+  if (ledger_.record().source_has_paused != 0 || !links_.up().empty()) return kNever;
   // The source gives up first, so that it is the one to say why.
   Instant deadline = links_.degraded_since() + 2 * settings_.peer_timeout;
   if (now < deadline) return deadline;
@@ -314,8 +325,13 @@ Instant Destination::handle_time(Instant now) {
 void Destination::step(Instant now) {
   if (stage() == kHandedOver && resumed_ != kNever && receiver_.missing_bytes() == 0 &&
       placing_ == 0 && (!lending_ || lending_->all_taken_back())) {
-    advance(kCompleted, now);
+    advance(kCompleted, now, wire::Reason(ledger_.record().reason).view());
   }
+}
+
+void Destination::take_ownership(Instant now, std::string_view reason) {
+  ledger_.update([&](Record& r) { r.needed_postcopy = receiver_.missing_bytes() > 0 ? 1 : 0; });
+  advance(kHandedOver, now, reason);
 }
 
 void Destination::advance(Stage stage, Instant now, std::string_view reason) {

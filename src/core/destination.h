@@ -19,8 +19,10 @@ using DestinationStep = std::variant<Wait, HangUp, wire::Frame>;
 
 // The destination's side of one migration. core/driving.h says how to drive it.
 //
-// It runs the VM only after the source has said that it gave the VM up. Until then it may refuse
-// the VM, for good, which lets the source run it on. Once it has loaded the VM, no timeout ends it.
+// It runs the VM only after the source has said that it gave the VM up, or an operator that the
+// source is powered off. Until then it may refuse the VM, for good, which lets the source run it
+// on. But a source whose VMM has died cannot do that. So once the source has paused, no timeout
+// ends the destination, and a cancel is only a request, which the source decides.
 class Destination {
  public:
   // Carries on from wherever the ledger stands.
@@ -56,7 +58,8 @@ class Destination {
   // For Chore::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
   void take_unplaced(std::vector<PageRange>& runs);
   uint64_t missing_bytes() const { return receiver_.missing_bytes(); }
-  // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew.
+  // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew,
+  // which it also does for a page that it has unmapped meanwhile, as when it swaps.
   void handle_placed(PageRange pages, bool mapped, Instant now);
 
   // Only if the migration lends pages; see core/lending.h. Faults on huge pages then come here,
@@ -83,23 +86,23 @@ class Destination {
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
-  // The operator. These are in destination_operator.cc.
+  // The operator. These are in destination_operator.cc. cancel() fails with kPending until the
+  // source has decided, and may be repeated to learn what it did.
   Result<> cancel(Instant now);
   Result<> abandon(Instant now);
+  // Runs a VM that is all here, on the operator's word that the source is powered off.
+  Result<> take_over(Instant now);
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
 
   Wakeups poll_wakeups();
   Stage stage() const { return ledger_.stage(); }
-  // After a cancel here, the source may have handed the VM over, and only our word gives it back.
-  // A disk can lose that word, so the VMM must keep the ledger for as long as this is true.
-  bool awaits_echo() const;
   // From the pause to the end, unless the source is out of reach.
   bool expects_faults() const {
     return receiver_.frozen() && !has_ended(stage()) && !links_.up().empty();
   }
   // A source that has yet to hear any other ending gets it from the host's history.
-  bool is_finished() const { return wound_up_ && !awaits_echo() && links_.up().empty(); }
+  bool is_finished() const { return wound_up_ && links_.up().empty(); }
 
  private:
   struct Lane {
@@ -109,14 +112,23 @@ class Destination {
   };
 
   Result<> handle_status(const wire::Status& status, Instant now);
+  wire::Status status_for(LaneId lane, Stage told);
   void begin_state(LaneId lane, const wire::State& state);
   void finish_state(Instant now);
   void leave_unplaced(PageRange pages, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
   void step(Instant now);
+  void take_ownership(Instant now, std::string_view reason = {});
   void advance(Stage stage, Instant now, std::string_view reason = {});
   void give_up(std::string_view reason, Instant now);
+  Result<> check_source_may_be_off(Instant now) const;
   std::string waiting_for(Instant now) const;
+  bool holds_whole_vm() const {
+    return (has_state_ || stage() >= Stage::kPaused) && receiver_.missing_bytes() == 0;
+  }
+  bool asks_to_cancel() const {
+    return ledger_.record().cancel_request != CancelRequest::kNone && stage() < Stage::kHandedOver;
+  }
   bool is_lending() const {
     return lending_ && stage() != Stage::kPreparing && !has_ended(stage());
   }
@@ -143,13 +155,14 @@ class Destination {
   bool has_state_ = false;
   Instant resumed_ = kNever;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
-  bool vmm_gone_ = false;
+  std::optional<std::string> resume_failure_;
+  Instant retry_resume_at_ = kNever;
   bool wound_up_ = false;
 
   uint64_t placing_ = 0;
   std::vector<PageRange> unplaced_;  // Each has sealed pages that nobody is placing.
   std::vector<bool> mapped_;         // By page. It may lack some that are.
-  uint64_t placed_twice_ = 0;
+  uint64_t placed_twice_ = 0;        // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   wire::Progress progress_;
   std::optional<wire::Reason> source_lost_;

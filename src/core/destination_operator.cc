@@ -5,27 +5,69 @@
 namespace pageferry {
 
 using enum Stage;
+using Error::Kind::kPending;
 using Error::Kind::kRefused;
 
 Result<> Destination::cancel(Instant now) {
-  if (stays_at_source(stage())) return {};
-  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (has_ended(stage())) return answer_to_late_cancel(stage());
   if (stage() == kHandedOver) {
     return fail(kRefused, "too late: the VM has been handed over, and its latest writes are here");
   }
-  advance(kCancelled, now, "cancelled by an operator at the destination");
-  return {};
+  if (source_lost_)
+    return fail(kRefused, "{} no longer has the VM, so it cannot stay there", peer());
+  if (stage() == kPreparing) {
+    // The source does not pause until it has heard that the memory here is ready.
+    advance(kCancelled, now, "cancelled by an operator at the destination");
+    return {};
+  }
+  if (!asks_to_cancel()) {
+    ledger_.update([](Record& record) { record.cancel_request = CancelRequest::kUnsent; });
+    links_.tell_again();
+    wakeups_.everyone();
+  }
+  return fail(kPending,
+              "only {} can tell whether the VM can stay there, and it has not answered yet. The "
+              "request stands; see `pageferry status`",
+              peer());
 }
 
 Result<> Destination::abandon(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (stage() < kHandedOver) {
-    return fail(kRefused, "the VM has not run here, so the source can keep it; use cancel instead");
+  if (!links_.up().empty() && !source_lost_ && !resume_failure_) {
+    return fail(
+        kRefused, "{} can be reached, so {}", peer(),
+        stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
   }
-  if (!links_.up().empty() && !source_lost_) {
-    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
+  // A source that comes back after all can still run a VM that has never run here.
+  advance(stage() == kHandedOver || source_lost_ ? kLost : kFailed, now,
+          "abandoned by an operator at the destination");
+  return {};
+}
+
+Result<> Destination::take_over(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() == kHandedOver) return fail(kRefused, "this host owns the VM already");
+  if (stage() < kPaused) return fail(kRefused, "the VM's state has not been loaded here");
+  if (!holds_whole_vm()) {
+    return fail(kRefused, "{} of the VM's memory is missing here",
+                format_size(receiver_.missing_bytes()));
   }
-  advance(kLost, now, "abandoned by an operator at the destination");
+  // A source that has said that it lost the VM never runs it again, whether it answers or not.
+  if (!source_lost_) PF_TRY(check_source_may_be_off(now));
+  take_ownership(now, "taken over by an operator, who stated that the source was powered off");
+  return {};
+}
+
+Result<> Destination::check_source_may_be_off(Instant now) const {
+  if (!links_.up().empty()) return fail(kRefused, "{} answers, so it is not powered off", peer());
+  if (ledger_.record().cancel_request == CancelRequest::kSent) {
+    return fail(kRefused, "{} was asked to cancel, and so may have run the VM again", peer());
+  }
+  // Lanes are also down for a moment whenever they reconnect, or an agent restarts.
+  if (Duration silent = now - links_.down_since(); silent < settings_.peer_timeout) {
+    return fail(kRefused, "{} has been out of reach for only {}; try again in {}", peer(),
+                format_duration(silent), format_duration(settings_.peer_timeout - silent));
+  }
   return {};
 }
 
@@ -61,15 +103,20 @@ std::optional<wire::LendingFigures> Destination::lending_figures() const {
 }
 
 std::string Destination::waiting_for(Instant now) const {
-  if (awaits_echo())
-    return fmt::format("{} to hear of the cancel; the VMM stays till then", peer());
   if (has_ended(stage())) return {};
+  if (resume_failure_) {
+    return fmt::format("the VMM here to resume the VM, which keeps failing ({})", *resume_failure_);
+  }
   if (stage() == kHandedOver && receiver_.missing_bytes() == 0 && lending_ &&
       !lending_->all_taken_back()) {
     return "the VMM to take back lent pages, which it cannot while they are pinned for I/O";
   }
   std::string missing = format_size(receiver_.missing_bytes());
-  if (source_lost_) {
+  if (source_lost_ && stage() == kPaused) {
+    return fmt::format("take-over or abandon: all of the VM is here, and {} has lost it ({})",
+                       peer(), source_lost_->view());
+  }
+  if (source_lost_ && stage() == kHandedOver && !holds_whole_vm()) {
     return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,
                        peer(), source_lost_->view());
   }
@@ -78,8 +125,15 @@ std::string Destination::waiting_for(Instant now) const {
       ledger_.record().handed_over <= now - settings_.silence) {
     return "the VMM here to resume the VM";
   }
-  if (outage.empty() || stage() < kPaused) return outage;
-  if (stage() == kPaused) return fmt::format("{}, to say which host runs the VM", outage);
+  if (asks_to_cancel()) {
+    return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
+  }
+  if (outage.empty() || (stage() < kPaused && ledger_.record().source_has_paused == 0))
+    return outage;
+  if (stage() < kHandedOver) {
+    return fmt::format("{}, to say which host runs the VM{}", outage,
+                       holds_whole_vm() ? "; all of it is here" : "");
+  }
   return fmt::format("{}, which has {} of the VM's memory", outage, missing);
 }
 

@@ -4,6 +4,7 @@ namespace pageferry {
 namespace {
 
 using enum Stage;
+using testing::HasSubstr;
 
 class Handover : public TestPair {
  protected:
@@ -11,6 +12,20 @@ class Handover : public TestPair {
   void run_to_handover() {
     ASSERT_TRUE(run_until([&] { return source_->stage() == kHandedOver; }));
     ASSERT_EQ(destination_->stage(), kPaused);
+  }
+
+  // The destination has loaded the VM and has all its memory, and the source has not heard so.
+  void run_until_all_is_there() {
+    source_hears_ = kCopying;
+    ASSERT_TRUE(run_until(
+        [&] { return destination_->stage() == kPaused && destination_->missing_bytes() == 0; }));
+    source_hears_ = kLost;
+  }
+
+  void cut_off_for(Duration time) {
+    for (LaneId lane : {kUrgentLane, kBulkLane}) destination_->handle_lane_down(lane, now_);
+    now_ += time;
+    destination_->handle_time(now_);
   }
 
   // The largest state takes 21 ms to send, and the lanes are reset every 5.
@@ -42,16 +57,152 @@ TEST_F(Handover, ACancelWhileTheVmIsPausedResumesItAtTheSource) {
 
 TEST_F(Handover, ACancelAfterItIsRefusedOnBothSides) {
   run_to_handover();
-  EXPECT_THAT(source_->cancel(now_).error().message, testing::HasSubstr("handed over"));
+  EXPECT_THAT(source_->cancel(now_).error().message, HasSubstr("handed over"));
   ASSERT_TRUE(run_until([&] { return destination_->stage() == kHandedOver; }));
-  EXPECT_THAT(destination_->cancel(now_).error().message, testing::HasSubstr("handed over"));
+  EXPECT_THAT(destination_->cancel(now_).error().message, HasSubstr("handed over"));
   expect_ending(kCompleted);
 }
 
-TEST_F(Handover, ACancelThatCrossesItGivesTheVmBack) {
-  run_to_handover();
-  EXPECT_TRUE(destination_->cancel(now_));
+TEST_F(Handover, ACancelAtTheDestinationIsDecidedByTheSource) {
+  ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
+  EXPECT_EQ(destination_->cancel(now_).error().kind, Error::Kind::kPending);
   expect_ending(kCancelled);
+  EXPECT_TRUE(destination_->cancel(now_));
+}
+
+TEST_F(Handover, ACancelThatCrossesItIsRefused) {
+  run_to_handover();
+  EXPECT_EQ(destination_->cancel(now_).error().kind, Error::Kind::kPending);
+  expect_ending(kCompleted);
+  EXPECT_EQ(destination_->cancel(now_).error().kind, Error::Kind::kRefused);
+}
+
+TEST_F(Handover, ACancelAtTheDestinationNeverEndsAVmThatCannotStay) {
+  ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
+  source_->handle_vmm_gone(now_);
+  EXPECT_FALSE(destination_->cancel(now_));
+  expect_ending(kCompleted);
+}
+
+TEST_F(Handover, NorDoesATimeoutThere) {
+  ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
+  ASSERT_EQ(destination_->stage(), kCopying);
+  source_->handle_vmm_gone(now_);
+  cut_off_for(1000h);
+  restart_destination();
+  expect_ending(kCompleted);
+}
+
+TEST_F(Handover, ACancelOfAFailedMigrationIsRefused) {
+  ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
+  destination_->handle_vmm_gone(now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_THAT(source_->cancel(now_).error().message, HasSubstr("already failed"));
+  EXPECT_THAT(destination_->cancel(now_).error().message, HasSubstr("already failed"));
+}
+
+TEST_F(Handover, AnAbandonedDestinationLetsASourceThatReturnsRunTheVm) {
+  run_to_handover();
+  EXPECT_THAT(destination_->abandon(now_).error().message, HasSubstr("can be reached"));
+  cut_off_for(1s);
+  EXPECT_TRUE(destination_->abandon(now_));
+  restart_destination();
+  expect_ending(kFailed);
+}
+
+TEST_F(Handover, AResumeThatFailsAtTheDestinationIsTriedAgain) {
+  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kResume; }));
+  destination_->handle_resumed(fail("the disk is locked"), now_);
+  EXPECT_FALSE(run_until([&] { return runs_at_destination_; }));
+  EXPECT_THAT(destination_->summary(now_).waiting_for, HasSubstr("the disk is locked"));
+  EXPECT_EQ(source_->stage(), kHandedOver);
+  now_ = destination_->handle_time(now_);
+  expect_ending(kCompleted);
+}
+
+TEST_F(Handover, OrElseAbandoned) {
+  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kResume; }));
+  destination_->handle_resumed(fail("the disk is gone"), now_);
+  EXPECT_TRUE(destination_->abandon(now_));
+  ASSERT_TRUE(run_to_end());
+  EXPECT_EQ(source_->stage(), kLost);
+}
+
+TEST_F(Handover, ARestartedSourceNeedsNoVmmForAStateThatIsLoaded) {
+  run_until_all_is_there();
+  restart_source();
+  ASSERT_TRUE(source_->handle_frame(kUrgentLane, wire::Status{kPaused, {7}}, now_));
+  source_->handle_vmm_gone(now_);
+  now_ += Settings{}.max_blackout;
+  expect_ending(kCompleted);
+}
+
+class TakeOver : public Handover {
+ protected:
+  std::string refusal() { return destination_->take_over(now_).error().message; }
+};
+
+TEST_F(TakeOver, WaitsUntilTheSourceHasLongBeenSilent) {
+  run_until_all_is_there();
+  EXPECT_THAT(refusal(), HasSubstr("answers"));
+  cut_off_for(Settings{}.peer_timeout - 1s);
+  EXPECT_THAT(refusal(), HasSubstr("try again in 1"));
+  now_ += 1000h;
+  destination_->handle_time(now_);
+  EXPECT_EQ(destination_->next_chore(), Chore::kNone);
+  EXPECT_TRUE(destination_->take_over(now_));
+  EXPECT_EQ(destination_->next_chore(), Chore::kResume);
+}
+
+TEST_F(TakeOver, NeedsTheStateAndAllMemory) {
+  ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
+  EXPECT_THAT(refusal(), HasSubstr("state"));
+  ASSERT_TRUE(run_until([&] { return destination_->stage() == kPaused; }));
+  cut_off_for(1h);
+  EXPECT_THAT(refusal(), HasSubstr("memory is missing"));
+}
+
+TEST_F(TakeOver, IsRefusedOnceTheSourceMayHaveHeardACancel) {
+  run_until_all_is_there();
+  EXPECT_FALSE(destination_->cancel(now_));
+  destination_->poll_lane(kUrgentLane, now_);
+  restart_destination();
+  cut_off_for(1h);
+  EXPECT_THAT(refusal(), HasSubstr("asked to cancel"));
+}
+
+TEST_F(TakeOver, ButNotForACancelThatNeverLeft) {
+  run_until_all_is_there();
+  cut_off_for(1h);
+  EXPECT_FALSE(destination_->cancel(now_));
+  EXPECT_TRUE(destination_->take_over(now_));
+}
+
+TEST_F(TakeOver, IsRefusedAfterTheSourcesCancel) {
+  run_until_all_is_there();
+  EXPECT_TRUE(source_->cancel(now_));
+  expect_ending(kCancelled);
+  cut_off_for(1h);
+  EXPECT_THAT(refusal(), HasSubstr("ended"));
+}
+
+TEST_F(TakeOver, ASourceThatReturnsStillPausedLetsGo) {
+  run_until_all_is_there();
+  source_->handle_vmm_gone(now_);
+  cut_off_for(1h);
+  EXPECT_TRUE(destination_->take_over(now_));
+  restart_destination();
+  expect_ending(kCompleted);
+  EXPECT_THAT(source_->summary(now_).record.reason.view(), HasSubstr("taken over"));
+}
+
+TEST_F(TakeOver, SavesAVmThatTheSourceHasLost) {
+  run_until_all_is_there();
+  source_->handle_memory_lost(now_);
+  EXPECT_FALSE(run_until([&] { return destination_->stage() != kPaused; }));
+  EXPECT_THAT(destination_->summary(now_).waiting_for, HasSubstr("take-over"));
+  EXPECT_TRUE(destination_->take_over(now_));
+  EXPECT_TRUE(run_until([&] { return destination_->stage() == kCompleted; }));
 }
 
 TEST_F(Handover, IsNotGivenUpWhileTheDestinationAnswersTheCallsOfAnotherVm) {

@@ -18,6 +18,9 @@ enum class Role : uint8_t { kSource, kDestination };
 using Fingerprint = std::array<uint64_t, 2>;
 using FingerprintKey = std::array<uint64_t, 2>;
 
+// How far a destination has come with asking the source to cancel.
+enum class CancelRequest : uint8_t { kNone, kUnsent, kSent };
+
 // What one side knows of a migration as a whole.
 struct Record {
   Role role = Role::kSource;
@@ -32,8 +35,9 @@ struct Record {
   Instant paused = kNever;
   Instant handed_over = kNever;
   Instant ended = kNever;
-  uint8_t source_has_ended = 0;  // As far as the destination has heard.
+  uint8_t source_has_paused = 0;  // As far as the destination has heard.
   uint8_t lend_pages = 0;
+  CancelRequest cancel_request = CancelRequest::kNone;
   uint64_t span_bytes = 0;  // Chosen by the first destination that lends.
 
   // Only a source uses the rest.

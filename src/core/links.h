@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -26,12 +27,18 @@ class Links {
 
   // Since when a channel has had no lane, or kNever while both have one.
   Instant degraded_since() const;
+  // Since when there has been no lane at all, or kNever while there is one.
+  Instant down_since() const { return up_.empty() ? std::ranges::max(last_loss_) : kNever; }
   Instant last_loss(Channel channel) const { return last_loss_[std::to_underlying(channel)]; }
   // What an operator should know of that, or nothing if it is too recent to matter.
   std::string describe_outage(std::string_view peer, Instant now) const;
 
   // True if the lane has to send a Status now, which then counts as sent.
   bool take_status_turn(LaneId lane, wire::Stage stage, Instant now);
+  // Makes every lane owe one, for news that is not a change of stage.
+  void tell_again() {
+    for (Lane& lane : lanes_) lane.told.reset();
+  }
   Instant next_heartbeat(LaneId lane) const { return lanes_[lane.value].next_heartbeat; }
 
  private:

@@ -54,5 +54,22 @@ TEST_F(PlacingSmallPages, NorDoesTheEnd) {
   EXPECT_EQ(destination_->stage(), Stage::kCompleted);
 }
 
+TEST_F(PlacingSmallPages, APageThatTheKernelHasUnmappedIsNotPlacedTwice) {
+  destination_->handle_fault({5}, kStart);
+  keep({0}, kAllBlocks);
+  ASSERT_TRUE(destination_->handle_fault({5}, kStart));
+  destination_->handle_placed({{5}, {6}}, true, kStart);
+  EXPECT_EQ(destination_->summary(kStart).placed_twice, 0);
+}
+
+TEST_F(PlacingSmallPages, ButOneThatArrivesAgainIs) {
+  for (uint64_t twice : {0, 1}) {
+    std::ranges::fill(test_.memory().subspan(test_.ledger.seals_offset(), 8), std::byte{0});
+    destination_->handle_fault({5}, kStart);
+    keep({0}, kAllBlocks);
+    EXPECT_EQ(destination_->summary(kStart).placed_twice, twice);
+  }
+}
+
 }  // namespace
 }  // namespace pageferry

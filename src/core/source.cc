@@ -119,10 +119,9 @@ void Source::offer_state() {
   sender_.offer_state(*state_bytes_, peer_version_);
 }
 
-// A destination is no further than what we have done allows, and never refuses a VM that it owns.
+// A destination gets nowhere without the VM's state, and never refuses a VM that it owns.
 bool Source::is_possible(Stage peer_stage) const {
-  if (peer_stage == kPaused) return stage() >= kPaused;
-  if (peer_stage == kHandedOver || peer_stage == kCompleted) return stage() >= kHandedOver;
+  if (peer_stage >= kPaused && peer_stage <= kCompleted) return stage() >= kPaused;
   if (stays_at_source(peer_stage)) return peer_resumed_ == kNever;
   return peer_stage != kPausing;
 }
@@ -131,19 +130,20 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
   if (status.faults.count >= faults_.count) faults_ = status.faults;
   bool lends = ledger_.record().lend_pages != 0;
   if (lends && status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
-  if (has_ended(status.stage) && !status.awaits_echo && std::exchange(owes_farewell_, false)) {
-    wakeups_.everyone();
-  }
+  if (has_ended(status.stage) && std::exchange(owes_farewell_, false)) wakeups_.everyone();
+  if (status.asks_to_cancel && !std::exchange(asked_to_cancel_, true)) wakeups_.chores = true;
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
     peer_resumed_ = std::min(peer_resumed_, now);
+    // An operator there took us for powered off. Our copy is still paused, and must stay so.
+    if (stage() == kPaused) advance(kHandedOver, now);
   }
   if (!has_ended(peer_stage_) || has_ended(stage())) return;
 
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
   if (peer_stage_ == kCompleted) {
-    advance(kCompleted, now);
+    advance(kCompleted, now, status.reason.view().empty() ? "" : reason);
   } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
     advance(kLost, now, reason);
   } else {
@@ -243,7 +243,9 @@ void Source::handle_wound_up() {
 void Source::handle_vmm_gone(Instant now) {
   if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
   // With its state and its memory in our hands, the VM can still live on at the destination.
-  if (!state_bytes_) advance(kLost, now, "the VMM at the source has exited");
+  if (!state_bytes_ && peer_stage_ != kPaused) {
+    advance(kLost, now, "the VMM at the source has exited");
+  }
 }
 
 void Source::handle_memory_lost(Instant now) {
@@ -251,6 +253,8 @@ void Source::handle_memory_lost(Instant now) {
 }
 
 Instant Source::handle_time(Instant now) {
+  // It is decided here and not on the lane, because this thread has just looked at the VMM.
+  if (grants_cancel()) advance(kCancelled, now, "cancelled by an operator at the destination");
   if (now >= give_up_at()) {
     give_up(stage() >= kPausing
                 ? fmt::format("the handover took over {}, waiting for {}",
@@ -273,6 +277,7 @@ Instant Source::handle_time(Instant now) {
 
 // Takes every step forward that has become possible.
 void Source::step(Instant now) {
+  if (grants_cancel()) return;
   if (stage() == kPreparing && prepared_ && peer_stage_ == kCopying) advance(kCopying, now);
   if (stage() == kCopying && prepared_) step_precopy(now);
   if (stage() == kPaused && peer_stage_ == kPaused) {

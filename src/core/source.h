@@ -72,6 +72,9 @@ class Source {
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   bool is_possible(Stage peer_stage) const;
   void follow_peer(const wire::Status& status, Instant now);
+  bool grants_cancel() const {
+    return asked_to_cancel_ && stage() < Stage::kHandedOver && !vmm_gone_;
+  }
   void step(Instant now);
   void step_precopy(Instant now);
   void advance(Stage stage, Instant now, std::string_view reason = {});
@@ -100,6 +103,7 @@ class Source {
   bool owes_farewell_ = false;
 
   Stage peer_stage_ = Stage::kPreparing;
+  bool asked_to_cancel_ = false;
   uint16_t peer_version_ = wire::kOldestVersion;
   LaneSet state_witnesses_;  // Up ever since the state was last offered.
   Instant peer_resumed_ = kNever;

@@ -13,8 +13,7 @@ using Error::Kind::kRefused;
 constexpr Duration kUsualPreparation = 2s;
 
 Result<> Source::cancel(Instant now) {
-  if (stays_at_source(stage())) return {};
-  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (has_ended(stage())) return answer_to_late_cancel(stage());
   if (stage() == kHandedOver) {
     return fail(kRefused, "too late: the VM has been handed over, and its latest writes are on {}",
                 peer());

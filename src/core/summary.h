@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/result.h"
 #include "core/ledger.h"
 
 namespace pageferry {
@@ -23,5 +24,12 @@ struct Summary {
   size_t waiting_vcpus = 0;
   Duration longest_wait{};  // Among those.
 };
+
+// Cancelling what is cancelled does no harm, and any other ending is not what was asked for.
+inline Result<> answer_to_late_cancel(Stage ending) {
+  if (ending == Stage::kCancelled) return {};
+  return fail(Error::Kind::kRefused, "the migration has already {}",
+              ending == Stage::kFailed ? "failed" : "ended");
+}
 
 }  // namespace pageferry

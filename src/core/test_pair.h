@@ -86,6 +86,7 @@ class TestPair : public testing::Test {
 
   Instant now_ = kStart;
   uint64_t state_bytes_ = 100;
+  Stage source_hears_ = Stage::kLost;  // The latest of the destination's stages that it is told.
   bool runs_at_source_ = true;
   bool runs_at_destination_ = false;
   std::vector<uint64_t> placed_;
@@ -131,7 +132,10 @@ class TestPair : public testing::Test {
 
   void answer(Lane& lane) {
     DestinationStep step = destination_->poll_lane(lane.id, now_);
-    if (const auto* frame = std::get_if<wire::Frame>(&step)) {
+    if (auto* frame = std::get_if<wire::Frame>(&step)) {
+      if (auto* status = std::get_if<wire::Status>(frame)) {
+        status->stage = std::min(status->stage, source_hears_);
+      }
       EXPECT_TRUE(source_->handle_frame(lane.id, *frame, now_));
     }
   }

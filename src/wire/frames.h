@@ -99,8 +99,8 @@ struct Status {
   Reason reason;      // Why it ended.
   Progress progress;  // From the source.
   FaultTimes faults;  // From the destination.
-  // The destination has cancelled, and keeps its VMM until the source says that it has ended too.
-  bool awaits_echo = false;
+  // An operator at the destination has asked for a cancel, which the source grants or ignores.
+  bool asks_to_cancel = false;
   Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
   // The latest that the destination speaks. It is not told to a source of version 1.

@@ -31,6 +31,7 @@ class Host final : public Control {
   Result<v1::Migration> cancel(std::string_view) override { return fail("not simulated"); }
   Result<v1::Migration> switch_over(std::string_view) override { return fail("not simulated"); }
   Result<v1::Migration> abandon(std::string_view) override { return fail("not simulated"); }
+  Result<v1::Migration> take_over(std::string_view) override { return fail("not simulated"); }
   Result<v1::Prediction> dry_run(const v1::DryRunRequest&, const std::function<bool()>&) override {
     return fail("not simulated");
   }

@@ -32,6 +32,8 @@ grpc::StatusCode code_of(Error::Kind kind) {
       return grpc::NOT_FOUND;
     case Error::Kind::kRefused:
       return grpc::FAILED_PRECONDITION;
+    case Error::Kind::kPending:
+      return grpc::DEADLINE_EXCEEDED;
     case Error::Kind::kFailed:
       break;
   }
@@ -110,6 +112,14 @@ class Service final : public v1::Agent::Service {
   Status Abandon(ServerContext* call, const v1::MigrationRef* ref, v1::Migration* reply) override {
     return obey(*call, "abandon " + ref->id_or_vm(), reply,
                 [&] { return control_.abandon(ref->id_or_vm()); });
+  }
+
+  Status TakeOver(ServerContext* call, const v1::TakeOverRequest* request,
+                  v1::Migration* reply) override {
+    return obey(*call, "take-over " + request->id_or_vm(), reply, [&]() -> Result<v1::Migration> {
+      if (request->source_is_powered_off()) return control_.take_over(request->id_or_vm());
+      return fail(Error::Kind::kInvalid, "make sure that the source is powered off, and state so");
+    });
   }
 
   Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,

@@ -10,7 +10,7 @@
 namespace pageferry {
 
 // What an operator can ask of an agent; agent.proto has the contracts. Any thread may call these,
-// and none but dry_run() waits for a peer or a VMM.
+// and none waits for a peer or a VMM but dry_run(), and briefly a destination's cancel().
 class Control {
  public:
   virtual ~Control() = default;
@@ -23,6 +23,7 @@ class Control {
   virtual Result<v1::Migration> cancel(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> switch_over(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> abandon(std::string_view id_or_vm) = 0;
+  virtual Result<v1::Migration> take_over(std::string_view id_or_vm) = 0;
   // By default, with no recording.
   virtual Result<v1::MigrationReport> report(std::string_view id_or_vm) {
     v1::MigrationReport report;

@@ -41,8 +41,11 @@ Metrics::Metrics()
                           "Time that threads of arriving VMs have waited for memory.")
                  .Add({})),
       placed_twice_(add_counters("pageferry_pages_placed_twice_total",
-                                 "Pages that were mapped a second time, which is a bug.")
+                                 "Pages that arrived again after they were mapped, which is a bug.")
                         .Add({})),
+      double_runs_(add_counters("pageferry_double_runs_total",
+                                "VMs that stayed here, and were taken over at their destination.")
+                       .Add({})),
       disk_errors_(add_counters("pageferry_history_write_errors_total",
                                 "Records of migrations that could not be written to the disk.")
                        .Add({})),

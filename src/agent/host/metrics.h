@@ -20,6 +20,7 @@ class Metrics {
   // Adds what a migration has done between two observations.
   void count_progress(const Observation& before, const Observation& after, uint64_t page_bytes);
   void count_ending(const v1::Migration& ended);
+  void count_double_run() { double_runs_.Increment(); }
   void count_disk_error() { disk_errors_.Increment(); }
 
   std::vector<prometheus::MetricFamily> collect() const { return registry_.Collect(); }
@@ -36,6 +37,7 @@ class Metrics {
   Counters& reconnects_;
   prometheus::Counter& stall_;
   prometheus::Counter& placed_twice_;
+  prometheus::Counter& double_runs_;
   prometheus::Counter& disk_errors_;
   prometheus::Family<prometheus::Histogram>& fault_times_;
   prometheus::Histogram& blackouts_;

@@ -8,6 +8,9 @@ namespace {
 // The kernel zeroes about 12 GB a second on each.
 constexpr unsigned kAllocatingThreads = 4;
 
+// A source that can be reached decides within a round trip.
+constexpr Duration kCancelWait = 3s;
+
 }  // namespace
 
 Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
@@ -39,6 +42,14 @@ void Incoming::run() {
   // No lane is started once the core is stopped.
   std::scoped_lock lock(lanes_mutex_);
   threads_.wait();
+}
+
+Result<> Incoming::cancel() {
+  for (Instant deadline = now() + kCancelWait;; std::this_thread::sleep_for(1ms)) {
+    bool is_last_try = core_.stopped() || now() >= deadline;
+    Result<> answer = core_.lock()->cancel(now());
+    if (answer || answer.error().kind != Error::Kind::kPending || is_last_try) return answer;
+  }
 }
 
 Result<> Incoming::switch_over() {
@@ -190,14 +201,9 @@ void Incoming::wind_up() {
 }
 
 void Incoming::discard() {
-  auto may_dismiss_vmm = [&] { return !core_.lock()->awaits_echo(); };
-  bool at_once = may_dismiss_vmm();
-  if (at_once) vm_->end(PAGEFERRY_DISCARDED);
+  vm_->end(PAGEFERRY_DISCARDED);
   // Pages that were taken back no longer trap, so a VM that may have run would read zeros.
   if (!lane_context_.lender || record().paused == kNever) vm_->memory().discard();
-  if (at_once || !await(Chore::kNone, may_dismiss_vmm)) return;
-  remember(true);
-  vm_->end(PAGEFERRY_DISCARDED);
 }
 
 void Incoming::start_lending(const VmmSession::Done& done) {

@@ -17,7 +17,9 @@ class Incoming : public Driver<Destination> {
   ~Incoming() override;
 
   void run() override;
+  Result<> cancel() override;
   Result<> switch_over() override;
+  Result<> take_over() override { return core_.lock()->take_over(now()); }
 
   // Takes a connection that the agent has found to belong to this migration.
   void adopt(Greeted greeted);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "agent/host/host.h"
+#include "agent/migration/farewells.h"
 #include "agent/migration/ledger_file.h"
 #include "agent/migration/shared_core.h"
 #include "agent/observing/observer.h"
@@ -33,6 +34,7 @@ class Migration {
   virtual Result<> cancel() = 0;
   virtual Result<> abandon() = 0;
   virtual Result<> switch_over() = 0;
+  virtual Result<> take_over() = 0;
 };
 
 // What the two sides have in common: a core, and a thread that does its chores.
@@ -45,7 +47,6 @@ class Driver : public Migration {
   Record record() override { return core_.lock()->summary(now()).record; }
   v1::Migration status() override { return write_status(false); }
   v1::Recording recording() override { return observer_.recording(); }
-  Result<> cancel() override { return core_.lock()->cancel(now()); }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
 
  protected:
@@ -117,14 +118,15 @@ class Driver : public Migration {
     if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
     bool is_known = known && known->berth() == status.berth() &&
                     known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
-    if (is_known && known->waiting_for() == status.waiting_for()) return;
-    if (ended && !is_known) host_.metrics.count_ending(status);
+    if (is_known) return;
+    if (ended) host_.metrics.count_ending(status);
+    if (ended) Farewells::note_if_owed(record(), status);
     if (ended) observer_.flush();
     if (Result<> saved = host_.history->save(status); !saved) {
       log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
       host_.metrics.count_disk_error();
     }
-    if (ended && !is_known) log_status("migration ended", status);
+    if (ended) log_status("migration ended", status);
   }
 
   Host& host_;

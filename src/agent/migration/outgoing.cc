@@ -33,6 +33,11 @@ Result<> Outgoing::cancel() {
   return core->cancel(now());
 }
 
+Result<> Outgoing::take_over() {
+  return fail(Error::Kind::kRefused, "this is the source; only {} can take the VM over",
+              record().peer.view());
+}
+
 void Outgoing::perform(Chore chore) {
   if (chore == Chore::kPrepare) prepare();
   if (chore == Chore::kScan) scan();

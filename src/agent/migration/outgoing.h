@@ -14,6 +14,7 @@ class Outgoing : public Driver<Source> {
 
   void run() override;
   Result<> cancel() override;
+  Result<> take_over() override;
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
 
  private:

@@ -128,8 +128,6 @@ wire::Status last_word(const v1::Migration& ended) {
   for (auto [stage, outcome] : kEndings) {
     if (ended.outcome() == outcome) status.stage = stage;
   }
-  // Its VMM may have yet to attach again, and would wait for ever if the source fell silent now.
-  status.awaits_echo = status.stage == Stage::kCancelled && !ended.waiting_for().empty();
   const v1::FaultTimes& faults = ended.faults();
   status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),
                    from_seconds(faults.p99_ms() / 1e3), from_seconds(faults.max_ms() / 1e3)};

@@ -31,7 +31,7 @@ class StatusWriter {
 
 void log_status(std::string_view event, const v1::Migration& status);
 
-// What a destination says of a migration that has ended and is only in its history.
+// What a host says of a migration that has ended and is only in its history.
 wire::Status last_word(const v1::Migration& ended);
 
 }  // namespace pageferry

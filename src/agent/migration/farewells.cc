@@ -1,0 +1,120 @@
+#include "agent/migration/farewells.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "agent/migration/dial.h"
+#include "agent/observing/status.h"
+#include "daemon/log.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kCallTime = 5s;
+// In between, the pause is a tenth of the time for which calls have failed.
+constexpr Duration kShortestPause = 200ms;
+constexpr Duration kLongestPause = 5min;
+
+wire::Hello hello_for(const v1::Migration& ended) {
+  // The ending is final, so it outranks whatever any agent of this host has said before. A
+  // destination looks at the regions only to begin a migration.
+  wire::Hello hello{.berth = {ended.berth()},
+                    .epoch = {std::numeric_limits<decltype(Epoch::value)>::max()},
+                    .vm = std::string_view(ended.vm()),
+                    .shapes = {{kBlockBytes, kBlockBytes}}};
+  std::from_chars(ended.id().data(), ended.id().data() + ended.id().size(), hello.id.value, 16);
+  return hello;
+}
+
+Result<Connection> dial(const Host& host, const v1::Migration& ended) {
+  auto [address, port] = PF_TRY(parse_host_port(ended.untold_destination(), 0));
+  Record route{.peer = std::string_view(ended.peer())};
+  return dial_destination(host, route, Channel::kUrgent, PF_TRY(Endpoint::resolve(address, port)));
+}
+
+}  // namespace
+
+void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
+  if (record.role != Role::kSource || record.paused == kNever) return;
+  if (record.stage == Stage::kCompleted) return;
+  std::string_view address = record.address.view();
+  ended.set_untold_destination(address.contains(':')
+                                   ? fmt::format("[{}]:{}", address, record.urgent_port)
+                                   : fmt::format("{}:{}", address, record.urgent_port));
+}
+
+Farewells::Farewells(Host& host) : host_(host) {
+  for (const v1::Migration& past : host.history->all()) add(past.id());
+  thread_ = std::jthread(std::bind_front(&Farewells::run, this));
+}
+
+void Farewells::add(const std::string& id) {
+  std::optional<v1::Migration> past = host_.history->find(id);
+  if (!past || past->untold_destination().empty()) return;
+  owed_.with([&](Schedules& owed) { owed.try_emplace(id, now(), now()); });
+  bell_.ring();
+}
+
+void Farewells::run(const std::stop_token& stop) {
+  std::stop_callback wake(stop, [this] { bell_.ring(); });
+  while (!stop.stop_requested()) {
+    Schedules owed = owed_.load();
+    auto first = std::ranges::min_element(owed, {}, [](auto& s) { return s.second.next_call; });
+    if (Instant due = first == owed.end() ? kNever : first->second.next_call; now() < due) {
+      bell_.wait(due);
+      continue;
+    }
+    const std::string& id = first->first;
+    std::optional<v1::Migration> ended = host_.history->find(id);
+    Result<> settled = ended ? settle(*ended, stop) : Result<>();
+    if (settled) {
+      owed_.with([&](Schedules& all) { all.erase(id); });
+      continue;
+    }
+    log::debug("ending not confirmed", {{"id", id}, {"error", settled.error().message}});
+    Duration pause = std::clamp((now() - first->second.since) / 10, kShortestPause, kLongestPause);
+    owed_.with([&](Schedules& all) { all[id].next_call = now() + pause; });
+  }
+}
+
+Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
+  Stage there = PF_TRY(tell(ended, stop));
+  if (there == Stage::kCompleted && stays_at_source(last_word(ended).stage)) {
+    // Either copy may have the writes that matter, so neither is given up for the other.
+    ended.set_runs_twice(true);
+    host_.metrics.count_double_run();
+    log::error("VM runs twice", {{"id", ended.id()}, {"vm", ended.vm()}, {"peer", ended.peer()}});
+  }
+  ended.clear_untold_destination();
+  // If the disk fails, the next agent only calls once more.
+  if (!host_.history->save(ended)) host_.metrics.count_disk_error();
+  return {};
+}
+
+// Returns the destination's own ending.
+Result<Stage> Farewells::tell(const v1::Migration& ended, const std::stop_token& stop) {
+  Connection connection = PF_TRY(dial(host_, ended));
+  Instant deadline = now() + kCallTime;
+  auto wait = [&]() -> Result<> {
+    if (stop.stop_requested() || now() >= deadline) return fail("no answer");
+    return connection.wait(bell_, deadline, kCallTime);
+  };
+  while (!PF_TRY(connection.stream().handshake())) PF_TRY(wait());
+
+  PF_TRY(connection.send(hello_for(ended)));
+  for (bool told = false;;) {
+    PF_TRY(connection.flush());
+    const wire::Frame* frame = PF_TRY(connection.receive());
+    if (frame == nullptr || now() >= deadline) {
+      PF_TRY(wait());
+    } else if (const auto* status = std::get_if<wire::Status>(frame)) {
+      if (has_ended(status->stage)) return status->stage;
+      if (!std::exchange(told, true)) PF_TRY(connection.send(last_word(ended)));
+    } else if (const auto* reject = std::get_if<wire::Reject>(frame)) {
+      // That is no confirmation: its VMM may yet attach to its agent again.
+      return fail("{}", reject->reason.view());
+    }
+  }
+}
+
+}  // namespace pageferry

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <thread>
+
+#include "agent/host/host.h"
+#include "core/ledger.h"
+
+namespace pageferry {
+
+// Tells destinations how a migration ended, from the host's history.
+//
+// A destination that has heard of the pause keeps its copy until it has the source's word. A Source
+// repeats that word for a while, but only from its ledger, which the VM's next migration replaces.
+// So the history notes that the word is owed, and this keeps calling until it has been confirmed.
+class Farewells {
+ public:
+  // Adds that note to `ended`, before it is saved, if the destination may be left waiting.
+  static void note_if_owed(const Record& record, v1::Migration& ended);
+
+  // Takes up all that the history still owes.
+  explicit Farewells(Host& host);
+
+  // Takes up this migration, if its word is owed. Any thread may call it.
+  void add(const std::string& id);
+
+ private:
+  struct Schedule {
+    Instant since;
+    Instant next_call;
+  };
+  using Schedules = std::map<std::string, Schedule>;
+
+  void run(const std::stop_token& stop);
+  Result<> settle(v1::Migration ended, const std::stop_token& stop);
+  Result<Stage> tell(const v1::Migration& ended, const std::stop_token& stop);
+
+  Host& host_;
+  Synchronized<Schedules> owed_;
+  Doorbell bell_;
+  std::jthread thread_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,92 @@
+"""An operator may run a VM that is all at its destination, once the source is powered off."""
+
+import pytest
+from relay import nothing
+from rig import ApiError, wait_until
+from staging import Staged, restart
+from support import assert_healthy
+
+
+def reach_with_all_memory(move, point):
+    move.reach(point).relay.hold(nothing)
+    move.b.wait(move.id, lambda now: now.remaining_bytes == 0)
+
+
+def take_over(move):
+    """Restarts the agent with a timeout so short that the source soon counts as silent."""
+    move.b.kill()
+    move.b.config["migration.peer_timeout"] = "100ms"
+    restart(move.b)
+
+    def attempt():
+        said = move.b.cli("take-over", move.id, "--source-is-powered-off")
+        return None if "try again" in said.stderr else said
+
+    return wait_until(attempt, "the source to have been silent for long enough")
+
+
+def assert_taken_over(move):
+    said = take_over(move)
+    assert said.returncode == 0 and "older than the VM's disks" in said.stderr
+    ended = move.b.wait(move.id)
+    assert ended.outcome == "completed" and "taken over by an operator" in ended.reason
+    assert move.arriving.ending() == "arrived"
+
+
+@pytest.mark.parametrize("point", ["loaded", "given-up"])
+def test_a_whole_vm_is_run_only_on_the_word_that_its_source_is_off(rig, a, b, point):
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, point)
+        for host, why in ((a, "this is the source"), (b, "a answers")):
+            with pytest.raises(ApiError, match=f"FAILED_PRECONDITION: {why}"):
+                host.take_over(move.id)
+        a.kill()
+        move.leaving.process.kill()
+        b.wait(move.id, lambda now: "all of it is here" in now.waiting_for)
+
+        unconfirmed = b.cli("take-over", move.id)
+        assert unconfirmed.returncode == 2 and "older than the VM's disks" in unconfirmed.stderr
+        with pytest.raises(ApiError, match="INVALID_ARGUMENT"):
+            b.api.call("TakeOver", id_or_vm=move.id)
+        assert not move.arriving.events("resumed")
+
+        assert_taken_over(move)
+        assert_healthy(move.arriving)
+
+
+def test_a_vm_that_lacks_memory_is_not_taken_over_and_can_be_abandoned(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        a.kill()
+        move.leaving.process.kill()
+        said = take_over(move)
+        assert said.returncode == 5 and "memory is missing" in said.stderr
+
+        b.abandon(move.id)
+        assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
+        assert "It never ran here. Ask a" in b.cli("status", "--watch", move.id).stdout
+
+
+@pytest.mark.parametrize("point", ["loaded", "given-up"])
+def test_a_source_that_returns_with_the_vm_still_paused_lets_it_go(rig, a, b, point):
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, point)
+        move.cut_off()
+        assert_taken_over(move)
+        move.go_on()
+        ended = a.wait(move.id)
+        assert ended.outcome == "completed" and "taken over by an operator" in ended.reason
+        assert move.leaving.ending() == "moved" and not move.leaving.events("resumed")
+        assert_healthy(move.arriving)
+
+
+def test_a_source_that_ran_the_vm_again_says_that_it_runs_twice(rig, a, b):
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, "loaded")
+        move.cut_off()
+        a.cancel(move.id)
+        assert move.leaving.ending() == "stayed"
+        assert_taken_over(move)
+        move.go_on()
+        wait_until(lambda: a.status(move.id).runs_twice, "the source to find out")
+        assert "RUNS TWICE" in a.cli("status", move.id).stdout
