@@ -8,18 +8,11 @@ import sys
 from pathlib import Path
 
 from rig import PROGRAMS, Rig, RigError, run_tool
+from rig.tool import setting
 
 from . import display, limits
 from .run import Run
 from .scenario import ScenarioError, load
-
-
-def _setting(text):
-    key, _, value = text.partition("=")
-    try:
-        return key, json.loads(value)
-    except ValueError:
-        return key, value
 
 
 def _parse_arguments():
@@ -31,7 +24,7 @@ def _parse_arguments():
     add("--no-tls", action="store_true", help="turn TLS off; no limit then counts as met")
     add(
         "--set",
-        type=_setting,
+        type=setting,
         action="append",
         default=[],
         metavar="KEY=VALUE",

@@ -1,9 +1,19 @@
 """What the lab's command-line tools share."""
 
+import json
 import signal
 import sys
 
 from .process import RigError
+
+
+def setting(text):
+    """Parses an argument such as link.bulk_lanes=2 into an agent's key and its value."""
+    key, _, value = text.partition("=")
+    try:
+        return key, json.loads(value)
+    except ValueError:
+        return key, value
 
 
 def run_tool(main):

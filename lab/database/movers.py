@@ -1,0 +1,18 @@
+"""The movers that take turns, by their names in the report. See qemu/movers.py."""
+
+from qemu.movers import Pageferry, Qemu
+
+
+class QemuAutoConverge(Qemu):
+    """QEMU's precopy, which throttles the vCPUs until what is dirty fits in a pause of 300 ms."""
+
+    capabilities = ("events", "auto-converge")
+    limits = {"max-bandwidth": 1 << 40}
+
+    def move(self, _):
+        self.begin()
+        self.destination.time_of("RESUME")
+
+
+MOVERS = {"pageferry": Pageferry, "qemu_postcopy": Qemu, "qemu_auto_converge": QemuAutoConverge}
+NO_MOVE = "no_move"
