@@ -36,7 +36,7 @@ def memfd(content, sealed=False, name="fake"):
 
 
 def message(kind, body):
-    return b"PFVM" + struct.pack("=HH", 1, kind) + body
+    return b"PFVM" + struct.pack("=HH", 2, kind) + body
 
 
 def connect(host):
@@ -76,7 +76,7 @@ class FakeVmm:
     def attach(self, host):
         """Returns whether the agent has admitted it."""
         body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
-        body += b"".join(struct.pack("=QQQ", *region) for region in self.regions)
+        body += b"".join(struct.pack("=QQQ16x", *region) for region in self.regions)
         body += bytes([False, self.incoming, False, self.ledger is not None])
         files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
         self.socket = connect(host)

@@ -2,9 +2,11 @@
 
 import json
 import signal
+from pathlib import Path
 
 import pytest
 from rig import procfs, wait_until
+from rig.process import Process
 
 # So many passes that precopy lasts until the test ends it.
 ENDLESS = 1_000_000
@@ -87,3 +89,17 @@ def reload(daemon):
 
 def is_stopped(process):
     return all(") T " in stat for stat in procfs.threads(process.pid, "stat").values())
+
+
+def file_on_a_full_tmpfs(rig, content):
+    """Returns the file, and a function that takes whatever room the tmpfs has got back."""
+    (folder := rig.directory / "tmpfs").mkdir()
+    script = f'mount -t tmpfs -o size={len(content)} tmpfs "$0" && touch "$0/up" && exec sleep inf'
+    holder = rig.adopt(
+        Process(["unshare", "--mount", "sh", "-c", script, folder], rig.directory / "tmpfs.log")
+    )
+    folder = Path(f"/proc/{holder.pid}/root{folder}")
+    wait_until((folder / "up").exists, "the tmpfs")
+    file = open(folder / "memory", "w+b", buffering=0)
+    file.write(content)
+    return file, lambda size: (folder / "filler").write_bytes(bytes(size))

@@ -5,16 +5,15 @@ import json
 import mmap
 import random
 import socket
-from pathlib import Path
 
 import pytest
 from fake_vmm import FakeVmm
 from relay import Relay
 from rig import wait_until
-from rig.process import PATIENCE_S, Process
+from rig.process import PATIENCE_S
 from rig.units import MiB
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, move
-from support import is_stopped, need_hugetlb, slow_link, spec
+from support import file_on_a_full_tmpfs, is_stopped, need_hugetlb, slow_link, spec
 from wire import CHUNK, Chunk
 
 
@@ -89,20 +88,6 @@ def test_a_hole_that_is_punched_and_then_read_arrives(rig, a, b, passes_since):
     a.switch_over("fake")
     assert a.wait("fake").outcome == "completed"
     assert arriving.read().count(0) == len(pages[::3]) * 4096
-
-
-def file_on_a_full_tmpfs(rig, content):
-    """Returns the file, and a function that takes whatever room the tmpfs has got back."""
-    (folder := rig.directory / "tmpfs").mkdir()
-    script = f'mount -t tmpfs -o size={len(content)} tmpfs "$0" && touch "$0/up" && exec sleep inf'
-    holder = rig.adopt(
-        Process(["unshare", "--mount", "sh", "-c", script, folder], rig.directory / "tmpfs.log")
-    )
-    folder = Path(f"/proc/{holder.pid}/root{folder}")
-    wait_until((folder / "up").exists, "the tmpfs")
-    file = open(folder / "memory", "w+b", buffering=0)
-    file.write(content)
-    return file, lambda size: (folder / "filler").write_bytes(bytes(size))
 
 
 # So it is with huge pages that a balloon gave back, and that another VM has taken since.

@@ -136,9 +136,11 @@ class SourceFuzzer {
       source_->handle_paused(result ? Result<uint64_t>(bytes) : fail("no"), now_);
     }
     if (chore == Chore::kScan) {
-      std::vector<Extent> found = any_pages_of(scan_.chunks);
-      using Found = Result<std::span<const Extent>>;
-      source_->handle_scanned(scan_, result ? Found(found) : fail("no"), now_);
+      Findings found(scan_);
+      for (Extent pages : any_pages_of(scan_.chunks)) found.mark(layout_, pages, false);
+      BlockMask holes = input_.mask();
+      for (size_t i = 0; i < found.hole.size(); ++i) found.hole[i] = (holes >> i % 64 & 1) != 0;
+      source_->handle_scanned(scan_, result ? Result<Findings>(found) : fail("no"), now_);
     }
   }
 

@@ -58,8 +58,11 @@ Task<> Outgoing::scan() {
   }
   co_await threads_->sleep(world_.dice.spread(1us, 200us));
 
-  Result<std::span<const Extent>> result;
-  if (found) result = *found;
+  Result<Findings> result = Findings(*scan);
+  if (!scan->last) result->mark(guest_.layout(), guest_.layout().extent(scan->chunks), false);
+  for (Extent extent : found.value_or(std::vector<Extent>())) {
+    result->mark(guest_.layout(), extent, !scan->last);
+  }
   if (!found) result = std::unexpected(found.error());
   note_work();
   core()->handle_scanned(*scan, result, now());

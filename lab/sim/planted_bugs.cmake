@@ -36,9 +36,9 @@ plant(dropped_request "fault service" faults.cc
 plant(lost_wakeup "fault service" destination.cc
       "if (!links_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" stock.cc
-      "if (!any_clean_) scanned_ = kept_ =" "scanned_ =")
+      "if (!any_clean_ && !layout_.has_small_pages()) scanned_ = kept_ =" "scanned_ =")
 plant(forgotten_scan "right memory" stock.cc
-      "std::ranges::for_each(found, doubt)" "")
+      "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
 plant(stale_fingerprint "right memory" stock.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" source.cc

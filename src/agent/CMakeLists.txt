@@ -26,7 +26,7 @@ pageferry_library(agent
     migration/outgoing.cc
     migration/receive_lane.cc
     migration/reception.cc
-    migration/send_lane.cc
+    migration/scanner.cc migration/send_lane.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc

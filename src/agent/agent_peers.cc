@@ -99,7 +99,8 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                 .id = hello.id,
                 .berth = {draw_random<uint64_t>() | 1},
                 .peer = peer,
-                .lend_pages = hello.lend_pages};
+                .lend_pages = hello.lend_pages,
+                .hole_bytes = hello.hole_bytes};
   auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);

@@ -59,6 +59,7 @@ void Agent::serve_vmm(Fd socket) {
 }
 
 Result<> Agent::attach(const Vm& vm) {
+  vm->memory().forbid_writes();  // Only an arriving migration allows them again.
   Fd memfd = vm->take_ledger();
   if (!memfd) return host_.vms.admit(vm, state_at_rest(vm));
 

@@ -45,4 +45,19 @@ inline BlockRun first_run(BlockMask blocks) {
   return {first, static_cast<unsigned>(std::countr_one(blocks >> first))};
 }
 
+// The runs of a mask in rising order, for a range-based loop. It is its own iterator.
+class BlockRuns {
+ public:
+  explicit BlockRuns(BlockMask blocks) : left_(blocks) {}
+
+  BlockRuns begin() const { return *this; }
+  static BlockRuns end() { return BlockRuns(0); }
+  BlockRun operator*() const { return first_run(left_); }
+  void operator++() { left_ &= ~first_run(left_).mask(); }
+  bool operator==(const BlockRuns&) const = default;
+
+ private:
+  BlockMask left_;
+};
+
 }  // namespace pageferry

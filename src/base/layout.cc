@@ -20,6 +20,10 @@ Layout::Layout(std::span<const RegionShape> shapes) : shapes_(shapes.begin(), sh
   }
 }
 
+bool Layout::has_small_pages() const {
+  return std::ranges::count(shapes_, kBlockBytes, &RegionShape::page_bytes) > 0;
+}
+
 bool Layout::contains(PageIndex page) const {
   return std::ranges::any_of(regions_, [&](const Region& r) { return r.pages.contains(page); });
 }

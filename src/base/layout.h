@@ -34,6 +34,8 @@ class Layout {
   ChunkIndex chunk_limit() const { return regions_.back().chunks.limit; }
   PageIndex page_limit() const { return regions_.back().pages.limit; }
 
+  bool has_small_pages() const;
+
   bool contains(PageIndex page) const;
   bool contains(ChunkIndex chunk, BlockMask blocks) const;
   bool contains(ChunkRange chunks) const;

@@ -120,6 +120,14 @@ void Destination::end_write(LaneId lane) {
   wakeups_.chores |= has_ended(stage());
 }
 
+void Destination::handle_allocated(const Result<>& result, Instant now) {
+  shortage_.reset();
+  if (result) return;
+  if (result.error().kind == Error::Kind::kInvalid) return handle_memory_lost(now);
+  shortage_ = std::string_view(result.error().message);
+  if (!receiver_.frozen()) give_up(result.error().message, now);
+}
+
 Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
                                    std::vector<PageRange>& sealed, Instant now) {
   sealed.clear();

@@ -41,6 +41,10 @@ class Destination {
                        Duration unread_for = {});
   std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
   void end_write(LaneId lane);
+  // How allocating small pages for a chunk went. A shortage ends precopy. Once the VM is paused it
+  // is waited out: the lane goes down, and its chunk comes again. kInvalid is no shortage: the
+  // memory was cut short.
+  void handle_allocated(const Result<>& result, Instant now);
   // Once this is false, the lane drops the State payload that it is reading, and what it had of it.
   bool reads_state(LaneId lane) const { return state_lane_ == lane; }
   // While this is true, a lane stores a StatePart's payload before it finishes the frame.
@@ -166,6 +170,7 @@ class Destination {
   uint64_t received_bytes_ = 0;
   wire::Progress progress_;
   std::optional<wire::Reason> source_lost_;
+  std::optional<wire::Reason> shortage_;
 };
 
 }  // namespace pageferry

@@ -111,6 +111,7 @@ std::string Destination::waiting_for(Instant now) const {
       !lending_->all_taken_back()) {
     return "the VMM to take back lent pages, which it cannot while they are pinned for I/O";
   }
+  if (shortage_) return fmt::format("memory on this host ({})", shortage_->view());
   std::string missing = format_size(receiver_.missing_bytes());
   if (source_lost_ && stage() == kPaused) {
     return fmt::format("take-over or abandon: all of the VM is here, and {} has lost it ({})",

@@ -6,8 +6,8 @@ namespace pageferry {
 namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
-constexpr uint64_t kMagic = 0x32'52'45'47'44'45'4c'50;  // "PLEDGER2"
-static_assert(sizeof(Record) == 1056, "Record has changed: raise kMagic's version, then this size");
+constexpr uint64_t kMagic = 0x33'52'45'47'44'45'4c'50;  // "PLEDGER3"
+static_assert(sizeof(Record) == 1064, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kHeaderBytes = 4 * kKiB;
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
@@ -28,6 +28,10 @@ uint64_t seal_bytes(const Layout& layout) {
   return divide_up(layout.page_limit().value, 64) * sizeof(uint64_t);
 }
 
+uint64_t sent_bytes(const Layout& layout) {
+  return divide_up(layout.chunk_limit().value, 64) * sizeof(uint64_t);
+}
+
 }  // namespace
 
 // A record is written to the spare slot, which then becomes the current one.
@@ -44,7 +48,7 @@ uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
   if (role == Role::kDestination) {
     return kHeaderBytes + 2 * map_bytes + seal_bytes(layout);
   }
-  return kHeaderBytes + 2 * map_bytes +
+  return kHeaderBytes + 2 * map_bytes + sent_bytes(layout) +
          layout.chunk_limit().value * kChunkBlocks * sizeof(Fingerprint);
 }
 
@@ -115,8 +119,14 @@ std::span<Fingerprint, kChunkBlocks> Ledger::fingerprints(ChunkIndex chunk) cons
 }
 
 uint64_t Ledger::fingerprints_offset() const {
-  return second_map_offset() + chunk_count() * sizeof(BlockMask);
+  return second_map_offset() + chunk_count() * sizeof(BlockMask) + sent_bytes(*layout_);
 }
+
+bool Ledger::may_have_sent(ChunkIndex chunk) const {
+  return (sent_word(chunk) >> chunk.value % 64 & 1) != 0;
+}
+
+void Ledger::note_sending(ChunkIndex chunk) { sent_word(chunk) |= uint64_t{1} << chunk.value % 64; }
 
 bool Ledger::is_sealed(PageIndex page) const { return (seal_word(page) >> page.value % 64) & 1; }
 
@@ -148,6 +158,10 @@ uint64_t Ledger::second_map_offset() const {
 std::span<uint64_t> Ledger::words(uint64_t offset, uint64_t count) const {
   PF_CHECK(offset + count * sizeof(uint64_t) <= memory_.size());
   return {reinterpret_cast<uint64_t*>(memory_.data() + offset), count};
+}
+
+uint64_t& Ledger::sent_word(ChunkIndex chunk) const {
+  return words(second_map_offset() + (chunk_count() + chunk.value / 64) * sizeof(uint64_t), 1)[0];
 }
 
 uint64_t& Ledger::seal_word(PageIndex page) const {

@@ -39,6 +39,7 @@ struct Record {
   uint8_t lend_pages = 0;
   CancelRequest cancel_request = CancelRequest::kNone;
   uint64_t span_bytes = 0;  // Chosen by the first destination that lends.
+  uint64_t hole_bytes = 0;  // As the source's first Hello said.
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;
@@ -99,6 +100,9 @@ class Ledger {
 
   // Source: the blocks whose fingerprint describes what the destination holds now.
   BlockMap fingerprinted() const { return BlockMap(words(second_map_offset(), chunk_count())); }
+  // Source: the destination holds only zeros of a chunk until some of it has been sent.
+  bool may_have_sent(ChunkIndex chunk) const;
+  void note_sending(ChunkIndex chunk);
   std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
   // Source: nothing from here on is needed once the migration has ended.
   uint64_t fingerprints_offset() const;
@@ -123,6 +127,7 @@ class Ledger {
   uint64_t chunk_count() const { return layout_->chunk_limit().value; }
   uint64_t second_map_offset() const;
   std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
+  uint64_t& sent_word(ChunkIndex chunk) const;
   uint64_t& seal_word(PageIndex page) const;
 
   std::span<std::byte> memory_;

@@ -205,10 +205,10 @@ void Source::handle_prepared(const Result<>& result, Instant now) {
   step(now);
 }
 
-void Source::handle_scanned(const Scan& scan, const Result<std::span<const Extent>>& found,
-                            Instant now) {
+void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
   if (!found && !scan.last) return give_up(found.error().message, now);
-  stock_.handle_scanned(scan, found.value_or(std::span<const Extent>()));
+  if (found) stock_.handle_scanned(scan, *found);
+  if (!found) stock_.handle_scanned(scan, Findings(scan));
   wakeups_.add(LaneSet::of(Channel::kBulk));
   step(now);
 }

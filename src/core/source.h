@@ -36,7 +36,8 @@ class Source {
   Chore next_chore() const;
   void handle_prepared(const Result<>& result, Instant now);
   std::optional<Scan> next_scan() const { return stock_.next_scan(); }
-  void handle_scanned(const Scan& scan, const Result<std::span<const Extent>>& found, Instant now);
+  bool has_unsent(ChunkRange chunks) const { return stock_.has_unsent(chunks); }
+  void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
   void handle_resumed(const Result<>& result);
   void handle_wound_up();

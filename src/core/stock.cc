@@ -24,7 +24,8 @@ void Stock::begin_pass(bool without_rewritten) {
 void Stock::begin_last_pass() {
   begin_pass();
   frozen_ = true;
-  if (!any_clean_) scanned_ = kept_ = layout_.chunk_limit();
+  // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
+  if (!any_clean_ && !layout_.has_small_pages()) scanned_ = kept_ = layout_.chunk_limit();
 }
 
 bool Stock::pass_is_done() const {
@@ -38,20 +39,18 @@ std::optional<Scan> Stock::next_scan() const {
   return Scan{layout_.window(scanned_), frozen_};
 }
 
-void Stock::handle_scanned(const Scan& scan, std::span<const Extent> found) {
-  auto doubt = [&](Extent bytes) {
-    layout_.for_each_chunk(bytes, [&](ChunkIndex chunk, BlockMask m) { clean_[chunk] &= ~m; });
-  };
-  if (scan.last) {
-    Extent rest = layout_.extent(scan.chunks);
-    for (Extent unwritten : found) {
-      doubt({rest.region, rest.offset, unwritten.offset - rest.offset});
-      uint64_t step = unwritten.offset + unwritten.bytes - rest.offset;
-      rest = {rest.region, rest.offset + step, rest.bytes - step};
-    }
-    doubt(rest);
-  } else {
-    std::ranges::for_each(found, doubt);
+bool Stock::has_unsent(ChunkRange chunks) const {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
+    if (!ledger_.may_have_sent(chunk)) return true;
+  }
+  return false;
+}
+
+void Stock::handle_scanned(const Scan& scan, const Findings& found) {
+  for (size_t i = 0; i < scan.chunks.size(); ++i) {
+    ChunkIndex chunk = scan.chunks.first + i;
+    clean_[chunk] &= ~found.written[i];
+    if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
   }
   if (scan.last != frozen_) return;
   for (ChunkIndex chunk = scan.chunks.first; chunk < scan.chunks.limit; ++chunk) {
@@ -84,6 +83,7 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
   Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
   // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
   if (!frozen_) fingerprinted &= ~blocks;
+  ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;
   ++pieces_taken_;
   return piece;

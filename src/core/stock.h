@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/ledger.h"
+#include "core/scan.h"
 
 namespace pageferry {
 
@@ -19,21 +20,15 @@ struct Piece {
   bool final = false;
 };
 
-// A look at the kernel's write tracking. In precopy it finds written pages and protects them again.
-// The last scan, of the paused VM, finds unwritten ones.
-struct Scan {
-  ChunkRange chunks;
-  bool last = false;
-};
-
 // The source's account of every block: what the destination holds of it, and what is on its way.
 //
 // A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
 // VM is paused, and only what it delivers is final.
 //
-// A block is clean if precopy delivered it and no scan since has doubted it. Only the last scan's
-// word makes a clean block final. Cleanness is not in the ledger, so a restarted agent, which may
-// have missed a scan's result, starts with none.
+// A block is clean if precopy delivered it and no scan since has doubted it. So is a hole that was
+// never sent, since the destination begins with zeros. Only the last scan's word makes a clean
+// block final. Cleanness is not in the ledger, so a restarted agent, which may have missed a scan's
+// result, starts with none.
 class Stock {
  public:
   // A chunk counts as rewritten if this much of it has changed.
@@ -49,8 +44,9 @@ class Stock {
   bool pass_is_done() const;
 
   std::optional<Scan> next_scan() const;
-  // `found` lists what the scan reported, in order. A last scan that failed has found nothing.
-  void handle_scanned(const Scan& scan, std::span<const Extent> found);
+  // Whether it is worth looking for holes in the chunks of a scan.
+  bool has_unsent(ChunkRange chunks) const;
+  void handle_scanned(const Scan& scan, const Findings& found);
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
   // caller sees to. It may give none although can_sweep(), to keep each call short.

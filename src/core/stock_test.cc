@@ -9,8 +9,24 @@ constexpr Extent kEverything{0, 0, 2 * kChunkBytes};
 
 class StockTest : public testing::Test {
  protected:
-  void scan(const std::vector<Extent>& found) {
-    stock_->handle_scanned(stock_->next_scan().value(), found);
+  // A scan of precopy reports written pages, and the last one unwritten pages.
+  Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
+    Findings found(scan);
+    found.mark(stock_->layout(), kEverything, scan.last);
+    for (Extent extent : reported) found.mark(stock_->layout(), extent, !scan.last);
+    return found;
+  }
+
+  void scan(const std::vector<Extent>& reported) {
+    Scan next = stock_->next_scan().value();
+    stock_->handle_scanned(next, findings(next, reported));
+  }
+
+  void scan_and_find_only_holes() {
+    Scan next = stock_->next_scan().value();
+    Findings found(next);
+    found.hole.flip();
+    stock_->handle_scanned(next, found);
   }
 
   std::optional<Piece> take_next() {
@@ -104,7 +120,7 @@ TEST_F(StockTest, AScanOfPrecopyThatEndsAfterThePauseIsNotTheLastScan) {
   stock_->begin_pass();
   Scan late = stock_->next_scan().value();
   stock_->begin_last_pass();
-  stock_->handle_scanned(late, std::vector<Extent>{{0, 0, kBlockBytes}});
+  stock_->handle_scanned(late, findings(late, {{0, 0, kBlockBytes}}));
   EXPECT_FALSE(stock_->take_keep());
   scan({kEverything});
   EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
@@ -119,11 +135,26 @@ TEST_F(StockTest, AFaultBeforeTheLastScanTrustsNothing) {
   EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
 }
 
+TEST_F(StockTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
+  stock_->begin_pass();
+  scan({});
+  stock_->release(take_next().value());
+  stock_.emplace(test_.ledger);
+  stock_->begin_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+
+  stock_->begin_last_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[1], kAllBlocks);
+}
+
 TEST_F(StockTest, ARestartedAgentComparesEverything) {
   precopy({});
   stock_.emplace(test_.ledger);
   stock_->begin_last_pass();
-  EXPECT_FALSE(stock_->next_scan());
+  scan({kEverything});
   EXPECT_FALSE(stock_->take_keep());
   Piece piece = take_next().value();
   EXPECT_EQ(piece.unchanged, 0);

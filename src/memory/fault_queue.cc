@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/limits.h"
 #include "memory/linux_abi.h"
 
 namespace pageferry {
@@ -52,7 +53,7 @@ Result<size_t> FaultQueue::read(std::span<Fault> faults) const {
   return count;
 }
 
-Result<uint64_t> FaultQueue::place(Extent pages) const {
+Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file) const {
   const uint64_t start = layout_.address_of(pages);
   const uint64_t page_bytes = layout_.shapes()[pages.region].page_bytes;
   uint64_t mapped = 0;
@@ -70,6 +71,8 @@ Result<uint64_t> FaultQueue::place(Extent pages) const {
       stride = bytes / page_bytes / 2 * page_bytes;
     } else if (errno == EEXIST || errno == ENOENT) {
       done += page_bytes;
+    } else if (errno == EFAULT && page_bytes == kBlockBytes) {
+      done = next_data(file, pages.offset + done + page_bytes) - pages.offset;
     } else {
       // That includes EAGAIN with no progress, which takes a feature that adopt() refuses.
       return fail_errno("placing a page of region {}", pages.region);
@@ -78,6 +81,11 @@ Result<uint64_t> FaultQueue::place(Extent pages) const {
   // The kernel wakes only those who wait for the pages that it has just mapped.
   if (mapped < pages.bytes) userfaultfd_.wake(start, pages.bytes);
   return mapped;
+}
+
+void FaultQueue::fill_hole(Extent page) const {
+  uffdio_zeropage request{.range = {layout_.address_of(page), page.bytes}};
+  ::ioctl(fd(), UFFDIO_ZEROPAGE, &request);  // If it fails, the thread faults again.
 }
 
 void FaultQueue::lend(Extent blocks, const std::byte* from) const {

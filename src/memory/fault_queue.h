@@ -3,6 +3,7 @@
 #include <span>
 
 #include "memory/layout.h"
+#include "memory/region_file.h"
 #include "memory/userfaultfd.h"
 
 namespace pageferry {
@@ -22,10 +23,13 @@ class FaultQueue {
   // reported again until it is woken. Faults outside the regions are dropped.
   Result<size_t> read(std::span<Fault> faults) const;
 
-  // Maps a run of whole, allocated pages into the VMM as they stand, and wakes those who wait for
-  // them. Pages that are already mapped, or released, are left alone. Returns the bytes newly
-  // mapped.
-  Result<uint64_t> place(Extent pages) const;
+  // Maps a run of whole pages of `file` into the VMM as they stand, and wakes those who wait for
+  // them. Pages that are already mapped, or released, are left alone. So are holes among small
+  // pages, whose threads then fault again. Returns the bytes newly mapped.
+  Result<uint64_t> place(Extent pages, const RegionFile& file) const;
+
+  // Gives the VMM a page of zeros if this small page is a hole, and wakes those who wait for it.
+  void fill_hole(Extent page) const;
 
   // Where the VMM has backed a region with small pages, fills those that are absent with a copy of
   // `from`, and wakes those who wait for them. It may fail, and then they go on waiting.

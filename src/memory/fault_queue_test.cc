@@ -42,7 +42,7 @@ class FaultQueueTest : public OnEachPageSize {
   }
 
   uint64_t place(uint64_t first, uint64_t count) {
-    return must(faults_->place(region_->pages(first, count))) / GetParam();
+    return must(faults_->place(region_->pages(first, count), region_->file())) / GetParam();
   }
 
   std::optional<GuestMemory> memory_;
@@ -104,8 +104,16 @@ TEST_P(FaultQueueTest, PlacesARunThatSpansSeveralMappings) {
   EXPECT_EQ(place(0, kPages), kPages);
 }
 
-TEST_P(FaultQueueTest, RefusesToPlaceAHole) {
-  EXPECT_THAT(faults_->place(region_->pages(0, 1)), FailsWith("placing a page"));
+TEST_P(FaultQueueTest, PlacesNoHoleAndFillsOnlyASmallOne) {
+  Result<uint64_t> placed = faults_->place(region_->pages(0, 1), region_->file());
+  if (GetParam() == kBlockBytes) {
+    EXPECT_EQ(placed, 0);
+    faults_->fill_hole(region_->pages(0, 1));
+    EXPECT_EQ(region_->read(0), 0);
+    EXPECT_EQ(memory_->allocated_bytes(0), kBlockBytes);
+  } else {
+    EXPECT_THAT(placed, FailsWith("placing a page"));
+  }
 }
 
 TEST_P(FaultQueueTest, WakeAllRecoversAFaultThatWasRead) {

@@ -2,25 +2,90 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/limits.h"
 #include "os/descriptor.h"
 
 namespace pageferry {
+namespace {
+
+bool has_shrunk(const RegionFile& file) {
+  struct stat status{};
+  return ::fstat(file.fd.get(), &status) == 0 &&
+         static_cast<uint64_t>(status.st_size) < file.offset + file.bytes;
+}
+
+Error no_room_for(std::string_view what) {
+  return fail("allocating guest memory: there is no room for {}; free memory, or enlarge the tmpfs",
+              what)
+      .error();
+}
+
+}  // namespace
 
 Result<GuestMemory> GuestMemory::map(std::span<const RegionFile> regions) {
   GuestMemory memory;
   memory.layout_ = PF_TRY(validate_regions(regions));
-  for (const auto& [fd, offset, bytes, vmm_address] : regions) {
+  for (const auto& [fd, offset, bytes, vmm_address, numa] : regions) {
     Fd copy = PF_TRY(duplicate(fd.get()));
     memory.mappings_.push_back(PF_TRY(GuardedMapping::map(copy, offset, bytes)));
-    memory.files_.push_back({std::move(copy), offset, bytes, vmm_address});
+    memory.files_.push_back({std::move(copy), offset, bytes, vmm_address, numa});
   }
   return memory;
+}
+
+void GuestMemory::allow_writes() const {
+  for (const GuardedMapping& mapping : mappings_) {
+    PF_CHECK(::mprotect(mapping.bytes().data(), mapping.bytes().size(), PROT_READ | PROT_WRITE) ==
+             0);
+  }
+}
+
+void GuestMemory::forbid_writes() const {
+  for (const GuardedMapping& mapping : mappings_) {
+    std::span bytes = mapping.bytes();
+    // Changing the rights of pages that are mapped would lock our address space for long.
+    for (uint64_t done = 0; done < bytes.size(); done += kGiB) {
+      ::madvise(&bytes[done], std::min(kGiB, bytes.size() - done), MADV_DONTNEED);
+    }
+    ::mprotect(bytes.data(), bytes.size(), PROT_READ);
+  }
+}
+
+Result<> GuestMemory::prepare_for_arrival() const {
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (has_small_pages(region)) PF_TRY(punch_out(files_[region]));
+    PF_TRY(bind_to(mappings_[region].bytes(), files_[region].numa));
+  }
+  return {};
+}
+
+Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes) const {
+  uint64_t needed = 0;
+  uint64_t room = 0;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (!has_small_pages(region)) continue;
+    const RegionFile& file = files_[region];
+    struct statfs system{};
+    bool limited = ::fstatfs(file.fd.get(), &system) == 0 && system.f_blocks != 0;
+    room += limited ? std::min(file.bytes, system.f_bavail * kBlockBytes) : file.bytes;
+    needed += file.bytes;
+  }
+  needed -= std::min(needed, hole_bytes);
+  if (needed > std::min(room, free_bytes)) return std::unexpected(no_room_for(format_size(needed)));
+  return {};
+}
+
+void GuestMemory::zero(Extent extent) const {
+  auto [region, offset, bytes] = extent;
+  if (has_small_pages(region) && punch_out(files_[region], offset, bytes)) return;
+  std::memset(at(region, offset), 0, bytes);
 }
 
 Result<> GuestMemory::allocate(Extent extent) const {
@@ -39,14 +104,24 @@ Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> 
   ssize_t count =
       ::pread(file.fd.get(), into.data(), into.size(), static_cast<off_t>(file.offset + offset));
   if (count < 0) return fail_errno("reading guest memory");
-  if (count < std::ssize(into)) return fail("reading guest memory: the VMM has shrunk its file");
-  return {};
+  if (count == std::ssize(into)) return {};
+  return has_shrunk(file)
+             ? fail(Error::Kind::kInvalid, "reading guest memory: the VMM has shrunk its file")
+             : fail("reading guest memory: the kernel gave only a part");
 }
 
 uint64_t GuestMemory::allocated_bytes(size_t region) const {
   struct stat status{};
   if (::fstat(files_[region].fd.get(), &status) != 0) return 0;
   return std::min<uint64_t>(status.st_blocks * S_BLKSIZE, files_[region].bytes);
+}
+
+uint64_t GuestMemory::hole_bytes() const {
+  uint64_t bytes = 0;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (has_small_pages(region)) bytes += files_[region].bytes - allocated_bytes(region);
+  }
+  return bytes;
 }
 
 void GuestMemory::discard() const {
@@ -79,24 +154,16 @@ Result<> GuestMemory::populate(Extent extent, int advice) const {
 }
 
 Error GuestMemory::explain_shortage(size_t region) const {
-  const RegionFile& file = files_[region];
-  struct stat status{};
-  if (::fstat(file.fd.get(), &status) == 0 &&
-      static_cast<uint64_t>(status.st_size) < file.offset + file.bytes) {
-    return fail("allocating guest memory: the VMM has shrunk the file of region {}", region)
+  if (has_shrunk(files_[region])) {
+    return fail(Error::Kind::kInvalid,
+                "allocating guest memory: the VMM has shrunk the file of region {}", region)
         .error();
   }
 
+  if (has_small_pages(region)) return no_room_for("more of it");
   uint64_t page_bytes = shapes()[region].page_bytes;
   uint64_t needed = 0;
   for (RegionShape shape : shapes()) needed += shape.page_bytes == page_bytes ? shape.bytes : 0;
-  if (page_bytes == 4 * kKiB) {
-    return fail(
-               "allocating guest memory: there is no room for {}; free memory, or enlarge the "
-               "tmpfs",
-               format_size(needed))
-        .error();
-  }
   return fail(
              "allocating guest memory: too few huge pages: the VM needs {} of {}; reserve them by "
              "raising /sys/kernel/mm/hugepages/hugepages-{}kB/nr_hugepages",

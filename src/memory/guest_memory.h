@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/limits.h"
 #include "memory/guarded_mapping.h"
 #include "memory/layout.h"
 #include "memory/region_file.h"
@@ -11,6 +12,9 @@ namespace pageferry {
 
 // The agent's own mapping of a VM's memory. Touching it never traps and is never tracked, and it is
 // left out of core dumps. It outlives the VMM. All methods are thread-safe.
+//
+// A region of small pages may be thin. Touching a hole in it, even to read, would allocate a page,
+// so such a region is read with peek(), and only what is written is allocated.
 class GuestMemory {
  public:
   // Validates and maps the regions, without allocating anything. It copies the descriptors.
@@ -25,20 +29,41 @@ class GuestMemory {
     return mappings_[region].bytes().data() + offset;
   }
 
+  bool has_small_pages(size_t region) const { return shapes()[region].page_bytes == kBlockBytes; }
+
+  // It is writable at first.
+  void allow_writes() const;
+  void forbid_writes() const;
+
+  // Destination: empties the regions of small pages, and has all memory allocated as the VMM's NUMA
+  // policy says from now on.
+  Result<> prepare_for_arrival() const;
+
+  // Destination: fails unless the regions of small pages have room for all but `hole_bytes`, both
+  // in their file systems and in `free_bytes` of memory. It reserves nothing.
+  Result<> check_room(uint64_t hole_bytes, uint64_t free_bytes) const;
+
   // Destination: allocates what is missing, as zeros, and maps all of it for writing. What the
-  // extent already holds is kept. The offset is a multiple of 4 KiB.
+  // extent already holds is kept. The offset is a multiple of 4 KiB. kInvalid means that the
+  // file has shrunk.
   Result<> allocate(Extent extent) const;
+
+  // Destination: fills the extent with zeros. Small pages are freed instead.
+  void zero(Extent extent) const;
 
   // Source: maps the extent for reading, so that sending it takes no page faults. Once the mapping
   // is no longer intact, it only checks that peek() can stand in.
   Result<> prefault(Extent extent) const;
 
   // Copies bytes out without mapping them. Unlike a touch, it allocates nothing where the file has
-  // a hole, which reads as zeros.
+  // a hole, which reads as zeros. kInvalid means that the file has shrunk.
   Result<> peek(size_t region, uint64_t offset, std::span<std::byte> into) const;
 
   // The memory that the region's file holds now, up to the region's size.
   uint64_t allocated_bytes(size_t region) const;
+
+  // How much of the regions of small pages is not allocated.
+  uint64_t hole_bytes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard() const;

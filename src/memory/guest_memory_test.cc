@@ -1,6 +1,7 @@
 #include "memory/guest_memory.h"
 
 #include <fcntl.h>
+#include <linux/mempolicy.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -60,6 +61,20 @@ TEST_P(GuestMemoryTest, PeeksWithoutFillingHoles) {
   EXPECT_EQ(memory.allocated_bytes(0), GetParam());
   ASSERT_EQ(::ftruncate(region_->fd(), 0), 0);
   EXPECT_THAT(memory.peek(0, 0, bytes), FailsWith("shrunk"));
+}
+
+TEST_P(GuestMemoryTest, FollowsTheNumaPolicyOfTheVmmsMapping) {
+  const NumaPolicy interleave{MPOL_INTERLEAVE, 1};
+  if (!bind_to(std::as_writable_bytes(std::span(region_->page(0), region_->bytes())), interleave)) {
+    GTEST_SKIP() << "the kernel has no NUMA";
+  }
+  RegionFile file = region_->file();
+  file.numa = must(numa_policy_at(region_->page(0), GetParam()));
+  GuestMemory memory = must(map(std::move(file)));
+  auto policy = [&] { return must(numa_policy_at(memory.at(0, 0), 2 * kMiB)); };
+  EXPECT_EQ(policy() == interleave, GetParam() == kBlockBytes);
+  must(memory.prepare_for_arrival());
+  EXPECT_EQ(policy(), interleave);
 }
 
 TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {

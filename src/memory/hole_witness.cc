@@ -11,13 +11,16 @@ Result<HoleWitness> HoleWitness::open(const Fd& own_pagemap, std::span<const Reg
   VmmLayout theirs = PF_TRY(validate_regions(regions));
   for (size_t region = 0; region < regions.size(); ++region) {
     const RegionFile& file = regions[region];
-    // Mappings of huge pages share page tables if their rights are equal. All others can write.
     void* start = ::mmap(nullptr, file.bytes, PROT_READ, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
                          static_cast<off_t>(file.offset));
     if (start == MAP_FAILED) return fail_errno("mapping guest memory to watch it for holes");
     witness.mappings_.emplace_back(start, Unmap{file.bytes});
     if (::madvise(start, file.bytes, MADV_DONTDUMP) != 0) {
       return fail_errno("keeping guest memory out of core dumps");
+    }
+    // Mappings of huge pages share page tables if their flags are equal, so this one must differ.
+    if (::madvise(start, file.bytes, MADV_RANDOM) != 0) {
+      return fail_errno("setting apart the mapping that watches for holes");
     }
     witness.layout_.add(reinterpret_cast<uintptr_t>(start), theirs.shapes()[region]);
   }

@@ -4,6 +4,9 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "base/limits.h"
 #include "os/descriptor.h"
@@ -72,12 +75,34 @@ Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
   return layout;
 }
 
-Result<> punch_out(const RegionFile& region) {
+Result<> punch_out(const RegionFile& region) { return punch_out(region, 0, region.bytes); }
+
+Result<> punch_out(const RegionFile& region, uint64_t offset, uint64_t bytes) {
   if (::fallocate(region.fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(region.offset), static_cast<off_t>(region.bytes)) != 0) {
+                  static_cast<off_t>(region.offset + offset), static_cast<off_t>(bytes)) != 0) {
     return fail_errno("emptying guest memory");
   }
   return {};
+}
+
+uint64_t next_data(const RegionFile& region, uint64_t from) {
+  off_t found = ::lseek(region.fd.get(), static_cast<off_t>(region.offset + from), SEEK_DATA);
+  if (found >= 0) return std::min(found - region.offset, region.bytes);
+  struct stat file{};
+  bool only_holes_follow = errno == ENXIO && ::fstat(region.fd.get(), &file) == 0 &&
+                           static_cast<uint64_t>(file.st_size) >= region.offset + region.bytes;
+  return only_holes_follow ? region.bytes : from;
+}
+
+void for_each_data(const RegionFile& region, uint64_t step,
+                   const std::function<bool(uint64_t, uint64_t)>& visit) {
+  for (uint64_t at = next_data(region, 0); at < region.bytes; at = next_data(region, at)) {
+    off_t hole = ::lseek(region.fd.get(), static_cast<off_t>(region.offset + at), SEEK_HOLE);
+    uint64_t limit = hole < 0 ? region.bytes : std::min(hole - region.offset, region.bytes);
+    for (; at < limit; at = std::min(at + step, limit)) {
+      if (!visit(at, std::min(step, limit - at))) return;
+    }
+  }
 }
 
 }  // namespace pageferry

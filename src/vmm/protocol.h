@@ -10,12 +10,13 @@
 
 #include "base/result.h"
 #include "base/vm_spec.h"
+#include "memory/numa.h"
 #include "pageferry.h"
 
 // The messages between libpageferry and the agent, one to a packet. docs/vmm.md has the format.
 namespace pageferry::vmm {
 
-inline constexpr uint16_t kVersion = 1;
+inline constexpr uint16_t kVersion = 2;
 inline constexpr size_t kMaxMessageBytes = 2048;
 
 // The library's first message. It carries the regions' files, the userfaultfd, the pagemap, and
@@ -25,6 +26,7 @@ struct Attach {
     uint64_t address = 0;
     uint64_t bytes = 0;
     uint64_t file_offset = 0;
+    NumaPolicy numa;
     bool operator==(const Region&) const = default;
   };
 

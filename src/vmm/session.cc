@@ -60,8 +60,8 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
 
   auto next_fd = std::make_move_iterator(received.fds.begin());  // The decoder has counted them.
   std::vector<RegionFile> regions;
-  for (auto [address, bytes, file_offset] : attach->regions) {
-    regions.push_back({*next_fd++, file_offset, bytes, address});
+  for (auto [address, bytes, file_offset, numa] : attach->regions) {
+    regions.push_back({*next_fd++, file_offset, bytes, address, numa});
   }
   Fd userfaultfd = *next_fd++;
   Fd pagemap = *next_fd++;

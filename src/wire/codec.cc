@@ -17,7 +17,7 @@ static_assert(std::endian::native == std::endian::little, "numbers are copied as
 // the end, which an older Reader skips.
 void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
-  io.trailing(f.lend_pages, f.only_asks);
+  io.trailing(f.lend_pages, f.only_asks, f.hole_bytes);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
@@ -64,9 +64,10 @@ class Writer {
 
   void operator()(const auto&... values) { (put(values), ...); }
   // Last fields, which are left out unless they or later ones are set.
-  void trailing(bool flag, bool later) {
-    if (flag || later) put(flag);
-    if (later) put(later);
+  void trailing(std::integral auto first, std::integral auto... later) {
+    if (!(first || ... || later)) return;
+    put(first);
+    if constexpr (sizeof...(later) > 0) trailing(later...);
   }
   template <typename T>
   void trailing(const std::optional<T>& value) {
@@ -111,10 +112,7 @@ class Reader {
       : rest_(body), masks_(masks) {}
 
   void operator()(auto&... values) { (get(values), ...); }
-  void trailing(bool& flag, bool& later) {
-    if (!rest_.empty()) get(flag);
-    if (!rest_.empty()) get(later);
-  }
+  void trailing(std::integral auto&... values) { ((rest_.empty() ? void() : get(values)), ...); }
   template <typename T>
   void trailing(std::optional<T>& value) {
     if (!rest_.empty()) get(value.emplace());

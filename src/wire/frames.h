@@ -54,7 +54,8 @@ struct Hello {
   Text<kMaxNameBytes> vm;
   std::vector<RegionShape> shapes;
   bool lend_pages = false;
-  bool only_asks = false;  // For a dry run. Prospect or Reject answers it, and nothing begins.
+  bool only_asks = false;   // For a dry run. Prospect or Reject answers it, and nothing begins.
+  uint64_t hole_bytes = 0;  // Of its small pages. The destination needs no room for them.
 
   bool operator==(const Hello&) const = default;
 };

@@ -54,6 +54,9 @@ BytesByPageSize needs_of(const wire::Hello& hello, const Settings::Lending& lend
     needed[page_bytes] += bytes;
     total += bytes;
   }
+  if (auto small = needed.find(kBlockBytes); small != needed.end()) {
+    small->second -= std::min(small->second, hello.hole_bytes);
+  }
   if (hello.lend_pages) needed[kBlockBytes] += lending.budget_for(total);
   return needed;
 }
@@ -81,7 +84,8 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .vm = std::string_view(vm->name()),
                     .shapes = {shapes.begin(), shapes.end()},
                     .lend_pages = record.lend_pages != 0,
-                    .only_asks = true};
+                    .only_asks = true,
+                    .hole_bytes = vm->memory().hole_bytes()};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
   if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);

@@ -20,15 +20,6 @@ uint64_t held_by(std::span<const v1::Vm> vms, uint64_t page_bytes) {
   return bytes;
 }
 
-uint64_t available_small_pages(const path& root) {
-  std::ifstream in(root / "proc/meminfo");
-  uint64_t kib = 0;
-  for (std::string word; in >> word;) {
-    if (word == "MemAvailable:") in >> kib;
-  }
-  return kib * kKiB;
-}
-
 uint64_t pool_bytes(const path& root, uint64_t page_bytes, const char* counter) {
   uint64_t pages = 0;
   std::ifstream(root / fmt::format("sys/kernel/mm/hugepages/hugepages-{}kB", page_bytes / kKiB) /
@@ -53,6 +44,15 @@ std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms, const path&
     pools.push_back({huge_pool(root, page, held_by(vms, page)), page});
   }
   return pools;
+}
+
+uint64_t available_small_pages(const path& root) {
+  std::ifstream in(root / "proc/meminfo");
+  uint64_t kib = 0;
+  for (std::string word; in >> word;) {
+    if (word == "MemAvailable:") in >> kib;
+  }
+  return kib * kKiB;
 }
 
 uint64_t reserved_huge_pages(uint64_t page_bytes, const path& root) {

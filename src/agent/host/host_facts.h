@@ -14,6 +14,9 @@ namespace pageferry {
 std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms,
                                         const std::filesystem::path& root = "/");
 
+// The ordinary memory that can be had without swapping, in bytes.
+uint64_t available_small_pages(const std::filesystem::path& root = "/");
+
 // The bytes that the kernel has promised to mappings, which have yet to touch them.
 uint64_t reserved_huge_pages(uint64_t page_bytes, const std::filesystem::path& root);
 

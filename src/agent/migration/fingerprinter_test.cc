@@ -20,6 +20,21 @@ Block random_block(uint32_t seed) {
   return block;
 }
 
+// The answers are from a separate program, written from the definitions of SHAKE128, NH and GHASH.
+TEST(Fingerprinter, GivesTheKnownAnswers) {
+  Block zeros{}, ones, counting;
+  ones.fill(std::byte{0xff});
+  for (size_t i = 0; i < kBlockBytes; ++i) counting[i] = static_cast<std::byte>(i % 251);
+  for (auto code : {Fingerprinter::Code::kFastest, Fingerprinter::Code::kPortable}) {
+    Fingerprinter fingerprint(kKey, code);
+    EXPECT_EQ(fingerprint(zeros.data()), (Fingerprint{0xa597ae36d6bb6d48, 0x15c5855746fa281a}));
+    EXPECT_EQ(fingerprint(ones.data()), (Fingerprint{0xe08d556adb215e0c, 0xb33186c090304cdd}));
+    EXPECT_EQ(fingerprint(counting.data()), (Fingerprint{0xb321ce8a0e4d681a, 0xd437591009332b17}));
+    EXPECT_EQ(Fingerprinter({}, code)(counting.data()),
+              (Fingerprint{0xbc2337c73f93e12a, 0xe0e5e0354de27cbd}));
+  }
+}
+
 TEST(Fingerprinter, TheFastCodeAgreesWithThePortable) {
   Fingerprinter fast(kKey);
   Fingerprinter portable(kKey, Fingerprinter::Code::kPortable);

@@ -1,5 +1,6 @@
 #include "agent/migration/incoming.h"
 
+#include "agent/host/host_facts.h"
 #include "agent/host/launcher.h"
 
 namespace pageferry {
@@ -23,6 +24,7 @@ Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_
                 {[this] { return core_.lock()->waiting_pages(); },
                  [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); }});
   });
+  if (vm_) vm_->memory().allow_writes();
   if (file_->ledger().record().lend_pages != 0)
     lane_context_.lender.emplace(host, core_, file_->layout(), vm_);
 }
@@ -133,11 +135,17 @@ std::optional<Result<>> Incoming::find_vmm() {
   }
   if (!vm) return std::unexpected(vm.error());
   vm_ = *std::move(vm);
+  vm_->memory().allow_writes();
   return Result<>();
 }
 
-// All memory is had now, so that too little of it is a refusal and not a crash in postcopy.
+// Huge pages are all had now, so that too few are a refusal and not a stall in postcopy. Small
+// pages are only counted, since most of them may be holes.
 std::optional<Result<>> Incoming::allocate() {
+  Result<> ready = vm_->memory().prepare_for_arrival();
+  if (ready) ready = vm_->memory().check_room(record().hole_bytes, available_small_pages());
+  if (!ready) return ready;
+
   const Layout& layout = file_->layout();
   std::mutex mutex;
   ChunkIndex next;
@@ -158,6 +166,7 @@ std::optional<Result<>> Incoming::allocate() {
   for (unsigned i = 0; i < kAllocatingThreads; ++i) {
     workers.spawn([&] {
       while (std::optional<ChunkRange> window = take_window()) {
+        if (layout.page_bytes(window->first) == kBlockBytes) continue;
         if (Result<> had = vm_->memory().allocate(layout.extent(*window)); !had) end_with(had);
       }
     });
@@ -197,6 +206,7 @@ void Incoming::wind_up() {
   if (arrived) vm_->end(PAGEFERRY_ARRIVED);
   if (vm_) host_.vms.set_state(vm_, arrived ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
   core_.lock()->handle_wound_up();
+  if (arrived) vm_->memory().forbid_writes();
   if (vm_ && !arrived) discard();
 }
 
@@ -254,7 +264,11 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
     sealed = core->handle_fault(page, now(), thread);
     after = core->waiting_pages();
   }
-  if (sealed) lane_context_.place({page, page + 1});
+  if (sealed) {
+    Extent extent = file_->layout().extent(PageRange{page, page + 1});
+    if (extent.bytes == kBlockBytes) vm_->faults().fill_hole(extent);
+    lane_context_.place({page, page + 1});
+  }
   if (after == before) return;
   uint64_t bytes = file_->layout().footprint(page).bytes();
   host_.intake.with(

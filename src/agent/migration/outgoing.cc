@@ -57,54 +57,41 @@ void Outgoing::prepare() {
   if (result) core_.lock()->handle_prepared(*result, now());
 }
 
-// Small pages take long to map, so the witness maps them meanwhile on a thread of its own.
+// Small pages are read from their file, so only the scanner has to map those.
 std::optional<Result<>> Outgoing::map_memory() {
   const Layout& layout = file_->layout();
+  std::atomic<bool> watching = false;
   std::jthread watcher([&](const std::stop_token& stop) {
-    for (ChunkIndex chunk; holes_ && chunk < layout.chunk_limit() && !stop.stop_requested();) {
-      ChunkRange window = layout.window(chunk);
-      holes_->watch(layout.extent(window));
-      chunk = window.limit;
-    }
+    pages_->watch_for_punches(stop);
+    watching = true;
+    nudge();
   });
   for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
     if (!await(Chore::kPrepare, [] { return true; })) return {};
     ChunkRange window = layout.window(chunk);
-    if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
     chunk = window.limit;
+    if (layout.page_bytes(window.first) == kBlockBytes) continue;
+    if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
   }
-  watcher.join();
+  if (!await(Chore::kPrepare, [&] { return watching.load(); })) return {};
   return Result<>();
 }
 
 Result<> Outgoing::track_changes() {
-  if (!vm_->untracked_writes() && lane_context_.record.fixed_passes != 0) {
-    holes_ = PF_TRY(HoleWitness::open(host_.pagemap, vm_->memory().files()));
-  }
-  return vm_->writes().start();
+  bool precopies = lane_context_.record.fixed_passes != 0;
+  pages_ = PF_TRY(PageScanner::start(*vm_, file_->layout(), host_.pagemap, precopies));
+  return {};
 }
 
 void Outgoing::scan() {
   std::optional<Scan> scan = core_.lock()->next_scan();
   if (!scan) return;
-  Extent pages = file_->layout().extent(scan->chunks);
-  std::vector<Extent> found;
-  auto collect = [&](Extent extent) { found.push_back(extent); };
-
-  Result<> scanned =
-      scan->last ? find_unchanged(pages, collect) : vm_->writes().protect(pages, collect);
-  Result<std::span<const Extent>> result = found;
-  if (!scanned) result = std::unexpected(scanned.error());
-  core_.lock()->handle_scanned(*scan, result, now());
-}
-
-Result<> Outgoing::find_unchanged(Extent pages, const WriteTracker::Report& report) const {
-  if (!holes_) return {};
-  Result<> scanned;
-  PF_TRY(holes_->unpunched(pages, [&](Extent run) {
-    if (scanned) scanned = vm_->writes().unwritten(run, report);
-  }));
-  return scanned;
+  Result<Findings> found = Findings(*scan);
+  if (core_.lock()->has_unsent(scan->chunks)) find_holes(vm_->memory(), file_->layout(), *found);
+  if (Result<> scanned = pages_ ? pages_->scan(*scan, *found) : Result<>(); !scanned) {
+    found = std::unexpected(scanned.error());
+  }
+  core_.lock()->handle_scanned(*scan, found, now());
 }
 
 void Outgoing::pause() {
@@ -138,8 +125,8 @@ void Outgoing::wind_up() {
 
   // Telling the destination may take long, and must not keep the VM's memory alive.
   lane_context_.vm.store(nullptr);
+  pages_.reset();
   vm_.reset();
-  holes_.reset();
   file_->drop_fingerprints();
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "agent/migration/migration.h"
+#include "agent/migration/scanner.h"
 #include "agent/migration/send_lane.h"
 #include "core/source.h"
-#include "memory/hole_witness.h"
 
 namespace pageferry {
 
@@ -23,13 +23,12 @@ class Outgoing : public Driver<Source> {
   std::optional<Result<>> map_memory();
   Result<> track_changes();
   void scan();
-  Result<> find_unchanged(Extent pages, const WriteTracker::Report& report) const;
   void pause();
   void resume();
   void wind_up();
 
   SendLane::Context lane_context_;
-  std::optional<HoleWitness> holes_;  // Only if the last scan can vouch for anything.
+  std::optional<PageScanner> pages_;  // None if this agent took over after the pause.
 };
 
 }  // namespace pageferry

@@ -1,6 +1,5 @@
 #include "agent/migration/receive_lane.h"
 
-#include <cstring>
 #include <thread>
 
 #include "daemon/log.h"
@@ -17,7 +16,7 @@ constexpr Duration kExcusedPerBlock = 20us;
 void ReceiveLane::Context::place(PageRange pages) const {
   Extent extent = layout.extent(pages);
   // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
-  Result<uint64_t> mapped = vm->faults().place(extent);
+  Result<uint64_t> mapped = vm->faults().place(extent, vm->memory().files()[extent.region]);
   core.lock()->handle_placed(pages, mapped == extent.bytes, now());
 }
 
@@ -116,7 +115,7 @@ Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
   PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   frame_ = &frame;
-  unread_ = chunk != nullptr ? chunk->data : 0;
+  unallocated_ = unread_ = chunk != nullptr ? chunk->data : 0;
   filled_ = 0;
   payload_read_ =
       chunk != nullptr ? (chunk->data | chunk->zeros) == 0 : wire::payload_bytes(frame) == 0;
@@ -127,22 +126,33 @@ Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& 
   std::optional<BlockMask> writable;
   while (!(writable = core_.lock(lane_)->begin_write(lane_))) std::this_thread::sleep_for(10us);
 
-  std::byte* memory = nullptr;
-  if (*writable != 0) {
-    Extent extent = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
-    memory = context_.vm->memory().at(extent.region, extent.offset);
-  }
-  Result<bool> done = read_blocks(connection, memory, *writable);
-  for (BlockMask zeros = done == true ? chunk.zeros & *writable : 0; zeros != 0;) {
-    BlockRun run = first_run(zeros);
-    std::memset(memory + run.offset(), 0, run.bytes());
-    zeros &= ~run.mask();
-  }
+  Result<bool> done = *writable != 0 ? write_chunk(connection, chunk, *writable)
+                                     : read_blocks(connection, nullptr, 0);
 
   auto core = core_.lock(lane_);
   core->end_write(lane_);
   if (*writable != 0 && !context_.vm->memory().intact()) core->handle_memory_lost(now());
   return done;
+}
+
+Result<bool> ReceiveLane::write_chunk(Connection& connection, const wire::Chunk& chunk,
+                                      BlockMask writable) {
+  const GuestMemory& memory = context_.vm->memory();
+  auto [region, offset, bytes] = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
+  if (BlockMask blocks = std::exchange(unallocated_, 0) & writable;
+      blocks != 0 && memory.has_small_pages(region)) {
+    Result<> had;
+    for (BlockRun run : BlockRuns(blocks)) {
+      if (had) had = memory.allocate({region, offset + run.offset(), run.bytes()});
+    }
+    core_.lock(lane_)->handle_allocated(had, now());
+    PF_TRY(had);
+  }
+  if (!PF_TRY(read_blocks(connection, memory.at(region, offset), writable))) return false;
+  for (BlockRun run : BlockRuns(chunk.zeros & writable)) {
+    memory.zero({region, offset + run.offset(), run.bytes()});
+  }
+  return true;
 }
 
 // Reads what has arrived of a chunk, and drops the blocks that this lane may not write.

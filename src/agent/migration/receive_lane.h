@@ -54,6 +54,7 @@ class ReceiveLane {
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame, Instant arrival);
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
+  Result<bool> write_chunk(Connection& connection, const wire::Chunk& chunk, BlockMask writable);
   Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);
   bool keeps_state();
@@ -72,7 +73,8 @@ class ReceiveLane {
   const wire::Frame* frame_ = nullptr;
   bool payload_read_ = false;
   BlockMask unread_ = 0;
-  size_t filled_ = 0;  // Of the first unread block, or of the state.
+  BlockMask unallocated_ = 0;  // Small pages are allocated only when their data comes.
+  size_t filled_ = 0;          // Of the first unread block, or of the state.
   std::vector<std::byte> state_;
   std::vector<PageRange> sealed_;
 };

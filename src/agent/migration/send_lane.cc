@@ -39,6 +39,7 @@ Result<> SendLane::connect_and_serve() {
   Connection connection = PF_TRY(connect());
   vm_ = context_.vm.load();
   wire::Hello hello = core_.lock(lane_)->hello(lane_, context_.vm_name, now());
+  if (vm_) hello.hole_bytes = vm_->memory().hole_bytes();
   PF_TRY(connection.send(hello));
   return serve(connection);
 }
@@ -92,7 +93,7 @@ Result<> SendLane::receive(Connection& connection) {
 }
 
 Result<> SendLane::examine(const Piece& piece) {
-  const std::byte* chunk = PF_TRY(read(piece.chunk));
+  const std::byte* chunk = PF_TRY(read(piece));
   Changes changes = examiner_.examine(piece, chunk, context_.ledger.fingerprints(piece.chunk));
   PF_TRY(check_reading());
   core_.lock(lane_)->handle_examined(lane_, changes);
@@ -100,20 +101,28 @@ Result<> SendLane::examine(const Piece& piece) {
 }
 
 // The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page to
-// fill with. Reading the file is slower, and fails only in the first case.
-Result<const std::byte*> SendLane::read(ChunkIndex index) {
+// fill with. Reading the file is slower, but fills no hole, and fails only in the first case.
+Result<const std::byte*> SendLane::read(const Piece& piece) {
   const GuestMemory& memory = vm_->memory();
-  Extent chunk = context_.ledger.layout().extent(ChunkRange{index, index + 1});
-  peeked_.resize(memory.intact() ? 0 : chunk.bytes);
-  if (peeked_.empty()) return memory.at(chunk.region, chunk.offset);
-  if (memory.peek(chunk.region, chunk.offset, peeked_)) return peeked_.data();
-  core_.lock(lane_)->handle_memory_lost(now());
-  return fail("the VM's memory was cut short");
+  Extent chunk = context_.ledger.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
+  peeking_ = memory.has_small_pages(chunk.region) || !memory.intact();
+  if (!peeking_) return memory.at(chunk.region, chunk.offset);
+
+  peeked_.resize(kChunkBytes);
+  for (BlockRun run : BlockRuns(piece.blocks & ~piece.unchanged)) {
+    std::span into = std::span(peeked_).subspan(run.offset(), run.bytes());
+    if (Result<> peeked = memory.peek(chunk.region, chunk.offset + run.offset(), into); !peeked) {
+      if (peeked.error().kind == Error::Kind::kInvalid)
+        core_.lock(lane_)->handle_memory_lost(now());
+      return std::unexpected(peeked.error());
+    }
+  }
+  return peeked_.data();
 }
 
 // A mapping that has broken reads as zeros, which must not pass for the guest's.
 Result<> SendLane::check_reading() const {
-  if (!peeked_.empty() || vm_->memory().intact()) return {};
+  if (peeking_ || vm_->memory().intact()) return {};
   return fail("the mapping of the VM's memory broke while it was read");
 }
 
@@ -127,10 +136,8 @@ Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
 
 Result<> SendLane::send_payload(Connection& connection, const wire::Frame& frame) {
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
-    for (BlockMask left = chunk->data; left != 0;) {
-      BlockRun run = first_run(left);
+    for (BlockRun run : BlockRuns(chunk->data)) {
       PF_TRY(connection.send_payload({examiner_.examined() + run.offset(), run.bytes()}));
-      left &= ~run.mask();
     }
   } else {
     const auto* part = std::get_if<wire::StatePart>(&frame);

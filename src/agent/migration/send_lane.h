@@ -43,7 +43,7 @@ class SendLane {
   Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
   Result<> examine(const Piece& piece);
-  Result<const std::byte*> read(ChunkIndex index);
+  Result<const std::byte*> read(const Piece& piece);
   Result<> check_reading() const;
   Result<> send(Connection& connection, const wire::Frame& frame);
   Result<> send_payload(Connection& connection, const wire::Frame& frame);
@@ -54,7 +54,8 @@ class SendLane {
   Redial redial_;
   Examiner examiner_;
   Vm vm_;
-  std::vector<std::byte> peeked_;  // The last chunk, if it was not read through the mapping.
+  bool peeking_ = false;  // The last piece was not read through the mapping, but into `peeked_`.
+  std::vector<std::byte> peeked_;
   std::optional<Endpoint> endpoint_;
 };
 

@@ -110,7 +110,7 @@ TEST_F(AttachTest, GivesNothingToAStrangerAtTheSocket) {
 TEST_F(AttachTest, ADeadVmmVouchesForNothingButItsMemoryLivesOn) {
   pid_t vmm = ::fork();
   if (vmm == 0) {
-    *region_->page(1) = 42;
+    std::fill_n(region_->page(0), region_->bytes(), 42);
     pageferry_options chosen = options();
     if (pageferry_attach(&chosen) != nullptr) ::pause();
     ::_exit(1);
@@ -133,7 +133,7 @@ TEST_F(AttachTest, ADeadVmmVouchesForNothingButItsMemoryLivesOn) {
   agent_->await_close();
   EXPECT_EQ(vouched_for(), 0);
   EXPECT_EQ(*session().memory().at(0, 4 * kKiB), std::byte{42});
-  EXPECT_FALSE(session().faults().place(all));
+  EXPECT_FALSE(session().faults().place(all, region_->file()));
 }
 
 }  // namespace

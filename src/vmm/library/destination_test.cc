@@ -33,7 +33,7 @@ class DestinationTest : public LibraryTest {
 
   void place_page_3() {
     *session().memory().at(0, 12 * kKiB) = std::byte{7};
-    must(session().faults().place(region_->pages(3, 1)));
+    must(session().faults().place(region_->pages(3, 1), region_->file()));
   }
 
   void set_word(const Fd& ledger, uint64_t index, uint64_t word) {

@@ -55,7 +55,9 @@ Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
   }
   VmmLayout layout = PF_TRY(validate_regions(files));
   for (size_t region = 0; region < files.size(); ++region) {
-    PF_TRY(check_mapped(files[region], region));
+    RegionFile& file = files[region];
+    PF_TRY(check_mapped(file, region));
+    file.numa = PF_TRY(numa_policy_at(start_of(file), layout.shapes()[region].page_bytes));
   }
   Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
   Fd pagemap(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
@@ -66,7 +68,7 @@ Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
 std::vector<Attach::Region> OwnMemory::regions() const {
   std::vector<Attach::Region> regions;
   for (const RegionFile& file : files_)
-    regions.push_back({file.vmm_address, file.bytes, file.offset});
+    regions.push_back({file.vmm_address, file.bytes, file.offset, file.numa});
   return regions;
 }
 
@@ -100,15 +102,17 @@ std::vector<int> OwnMemory::lending_descriptors() const {
 }
 
 Result<> OwnMemory::populate(const std::function<bool()>& give_up) const {
+  Result<> result;
   for (const RegionFile& file : files_) {
-    for (uint64_t done = 0; done < file.bytes && !give_up(); done += kPopulateStepBytes) {
-      uint64_t bytes = std::min(kPopulateStepBytes, file.bytes - done);
-      if (::madvise(start_of(file) + done, bytes, MADV_POPULATE_READ) != 0) {
-        return fail_errno("mapping all of the VM's memory (has its host enough pages for it?)");
+    for_each_data(file, kPopulateStepBytes, [&](uint64_t offset, uint64_t bytes) {
+      if (!result || give_up()) return false;
+      if (::madvise(start_of(file) + offset, bytes, MADV_POPULATE_READ) != 0) {
+        result = fail_errno("mapping all of the VM's memory (has its host enough pages for it?)");
       }
-    }
+      return true;
+    });
   }
-  return {};
+  return result;
 }
 
 void OwnMemory::forbid_access() const {

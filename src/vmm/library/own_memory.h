@@ -37,7 +37,7 @@ class OwnMemory {
     return LentRegion::open(files_[region], layout_.shapes()[region], lending_queues_, pagemap_);
   }
 
-  // Maps every page for reading, in steps, unless `give_up` says so between two of them.
+  // Maps all but holes for reading, in steps, unless `give_up` says so between two of them.
   Result<> populate(const std::function<bool()>& give_up) const;
 
   // Makes every new touch crash, for a VM that will never be whole.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "base/layout.h"
+
+namespace pageferry {
+
+// A look at which blocks of some chunks have been written. A scan of precopy also has later writes
+// to those blocks tracked anew. The last scan is of the paused VM.
+struct Scan {
+  ChunkRange chunks;
+  bool last = false;
+};
+
+// What a scan found, for each of its chunks.
+struct Findings {
+  // At first every block counts as written. So it stays, unless something vouches for it.
+  explicit Findings(const Scan& scan)
+      : first(scan.chunks.first), written(scan.chunks.size(), kAllBlocks), hole(written.size()) {}
+
+  void mark(const Layout& layout, Extent extent, bool is_written) {
+    layout.for_each_chunk(extent, [&](ChunkIndex chunk, BlockMask blocks) {
+      BlockMask& mask = written[chunk - first];
+      mask = is_written ? mask | blocks : mask & ~blocks;
+    });
+  }
+
+  ChunkIndex first;
+  std::vector<BlockMask> written;  // The blocks that may have changed since the last scan.
+  std::vector<bool> hole;          // None of it is allocated, and any later write will be found.
+};
+
+}  // namespace pageferry
