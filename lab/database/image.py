@@ -19,7 +19,8 @@ PIECE = 2 * MiB
 _FORTUNES = Path("/usr/share/games/fortunes")
 _FLAGS = """-O2 -Wall -Wextra -Werror -Wno-missing-field-initializers -ffreestanding -fno-builtin
     -fno-strict-aliasing -fno-tree-loop-distribute-patterns -fno-stack-protector -fno-pic -no-pie
-    -fcf-protection=none -nostdlib -static -Wl,-z,noexecstack,--build-id=none,--no-warn-rwx-segments""".split()
+    -fcf-protection=none -nostdlib -static
+    -Wl,-z,noexecstack,--build-id=none,--no-warn-rwx-segments""".split()
 _TABLE, _LEAF = 0x27, 0xE7  # Present, writable, for user mode, and already accessed.
 
 
