@@ -36,6 +36,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 
 ## QEMU
 - [qemu-adapter](qemu-adapter.md): a preloaded library that asks QEMU's monitor, and replaces nothing.
+- [qemu-settings](qemu-settings.md): QEMU is left as it was found, and refuses snapshots meanwhile. Memfds and paused VMs move.
 - [qemu-gate](qemu-gate.md): QEMU's own hooks hold back an operator's `cont`.
 - [blackout](blackout.md): each step from the pause to the resume, and why bulk goes on meanwhile.
 - [qemu-comparison](qemu-comparison.md): all figures against QEMU's postcopy, and where it wins.

@@ -17,5 +17,6 @@ not this host's. Until somebody gives such a command, QEMU behaves as before.
 The wait holds the big lock, so it must not begin while QEMU still writes or reads the device state: that
 would never end. In that moment the source lets the command pass and fails the move, and the destination exits.
 
-Only QEMU 7.2 was tested. The reset hook is left out where `qemu_register_resettable` exists, since those
-versions make an object of each handler, which is not possible before `main()`.
+QEMU 9 and later make an object of each reset handler, which is not possible before `main()`. The hook was
+at first left out there, and under QEMU 10 the test then saw a reset wipe the counter. It is now added once
+the machine is built, which is still before the handler that writes ROM images.

@@ -3,9 +3,10 @@
 import re
 
 import pytest
+from qemu import versions
 from rig import Rig
 
-pytest.register_assert_rewrite("support")
+pytest.register_assert_rewrite("support", "counting")
 
 # Tests share the machine and may run under a sanitizer, so nothing here depends on being quick.
 PATIENT_AGENT = {
@@ -41,6 +42,15 @@ def a(rig):
 @pytest.fixture
 def b(rig):
     return rig.host("b")
+
+
+@pytest.fixture(params=versions.VERSIONS, ids="qemu{}".format)
+def qemu(request, rig):
+    """The command for each version of QEMU in turn."""
+    try:
+        return versions.program(request.param, rig.programs)
+    except versions.NoSuchQemu as error:
+        pytest.skip(str(error))
 
 
 @pytest.fixture

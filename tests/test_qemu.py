@@ -6,8 +6,9 @@ import sys
 
 import pytest
 from qemu import FAULTS, Client, Guest, Shuttle, Site
-from qemu.guest import QEMU, NoHugePages
+from qemu.guest import NoHugePages
 from qemu.monitor import Monitor, monitor_options
+from qemu.versions import QEMU
 from rig import procfs, wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
@@ -17,8 +18,8 @@ SHARED_RAM = "-object memory-backend-memfd,id=ram,size=64M,share=on -machine mem
 
 
 @pytest.fixture
-def site(rig):
-    return Site(rig)
+def site(rig, qemu):
+    return Site(rig, qemu=qemu)
 
 
 def define(site, memory, **options):
@@ -79,11 +80,6 @@ def test_a_guest_stays_when_it_cannot_move_and_moves_once_it_can(site):
         client.await_writes(10)
         guest.install()
 
-        monitor.execute("stop")
-        assert "only a running VM can move" in move("failed")
-        assert monitor.execute("query-status")["status"] == "paused"
-        monitor.execute("cont")
-
         monitor.execute("object-add", {"qom-type": "memory-backend-ram", "id": "x", "size": 4096})
         assert "the memory backend x is private" in move("failed")
         monitor.execute("object-del", {"id": "x"})
@@ -113,7 +109,9 @@ def test_a_write_that_tracking_misses_arrives(site):
     """A disk must be very slow for its read to land after the page was copied. A write through the
     file does the same for certain. The guest is only firmware, on QEMU's default devices."""
     guest = define(site, SMALL)
-    guest.install([QEMU, *"-M q35 -m 64M -display none -nic none".split(), *SHARED_RAM.split()])
+    guest.install(
+        [site.qemu, *"-M q35 -m 64M -display none -nic none".split(), *SHARED_RAM.split()]
+    )
     shuttle = Shuttle(site, guest, gbit=2)
     guest.start(shuttle.source)
 
@@ -133,7 +131,7 @@ def test_a_write_that_tracking_misses_arrives(site):
 
 def test_a_cont_given_while_it_waits_does_not_run_the_vm_as_it_loads(site):
     guest = define(site, SMALL)
-    guest.install([QEMU, *"-m 64M -nodefaults -display none".split(), *SHARED_RAM.split()])
+    guest.install([site.qemu, *"-m 64M -nodefaults -display none".split(), *SHARED_RAM.split()])
     shuttle = Shuttle(site, guest, gbit=2)
     path = site.rig.directory / "qmp"
     guest.start(shuttle.source)
@@ -150,7 +148,7 @@ def test_a_cont_given_while_it_waits_does_not_run_the_vm_as_it_loads(site):
 def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
     guest = define(site, SMALL)
     ram = SHARED_RAM.replace("memfd", f"file,mem-path={site.memory_folder(4096)}/ram")
-    guest.install([QEMU, *"-m 64M -nodefaults -display none".split(), *ram.split()])
+    guest.install([site.qemu, *"-m 64M -nodefaults -display none".split(), *ram.split()])
     shuttle = Shuttle(site, guest, gbit=2)
     guest.start(shuttle.source)
     wait_until(shuttle.source.vms, "QEMU to attach")
@@ -173,11 +171,13 @@ def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
         (f"{SHARED_RAM} -device vfio-pci,host=01:00.0", "passthrough"),
     ],
 )
-def test_an_unsafe_qemu_is_refused_with_the_reason(rig, a, options, reason):
+def test_an_unsafe_qemu_is_refused_with_the_reason(rig, a, qemu, options, reason):
+    if reason == "has no file" and qemu != QEMU:
+        pytest.skip("QEMU 10 gives shared anonymous memory a memfd, so it can be moved")
     (rig.directory / "balloon.cfg").write_text('[device]\ndriver = "virtio-balloon-pci"\n')
-    qemu = [QEMU, "-m", "64M", "-nodefaults", "-display", "none", *options.split()]
+    command = [qemu, "-m", "64M", "-nodefaults", "-display", "none", *options.split()]
     refusal = subprocess.run(
-        a.cli_command("run", "--name", "db1", "--", *qemu),
+        a.cli_command("run", "--name", "db1", "--", *command),
         cwd=rig.directory,
         env={**os.environ, "PAGEFERRY_VMM_SOCKET": a.vmm_socket},
         capture_output=True,

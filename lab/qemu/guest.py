@@ -12,8 +12,8 @@ from rig.process import PATIENCE_S, Process
 from rig.units import MiB, SMALL_PAGE, format_size, parse_size
 
 from .site import GUEST_ADDRESS, write_script
+from .versions import QEMU
 
-QEMU = "qemu-system-x86_64"
 _AUDIT_PORT = 7000
 _DISK_BYTES = 32 * MiB
 
@@ -82,7 +82,15 @@ class Guest(Machine):
         )
         self.disk_options = self._make_disk() if disk_mib else []
         self.command = [
-            *(QEMU, "-accel", accelerator, "-smp", str(threads + 1), "-no-reboot", "-nodefaults"),
+            *(
+                site.qemu,
+                "-accel",
+                accelerator,
+                "-smp",
+                str(threads + 1),
+                "-no-reboot",
+                "-nodefaults",
+            ),
             *("-cpu", "Nehalem", "-display", "none", "-serial", "file:/dev/stderr"),
             *("-kernel", str(site.kernel), "-initrd", str(site.initramfs)),
             *("-append", kernel_line),

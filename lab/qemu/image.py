@@ -11,30 +11,38 @@ from pathlib import Path
 _MODULES = """virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci failover
     net_failover virtio_net virtio_blk""".split()
 
+APT = ("apt-get", "-qq", "-oAPT::Sandbox::User=root")
 
-def _output(*command, **options):
+
+def output(*command, **options):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
 
 
 def _download(folder):
-    needs = _output("apt-cache", "depends", "linux-image-cloud-amd64", text=True)
-    packages = [*re.findall(r"Depends: (linux-image-\S+)", needs), "busybox-static"]
-    _output("apt-get", "-qq", "-oAPT::Sandbox::User=root", "download", *packages, cwd=folder)
+    def download():
+        needs = output("apt-cache", "depends", "linux-image-cloud-amd64", text=True)
+        packages = [*re.findall(r"Depends: (linux-image-\S+)", needs), "busybox-static"]
+        output(*APT, "download", *packages, cwd=folder)
+
+    try:
+        download()
+    except subprocess.CalledProcessError:
+        output(*APT, "update")
+        download()
 
 
-def _unpacked(cache):
-    """These packages are only unpacked: installing them would change how this machine boots."""
+def unpacked(cache, download):
+    """Returns the folder `cache`, with the packages that download(folder) fetches the first time.
+
+    They are only unpacked: installing them would change how this machine boots, or its QEMU.
+    """
     with open(cache.with_suffix(".lock"), "a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not cache.exists():
             with tempfile.TemporaryDirectory(dir=cache.parent) as folder:
-                try:
-                    _download(folder)
-                except subprocess.CalledProcessError:
-                    _output("apt-get", "-qq", "update")
-                    _download(folder)
+                download(folder)
                 for package in Path(folder).glob("*.deb"):
-                    _output("dpkg-deb", "--extract", package, f"{folder}/root")
+                    output("dpkg-deb", "--extract", package, f"{folder}/root")
                 Path(folder, "root").rename(cache)
     return cache
 
@@ -46,7 +54,7 @@ def _copy(file, to):
 
 def build(programs, directory):
     """Returns a kernel and an initramfs. Downloads are kept beside `programs`."""
-    debian, root = _unpacked(programs.parent / "debian-guest"), directory / "root"
+    debian, root = unpacked(programs.parent / "debian-guest", _download), directory / "root"
     _copy(Path(__file__).parent / "guest/init", root / "init")
     _copy(debian / "bin/busybox", root / "bin/busybox")
     for order, module in enumerate(_MODULES):
@@ -57,7 +65,7 @@ def build(programs, directory):
         ("pageferry-load", programs / "pageferry-load"),
     ):
         _copy(program, root / "bin" / name)
-        for library in re.findall(r"\s/(\S+)", _output("ldd", program, text=True)):
+        for library in re.findall(r"\s/(\S+)", output("ldd", program, text=True)):
             _copy(f"/{library}", root / library)
     for folder in ("dev", "proc", "sys"):
         (root / folder).mkdir()
@@ -65,5 +73,5 @@ def build(programs, directory):
     initramfs = directory / "initramfs"
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()
     cpio = [debian / "bin/busybox", "cpio", "-o", "-H", "newc"]
-    initramfs.write_bytes(_output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
+    initramfs.write_bytes(output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
     return next(debian.glob("boot/vmlinuz-*")), initramfs

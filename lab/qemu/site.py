@@ -11,6 +11,7 @@ from rig.process import PATIENCE_S, Process
 from rig.units import SMALL_PAGE, format_size
 
 from . import image
+from .versions import QEMU
 
 GUEST_ADDRESS = "10.0.0.2"
 
@@ -51,11 +52,12 @@ class _Namespaces(Process):
 
 class Site:
     """Namespaces for the network, for mounts and for processes. They end with the rig, and take
-    every QEMU with them, even one that an agent launched. Without `linux`, no Linux guest can boot there.
+    every QEMU with them, even one that an agent launched. Without `linux`, no Linux guest can boot
+    there. `qemu` is the command that its guests run under.
     """
 
-    def __init__(self, rig, linux=True):
-        self.rig = rig
+    def __init__(self, rig, linux=True, qemu=QEMU):
+        self.rig, self.qemu = rig, qemu
         if linux:
             self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
         self._init = rig.adopt(_Namespaces(rig.directory / "site.log")).init

@@ -1,10 +1,11 @@
 // libpageferry-qemu, which `pageferry run` preloads into QEMU. It joins libpageferry's callbacks to
-// QEMU's monitor, adds two hooks, and replaces none of QEMU's functions.
+// QEMU's monitor, adds hooks, and replaces none of QEMU's functions.
 
 #include <pthread.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -22,6 +23,7 @@ struct Adapter {
   Machine machine;
   bool arriving = false;
   std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
+  std::future<int> restoring;
 };
 
 Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
@@ -43,24 +45,35 @@ Result<> attempt(auto step) {
 
 int status_of(auto step) { return attempt(step) ? 0 : -1; }
 
-int pause(void* context) {
+// Takes a step once no other thread uses the machine.
+int take_step(void* context, auto step) {
   Adapter& adapter = adapter_of(context);
   std::scoped_lock lock(adapter.starting);
-  return status_of([&] { return adapter.machine.pause(); });
+  if (adapter.restoring.valid()) adapter.restoring.wait();
+  return status_of([&] { return step(adapter.machine); });
+}
+
+int pause(void* context) {
+  return take_step(context, [](Machine& machine) { return machine.pause(); });
 }
 
 int save(void* context, pageferry_state* state) {
-  return status_of([&] { return adapter_of(context).machine.save(state); });
+  return take_step(context, [&](Machine& machine) { return machine.save(state); });
 }
 
 int load(void* context, const void* state, size_t length) {
   std::span bytes(static_cast<const char*>(state), length);
-  return status_of([&] { return adapter_of(context).machine.load(bytes); });
+  return take_step(context, [&](Machine& machine) { return machine.load(bytes); });
 }
 
 int resume(void* context) {
   Adapter& adapter = adapter_of(context);
-  int status = status_of([&] { return adapter.machine.resume(); });
+  int status = take_step(context, [](Machine& machine) { return machine.resume(); });
+  // QEMU's main thread may now be waiting for a page, and the blackout should not count that. If no
+  // thread can be had, the next step does it.
+  adapter.restoring = std::async(std::launch::async | std::launch::deferred, [&adapter] {
+    return status_of([&] { return adapter.machine.restore_settings(); });
+  });
   if (status == 0 || !adapter.arriving) return status;
   // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
   say("the VM arrives stopped; mend that, and give QEMU's monitor `cont`");
@@ -73,15 +86,17 @@ void ended(void* context, pageferry_ending ending) {
     say("this copy of the VM was discarded; `pageferry status` says why");
     ::_exit(kExitError);
   }
-  Adapter& adapter = adapter_of(context);
-  adapter.arriving = false;
-  if (ending == PAGEFERRY_MOVED) std::ignore = adapter.machine.quit();
+  adapter_of(context).arriving = false;
+  take_step(context, [&](Machine& machine) {
+    return ending == PAGEFERRY_MOVED ? machine.quit() : Result<>();
+  });
 }
 
 Result<> attach(const Orders& orders, Gate& gate) {
   // Like the attachment, it lasts until QEMU exits.
-  auto* adapter = new Adapter{PF_TRY(Machine::open(Fd(orders.monitor), gate, orders.incoming)),
-                              orders.incoming};
+  Monitor monitor = PF_TRY(Monitor::open(Fd(orders.monitor)));
+  auto* adapter = new Adapter{Machine(std::move(monitor), gate), orders.incoming};
+  PF_TRY(adapter->machine.open(orders.incoming));
   std::span regions = adapter->machine.ram().regions();
   pageferry_options options{
       .size = sizeof options,

@@ -1,6 +1,5 @@
 #include "vmm/qemu/gate.h"
 
-#include <dlfcn.h>
 #include <unistd.h>
 
 #include <climits>
@@ -14,17 +13,18 @@ using AddRunStateHandler = void*(void (*)(void* context, bool running, int state
                                  int priority);
 using AddResetHandler = void(void (*)(void* context), void* context);
 
-template <typename Function>
-Function* exported(const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_DEFAULT, name));
+void hook_reset(void* gate) {
+  exported<AddResetHandler>("qemu_register_reset")(
+      [](void* self) { static_cast<Gate*>(self)->pass("reset"); }, gate);
 }
 
 }  // namespace
 
 Result<> Gate::install() {
   auto* on_run_state = exported<AddRunStateHandler>("qemu_add_vm_change_state_handler_prio");
-  auto* on_reset = exported<AddResetHandler>("qemu_register_reset");
-  if (on_run_state == nullptr || on_reset == nullptr) {
+  auto* on_machine_built = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
+  if (on_run_state == nullptr || on_machine_built == nullptr ||
+      exported("qemu_register_reset") == nullptr) {
     return fail(Error::Kind::kRefused,
                 "this program exports none of QEMU's hooks, so nothing could keep the VM from "
                 "running twice. Use a QEMU that was built with --enable-modules");
@@ -34,10 +34,18 @@ Result<> Gate::install() {
         if (running) static_cast<Gate*>(gate)->pass("start");
       },
       this, INT_MIN);
-  // From QEMU 9 on, a reset handler is an object, and none can be made before main().
-  if (exported<void()>("qemu_register_resettable") == nullptr) {
-    on_reset([](void* gate) { static_cast<Gate*>(gate)->pass("reset"); }, this);
+  if (exported("qemu_register_resettable") == nullptr) {
+    hook_reset(this);
+    return {};
   }
+  // From QEMU 9 on, a reset handler is an object, and none can be made before main(). This still
+  // comes before the handler that writes ROM images into memory.
+  machine_built_.context = this;
+  machine_built_.notify = [](Notifier* self, void*) {
+    hook_reset(self->context);
+    return 0;
+  };
+  on_machine_built(&machine_built_);
   return {};
 }
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string_view>
 
-#include "base/result.h"
+#include "vmm/qemu/exports.h"
 
 namespace pageferry::qemu {
 
@@ -35,6 +35,7 @@ class Gate {
 
   void enter(State state);
 
+  Notifier machine_built_;
   std::mutex mutex_;
   std::condition_variable changed_;
   State state_ = State::kOpen;

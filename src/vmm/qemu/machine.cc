@@ -18,68 +18,62 @@ using Error::Kind::kRefused;
 constexpr std::string_view kStreamName = "pageferry";
 constexpr std::string_view kStreamUri = "fd:pageferry";
 
-// Our state is this, and then QEMU's stream.
-struct Preamble {
-  std::array<char, 8> format = {'P', 'F', 'Q', 'E', 'M', 'U', '0', '1'};
-  Hints hints;
-};
-
 }  // namespace
 
-Result<Machine> Machine::open(Fd socket, Gate& gate, bool incoming) {
-  Monitor monitor = PF_TRY(Monitor::open(std::move(socket)));
-  std::vector<Backend> backends = PF_TRY(inspect(monitor));
-  Ram ram = PF_TRY(Ram::find(monitor, backends));
-  Machine machine(std::move(monitor), gate, std::move(backends), std::move(ram));
-  if (incoming) PF_TRY(machine.prepare_stream());
-  return machine;
+Result<> Machine::open(bool incoming) {
+  backends_ = PF_TRY(inspect(monitor_));
+  ram_ = PF_TRY(Ram::find(monitor_, backends_));
+  PF_TRY(qemu_.link.check());
+  PF_TRY(run_state_.install());
+  PF_TRY(settings_.install(ram_));
+  return incoming ? prepare_stream(Settings::Side::kDestination) : Result<>();
 }
 
-Result<> Machine::prepare_stream() {
-  // Whatever another monitor has set could keep the stream from ever ending.
-  Json capabilities = PF_TRY(monitor_.execute("query-migrate-capabilities"));
-  for (Json& entry : capabilities) {
-    std::string name = entry.value("capability", "");
-    entry["state"] = name == "events" || name == "x-ignore-shared" || name == "late-block-activate";
-  }
-  PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", capabilities}}));
-  Json parameters = {{"max-bandwidth", 1024 * kGiB}, {"tls-creds", ""}};
-  PF_TRY(monitor_.execute("migrate-set-parameters", parameters));
+Result<> Machine::prepare_stream(Settings::Side side) {
+  PF_TRY(settings_.apply(side));
   stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC));
   if (!stream_) return fail_errno("making a file for QEMU's device state");
   PF_TRY(monitor_.execute("getfd", {{"fdname", kStreamName}}, stream_.get()));
   return {};
 }
 
-Result<std::string> Machine::run_state() {
-  // For a moment after it has written the stream, QEMU would refuse to go on.
-  for (;; std::this_thread::sleep_for(100us)) {
-    std::string state = PF_TRY(monitor_.execute("query-status")).value("status", "");
-    if (state != "finish-migrate") return state;
-  }
+Result<std::string> Machine::status() {
+  return PF_TRY(monitor_.execute("query-status")).value("status", "");
 }
 
 Result<> Machine::pause() {
-  // QEMU gives a stopped VM's disks back only by running it, so its move could not be undone.
-  std::string state = PF_TRY(run_state());
-  ours_to_run_ = state == "running";
-  if (!ours_to_run_) return fail(kRefused, "the VM is {}; only a running VM can move", state);
+  on_resume_ = OnResume::kNothing;
+  std::string state = PF_TRY(status());
+  if (state == "paused" || state == "prelaunch") {
+    // It may have arrived without its disks, and QEMU aborts if it lets go of them twice.
+    PF_TRY(run_state_.settle_paused());
+  } else if (state != "running") {
+    return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
+  }
   // Anything may have been plugged in since the start.
   if (PF_TRY(inspect(monitor_)) != backends_) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
   hints_ = Hints::gather(monitor_, ram_);
-  PF_TRY(prepare_stream());
+  PF_TRY(prepare_stream(Settings::Side::kSource));
+  PF_TRY(write_stream());
+  return gate_.shut();
+}
+
+Result<> Machine::write_stream() {
   gate_.expect_save();
   has_saved_ = true;
-  // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it.
-  PF_TRY(monitor_.migrate("migrate", kStreamUri));
-  return gate_.shut();
+  std::ignore = run_state_.stopped_by_migration();
+  // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it. Until
+  // that moment its user may stop it too.
+  Result<> written = monitor_.migrate(Blocker::kMigrate, kStreamUri);
+  on_resume_ = run_state_.stopped_by_migration() ? OnResume::kRun : OnResume::kStayPaused;
+  return written;
 }
 
 Result<> Machine::save(pageferry_state* state) {
   Fd stream = std::move(stream_);
-  Preamble preamble{.hints = hints_};
+  Preamble preamble{.on_resume = on_resume_, .hints = hints_};
   struct stat file{};
   if (::fstat(stream.get(), &file) != 0) return fail_errno("measuring QEMU's device state");
   std::vector<char> bytes(file.st_size);
@@ -97,10 +91,11 @@ Result<> Machine::load(std::span<const char> state) {
   Preamble preamble;
   if (state.size() < sizeof preamble ||
       !std::ranges::equal(state.first(preamble.format.size()), preamble.format)) {
-    return fail("the VM's state is not from `pageferry run`, or is from a newer version");
+    return fail("the VM's state is not from `pageferry run`, or is from another version");
   }
   std::memcpy(&preamble, state.data(), sizeof preamble);
   preamble.hints.fetch(ram_);
+  on_resume_ = preamble.on_resume;
 
   Fd stream = std::move(stream_);
   state = state.subspan(sizeof preamble);
@@ -116,15 +111,17 @@ Result<> Machine::load(std::span<const char> state) {
 
 Result<> Machine::resume() {
   gate_.open();
-  if (!ours_to_run_) return {};
-  if (std::exchange(has_saved_, false)) PF_TRY(run_state());
-  PF_TRY(monitor_.execute("cont"));
+  // For a moment after it has written the stream, QEMU would refuse to go on.
+  while (has_saved_ && PF_TRY(status()) == "finish-migrate") std::this_thread::sleep_for(100us);
+  has_saved_ = false;
+  if (on_resume_ == OnResume::kStayPaused) return run_state_.settle_paused();
+  if (on_resume_ == OnResume::kRun) PF_TRY(monitor_.execute("cont"));
   return {};
 }
 
 Result<> Machine::quit() {
   gate_.close_for_good();
-  PF_TRY(monitor_.execute("quit"));
+  std::ignore = monitor_.execute("quit");  // QEMU may exit before it answers.
   return {};
 }
 

@@ -1,20 +1,25 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "vmm/qemu/gate.h"
 #include "vmm/qemu/hints.h"
+#include "vmm/qemu/run_state.h"
+#include "vmm/qemu/settings.h"
 
 namespace pageferry::qemu {
 
 // The steps of a move, as QEMU takes them. Device state is the stream of one of QEMU's own
 // migrations, to or from a memfd, that leaves out all shared RAM. From pause() or load() until
-// resume(), the gate keeps the VM from running.
+// resume(), the gate keeps the VM from running. QEMU calls into it, so it must never be destroyed.
 class Machine {
  public:
+  Machine(Monitor monitor, Gate& gate) : monitor_(std::move(monitor)), gate_(gate) {}
+
   // Refuses a QEMU that cannot be moved safely. QEMU must not have run the guest yet.
-  static Result<Machine> open(Fd monitor, Gate& gate, bool incoming);
+  Result<> open(bool incoming);
 
   const Ram& ram() const { return ram_; }
 
@@ -25,26 +30,35 @@ class Machine {
   Result<> load(std::span<const char> state);
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
+  // Puts back what pause() or open() changed in QEMU. Call it after resume().
+  Result<> restore_settings() { return settings_.restore(); }
   Result<> quit();
 
  private:
-  Machine(Monitor monitor, Gate& gate, std::vector<Backend> backends, Ram ram)
-      : monitor_(std::move(monitor)),
-        gate_(gate),
-        backends_(std::move(backends)),
-        ram_(std::move(ram)) {}
+  enum class OnResume : uint64_t { kNothing, kRun, kStayPaused };
 
-  Result<> prepare_stream();
-  Result<std::string> run_state();
+  // Our state is this, and then QEMU's stream.
+  struct Preamble {
+    std::array<char, 8> format = {'P', 'F', 'Q', 'E', 'M', 'U', '0', '2'};
+    OnResume on_resume = OnResume::kNothing;
+    Hints hints;
+  };
 
+  Result<> prepare_stream(Settings::Side side);
+  Result<> write_stream();
+  Result<std::string> status();
+
+  Exports qemu_;
   Monitor monitor_;
   Gate& gate_;
+  RunState run_state_{qemu_};
+  Settings settings_{qemu_, monitor_};
   std::vector<Backend> backends_;
   Ram ram_;
   Fd stream_;
   Hints hints_;
-  bool ours_to_run_ = true;
-  bool has_saved_ = false;  // Or tried to, since it last ran.
+  OnResume on_resume_ = OnResume::kRun;
+  bool has_saved_ = false;  // Or tried to, since it was last resumed.
 };
 
 }  // namespace pageferry::qemu

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string_view>
+
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu {
+
+// While it is raised, QEMU refuses `savevm` and `migrate`, and says why. Only kMigrate gets past
+// it. There is one in a process, and it lasts until QEMU exits. Its methods need a BigLock.
+class Blocker {
+ public:
+  // A QMP command like `migrate`. QEMU runs one command at a time and one migration at a time, so
+  // no other can start between the moment that this lifts the blocker and the migration's end.
+  static constexpr std::string_view kMigrate = "x-pageferry-migrate";
+
+  Result<> install();
+
+  // Fails while QEMU is migrating or taking a snapshot.
+  Result<> raise();
+  void lower();
+
+ private:
+  static void migrate(void* arguments, void* answer, QemuError** error);
+
+  void add_if_wanted();
+  void lift();
+  void* handle() { return takes_address_ ? static_cast<void*>(&reason_) : reason_; }
+
+  Linker link_;
+  void (*make_error_)(QemuError** error, const char* file, int line, const char* function,
+                      const char* format, ...) = link_("error_setg_internal");
+  int (*add_)(void* reason, QemuError** error) = link_("migrate_add_blocker_internal");
+  void (*remove_)(void* reason) = link_("migrate_del_blocker");
+  // From 8.2 on, those two take the address of the reason, and free it when they are done with it.
+  bool takes_address_ = exported("migrate_add_blocker_normal") != nullptr;
+  // The older function has no second parameter.
+  void (*on_migration_change_)(Notifier*, int (*)(Notifier*, void*)) =
+      link_("migration_add_notifier", "add_migration_state_change_notifier");
+  void* commands_ = link_("qmp_commands");
+  void (*register_command_)(void* commands, const char* name, decltype(&migrate), int options,
+                            uint64_t features) = link_("qmp_register_command");
+  decltype(&migrate) qmp_migrate_ = link_("qmp_marshal_migrate");
+
+  Notifier notifier_;
+  QemuError* reason_ = nullptr;
+  bool wanted_ = false;
+  bool added_ = false;
+};
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,32 @@
+#include "vmm/qemu/run_state.h"
+
+#include <memory>
+
+namespace pageferry::qemu {
+
+Result<> RunState::install() {
+  PF_TRY(link_.check());
+  BigLock lock(qemu_);
+  on_change_(
+      [](void* context, bool, int state) {
+        auto& self = *static_cast<RunState*>(context);
+        self.stopped_by_migration_ = state == self.number_of("finish-migrate");
+      },
+      this);
+  return {};
+}
+
+Result<> RunState::settle_paused() {
+  BigLock lock(qemu_);
+  if (is_(number_of("postmigrate"))) {
+    set_(number_of("finish-migrate"));  // QEMU allows no direct step.
+    set_(number_of("paused"));
+  }
+  QemuError* error = nullptr;
+  activate_disks_(&error);
+  if (error == nullptr) return {};
+  std::unique_ptr<QemuError, decltype(free_)> owner(error, free_);
+  return fail("QEMU could not take the VM's disks: {}", describe_(error));
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu {
+
+// What a stopped VM needs, and no monitor can do. It lasts until QEMU exits. Each method but
+// stopped_by_migration() takes QEMU's big lock.
+class RunState {
+ public:
+  explicit RunState(const Exports& qemu) : qemu_(qemu) {}
+
+  Result<> install();
+
+  // Whether the VM has run since the last call, and QEMU's migration was what last stopped it.
+  bool stopped_by_migration() { return stopped_by_migration_.exchange(false); }
+
+  // Makes a VM that has been saved or loaded an ordinary paused one, which holds its disks. A
+  // monitor could do that only by running it.
+  Result<> settle_paused();
+
+ private:
+  int number_of(const char* state) const { return parse_enum_(names_, state, -1, nullptr); }
+
+  Linker link_;
+  const void* names_ = link_("RunState_lookup");
+  int (*parse_enum_)(const void* names, const char* name, int otherwise,
+                     QemuError** error) = link_("qapi_enum_parse");
+  bool (*is_)(int state) = link_("runstate_check");
+  void (*set_)(int state) = link_("runstate_set");
+  void* (*on_change_)(void (*)(void* context, bool running, int state),
+                      void* context) = link_("qemu_add_vm_change_state_handler");
+  void (*activate_disks_)(QemuError** error) = link_("bdrv_activate_all");
+  const char* (*describe_)(const QemuError* error) = link_("error_get_pretty");
+  void (*free_)(QemuError* error) = link_("error_free");
+
+  const Exports& qemu_;
+  std::atomic<bool> stopped_by_migration_ = false;
+};
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,121 @@
+#include "vmm/qemu/settings.h"
+
+#include "base/units.h"
+
+namespace pageferry::qemu {
+namespace {
+
+// Flags of a RAMBlock.
+constexpr uint32_t kSharedAndMigratable = 1 << 1 | 1 << 4;
+constexpr uint32_t kNamedFile = 1 << 9;
+
+}  // namespace
+
+Result<> Settings::install(const Ram& ram) {
+  PF_TRY(link_.check());
+  BigLock lock(qemu_);
+  for (const pageferry_region& region : ram.regions()) {
+    blocks_.push_back(PF_TRY(find_block(region.address)));
+  }
+  return blocker_.install();
+}
+
+Result<Settings::Block> Settings::find_block(void* address) const {
+  uint64_t offset = 0;
+  Block found{qemu_.memory_region_from_host(address, &offset),
+              qemu_.ram_block_from_host(address, false, &offset), nullptr};
+  auto* is_named_file = exported<bool(RamBlock*)>("qemu_ram_is_named_file");
+  if (is_named_file == nullptr || is_named_file(found.block)) return found;
+
+  // From 8.1 on, x-ignore-shared passes over a memfd. QEMU uses this flag for nothing else, and has
+  // no function that sets it. The flags lie just before the name, which is checked here.
+  uint32_t* flags = reinterpret_cast<uint32_t*>(const_cast<char*>(idstr_(found.block))) - 1;
+  if ((*flags & (kSharedAndMigratable | kNamedFile)) == kSharedAndMigratable) {
+    *flags |= kNamedFile;
+    if (is_named_file(found.block)) found.flags_if_unnamed = flags;
+    *flags &= ~kNamedFile;
+  }
+  if (found.flags_if_unnamed != nullptr) return found;
+  return fail(Error::Kind::kRefused,
+              "this QEMU cannot leave a memfd out of its device state. Use memory-backend-file on "
+              "hugetlbfs or tmpfs");
+}
+
+Result<> Settings::apply(Side side) {
+  {
+    BigLock lock(qemu_);
+    PF_TRY(blocker_.raise());
+    applied_ = true;
+    mark_blocks(side == Side::kSource && *qemu_.global_dirty_tracking == 0);
+  }
+  PF_TRY(set_capabilities());
+  return set_parameters();
+}
+
+Result<> Settings::restore() {
+  if (!applied_) return {};
+  // If either fails, the blocker stays: a refusal is better than a snapshot without RAM.
+  PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", capabilities_}}));
+  capabilities_.clear();
+  PF_TRY(monitor_.execute("migrate-set-parameters", parameters_));
+  parameters_.clear();
+  BigLock lock(qemu_);
+  unmark_blocks();
+  blocker_.lower();
+  applied_ = false;
+  return {};
+}
+
+// Whatever another monitor has set could keep the stream from ever ending.
+Result<> Settings::set_capabilities() {
+  Json changes = Json::array();
+  for (const Json& entry : PF_TRY(monitor_.execute("query-migrate-capabilities"))) {
+    std::string name = entry.value("capability", "");
+    bool wanted = name == "events" || name == "x-ignore-shared" || name == "late-block-activate";
+    if (entry.value("state", false) == wanted) continue;
+    capabilities_.push_back(entry);
+    changes.push_back({{"capability", name}, {"state", wanted}});
+  }
+  PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", changes}}));
+  return {};
+}
+
+Result<> Settings::set_parameters() {
+  const Json wanted = {{"max-bandwidth", 1024 * kGiB}, {"tls-creds", ""}, {"mode", "normal"}};
+  Json found = PF_TRY(monitor_.execute("query-migrate-parameters"));
+  Json changes = Json::object();
+  for (const auto& [name, value] : wanted.items()) {
+    if (found.value(name, value) == value) continue;
+    parameters_[name] = found[name];
+    changes[name] = value;
+  }
+  PF_TRY(monitor_.execute("migrate-set-parameters", changes));
+  return {};
+}
+
+// A migration turns KVM's dirty log on even for the memory that it ignores, and reads it once the
+// guest has stopped. Only a block that is not migratable at all is spared that. But writes to such
+// a block are not logged, so it is hidden only if nobody is using the log.
+void Settings::mark_blocks(bool hide) {
+  hidden_ = hidden_ || hide;
+  for (const Block& block : blocks_) {
+    if (block.flags_if_unnamed != nullptr) *block.flags_if_unnamed |= kNamedFile;
+    if (hide) unset_migratable_(block.block);
+  }
+}
+
+void Settings::unmark_blocks() {
+  for (const Block& block : blocks_) {
+    if (block.flags_if_unnamed != nullptr) *block.flags_if_unnamed &= ~kNamedFile;
+    set_migratable_(block.block);
+  }
+  // While a VM is stopped, QEMU leaves the log on, and the next migration would take it as it is.
+  // A change that undoes itself has QEMU work out anew which memory is logged.
+  if (!std::exchange(hidden_, false) || *qemu_.global_dirty_tracking == 0) return;
+  begin_transaction_();
+  set_enabled_(blocks_.front().region, false);
+  set_enabled_(blocks_.front().region, true);
+  commit_transaction_();
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <vector>
+
+#include "vmm/qemu/blocker.h"
+#include "vmm/qemu/ram.h"
+
+namespace pageferry::qemu {
+
+// Sets QEMU up for a migration that leaves out the memory backends, and puts everything back
+// afterwards. In between, QEMU refuses any other migration or snapshot, which would hold no RAM.
+// Each method takes QEMU's big lock.
+class Settings {
+ public:
+  enum class Side { kSource, kDestination };
+
+  Settings(const Exports& qemu, Monitor& monitor) : qemu_(qemu), monitor_(monitor) {}
+
+  Result<> install(const Ram& ram);
+
+  // Call restore() afterwards even if this fails.
+  Result<> apply(Side side);
+  // Does nothing unless apply() has been called. What someone else has set meanwhile stays, unless
+  // apply() had changed it too.
+  Result<> restore();
+
+ private:
+  struct Block {
+    MemoryRegion* region;
+    RamBlock* block;
+    uint32_t* flags_if_unnamed;  // For a memfd, in a QEMU that tells it from a named file.
+  };
+
+  Result<Block> find_block(void* address) const;
+  Result<> set_capabilities();
+  Result<> set_parameters();
+  void mark_blocks(bool hide);
+  void unmark_blocks();
+
+  Linker link_;
+  const char* (*idstr_)(RamBlock*) = link_("qemu_ram_get_idstr");
+  void (*set_migratable_)(RamBlock*) = link_("qemu_ram_set_migratable");
+  void (*unset_migratable_)(RamBlock*) = link_("qemu_ram_unset_migratable");
+  void (*begin_transaction_)() = link_("memory_region_transaction_begin");
+  void (*commit_transaction_)() = link_("memory_region_transaction_commit");
+  void (*set_enabled_)(MemoryRegion*, bool) = link_("memory_region_set_enabled");
+
+  const Exports& qemu_;
+  Monitor& monitor_;
+  Blocker blocker_;
+  std::vector<Block> blocks_;
+  bool applied_ = false;
+  bool hidden_ = false;
+  // Those that apply() has changed, as they were.
+  Json capabilities_ = Json::array();
+  Json parameters_ = Json::object();
+};
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,125 @@
+"""A move leaves QEMU as it found it: its settings, its snapshots, and a VM that was paused."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+from counting import Counting
+from relay import Relay
+from rig import RigError, wait_until
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+SPOT = 8 << 20
+# What an operator might have set. The adapter cannot use any of it.
+OWN_SETTINGS = "-global migration.x-xbzrle=on -global migration.x-max-bandwidth=1234567".split()
+
+
+@pytest.fixture
+def start(rig, qemu):
+    """Starts QEMUs that share a disk, on which they can take snapshots."""
+    disk = rig.directory / "disk.qcow2"
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", disk, "1M"], check=True)
+    options = ["-drive", f"file={disk},if=virtio", *OWN_SETTINGS]
+    return lambda host, *more, **flags: Counting(rig, host, qemu, *options, *more, **flags)
+
+
+def settings(vm):
+    found = {e["capability"]: e["state"] for e in vm.monitor.execute("query-migrate-capabilities")}
+    found["blockers"] = vm.monitor.execute("query-migrate").get("blocked-reasons")
+    return found | vm.monitor.execute("query-migrate-parameters")
+
+
+def assert_is_as_found(vm, found):
+    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back", timeout=30)
+    os.pwrite(vm.memory.fileno(), b"saved", SPOT)
+    assert vm.human("savevm one") == ""
+    os.pwrite(vm.memory.fileno(), b"later", SPOT)
+    assert vm.human("loadvm one") == ""
+    assert os.pread(vm.memory.fileno(), 5, SPOT) == b"saved"
+
+
+@contextlib.contextmanager
+def held_before_the_handover(a, b):
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        a.migrate("db1", relay, precopy_passes=1)
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
+        yield
+        relay.release()
+        assert a.wait("db1").outcome == b.wait("db1").outcome
+    wait_until(lambda: not (a.vms() and b.vms()), "one QEMU to exit")
+
+
+@pytest.mark.parametrize("ending", ["completed", "cancelled", "failed", "agent killed"])
+def test_a_snapshot_holds_memory_after_every_ending(a, b, start, ending):
+    leaving = start(a)
+    leaving.await_counting()
+    found = settings(leaving)
+    if ending == "failed":
+        start(b, "-device", "virtio-rng,addr=2", "-machine", "pc-i440fx-6.0", incoming=True)
+        a.migrate("db1", b)
+        assert a.wait("db1").outcome == "failed"
+        return assert_is_as_found(leaving, found)
+
+    arriving = start(b, incoming=True)
+    with held_before_the_handover(a, b):
+        if ending == "agent killed":
+            a.kill()
+            a.start()
+            wait_until(a.migrations, "the agent to find its migration")
+        if ending != "completed":
+            a.cancel("db1")
+    assert_is_as_found(arriving if ending == "completed" else leaving, found)
+
+
+def test_qemu_refuses_its_own_migration_and_snapshots_while_they_would_hold_no_memory(a, b, start):
+    leaving, arriving = start(a), start(b, incoming=True)
+    assert "pageferry is moving" in arriving.human("savevm one")
+    with held_before_the_handover(a, b):
+        for vm in (leaving, arriving):
+            assert "pageferry is moving" in vm.human("savevm one")
+            with pytest.raises(RigError, match="pageferry is moving|previous migration"):
+                vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+
+
+def test_a_vm_stays_while_qemu_is_migrating_it(a, b, start):
+    leaving, _ = start(a), start(b, incoming=True)
+    hold = {"capability": "pause-before-switchover", "state": True}
+    leaving.monitor.execute("migrate-set-capabilities", {"capabilities": [hold]})
+    leaving.monitor.execute("migrate-set-parameters", {"max-bandwidth": 1, "downtime-limit": 0})
+    found = settings(leaving)
+    leaving.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+    a.migrate("db1", b)
+    assert a.wait("db1").outcome == "failed"
+    assert leaving.monitor.execute("query-migrate")["status"] in ("active", "pre-switchover")
+    assert settings(leaving) == found
+
+
+@pytest.mark.parametrize("how", ["stop", "-S"])
+def test_a_paused_vm_moves_and_stays_paused(a, b, start, how):
+    vm = start(a, *["-S"] * (how == "-S"))
+    if how == "stop":
+        vm.await_counting()
+        vm.monitor.execute("stop")
+    found, count = settings(vm), vm.count()
+
+    def assert_is_paused():
+        assert_is_as_found(vm, found)
+        assert vm.status() in ("paused", "prelaunch") and vm.count() == count
+
+    start(b, incoming=True)
+    with held_before_the_handover(a, b):
+        a.cancel("db1")
+    assert_is_paused()
+
+    for source, destination in ((a, b), (b, a)):
+        leaving, vm = vm, start(destination, incoming=True)
+        source.migrate("db1", destination)
+        assert source.wait("db1").outcome == "completed" and leaving.process.wait() == 0
+        wait_until(lambda: not source.vms(), "the agent to forget the VM")
+        assert_is_paused()
+    vm.monitor.execute("cont")
+    vm.await_counting()
