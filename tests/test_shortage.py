@@ -1,12 +1,147 @@
 """Running out of something, or an error on a VMM's socket, costs time or a move, and never a VM."""
 
+import contextlib
+import socket
+import time
+
+import fake_vmm
 import pytest
 from fake_vmm import END, LOAD, PAUSE, RESUME, FakeVmm
-from rig import shortage, wait_until
-from staging import POINTS, Staged
+from rig import PROGRAMS, ApiError, procfs, shortage, wait_until
+from staging import HUGE_STORM, POINTS, SMALL, Staged, restart
+from support import assert_runs_on
 from test_hostile_vmm import CONTENT, fakes
 
+unsanitized = pytest.mark.skipif(
+    PROGRAMS.parent.name != "release", reason="a sanitizer has needs of its own, and aborts"
+)
 
+WHAT_TO_RAISE = {
+    "descriptors": "RLIMIT_NOFILE",
+    "threads": "TasksMax",
+    "memory": "RLIMIT_DATA",
+    "address_space": "RLIMIT_AS",
+}
+
+
+@pytest.fixture
+def hosts(rig):
+    hosts = {"source": rig.host("a", start=False), "destination": rig.host("b", start=False)}
+    for host in hosts.values():
+        shortage.confine(host)
+        host.start()
+    return hosts
+
+
+def short_of(what, host):
+    if what == "disk":
+        return shortage.disk(host.process, host.config["state_dir"])
+    return getattr(shortage, what)(host.process)
+
+
+@unsanitized
+@pytest.mark.parametrize("side", ["source", "destination"])
+@pytest.mark.parametrize("what", WHAT_TO_RAISE)
+def test_a_move_that_a_host_has_no_room_for_is_refused_at_its_start(rig, hosts, what, side):
+    (a, b), vm = hosts.values(), rig.vm(SMALL)
+    leaving, _ = vm.boot(a), vm.expect(b)
+    leaving.ask("start")
+    # The API needs a little, to say so.
+    spare = {"descriptors": 8, "threads": 8}.get(what, 2**14)
+    with getattr(shortage, what)(hosts[side].process, spare):
+        try:
+            reason = a.wait(a.migrate(vm.name, b).id).reason
+        except ApiError as refusal:
+            reason = refusal.message
+    assert WHAT_TO_RAISE[what] in reason
+    assert not leaving.events("paused") and not b.migrations()
+    assert_runs_on(leaving)
+    assert a.wait(a.migrate(vm.name, b).id).outcome == "completed"
+
+
+@unsanitized
+@pytest.mark.parametrize("side", ["source", "destination"])
+@pytest.mark.parametrize("point", ["prepare", "state", "given-up", "postcopy"])
+@pytest.mark.parametrize("what", [*WHAT_TO_RAISE, "disk"])
+def test_a_shortage_at_any_point_ends_no_agent_and_no_vm(rig, hosts, what, point, side):
+    with Staged(rig, *hosts.values()) as staged:
+        staged.reach(point)
+        with short_of(what, hosts[side]):
+            staged.relay.cut()
+            staged.go_on()
+            time.sleep(0.3)
+        if point in ("prepare", "state") and staged.a.wait(staged.id).outcome == "failed":
+            assert "RLIMIT" in staged.assert_stays("failed").reason
+        else:
+            staged.assert_moves()
+
+
+@unsanitized
+@pytest.mark.parametrize("what, spare", [("descriptors", 16), ("threads", 1), ("memory", 0)])
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_an_agent_that_lacks_the_room_to_pick_a_move_up_waits_for_it(rig, hosts, side, what, spare):
+    with Staged(rig, *hosts.values()) as staged, contextlib.ExitStack() as stack:
+        staged.reach("postcopy")
+        host, guest = hosts[side], staged.leaving if side == "source" else staged.arriving
+        with shortage.limited(guest.process, "nofile", 3):  # It cannot attach again yet.
+            host.kill()
+            host.start()
+            stack.enter_context(getattr(shortage, what)(host.process, spare))
+        wait_until(lambda: '"event":"waiting"' in host.log.read_text(), "the agent to wait")
+        stack.close()
+        staged.assert_moves()
+
+
+@unsanitized
+def test_strangers_and_idle_vms_leave_a_move_what_it_needs(rig, a, b):
+    with Staged(rig, a, b) as staged, contextlib.ExitStack() as stack:
+        staged.reach("precopy")
+        for host in (a, b):
+            stack.enter_context(shortage.limited(host.process, "nofile", 300))
+            idle = [FakeVmm(bytes(4096), f"idle{number}") for number in range(50)]
+            assert {vmm.attach(host) for vmm in idle} == {True, False}
+            for _ in range(300):
+                stack.enter_context(socket.create_connection(host.endpoint[1:3]))
+            for _ in range(100):
+                stack.enter_context(fake_vmm.connect(host))
+        staged.relay.cut()
+        staged.assert_moves()
+        for host in (a, b):
+            assert "Too many open files" not in host.log.read_text()
+            assert len(procfs.descriptors(host.process.pid, "")) < 300 - 32
+
+
+@unsanitized
+@pytest.mark.parametrize("side", ["source", "destination"])
+@pytest.mark.parametrize("point", [None, "precopy", "given-up"])
+def test_a_vmm_that_is_short_of_descriptors_keeps_its_vm(rig, a, b, point, side):
+    with Staged(rig, a, b) as staged:
+        guest = staged.leaving if side == "source" else staged.arriving
+        staged.reach(point)
+        with shortage.descriptors(guest.process):
+            staged.id = staged.id or a.migrate(staged.vm.name, b).id
+            staged.go_on()
+            a.wait(staged.id)
+        if point == "given-up":
+            staged.assert_moves()
+        else:
+            assert "RLIMIT_NOFILE" in staged.assert_stays("failed").reason
+
+
+@unsanitized
+def test_lending_goes_on_once_the_vmm_has_descriptors_again(rig, a, b):
+    with Staged(rig, a, b, HUGE_STORM | {"lend_pages": True}) as staged:
+        staged.reach("postcopy")
+        b.kill()
+        # With its socket and its channel closed, it has room only for the first.
+        wait_until(lambda: not procfs.descriptors(staged.arriving.process.pid, "socket:"), "that")
+        with shortage.descriptors(staged.arriving.process, 1):
+            restart(b)
+            wait_until(lambda: "cannot lend pages" in b.log.read_text(), "lending to fail")
+        staged.assert_moves()
+
+
+@unsanitized
 def test_a_source_that_cannot_take_the_state_leaves_the_vm_running(rig, a, b):
     with Staged(rig, a, b) as staged:
         staged.reach("pause")

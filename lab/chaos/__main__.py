@@ -11,7 +11,7 @@ from pathlib import Path
 from . import record
 from .checker import check
 from .episode import play
-from .plan import draw_episode, draw_lively_episode
+from .plan import draw_episode, draw_lively_episode, draw_scarce_episode
 from .tally import Tally
 
 
@@ -22,7 +22,9 @@ def _parse():
     add = parser.add_argument
     add("--migrations", type=int, default=500, help="at least this many [500]")
     add("--seed", type=int, default=random.randrange(10**9), help="of the first episode [random]")
-    add("--lively", action="store_true", help="with scrapes, dry runs, balloons and the like")
+    kind = parser.add_mutually_exclusive_group().add_argument
+    kind("--lively", action="store_true", help="with scrapes, dry runs, balloons and the like")
+    kind("--scarce", action="store_true", help="with shortages, and trouble on the VMMs' sockets")
     add("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="episodes at once")
     add("--keep", type=Path, default=Path("build/chaos"), help="where failed episodes' logs go")
     add("--check", type=Path, nargs="+", metavar="RECORD", help="only check these, as one record")
@@ -65,6 +67,7 @@ def main():
 
     print(f"episodes from seed {options.seed}, {options.jobs} at once", flush=True)
     draw = draw_lively_episode if options.lively else draw_episode
+    draw = draw_scarce_episode if options.scarce else draw
     episodes = _episodes(draw, options.seed, options.migrations)
     jobs = [(episode, options.keep) for episode in episodes]
     tally, failed = Tally(), []
@@ -76,7 +79,7 @@ def main():
     print(tally)
     if failed:
         print(f"\n{len(failed)} of {len(jobs)} episodes broke a promise; see {options.keep}")
-        flag = " --lively" * options.lively
+        flag = " --lively" * options.lively + " --scarce" * options.scarce
         print(f"To replay one: ./dev chaos{flag} --seed {failed[0]} --migrations 1")
     else:
         print(f"\nAll {len(jobs)} episodes kept every promise.")

@@ -5,7 +5,7 @@ Each check is named for its promise, and yields a sentence for each way in which
 
 import math
 
-from .story import SIDES, select, stories
+from .story import SIDES, names_a_shortage, select, stories
 
 _PHASES = ("prepare", "precopy", "handover", "postcopy", "ended")
 _UNANSWERED = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNKNOWN")
@@ -145,6 +145,16 @@ def _cancel_was_forgotten(story):
     return any(disk != "intact" for disk in after) or (bool(after) and before[-1:] == ["full"])
 
 
+def _names_what_it_met(story, reason):
+    """A shortage, or trouble with a VMM's socket, may end a move if the reason says so."""
+    return (
+        (names_a_shortage(reason) and story.met("short", "short_vmm"))
+        or ("connection broke" in reason and story.met("hang_up", "truncate"))
+        or ("malformed" in reason and story.met("truncate"))
+        or ("no VMM is waiting" in reason and story.met("stall_vmm", "short", "short_vmm"))
+    )
+
+
 def fails_only_for_a_reason(story):
     for side in SIDES:
         for status in story.statuses(side)[-1:]:
@@ -153,6 +163,7 @@ def fails_only_for_a_reason(story):
             timed_out = story.impatient and any(text in status["reason"] for text in _TIMEOUTS)
             excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
             excused |= "has no record" in status["reason"] and _cancel_was_forgotten(story)
+            excused |= _names_what_it_met(story, status["reason"])
             if status["outcome"] == "failed" and not excused:
                 yield f"the {side} failed where it should have recovered: {status['reason']}"
             cancels = [call.get("error") for call in story.calls("cancel")]

@@ -5,7 +5,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Rig, RigError, wait_until
+from rig import Rig, RigError, shortage, wait_until
 
 from . import probes
 from .bystanders import Bystanders
@@ -41,6 +41,8 @@ def _play_rounds(rig, episode, record):
     for host in hosts:
         if episode.has_bystanders:
             host.config["metrics.listen"] = host.endpoint.address
+        if episode.has_shortages:
+            shortage.confine(host)
         host.start()
     links = {host: rig.link(host, gbit=episode.gbit) for host in hosts}
     victims = {host: Victim(host, record, episode.seed) for host in hosts}
@@ -174,6 +176,15 @@ class _Round:
             move.kill_vmm(side)
         elif do == "destroy":
             self._victims[move.hosts[side]].kill(0.5, "empty", lambda: move.kill_vmm(side))
+        elif do == "short":
+            self._victims[move.hosts[side]].run_short(details["of"], details["spare"], for_s)
+        elif do == "stall_vmm":
+            with move.harming_vmm(side, do):
+                self._victims[move.hosts[side]].kill(0, disk)
+                time.sleep(for_s)
+        elif do in ("short_vmm", "truncate", "hang_up"):
+            with move.harming_vmm(side, do, details.get("spare")):
+                time.sleep(for_s)
         elif victims:
             with ThreadPoolExecutor(2) as threads:
                 harm = (lambda v: v.kill(for_s, disk)) if do == "kill" else lambda v: v.stop(for_s)

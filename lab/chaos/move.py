@@ -1,12 +1,17 @@
 """One migration, as its operator and its two VMMs live through it."""
 
+import contextlib
+import signal
+import threading
 import time
 
-from rig import RigError
+from rig import RigError, shortage, wait_until
 
 from . import probes
+from .story import names_a_shortage
 
 _GUEST_EVENTS = ("paused", "saved", "loaded", "resumed", "ended")
+_TRUNCATED_REPLY = b"PFVM\x01\x00\x01"
 
 
 class Move:
@@ -17,6 +22,7 @@ class Move:
         self.hosts = {"source": source, "destination": destination}
         self.guests = {"source": guest, "destination": vm.expect(destination)}
         self._killed = set()
+        self._turns = {side: threading.Lock() for side in self.hosts}
         self._born_ns = time.monotonic_ns()
         self._told_to_fail = False
         for side, tripwires in trip.tripwires.items():
@@ -28,14 +34,13 @@ class Move:
 
     def start(self, link):
         self.guests["source"].ask("start")
-        call = self._record.call(
-            self.hosts["source"],
-            "migrate",
-            self.vm.name,
-            link,
-            self._passes,
-            self.vm.spec.get("lend_pages", False),
-        )
+        order = self.vm.name, link, self._passes, self.vm.spec.get("lend_pages", False)
+
+        def ask():
+            call = self._record.call(self.hosts["source"], "migrate", *order)
+            return not names_a_shortage(call.get("message", "")) and call
+
+        call = wait_until(ask, "the source to have room for a migration", every=0.02)
         if "error" in call:
             raise RigError(f"{self.vm.name} could not start to move: {call['message']}")
         self.id = call["reply"]["id"]
@@ -54,6 +59,24 @@ class Move:
         self._record.add("harm", do="kill_vmm", id=self.id, side=side)
         self._killed.add(side)
         self.guests[side].process.kill()
+
+    @contextlib.contextmanager
+    def harming_vmm(self, side, do, spare=None):
+        """The harm lasts for the length of the `with`. The VMM may exit at any moment."""
+        process, path = self.guests[side].process, self.hosts[side].vmm_socket
+        with self._turns[side], contextlib.ExitStack() as undo:
+            self._record.add("harm", do=do, host=self.hosts[side].name)
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if do == "stall_vmm":
+                    process.signal(signal.SIGSTOP)
+                    undo.callback(process.signal, signal.SIGCONT)
+                elif do == "short_vmm":
+                    undo.enter_context(shortage.descriptors(process, spare))
+                elif do == "truncate":
+                    shortage.send_as(process, path, _TRUNCATED_REPLY)
+                else:
+                    shortage.break_connection(process, path)
+            yield
 
     def events(self, side, name):
         return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]

@@ -1,11 +1,13 @@
 """Draws an episode from a seed: two hosts, their VMs, and rounds of migrations with faults."""
 
+import functools
 import random
 from dataclasses import dataclass, field
 
 CHANNELS = ("urgent", "bulk", "all")
 SIDES = ("source", "destination")
 DISKS = ("intact", "intact", "old", "empty", "damaged", "full")
+SHORTAGES = ("descriptors", "descriptors", "threads", "memory", "address_space", "disk")
 HANDOVER = ("paused", "saved", "loaded")
 CALLBACK_POINTS = {
     "source": ("pause", "paused", "saved", "resume", "resumed"),
@@ -53,6 +55,7 @@ class Episode:
     vms: list  # Of (spec, the guest's flags).
     rounds: list
     has_bystanders: bool = False
+    has_shortages: bool = False
 
     @property
     def migrations(self):
@@ -75,7 +78,7 @@ def draw_episode(seed):
     lending = random.Random(f"lending {seed}")
     for spec, flags in vms:
         spec["lend_pages"] = "--untracked-writes" not in flags and lending.random() < 0.4
-    pass_s = sum(spec["mib"] for spec, _ in vms) * 2**20 * 8 / (gbit * 1e9)
+    pass_s = _pass_s(vms, gbit)
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]
     return Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
@@ -95,6 +98,24 @@ def draw_lively_episode(seed):
         trip.passes = None if rng.random() < 0.6 else trip.passes
     episode.has_bystanders = True
     return episode
+
+
+def draw_scarce_episode(seed):
+    """That seed's episode with more faults: shortages, and trouble between VMMs and agents."""
+    episode, rng = draw_episode(seed), random.Random(f"scarce {seed}")
+    pass_s = _pass_s(episode.vms, episode.gbit)
+    for plan in episode.rounds:
+        # With the source's VMM dead, one more kill of its agent would destroy the host.
+        may_restart = not any(fault.do in ("kill_vmm", "destroy") for fault in plan.faults)
+        harm = functools.partial(_draw_shortage, may_restart=may_restart)
+        for _ in range(rng.randint(2, 4)):
+            plan.faults += _draw_chain(rng, rng.randrange(len(episode.vms)), pass_s, harm)
+    episode.has_shortages = True
+    return episode
+
+
+def _pass_s(vms, gbit):
+    return sum(spec["mib"] for spec, _ in vms) * 2**20 * 8 / (gbit * 1e9)
 
 
 def _draw_vm(rng, mib, page_size):
@@ -123,7 +144,7 @@ def _draw_round(rng, vms, pass_s, is_last):
     trips = [_draw_trip(rng) for _ in range(vms)]
     faults = []
     for _ in range(rng.randint(2, 4)):
-        faults += _draw_chain(rng, rng.randrange(vms), pass_s)
+        faults += _draw_chain(rng, rng.randrange(vms), pass_s, _draw_harm)
 
     vm, twist = rng.randrange(vms), rng.random()
     in_postcopy = ("resumed", rng.choice((0, rng.uniform(0, pass_s / 3))))
@@ -165,12 +186,12 @@ def _draw_delay(rng, at, pass_s):
     return rng.uniform(0, longest) * rng.choice((0, 0.1, 1, 1))
 
 
-def _draw_chain(rng, vm, pass_s):
+def _draw_chain(rng, vm, pass_s, draw_harm):
     """One fault, and perhaps more that each hit the recovery from the one before."""
     at = rng.choice(("before", "start", "start", *HANDOVER, "loaded", "resumed", "resumed"))
     chain = []
     while not chain or (len(chain) < 3 and rng.random() < 0.3):
-        do, details = _draw_harm(rng, may_hit_source=at != "before")
+        do, details = draw_harm(rng, may_hit_source=at != "before")
         chain.append(Fault(do, vm, at, _draw_delay(rng, at, pass_s), details))
         at = "recovery"
     return chain
@@ -189,3 +210,18 @@ def _draw_harm(rng, may_hit_source):
     if do == "stop":
         return do, {"sides": sides, "for_ms": for_ms + 20}
     return do, {"sides": sides, "for_ms": for_ms, "disk": rng.choice(DISKS)}
+
+
+def _draw_shortage(rng, may_hit_source, may_restart):
+    kind, side = rng.random(), rng.choice(SIDES)
+    details = {"side": side, "for_ms": rng.choice((20, 100, 400))}
+    spare = rng.choice((0, 0, 1, 3, 8, 20))
+    if kind < 0.15 and may_restart:
+        details = {"side": side if may_hit_source else "destination", "disk": rng.choice(DISKS)}
+        # The longest outlasts the time for which a new agent expects its VMMs.
+        return "stall_vmm", details | {"for_ms": rng.choice((20, 400, 1500))}
+    if kind < 0.35:
+        return rng.choice(("truncate", "hang_up")), {"side": side}
+    if kind < 0.45:
+        return "short_vmm", details | {"spare": spare}
+    return "short", details | {"of": rng.choice(SHORTAGES), "spare": spare}

@@ -9,6 +9,10 @@ def select(entries, kind, **fields):
     return [e for e in entries if e["kind"] == kind and fields.items() <= e.items()]
 
 
+def names_a_shortage(message):
+    return any(text in message for text in ("is short of", "RLIMIT_", "Cannot allocate memory"))
+
+
 def stories(entries):
     return [Story(entries, move) for move in select(entries, "move")]
 
@@ -67,6 +71,13 @@ class Story:
         """All kills of that host's agent, from the episode's start to this migration's end."""
         kills = select(self._entries, "harm", do="kill", host=self.hosts[side])
         return [kill for kill in kills if kill["at_ns"] < self.last_ns]
+
+    def met(self, *harms):
+        """Whether one of those harms came to either host in this migration's round."""
+        rounds = (e["at_ns"] for e in select(self._entries, "agents"))
+        since_ns = max((at_ns for at_ns in rounds if at_ns < self.started_ns), default=0)
+        done = (e for e in select(self._entries, "harm") if since_ns < e["at_ns"] < self.last_ns)
+        return any(harm["do"] in harms for harm in done)
 
     def phase_at(self, at_ns):
         if at_ns >= min(self.first(side, "ended") for side in SIDES):

@@ -32,7 +32,8 @@ class Tally:
                 (s for s in told if s.vm == fault["vm"] and s.last_ns > fault["at_ns"]), None
             )
             phase = story.phase_at(fault["at_ns"]) if story else "after"
-            rows = [" ".join(filter(None, (fault["do"], fault.get("side") or fault.get("disk"))))]
+            detail = fault.get("of") or fault.get("side") or fault.get("disk")
+            rows = [" ".join(filter(None, (fault["do"], detail)))]
             rows += ["(all)"] + ["(in a recovery)"] * (fault["at"] == "recovery")
             self.faults.update((row, phase) for row in rows)
 

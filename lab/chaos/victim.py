@@ -1,9 +1,12 @@
-"""A host whose agent is stopped, killed, and brought back with a bad disk."""
+"""A host whose agent is stopped, made short of something, killed, and brought back with a bad disk."""
 
 import random
 import shutil
+import signal
 import threading
 import time
+
+from rig import shortage
 
 # The agent gets a mount namespace of its own, in which its state lies on a tmpfs with no room left.
 _ON_A_FULL_DISK = """
@@ -29,12 +32,22 @@ class Victim:
             time.sleep(for_s)
             self.host.resume()
 
-    def kill(self, for_s, disk, meanwhile=lambda: None):
+    def run_short(self, of, spare, for_s):
+        """`of` names a function of rig.shortage."""
         with self.turn:
             if not self.host.process.alive:
-                self._record.add("crash", who=self.host.name, code=self.host.process.wait())
+                return
+            self._record.add("harm", do="short", host=self.host.name, of=of)
+            with getattr(shortage, of)(self.host.process, self._state if of == "disk" else spare):
+                time.sleep(for_s)
+
+    def kill(self, for_s, disk, meanwhile=lambda: None):
+        with self.turn:
+            was_alive = self.host.process.alive
             self._record.add("harm", do="kill", host=self.host.name, disk=disk)
             self.host.kill()
+            if (code := self.host.process.wait()) != -signal.SIGKILL or not was_alive:
+                self._record.add("crash", who=self.host.name, code=code)
             meanwhile()
             self._spoil(disk)
             time.sleep(for_s)

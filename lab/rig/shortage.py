@@ -1,33 +1,92 @@
-"""Makes a running process short of something for the length of a `with`."""
+"""Makes a running process short of something for the length of a `with`, or harms its sockets."""
 
 import contextlib
 import ctypes
+import ipaddress
 import os
-import resource
+import re
 import socket
+import subprocess
+from pathlib import Path
 
 from . import procfs
 
 SYS_PIDFD_GETFD = 438
+_CAPABILITIES = "-all,+dac_override,+fowner,+sys_nice"
+
+
+def confine(host):
+    """Gives the host's next agents a user and mounts of their own, for threads() and disk()."""
+    user = 2**30 + int(ipaddress.ip_address(host.endpoint.address)) % 2**24
+    os.chown(host.directory, user, user)
+    host.agent_wrapper = [
+        *("unshare", "--mount", *_become(user), "--pdeathsig=keep"),
+        *(f"--{kind}={_CAPABILITIES}" for kind in ("inh-caps", "ambient-caps")),
+    ]
+
+
+def _become(user):
+    return "setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"
+
+
+def _status(process, field):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.search(rf"^{field}:\s*(\d+)", status, re.MULTILINE)[1])
+
+
+def _run(process, *command):
+    """It may fail only because the process has gone."""
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    if done.returncode and procfs.identity(process.pid):
+        raise process.failure(f"could not be made short: {done.stderr}")
+    return done.stdout
 
 
 @contextlib.contextmanager
-def _limited(process, kind, to):
-    soft, hard = resource.prlimit(process.pid, kind)
-    resource.prlimit(process.pid, kind, (to, hard))
+def limited(process, resource, to):
+    """Lowers a soft limit, which has the name that prlimit(1) gives it."""
+    prlimit = [*_become(_status(process, "Uid")), "prlimit", "--pid", process.pid]
+    before = _run(process, *prlimit, f"--{resource}", "--raw", "--noheadings", "-oSOFT").strip()
+    _run(process, *prlimit, f"--{resource}={to}:")
     try:
         yield
     finally:
-        if process.alive:
-            with contextlib.suppress(ProcessLookupError):
-                resource.prlimit(process.pid, kind, (soft, hard))
+        _run(process, *prlimit, f"--{resource}={before}:")
 
 
 def descriptors(process, spare=0):
     """It can open `spare` more descriptors, and others in place of those that it closes."""
     used = {int(link.name) for link in procfs.descriptors(process.pid, "")}
     free = [number for number in range(len(used) + spare + 1) if number not in used]
-    return _limited(process, resource.RLIMIT_NOFILE, free[spare])
+    return limited(process, "nofile", free[spare])
+
+
+def threads(process, spare=0):
+    """The same for threads. It needs confine(), since the kernel spares root this limit."""
+    return limited(process, "nproc", _status(process, "Threads") + spare)
+
+
+def memory(process, spare=0):
+    """Its heap and stacks can grow by `spare` pages."""
+    return limited(process, "data", (_status(process, "VmData") + 4 * spare) * 1024)
+
+
+def address_space(process, spare=0):
+    """Its mappings, guest memory and ledgers among them, can grow by `spare` pages."""
+    return limited(process, "as", (_status(process, "VmSize") + 4 * spare) * 1024)
+
+
+@contextlib.contextmanager
+def disk(process, folder):
+    """A file system with no room lies over `folder`. It needs confine()."""
+    mounts = (os.readlink(f"/proc/{pid}/ns/mnt") for pid in (process.pid, "self"))
+    assert len(set(mounts)) == 2
+    inside = ["nsenter", "--mount", "--target", process.pid]
+    _run(process, *inside, "mount", "-n", "-t", "tmpfs", "-o", "nr_inodes=1", "full", folder)
+    try:
+        yield
+    finally:
+        _run(process, *inside, "umount", "-n", "--lazy", folder)
 
 
 def _sockets(process):
@@ -46,8 +105,7 @@ def _sockets(process):
                 yield copy
 
 
-def on_connection(process, path, act):
-    """Calls `act` with each connection that the process has made to the socket at `path`."""
+def _on_connection(process, path, act):
     for copy in _sockets(process):
         with contextlib.suppress(OSError):
             if copy.getpeername() == str(path):
@@ -55,4 +113,10 @@ def on_connection(process, path, act):
 
 
 def break_connection(process, path):
-    on_connection(process, path, lambda copy: copy.shutdown(socket.SHUT_RDWR))
+    """Ends the connection that the process has made to the socket at `path`."""
+    _on_connection(process, path, lambda copy: copy.shutdown(socket.SHUT_RDWR))
+
+
+def send_as(process, path, packet):
+    """Sends a packet on that connection."""
+    _on_connection(process, path, lambda copy: copy.send(packet))

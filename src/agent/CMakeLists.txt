@@ -5,6 +5,7 @@ find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 pageferry_library(agent
   SOURCES
     config/config.cc
+    host/headroom.cc
     host/history.cc
     host/host_facts.cc
     host/launcher.cc
@@ -43,7 +44,7 @@ pageferry_library(agent
     sockets.cc
   LINKS pf_core pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
 
-add_executable(pageferry-agent main.cc)
+add_executable(pageferry-agent main.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
 install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})

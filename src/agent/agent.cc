@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agent/dry_run/dry_run.h"
+#include "agent/host/headroom.h"
 #include "agent/migration/outgoing.h"
 #include "os/random.h"
 
@@ -63,6 +64,7 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   PF_TRY(validate_vm_name(request.vm()));
   Record record = PF_TRY(record_for(request));
   PF_TRY(check_room(Role::kSource));
+  PF_TRY(check_headroom_for_migration(under_way().size()));
   Vm vm = PF_TRY(host_.vms.claim_leaving(request.vm()));
   Result<std::unique_ptr<LedgerFile>> file =
       LedgerFile::create(vm->name(), vm->memory().shapes(), record);
@@ -86,6 +88,7 @@ Result<v1::Prediction> Agent::dry_run(const v1::DryRunRequest& request,
     return fail(kInvalid, "a sample takes from 10 ms to {}", format_duration(kMaxSampleTime));
   }
   PF_TRY(check_room(Role::kSource));
+  PF_TRY(check_headroom_for_migration(under_way().size()));
   Vm vm = PF_TRY(host_.vms.find_running(name));
 
   // It makes way for a real migration, and does not keep the memory of a VM that has gone.

@@ -50,6 +50,7 @@ class Agent : public Control {
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
+  Result<> check_room_for_idle(const Vm& vm);
 
   // agent_peers.cc
   std::optional<wire::Frame> route(Greeted& greeted);
@@ -74,6 +75,7 @@ class Agent : public Control {
   Migrations migrations_;
   bool stopping_ = false;
   std::atomic<bool> closed_ = false;
+  std::atomic<size_t> silent_vmms_ = 0;  // They have connected, and have yet to send Attach.
 
   Doorbell stop_;
   ThreadGroup migration_threads_;

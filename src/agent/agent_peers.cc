@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "agent/dry_run/inquiry.h"
+#include "agent/host/headroom.h"
 #include "agent/migration/incoming.h"
 #include "os/random.h"
 
@@ -56,6 +57,10 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   }
 
   if (Result<> open = check_open_to(peer); !open) return reject(true, open.error().message);
+  if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
+  if (Result<> room = check_headroom_for_migration(under_way().size()); !room) {
+    return reject(true, room.error().message);
+  }
   Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
   if (!migration) return reject(false, migration.error().message);
   return hand_to(**migration);
@@ -65,6 +70,7 @@ wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, const std::string
   wire::Prospect prospect = prospect_for(host_, hello, peer);
   Result<> welcome = check_open_to(peer);
   if (welcome) welcome = check_room_for(peer);
+  if (welcome) welcome = check_headroom_for_migration(under_way().size());
   if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
   return prospect;
 }
@@ -94,7 +100,6 @@ Result<> Agent::check_room_for(std::string_view peer) {
 
 Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
                                                          std::string_view peer) {
-  PF_TRY(check_room_for(peer));
   Record record{.role = Role::kDestination,
                 .id = hello.id,
                 .berth = {draw_random<uint64_t>() | 1},

@@ -1,6 +1,7 @@
 // How the agent takes in VMMs, and picks up the migrations that their ledgers tell of.
 
 #include "agent/agent.h"
+#include "agent/host/headroom.h"
 #include "agent/migration/incoming.h"
 #include "agent/migration/outgoing.h"
 
@@ -30,11 +31,17 @@ void Agent::accept_vmms() {
     if (events[0].revents != 0) return;
     member.answer(events[2]);
 
+    // Any of them may be one that a migration waits for, so with little room they come in singly.
+    if (silent_vmms_ > 0 && !check_headroom_for_connection(under_way().size())) {
+      std::this_thread::sleep_for(1ms);
+      continue;
+    }
     Result<Fd> socket = vmm_listener_.accept();
     if (!socket) {
       log::warn("turned a VMM away", {{"error", socket.error().message}});
       std::this_thread::sleep_for(10ms);
-    } else if (*socket && vmm_threads_.size() < kMaxVms) {
+    } else if (*socket && vmm_threads_.size() < kMaxVms + 2 * kMaxMigrations) {
+      ++silent_vmms_;
       vmm_threads_.spawn([this, fd = *std::move(socket)]() mutable { serve_vmm(std::move(fd)); });
     }
   }
@@ -42,6 +49,7 @@ void Agent::accept_vmms() {
 
 void Agent::serve_vmm(Fd socket) {
   auto session = VmmSession::accept(std::move(socket), now() + kAttachTime);
+  --silent_vmms_;
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
   Vm known = host_.vms.find_same(*vm);
@@ -58,13 +66,22 @@ void Agent::serve_vmm(Fd socket) {
   for (const auto& migration : under_way()) migration->nudge();
 }
 
+// A VMM that a migration depends on is never turned away for want of room.
+Result<> Agent::check_room_for_idle(const Vm& vm) {
+  Migrations running = under_way();
+  auto awaits_it = [&](const auto& migration) { return migration->status().vm() == vm->name(); };
+  if (vm->incoming() && std::ranges::any_of(running, awaits_it)) return {};
+  if (host_.vms.size() >= kMaxVms) return fail(Error::Kind::kRefused, "this host has too many VMs");
+  return check_headroom_for_vm(running.size());
+}
+
 Result<> Agent::attach(const Vm& vm) {
   vm->memory().forbid_writes();  // Only an arriving migration allows them again.
   Fd memfd = vm->take_ledger();
-  if (!memfd) return host_.vms.admit(vm, state_at_rest(vm));
-
+  std::unique_ptr<LedgerFile> file;
   // A VMM whose ledger cannot be read is left just as it is, running or paused.
-  auto file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
+  if (memfd) file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
+  if (!file || file->is_spent()) PF_TRY(check_room_for_idle(vm));
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
   for (const auto& migration : under_way()) {

@@ -59,6 +59,7 @@ void become_daemon() {
   sigset_t signals = our_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   std::signal(SIGCHLD, SIG_DFL);  // Left ignored by our parent, it would hide how launchers end.
 
   rlimit descriptors{};

@@ -32,7 +32,8 @@ class Fd {
 template <typename... Args>
 std::unexpected<Error> fail_errno(fmt::format_string<Args...> step, Args&&... args) {
   std::error_code code(errno, std::generic_category());
-  return fail("{}: {}", fmt::format(step, std::forward<Args>(args)...), code.message());
+  return fail("{}: {}{}", fmt::format(step, std::forward<Args>(args)...), code.message(),
+              code.value() == EMFILE ? "; raise RLIMIT_NOFILE" : "");
 }
 
 }  // namespace pageferry

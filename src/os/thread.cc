@@ -50,11 +50,14 @@ std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex) {
 }
 
 void ThreadGroup::spawn(std::move_only_function<void()> work) {
-  std::scoped_lock lock(mutex_);
-  ++running_;
+  {
+    std::scoped_lock lock(mutex_);
+    ++running_;
+  }
+  // The lock is free meanwhile, because this may have to wait for another thread to end.
   std::thread([this, work = std::move(work)]() mutable {
     std::exchange(work, nullptr)();
-    std::scoped_lock last_lock(mutex_);
+    std::scoped_lock lock(mutex_);
     --running_;
     ended_.notify_all();
   }).detach();

@@ -17,6 +17,12 @@ void wait_for(std::span<pollfd> fds, Instant deadline) {
 
 Doorbell::Doorbell() : fd_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) { PF_CHECK(fd_); }
 
+Result<Doorbell> Doorbell::open() {
+  Fd fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!fd) return fail_errno("making an eventfd");
+  return Doorbell(std::move(fd));
+}
+
 void Doorbell::ring() const { ::eventfd_write(fd(), 1); }
 
 void Doorbell::wait(Instant deadline, pollfd other) const {

@@ -17,7 +17,9 @@ void wait_for(std::span<pollfd> fds, Instant deadline = kNever);
 // Lets any thread end another thread's sleep. A ring is remembered until a wait has seen it.
 class Doorbell {
  public:
+  // It aborts if there is no descriptor to be had. The agent waits for one instead.
   Doorbell();
+  static Result<Doorbell> open();
 
   void ring() const;
 
@@ -29,6 +31,8 @@ class Doorbell {
   void clear() const;
 
  private:
+  explicit Doorbell(Fd fd) : fd_(std::move(fd)) {}
+
   Fd fd_;
 };
 

@@ -130,6 +130,11 @@ bool VmRegistry::is_arriving(std::string_view name) {
   return find(name, {kArriving}) != nullptr;
 }
 
+size_t VmRegistry::size() const {
+  std::scoped_lock lock(mutex_);
+  return entries_.size();
+}
+
 std::vector<v1::Vm> VmRegistry::list() const {
   std::scoped_lock lock(mutex_);
   std::vector<v1::Vm> vms;

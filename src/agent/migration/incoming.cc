@@ -217,13 +217,7 @@ void Incoming::discard() {
 }
 
 void Incoming::start_lending(const VmmSession::Done& done) {
-  Result<Fd> channel = vm_->lend(host_.realtime(), done);
-  if (!channel) {
-    log::warn("cannot lend pages", {{"vm", vm_name_}, {"error", channel.error().message}});
-    return done(std::unexpected(channel.error()));
-  }
-  threads_.spawn(
-      [this, channel = *std::move(channel)] { lane_context_.lender->run(channel, fault_bell_); });
+  threads_.spawn([this, done] { lane_context_.lender->run(done, fault_bell_); });
 }
 
 void Incoming::start_serving_faults() {

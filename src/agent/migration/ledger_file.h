@@ -26,6 +26,7 @@ class LedgerFile {
   const Fd& fd() const { return fd_; }
   const Layout& layout() const { return layout_; }
   Ledger& ledger() { return *ledger_; }
+  bool is_spent() const { return Ledger::is_spent(mapping_.bytes()); }
 
   // Has the memory of the bitmaps now. The core would otherwise trap on them, under its lock, just
   // when the first faults are served.

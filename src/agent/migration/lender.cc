@@ -11,16 +11,33 @@ namespace {
 // once, and those that follow within this time go together.
 constexpr Duration kGatherFaults = 150us;
 
+constexpr Duration kLendRetry = 20ms;
+
 }  // namespace
 
-void Lender::run(const Fd& channel, const Doorbell& stop) {
+void Lender::run(const VmmSession::Done& done, const Doorbell& stop) {
   make_punctual("recalls", host_.realtime());
-  if (Result<> had = await_queues(channel, stop); !had) {
-    return log::warn("cannot lend pages", {{"vm", vm_->name()}, {"error", had.error().message}});
+  Result<Fd> channel = open_channel(done, stop);
+  if (!channel) {
+    log::warn("cannot lend pages", {{"vm", vm_->name()}, {"error", channel.error().message}});
+  }
+  // Either end may be short of descriptors, and a VM on small pages cannot arrive without us.
+  while (!channel) {
+    pollfd stopped{stop.fd(), POLLIN};
+    wait_for({&stopped, 1}, now() + kLendRetry);
+    if (stopped.revents != 0) return;
+    channel = open_channel([](const Result<>&) {}, stop);
   }
   ThreadGroup reader;
   reader.spawn([&] { serve_faults(stop); });
-  serve_recalls(channel, stop);
+  serve_recalls(*channel, stop);
+}
+
+Result<Fd> Lender::open_channel(const VmmSession::Done& done, const Doorbell& stop) {
+  Result<Fd> channel = vm_->lend(host_.realtime(), done);
+  if (!channel) done(std::unexpected(channel.error()));
+  if (channel) PF_TRY(await_queues(*channel, stop));
+  return channel;
 }
 
 Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
@@ -33,9 +50,11 @@ Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
   if (!std::holds_alternative<vmm::Queues>(PF_TRY(std::move(received.message)))) {
     return fail("the VMM has refused");
   }
+  std::vector<FaultQueue> queues;
   for (const Fd& fd : received.fds) {
-    queues_.push_back(PF_TRY(FaultQueue::open(fd, vm_->memory().layout())));
+    queues.push_back(PF_TRY(FaultQueue::open(fd, vm_->memory().layout())));
   }
+  queues_ = std::move(queues);
   return {};
 }
 

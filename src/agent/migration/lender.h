@@ -15,13 +15,15 @@ class Lender {
   Lender(const Host& host, SharedCore<Destination>& core, const Layout& layout, const Vm& vm)
       : host_(host), core_(core), layout_(layout), vm_(vm) {}
 
-  // Works with the VMM at the other end of `channel`, until `stop` rings. Call it once.
-  void run(const Fd& channel, const Doorbell& stop);
+  // Asks the VMM to be lent pages, and works with it until `stop` rings. `done` gets its first
+  // answer. Call it once.
+  void run(const VmmSession::Done& done, const Doorbell& stop);
 
   // Makes the loans that are due. Any thread calls it after it has handed in faults or a frame.
   void lend();
 
  private:
+  Result<Fd> open_channel(const VmmSession::Done& done, const Doorbell& stop);
   Result<> await_queues(const Fd& channel, const Doorbell& stop);
   void serve_faults(const Doorbell& stop);
   void hand_in(std::span<const Fault> faults);

@@ -1,5 +1,6 @@
 #include "agent/migration/reception.h"
 
+#include "agent/host/headroom.h"
 #include "daemon/log.h"
 
 namespace pageferry {
@@ -68,7 +69,7 @@ void Reception::accept(const Listener& listener) {
     Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context());
     if (!stream) continue;
 
-    if (callers_.size() == kMaxHandshakes) {
+    while (callers_.size() >= max_strangers()) {
       auto has_spoken = [](Caller& c) { return c.connection->stream().bytes_received() > 0; };
       auto silent = std::ranges::find_if_not(callers_, has_spoken);
       bool is_old = std::distance(callers_.begin(), silent) < std::ssize(callers_) / 2;

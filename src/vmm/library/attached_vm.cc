@@ -42,7 +42,7 @@ void answer(const Fd& socket, const Result<int>& state) {
 
 }  // namespace
 
-AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
+AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Doorbell detach_bell)
     : socket_path_(socket_path(options)),
       name_(options.name),
       source_(source_of(options)),
@@ -50,14 +50,16 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory)
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       standing_((options.flags & PAGEFERRY_INCOMING) != 0),
-      steps_(options.callbacks, options.context, standing_.incoming()) {}
+      steps_(options.callbacks, options.context, standing_.incoming()),
+      detach_bell_(std::move(detach_bell)) {}
 
 Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& options) {
   OwnMemory memory = PF_TRY(OwnMemory::open({options.regions, options.region_count}));
   if ((options.flags & PAGEFERRY_INCOMING) != 0 && (options.flags & PAGEFERRY_ALLOW_LENDING) != 0) {
     PF_TRY(memory.allow_lending());
   }
-  std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory)));
+  Doorbell bell = PF_TRY(Doorbell::open());
+  std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory), std::move(bell)));
   if (vm->standing_.incoming()) PF_TRY(vm->memory_.expect_vm());
   Fd socket = PF_TRY(vm->dial(now() + kAttachTimeout));
   vm->socket_thread_ =
@@ -96,10 +98,15 @@ Result<Fd> AttachedVm::dial(Instant deadline) const {
 }
 
 void AttachedVm::stay_attached(Fd socket) {
-  for (; socket; socket = reattach()) {
-    auto shared = std::make_shared<const Fd>(std::move(socket));  // Unanswered commands share it.
-    obey(shared);
-    if (detaching_) std::ignore = send(*shared, Detach{});
+  for (; socket; socket = retry_if_short([&] { return reattach(); })) {
+    // Unanswered commands share it.
+    auto shared = retry_if_short([&] { return std::make_shared<const Fd>(std::move(socket)); });
+    try {
+      obey(shared);
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
+      // A command may be lost, which the agent learns from our hanging up.
+    }
+    if (detaching_) std::ignore = retry_if_short([&] { return send(*shared, Detach{}); });
     ::shutdown(shared->get(), SHUT_RDWR);
   }
 }
@@ -121,8 +128,11 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
     Received received = receive(*socket);
     if (received.status == Received::Status::kClosed) return;
     if (received.status == Received::Status::kNothing) continue;
-    callback_thread_.post([socket, work = take_note(std::move(received))]() mutable {
-      answer(*socket, work ? (*work)() : std::unexpected(work.error()));
+    Result<Work> noted = fail_if_short([&] { return take_note(std::move(received)); });
+    callback_thread_.post([socket, work = std::move(noted)]() mutable {
+      Result<int> state =
+          work ? fail_if_short(std::ref(*work)) : std::unexpected(std::move(work).error());
+      retry_if_short([&] { answer(*socket, state); });
     });
   }
 }

@@ -35,7 +35,7 @@ class AttachedVm : public pageferry_vm {
   // The callback thread's share of a command. It yields the state to answer with, or -1.
   using Work = std::move_only_function<Result<int>()>;
 
-  AttachedVm(const pageferry_options& options, OwnMemory memory);
+  AttachedVm(const pageferry_options& options, OwnMemory memory, Doorbell detach_bell);
 
   // All of these run on the socket thread, once there is one.
   Result<Fd> dial(Instant deadline) const;

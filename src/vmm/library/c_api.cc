@@ -1,11 +1,11 @@
 #include <cstddef>
-#include <exception>
 #include <string>
 
 #include "base/limits.h"
 #include "base/vm_spec.h"
 #include "pageferry.h"
 #include "vmm/library/attached_vm.h"
+#include "vmm/library/shortage.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -56,16 +56,10 @@ Result<> append(pageferry_state& state, std::span<const std::byte> bytes) {
   return {};
 }
 
-// Keeps a failure for pageferry_last_error(). The standard library throws when it runs out of
-// threads or memory, and that must not reach a caller in C.
+// Keeps a failure for pageferry_last_error().
 auto noting_failure(auto call) -> decltype(call()) {
-  decltype(call()) result;
-  try {
-    result = call();
-  } catch (const std::exception& exception) {
-    result = fail("the VMM is out of memory or threads: {}", exception.what());
-  }
-  if (!result) last_error = result.error().message;
+  auto result = fail_if_short(call);
+  if (!result) last_error = std::move(result.error().message);
   return result;
 }
 

@@ -31,14 +31,6 @@ CallbackThread::~CallbackThread() {
   thread_.join();
 }
 
-void CallbackThread::post(Job job) {
-  {
-    std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-  }
-  changed_.notify_one();
-}
-
 void CallbackThread::stop() {
   std::lock_guard lock(mutex_);
   stopped_ = true;

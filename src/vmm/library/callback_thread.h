@@ -6,6 +6,8 @@
 #include <mutex>
 #include <thread>
 
+#include "vmm/library/shortage.h"
+
 namespace pageferry::vmm {
 
 // Starts a thread that takes none of the signals that are sent to the process: those are the VMM's.
@@ -19,7 +21,14 @@ class CallbackThread {
   CallbackThread();
   ~CallbackThread();  // Stops, and waits for the job that is under way.
 
-  void post(Job job);
+  // Waits for memory rather than lose the job.
+  void post(auto job) {
+    retry_if_short([&] {
+      std::lock_guard lock(mutex_);
+      jobs_.emplace_back(std::move(job));
+    });
+    changed_.notify_one();
+  }
 
   // No further job starts.
   void stop();

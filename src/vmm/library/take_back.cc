@@ -19,7 +19,8 @@ constexpr Duration kRetry = 100us;
 
 Result<std::unique_ptr<TakeBackThread>> TakeBackThread::start(const OwnMemory& memory,
                                                               bool realtime) {
-  std::unique_ptr<TakeBackThread> taker(new TakeBackThread(memory.layout()));
+  Doorbell bell = PF_TRY(Doorbell::open());
+  std::unique_ptr<TakeBackThread> taker(new TakeBackThread(memory.layout(), std::move(bell)));
   for (size_t region = 0; region < memory.layout().shapes().size(); ++region) {
     bool huge = memory.layout().shapes()[region].page_bytes > kBlockBytes;
     taker->regions_.push_back(huge ? PF_TRY(memory.back_with_small_pages(region)) : nullptr);
@@ -27,7 +28,7 @@ Result<std::unique_ptr<TakeBackThread>> TakeBackThread::start(const OwnMemory& m
   taker->thread_ = start_library_thread("pf-take-back", [=, self = taker.get()] {
     // Faults all over the process wait while a mapping is being changed.
     make_punctual("pf-take-back", realtime);
-    self->run();
+    retry_if_short([&] { self->run(); });
   });
   return taker;
 }
@@ -62,7 +63,7 @@ void TakeBackThread::read_recalls() {
     if (received.status == Received::Status::kClosed) channel_ = {};
     if (received.status != Received::Status::kMessage) break;
     const auto* recall = received.message ? std::get_if<TakeBack>(&*received.message) : nullptr;
-    if (recall != nullptr) accept(*recall);
+    if (recall != nullptr) retry_if_short([&] { accept(*recall); });
   }
   std::scoped_lock lock(mutex_);
   if (!next_channel_) return;

@@ -39,7 +39,8 @@ class TakeBackThread {
     Instant due;
   };
 
-  explicit TakeBackThread(const VmmLayout& layout) : layout_(layout) {}
+  TakeBackThread(const VmmLayout& layout, Doorbell bell)
+      : layout_(layout), bell_(std::move(bell)) {}
 
   void run();
   void read_recalls();
