@@ -1,6 +1,9 @@
 """Running out of something, or an error on a VMM's socket, costs time or a move, and never a VM."""
 
 import contextlib
+import functools
+import shutil
+import signal
 import socket
 import time
 
@@ -8,8 +11,8 @@ import fake_vmm
 import pytest
 from fake_vmm import END, LOAD, PAUSE, RESUME, FakeVmm
 from rig import PROGRAMS, ApiError, procfs, shortage, wait_until
-from staging import HUGE_STORM, POINTS, SMALL, Staged, restart
-from support import assert_runs_on
+from staging import HUGE_STORM, POINTS, SMALL, Staged, await_pick_up, restart
+from support import assert_runs_on, is_stopped
 from test_hostile_vmm import CONTENT, fakes
 
 unsanitized = pytest.mark.skipif(
@@ -179,3 +182,34 @@ def test_a_truncated_reply_after_the_handover_is_asked_for_again(rig, a, b):
     with fakes(a, b, arriving=vmm):
         assert a.wait("fake").outcome == "completed"
     assert vmm.commands.count(RESUME) == 3 and vmm.read() == CONTENT
+
+
+@contextlib.contextmanager
+def stalled_through_a_restart(guest, host, meanwhile=lambda: None):
+    guest.process.signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(guest.process), "the VMM to stop")
+    host.kill()
+    meanwhile()
+    host.start()
+    yield
+    guest.process.signal(signal.SIGCONT)
+
+
+def test_a_host_claims_no_phase_until_a_stalled_vmm_is_back(rig, a, b):
+    with Staged(rig, a, b) as staged:
+        staged.reach("postcopy")
+        with stalled_through_a_restart(staged.arriving, b):
+            shown = b.status(staged.id)
+            assert shown.phase is None and "attach again" in shown.waiting_for
+        await_pick_up(b)
+        staged.assert_moves()
+
+
+def test_a_stalled_vmm_does_not_revive_a_move_that_failed_without_it(rig, a, b):
+    with Staged(rig, a, b) as staged:
+        staged.reach("prepare")
+        lose_disk = functools.partial(shutil.rmtree, b.config["state_dir"])
+        with stalled_through_a_restart(staged.arriving, b, lose_disk):
+            assert "no VMM is waiting" in staged.assert_stays("failed").reason
+        assert staged.arriving.ending() == "discarded"
+        assert "no VMM is waiting" in b.wait(staged.id).reason

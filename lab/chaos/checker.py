@@ -237,6 +237,7 @@ def hosts_tell_the_truth(story):
         if len(outcomes) > 1 or outcomes - expected:
             yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))
+        bad_disk |= bool(story.agent_kills(side)) and story.could_not_write(side)
         has_no_witness = story.vmm_gone_ns(side) < math.inf and bad_disk
         killed_unseen = story.vmm_killed_ns(side) < math.inf and story.agent_kills(side)
         took_part = side == "source" or story.events(side)
@@ -250,7 +251,10 @@ def status_never_runs_backwards(story):
     """It holds for as long as the host has its VMM, or the agent that outlived it."""
     for side in SIDES:
         gone_ns = story.vmm_gone_ns(side)
-        statuses = story.statuses(side)
+        # A host that waits for its VMM says so, and claims no phase.
+        statuses = [
+            s for s in story.statuses(side) if "attach again" not in s["waiting_for"] or s["phase"]
+        ]
         for before, after in zip(statuses, statuses[1:]):
             if after["at_ns"] > gone_ns and story.agent_kills(side):
                 break

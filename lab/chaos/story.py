@@ -72,12 +72,19 @@ class Story:
         kills = select(self._entries, "harm", do="kill", host=self.hosts[side])
         return [kill for kill in kills if kill["at_ns"] < self.last_ns]
 
-    def met(self, *harms):
-        """Whether one of those harms came to either host in this migration's round."""
+    def _harms(self):
+        """Those that came to either host in this migration's round."""
         rounds = (e["at_ns"] for e in select(self._entries, "agents"))
         since_ns = max((at_ns for at_ns in rounds if at_ns < self.started_ns), default=0)
-        done = (e for e in select(self._entries, "harm") if since_ns < e["at_ns"] < self.last_ns)
-        return any(harm["do"] in harms for harm in done)
+        return [e for e in select(self._entries, "harm") if since_ns < e["at_ns"] < self.last_ns]
+
+    def met(self, *kinds):
+        return any(harm["do"] in kinds for harm in self._harms())
+
+    def could_not_write(self, side):
+        """Whether that host's history may have missed a write in this round."""
+        shortages = select(self._harms(), "harm", do="short", host=self.hosts[side])
+        return any(shortage["of"] in ("descriptors", "disk") for shortage in shortages)
 
     def phase_at(self, at_ns):
         if at_ns >= min(self.first(side, "ended") for side in SIDES):
@@ -87,4 +94,4 @@ class Story:
         if at_ns >= self.first("source", "paused"):
             return "handover"
         seen = {status["phase"] for status in self.statuses("source") if status["at_ns"] <= at_ns}
-        return "precopy" if seen - {"prepare"} else "prepare"
+        return "precopy" if seen - {"prepare", None} else "prepare"

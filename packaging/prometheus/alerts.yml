@@ -38,7 +38,7 @@ groups:
       # A migration that waits in precopy fails within seconds. This is one whose VMM has not come
       # back to a restarted agent, which then knows only how it began.
       - alert: PageferryMigrationOrphaned
-        expr: pageferry_migration_waiting{phase=~"prepare|precopy"} == 1
+        expr: pageferry_migration_waiting{phase=~"unspecified|prepare|precopy"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

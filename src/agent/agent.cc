@@ -124,8 +124,10 @@ std::vector<v1::Migration> Agent::migrations() {
     by_id[status.id()] = status;
   }
   for (v1::Migration& past : host_.history->all()) {
-    if (!has_ended(past))
+    if (!has_ended(past)) {
+      past.clear_phase();  // Only the ledger knows how far it has come.
       past.set_waiting_for("its VMM to attach again; if that has exited, abandon it");
+    }
     auto [entry, is_new] = by_id.try_emplace(past.id(), past);
     if (has_ended(past) && has_ended(entry->second)) entry->second = past;
   }

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kAttachTime = 2s;
 
 // An ending is in the ledger before it is on the disk.
-bool has_stayed(const std::optional<v1::Migration>& past) {
-  return past && past->role() == v1::ROLE_SOURCE &&
+bool has_stayed(const std::optional<v1::Migration>& past, v1::Role role) {
+  return past && past->role() == role &&
          (past->outcome() == v1::OUTCOME_CANCELLED || past->outcome() == v1::OUTCOME_FAILED);
 }
 
@@ -90,13 +90,19 @@ Result<> Agent::attach(const Vm& vm) {
       return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
     }
   }
+  std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
   if (record.role == Role::kSource) {
-    if (!has_ended(record.stage) && has_stayed(host_.history->find(to_string(record.id)))) {
+    if (!has_ended(record.stage) && has_stayed(past, v1::ROLE_SOURCE)) {
       return fail(Error::Kind::kRefused, "its ledger revives a migration that has ended");
     }
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {
+    // While its VMM was stalled, the migration may have begun anew and failed, as both hosts now
+    // say.
+    if (record.stage < Stage::kPaused && has_stayed(past, v1::ROLE_DESTINATION)) {
+      file->ledger().advance(last_word(*past).stage, now(), past->reason());
+    }
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));
     run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
   }

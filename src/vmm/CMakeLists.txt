@@ -20,5 +20,5 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pageferry.pc
 
 pageferry_test(vmm
   SOURCES library/attach_test.cc library/destination_test.cc library/source_test.cc
-          library/take_back_test.cc protocol_test.cc session_test.cc
+          library/shortage_test.cc library/take_back_test.cc protocol_test.cc session_test.cc
   LINKS pageferry pf_test_region)
