@@ -9,7 +9,7 @@ import pytest
 from database import Database, Shape, WrongData, figures, image, why_no_kvm
 from database.guest import Timeline
 from qemu import FAULTS, Shuttle, Site
-from rig import procfs, wait_until
+from rig import wait_until
 from rig.units import MiB, SMALL_PAGE
 
 pytestmark = pytest.mark.heavy
@@ -26,13 +26,6 @@ def kvm():
 @pytest.fixture
 def site(kvm, rig):
     return Site(rig, linux=False)
-
-
-def qemu_on(host):
-    """The process id of the host's one QEMU."""
-    (vm,) = host.vms().values()
-    assert procfs.descriptors(vm.pid, "qemu_back_mem")
-    return vm.pid
 
 
 def await_transactions(guest):
@@ -78,13 +71,13 @@ def test_every_row_survives_cancels_cuts_and_killed_agents(site, page_bytes):
         assert shuttle.finish(outcome).outcome == (
             "cancelled" if fault == "cancel" else "completed"
         )
-        guest.follow(qemu_on(shuttle.source))
+        guest.follow(shuttle.source.vms()[guest.name].pid)
         await_transactions(guest)
         guest.check()
 
 
 def leaf_of_accounts(memory):
-    """The offset of a full 4 KiB page of rows, in the second piece of the first vCPU's slice."""
+    """The offset of a leaf of SQLite's tree, in the second piece of the first vCPU's slice."""
     piece = image.pieces(SMALL)[1]
     blocks = range(piece, piece + image.PIECE, SMALL_PAGE)
     return next(block for block in blocks if memory.bytes[block] == 0x0D)
@@ -92,6 +85,7 @@ def leaf_of_accounts(memory):
 
 def change_a_letter(guest, memory, block):
     first_cell = int.from_bytes(memory.bytes[block + 8 : block + 10], "big")
+    # Every row has its note at this offset.
     memory.bytes[block + first_cell + 130] ^= 0x20
 
 
@@ -126,10 +120,10 @@ def test_the_check_finds_damage(site, damage, complaint):
 
 
 def bench(tmp_path, *arguments):
-    """Returns the exit code, the output and the one case of the report."""
+    """Runs one mover once. Returns the exit code, the output and the one case of the report."""
     file = tmp_path / "report.json"
-    command = [sys.executable, "-m", "database", "--case", "uniform-2m", "--runs", "1"]
-    command += ["--memory", "128MiB", "--data", "48MiB", "--vcpus", "2", "--report", file]
+    command = [sys.executable, "-m", "database", "--thin", "--report", file]
+    command += ["--memory", "128MiB", "--data", "48MiB", "--vcpus", "2"]
     command += ["--set", "threads.realtime=false", "--set", "link.silence=5s", *arguments]
     variables = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
     done = subprocess.run(command, stdout=subprocess.PIPE, text=True, env=variables)
@@ -140,20 +134,23 @@ def bench(tmp_path, *arguments):
 
 @pytest.mark.parametrize("mover", ["pageferry", "qemu_postcopy", "qemu_auto_converge"])
 def test_the_benchmark_reports_and_draws_each_mover(kvm, tmp_path, mover):
-    code, _, case = bench(tmp_path, "--mover", mover)
-    assert code == 0 and case["name"] == "uniform-2m" and case[mover]["correct"]
+    memory = "16GiB" if mover == "pageferry" else "128MiB"
+    code, _, case = bench(tmp_path, "--mover", mover, "--memory", memory)
+    medians = case[mover]
+    assert code == 0 and medians["correct"]
     names = "outage_s slow_s lost_s slowest_ms blackout_ms postcopy_s total_s link_gb precopy_share"
-    assert set(case[mover]) >= set(names.split() + ["fault_p99_ms"] * (mover == "pageferry"))
-    assert case[mover]["link_gb"] > 0.048
-    # The guest has seen the pause on its own clock.
-    assert case[mover]["slowest_ms"] > 0.5 * case[mover]["blackout_ms"] > 0
-    assert f"uniform-2m: {mover}" in (tmp_path / "report.svg").read_text()
+    assert set(medians) >= set(names.split() + ["fault_p99_ms"] * (mover == "pageferry"))
+    assert medians["link_gb"] > 0.048
+    # Holes stay holes on both hosts.
+    assert all(0.045 < medians[f"{host}_gib"] < 0.2 for host in ("source", "destination"))
+    # The guest has felt the pause that QEMU reports.
+    assert medians["slowest_ms"] > 0.5 * medians["blackout_ms"] > 0
+    assert f"thin: {mover}" in (tmp_path / "report.svg").read_text()
 
 
 def test_the_benchmark_gives_up_on_a_move_that_does_not_finish(kvm, tmp_path):
-    slow = ["--set", "link.rate=10Mbit", "--give-up", "0.5"]
-    code, output, case = bench(tmp_path, "--mover", "pageferry", *slow)
-    assert code == 1 and "1 unfinished" in output
+    code, output, case = bench(tmp_path, "--set", "link.rate=10Mbit", "--give-up", "0.5")
+    assert code == 1 and "1 unfinished" in output and "MISSED" in output
     assert not case["pageferry"]["correct"] and "total_s" not in case["pageferry"]
 
 
@@ -167,6 +164,6 @@ def test_the_figures_count_the_pause_whether_or_not_the_guests_clock_stops(clock
     if not clock_stops:
         slowest_s[421] = 0.2
     timeline = Timeline(-0.001, counts, slowest_s, hidden_s=0.2 * clock_stops)
-    seen, _ = figures.work_out(figures.with_pause(timeline, 4), began=3, stopped=4, ended=5)
+    seen, _ = figures.work_out(timeline, began=3, stopped=4, ended=5)
     expected = dict(outage_s=0.5, slow_s=0.99, lost_s=0.202 + 0.2 + 0.285 + 0.294)
     assert seen == pytest.approx(dict(expected, slowest_ms=200, normal_tps=1e5, precopy_share=0.8))

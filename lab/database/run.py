@@ -111,11 +111,11 @@ def run_once(shape, name, setup, keep_logs=None):
             times, measured = _stay(guest) if name == NO_MOVE else _move(site, guest, name, setup)
         except (RigError, OSError) as error:
             return Run(dict(finished=False, correct=None, problem=str(error)))
-        _, stopped, ended = times
+        *_, ended = times
         time.sleep(max(0, ended + figures.AFTER_S - time.time()))
         try:
             measured |= guest.check()
-            seen, curve = figures.work_out(figures.with_pause(guest.timeline(), stopped), *times)
+            seen, curve = figures.work_out(guest.timeline(), *times)
         except RigError as error:
             return Run(dict(finished=True, correct=False, problem=str(error), **measured))
     return Run(dict(finished=True, correct=True, **seen, **measured), curve)
