@@ -56,5 +56,6 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 
 ## The lab
 - [guest-check-and-timing](guest-check-and-timing.md): the kernel says whether a load trapped.
+- [database-benchmark](database-benchmark.md): SQLite with no kernel on real vCPUs, its check, its clock and its noise.
 - [link-emulator](link-emulator.md): its threads, its clock and its accuracy.
 - [reserving-huge-pages](reserving-huge-pages.md): claims on a shared pool, and a janitor.
