@@ -177,6 +177,29 @@ void add_late_frames(Dice dice, Plan& plan) {
                           .calls = calls + dice.spread(1, 100)});
 }
 
+// A source that can no longer keep the VM, while the destination is slow to load it: it has lost
+// its VMM and is asked to cancel, or it is destroyed. Chance alone hardly hits that short time
+// twice.
+void add_orphaned_handover(Dice dice, Plan& plan) {
+  if (!dice.one_in(50)) return;
+  size_t vm = plan.vms.size();
+  plan.vms.push_back({.shapes = {{2 * kMiB, kBlockBytes}}, .passes = 1});
+  auto add = [&](Mishap::Kind kind, Role side, Role watched, Stage stage, uint64_t calls) {
+    plan.mishaps.push_back({.kind = kind,
+                            .vm = vm,
+                            .side = side,
+                            .length = 20ms,
+                            .watched = watched,
+                            .stage = stage,
+                            .calls = calls});
+  };
+  using enum Role;
+  add(kHangVmm, kDestination, kSource, Stage::kPausing, 0);
+  if (dice.one_in(4)) return add(kDestroyHost, kSource, kDestination, Stage::kPaused, 0);
+  add(kKillVmm, kSource, kSource, Stage::kPaused, dice.spread(1, 100));
+  add(kCancel, kDestination, kSource, Stage::kPaused, dice.spread(1, 100));
+}
+
 }  // namespace
 
 Plan draw_plan(Family family, uint64_t seed) {
@@ -190,6 +213,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
+  if (!plan.saturating) add_orphaned_handover(Dice(guest::derive(seed, 79)), plan);
   return plan;
 }
 

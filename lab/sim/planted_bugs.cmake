@@ -45,6 +45,8 @@ plant(resume_after_handover "one runner" source.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
 plant(cancel_after_handover "cancel holds" source_operator.cc
       "if (stage() == kHandedOver) {" "if (false) {")
+plant(cancel_without_a_vmm "one runner" source.cc
+      "if (grants_cancel()) advance" "if (asked_to_cancel_ && stage() < kHandedOver) advance")
 plant(run_before_handover "one runner" destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" source.cc

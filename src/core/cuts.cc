@@ -7,7 +7,9 @@ namespace pageferry {
 
 void Cuts::handle_missing(Channel channel, size_t lanes, Instant now) {
   std::optional<size_t>& open = open_[std::to_underlying(channel)];
-  if (lanes == 0) {
+  size_t before = std::exchange(missing_[std::to_underlying(channel)], lanes);
+  if (lanes == before) return;
+  if (lanes < before) {
     if (open) cuts_[*open].until = now;
     return open.reset();
   }

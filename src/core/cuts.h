@@ -8,7 +8,9 @@
 
 namespace pageferry {
 
-// When a migration's channels have lacked lanes that they once had. No decision rests on it.
+// When a migration's channels have lost lanes. No decision rests on it. A cut is over when the
+// first lane is back, which shows that the path works: the others may stand by for long, or not be
+// needed.
 class Cuts {
  public:
   static constexpr size_t kKept = 64;
@@ -17,7 +19,7 @@ class Cuts {
     Channel channel = Channel::kUrgent;
     size_t lanes = 0;  // The most that were down at once.
     Instant from;
-    Instant until = kNever;  // When the last of them was back.
+    Instant until = kNever;  // When the first of them was back.
   };
 
   // This many of the channel's lanes are down from now on.
@@ -29,7 +31,9 @@ class Cuts {
  private:
   std::array<Cut, kKept> cuts_;
   size_t size_ = 0;
-  std::array<std::optional<size_t>, 2> open_;  // By channel.
+  // By channel.
+  std::array<std::optional<size_t>, 2> open_;
+  std::array<size_t, 2> missing_{};
 };
 
 }  // namespace pageferry

@@ -9,7 +9,7 @@ using enum Channel;
 using testing::ElementsAre;
 using testing::FieldsAre;
 
-TEST(Cuts, ACutLastsUntilAllLanesOfItsChannelAreBack) {
+TEST(Cuts, ACutLastsUntilALaneOfItsChannelIsBack) {
   Cuts cuts;
   cuts.handle_missing(kUrgent, 0, kStart);
   cuts.handle_missing(kUrgent, 1, kStart + 1ms);
@@ -17,7 +17,7 @@ TEST(Cuts, ACutLastsUntilAllLanesOfItsChannelAreBack) {
   cuts.handle_missing(kUrgent, 2, kStart + 3ms);
   cuts.handle_missing(kUrgent, 1, kStart + 4ms);
   cuts.handle_missing(kUrgent, 0, kStart + 5ms);
-  EXPECT_THAT(cuts.kept(), ElementsAre(FieldsAre(kUrgent, 2, kStart + 1ms, kStart + 5ms),
+  EXPECT_THAT(cuts.kept(), ElementsAre(FieldsAre(kUrgent, 2, kStart + 1ms, kStart + 4ms),
                                        FieldsAre(kBulk, 1, kStart + 2ms, kNever)));
 }
 

@@ -17,6 +17,21 @@ uint64_t largest_page(const Layout& layout) {
   return std::ranges::max(layout.shapes(), {}, &RegionShape::page_bytes).page_bytes;
 }
 
+std::string first_line(const std::string& path) {
+  std::string line;
+  std::ifstream file(path);
+  std::getline(file, line);
+  return line;
+}
+
+bool is_in_a_pid_namespace(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NSpid:")) return std::ranges::count(line, '\t') > 1;
+  }
+  return false;
+}
+
 }  // namespace
 
 Observer::Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe)
@@ -88,10 +103,12 @@ void Observer::save() {
 }
 
 std::string Observer::name_of(ThreadId thread) const {
-  std::string name;
-  std::ifstream file(fmt::format("/proc/{}/task/{}/comm", vmm_.load(), thread.value));
-  std::getline(file, name);
-  return name;
+  pid_t vmm = vmm_.load();
+  std::string name = first_line(fmt::format("/proc/{}/task/{}/comm", vmm, thread.value));
+  // The threads of a VMM in another pid namespace have numbers that mean something else here.
+  if (!name.empty() || is_in_a_pid_namespace(vmm)) return name;
+  name = first_line(fmt::format("/proc/{}/comm", thread.value));
+  return name.starts_with(Recorder::kKernelWorker) ? name : "";
 }
 
 }  // namespace pageferry

@@ -21,6 +21,12 @@ v1::Cut make_cut(v1::Cut::Kind kind, uint64_t from_ns, uint64_t until_ns, bool r
   return cut;
 }
 
+void add_waits(const Stalls::Account& account, Thread& to) {
+  to.set_waits(to.waits() + account.waits);
+  to.set_stall_ns(to.stall_ns() + to_ns(account.total));
+  to.set_longest_ns(std::max(to.longest_ns(), to_ns(account.longest)));
+}
+
 }  // namespace
 
 const v1::Sample& last_sample(const v1::Recording& recording) {
@@ -107,7 +113,15 @@ v1::DestinationFacts Recorder::destination_facts(const Observation& seen) {
 
 void Recorder::list_worst_hit(const Observation& seen, v1::DestinationFacts& facts) {
   std::vector<Stalls::Account> accounts;
-  for (const Stalls::Account& account : seen.stalls) accounts.push_back(account.settled(seen.time));
+  Thread workers = earlier_.facts().destination().kernel_workers();
+  for (const Stalls::Account& account : seen.stalls) {
+    if (name_of(account.thread).starts_with(kKernelWorker)) {
+      add_waits(account.settled(seen.time), workers);
+    } else {
+      accounts.push_back(account.settled(seen.time));
+    }
+  }
+  if (workers.waits() > 0) *facts.mutable_kernel_workers() = workers;
   for (const Thread& earlier : earlier_.facts().destination().worst_hit()) {
     auto account = std::ranges::find(accounts, ThreadId{earlier.id()}, &Stalls::Account::thread);
     if (account == accounts.end()) account = accounts.insert(account, {{earlier.id()}});
@@ -120,15 +134,17 @@ void Recorder::list_worst_hit(const Observation& seen, v1::DestinationFacts& fac
   std::ranges::partial_sort(accounts, accounts.begin() + std::ssize(worst), std::greater(),
                             &Stalls::Account::total);
   for (const Stalls::Account& account : worst) {
-    auto [name, is_new] = names_.try_emplace(account.thread.value);
-    if (is_new) name->second = printable(setting_.name_of(account.thread));
     Thread& thread = *facts.add_worst_hit();
     thread.set_id(account.thread.value);
-    thread.set_name(name->second);
-    thread.set_waits(account.waits);
-    thread.set_stall_ns(to_ns(account.total));
-    thread.set_longest_ns(to_ns(account.longest));
+    thread.set_name(name_of(account.thread));
+    add_waits(account, thread);
   }
+}
+
+const std::string& Recorder::name_of(ThreadId thread) {
+  auto [name, is_new] = names_.try_emplace(thread.value);
+  if (is_new) name->second = printable(setting_.name_of(thread));
+  return name->second;
 }
 
 void Recorder::list_cuts(const Observation& seen) {

@@ -13,11 +13,12 @@ namespace pageferry {
 class Recorder {
  public:
   static constexpr size_t kWorstHit = 8;
+  static constexpr std::string_view kKernelWorker = "kworker/";  // How their names begin.
 
   struct Setting {
     uint64_t page_bytes = 0;
     Rate link_rate;
-    std::function<std::string(ThreadId)> name_of;  // Asked once for each thread that is listed.
+    std::function<std::string(ThreadId)> name_of;  // Asked once for each thread.
   };
 
   // `earlier` is what an agent before this one recorded, or empty.
@@ -34,6 +35,7 @@ class Recorder {
   v1::SourceFacts source_facts(const Observation& seen) const;
   v1::DestinationFacts destination_facts(const Observation& seen);
   void list_worst_hit(const Observation& seen, v1::DestinationFacts& facts);
+  const std::string& name_of(ThreadId thread);
   void list_cuts(const Observation& seen);
 
   const Setting setting_;

@@ -51,6 +51,22 @@ TEST(Recorder, ListsTheWorstHitThreadsWithTheWaitsThatAreNotOver) {
   EXPECT_EQ(Duration(facts.stall_ns()), 1s + 210ms);
 }
 
+TEST(Recorder, KernelWorkersAreSummedUpAndNotTakenForVcpus) {
+  auto name_of = [](ThreadId thread) { return thread.value == 1 ? "vcpu0" : "kworker/3:1"; };
+  Observation seen = at(1s);
+  for (uint64_t thread = 1; thread <= 20; ++thread) {
+    seen.stalls.push_back({{thread}, 1, thread * 1ms, thread * 1ms});
+  }
+  Recorder recorder({2 * kMiB, Rate::gbit(25), name_of}, {});
+  recorder.add(seen, {});
+
+  const v1::DestinationFacts& facts = recorder.recording().facts().destination();
+  ASSERT_EQ(facts.worst_hit().size(), 1);
+  EXPECT_EQ(facts.worst_hit(0).name(), "vcpu0");
+  EXPECT_EQ(Duration(facts.kernel_workers().stall_ns()), 209ms);
+  EXPECT_EQ(Duration(facts.kernel_workers().longest_ns()), 20ms);
+}
+
 TEST(Recorder, AddsToWhatAnEarlierAgentRecorded) {
   auto with_a_fault = [](Duration time, Duration took) {
     Observation seen = at(time);

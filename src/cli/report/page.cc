@@ -16,7 +16,11 @@ Html header(const v1::MigrationReport& report) {
   Html header = html(
       "<h1>{} <b class='badge {}'>{}</b></h1>"
       "<p class=lead>{}{} &middot; {} &middot; started {} UTC &middot; migration {}</p>",
-      route_of(m), has_ended(m) ? state_of(m) : "", state_of(m), format_size(m.memory_bytes()),
+      route_of(m),
+      m.runs_twice() ? "lost"
+      : has_ended(m) ? state_of(m)
+                     : "",
+      state_of(m), format_size(m.memory_bytes()),
       page_bytes > 0 ? fmt::format(" on {} pages", whole(format_size(page_bytes))) : "",
       m.tls() ? "TLS" : "not encrypted",
       fmt::format("{:%F %T}", fmt::gmtime(std::time_t{m.started_unix_ms() / 1000})), m.id());
@@ -52,8 +56,10 @@ Html tiles(const v1::MigrationReport& report) {
   tiles += tile("Postcopy", time(m.postcopy_s()), "memory on two hosts");
   tiles += tile("Fault p99", time(either(faults.p99_ns(), m.faults().p99_ms())),
                 fmt::format("of {} faults", std::max(faults.faults(), m.faults().count())));
+  tiles +=
+      tile("Slowest fault", time(either(faults.max_ns(), m.faults().max_ms())), "of those served");
   tiles += tile("Stall", facts.has_destination() ? time(either(faults.stall_ns(), 0)) : "unknown",
-                "summed over vCPUs");
+                "summed over threads");
   tiles +=
       tile("Sent", format_size(sent),
            fmt::format("{} on average",
@@ -79,7 +85,7 @@ std::string report_page(const v1::MigrationReport& report) {
              route_of(report.migration()), Html{kStyle}, header(report), tiles(report),
              card("Timeline", timeline_chart(report)),
              card("Fault latency", latency_chart(recording)),
-             card("Worst-hit vCPUs", worst_hit_table(recording.facts().destination())),
+             card("Worst-hit threads", worst_hit_table(recording.facts().destination())),
              card("The two sides", sides_table(report)),
              card("Cuts and recoveries", cuts_table(recording)))
       .markup;

@@ -45,6 +45,17 @@ TEST(ReportPage, NothingThatAPeerOrVmmSaysBecomesMarkupOrBreaksAChart) {
   }
 }
 
+TEST(ReportPage, ShowsTheSlowestFaultAndNoAlarmForACutThatWasSurvived) {
+  v1::MigrationReport report;
+  v1::Recording& recording = *report.mutable_recording();
+  recording.mutable_facts()->mutable_destination()->set_max_ns(45'500'000'000);
+  recording.add_cuts()->set_kind(v1::Cut::KIND_URGENT);
+  EXPECT_THAT(report_page(report), HasSubstr("Slowest fault<strong>45.5 s"));
+  EXPECT_THAT(report_page(report), HasSubstr("class=lost>still down"));
+  recording.set_complete(true);
+  EXPECT_THAT(report_page(report), Not(HasSubstr("class=lost")));
+}
+
 TEST(ReportPage, TheFloorIsARoundTripAndTheWireTimeOfWholePages) {
   v1::MigrationReport report;
   report.mutable_recording()->set_page_bytes(2 << 20);

@@ -31,7 +31,7 @@ b { font-weight: 500; }
 .failed, .lost { color: var(--red); }
 
 section, .tiles div { min-width: 0; padding: 16px 20px; border: 1px solid var(--rule); border-radius: 10px; background: var(--card); }
-.tiles { display: grid; grid-template-columns: repeat(auto-fit, minmax(150px, 1fr)); gap: 12px; margin: 16px 0 12px; }
+.tiles { display: grid; grid-template-columns: repeat(auto-fit, minmax(132px, 1fr)); gap: 12px; margin: 16px 0 12px; }
 .tiles div { padding: 12px 14px; }
 .tiles strong { display: block; font-size: 23px; font-weight: 600; }
 .pair { display: grid; grid-template-columns: 7fr 5fr; gap: 12px; margin-top: 12px; }

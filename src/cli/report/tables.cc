@@ -22,7 +22,7 @@ Html source_facts(const v1::SourceFacts& facts) {
 
 Html destination_facts(const v1::DestinationFacts& facts) {
   Html rows = fact("Faults served", std::to_string(facts.faults()));
-  rows += fact("Slowest fault", facts.faults() > 0 ? nanoseconds(facts.max_ns()) : "none");
+  rows += fact("Median fault", facts.faults() > 0 ? nanoseconds(facts.p50_ns()) : "none");
   rows += fact("Threads that waited", std::to_string(facts.threads()));
   rows += fact("Most at once", std::to_string(facts.most_waiting()));
   return rows;
@@ -31,26 +31,41 @@ Html destination_facts(const v1::DestinationFacts& facts) {
 }  // namespace
 
 Html worst_hit_table(const v1::DestinationFacts& facts) {
-  if (facts.worst_hit().empty()) return note("No thread is known to have waited.");
   using Thread = v1::DestinationFacts::Thread;
-  auto worst = std::ranges::max(facts.worst_hit(), {}, &Thread::stall_ns).stall_ns();
-  Html rows;
-  for (const Thread& thread : facts.worst_hit()) {
+  const Thread& workers = facts.kernel_workers();
+  uint64_t worst = workers.stall_ns();
+  for (const Thread& thread : facts.worst_hit()) worst = std::max(worst, thread.stall_ns());
+  auto row = [&](const Html& name, const Thread& thread) {
     double share =
         static_cast<double>(thread.stall_ns()) / std::max(static_cast<double>(worst), 1.0);
-    rows += html(
-        "<tr><td>{} <small>{}</small><td class=meter><i style='width:{:.0f}%'></i>"
+    return html(
+        "<tr><td>{}<td class=meter><i style='width:{:.0f}%'></i>"
         "<td class=n>{}<td class=n>{}<td class=n>{}",
-        thread.name().empty() ? "thread" : thread.name(), thread.id(), 100 * share,
-        nanoseconds(thread.stall_ns()), thread.waits(), nanoseconds(thread.longest_ns()));
+        name, 100 * share, nanoseconds(thread.stall_ns()), thread.waits(),
+        nanoseconds(thread.longest_ns()));
+  };
+
+  Html rows, remark;
+  if (facts.has_kernel_workers()) {
+    rows = row(html("kernel workers"), workers);
+    remark =
+        note("Under KVM, the kernel's workers wait in place of vCPUs, and do not say of which.");
   }
+  for (const Thread& thread : facts.worst_hit()) {
+    std::string_view name = thread.name().empty() ? std::string_view("thread") : thread.name();
+    rows += row(html("{} <small>{}</small>", name, thread.id()), thread);
+  }
+  if (rows.markup.empty()) return note("No thread is known to have waited.");
   return html(
-      "<table><tr><th>Thread<th><th class=n>Stall<th class=n>Waits<th class=n>Longest{}</table>",
-      rows);
+      "<table><tr><th>Thread<th><th class=n>Stall<th class=n>Waits<th class=n>Longest{}</table>{}",
+      rows, remark);
 }
 
 Html cuts_table(const v1::Recording& recording) {
   if (recording.cuts().empty()) return note("None was recorded on this host.");
+  // A migration can finish without some of its lanes. The page's heading says whether it did.
+  Html unrecovered =
+      recording.complete() ? html("until the end") : html("<b class=lost>still down</b>");
   Html rows;
   for (const v1::Cut& cut : recording.cuts()) {
     std::string what =
@@ -60,8 +75,7 @@ Html cuts_table(const v1::Recording& recording) {
                           cut.lanes() == 1 ? "lane" : "lanes");
     rows += html("<tr><td>{}<td>{}<td class=n>{}<td class=n>{}", nanoseconds(cut.from_ns()), what,
                  nanoseconds(cut.until_ns() - cut.from_ns()),
-                 cut.recovered() ? html("<b class=completed>recovered</b>")
-                                 : html("<b class=lost>not recovered</b>"));
+                 cut.recovered() ? html("<b class=completed>recovered</b>") : unrecovered);
   }
   return html("<table><tr><th>At<th>What<th class=n>For<th>{}</table>", rows);
 }
