@@ -47,7 +47,7 @@ class Status(NamedTuple):
     berth: int = 0
     reason: bytes = b""
     figures: bytes = bytes(56)
-    asks_to_cancel: bool = False
+    asks_to_keep: bool = False
     trailing: bytes = b""
 
 

@@ -56,7 +56,7 @@ inline wire::Status any_status(Input& input) {
   wire::Status status{static_cast<Stage>(input.below(10)), kBerth};
   if (!input.rarely()) return status;
   status.berth = {input.number()};
-  status.asks_to_cancel = input.flag();
+  status.asks_to_keep = input.flag();
   status.reason = std::string_view(std::string(input.below(3) * 200, '{'));
   status.progress = {static_cast<uint32_t>(input.number()), input.raw<uint32_t>(), input.number()};
   status.faults = {input.number(), Duration(input.number()), {}, Duration(input.number())};

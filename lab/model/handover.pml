@@ -28,7 +28,7 @@ bool ran_at_destination;
 /* The ledgers. Each can be read only while an agent holds it, and lasts while its VMM does. */
 byte s_stage, s_berth;
 byte d_stage[BERTHS + 1];
-bool d_asks_to_cancel[BERTHS + 1];
+bool d_asks_to_keep[BERTHS + 1];
 
 /* What dies with an agent. */
 bool s_held = true, s_vmm_gone, s_has_state;
@@ -117,7 +117,7 @@ inline follow_peer(b, stage) {
 #define s_hears_berth(b) \
   s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
   s_hears(b, STAYED) s_hears(b, LOST) \
-  :: d_step { s_held && d_asks_to_cancel[b] && is_ours(b) && s_may_cancel -> \
+  :: d_step { s_held && d_asks_to_keep[b] && is_ours(b) && s_may_cancel -> \
               assert(cancel_is_safe); s_advance(STAYED) }
 
 active proctype source() {
@@ -236,7 +236,7 @@ end:
   :: d_step { d_held[b] && d_cancels_alone(b) -> \
               assert(s_berth != b || cancel_is_safe); d_stage[b] = STAYED } \
   :: d_step { d_held[b] && d_stage[b] > PREPARING && d_stage[b] < HANDED_OVER -> \
-              d_asks_to_cancel[b] = true } \
+              d_asks_to_keep[b] = true } \
   :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off -> d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \

@@ -46,7 +46,7 @@ plant(resume_after_handover "one runner" source.cc
 plant(cancel_after_handover "cancel holds" source_operator.cc
       "if (stage() == kHandedOver) {" "if (false) {")
 plant(cancel_without_a_vmm "one runner" source.cc
-      "if (grants_cancel()) advance" "if (asked_to_cancel_ && stage() < kHandedOver) advance")
+      "if (agrees_to_keep()) keep" "if (asked_to_keep_ && stage() < kHandedOver) keep")
 plant(run_before_handover "one runner" destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" source.cc

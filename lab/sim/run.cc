@@ -67,7 +67,7 @@ void Run::watch() {
   for (size_t vm = 0; healthy > 0s && vm < fates_.size(); ++vm) {
     if (has_settled(vm)) continue;
     over_ = false;
-    if (has_lost_a_ledger(vm) && healthy > 2s) call_operator(vm);
+    if ((has_lost_a_ledger(vm) || has_nowhere_to_run(vm)) && healthy > 2s) call_operator(vm);
     timeline.require(
         healthy < patience_, "it ends", "VM {} is {} at the source and {} at the destination", vm,
         name_of(fates_[vm].furthest[kAtSource]), name_of(fates_[vm].furthest[kAtDestination]));
@@ -97,6 +97,12 @@ bool Run::has_lost_a_ledger(size_t vm) const {
                           (fate.disk_harmed && fate.furthest[kAtDestination] >= kFailed);
   return (source_gone && (fate.agent_killed[kAtSource] || fate.destination_destroyed)) ||
          (destination_gone && fate.agent_killed[kAtDestination]) || fate.may_be_lost;
+}
+
+bool Run::has_nowhere_to_run(size_t vm) {
+  return fates_[vm].vmm_killed[kAtSource] &&
+         std::ranges::any_of(host_of(vm, Role::kDestination).vmms_of(guests_[vm]),
+                             &Vmm::has_failed_to_load);
 }
 
 void Run::call_operator(size_t vm) {

@@ -63,6 +63,7 @@ class Run {
   void watch();
   bool has_settled(size_t vm);
   bool has_lost_a_ledger(size_t vm) const;
+  bool has_nowhere_to_run(size_t vm);
   void call_operator(size_t vm);
   void judge(size_t vm, Tally& tally);
 

@@ -37,6 +37,7 @@ class Vmm {
   void exit();
   void hang(Instant until) { process_.stopped_until = std::max(process_.stopped_until, until); }
   void fail_a_step() { failing_ = true; }
+  bool has_failed_to_load() const { return loaded_ && !*loaded_; }
   bool has_failed_to_resume() const { return failed_to_resume_; }
 
   // The guest's accesses. After a trap, `retry` is called once the block is mapped or lent.

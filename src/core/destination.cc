@@ -8,7 +8,7 @@ using enum Stage;
 // A more pressing chore waits for this many to be placed.
 constexpr uint64_t kPagesPerChore = 512;
 
-constexpr Duration kResumeRetry = 1s;
+constexpr Duration kVmmRetry = 1s;
 
 }  // namespace
 
@@ -65,14 +65,14 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
 
 wire::Status Destination::status_for(LaneId lane, Stage told) {
   const Record& record = ledger_.record();
-  if (record.cancel_request == CancelRequest::kUnsent) {
-    ledger_.update([](Record& r) { r.cancel_request = CancelRequest::kSent; });
+  if (asks_to_keep() && record.has_asked_to_keep == 0) {
+    ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
   }
   return {.stage = told,
           .berth = record.berth,
-          .reason = record.reason,
+          .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
           .faults = faults_.times(),
-          .asks_to_cancel = asks_to_cancel(),
+          .asks_to_keep = asks_to_keep(),
           .greeted = lanes_[lane.value].greeted,
           .lending = lending_figures(),
           .version = version_to_tell_};
@@ -125,7 +125,7 @@ void Destination::handle_allocated(const Result<>& result, Instant now) {
   if (result) return;
   if (result.error().kind == Error::Kind::kInvalid) return handle_memory_lost(now);
   shortage_ = std::string_view(result.error().message);
-  if (!receiver_.frozen()) give_up(result.error().message, now);
+  if (!knows_of_pause()) give_up(result.error().message, now);
 }
 
 Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
@@ -275,10 +275,9 @@ Chore Destination::next_chore() const {
     return quiet && !wound_up_ ? Chore::kWindUp : Chore::kNone;
   }
   if (stage() == kPreparing) return Chore::kPrepare;
+  if (retry_at_ != kNever) return Chore::kNone;
   if (stage() == kCopying && has_state_) return Chore::kLoad;
-  if (stage() == kHandedOver && resumed_ == kNever && retry_resume_at_ == kNever) {
-    return Chore::kResume;
-  }
+  if (stage() == kHandedOver && resumed_ == kNever) return Chore::kResume;
   // Not in the blackout, which it could make longer, and not once it only puts off the end.
   bool pays = resumed_ != kNever && receiver_.missing_bytes() > 0;
   return pays && !unplaced_.empty() ? Chore::kPlace : Chore::kNone;
@@ -293,21 +292,25 @@ void Destination::handle_prepared(const Result<>& result, Instant now) {
 
 void Destination::handle_loaded(const Result<>& result, Instant now) {
   if (stage() != kCopying) return;
-  if (!result) return give_up(result.error().message, now);
+  if (!result) return retry_later(result.error(), now);
+  vmm_failure_.reset();
   advance(kPaused, now);
 }
 
 // A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
 // it is still there, and the cause may pass.
 void Destination::handle_resumed(const Result<>& result, Instant now) {
-  if (!result) {
-    resume_failure_ = result.error().message;
-    retry_resume_at_ = now + kResumeRetry;
-    return;
-  }
-  resume_failure_.reset();
+  if (!result) return retry_later(result.error(), now);
+  vmm_failure_.reset();
   resumed_ = now;
   step(now);
+}
+
+void Destination::retry_later(const Error& failure, Instant now) {
+  vmm_failure_ = std::string_view(failure.message);
+  retry_at_ = now + kVmmRetry;
+  links_.tell_again();
+  wakeups_.everyone();
 }
 
 void Destination::handle_wound_up() {
@@ -320,9 +323,8 @@ void Destination::handle_vmm_gone(Instant now) { give_up("the VMM has exited", n
 void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was cut short", now); }
 
 Instant Destination::handle_time(Instant now) {
-  if (now >= retry_resume_at_) retry_resume_at_ = kNever;
-  if (stage() >= kPaused) return retry_resume_at_;
-  if (ledger_.record().source_has_paused != 0 || !links_.up().empty()) return kNever;
+  if (now >= retry_at_) retry_at_ = kNever;
+  if (stage() >= kPaused || knows_of_pause() || !links_.up().empty()) return retry_at_;
   // The source gives up first, so that it is the one to say why.
   Instant deadline = links_.degraded_since() + 2 * settings_.peer_timeout;
   if (now < deadline) return deadline;

@@ -22,7 +22,7 @@ using DestinationStep = std::variant<Wait, HangUp, wire::Frame>;
 // It runs the VM only after the source has said that it gave the VM up, or an operator that the
 // source is powered off. Until then it may refuse the VM, for good, which lets the source run it
 // on. But a source whose VMM has died cannot do that. So once the source has paused, no timeout
-// ends the destination, and a cancel is only a request, which the source decides.
+// ends the destination, and after a cancel or a failed load it only asks the source to keep the VM.
 class Destination {
  public:
   // Carries on from wherever the ledger stands.
@@ -121,17 +121,21 @@ class Destination {
   void finish_state(Instant now);
   void leave_unplaced(PageRange pages, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
+  void retry_later(const Error& failure, Instant now);
   void step(Instant now);
   void take_ownership(Instant now, std::string_view reason = {});
   void advance(Stage stage, Instant now, std::string_view reason = {});
   void give_up(std::string_view reason, Instant now);
   Result<> check_source_may_be_off(Instant now) const;
   std::string waiting_for(Instant now) const;
+  bool knows_of_pause() const {
+    return ledger_.record().source_has_paused != 0 || receiver_.frozen();
+  }
   bool holds_whole_vm() const {
     return (has_state_ || stage() >= Stage::kPaused) && receiver_.missing_bytes() == 0;
   }
-  bool asks_to_cancel() const {
-    return ledger_.record().cancel_request != CancelRequest::kNone && stage() < Stage::kHandedOver;
+  bool asks_to_keep() const {
+    return (ledger_.record().wants_cancel != 0 || vmm_failure_) && stage() < Stage::kHandedOver;
   }
   bool is_lending() const {
     return lending_ && stage() != Stage::kPreparing && !has_ended(stage());
@@ -159,8 +163,8 @@ class Destination {
   bool has_state_ = false;
   Instant resumed_ = kNever;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
-  std::optional<std::string> resume_failure_;
-  Instant retry_resume_at_ = kNever;
+  std::optional<wire::Reason> vmm_failure_;  // Of the last load or resume, which is tried again.
+  Instant retry_at_ = kNever;
   bool wound_up_ = false;
 
   uint64_t placing_ = 0;

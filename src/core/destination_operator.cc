@@ -20,8 +20,8 @@ Result<> Destination::cancel(Instant now) {
     advance(kCancelled, now, "cancelled by an operator at the destination");
     return {};
   }
-  if (!asks_to_cancel()) {
-    ledger_.update([](Record& record) { record.cancel_request = CancelRequest::kUnsent; });
+  if (ledger_.record().wants_cancel == 0) {
+    ledger_.update([](Record& record) { record.wants_cancel = 1; });
     links_.tell_again();
     wakeups_.everyone();
   }
@@ -33,7 +33,7 @@ Result<> Destination::cancel(Instant now) {
 
 Result<> Destination::abandon(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (!links_.up().empty() && !source_lost_ && !resume_failure_) {
+  if (!links_.up().empty() && !source_lost_ && !vmm_failure_) {
     return fail(
         kRefused, "{} can be reached, so {}", peer(),
         stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
@@ -60,8 +60,9 @@ Result<> Destination::take_over(Instant now) {
 
 Result<> Destination::check_source_may_be_off(Instant now) const {
   if (!links_.up().empty()) return fail(kRefused, "{} answers, so it is not powered off", peer());
-  if (ledger_.record().cancel_request == CancelRequest::kSent) {
-    return fail(kRefused, "{} was asked to cancel, and so may have run the VM again", peer());
+  if (ledger_.record().has_asked_to_keep != 0) {
+    return fail(kRefused, "{} was asked to cancel the move, and so may have run the VM again",
+                peer());
   }
   // Lanes are also down for a moment whenever they reconnect, or an agent restarts.
   if (Duration silent = now - links_.down_since(); silent < settings_.peer_timeout) {
@@ -104,8 +105,9 @@ std::optional<wire::LendingFigures> Destination::lending_figures() const {
 
 std::string Destination::waiting_for(Instant now) const {
   if (has_ended(stage())) return {};
-  if (resume_failure_) {
-    return fmt::format("the VMM here to resume the VM, which keeps failing ({})", *resume_failure_);
+  if (vmm_failure_) {
+    return fmt::format("the VMM here to {} the VM, which keeps failing ({})",
+                       stage() == kHandedOver ? "resume" : "load", vmm_failure_->view());
   }
   if (stage() == kHandedOver && receiver_.missing_bytes() == 0 && lending_ &&
       !lending_->all_taken_back()) {
@@ -126,11 +128,10 @@ std::string Destination::waiting_for(Instant now) const {
       ledger_.record().handed_over <= now - settings_.silence) {
     return "the VMM here to resume the VM";
   }
-  if (asks_to_cancel()) {
+  if (asks_to_keep()) {
     return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
   }
-  if (outage.empty() || (stage() < kPaused && ledger_.record().source_has_paused == 0))
-    return outage;
+  if (outage.empty() || (stage() < kPaused && !knows_of_pause())) return outage;
   if (stage() < kHandedOver) {
     return fmt::format("{}, to say which host runs the VM{}", outage,
                        holds_whole_vm() ? "; all of it is here" : "");

@@ -84,13 +84,30 @@ TEST_F(Handover, ACancelAtTheDestinationNeverEndsAVmThatCannotStay) {
   expect_ending(kCompleted);
 }
 
-TEST_F(Handover, NorDoesATimeoutThere) {
+TEST_F(Handover, NoTimeoutAtTheDestinationEndsAVmThatCannotStay) {
   ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
   ASSERT_EQ(destination_->stage(), kCopying);
   source_->handle_vmm_gone(now_);
   cut_off_for(1000h);
   restart_destination();
   expect_ending(kCompleted);
+}
+
+TEST_F(Handover, ALoadThatFailsIsTriedAgainForAVmThatCannotStay) {
+  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kLoad; }));
+  source_->handle_vmm_gone(now_);
+  destination_->handle_loaded(fail("too many open files"), now_);
+  EXPECT_FALSE(run_until([&] { return destination_->stage() != kCopying; }));
+  EXPECT_THAT(destination_->summary(now_).waiting_for, HasSubstr("too many open files"));
+  now_ += 1s;
+  expect_ending(kCompleted);
+}
+
+TEST_F(Handover, ALoadThatFailsLeavesAVmThatCanStayAtTheSource) {
+  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kLoad; }));
+  destination_->handle_loaded(fail("no such device"), now_);
+  expect_ending(kFailed);
+  EXPECT_THAT(source_->summary(now_).record.reason.view(), HasSubstr("no such device"));
 }
 
 TEST_F(Handover, ACancelOfAFailedMigrationIsRefused) {
@@ -120,7 +137,7 @@ TEST_F(Handover, AResumeThatFailsAtTheDestinationIsTriedAgain) {
   expect_ending(kCompleted);
 }
 
-TEST_F(Handover, OrElseAbandoned) {
+TEST_F(Handover, AVmThatFailsToResumeCanBeAbandoned) {
   ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kResume; }));
   destination_->handle_resumed(fail("the disk is gone"), now_);
   EXPECT_TRUE(destination_->abandon(now_));
@@ -171,7 +188,7 @@ TEST_F(TakeOver, IsRefusedOnceTheSourceMayHaveHeardACancel) {
   EXPECT_THAT(refusal(), HasSubstr("asked to cancel"));
 }
 
-TEST_F(TakeOver, ButNotForACancelThatNeverLeft) {
+TEST_F(TakeOver, IsAllowedAfterACancelThatNeverLeft) {
   run_until_all_is_there();
   cut_off_for(1h);
   EXPECT_FALSE(destination_->cancel(now_));

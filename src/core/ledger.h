@@ -18,9 +18,6 @@ enum class Role : uint8_t { kSource, kDestination };
 using Fingerprint = std::array<uint64_t, 2>;
 using FingerprintKey = std::array<uint64_t, 2>;
 
-// How far a destination has come with asking the source to cancel.
-enum class CancelRequest : uint8_t { kNone, kUnsent, kSent };
-
 // What one side knows of a migration as a whole.
 struct Record {
   Role role = Role::kSource;
@@ -37,9 +34,10 @@ struct Record {
   Instant ended = kNever;
   uint8_t source_has_paused = 0;  // As far as the destination has heard.
   uint8_t lend_pages = 0;
-  CancelRequest cancel_request = CancelRequest::kNone;
-  uint64_t span_bytes = 0;  // Chosen by the first destination that lends.
-  uint64_t hole_bytes = 0;  // As the source's first Hello said.
+  uint8_t wants_cancel = 0;       // An operator at the destination does.
+  uint8_t has_asked_to_keep = 0;  // The destination has, so the source may have run the VM again.
+  uint64_t span_bytes = 0;        // Chosen by the first destination that lends.
+  uint64_t hole_bytes = 0;        // As the source's first Hello said.
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;

@@ -62,7 +62,7 @@ TEST_F(PlacingSmallPages, APageThatTheKernelHasUnmappedIsNotPlacedTwice) {
   EXPECT_EQ(destination_->summary(kStart).placed_twice, 0);
 }
 
-TEST_F(PlacingSmallPages, ButOneThatArrivesAgainIs) {
+TEST_F(PlacingSmallPages, APageThatArrivesAgainIsPlacedTwice) {
   for (uint64_t twice : {0, 1}) {
     std::ranges::fill(test_.memory().subspan(test_.ledger.seals_offset(), 8), std::byte{0});
     destination_->handle_fault({5}, kStart);

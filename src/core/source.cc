@@ -131,7 +131,10 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
   bool lends = ledger_.record().lend_pages != 0;
   if (lends && status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
   if (has_ended(status.stage) && std::exchange(owes_farewell_, false)) wakeups_.everyone();
-  if (status.asks_to_cancel && !std::exchange(asked_to_cancel_, true)) wakeups_.chores = true;
+  if (status.asks_to_keep && !asked_to_keep_) {
+    asked_to_keep_ = status.reason;
+    wakeups_.chores = true;
+  }
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
@@ -254,7 +257,7 @@ void Source::handle_memory_lost(Instant now) {
 
 Instant Source::handle_time(Instant now) {
   // It is decided here and not on the lane, because this thread has just looked at the VMM.
-  if (grants_cancel()) advance(kCancelled, now, "cancelled by an operator at the destination");
+  if (agrees_to_keep()) keep_as_asked(now);
   if (now >= give_up_at()) {
     give_up(stage() >= kPausing
                 ? fmt::format("the handover took over {}, waiting for {}",
@@ -275,9 +278,16 @@ Instant Source::handle_time(Instant now) {
   return commit > now ? std::min(next, commit) : next;
 }
 
+void Source::keep_as_asked(Instant now) {
+  std::string_view failure = asked_to_keep_->view();
+  if (failure.empty())
+    return advance(kCancelled, now, "cancelled by an operator at the destination");
+  advance(kFailed, now, fmt::format("{}: {}", peer(), failure));
+}
+
 // Takes every step forward that has become possible.
 void Source::step(Instant now) {
-  if (grants_cancel()) return;
+  if (agrees_to_keep()) return;
   if (stage() == kPreparing && prepared_ && peer_stage_ == kCopying) advance(kCopying, now);
   if (stage() == kCopying && prepared_) step_precopy(now);
   if (stage() == kPaused && peer_stage_ == kPaused) {

@@ -73,9 +73,10 @@ class Source {
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   bool is_possible(Stage peer_stage) const;
   void follow_peer(const wire::Status& status, Instant now);
-  bool grants_cancel() const {
-    return asked_to_cancel_ && stage() < Stage::kHandedOver && !vmm_gone_;
+  bool agrees_to_keep() const {
+    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_;
   }
+  void keep_as_asked(Instant now);
   void step(Instant now);
   void step_precopy(Instant now);
   void advance(Stage stage, Instant now, std::string_view reason = {});
@@ -104,7 +105,7 @@ class Source {
   bool owes_farewell_ = false;
 
   Stage peer_stage_ = Stage::kPreparing;
-  bool asked_to_cancel_ = false;
+  std::optional<wire::Reason> asked_to_keep_;
   uint16_t peer_version_ = wire::kOldestVersion;
   LaneSet state_witnesses_;  // Up ever since the state was last offered.
   Instant peer_resumed_ = kNever;

@@ -21,7 +21,7 @@ void fields(auto& io, Hello& f) {
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
-  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.asks_to_cancel);
+  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep);
   if (!f.notes.empty() && !f.version) f.version = 1;  // What its absence means.
   if (f.version && !f.lending) f.lending.emplace();   // Zeros keep its place.
   io.trailing(f.lending);

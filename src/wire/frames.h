@@ -100,8 +100,9 @@ struct Status {
   Reason reason;      // Why it ended.
   Progress progress;  // From the source.
   FaultTimes faults;  // From the destination.
-  // An operator at the destination has asked for a cancel, which the source grants or ignores.
-  bool asks_to_cancel = false;
+  // The destination asks the source to keep the VM, which that does if it still can. A reason says
+  // what has failed. Without one, an operator has cancelled.
+  bool asks_to_keep = false;
   Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
   // The latest that the destination speaks. It is not told to a source of version 1.
