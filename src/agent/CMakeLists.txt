@@ -15,6 +15,7 @@ pageferry_library(agent
     observing/observer.cc
     observing/recorder.cc
     observing/status.cc
+    observing/thread_names.cc
     observing/timeline.cc
     migration/connection.cc
     migration/dial.cc
@@ -57,6 +58,7 @@ pageferry_test(agent
     host/vm_registry_test.cc
     observing/notes_test.cc
     observing/recorder_test.cc
+    observing/thread_names_test.cc
     migration/examiner_test.cc
     migration/fingerprinter_test.cc
     dry_run/inquiry_test.cc

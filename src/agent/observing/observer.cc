@@ -1,7 +1,5 @@
 #include "agent/observing/observer.h"
 
-#include <fstream>
-
 #include "agent/observing/status.h"
 #include "daemon/log.h"
 
@@ -15,21 +13,6 @@ constexpr int kSavesPerLength = 100;
 
 uint64_t largest_page(const Layout& layout) {
   return std::ranges::max(layout.shapes(), {}, &RegionShape::page_bytes).page_bytes;
-}
-
-std::string first_line(const std::string& path) {
-  std::string line;
-  std::ifstream file(path);
-  std::getline(file, line);
-  return line;
-}
-
-bool is_in_a_pid_namespace(pid_t process) {
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("NSpid:")) return std::ranges::count(line, '\t') > 1;
-  }
-  return false;
 }
 
 }  // namespace
@@ -83,9 +66,10 @@ void Observer::add_up(const v1::Facts& heard) {
   host_.metrics.count_progress(before_, latest_, page_bytes_);
   if (!recorder_) {
     std::string id = to_string(latest_.summary.record.id);
-    recorder_.emplace(Recorder::Setting{page_bytes_, host_.config.link.rate,
-                                        std::bind_front(&Observer::name_of, this)},
-                      host_.history->recording(id));
+    recorder_.emplace(
+        Recorder::Setting{page_bytes_, host_.config.link.rate,
+                          [this](ThreadId thread) { return thread_names_.find(vmm_, thread); }},
+        host_.history->recording(id));
   }
   recorder_->add(latest_, heard);
 }
@@ -100,15 +84,6 @@ void Observer::save() {
   if (Result<> saved = host_.history->save_recording(id, recorder_->recording()); !saved) {
     log::debug("cannot save a recording", {{"id", id}, {"error", saved.error().message}});
   }
-}
-
-std::string Observer::name_of(ThreadId thread) const {
-  pid_t vmm = vmm_.load();
-  std::string name = first_line(fmt::format("/proc/{}/task/{}/comm", vmm, thread.value));
-  // The threads of a VMM in another pid namespace have numbers that mean something else here.
-  if (!name.empty() || is_in_a_pid_namespace(vmm)) return name;
-  name = first_line(fmt::format("/proc/{}/comm", thread.value));
-  return name.starts_with(Recorder::kKernelWorker) ? name : "";
 }
 
 }  // namespace pageferry

@@ -8,6 +8,7 @@
 #include "agent/host/host.h"
 #include "agent/observing/notes.h"
 #include "agent/observing/recorder.h"
+#include "agent/observing/thread_names.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -34,7 +35,6 @@ class Observer {
   void look();
   void add_up(const v1::Facts& heard);
   void save();
-  std::string name_of(ThreadId thread) const;
 
   Host& host_;
   const uint64_t page_bytes_;
@@ -46,6 +46,7 @@ class Observer {
   std::mutex mutex_;
   Observation before_;
   Observation latest_;
+  ThreadNames thread_names_;
   std::optional<Recorder> recorder_;
 };
 

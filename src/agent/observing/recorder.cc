@@ -115,7 +115,7 @@ void Recorder::list_worst_hit(const Observation& seen, v1::DestinationFacts& fac
   std::vector<Stalls::Account> accounts;
   Thread workers = earlier_.facts().destination().kernel_workers();
   for (const Stalls::Account& account : seen.stalls) {
-    if (name_of(account.thread).starts_with(kKernelWorker)) {
+    if (!name_of(account.thread)) {
       add_waits(account.settled(seen.time), workers);
     } else {
       accounts.push_back(account.settled(seen.time));
@@ -136,14 +136,14 @@ void Recorder::list_worst_hit(const Observation& seen, v1::DestinationFacts& fac
   for (const Stalls::Account& account : worst) {
     Thread& thread = *facts.add_worst_hit();
     thread.set_id(account.thread.value);
-    thread.set_name(name_of(account.thread));
+    thread.set_name(printable(name_of(account.thread).value_or("")));
     add_waits(account, thread);
   }
 }
 
-const std::string& Recorder::name_of(ThreadId thread) {
+const std::optional<std::string>& Recorder::name_of(ThreadId thread) {
   auto [name, is_new] = names_.try_emplace(thread.value);
-  if (is_new) name->second = printable(setting_.name_of(thread));
+  if (is_new) name->second = setting_.name_of(thread);
   return name->second;
 }
 

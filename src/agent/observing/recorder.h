@@ -13,12 +13,12 @@ namespace pageferry {
 class Recorder {
  public:
   static constexpr size_t kWorstHit = 8;
-  static constexpr std::string_view kKernelWorker = "kworker/";  // How their names begin.
 
   struct Setting {
     uint64_t page_bytes = 0;
     Rate link_rate;
-    std::function<std::string(ThreadId)> name_of;  // Asked once for each thread.
+    // Asked once for each thread. A name may be empty. A thread that is not the VMM's has none.
+    std::function<std::optional<std::string>(ThreadId)> name_of;
   };
 
   // `earlier` is what an agent before this one recorded, or empty.
@@ -35,7 +35,7 @@ class Recorder {
   v1::SourceFacts source_facts(const Observation& seen) const;
   v1::DestinationFacts destination_facts(const Observation& seen);
   void list_worst_hit(const Observation& seen, v1::DestinationFacts& facts);
-  const std::string& name_of(ThreadId thread);
+  const std::optional<std::string>& name_of(ThreadId thread);
   void list_cuts(const Observation& seen);
 
   const Setting setting_;
@@ -43,7 +43,7 @@ class Recorder {
   v1::Recording recording_;
   v1::Facts own_;
   std::optional<Instant> first_seen_;
-  std::map<uint64_t, std::string> names_;
+  std::map<uint64_t, std::optional<std::string>> names_;
 };
 
 // The latest sample, or zeros.

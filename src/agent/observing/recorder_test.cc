@@ -52,7 +52,9 @@ TEST(Recorder, ListsTheWorstHitThreadsWithTheWaitsThatAreNotOver) {
 }
 
 TEST(Recorder, KernelWorkersAreSummedUpAndNotTakenForVcpus) {
-  auto name_of = [](ThreadId thread) { return thread.value == 1 ? "vcpu0" : "kworker/3:1"; };
+  auto name_of = [](ThreadId thread) {
+    return thread.value == 1 ? std::optional("vcpu0") : std::nullopt;
+  };
   Observation seen = at(1s);
   for (uint64_t thread = 1; thread <= 20; ++thread) {
     seen.stalls.push_back({{thread}, 1, thread * 1ms, thread * 1ms});

@@ -52,18 +52,17 @@ Html tiles(const v1::MigrationReport& report) {
   Html tiles = tile(has_ended(m) ? "Total" : "So far", time(m.total_s()),
                     fmt::format("{} precopy {}", m.passes(), m.passes() == 1 ? "pass" : "passes"));
   tiles += tile("Blackout", time(either(facts.source().blackout_ns(), m.blackout_ms())),
-                by_source ? "as the source saw it" : "from the state's arrival");
-  tiles += tile("Postcopy", time(m.postcopy_s()), "memory on two hosts");
+                by_source ? "as the source saw" : "as seen here");
+  tiles += tile("Postcopy", time(m.postcopy_s()), "on two hosts");
   tiles += tile("Fault p99", time(either(faults.p99_ns(), m.faults().p99_ms())),
                 fmt::format("of {} faults", std::max(faults.faults(), m.faults().count())));
   tiles +=
       tile("Slowest fault", time(either(faults.max_ns(), m.faults().max_ms())), "of those served");
   tiles += tile("Stall", facts.has_destination() ? time(either(faults.stall_ns(), 0)) : "unknown",
-                "summed over threads");
-  tiles +=
-      tile("Sent", format_size(sent),
-           fmt::format("{} on average",
-                       format_rate({static_cast<double>(sent) / std::max(m.total_s(), 1e-3)})));
+                "of all threads");
+  tiles += tile(
+      "Sent", format_size(sent),
+      fmt::format("at {}", format_rate({static_cast<double>(sent) / std::max(m.total_s(), 1e-3)})));
   return html("<div class=tiles>{}</div>", tiles);
 }
 
