@@ -63,12 +63,31 @@ typedef struct pageferry_callbacks {
   void (*ended)(void* context, pageferry_ending ending);
 } pageferry_callbacks;
 
+/* A VMM's log of written blocks of 4 KiB, such as KVM keeps, with the writes of devices added. With
+ * one, only those blocks are looked at again, and a VM on huge pages has far less left for
+ * postcopy. These are called like the callbacks above, and one at a time with them. */
+typedef struct pageferry_dirty_log {
+  /* Turns the log on. If this fails, the migration does without. */
+  int (*start)(void* context);
+  /* Sets bit i of `bitmap`, which comes zeroed, if the block at `offset` + i * 4096 of the region
+   * was written since start or since it was last reported. Later writes to those blocks must be
+   * logged anew, and a hole that is punched counts as a write. It may report too much. While the VM
+   * runs it may leave blocks for a later call, but once it is paused it must report all. `offset`
+   * is a multiple of 256 KiB, and `length` is at most 1 GiB.
+   *
+   * Fail if the log may have missed a write since start. All memory is then compared instead. */
+  int (*collect)(void* context, size_t region, uint64_t offset, uint64_t length, uint64_t* bitmap);
+  /* Turns it off: when collect has failed, the agent has gone, or the migration ends. */
+  void (*stop)(void* context);
+} pageferry_dirty_log;
+
 enum {
   /* This VMM waits for a VM. Whatever its regions held is dropped, and nothing may touch them
    * before load. */
   PAGEFERRY_INCOMING = 1 << 0,
   /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or
-   * through a second mapping. Every page is then compared after the pause, rather than trusted. */
+   * through a second mapping. Every page is then compared after the pause, rather than trusted,
+   * unless a dirty log vouches for it. */
   PAGEFERRY_UNTRACKED_WRITES = 1 << 1,
   /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
    * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the
@@ -89,6 +108,7 @@ typedef struct pageferry_options {
   /* With PAGEFERRY_INCOMING: the only host that may send the VM, by the first name in its
    * certificate. NULL: $PAGEFERRY_SOURCE, or else any host that the agent trusts. */
   const char* source;
+  pageferry_dirty_log dirty_log; /* Set all three, or none. */
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error(). */

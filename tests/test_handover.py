@@ -22,10 +22,16 @@ def open_memory(guest):
 
 @pytest.mark.parametrize("side", "ab")
 @pytest.mark.parametrize("point", BEFORE_HANDOVER)
-def test_an_accepted_cancel_keeps_the_vm_and_frees_the_destination(rig, a, b, point, side):
-    with Staged(rig, a, b) as move, open_memory(move.arriving) as memory:
+@pytest.mark.parametrize("pages", ["4KiB", "2MiB"])
+def test_an_accepted_cancel_keeps_the_vm_and_frees_the_destination(rig, a, b, pages, point, side):
+    with Staged(rig, a, b, spec("16MiB", pages)) as move, open_memory(move.arriving) as memory:
         move.reach(point)
-        assert os.fstat(memory.fileno()).st_blocks * 512 >= move.vm.memory
+        # Huge pages are all allocated at the start, and small ones as they arrive.
+        least = {"prepare": 0, "precopy": 1} if move.vm.backing != "hugetlb" else {}
+        wait_until(
+            lambda: os.fstat(memory.fileno()).st_blocks * 512 >= least.get(point, move.vm.memory),
+            "the destination to hold memory",
+        )
         getattr(move, side).cancel(move.id)
 
         assert "cancelled by an operator" in move.assert_stays("cancelled").reason

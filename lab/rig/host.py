@@ -40,7 +40,7 @@ def write_toml(file, settings):
     file.write_text("".join(lines))
 
 
-def _request(vm, to, precopy_passes, lend_pages):
+def _request(vm, to, precopy_passes, lend_pages, verify=False):
     return dict(
         vm=vm,
         destination=f"{to.address}:{to.urgent_port}",
@@ -48,6 +48,7 @@ def _request(vm, to, precopy_passes, lend_pages):
         destination_name=to.name,
         precopy_passes=precopy_passes,
         lend_pages=lend_pages,
+        verify=verify,
     )
 
 
@@ -139,9 +140,10 @@ class Host:
 
     # The agent's API. `vm` may also be a migration's id.
 
-    def migrate(self, vm, to, precopy_passes=None, lend_pages=False):
+    def migrate(self, vm, to, precopy_passes=None, lend_pages=False, verify=False):
         """Starts moving a VM to a Host, a Link or an Endpoint."""
-        return self.api.call("Migrate", **_request(vm, to.endpoint, precopy_passes, lend_pages))
+        request = _request(vm, to.endpoint, precopy_passes, lend_pages, verify)
+        return self.api.call("Migrate", **request)
 
     def dry_run(self, vm, to, precopy_passes=None, lend_pages=False, sample_s=0.2):
         migration = _request(vm, to.endpoint, precopy_passes, lend_pages)

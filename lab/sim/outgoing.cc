@@ -180,7 +180,7 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
   note_work();
   std::array<Content, kChunkBlocks> payload;
   size_t count = 0;
-  bool bulk = std::holds_alternative<wire::Keep>(frame);
+  bool bulk = false;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     const Content* from =
         chunk->final ? &vmm_->memory()[chunk->chunk.value * kChunkBlocks] : lane.copy.data();

@@ -30,13 +30,13 @@ plant(late_precopy_frame "right memory|no write after sealing" receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
 plant(dead_agent_heard "right memory" destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 23922)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047)
 plant(dropped_request "fault service" faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" destination.cc
       "if (!links_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" stock.cc
-      "if (!any_clean_ && !layout_.has_small_pages()) scanned_ = kept_ =" "scanned_ =")
+      "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ =" "scanned_ =")
 plant(forgotten_scan "right memory" stock.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
 plant(stale_fingerprint "right memory" stock.cc

@@ -30,7 +30,8 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
       .urgent_port = port,
       .bulk_port = static_cast<uint16_t>(bulk_port),
       .key = draw_random<FingerprintKey>(),
-      .fixed_passes = request.has_precopy_passes() ? int64_t{request.precopy_passes()} : -1};
+      .fixed_passes = request.has_precopy_passes() ? int64_t{request.precopy_passes()} : -1,
+      .verify = request.verify()};
 }
 
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }

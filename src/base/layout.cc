@@ -20,8 +20,8 @@ Layout::Layout(std::span<const RegionShape> shapes) : shapes_(shapes.begin(), sh
   }
 }
 
-bool Layout::has_small_pages() const {
-  return std::ranges::count(shapes_, kBlockBytes, &RegionShape::page_bytes) > 0;
+bool Layout::has_pages_of(uint64_t page_bytes) const {
+  return std::ranges::count(shapes_, page_bytes, &RegionShape::page_bytes) > 0;
 }
 
 bool Layout::contains(PageIndex page) const {

@@ -34,7 +34,7 @@ class Layout {
   ChunkIndex chunk_limit() const { return regions_.back().chunks.limit; }
   PageIndex page_limit() const { return regions_.back().pages.limit; }
 
-  bool has_small_pages() const;
+  bool has_pages_of(uint64_t page_bytes) const;
 
   bool contains(PageIndex page) const;
   bool contains(ChunkIndex chunk, BlockMask blocks) const;

@@ -28,6 +28,7 @@ struct Options {
   std::string destination_name;
   std::optional<uint32_t> precopy_passes;
   bool lend_pages = false;
+  bool verify = false;
   bool detach = false;
   bool dry_run = false;
   Duration sample_time = 4s;

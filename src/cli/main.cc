@@ -108,6 +108,8 @@ class CommandLine {
         .add_option("--precopy-passes", options_.precopy_passes,
                     "Switch over after N passes; 0 is pure postcopy [the agent decides]")
         ->type_name("N");
+    command.add_flag("--verify", options_.verify,
+                     "Compare all memory after the pause, and count what tracking missed");
     command.add_flag("--lend-pages", options_.lend_pages,
                      "Let vCPUs run on 4 KiB while a huge page is on its way");
     command.add_flag("-d,--detach", options_.detach, "Return at once instead of watching");

@@ -48,6 +48,7 @@ v1::MigrateRequest request_for(const Options& options) {
   request.set_destination_name(options.destination_name);
   if (options.precopy_passes) request.set_precopy_passes(*options.precopy_passes);
   request.set_lend_pages(options.lend_pages);
+  request.set_verify(options.verify);
   return request;
 }
 

@@ -61,6 +61,24 @@ std::string postcopy_of(const v1::Migration& m) {
   return m.outcome() == v1::OUTCOME_COMPLETED ? "not needed" : "";
 }
 
+std::string tracking_of(const v1::Migration& m) {
+  if (m.tracking() == v1::TRACKING_UNSPECIFIED) return "";
+  std::string text = m.tracking() == v1::TRACKING_LOG     ? "the VMM's dirty log"
+                     : m.tracking() == v1::TRACKING_PAGES ? "whole pages, by the kernel"
+                                                          : "none, so all memory is compared";
+  return m.tracking_note().empty() ? text : fmt::format("{} ({})", text, m.tracking_note());
+}
+
+std::string verified_of(const v1::Migration& m) {
+  if (m.missed_blocks() > 0) {
+    return fmt::format(
+        "TRACKING MISSED {} BLOCKS, which were sent all the same: move this VM only with --verify",
+        m.missed_blocks());
+  }
+  bool all_compared = m.has_missed_blocks() && m.outcome() == v1::OUTCOME_COMPLETED;
+  return all_compared ? "tracking missed no block" : "";
+}
+
 std::string transferred_of(const v1::Migration& m) {
   if (m.transferred_bytes() == 0) return "";
   std::string text = format_size(m.transferred_bytes());
@@ -140,6 +158,8 @@ std::string summary(const v1::Migration& m) {
   add("pace", pace_of(m));
   add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);
   add("transferred", transferred_of(m));
+  add("tracking", tracking_of(m));
+  add("verified", verified_of(m));
   add("precopy", precopy_of(m));
   add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
   add("postcopy", postcopy_of(m));

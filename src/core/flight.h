@@ -11,13 +11,6 @@
 
 namespace pageferry {
 
-// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
-// become zero.
-struct Changes {
-  BlockMask data = 0;
-  BlockMask zeros = 0;
-};
-
 // Cargo that was taken back is replaced by nothing. Its frame still has to be acknowledged.
 using Cargo = std::variant<std::monostate, Piece, ChunkRange, UnsentState::Part>;
 

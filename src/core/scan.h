@@ -6,6 +6,13 @@
 
 namespace pageferry {
 
+// How the source learns which blocks were written.
+enum class Tracking : uint8_t {
+  kPages,      // The kernel tracks whole pages.
+  kLog,        // The VMM logs blocks.
+  kComparing,  // Nothing can be trusted, so all memory is compared after the pause.
+};
+
 // A look at which blocks of some chunks have been written. A scan of precopy also has later writes
 // to those blocks tracked anew. The last scan is of the paused VM.
 struct Scan {

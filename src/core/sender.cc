@@ -66,6 +66,11 @@ void Sender::offer_state(uint64_t bytes, uint16_t peer_version) {
   wakeups_.add(crew_.up());
 }
 
+void Sender::handle_scanned(Instant now) {
+  if (stock_.has_keep()) crew_.staff(crew_.urgent_carriers(now));
+  if (stock_.can_sweep()) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+}
+
 void Sender::stop() {
   for (LaneLoad& lane : lanes_) lane.next.reset();
   crew_.dismiss();
@@ -170,7 +175,7 @@ void Sender::make_way(LaneId lane, Instant now) {
   if (!next || next->priority == Priority::kUrgent) return;
   if (crew_.urgent_carriers(now).contains(lane)) {
     rescue_overdue(now);
-    if (state_.is_due() || demand_.is_open()) return release_next(lane);
+    if (state_.is_due() || stock_.has_keep() || demand_.is_open()) return release_next(lane);
   }
   if (next->held && bytes_of(next->changes.data) > bulk_blocks() * kBlockBytes) {
     release_next(lane);
@@ -182,12 +187,13 @@ std::optional<Flight> Sender::take(LaneId lane, Instant now) {
     rescue_overdue(now);
     if (auto part = state_.take()) return Flight{*part, Priority::kUrgent};
     if (crew_.is_crowded(Channel::kUrgent)) return {};
+    // For a few KiB, it frees more memory than any page does.
+    if (auto chunks = stock_.take_keep()) return Flight{*chunks, Priority::kUrgent};
     if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
   }
   if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
-  if (auto chunks = stock_.take_keep()) return Flight{*chunks, priority};
   if (auto piece = bulk_order_.take(bulk_blocks())) return Flight{*piece, priority};
   return {};
 }
@@ -215,7 +221,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   sent_bytes_ += bytes;
   if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
     examined_bytes_ += bytes_of(piece->blocks);
-    stock_.handle_sent(*piece, flight.changes.data);
+    stock_.handle_sent(*piece, flight.changes);
   }
   flight.slot = *slot;
   // The faults of other hosts may be ahead of it. Sending it again would only add to them.
@@ -303,7 +309,8 @@ void Sender::rescue_overdue(Instant now) {
 }
 
 bool Sender::has_urgent_work() const {
-  return state_.is_due() || (demand_.wants_help() && !crew_.is_crowded(Channel::kUrgent));
+  bool has_more = stock_.has_keep() || demand_.wants_help();
+  return state_.is_due() || (has_more && !crew_.is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {

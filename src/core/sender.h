@@ -36,6 +36,8 @@ class Sender {
   void freeze();
   // Sends the VM's state, once more if need be.
   void offer_state(uint64_t bytes, uint16_t peer_version);
+  // A scan may have brought work.
+  void handle_scanned(Instant now);
   // Sends nothing more.
   void stop();
 

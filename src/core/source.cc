@@ -113,6 +113,9 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 // breaks every lane, so while one lasts, there is no need to begin again.
 void Source::offer_state() {
   if (!state_bytes_ || peer_stage_ >= kPaused || !state_witnesses_.empty()) return;
+  // Loading it touches memory, and a log is read much sooner than a page of 1 GiB is compared.
+  if (tracking_ == Tracking::kLog && stock_.next_scan() && ledger_.layout().has_pages_of(kGiB))
+    return;
   for (LaneId lane : LaneSet::all()) {
     if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
   }
@@ -208,11 +211,18 @@ void Source::handle_prepared(const Result<>& result, Instant now) {
   step(now);
 }
 
+void Source::handle_tracking(Tracking tracking, std::string_view why) {
+  tracking_ = tracking;
+  tracking_note_ = why;
+}
+
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
   if (!found && !scan.last) return give_up(found.error().message, now);
   if (found) stock_.handle_scanned(scan, *found);
   if (!found) stock_.handle_scanned(scan, Findings(scan));
-  wakeups_.add(LaneSet::of(Channel::kBulk));
+  last_scanned_ = now;
+  sender_.handle_scanned(now);
+  offer_state();
   step(now);
 }
 
@@ -274,7 +284,7 @@ Instant Source::handle_time(Instant now) {
   }
 
   Instant next = std::min(give_up_at(), owes_farewell_ ? farewell_until() : kNever);
-  Instant commit = stage() == kPaused ? ledger_.record().paused + passes_.allowance() : now;
+  Instant commit = stage() == kPaused ? handover_due() : now;
   return commit > now ? std::min(next, commit) : next;
 }
 
@@ -291,11 +301,20 @@ void Source::step(Instant now) {
   if (stage() == kPreparing && prepared_ && peer_stage_ == kCopying) advance(kCopying, now);
   if (stage() == kCopying && prepared_) step_precopy(now);
   if (stage() == kPaused && peer_stage_ == kPaused) {
+    if (now < handover_due()) return;
     bool whole = stock_.pass_is_done();
-    if (!whole && now < ledger_.record().paused + passes_.allowance()) return;
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
     advance(kHandedOver, now);
   }
+}
+
+// A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news
+// comes within milliseconds, so that is waited for.
+Instant Source::handover_due() const {
+  if (stock_.pass_is_done()) return {};
+  Instant due = ledger_.record().paused + passes_.allowance();
+  if (tracking_ != Tracking::kLog || stock_.all_kept()) return due;
+  return stock_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
 }
 
 void Source::step_precopy(Instant now) {

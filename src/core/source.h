@@ -35,8 +35,10 @@ class Source {
   // Chores.
   Chore next_chore() const;
   void handle_prepared(const Result<>& result, Instant now);
+  // How scans find writes from now on, and why, if that is not as good as the VMM could do.
+  void handle_tracking(Tracking tracking, std::string_view why = {});
   std::optional<Scan> next_scan() const { return stock_.next_scan(); }
-  bool has_unsent(ChunkRange chunks) const { return stock_.has_unsent(chunks); }
+  bool may_find_holes(ChunkRange chunks) const { return stock_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
   void handle_resumed(const Result<>& result);
@@ -78,6 +80,7 @@ class Source {
   }
   void keep_as_asked(Instant now);
   void step(Instant now);
+  Instant handover_due() const;
   void step_precopy(Instant now);
   void advance(Stage stage, Instant now, std::string_view reason = {});
   void give_up(std::string_view reason, Instant now);
@@ -97,6 +100,9 @@ class Source {
   Passes passes_;
   std::array<Lane, LaneId::kCount> lanes_;
 
+  Tracking tracking_ = Tracking::kComparing;
+  std::string tracking_note_;
+  Instant last_scanned_;
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
   bool vmm_gone_ = false;

@@ -52,7 +52,11 @@ Summary Source::summary(Instant now) const {
           .resumed = began_after_handover_ ? kNever : peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
           .reconnects = links_.reconnects(),
-          .dirty_rate = passes_.dirty_rate()};
+          .dirty_rate = passes_.dirty_rate(),
+          .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
+          .tracking_note = tracking_note_,
+          .missed_blocks =
+              ledger_.record().verify != 0 ? std::optional(stock_.missed_blocks()) : std::nullopt};
 }
 
 void Source::observe(Observation& into, Instant now) const {

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace pageferry {
+namespace {
+
+// Where little is dirty, scans run this far ahead, so that the link never waits for one.
+constexpr uint64_t kLeastBytesAhead = 8 * kMiB;
+
+}  // namespace
 
 Stock::Stock(Ledger& ledger)
     : ledger_(ledger),
@@ -12,6 +18,7 @@ Stock::Stock(Ledger& ledger)
       clean_(clean_masks_),
       taken_(taken_masks_),
       rewritten_(layout_.chunk_limit().value),
+      vouched_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
 void Stock::begin_pass(bool without_rewritten) {
@@ -19,13 +26,14 @@ void Stock::begin_pass(bool without_rewritten) {
   sweeping_ = true;
   without_rewritten_ = without_rewritten;
   scanned_ = sweep_ = {};
+  bytes_ahead_ = 0;
 }
 
 void Stock::begin_last_pass() {
   begin_pass();
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
-  if (!any_clean_ && !layout_.has_small_pages()) scanned_ = kept_ = layout_.chunk_limit();
+  if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
 }
 
 bool Stock::pass_is_done() const {
@@ -35,12 +43,13 @@ bool Stock::pass_is_done() const {
 std::optional<Scan> Stock::next_scan() const {
   if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
   // A page that is protected early only has more time to be written again.
-  if (!frozen_ && scanned_ - sweep_ > kWindowChunks) return {};
+  if (!frozen_ && scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
   return Scan{layout_.window(scanned_), frozen_};
 }
 
-bool Stock::has_unsent(ChunkRange chunks) const {
+bool Stock::may_find_holes(ChunkRange chunks, Tracking tracking) const {
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
+    if (tracking == Tracking::kLog && clean_[chunk] != 0) continue;
     if (!ledger_.may_have_sent(chunk)) return true;
   }
   return false;
@@ -50,11 +59,14 @@ void Stock::handle_scanned(const Scan& scan, const Findings& found) {
   for (size_t i = 0; i < scan.chunks.size(); ++i) {
     ChunkIndex chunk = scan.chunks.first + i;
     clean_[chunk] &= ~found.written[i];
+    if (scan.last && !vouched_.empty()) vouched_[chunk.value] = std::exchange(clean_[chunk], 0);
     if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
   }
   if (scan.last != frozen_) return;
-  for (ChunkIndex chunk = scan.chunks.first; chunk < scan.chunks.limit; ++chunk) {
-    if (is_left_out(chunk)) rewritten_bytes_ += bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
+  for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
+    if (clean_[chunk] == kAllBlocks) continue;
+    uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
+    (is_left_out(chunk) ? rewritten_bytes_ : bytes_ahead_) += bytes;
   }
   scanned_ = scan.chunks.limit;
   skip_idle_chunks();
@@ -86,11 +98,19 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
   ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;
   ++pieces_taken_;
+  bytes_ahead_ -= std::min(bytes_ahead_, bytes_of(blocks));
   return piece;
 }
 
-void Stock::handle_sent(const Piece& piece, BlockMask changed) {
+void Stock::handle_sent(const Piece& piece, Changes changes) {
+  if (piece.final && !vouched_.empty()) {
+    // A clean block that has no fingerprint was a hole, so zeros are no change.
+    BlockMask& vouched = vouched_[piece.chunk.value];
+    missed_blocks_ += std::popcount(vouched & (changes.data | (changes.zeros & piece.comparable)));
+    vouched &= ~piece.blocks;
+  }
   if (piece.final) return;
+  BlockMask changed = changes.data;
   bool rewritten = bytes_of(changed & piece.comparable) >= kRewrittenBytes;
   rewritten_[piece.chunk.value] = rewritten;
   if (rewritten) rewritten_bytes_ += bytes_of(changed);
@@ -112,10 +132,12 @@ void Stock::release(const Piece& piece) {
 }
 
 std::optional<ChunkRange> Stock::take_keep() {
-  while (frozen_ && kept_ < scanned_) {
+  while (has_keep()) {
     ChunkRange chunks = layout_.clip(kept_, std::min(kWindowChunks, scanned_ - kept_));
     kept_ = chunks.limit;
-    if (std::ranges::any_of(keep_masks(chunks), std::identity())) return chunks;
+    if (std::ranges::none_of(keep_masks(chunks), std::identity())) continue;
+    ++keeps_taken_;
+    return chunks;
   }
   return {};
 }
@@ -126,6 +148,12 @@ std::span<const BlockMask> Stock::keep_masks(ChunkRange chunks) const {
 
 void Stock::handle_kept(ChunkRange chunks) {
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean_[chunk]);
+  --keeps_taken_;
+}
+
+void Stock::release_keep(ChunkRange chunks) {
+  kept_ = std::min(kept_, chunks.first);
+  --keeps_taken_;
 }
 
 uint64_t Stock::remaining_bytes() const {
@@ -138,7 +166,7 @@ BlockMask Stock::available(ChunkIndex chunk) const {
 }
 
 BlockMask Stock::due(ChunkIndex chunk) const {
-  return is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
+  return clean_[chunk] == kAllBlocks || is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
 }
 
 ChunkIndex Stock::first_due(ChunkIndex from, ChunkIndex limit) const {

@@ -20,6 +20,13 @@ struct Piece {
   bool final = false;
 };
 
+// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
+// become zero.
+struct Changes {
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+};
+
 // The source's account of every block: what the destination holds of it, and what is on its way.
 //
 // A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
@@ -44,8 +51,9 @@ class Stock {
   bool pass_is_done() const;
 
   std::optional<Scan> next_scan() const;
-  // Whether it is worth looking for holes in the chunks of a scan.
-  bool has_unsent(ChunkRange chunks) const;
+  // Whether it is worth looking for holes in the chunks of a scan. A log remembers those it has
+  // seen.
+  bool may_find_holes(ChunkRange chunks, Tracking tracking) const;
   void handle_scanned(const Scan& scan, const Findings& found);
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
@@ -63,8 +71,9 @@ class Stock {
   // The first chunk from `from` on that has something due. It looks no further than `limit`.
   ChunkIndex first_due(ChunkIndex from, ChunkIndex limit) const;
 
-  // `changed` are the blocks of a piece that are being sent.
-  void handle_sent(const Piece& piece, BlockMask changed);
+  void handle_sent(const Piece& piece, Changes changes);
+  // Only when verifying: the blocks that the last scan called clean, and that had changed.
+  uint64_t missed_blocks() const { return missed_blocks_; }
   // A running total of the chunks that a pass found rewritten, or left out though they were
   // written.
   uint64_t rewritten_bytes() const { return rewritten_bytes_; }
@@ -77,7 +86,10 @@ class Stock {
   std::optional<ChunkRange> take_keep();
   std::span<const BlockMask> keep_masks(ChunkRange chunks) const;
   void handle_kept(ChunkRange chunks);
-  void release_keep(ChunkRange chunks) { kept_ = std::min(kept_, chunks.first); }
+  void release_keep(ChunkRange chunks);
+  bool has_keep() const { return frozen_ && kept_ < scanned_; }
+  // The last scan is over, and the destination has heard of every block that it found clean.
+  bool all_kept() const { return kept_ == layout_.chunk_limit() && keeps_taken_ == 0; }
 
   const Layout& layout() const { return layout_; }
   bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
@@ -100,6 +112,10 @@ class Stock {
   std::vector<bool> rewritten_;  // By chunk.
   uint64_t rewritten_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
+  uint64_t keeps_taken_ = 0;
+  uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
+  std::vector<BlockMask> vouched_;  // By chunk, and only when verifying.
+  uint64_t missed_blocks_ = 0;
   uint64_t settled_bytes_;
 
   bool sweeping_ = false;

@@ -85,8 +85,8 @@ TEST_F(StockTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
 TEST_F(StockTest, RewrittenChunksThatPrecopyLeavesOutAreSentAfterThePause) {
   precopy({});
   std::vector<Piece> pieces = precopy({kEverything});
-  stock_->handle_sent(pieces.at(0), kAllBlocks);
-  stock_->handle_sent(pieces.at(1), 0xffff);
+  stock_->handle_sent(pieces.at(0), {kAllBlocks});
+  stock_->handle_sent(pieces.at(1), {0xffff});
   EXPECT_EQ(stock_->rewritten_bytes(), kChunkBytes);
 
   stock_->begin_pass(true);

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "core/ledger.h"
+#include "core/scan.h"
 
 namespace pageferry {
 
@@ -21,6 +22,9 @@ struct Summary {
   uint32_t reconnects = 0;
   uint64_t placed_twice = 0;
   std::optional<Rate> dirty_rate;
+  std::optional<Tracking> tracking;
+  std::string tracking_note;
+  std::optional<uint64_t> missed_blocks;
   size_t waiting_vcpus = 0;
   Duration longest_wait{};  // Among those.
 };

@@ -112,6 +112,7 @@ void fields(auto& io, Attach& attach) {
   io(attach.incoming);
   io(attach.gone);
   io(attach.has_ledger);
+  io(attach.has_dirty_log);
   io.trailing(attach.source);
 }
 void fields(auto& io, Reply& reply) {
@@ -136,6 +137,11 @@ void fields(auto& io, TakeBack& recall) {
   io(recall.wanted);
 }
 void fields(auto& io, TakenBack& answer) { fields(io, answer.pages); }
+void fields(auto&, StartLog&) {}
+void fields(auto& io, CollectLog& collect) {
+  io(collect.chunks.first.value);
+  io(collect.chunks.limit.value);
+}
 
 // An empty message of the given type.
 template <size_t kType = 0>
@@ -151,7 +157,7 @@ size_t descriptors_of(const Message& message) {
     return attach->regions.size() + 2 + (attach->has_ledger ? 1 : 0);
   }
   if (const auto* reply = std::get_if<Reply>(&message)) return reply->has_state ? 1 : 0;
-  if (std::holds_alternative<Lend>(message)) return 1;
+  if (std::holds_alternative<Lend>(message) || std::holds_alternative<StartLog>(message)) return 1;
   if (std::holds_alternative<Queues>(message)) return kLendingQueues;
   return std::holds_alternative<Begin>(message) || std::holds_alternative<Load>(message) ? 1 : 0;
 }

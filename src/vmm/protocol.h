@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/vm_spec.h"
 #include "memory/numa.h"
@@ -36,6 +37,7 @@ struct Attach {
   bool incoming = false;  // It waits for a VM, or its VM has not wholly arrived.
   bool gone = false;      // Its VM has moved or was discarded.
   bool has_ledger = false;
+  bool has_dirty_log = false;
   std::string source;  // The only host that may send its VM. Empty: any.
   bool operator==(const Attach&) const = default;
 };
@@ -94,9 +96,22 @@ struct Detach {
   bool operator==(const Detach&) const = default;
 };
 
+// Turns the VMM's dirty log on, anew if it was on. It carries a memfd with a 64-bit mask for each
+// chunk of the VM. The log is turned off by End, by a CollectLog that fails, and when the
+// connection closes.
+struct StartLog {
+  bool operator==(const StartLog&) const = default;
+};
+
+// Adds what the log has of these chunks to that memfd. Only the agent clears bits there.
+struct CollectLog {
+  ChunkRange chunks;
+  bool operator==(const CollectLog&) const = default;
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
-                             TakenBack, Queues, Detach>;
+                             TakenBack, Queues, Detach, StartLog, CollectLog>;
 
 std::vector<std::byte> encode(Message message);
 

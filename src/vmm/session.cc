@@ -167,6 +167,14 @@ void VmmSession::end(pageferry_ending ending) {
   send(vmm::End{ending}, {}, [](Result<Fd>) {});
 }
 
+void VmmSession::start_log(const Fd& masks, Done done) {
+  send(vmm::StartLog{}, std::array{masks.get()}, without_state(std::move(done)));
+}
+
+void VmmSession::collect_log(ChunkRange chunks, Done done) {
+  send(vmm::CollectLog{chunks}, {}, without_state(std::move(done)));
+}
+
 Result<Fd> VmmSession::lend(bool realtime, Done done) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {

@@ -61,6 +61,7 @@ class VmmSession {
   bool incoming() const { return attach_.incoming; }
   bool gone() const { return attach_.gone; }
   bool untracked_writes() const { return attach_.untracked_writes; }
+  bool has_dirty_log() const { return attach_.has_dirty_log; }
 
   // The ledger of the VM's latest migration, ended or not, or an empty Fd. Its size is sealed, but
   // the VMM can write to it, so its contents need checking. Call this once.
@@ -82,6 +83,9 @@ class VmmSession {
   void load(std::span<const std::byte> state, Done done);
   void resume(Done done);
   void end(pageferry_ending ending);
+  // These follow begin(). `masks` comes from create_memfd().
+  void start_log(const Fd& masks, Done done);
+  void collect_log(ChunkRange chunks, Done done);
   // Follows begin(). Returns our end of the channel for recalls, which the VMM closes if it
   // refuses.
   Result<Fd> lend(bool realtime, Done done);

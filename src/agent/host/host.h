@@ -32,7 +32,7 @@ struct Host {
   Settings settings_for(const VmmSession& leaving) const {
     Settings result = settings();
     // All of such a VM has to be compared after the pause, which no short blackout has time for.
-    if (leaving.untracked_writes()) result.max_blackout = {};
+    if (leaving.untracked_writes() && !leaving.has_dirty_log()) result.max_blackout = {};
     return result;
   }
   const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }

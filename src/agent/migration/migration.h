@@ -92,9 +92,10 @@ class Driver : public Migration {
     }
   }
 
-  // Calls `command(callback)`, and waits for the VMM's answer in the same way.
+  // Calls `command(callback)`, and waits for the VMM's answer in the same way. It also gives
+  // up at the deadline, and when the VMM has gone.
   template <typename T = void>
-  std::optional<Result<T>> ask_vmm(Chore chore, auto command) {
+  std::optional<Result<T>> ask_vmm(Chore chore, auto command, Instant deadline = kNever) {
     auto answer = std::make_shared<std::promise<Result<T>>>();
     std::future<Result<T>> future = answer->get_future();
     command([answer, bell = core_.chore_bell()](Result<T> result) {
@@ -102,7 +103,9 @@ class Driver : public Migration {
       bell->ring();
     });
     if (chore == Chore::kPrepare) vmm_preparing_since_ = now();
-    bool ready = await(chore, [&] { return future.wait_for(0s) == std::future_status::ready; });
+    auto answered = [&] { return future.wait_for(0s) == std::future_status::ready; };
+    auto is_over = [&] { return answered() || !vm_->alive() || now() >= deadline; };
+    bool ready = await(chore, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
     vmm_preparing_since_ = kNever;
     if (!ready) return {};
     return future.get();

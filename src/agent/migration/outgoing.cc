@@ -3,6 +3,12 @@
 #include <thread>
 
 namespace pageferry {
+namespace {
+
+// QEMU needs 40 ms for 768 GiB.
+constexpr Duration kLastCollection = 1s;
+
+}  // namespace
 
 Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
     : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
@@ -49,9 +55,15 @@ void Outgoing::perform(Chore chore) {
 void Outgoing::prepare() {
   remember(false);
   file_->populate();
-  std::optional<Result<>> result = track_changes();
+  bool precopies = lane_context_.record.fixed_passes != 0;
+  bool logs = precopies && vm_->has_dirty_log();
+  std::optional<Result<>> result = logs ? Result<>() : track_pages(precopies);
   if (*result) {
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
+  }
+  if (result && *result && logs) {
+    result = start_log();
+    if (result && !*result) result = track_pages(true, result->error().message);
   }
   if (result && *result) result = map_memory();
   if (result) core_.lock()->handle_prepared(*result, now());
@@ -62,7 +74,7 @@ std::optional<Result<>> Outgoing::map_memory() {
   const Layout& layout = file_->layout();
   std::atomic<bool> watching = false;
   std::jthread watcher([&](const std::stop_token& stop) {
-    pages_->watch_for_punches(stop);
+    if (pages_) pages_->watch_for_punches(stop);
     watching = true;
     nudge();
   });
@@ -77,21 +89,60 @@ std::optional<Result<>> Outgoing::map_memory() {
   return Result<>();
 }
 
-Result<> Outgoing::track_changes() {
-  bool precopies = lane_context_.record.fixed_passes != 0;
-  pages_ = PF_TRY(PageScanner::start(*vm_, file_->layout(), host_.pagemap, precopies));
+// Tracking can be trusted only if it began before the first block was read.
+Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
+  log_.reset();
+  if (!why.empty()) log::warn("doing without the dirty log", {{"vm", vm_name_}, {"error", why}});
+  trusted &= !vm_->untracked_writes();
+  core_.lock()->handle_tracking(trusted ? Tracking::kPages : Tracking::kComparing, why);
+  if (core_.lock()->stage() >= Stage::kPaused) return {};
+  pages_ = PF_TRY(PageScanner::start(*vm_, file_->layout(), host_.pagemap, trusted));
   return {};
+}
+
+std::optional<Result<>> Outgoing::start_log() {
+  Result<LogScanner> log = LogScanner::create(file_->layout());
+  if (!log) return std::unexpected(log.error());
+  auto started = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->start_log(log->masks(), done); });
+  if (!started || !*started) return started;
+  log_ = *std::move(log);
+  core_.lock()->handle_tracking(Tracking::kLog);
+  return started;
 }
 
 void Outgoing::scan() {
   std::optional<Scan> scan = core_.lock()->next_scan();
   if (!scan) return;
-  Result<Findings> found = Findings(*scan);
-  if (core_.lock()->has_unsent(scan->chunks)) find_holes(vm_->memory(), file_->layout(), *found);
-  if (Result<> scanned = pages_ ? pages_->scan(*scan, *found) : Result<>(); !scanned) {
-    found = std::unexpected(scanned.error());
-  }
+  std::optional<Result<>> ready = log_ ? collect_log(*scan) : Result<>();
+  if (!ready) return;
+  if (!*ready) ready = track_pages(false, ready->error().message);
+  Result<Findings> found = *ready ? find_written(*scan) : std::unexpected(ready->error());
   core_.lock()->handle_scanned(*scan, found, now());
+}
+
+// With the VM's state in hand we no longer need its VMM, so we do not wait long for it.
+std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
+  std::optional<ChunkRange> chunks = log_->to_collect(scan);
+  if (!chunks) return Result<>();
+  Instant deadline =
+      scan.last ? now() + std::min(kLastCollection, host_.config.migration.pause_timeout / 4)
+                : kNever;
+  auto collected =
+      ask_vmm(Chore::kScan, [&](auto done) { vm_->collect_log(*chunks, done); }, deadline);
+  if (collected && *collected) log_->handle_collected(scan, *chunks);
+  if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
+  return fail("the VMM did not hand in its dirty log after the pause");
+}
+
+Result<Findings> Outgoing::find_written(const Scan& scan) {
+  Findings found(scan);
+  if (log_) log_->scan(found);
+  bool small_pages = file_->layout().page_bytes(scan.chunks.first) == kBlockBytes;
+  if (small_pages && core_.lock()->may_find_holes(scan.chunks)) {
+    find_holes(vm_->memory(), file_->layout(), found);
+  }
+  if (pages_) PF_TRY(pages_->scan(scan, found));
+  return found;
 }
 
 void Outgoing::pause() {
@@ -126,6 +177,7 @@ void Outgoing::wind_up() {
   // Telling the destination may take long, and must not keep the VM's memory alive.
   lane_context_.vm.store(nullptr);
   pages_.reset();
+  log_.reset();
   vm_.reset();
   file_->drop_fingerprints();
 }

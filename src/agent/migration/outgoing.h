@@ -21,14 +21,19 @@ class Outgoing : public Driver<Source> {
   void perform(Chore chore) override;
   void prepare();
   std::optional<Result<>> map_memory();
-  Result<> track_changes();
+  Result<> track_pages(bool trusted, std::string_view why = {});
+  std::optional<Result<>> start_log();
   void scan();
+  std::optional<Result<>> collect_log(const Scan& scan);
+  Result<Findings> find_written(const Scan& scan);
   void pause();
   void resume();
   void wind_up();
 
   SendLane::Context lane_context_;
-  std::optional<PageScanner> pages_;  // None if this agent took over after the pause.
+  // At most one is in use, and none if this agent took over after the pause.
+  std::optional<PageScanner> pages_;
+  std::optional<LogScanner> log_;
 };
 
 }  // namespace pageferry

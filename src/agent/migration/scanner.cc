@@ -2,11 +2,19 @@
 
 #include <algorithm>
 
+#include "os/memfd.h"
+
 namespace pageferry {
+namespace {
+
+// A block that is collected early has more time to be written again before it is sent.
+constexpr uint64_t kBytesPerCollection = 8 * kMiB;
+constexpr uint64_t kLongestReach = 32 * kGiB / kChunkBytes;
+
+}  // namespace
 
 void find_holes(const GuestMemory& memory, const Layout& layout, Findings& found) {
   Extent whole = layout.extent(ChunkRange{found.first, found.first + found.hole.size()});
-  if (!memory.has_small_pages(whole.region)) return;
   for (size_t i = 0; i < found.hole.size(); ++i) {
     uint64_t data = next_data(memory.files()[whole.region], whole.offset + i * kChunkBytes);
     size_t limit = data >= whole.offset + whole.bytes ? found.hole.size()
@@ -16,9 +24,9 @@ void find_holes(const GuestMemory& memory, const Layout& layout, Findings& found
 }
 
 Result<PageScanner> PageScanner::start(const VmmSession& vm, const Layout& layout,
-                                       const Fd& own_pagemap, bool precopies) {
+                                       const Fd& own_pagemap, bool vouches) {
   PageScanner scanner(vm, layout);
-  if (precopies && !vm.untracked_writes()) {
+  if (vouches) {
     scanner.witness_ = PF_TRY(HoleWitness::open(own_pagemap, vm.memory().files()));
   }
   PF_TRY(vm.writes().start());
@@ -63,6 +71,40 @@ Result<> PageScanner::vouch(Extent pages, Findings& found) const {
     if (scanned) scanned = vm_->writes().unwritten(run, mark_unwritten);
   }));
   return scanned;
+}
+
+Result<LogScanner> LogScanner::create(const Layout& layout) {
+  uint64_t bytes = layout.chunk_limit().value * sizeof(BlockMask);
+  Fd file = PF_TRY(create_memfd("pageferry-dirty-log", bytes));
+  GuardedMapping mapping = PF_TRY(GuardedMapping::map(file, 0, bytes));
+  return LogScanner(layout, std::move(file), std::move(mapping));
+}
+
+std::optional<ChunkRange> LogScanner::to_collect(const Scan& scan) const {
+  ChunkIndex end = layout_->chunk_limit();
+  if (scan.last) return collected_last_ ? std::nullopt : std::optional(ChunkRange{{}, end});
+  if (scan.chunks.first == collected_.first && scan.chunks.limit <= collected_.limit) return {};
+  return ChunkRange{scan.chunks.first,
+                    std::clamp(scan.chunks.first + reach_, scan.chunks.limit, end)};
+}
+
+void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {
+  collected_ = chunks;
+  collected_last_ = scan.last;
+  uint64_t found = std::exchange(found_bytes_, 0);
+  if (found < kBytesPerCollection / 2) reach_ = std::min(2 * reach_, kLongestReach);
+  if (found > kBytesPerCollection * 2) reach_ = std::max(reach_ / 2, kWindowChunks);
+}
+
+void LogScanner::scan(Findings& found) {
+  auto* masks = reinterpret_cast<BlockMask*>(mapping_.bytes().data()) + found.first.value;
+  for (size_t i = 0; i < found.written.size(); ++i) {
+    found.written[i] = masks[i];
+    if (found.written[i] == 0) continue;
+    masks[i] = 0;
+    found_bytes_ += bytes_of(found.written[i]);
+  }
+  collected_.first = found.first + found.written.size();
 }
 
 }  // namespace pageferry

@@ -5,6 +5,7 @@
 
 #include "agent/host/vm_registry.h"
 #include "core/scan.h"
+#include "memory/guarded_mapping.h"
 #include "memory/hole_witness.h"
 
 namespace pageferry {
@@ -13,13 +14,13 @@ namespace pageferry {
 void find_holes(const GuestMemory& memory, const Layout& layout, Findings& found);
 
 // Finds written pages by the kernel's write tracking, which works under any VMM. It sees whole
-// pages only, and vouches for none if the VMM has writes that bypass its page tables.
+// pages only, and misses writes that bypass the VMM's page tables.
 class PageScanner {
  public:
-  // Starts tracking. The arguments outlive the scanner. `precopies` is false if no page will have
-  // been sent by the last scan.
+  // Starts tracking. The arguments outlive the scanner. Unless it `vouches`, it only steers
+  // precopy, and the last scan finds everything written.
   static Result<PageScanner> start(const VmmSession& vm, const Layout& layout,
-                                   const Fd& own_pagemap, bool precopies);
+                                   const Fd& own_pagemap, bool vouches);
 
   // Call this before any page is copied. It takes long on small pages, unless it is stopped.
   void watch_for_punches(const std::stop_token& stop) const;
@@ -36,6 +37,39 @@ class PageScanner {
   const VmmSession* vm_;
   const Layout* layout_;
   std::optional<HoleWitness> witness_;  // Only if the last scan can vouch for anything.
+};
+
+// Finds written blocks in the VMM's dirty log. The VMM adds what it has logged to masks that the
+// two share, and they stay there until a scan takes them. So an answer that is lost loses no bit.
+//
+// Asking the VMM takes far longer than scanning a window in which little is dirty. So it is asked
+// for as many windows at once as held a few MiB of dirty blocks lately.
+class LogScanner {
+ public:
+  // `layout` outlives the scanner.
+  static Result<LogScanner> create(const Layout& layout);
+
+  const Fd& masks() const { return file_; }
+
+  // What the VMM has to collect before this scan, if anything. For the last scan that is all memory
+  // at once: a log that fails anywhere vouches for nothing.
+  std::optional<ChunkRange> to_collect(const Scan& scan) const;
+  void handle_collected(const Scan& scan, ChunkRange chunks);
+
+  // Fills in the written blocks. Look for holes only afterwards.
+  void scan(Findings& found);
+
+ private:
+  LogScanner(const Layout& layout, Fd file, GuardedMapping mapping)
+      : layout_(&layout), file_(std::move(file)), mapping_(std::move(mapping)) {}
+
+  const Layout* layout_;
+  Fd file_;
+  GuardedMapping mapping_;
+  ChunkRange collected_;  // And yet to be scanned.
+  bool collected_last_ = false;
+  uint64_t reach_ = kWindowChunks;
+  uint64_t found_bytes_ = 0;  // Since the VMM was last asked.
 };
 
 }  // namespace pageferry

@@ -21,6 +21,11 @@ v1::Phase phase_of(const Record& record) {
   return record.stage == Stage::kPreparing ? v1::PHASE_PREPARE : v1::PHASE_PRECOPY;
 }
 
+v1::Tracking to_proto(Tracking tracking) {
+  if (tracking == Tracking::kComparing) return v1::TRACKING_COMPARING;
+  return tracking == Tracking::kLog ? v1::TRACKING_LOG : v1::TRACKING_PAGES;
+}
+
 void write_times(const Summary& summary, Instant now, v1::Migration& status) {
   const Record& record = summary.record;
   Instant end = std::min(record.ended, now);
@@ -84,6 +89,9 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_reconnects(summary.reconnects);
   status.set_placed_twice(summary.placed_twice);
   if (summary.dirty_rate) status.set_dirty_gbit(summary.dirty_rate->as_gbit());
+  if (summary.tracking) status.set_tracking(to_proto(*summary.tracking));
+  status.set_tracking_note(summary.tracking_note);
+  if (summary.missed_blocks) status.set_missed_blocks(*summary.missed_blocks);
   status.set_waiting_vcpus(summary.waiting_vcpus);
   status.set_longest_wait_s(to_seconds(summary.longest_wait));
   if (summary.lending) write_lending(*summary.lending, *status.mutable_lending());

@@ -51,6 +51,7 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Doorb
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       standing_((options.flags & PAGEFERRY_INCOMING) != 0),
       steps_(options.callbacks, options.context, standing_.incoming()),
+      log_(options.dirty_log, options.context, memory_.layout().shapes()),
       detach_bell_(std::move(detach_bell)) {}
 
 Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& options) {
@@ -91,6 +92,7 @@ Result<Fd> AttachedVm::dial(Instant deadline) const {
                 .incoming = standing_.incoming(),
                 .gone = standing_.gone(),
                 .has_ledger = static_cast<bool>(ledger_),
+                .has_dirty_log = log_.is_offered(),
                 .source = standing_.incoming() ? source_ : ""};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
@@ -106,6 +108,8 @@ void AttachedVm::stay_attached(Fd socket) {
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
       // A command may be lost, which the agent learns from our hanging up.
     }
+    // Nobody reads the log now, and it slows the guest.
+    retry_if_short([&] { callback_thread_.post([this] { log_.stop(); }); });
     if (detaching_) std::ignore = retry_if_short([&] { return send(*shared, Detach{}); });
     ::shutdown(shared->get(), SHUT_RDWR);
   }
@@ -154,6 +158,13 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     PF_TRY(standing_.resume());
     return [this] { return without_state(steps_.resume()); };
   }
+  if (std::holds_alternative<StartLog>(message)) {
+    if (!standing_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
+    return [this, masks = std::move(command.fds[0])] { return without_state(log_.start(masks)); };
+  }
+  if (const auto* body = std::get_if<CollectLog>(&message)) {
+    return [this, chunks = body->chunks] { return without_state(log_.collect(chunks)); };
+  }
   if (const auto* body = std::get_if<End>(&message)) return end(body->ending);
   if (const auto* body = std::get_if<Lend>(&message)) {
     return lend(std::move(command.fds[0]), body->realtime);
@@ -178,7 +189,8 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
     ledger_ = std::move(ledger);
     ledger_id_ = id;
   }
-  if (!standing_.precopying()) return [] { return kNoState; };
+  // Only the kernel's write tracking needs pages to be mapped.
+  if (!standing_.precopying() || log_.is_offered()) return [] { return kNoState; };
   return [this] { return without_state(memory_.populate([&] { return detaching_.load(); })); };
 }
 
@@ -214,6 +226,7 @@ Result<AttachedVm::Work> AttachedVm::end(pageferry_ending ending) {
     }
   }
   return [this, ending] {
+    log_.stop();
     steps_.ended(ending);
     return kNoState;
   };

@@ -9,6 +9,7 @@
 #include "os/descriptor.h"
 #include "os/wait.h"
 #include "vmm/library/callback_thread.h"
+#include "vmm/library/dirty_log.h"
 #include "vmm/library/here_map.h"
 #include "vmm/library/own_memory.h"
 #include "vmm/library/standing.h"
@@ -57,6 +58,7 @@ class AttachedVm : public pageferry_vm {
   Fd ledger_;
   std::optional<FileId> ledger_id_;
   Steps steps_;
+  DirtyLog log_;
   std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   std::atomic<bool> detaching_ = false;

@@ -39,6 +39,9 @@ Result<> validate(const pageferry_options* options) {
   const auto& [pause, save, load, resume, ended] = options->callbacks;
   if (!pause || !save || !load || !resume || !ended)
     return fail(kInvalid, "set all five callbacks");
+  const auto& [start, collect, stop] = options->dirty_log;
+  if ((start || collect || stop) && !(start && collect && stop))
+    return fail(kInvalid, "set all three functions of dirty_log, or none");
   return validate_vm_name(options->name != nullptr ? options->name : "");
 }
 
