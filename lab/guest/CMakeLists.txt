@@ -1,6 +1,6 @@
 pageferry_library(guest
-  SOURCES arrivals.cc checker.cc commands.cc console.cc content.cc fault_timer.cc gate.cc
-          latencies.cc machine.cc memory.cc pattern.cc random.cc report.cc saved_state.cc
+  SOURCES arrivals.cc checker.cc commands.cc console.cc content.cc dirty_log.cc fault_timer.cc
+          gate.cc latencies.cc machine.cc memory.cc pattern.cc random.cc report.cc saved_state.cc
           timeline.cc tripwires.cc truth.cc vcpu.cc workload.cc
   LINKS pf_os nlohmann_json::nlohmann_json)
 
@@ -8,5 +8,5 @@ add_executable(pageferry-guest main.cc options.cc vmm.cc)
 target_link_libraries(pageferry-guest PRIVATE pf_guest pageferry CLI11::CLI11)
 
 pageferry_test(guest
-  SOURCES checker_test.cc commands_test.cc gate_test.cc machine_test.cc pattern_test.cc
-          timing_test.cc)
+  SOURCES checker_test.cc commands_test.cc dirty_log_test.cc gate_test.cc machine_test.cc
+          pattern_test.cc timing_test.cc)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/checker.h"
+#include "guest/dirty_log.h"
 #include "guest/fault_timer.h"
 #include "guest/gate.h"
 #include "guest/memory.h"
@@ -17,6 +18,7 @@ struct Board {
         memory(std::move(memory_in)),
         truth(std::move(truth_in)),
         checker(workload, memory, truth),
+        dirty_log(memory, workload.dirty_log),
         fault_timer(memory, std::move(page_is_here)),
         gate(workload.vcpus()) {}
 
@@ -28,6 +30,7 @@ struct Board {
   const Memory memory;
   Truth truth;
   Checker checker;
+  DirtyLog dirty_log;
   FaultTimer fault_timer;
   Gate gate;
   Duration clock_offset{};

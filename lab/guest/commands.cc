@@ -7,9 +7,9 @@ namespace {
 
 using nlohmann::json;
 
-enum class Verb { kStart, kReport, kVerify, kPlant, kPunch, kRefill, kOn, kRelease, kQuit };
-constexpr std::array kVerbNames = {"start",  "report", "verify",  "plant", "punch",
-                                   "refill", "on",     "release", "quit"};
+enum class Verb { kStart, kReport, kVerify, kPlant, kPunch, kRefill, kMiss, kOn, kRelease, kQuit };
+constexpr std::array kVerbNames = {"start",  "report", "verify", "plant",   "punch",
+                                   "refill", "miss",   "on",     "release", "quit"};
 
 struct Answer {
   const char* event = "ok";
@@ -40,6 +40,11 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
     case Verb::kRefill:
       PF_TRY(machine.refill(command.at("offset")));
       break;
+    case Verb::kMiss: {
+      Admission admission = PF_TRY(parse_name<Admission>(text("admit"), kAdmissionNames));
+      PF_TRY(machine.write_unlogged(command.at("offset"), admission));
+      break;
+    }
     case Verb::kOn:
       PF_TRY(tripwires.set(text("point"), text("action")));
       break;

@@ -66,6 +66,7 @@ void Machine::pause() {
   Instant time = board_.clock();
   board_.gate.close();
   board_.timeline().note_pause(time);
+  board_.dirty_log.note_pause();
   stage_ = Stage::kPaused;
 }
 
@@ -188,6 +189,7 @@ Result<> Machine::plant(Damage damage, uint64_t offset, uint64_t bytes) {
   }
   board_.fault_timer.touch(offset, bytes);
   board_.checker.plant(damage, offset, bytes);
+  board_.dirty_log.note_write(offset, bytes);
   return {};
 }
 
@@ -207,6 +209,7 @@ Result<> Machine::punch(uint64_t offset, bool then_read) {
     return fail_errno("punching a hole");
   }
   board_.checker.expect_zeros(offset, bytes);
+  board_.dirty_log.note_write(offset, bytes);
   if (then_read && !board_.checker.read(offset, bytes)) ++board_.truth.ledger().bad_reads;
   return {};
 }
@@ -215,6 +218,19 @@ Result<> Machine::refill(uint64_t offset) {
   std::lock_guard lock(mutex_);
   uint64_t bytes = PF_TRY(running_page_at(offset));
   if (!board_.checker.rewrite(offset, bytes)) ++board_.truth.ledger().bad_reads;
+  board_.dirty_log.note_write(offset, bytes);
+  return {};
+}
+
+Result<> Machine::write_unlogged(uint64_t offset, Admission admission) {
+  std::lock_guard lock(mutex_);
+  PF_TRY(require_running());
+  if (offset % DirtyLog::kBlockBytes != 0 || offset >= board_.memory.bytes()) {
+    return fail(Error::Kind::kInvalid, "no block begins at offset {}", offset);
+  }
+  if (!board_.dirty_log.is_on()) return fail(Error::Kind::kRefused, "the dirty log is off");
+  if (!board_.checker.rewrite(offset, DirtyLog::kBlockBytes)) ++board_.truth.ledger().bad_reads;
+  board_.dirty_log.note_miss(admission);
   return {};
 }
 

@@ -18,6 +18,7 @@ class Machine {
   ~Machine() { power_off(); }
 
   const Memory& memory() const { return board_.memory; }
+  DirtyLog& dirty_log() { return board_.dirty_log; }
 
   // Fills memory and runs the VM.
   void boot();
@@ -46,6 +47,9 @@ class Machine {
   // What a balloon does to the page at `offset`, which no vCPU may use.
   Result<> punch(uint64_t offset, bool then_read);
   Result<> refill(uint64_t offset);
+
+  // Writes new data to the 4 KiB block at `offset`, and keeps that from the dirty log.
+  Result<> write_unlogged(uint64_t offset, Admission admission);
 
  private:
   enum class Stage { kEmpty, kLoaded, kRunning, kPaused };

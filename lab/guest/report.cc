@@ -109,6 +109,9 @@ json make_report(const Board& board, const std::deque<Vcpu>& vcpus, Instant time
                  {"double_runs", board.truth.ledger().double_runs.load()},
                  {"ops_done", ops_done},
                  {"waiting_vcpus", board.fault_timer.waiting()}};
+  report["dirty_log"] = {{"on", board.dirty_log.is_on()},
+                         {"starts", board.dirty_log.starts()},
+                         {"blocks_collected", board.dirty_log.blocks_collected()}};
   // Counting what was due takes a while, so the phase that is still running goes first.
   for (Phase phase : {kAfter, kPostcopy, kPrecopy, kBefore}) {
     report["ops"][kPhaseNames[phase]] = describe_phase(board, vcpus, phase, time);

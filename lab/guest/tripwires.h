@@ -9,9 +9,23 @@
 namespace pageferry::guest {
 
 // The places in the callbacks where a test can step in: before the work of each, and after it.
-enum class Point { kPause, kPaused, kSave, kSaved, kLoad, kLoaded, kResume, kResumed };
-inline constexpr std::array kPointNames = {"pause", "paused", "save",   "saved",
-                                           "load",  "loaded", "resume", "resumed"};
+enum class Point {
+  kPause,
+  kPaused,
+  kSave,
+  kSaved,
+  kLoad,
+  kLoaded,
+  kResume,
+  kResumed,
+  kStartLog,
+  kLogStarted,
+  kCollect,
+  kCollected
+};
+inline constexpr std::array kPointNames = {"pause",     "paused",      "save",    "saved",
+                                           "load",      "loaded",      "resume",  "resumed",
+                                           "start_log", "log_started", "collect", "collected"};
 
 // Makes callbacks fail, dawdle or wait, as "Faults" in README.md describes. Any thread may call it.
 class Tripwires {

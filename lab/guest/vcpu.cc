@@ -63,6 +63,7 @@ bool Vcpu::touch(Duration age) {
     bool writes = state_.walk.random.fraction() < group_.write_fraction;
     bool good = writes ? board_.checker.rewrite(*offset, group_.record_bytes)
                        : board_.checker.read(*offset, group_.record_bytes);
+    if (writes) board_.dirty_log.note_write(*offset, group_.record_bytes);
     if (!good) ++board_.truth.ledger().bad_reads;
   };
   if (std::optional<Fault> fault = board_.fault_timer.touch(*offset, group_.record_bytes, access)) {

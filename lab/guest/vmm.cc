@@ -57,6 +57,19 @@ pageferry_callbacks Vmm::callbacks() {
   };
 }
 
+pageferry_dirty_log Vmm::dirty_log() {
+  return {
+      .start = [](void* context) { return self(context).start_log(); },
+      .collect =
+          [](void* context, size_t region, uint64_t offset, uint64_t length, uint64_t* bitmap) {
+            return self(context).step(Point::kCollect, Point::kCollected, [&] {
+              return self(context).machine_.dirty_log().collect(region, offset, length, bitmap);
+            });
+          },
+      .stop = [](void* context) { self(context).stop_log(); },
+  };
+}
+
 Result<> Vmm::start() {
   for (const auto& [point, action] : options_.tripwires) PF_TRY(tripwires_.set(point, action));
   if (!options_.memory.incoming) machine_.boot();
@@ -79,6 +92,7 @@ Result<> Vmm::attach() {
                             .region_count = regions.size(),
                             .callbacks = callbacks(),
                             .context = this};
+  if (options_.workload.dirty_log) options.dirty_log = dirty_log();
   if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
   // A second mapping would write past the pages that are lent.
   options.flags |=
@@ -102,7 +116,7 @@ int Vmm::step(Point before, Point after, const std::function<Result<>()>& work) 
   Result<> result = [&]() -> Result<> {
     PF_TRY(tripwires_.pass(before));
     PF_TRY(work());
-    console_.send(kPointNames[std::to_underlying(after)]);
+    if (after != Point::kCollected) console_.send(kPointNames[std::to_underlying(after)]);
     return tripwires_.pass(after);
   }();
   if (!result) fmt::print(stderr, "pageferry-guest: {}\n", result.error().message);
@@ -122,6 +136,21 @@ Result<> Vmm::load(std::span<const std::byte> state) {
   PF_TRY(machine_.load(state));
   machine_.read_while_loading(options_.load_touches);
   return {};
+}
+
+int Vmm::start_log() {
+  int result = step(Point::kStartLog, Point::kLogStarted, [&] {
+    machine_.dirty_log().start();
+    return Result<>();
+  });
+  // The library does not stop a log that failed to start.
+  if (result != 0 && machine_.dirty_log().is_on()) stop_log();
+  return result;
+}
+
+void Vmm::stop_log() {
+  machine_.dirty_log().stop();
+  console_.send("log_stopped");
 }
 
 void Vmm::ended(pageferry_ending ending) {

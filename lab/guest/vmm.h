@@ -28,12 +28,15 @@ class Vmm {
 
  private:
   static pageferry_callbacks callbacks();
+  static pageferry_dirty_log dirty_log();
 
   Result<> attach();
   void await_start() { std::lock_guard lock(starting_); }
   int step(Point before, Point after, const std::function<Result<>()>& work);
   Result<> save(pageferry_state* state);
   Result<> load(std::span<const std::byte> state);
+  int start_log();
+  void stop_log();
   void ended(pageferry_ending ending);
 
   const Options& options_;

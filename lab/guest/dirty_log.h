@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "guest/memory.h"
+
+namespace pageferry::guest {
+
+// When a log that has missed a write says so, by failing to collect.
+enum class Admission { kNever, kAfterPause, kAtOnce };
+inline constexpr std::array kAdmissionNames = {"never", "after_pause", "at_once"};
+
+// A log of written 4 KiB blocks, which costs a writer what KVM's does. start(), collect() and
+// stop() keep the contract of pageferry_dirty_log, and abort if their caller breaks it. Any
+// threads may call the rest at once.
+class DirtyLog {
+ public:
+  static constexpr uint64_t kBlockBytes = 4 * kKiB;
+  static constexpr Duration kTrap = 2us;
+
+  // Unless the log is `offered`, it takes no memory and costs writers nothing.
+  DirtyLog(const Memory& memory, bool offered);
+
+  // A writer calls this after it has written: a mark made before could be collected, and the block
+  // copied, before the write. It spins for kTrap on each block that was clean.
+  void note_write(uint64_t offset, uint64_t bytes) {
+    if (!words_.empty()) mark(offset, bytes);
+  }
+
+  void start();
+  Result<> collect(size_t region, uint64_t offset, uint64_t bytes, uint64_t* bitmap);
+  void stop();
+
+  // Records that a write was kept from the log. It is forgotten at the next start().
+  void note_miss(Admission admission);
+  void note_pause();
+
+  bool is_on() const { return on_; }
+  uint64_t starts() const { return starts_; }
+  uint64_t blocks_collected() const { return blocks_collected_; }
+
+ private:
+  static constexpr uint64_t kWordBytes = 64 * kBlockBytes;
+
+  void mark(uint64_t offset, uint64_t bytes);
+
+  const Memory& memory_;
+  // For each region, a bit for each block. While the log is off all are set, so no write traps.
+  std::vector<std::vector<std::atomic<uint64_t>>> words_;
+  alignas(64) std::atomic<bool> on_ = false;
+  std::atomic<Admission> admission_ = Admission::kNever;
+  std::atomic<uint64_t> starts_ = 0;
+  std::atomic<uint64_t> blocks_collected_ = 0;
+};
+
+}  // namespace pageferry::guest
