@@ -150,7 +150,7 @@ def _names_what_it_met(story, reason):
     return (
         (names_a_shortage(reason) and story.met("short", "short_vmm"))
         or ("connection broke" in reason and story.met("hang_up", "truncate"))
-        or ("malformed" in reason and story.met("truncate"))
+        or ("VMM protocol" in reason and story.met("truncate"))
         or ("no VMM is waiting" in reason and story.met("stall_vmm", "short", "short_vmm"))
     )
 
@@ -184,7 +184,10 @@ def cancel_is_refused_only_when_late(story):
             if call.get("error") != "FAILED_PRECONDITION" or call["at_ns"] >= too_early:
                 continue
             if "already failed" not in call["message"] or story.outcomes(side) != {"failed"}:
-                yield f"a cancel was refused before the pause: {call['message']}"
+                # Without the ledger, an agent cannot tell how late it is.
+            if "attach again" in call["message"] and story.met("stall_vmm"):
+                continue
+            yield f"a cancel was refused before the pause: {call['message']}"
 
 
 def leaves_nothing_behind(story):
@@ -212,6 +215,8 @@ def callbacks_come_in_order(story):
     for side in SIDES:
         steps = " ".join(event.get("ending", event["event"]) for event in story.events(side))
         was_killed = story.vmm_killed_ns(side) < math.inf
+        if not steps and any(names_a_shortage(s["reason"]) for s in story.statuses(side)):
+            continue  # Its ledger never reached the VMM.
         if not any(s == steps or (was_killed and s.startswith(steps)) for s in allowed[side]):
             yield f"the {side}'s VMM went through: {steps}"
 

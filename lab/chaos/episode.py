@@ -182,6 +182,7 @@ class _Round:
             with move.harming_vmm(side, do):
                 self._victims[move.hosts[side]].kill(0, disk)
                 time.sleep(for_s)
+            move.await_vmm(side)
         elif do in ("short_vmm", "truncate", "hang_up"):
             with move.harming_vmm(side, do, details.get("spare")):
                 time.sleep(for_s)

@@ -1,17 +1,20 @@
 """One migration, as its operator and its two VMMs live through it."""
 
 import contextlib
+import math
 import signal
 import threading
 import time
 
-from rig import RigError, shortage, wait_until
+from rig import ApiError, RigError, shortage, wait_until
 
 from . import probes
 from .story import names_a_shortage
 
 _GUEST_EVENTS = ("paused", "saved", "loaded", "resumed", "ended")
-_TRUNCATED_REPLY = b"PFVM\x01\x00\x01"
+# How long a VMM that may never have been told of its migration gets to report an ending.
+_ENDING_S = 3
+_TRUNCATED_REPLY = b"PFV"
 
 
 class Move:
@@ -31,6 +34,7 @@ class Move:
                 self._told_to_fail |= action == "fail"
         # Each host's latest answer.
         self._answers = {}
+        self._ran_short_at = math.inf
 
     def start(self, link):
         self.guests["source"].ask("start")
@@ -54,6 +58,9 @@ class Move:
 
     def poll(self, side):
         self._answers[side] = self._record.call(self.hosts[side], "status", self.id)
+        reply = self._answers[side].get("reply", {})
+        if side == "source" and reply.get("outcome") and names_a_shortage(reply["reason"]):
+            self._ran_short_at = min(self._ran_short_at, time.monotonic())
 
     def kill_vmm(self, side):
         self._record.add("harm", do="kill_vmm", id=self.id, side=side)
@@ -78,6 +85,16 @@ class Move:
                     shortage.break_connection(process, path)
             yield
 
+    def await_vmm(self, side):
+        """Waits until that VMM has attached to the latest agent, or exited."""
+
+        def is_back():
+            with contextlib.suppress(ApiError):
+                vms = self.hosts[side].api.call("ListVms").vms
+                return any(vm.pid == self.guests[side].process.pid for vm in vms)
+
+        wait_until(lambda: not self._lives(side) or is_back(), "a stalled VMM to attach again")
+
     def events(self, side, name):
         return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]
 
@@ -87,7 +104,13 @@ class Move:
 
     @property
     def is_over_for_the_vm(self):
-        return bool(self.events("destination", "ended") or self.events("source", "ended"))
+        return any(self.events(side, "ended") for side in self.hosts) or self._never_began
+
+    @property
+    def _never_began(self):
+        """The source's VMM may have got no ledger, for want of a descriptor. It then hears nothing."""
+        heard = any(self.events("source", name) for name in _GUEST_EVENTS)
+        return not heard and time.monotonic() > self._ran_short_at + _ENDING_S
 
     @property
     def is_maimed(self):
@@ -115,7 +138,7 @@ class Move:
         return self.guests[side].process.alive
 
     def _awaits_ending(self, side):
-        if not self._lives(side):
+        if not self._lives(side) or (side == "source" and self._never_began):
             return False
         endings = [event["ending"] for event in self.events(side, "ended")]
         if endings:
@@ -128,7 +151,14 @@ class Move:
         """Records how it ended. Returns the side that runs the VM now, or None."""
         keeper = None
         for side, guest in self.guests.items():
-            if record_ending(self._record, self.id, side, guest, self._born_ns):
+            if record_ending(
+                self._record,
+                self.id,
+                side,
+                guest,
+                self._born_ns,
+                side == "source" and self._never_began,
+            ):
                 keeper = side
             elif self._lives(side):
                 guest.process.kill()
@@ -141,7 +171,7 @@ def _bytes_held(guest):
     return sum(probes.memory_files(guest.process.pid).values())
 
 
-def record_ending(record, migration, side, guest, since_ns):
+def record_ending(record, migration, side, guest, since_ns, never_began=False):
     """Records what a VMM went through, and what it is left with. True if that is the whole VM."""
     about = dict(id=migration, side=side)
     events = [e for name in _GUEST_EVENTS for e in guest.events(name) if e["at_ns"] > since_ns]
@@ -150,7 +180,9 @@ def record_ending(record, migration, side, guest, since_ns):
     if not guest.process.alive:
         return False
     report = guest.report()
-    keeps = report["running"] and any(event["event"] == "ended" for event in events)
+    keeps = report["running"] and (
+        never_began or any(event["event"] == "ended" for event in events)
+    )
     if keeps:
         report = guest.verify(resume=True)
     about |= {key: report.get(key) for key in ("running", "identical", "bad_reads", "double_runs")}

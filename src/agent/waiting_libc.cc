@@ -9,6 +9,7 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -66,7 +67,8 @@ int await_descriptor(auto open) {
 // No wait would help a size that only a mistake can ask for.
 [[maybe_unused]] void* await_memory(size_t bytes, auto allocate) {
   return await(kShortOfMemory, allocate, [&](const void* memory) {
-    return memory == nullptr && errno == ENOMEM && bytes > 0 && bytes < 4 * kGiB;
+    bool failed = memory == nullptr || memory == MAP_FAILED;
+    return failed && errno == ENOMEM && bytes > 0 && bytes < 4 * kGiB;
   });
 }
 
@@ -134,6 +136,12 @@ void* aligned_alloc(size_t alignment, size_t bytes) noexcept { return memalign(a
 int posix_memalign(void** memory, size_t alignment, size_t bytes) noexcept {
   *memory = memalign(alignment, bytes);
   return *memory != nullptr ? 0 : errno;
+}
+
+// Abseil takes the memory for gRPC's locks straight from the kernel. A file's mapping may fail.
+void* mmap(void* at, size_t bytes, int access, int flags, int fd, off_t offset) noexcept {
+  auto map = [&] { return try_to_map(at, bytes, access, flags, fd, offset); };
+  return (flags & MAP_ANONYMOUS) != 0 ? await_memory(bytes, map) : map();
 }
 
 #endif

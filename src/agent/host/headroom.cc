@@ -41,7 +41,8 @@ Result<> check_descriptors(size_t own, size_t running) {
 }
 
 Result<> try_memory(uint64_t bytes) {
-  void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* memory =
+      try_to_map(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return fail(kRefused, "{}", kShortOfMemory);
   ::munmap(memory, bytes);
   return {};
@@ -97,6 +98,10 @@ int try_to_create_thread(pthread_t* thread, const pthread_attr_t* attributes, vo
                          void* argument) {
   auto* create = reinterpret_cast<decltype(&pthread_create)>(::dlsym(RTLD_NEXT, "pthread_create"));
   return create(thread, attributes, start, argument);
+}
+
+void* try_to_map(void* at, size_t bytes, int access, int flags, int fd, off_t offset) {
+  return ::mmap64(at, bytes, access, flags, fd, offset);
 }
 
 }  // namespace pageferry

@@ -28,8 +28,9 @@ Result<> check_headroom_for_migration(size_t running);
 Result<> check_headroom_for_vm(size_t running);
 Result<> check_headroom_for_connection(size_t running);
 
-// The C library's pthread_create(), which does not wait.
+// The C library's pthread_create() and mmap(), which do not wait.
 int try_to_create_thread(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                          void* argument);
+void* try_to_map(void* at, size_t bytes, int access, int flags, int fd, off_t offset);
 
 }  // namespace pageferry
