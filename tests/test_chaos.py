@@ -3,13 +3,15 @@
 import copy
 import itertools
 import random
+import signal
 
 import pytest
 from chaos.checker import PROMISES, check, fails_only_for_a_reason
 from chaos.episode import play
 from chaos.move import Move
-from chaos.plan import Fault, Round, Trip, draw_episode, draw_lively_episode
+from chaos.plan import Fault, Round, Trip, draw_episode, draw_lively_episode, draw_scarce_episode
 from chaos.story import select, stories
+from rig.host import Host
 
 
 def light_episodes(seed):
@@ -29,6 +31,14 @@ def test_bystanders_and_balloons_break_no_promise(tmp_path):
     seed = next(light_episodes(random.randrange(10**9))).seed
     violations = check(play(draw_lively_episode(seed), keep_logs=tmp_path))
     assert not violations, f"./dev chaos --lively --seed {seed} --migrations 1; logs in {tmp_path}"
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("episode", range(2))
+def test_shortages_break_no_promise(episode, tmp_path):
+    seed = next(light_episodes(random.randrange(10**9))).seed
+    violations = check(play(draw_scarce_episode(seed), keep_logs=tmp_path))
+    assert not violations, f"./dev chaos --scarce --seed {seed} --migrations 1; logs in {tmp_path}"
 
 
 def test_a_seed_always_draws_the_same_episode():
@@ -54,6 +64,17 @@ def test_damage_to_a_real_guest_is_caught(monkeypatch):
 
     monkeypatch.setattr(Move, "conclude", damage_and_conclude)
     assert "memory_is_identical" in dict(check(play(one_move())))
+
+
+@pytest.mark.heavy
+def test_an_agent_that_aborts_just_before_its_kill_is_caught(monkeypatch):
+    def abort(host):
+        host.process.signal(signal.SIGABRT)
+        host.process.wait()
+
+    monkeypatch.setattr(Host, "kill", abort)
+    kill = Fault("kill", 0, "start", 0, {"sides": ["destination"], "disk": "intact"})
+    assert "nothing_crashes" in dict(check(play(one_move(kill))))
 
 
 @pytest.fixture(scope="module")

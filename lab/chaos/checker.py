@@ -183,11 +183,11 @@ def cancel_is_refused_only_when_late(story):
         for call in story.calls("cancel", side):
             if call.get("error") != "FAILED_PRECONDITION" or call["at_ns"] >= too_early:
                 continue
-            if "already failed" not in call["message"] or story.outcomes(side) != {"failed"}:
-                # Without the ledger, an agent cannot tell how late it is.
+            # Without the ledger, an agent cannot tell how late it is.
             if "attach again" in call["message"] and story.met("stall_vmm"):
                 continue
-            yield f"a cancel was refused before the pause: {call['message']}"
+            if "already failed" not in call["message"] or story.outcomes(side) != {"failed"}:
+                yield f"a cancel was refused before the pause: {call['message']}"
 
 
 def leaves_nothing_behind(story):
@@ -215,7 +215,8 @@ def callbacks_come_in_order(story):
     for side in SIDES:
         steps = " ".join(event.get("ending", event["event"]) for event in story.events(side))
         was_killed = story.vmm_killed_ns(side) < math.inf
-        if not steps and any(names_a_shortage(s["reason"]) for s in story.statuses(side)):
+        ran_short = any(names_a_shortage(status["reason"]) for status in story.statuses(side))
+        if not steps and ran_short and story.met("short", "short_vmm"):
             continue  # Its ledger never reached the VMM.
         if not any(s == steps or (was_killed and s.startswith(steps)) for s in allowed[side]):
             yield f"the {side}'s VMM went through: {steps}"
