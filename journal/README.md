@@ -39,6 +39,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 ## QEMU
 - [qemu-adapter](qemu-adapter.md): a preloaded library that asks QEMU's monitor, and replaces nothing.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found, and refuses snapshots meanwhile. Memfds and paused VMs move.
+- [qemu-dirty-log](qemu-dirty-log.md): QEMU's own log, what may spoil it, and 40 ms of blackout at 768 GiB.
 - [qemu-gate](qemu-gate.md): QEMU's own hooks hold back an operator's `cont`.
 - [blackout](blackout.md): each step from the pause to the resume, and why bulk goes on meanwhile.
 - [qemu-comparison](qemu-comparison.md): all figures against QEMU's postcopy, and where it wins.

@@ -12,9 +12,10 @@ run inside QEMU. It needs each backend's address and file, and device state with
 - **Refuse by asking QEMU.** A command line has many spellings, `-readconfig` among them, and misses
   what is plugged in later. So QEMU starts stopped, and is asked what it built, then and before each
   pause. The command line is checked too, because QEMU gives up on a missing VFIO device first.
-- **Never trust write tracking.** It could be trusted for a VM with no `cache=none` disk, but such a
+- **Never trust the kernel's write tracking.** It could be trusted for a VM with no `cache=none` disk, but such a
   disk can come and go within one precopy. Comparing every page is always right. A 4 GiB guest with
   one busy thread still moved in 1.68 s. The cost is that no QEMU VM converges without postcopy.
+  [QEMU's dirty log](qemu-dirty-log.md) has since taken its place, and comparing is the fallback.
 - **`migrate` on a running guest**, rather than `stop` and then `migrate`, so that QEMU's set-up and
   its firmware stay out of the guest's blackout. The agent's figure includes them: in one series it
   said 53 ms where `STOP` to `RESUME` took 17.

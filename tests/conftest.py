@@ -1,8 +1,10 @@
 """Fixtures: a rig with two hosts `a` and `b`, whose logs are shown when a test fails."""
 
 import re
+import subprocess
 
 import pytest
+from database import why_no_kvm
 from qemu import versions
 from rig import Rig
 
@@ -51,6 +53,20 @@ def qemu(request, rig):
         return versions.program(request.param, rig.programs)
     except versions.NoSuchQemu as error:
         pytest.skip(str(error))
+
+
+@pytest.fixture
+def kvm():
+    if reason := why_no_kvm():
+        pytest.skip(reason)
+
+
+@pytest.fixture
+def disk(rig):
+    """QEMU's options for a disk that can hold snapshots."""
+    file = rig.directory / "disk.qcow2"
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", file, "1M"], check=True)
+    return ["-drive", f"file={file},if=virtio"]
 
 
 @pytest.fixture

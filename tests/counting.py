@@ -2,29 +2,36 @@
 
 import itertools
 import os
+import socket
 
 from qemu.monitor import Monitor, monitor_options
 from rig import procfs, wait_until
-from rig.process import Process
+from rig.process import PATIENCE_S, Process
 
 COUNTER = 0x1000
-# Firmware, at the reset vector: inc dword [COUNTER]; jmp back.
-FIRMWARE = bytes(0xFFF0) + bytes.fromhex("66ff060010 ebf9").ljust(16, b"\0")
+COUNT = bytes.fromhex("66ff060010 ebf9")  # inc dword [COUNTER]; jmp back.
 
 _numbers = itertools.count()
 
 
-class Counting:
-    """The guest counts in its memory. A reset sets the counter to 0. `options` are for QEMU."""
+def _firmware(code):
+    """The reset vector jumps to `code`, at the start of the segment."""
+    return code.ljust(0xFFF0, b"\0") + bytes.fromhex("e90d00").ljust(16, b"\0")
 
-    def __init__(self, rig, host, program, *options, incoming=False):
+
+class Counting:
+    """The guest runs the 16-bit code `first`, and then counts in its memory. A reset sets the
+    counter to 0. `options` are for QEMU, and `backend` is the kind of its memory."""
+
+    def __init__(self, rig, host, program, *options, incoming=False, backend="memfd", first=b""):
         firmware, zero = host.directory / "firmware", host.directory / "zero"
-        firmware.write_bytes(FIRMWARE)
+        firmware.write_bytes(_firmware(first + COUNT))
         zero.write_bytes(bytes(4))
-        qmp = host.directory / f"qmp{next(_numbers)}"
+        qmp, qtest = (host.directory / f"socket{next(_numbers)}" for _ in range(2))
         qemu = [program, "-m", "16M", "-nodefaults", "-display", "none", "-bios", firmware]
-        qemu += ["-object", "memory-backend-memfd,id=ram,size=16M,share=on"]
+        qemu += ["-object", f"memory-backend-{backend},id=ram,size=16M,share=on"]
         qemu += ["-machine", "memory-backend=ram", *monitor_options(qmp)]
+        qemu += ["-qtest", f"unix:{qtest},server=on,wait=off", "-qtest-log", "none"]
         qemu += ["-device", f"loader,file={zero},addr={COUNTER},force-raw=on", *options]
         self.log = rig.directory / f"qemu-on-{host.name}.log"
         command = host.cli_command("run", "--name", "db1", *["--incoming"] * incoming, "--", *qemu)
@@ -33,10 +40,17 @@ class Counting:
         wait_until(lambda: host.vms() or not self.process.alive, "QEMU to attach")
         assert self.process.alive
         self.monitor = Monitor(qmp)
-        self.memory = open(procfs.descriptors(self.process.pid, "memory-backend")[0], "r+b", 0)
+        name = "memory-backend" if backend == "memfd" else "qemu_back_mem"
+        self.memory = open(procfs.descriptors(self.process.pid, name)[0], "r+b", 0)
+        self._qtest = socket.socket(socket.AF_UNIX)
+        self._qtest.settimeout(PATIENCE_S)
+        self._qtest.connect(str(qtest))
+
+    def read(self, address, length):
+        return os.pread(self.memory.fileno(), length, address)
 
     def count(self):
-        return os.pread(self.memory.fileno(), 4, COUNTER)
+        return self.read(COUNTER, 4)
 
     def await_counting(self):
         before = self.count()
@@ -47,3 +61,10 @@ class Counting:
 
     def human(self, command_line):
         return self.monitor.execute("human-monitor-command", {"command-line": command_line})
+
+    def qtest(self, command, *numbers):
+        """Has QEMU access memory or a port as a device or a driver would, as with "outb"."""
+        self._qtest.sendall(" ".join([command, *map(hex, numbers)]).encode() + b"\n")
+        verdict, *value = self._qtest.makefile().readline().split()
+        assert verdict == "OK"
+        return int(value[0], 16) if value else None

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from database import Database, Shape, WrongData, figures, image, why_no_kvm
+from database import Database, Shape, WrongData, figures, image
 from database.guest import Timeline
 from qemu import FAULTS, Shuttle, Site
 from rig import wait_until
@@ -15,12 +15,6 @@ from rig.units import MiB, SMALL_PAGE
 pytestmark = pytest.mark.heavy
 
 SMALL = Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=48 * MiB, vcpus=2)
-
-
-@pytest.fixture
-def kvm():
-    if reason := why_no_kvm():
-        pytest.skip(reason)
 
 
 @pytest.fixture

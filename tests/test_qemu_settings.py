@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import subprocess
 
 import pytest
 from counting import Counting
@@ -18,11 +17,9 @@ OWN_SETTINGS = "-global migration.x-xbzrle=on -global migration.x-max-bandwidth=
 
 
 @pytest.fixture
-def start(rig, qemu):
+def start(rig, qemu, disk):
     """Starts QEMUs that share a disk, on which they can take snapshots."""
-    disk = rig.directory / "disk.qcow2"
-    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", disk, "1M"], check=True)
-    options = ["-drive", f"file={disk},if=virtio", *OWN_SETTINGS]
+    options = [*disk, *OWN_SETTINGS]
     return lambda host, *more, **flags: Counting(rig, host, qemu, *options, *more, **flags)
 
 
@@ -38,7 +35,7 @@ def assert_is_as_found(vm, found):
     assert vm.human("savevm one") == ""
     os.pwrite(vm.memory.fileno(), b"later", SPOT)
     assert vm.human("loadvm one") == ""
-    assert os.pread(vm.memory.fileno(), 5, SPOT) == b"saved"
+    assert vm.read(SPOT, 5) == b"saved"
 
 
 @contextlib.contextmanager

@@ -16,12 +16,12 @@ from . import board, image
 from .board import WINDOW_S, Command
 
 # qboot starts the guest seconds sooner than SeaBIOS where KVM emulates a guest's firmware.
-_KVM = [QEMU, *"-accel kvm -cpu host -nodefaults -display none -no-reboot -bios qboot.rom".split()]
+_KVM = "-accel kvm -cpu host -nodefaults -display none -no-reboot -bios qboot.rom".split()
 
 
 def why_no_kvm():
     """Returns None if QEMU can use KVM here, and otherwise what QEMU says."""
-    command = [*_KVM, "-S", "-monitor", "stdio"]
+    command = [QEMU, *_KVM, "-S", "-monitor", "stdio"]
     qemu = subprocess.run(command, input="quit\n", capture_output=True, text=True)
     return f"there is no usable KVM: {qemu.stderr.strip()}" if qemu.returncode else None
 
@@ -86,7 +86,7 @@ class Database(Machine):
         folder = site.memory_folder(shape.page_bytes, room)
         backend = f"memory-backend-file,id=ram,size={shape.memory},mem-path={folder},share=on"
         self.command = [
-            *(*_KVM, "-smp", str(shape.vcpus), "-m", f"{shape.memory // MiB}M"),
+            *(site.qemu, *_KVM, "-smp", str(shape.vcpus), "-m", f"{shape.memory // MiB}M"),
             *("-object", backend, "-machine", "q35,smm=off,memory-backend=ram"),
             *("-kernel", str(image.build(shape, self._rig.directory / "database.bin"))),
         ]

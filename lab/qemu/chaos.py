@@ -32,7 +32,7 @@ def run(moves, seed, page_size, keep_logs):
             completed = 0
             while completed < moves:
                 fault, phase = next(troubles)
-                shuttle.begin()
+                shuttle.begin(verify=completed % 2 == 1)
                 shuttle.await_phase(phase)
                 time.sleep(dice.uniform(0, 0.005 if phase == "handover" else 0.3))
                 phase = shuttle.await_phase(phase)
@@ -41,6 +41,7 @@ def run(moves, seed, page_size, keep_logs):
                 client.await_writes()
                 counts = guest.audit()
                 story = f"{fault} in {phase}: {migration.outcome} in {migration.total_s:.1f} s"
+                story += f", by {migration.tracking}" * bool(migration.tracking)
                 print(f"{completed:3}  on {shuttle.source.name:5}  {story}", flush=True)
 
     print(f"All {client.writes:,} acknowledged writes are there, over one TCP connection.")

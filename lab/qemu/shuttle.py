@@ -67,8 +67,8 @@ class Shuttle:
         self._link_back = site.link(self.source, gbit=gbit)
         self._id = None
 
-    def begin(self, passes=1):
-        self._id = self.source.migrate(self.guest.name, self.link, passes).id
+    def begin(self, passes=1, verify=False):
+        self._id = self.source.migrate(self.guest.name, self.link, passes, verify=verify).id
 
     def await_phase(self, phase):
         """Returns the phase that the move is in, once that is `phase` or a later one."""
@@ -91,6 +91,8 @@ class Shuttle:
         migration = wait_until(ending, "the move to end")
         if migration.outcome != outcome:
             raise self.source.process.failure(f"ended a move as {migration}, not as {outcome}")
+        if migration.missed_blocks:
+            raise RigError(f"the dirty log missed {migration.missed_blocks} blocks")
         if outcome == "completed":
             if self.destination.wait(migration.id).placed_twice:
                 raise RigError("a page was placed twice")

@@ -72,7 +72,7 @@ int resume(void* context) {
   // QEMU's main thread may now be waiting for a page, and the blackout should not count that. If no
   // thread can be had, the next step does it.
   adapter.restoring = std::async(std::launch::async | std::launch::deferred, [&adapter] {
-    return status_of([&] { return adapter.machine.restore_settings(); });
+    return status_of([&] { return adapter.machine.restore(); });
   });
   if (status == 0 || !adapter.arriving) return status;
   // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
@@ -92,6 +92,31 @@ void ended(void* context, pageferry_ending ending) {
   });
 }
 
+// The agent goes on without the log, so a failure here only says why it will.
+Result<> or_compare(Result<> result) {
+  if (result) return result;
+  return fail("memory will be compared, as QEMU's dirty log cannot be used: {}",
+              result.error().message);
+}
+
+int start_log(void* context) {
+  return take_step(context,
+                   [](Machine& machine) { return or_compare(machine.dirty_log().start()); });
+}
+
+int collect_log(void* context, size_t region, uint64_t offset, uint64_t length, uint64_t* bitmap) {
+  return take_step(context, [&](Machine& machine) {
+    return or_compare(machine.dirty_log().collect({region, offset}, length, bitmap));
+  });
+}
+
+void stop_log(void* context) {
+  take_step(context, [](Machine& machine) {
+    machine.dirty_log().stop();
+    return Result<>();
+  });
+}
+
 Result<> attach(const Orders& orders, Gate& gate) {
   // Like the attachment, it lasts until QEMU exits.
   Monitor monitor = PF_TRY(Monitor::open(Fd(orders.monitor)));
@@ -103,10 +128,11 @@ Result<> attach(const Orders& orders, Gate& gate) {
       .name = orders.name.c_str(),
       .regions = regions.data(),
       .region_count = regions.size(),
-      // A disk with cache=none can be plugged in at any time, so no VM's tracking is trusted.
+      // A disk with cache=none can be plugged in at any time, so only QEMU's log is trusted.
       .flags = PAGEFERRY_UNTRACKED_WRITES | (orders.incoming ? unsigned{PAGEFERRY_INCOMING} : 0),
       .callbacks = {pause, save, load, resume, ended},
-      .context = adapter};
+      .context = adapter,
+      .dirty_log = {start_log, collect_log, stop_log}};
   std::scoped_lock lock(adapter->starting);
   if (pageferry_attach(&options) == nullptr) return fail("{}", pageferry_last_error());
   return orders.incoming || orders.start_paused ? Result<>() : adapter->machine.resume();

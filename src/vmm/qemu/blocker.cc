@@ -10,7 +10,7 @@ Blocker* installed = nullptr;  // QEMU gives a command no context.
 Result<> Blocker::install() {
   PF_TRY(link_.check());
   installed = this;
-  register_command_(commands_, kMigrate.data(), migrate, 0, 0);
+  register_command_(commands_, kMigrate, migrate, 0, 0);
   // QEMU also calls this at a migration's start, when it accepts no blocker.
   notifier_.notify = [](Notifier*, void*) {
     installed->add_if_wanted();

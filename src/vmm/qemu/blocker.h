@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "vmm/qemu/exports.h"
 
 namespace pageferry::qemu {
@@ -12,7 +10,7 @@ class Blocker {
  public:
   // A QMP command like `migrate`. QEMU runs one command at a time and one migration at a time, so
   // no other can start between the moment that this lifts the blocker and the migration's end.
-  static constexpr std::string_view kMigrate = "x-pageferry-migrate";
+  static constexpr const char* kMigrate = "x-pageferry-migrate";
 
   Result<> install();
 

@@ -55,7 +55,7 @@ class Linker {
   const char* missing_ = nullptr;
 };
 
-// What more than one part of the adapter uses. All but the first four need a BigLock.
+// What more than one part of the adapter uses.
 struct Exports {
   Linker link;
   void (*lock)(const char* file, int line) = link("bql_lock_impl", "qemu_mutex_lock_iothread_impl");
@@ -71,18 +71,27 @@ struct Exports {
   const unsigned* global_dirty_tracking = link("global_dirty_tracking");
 };
 
+// A thread must do this before it calls into QEMU. It is undone when the thread ends.
+inline void register_with_rcu(const Exports& qemu) {
+  struct Registration {
+    explicit Registration(const Exports& exports) : undo(exports.rcu_unregister_thread) {
+      exports.rcu_register_thread();
+    }
+    ~Registration() { undo(); }
+    void (*undo)();
+  };
+  thread_local Registration registration(qemu);
+}
+
 // Holds QEMU's big lock, under which it runs monitor commands and devices. A command that the Gate
 // holds back has that lock, so never take it while the gate is shut. Do not use a Monitor under it.
 class BigLock {
  public:
   explicit BigLock(const Exports& qemu) : qemu_(qemu) {
-    qemu_.rcu_register_thread();
+    register_with_rcu(qemu_);
     qemu_.lock(__FILE__, __LINE__);
   }
-  ~BigLock() {
-    qemu_.unlock();
-    qemu_.rcu_unregister_thread();
-  }
+  ~BigLock() { qemu_.unlock(); }
   BigLock(const BigLock&) = delete;
   BigLock& operator=(const BigLock&) = delete;
 

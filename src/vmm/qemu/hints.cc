@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "vmm/qemu/kvm_clock.h"
+
 namespace pageferry::qemu {
 namespace {
 
@@ -29,8 +31,9 @@ Result<> add_rings(Monitor& monitor, std::set<uint64_t>& addresses) {
 
 }  // namespace
 
-Hints Hints::gather(Monitor& monitor, const Ram& ram) {
-  std::set<uint64_t> addresses = {kOptionRoms};
+Hints Hints::gather(const Exports& qemu, Monitor& monitor, const Ram& ram) {
+  std::set<uint64_t> addresses = kvm_clock_addresses(qemu);
+  addresses.insert(kOptionRoms);
   std::ignore = add_rings(monitor, addresses);  // QEMU calls these commands unstable.
 
   Hints hints;

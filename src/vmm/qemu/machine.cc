@@ -22,10 +22,10 @@ constexpr std::string_view kStreamUri = "fd:pageferry";
 
 Result<> Machine::open(bool incoming) {
   backends_ = PF_TRY(inspect(monitor_));
-  ram_ = PF_TRY(Ram::find(monitor_, backends_));
   PF_TRY(qemu_.link.check());
+  ram_ = PF_TRY(Ram::find(qemu_, monitor_, backends_));
   PF_TRY(run_state_.install());
-  PF_TRY(settings_.install(ram_));
+  PF_TRY(settings_.install());
   return incoming ? prepare_stream(Settings::Side::kDestination) : Result<>();
 }
 
@@ -54,14 +54,17 @@ Result<> Machine::pause() {
   if (PF_TRY(inspect(monitor_)) != backends_) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
-  hints_ = Hints::gather(monitor_, ram_);
+  hints_ = Hints::gather(qemu_, monitor_, ram_);
   PF_TRY(prepare_stream(Settings::Side::kSource));
   PF_TRY(write_stream());
-  return gate_.shut();
+  PF_TRY(gate_.shut());
+  dirty_log_.after_save();
+  return {};
 }
 
 Result<> Machine::write_stream() {
   gate_.expect_save();
+  dirty_log_.before_save();
   has_saved_ = true;
   std::ignore = run_state_.stopped_by_migration();
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it. Until
@@ -117,6 +120,11 @@ Result<> Machine::resume() {
   if (on_resume_ == OnResume::kStayPaused) return run_state_.settle_paused();
   if (on_resume_ == OnResume::kRun) PF_TRY(monitor_.execute("cont"));
   return {};
+}
+
+Result<> Machine::restore() {
+  dirty_log_.after_resume();
+  return settings_.restore();
 }
 
 Result<> Machine::quit() {

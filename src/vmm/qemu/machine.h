@@ -1,9 +1,9 @@
 #pragma once
 
-#include <memory>
 #include <span>
 #include <vector>
 
+#include "vmm/qemu/dirty_log.h"
 #include "vmm/qemu/gate.h"
 #include "vmm/qemu/hints.h"
 #include "vmm/qemu/run_state.h"
@@ -22,6 +22,7 @@ class Machine {
   Result<> open(bool incoming);
 
   const Ram& ram() const { return ram_; }
+  DirtyLog& dirty_log() { return dirty_log_; }
 
   // Stops the VM, and lets go of its disks.
   Result<> pause();
@@ -31,7 +32,7 @@ class Machine {
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
   // Puts back what pause() or open() changed in QEMU. Call it after resume().
-  Result<> restore_settings() { return settings_.restore(); }
+  Result<> restore();
   Result<> quit();
 
  private:
@@ -52,9 +53,10 @@ class Machine {
   Monitor monitor_;
   Gate& gate_;
   RunState run_state_{qemu_};
-  Settings settings_{qemu_, monitor_};
   std::vector<Backend> backends_;
   Ram ram_;
+  Settings settings_{qemu_, monitor_, ram_};
+  DirtyLog dirty_log_{qemu_, monitor_, ram_};
   Fd stream_;
   Hints hints_;
   OnResume on_resume_ = OnResume::kRun;

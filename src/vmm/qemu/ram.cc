@@ -71,7 +71,7 @@ Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
 
 }  // namespace
 
-Result<Ram> Ram::find(Monitor& monitor, std::span<const Backend> backends) {
+Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Backend> backends) {
   Ram ram;
   for (const Backend& backend : backends) {
     uintptr_t start = PF_TRY(start_of(monitor, backend));
@@ -86,6 +86,10 @@ Result<Ram> Ram::find(Monitor& monitor, std::span<const Backend> backends) {
     if (::fstatfs(region.fd, &file_system) != 0) return fail_errno("examining {}", backend.id);
     ram.regions_.push_back(region);
     ram.page_bytes_.push_back(file_system.f_bsize);
+    BigLock lock(qemu);
+    uint64_t offset = 0;
+    ram.blocks_.push_back({qemu.memory_region_from_host(region.address, &offset),
+                           qemu.ram_block_from_host(region.address, false, &offset)});
   }
   return ram;
 }

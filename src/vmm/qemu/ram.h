@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pageferry.h"
+#include "vmm/qemu/exports.h"
 #include "vmm/qemu/inspection.h"
 
 namespace pageferry::qemu {
@@ -20,11 +21,19 @@ struct Spot {
 // Where QEMU, which is this process, has mapped its memory backends.
 class Ram {
  public:
+  // A backend, as QEMU's functions know it.
+  struct Block {
+    MemoryRegion* region;
+    RamBlock* block;
+  };
+
   // Also locks each backend's file for as long as QEMU lives. An incoming VM empties its files, so
   // two VMs must never share one.
-  static Result<Ram> find(Monitor& monitor, std::span<const Backend> backends);
+  static Result<Ram> find(const Exports& qemu, Monitor& monitor, std::span<const Backend> backends);
 
   std::span<const pageferry_region> regions() const { return regions_; }
+  // In the same order.
+  std::span<const Block> blocks() const { return blocks_; }
 
   // The start of the page behind a guest-physical address, if that is in a backend.
   Result<std::optional<Spot>> page_at(Monitor& monitor, uint64_t guest_address) const;
@@ -34,6 +43,7 @@ class Ram {
 
  private:
   std::vector<pageferry_region> regions_;
+  std::vector<Block> blocks_;
   std::vector<uint64_t> page_bytes_;
 };
 

@@ -11,31 +11,27 @@ constexpr uint32_t kNamedFile = 1 << 9;
 
 }  // namespace
 
-Result<> Settings::install(const Ram& ram) {
+Result<> Settings::install() {
   PF_TRY(link_.check());
   BigLock lock(qemu_);
-  for (const pageferry_region& region : ram.regions()) {
-    blocks_.push_back(PF_TRY(find_block(region.address)));
-  }
+  for (const Ram::Block& backend : ram_.blocks()) PF_TRY(note_if_memfd(backend.block));
   return blocker_.install();
 }
 
-Result<Settings::Block> Settings::find_block(void* address) const {
-  uint64_t offset = 0;
-  Block found{qemu_.memory_region_from_host(address, &offset),
-              qemu_.ram_block_from_host(address, false, &offset), nullptr};
+Result<> Settings::note_if_memfd(RamBlock* block) {
   auto* is_named_file = exported<bool(RamBlock*)>("qemu_ram_is_named_file");
-  if (is_named_file == nullptr || is_named_file(found.block)) return found;
+  if (is_named_file == nullptr || is_named_file(block)) return {};
 
   // From 8.1 on, x-ignore-shared passes over a memfd. QEMU uses this flag for nothing else, and has
   // no function that sets it. The flags lie just before the name, which is checked here.
-  uint32_t* flags = reinterpret_cast<uint32_t*>(const_cast<char*>(idstr_(found.block))) - 1;
+  uint32_t* flags = reinterpret_cast<uint32_t*>(const_cast<char*>(idstr_(block))) - 1;
   if ((*flags & (kSharedAndMigratable | kNamedFile)) == kSharedAndMigratable) {
     *flags |= kNamedFile;
-    if (is_named_file(found.block)) found.flags_if_unnamed = flags;
+    bool works = is_named_file(block);
     *flags &= ~kNamedFile;
+    memfd_flags_.push_back(flags);
+    if (works) return {};
   }
-  if (found.flags_if_unnamed != nullptr) return found;
   return fail(Error::Kind::kRefused,
               "this QEMU cannot leave a memfd out of its device state. Use memory-backend-file on "
               "hugetlbfs or tmpfs");
@@ -97,24 +93,21 @@ Result<> Settings::set_parameters() {
 // guest has stopped. Only a block that is not migratable at all is spared that. But writes to such
 // a block are not logged, so it is hidden only if nobody is using the log.
 void Settings::mark_blocks(bool hide) {
-  hidden_ = hidden_ || hide;
-  for (const Block& block : blocks_) {
-    if (block.flags_if_unnamed != nullptr) *block.flags_if_unnamed |= kNamedFile;
-    if (hide) unset_migratable_(block.block);
-  }
+  for (uint32_t* flags : memfd_flags_) *flags |= kNamedFile;
+  if (!hide) return;
+  hidden_ = true;
+  for (const Ram::Block& backend : ram_.blocks()) unset_migratable_(backend.block);
 }
 
 void Settings::unmark_blocks() {
-  for (const Block& block : blocks_) {
-    if (block.flags_if_unnamed != nullptr) *block.flags_if_unnamed &= ~kNamedFile;
-    set_migratable_(block.block);
-  }
+  for (uint32_t* flags : memfd_flags_) *flags &= ~kNamedFile;
+  for (const Ram::Block& backend : ram_.blocks()) set_migratable_(backend.block);
   // While a VM is stopped, QEMU leaves the log on, and the next migration would take it as it is.
   // A change that undoes itself has QEMU work out anew which memory is logged.
   if (!std::exchange(hidden_, false) || *qemu_.global_dirty_tracking == 0) return;
   begin_transaction_();
-  set_enabled_(blocks_.front().region, false);
-  set_enabled_(blocks_.front().region, true);
+  set_enabled_(ram_.blocks().front().region, false);
+  set_enabled_(ram_.blocks().front().region, true);
   commit_transaction_();
 }
 

@@ -14,9 +14,10 @@ class Settings {
  public:
   enum class Side { kSource, kDestination };
 
-  Settings(const Exports& qemu, Monitor& monitor) : qemu_(qemu), monitor_(monitor) {}
+  Settings(const Exports& qemu, Monitor& monitor, const Ram& ram)
+      : qemu_(qemu), monitor_(monitor), ram_(ram) {}
 
-  Result<> install(const Ram& ram);
+  Result<> install();
 
   // Call restore() afterwards even if this fails.
   Result<> apply(Side side);
@@ -25,13 +26,7 @@ class Settings {
   Result<> restore();
 
  private:
-  struct Block {
-    MemoryRegion* region;
-    RamBlock* block;
-    uint32_t* flags_if_unnamed;  // For a memfd, in a QEMU that tells it from a named file.
-  };
-
-  Result<Block> find_block(void* address) const;
+  Result<> note_if_memfd(RamBlock* block);
   Result<> set_capabilities();
   Result<> set_parameters();
   void mark_blocks(bool hide);
@@ -47,8 +42,9 @@ class Settings {
 
   const Exports& qemu_;
   Monitor& monitor_;
+  const Ram& ram_;
   Blocker blocker_;
-  std::vector<Block> blocks_;
+  std::vector<uint32_t*> memfd_flags_;  // In a QEMU that tells a memfd from a named file.
   bool applied_ = false;
   bool hidden_ = false;
   // Those that apply() has changed, as they were.

@@ -1,0 +1,167 @@
+#include "vmm/qemu/dirty_log.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/layout.h"
+#include "os/wait.h"
+
+namespace pageferry::qemu {
+namespace {
+
+// QEMU has three users of its log, each with a flag. The end of any migration clears one, and
+// calc-dirty-rate another. This one is set-vcpu-dirty-limit's, which needs KVM's dirty ring.
+constexpr unsigned kOurFlag = 1 << 2;
+
+// QEMU has a bitmap for displays, one for TCG's code, and one for migration.
+constexpr unsigned kDisplayBitmap = 0;
+constexpr unsigned kMigrationBitmap = 2;
+
+constexpr uint64_t kBytesPerWord = 64 * kBlockBytes;
+constexpr uint64_t kWordsPerPiece = 8 * kGiB / kBytesPerWord;
+
+// A sync holds QEMU's big lock, for longer the larger the VM. Within a pass, the next one waits
+// this many times as long as the last one took.
+constexpr int kSyncSpacing = 20;
+
+// The start of QEMU's RAMList.
+struct RamList {
+  struct Bitmap {
+    void* rcu[2];
+    uint64_t* first_piece;  // The others follow.
+  };
+
+  pthread_mutex_t mutex;
+  bool mutex_is_initialized;
+  RamBlock* last_used;
+  RamBlock* first_block;
+  const Bitmap* bitmaps[3];
+};
+
+}  // namespace
+
+Result<> DirtyLog::start() {
+  if (saved_) return fail("the VM has been saved already");
+  PF_TRY(check_version());
+  PF_TRY(link_.check());
+  BigLock lock(qemu_);
+  PF_TRY(find_bitmap());
+  start_(kOurFlag, nullptr);
+  on_ = true;
+  Result<> guarded = guard_.start();
+  wanted_ = guarded.has_value();
+  if (!wanted_) turn_off();
+  next_sync_ = {};
+  return guarded;
+}
+
+// What the adapter does with the log was read in the sources of these versions, and tested on them.
+Result<> DirtyLog::check_version() {
+  Json version = PF_TRY(monitor_.execute("query-version"))["qemu"];
+  std::string name = fmt::format("{}.{}", version.value("major", 0), version.value("minor", 0));
+  if (name == "7.2" || name == "10.0") return {};
+  return fail("that of QEMU {} is not known to be safe; those of 7.2 and 10.0 are", name);
+}
+
+// QEMU exports no way to read its bitmap but to clear it and protect the memory again, which takes
+// several times as long. So the bitmap is read where it lies.
+Result<> DirtyLog::find_bitmap() {
+  RamBlock* first = nullptr;
+  for_each_block_(
+      [](RamBlock* block, void* found) {
+        *static_cast<RamBlock**>(found) = block;
+        return 1;
+      },
+      static_cast<void*>(&first));
+  const auto* list = static_cast<const RamList*>(ram_list_);
+  if (list->first_block != first) return fail("this QEMU's list of RAM has an unknown layout");
+
+  uint64_t end = 0;
+  for (size_t i = 0; i < ram_.blocks().size(); ++i) {
+    end = std::max(end, offset_of_(ram_.blocks()[i].block) + ram_.regions()[i].length);
+  }
+  uint64_t* const* pieces = &list->bitmaps[kMigrationBitmap]->first_piece;
+  pieces_.assign(pieces, pieces + divide_up(end, kWordsPerPiece * kBytesPerWord));
+  return {};
+}
+
+Result<> DirtyLog::collect(Spot start, uint64_t length, uint64_t* bitmap) {
+  if (!saved_) sync_if_due(start);
+  // QEMU starts each block at a word of the bitmap.
+  uint64_t address = offset_of_(ram_.blocks()[start.region].block) + start.offset;
+  std::span words(bitmap, divide_up(length, kBytesPerWord));
+  if (read(address / kBytesPerWord, words) && !saved_) take(start, length, words);
+  if (uint64_t rest = length % kBytesPerWord / kBlockBytes) words.back() &= (1ULL << rest) - 1;
+
+  if ((*qemu_.global_dirty_tracking & kOurFlag) == 0) return fail("the log was turned off");
+  return guard_.check();
+}
+
+void DirtyLog::sync_if_due(Spot start) {
+  bool new_pass = start <= std::exchange(last_start_, start);
+  if (!new_pass && now() < next_sync_) return;
+  BigLock lock(qemu_);
+  Instant began = now();
+  sync_(false);
+  next_sync_ = now() + (now() - began) * kSyncSpacing;
+}
+
+// Returns whether any block is dirty.
+bool DirtyLog::read(uint64_t first_word, std::span<uint64_t> words) const {
+  bool any = false;
+  for (uint64_t i = 0; i < words.size(); ++i) {
+    uint64_t index = first_word + i;
+    std::atomic_ref word(pieces_[index / kWordsPerPiece][index % kWordsPerPiece]);
+    if (uint64_t bits = word.load(std::memory_order_relaxed)) {
+      words[i] = bits;
+      any = true;
+    }
+  }
+  return any;
+}
+
+// Clears the range's marks, and has KVM or TCG trap the next write to each marked block. As in
+// QEMU's own migration, that takes no big lock, so the guest's devices are not held up.
+void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) const {
+  register_with_rcu(qemu_);
+  auto clear = [&](unsigned bitmap) {
+    MemoryRegion* region = ram_.blocks()[start.region].region;
+    return std::unique_ptr<Snapshot, decltype(free_)>(
+        snapshot_and_clear_(region, start.offset, length, bitmap), free_);
+  };
+  auto snapshot = clear(kMigrationBitmap);
+  std::copy_n(reinterpret_cast<const uint64_t*>(snapshot.get() + 1), words.size(), words.begin());
+  if (!*uses_tcg_) return;
+
+  // TCG marks a block and then stores, so such stores must land before the block is copied. A vCPU
+  // that saw the mark may also have dropped its trap after we set it. Clearing a bitmap that is not
+  // used for RAM sets the traps again.
+  BigLock lock(qemu_);
+  await_tcg_vcpus_();
+  clear(kDisplayBitmap);
+  await_tcg_vcpus_();
+}
+
+void DirtyLog::stop() {
+  wanted_ = false;
+  if (saved_ || !on_) return;
+  BigLock lock(qemu_);
+  turn_off();
+}
+
+void DirtyLog::after_resume() {
+  guard_.expect_own_migration(false);
+  saved_ = false;
+  if (!wanted_) stop();
+}
+
+void DirtyLog::turn_off() {
+  on_ = false;
+  guard_.stop();
+  // QEMU aborts if a flag is cleared twice, whether by us or by a dirty limit that ends later.
+  if ((*qemu_.global_dirty_tracking & kOurFlag) != 0 && !dirty_limit_is_on_()) stop_(kOurFlag);
+}
+
+}  // namespace pageferry::qemu

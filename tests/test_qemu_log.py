@@ -1,0 +1,275 @@
+"""QEMU's dirty log: it is right where it is used, and is not used where it might be wrong."""
+
+import contextlib
+import ctypes
+import mmap
+import shutil
+import struct
+import zlib
+from pathlib import Path
+
+import pytest
+from counting import Counting
+from database import Database, Shape
+from qemu import Client, Guest, Shuttle, Site
+from relay import Relay, final_memory
+from rig import wait_until
+from rig.units import MiB, SMALL_PAGE
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+KVM = "-accel kvm -cpu host".split()
+SPOT, OLD, NEW = 8 * MiB, b"old", b"new"
+
+
+@pytest.fixture(params=["tcg", "kvm"])
+def accelerator(request):
+    if request.param == "tcg":
+        return []
+    request.getfixturevalue("kvm")
+    return KVM
+
+
+class Move:
+    """A move whose precopy lasts until finish(). Once it is made, it has sent what is at SPOT."""
+
+    def __init__(self, rig, a, b, program, *options, verify=False, before=None, **flags):
+        self._a, self._b = a, b
+        self.vm = Counting(rig, a, program, *options, **flags)
+        self._arriving = Counting(rig, b, program, *options, incoming=True, **flags)
+        self.vm.await_counting()
+        self.write_unlogged(OLD)
+        if before:
+            before(self.vm)
+        a.migrate("db1", b, precopy_passes=1_000_000_000, verify=verify)
+        self.await_passes()
+        wait_until(lambda: self._arriving.read(SPOT, 3) == self.vm.read(SPOT, 3), "the first copy")
+
+    def await_passes(self):
+        goal = self._a.status("db1").passes + 2
+        self._a.wait("db1", lambda migration: migration.passes >= goal)
+
+    def tracking(self):
+        return self._a.status("db1").tracking
+
+    def write_unlogged(self, data):
+        """Neither QEMU nor KVM can know of a write through another process's mapping."""
+        with mmap.mmap(self.vm.memory.fileno(), 0) as memory:
+            memory[SPOT : SPOT + len(data)] = data
+
+    def finish(self):
+        """Returns the migration, once all memory but the counter is the same on both hosts."""
+        self._a.switch_over("db1")
+        migration = self._a.wait("db1")
+        assert migration.outcome == self._b.wait("db1").outcome == "completed"
+        left, arrived = (vm.read(2 * SMALL_PAGE, 16 * MiB) for vm in (self.vm, self._arriving))
+        assert zlib.crc32(left) == zlib.crc32(arrived)
+        self._arriving.await_counting()
+        return migration
+
+    def finish_by_comparing(self, reason):
+        assert self.finish().tracking == "comparing"
+        assert f"dirty log cannot be used: {reason}" in self.vm.log.read_text()
+
+
+def test_the_log_has_what_vcpus_and_devices_write_and_nothing_else(rig, a, b, qemu, accelerator):
+    """The write that is planted here is the one that the tests below plant."""
+    move = Move(rig, a, b, qemu, *accelerator, verify=True)
+    move.write_unlogged(NEW)
+    for block in range(300, 4096, 97):
+        move.vm.qtest("writeq", block * SMALL_PAGE, block)
+    migration = move.finish()
+    assert (migration.tracking, migration.missed_blocks) == ("log", 1)
+
+
+def take_a_snapshot(vm):
+    assert vm.human("savevm two") == ""
+
+
+def load_a_snapshot(vm):
+    assert vm.human("loadvm one") == ""
+
+
+def migrate_elsewhere(vm):
+    vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+    wait_until(lambda: vm.status() == "postmigrate", "QEMU's own migration")
+    vm.monitor.execute("cont")
+
+
+def remap_low_memory(vm):
+    """The chipset's PAM register puts RAM in place of the option ROMs, and takes it away again."""
+    vm.qtest("outl", 0xCF8, 0x80000058)
+    vm.qtest("outb", 0xCFE, 0x33)
+    vm.qtest("outb", 0xCFE, 0)
+
+
+@pytest.mark.parametrize(
+    "disturb, reason",
+    [
+        (take_a_snapshot, "another migration or a snapshot"),
+        (migrate_elsewhere, "another migration or a snapshot"),
+        (load_a_snapshot, "the VM was reset, or a snapshot was loaded"),
+        (remap_low_memory, "a memory slot has changed"),
+    ],
+)
+def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, disturb, reason):
+    def before(vm):
+        assert vm.human("savevm one") == ""
+        vm.qtest("writeb", SPOT, 0)  # So that loading the snapshot is itself a missed write.
+
+    move = Move(rig, a, b, qemu, *accelerator, *disk, before=before)
+    assert move.tracking() == "log"
+    move.write_unlogged(NEW)
+    disturb(move.vm)
+    move.finish_by_comparing(reason)
+
+
+def test_a_missed_write_arrives_after_the_log_was_off_for_a_moment(rig, a, b, qemu, kvm):
+    move = Move(rig, a, b, qemu, "-accel", "kvm,dirty-ring-size=4096", "-cpu", "host")
+    limit = ("set-vcpu-dirty-limit", {"dirty-rate": 1000})
+    a.pause()
+    move.vm.monitor.execute(*limit)
+    move.vm.monitor.execute("cancel-vcpu-dirty-limit")
+    move.write_unlogged(NEW)
+    move.vm.monitor.execute(*limit)
+    a.resume()
+    a.wait("db1", lambda migration: migration.tracking == "comparing")
+    move.vm.monitor.execute("cancel-vcpu-dirty-limit")  # QEMU aborts if we have cleared its flag.
+    move.finish_by_comparing("the log was turned off")
+
+
+def test_a_hole_that_is_punched_in_the_file_arrives(rig, a, b, qemu):
+    move = Move(rig, a, b, qemu, backend="file,mem-path=/dev/shm")
+    assert move.tracking() == "log"
+    punch_hole, long = 3, ctypes.c_int64
+    ctypes.CDLL(None).fallocate(move.vm.memory.fileno(), punch_hole, long(SPOT), long(SMALL_PAGE))
+    assert move.vm.read(SPOT, 3) == bytes(3)
+    move.finish_by_comparing("memory was written or discarded through its file")
+
+
+class Balloon:
+    """A legacy virtio balloon, plugged into slot 5 and driven as a guest would."""
+
+    PORTS, RING, PAGE_LIST = 0xC000, 4 * MiB, 5 * MiB
+
+    def __init__(self, vm):
+        self._vm, self._given = vm, 0
+        vm.monitor.execute("device_add", {"driver": "virtio-balloon-pci", "id": "it", "addr": "5"})
+        for register, value in ((0x10, self.PORTS), (0x04, 5)):
+            vm.qtest("outl", 0xCF8, 0x80002800 + register)
+            vm.qtest("outl", 0xCFC, value)
+        vm.qtest("outl", self.PORTS + 8, self.RING // SMALL_PAGE)
+        vm.qtest("outb", self.PORTS + 18, 7)
+        vm.qtest("writel", self.PAGE_LIST, SPOT // SMALL_PAGE)
+        vm.qtest("writeq", self.RING, self.PAGE_LIST)
+        vm.qtest("writeq", self.RING + 8, 4)
+
+    def discards_the_spot(self):
+        vm, offered, taken = self._vm, self.RING + 128 * 16 + 2, self.RING + SMALL_PAGE + 2
+        self._given += 1
+        vm.qtest("writew", offered, self._given)
+        vm.qtest("outw", self.PORTS + 16, 0)
+        wait_until(lambda: vm.qtest("readw", taken) == self._given, "the balloon to take the page")
+        return vm.read(SPOT, 3) == bytes(3)
+
+    def eject(self):
+        self._vm.qtest("outl", 0xAE10, 0)
+        self._vm.qtest("outl", 0xAE08, 1 << 5)
+
+
+def test_a_balloon_that_comes_and_goes_in_precopy_discards_nothing(rig, a, b, qemu):
+    move = Move(rig, a, b, qemu)
+    balloon = Balloon(move.vm)
+    assert not balloon.discards_the_spot()
+    balloon.eject()
+    assert move.finish().tracking == "log"
+
+
+def test_a_balloon_works_again_after_a_cancel(rig, a, b, qemu):
+    move = Move(rig, a, b, qemu)
+    a.cancel("db1")
+    wait_until(Balloon(move.vm).discards_the_spot, "the balloon to work")
+
+
+def test_a_qemu_that_lacks_a_symbol_moves_without_its_log(rig, a, b):
+    original, name = Path(shutil.which("qemu-system-x86_64")), b"\0precopy_add_notifier\0"
+    (rig.directory / "bin").mkdir()
+    (rig.directory / "lib").symlink_to(original.parent.parent / "lib")  # It has QEMU's modules.
+    program = rig.directory / "bin" / original.name
+    program.write_bytes(original.read_bytes().replace(name, name.upper()))
+    program.chmod(0o755)
+    move = Move(rig, a, b, program, "-L", original.parent.parent / "share/qemu")
+    move.write_unlogged(NEW)
+    move.finish_by_comparing("this QEMU does not export precopy_add_notifier")
+
+
+def test_an_agent_can_die_while_a_cont_is_held(rig, a, b, qemu, accelerator):
+    """The log is then told to stop, while the `cont` has QEMU's big lock."""
+    leaving = Counting(rig, a, qemu, *accelerator)
+    Counting(rig, b, qemu, *accelerator, incoming=True)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        a.migrate("db1", relay, precopy_passes=1)
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
+        assert a.status("db1").tracking == "log"
+        leaving.monitor.send("cont")
+        wait_until(lambda: "waits until" in leaving.log.read_text(), "QEMU to take the command")
+        a.kill()
+        a.start()
+        wait_until(a.migrations, "the agent to find its migration")
+        a.cancel("db1")
+    leaving.await_counting()
+
+
+def move_by_the_log(shuttle, verify):
+    shuttle.begin(passes=3, verify=verify)
+    migration = shuttle.finish()
+    assert migration.tracking == "log"
+    assert not verify or migration.missed_blocks == 0
+
+
+def test_the_log_misses_nothing_of_a_linux_that_reads_its_disk_directly(rig, qemu):
+    site = Site(rig, qemu=qemu)
+    guest = Guest(site, [("192MiB", "4KiB")], load_mib=16, disk_mib=32)
+    shuttle = Shuttle(site, guest, gbit=5)
+    guest.boot(shuttle.source)
+    with Client(site) as client:
+        for verify in (True, False, True):
+            before = guest.audit()
+            move_by_the_log(shuttle, verify)
+            client.await_writes(10)
+            assert guest.audit()["disk_reads"] > before["disk_reads"]
+
+
+def test_the_log_misses_nothing_of_a_database_on_kvm(rig, qemu, kvm):
+    site = Site(rig, linux=False, qemu=qemu)
+    guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=48 * MiB, vcpus=2))
+    shuttle = Shuttle(site, guest, gbit=5)
+    guest.boot(shuttle.source)
+    for verify in (True, False, True):
+        guest.run()
+        move_by_the_log(shuttle, verify)
+        guest.follow(shuttle.source.vms()[guest.name].pid)
+        guest.check()
+
+
+def set_msr(index, value):
+    """mov ecx, index; mov eax, value; xor edx, edx; wrmsr."""
+    return struct.pack("<2sI2sI5s", b"\x66\xb9", index, b"\x66\xb8", value, b"\x66\x31\xd2\x0f\x30")
+
+
+def test_kvms_clock_pages_are_fetched_at_once(rig, a, b, qemu, kvm):
+    """KVM touches them one after the other, so while none arrives it asks for only the first."""
+    wall, system = 5 << 20, 9 << 20
+    options = dict(first=set_msr(0x4B564D00, wall) + set_msr(0x4B564D01, system | 1))
+    leaving = Counting(rig, a, qemu, *KVM, **options)
+    arriving = Counting(rig, b, qemu, *KVM, incoming=True, **options)
+    leaving.await_counting()
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.hold(final_memory)
+        a.migrate("db1", relay, precopy_passes=0)
+        wait_until(lambda: relay.requested() >= {wall >> 12, system >> 12}, "both", timeout=30)
+        relay.release()
+        assert a.wait("db1").outcome == "completed"
+    arriving.await_counting()
