@@ -227,8 +227,7 @@ void VmmSession::report_failures() {
   }
 }
 
-// After the handover a Resume that fails loses the VM, and nothing follows an End to make up for
-// it.
+// A VM must not stay paused, or without its ending, because of an error of ours.
 void VmmSession::lose_reply(Command command, const Error& why) {
   if (std::holds_alternative<vmm::Resume>(command.message) ||
       std::holds_alternative<vmm::End>(command.message)) {

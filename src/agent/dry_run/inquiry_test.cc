@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "agent/host/fake_pool.h"
+#include "agent/host/host_facts.h"
 
 namespace pageferry {
 namespace {
@@ -20,6 +21,10 @@ TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
   EXPECT_TRUE(prospect.launches);
   EXPECT_THAT(prospect.pools,
               testing::ElementsAre(Pool{2 * kMiB, kGiB, 0}, Pool{kGiB, 36 * kGiB, 35 * kGiB}));
+}
+
+TEST(HostFacts, MemoryThatCannotBeCountedIsNotTakenForNone) {
+  EXPECT_FALSE(available_small_pages(ScratchDir().path()));
 }
 
 }  // namespace

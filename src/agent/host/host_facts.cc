@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/units.h"
+#include "os/fd.h"
 
 namespace pageferry {
 namespace {
@@ -39,15 +40,16 @@ uint64_t huge_pool(const path& root, uint64_t page_bytes, uint64_t held) {
 
 std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms, const path& root) {
   std::vector<RegionShape> pools = {
-      {available_small_pages(root) + held_by(vms, 4 * kKiB), 4 * kKiB}};
+      {available_small_pages(root).value_or(0) + held_by(vms, 4 * kKiB), 4 * kKiB}};
   for (uint64_t page : {2 * kMiB, kGiB}) {
     pools.push_back({huge_pool(root, page, held_by(vms, page)), page});
   }
   return pools;
 }
 
-uint64_t available_small_pages(const path& root) {
+Result<uint64_t> available_small_pages(const path& root) {
   std::ifstream in(root / "proc/meminfo");
+  if (!in) return fail_errno("reading how much memory is free");
   uint64_t kib = 0;
   for (std::string word; in >> word;) {
     if (word == "MemAvailable:") in >> kib;

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "base/vm_spec.h"
 #include "pageferry/v1/agent.pb.h"
 
@@ -15,7 +16,7 @@ std::vector<RegionShape> memory_for_vms(std::span<const v1::Vm> vms,
                                         const std::filesystem::path& root = "/");
 
 // The ordinary memory that can be had without swapping, in bytes.
-uint64_t available_small_pages(const std::filesystem::path& root = "/");
+Result<uint64_t> available_small_pages(const std::filesystem::path& root = "/");
 
 // The bytes that the kernel has promised to mappings, which have yet to touch them.
 uint64_t reserved_huge_pages(uint64_t page_bytes, const std::filesystem::path& root);

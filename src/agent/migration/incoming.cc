@@ -143,7 +143,9 @@ std::optional<Result<>> Incoming::find_vmm() {
 // pages are only counted, since most of them may be holes.
 std::optional<Result<>> Incoming::allocate() {
   Result<> ready = vm_->memory().prepare_for_arrival();
-  if (ready) ready = vm_->memory().check_room(record().hole_bytes, available_small_pages());
+  if (ready) {
+    ready = vm_->memory().check_room(record().hole_bytes, PF_TRY(available_small_pages()));
+  }
   if (!ready) return ready;
 
   const Layout& layout = file_->layout();
