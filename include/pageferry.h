@@ -111,7 +111,11 @@ typedef struct pageferry_options {
   pageferry_dirty_log dirty_log; /* Set all three, or none. */
 } pageferry_options;
 
-/* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error(). */
+/* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().
+ *
+ * If there is no agent, or none answers within 10 s, it still succeeds, and the library goes on
+ * trying. pageferry_last_error() then says so, and is empty after any other success. Only a VM that
+ * is incoming or names a source fails without an agent. */
 pageferry_vm* pageferry_attach(const pageferry_options* options);
 
 /* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions

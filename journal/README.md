@@ -46,6 +46,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 
 ## The fleet
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only the intent, and orders expire.
+- [fleet-proof](fleet-proof.md): locks show every VMM, a host keeps its grant, and a planner in doubt stops.
 - [fleet-evidence](fleet-evidence.md): 8,000 simulated hosts, and real agents under faults.
 
 ## Evidence

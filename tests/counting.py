@@ -23,7 +23,17 @@ class Counting:
     """The guest runs the 16-bit code `first`, and then counts in its memory. A reset sets the
     counter to 0. `options` are for QEMU, and `backend` is the kind of its memory."""
 
-    def __init__(self, rig, host, program, *options, incoming=False, backend="memfd", first=b""):
+    def __init__(
+        self,
+        rig,
+        host,
+        program,
+        *options,
+        incoming=False,
+        backend="memfd",
+        first=b"",
+        attaches=True,
+    ):
         firmware, zero = host.directory / "firmware", host.directory / "zero"
         firmware.write_bytes(_firmware(first + COUNT))
         zero.write_bytes(bytes(4))
@@ -37,7 +47,8 @@ class Counting:
         command = host.cli_command("run", "--name", "db1", *["--incoming"] * incoming, "--", *qemu)
         variables = {**os.environ, "PAGEFERRY_VMM_SOCKET": host.vmm_socket}
         self.process = rig.adopt(Process(command, self.log, env=variables))
-        wait_until(lambda: host.vms() or not self.process.alive, "QEMU to attach")
+        if attaches:
+            wait_until(lambda: host.vms() or not self.process.alive, "QEMU to attach")
         assert self.process.alive
         self.monitor = Monitor(qmp)
         name = "memory-backend" if backend == "memfd" else "qemu_back_mem"

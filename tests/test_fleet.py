@@ -104,6 +104,123 @@ def test_a_planner_that_hears_no_host_takes_no_order_on_an_empty_etcd(rig):
     assert early.returncode == 3 and plane.hosts()["a"]["state"] == "STATE_CORDONED"
 
 
+def refusal(machine):
+    """Why a planner that hears the host's agent will not let it reboot."""
+
+    def ask():
+        status, body = machine.ask("pre-reboot")
+        assert status != 200
+        return status == 409 and "not reporting" not in body and body
+
+    return wait_until(ask, "a refusal", every=0.2)
+
+
+def test_a_vmm_that_is_not_attached_blocks_a_reboot_whatever_the_disk(rig):
+    plane, machines = start_fleet(rig, {"a": [], "b": []})
+    a, b = machines.values()
+    plane.ask("cordon", "b")
+    plane.ask("drain", "a")
+    a.restart_agent(disk="full")
+    a.vmms.boot("old", "16MiB")
+    with a.vmms.needed()["old"].stalled():
+        for disk in ("full", "empty"):
+            a.restart_agent(disk)
+            assert "not attached" in refusal(a)
+        assert "not attached" in plane.cli("hosts").stdout
+        a.host.kill()
+        a.vmms.boot("new", "16MiB")
+    a.vmms.needed()["old"].close()
+
+    with a.vmms.needed()["new"].stalled():
+        a.host.start()
+        assert "not attached" in refusal(a)
+    plane.ask("uncordon", "b")
+    await_grant(a)
+    assert b.vmms.needed()["new"].verify()["identical"]
+
+
+def test_a_host_keeps_its_grant_and_is_granted_nothing_that_it_cannot_keep(rig):
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": []}, **{"migration.peer_timeout": "2s"})
+    a, b = machines.values()
+
+    def turned_away():
+        a.host.migrate("db", b.host)
+        move = a.host.wait("db")
+        assert move.outcome == "failed"
+        return move.reason
+
+    plane.ask("drain", "b")
+    b.restart_agent(disk="full")
+    assert "No space left" in refusal(b)
+    b.restart_agent()
+    await_grant(b)
+
+    for daemon in plane.daemons():
+        daemon.kill()
+    b.restart_agent()
+    assert "being drained" in turned_away()
+    b.restart_agent(disk="empty")
+    assert "yet to hear from its planner" in turned_away()
+
+
+def test_a_grant_that_etcd_has_lost_keeps_vms_away_though_all_agents_restart(rig):
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": []})
+    a, b = machines.values()
+    plane.ask("drain", "b")
+    await_grant(b)
+    for daemon in plane.daemons():
+        daemon.kill()
+    plane.etcd[0].wipe()
+    for machine in (a, b):
+        machine.restart_agent()
+    for daemon in plane.daemons():
+        daemon.start()
+    plane.await_hosts(2)
+    assert plane.cli("drain", "a", "--dry-run").returncode == 13
+    assert plane.hosts()["b"]["state"] == "STATE_REBOOTING"
+
+    assert decision(b, "steady-state") == 200
+    plane.ask("uncordon", "b")
+    plane.ask("drain", "a")
+    assert b.vmms.needed()["db"].verify()["identical"]
+
+
+def test_a_planner_that_may_lack_a_confirmed_change_waits_for_its_hosts_or_an_operator(rig):
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": [], "c": []})
+    a, b, c = machines.values()
+    (etcd,), snapshot = plane.etcd, rig.directory / "snapshot"
+    plane.ask("cordon", "c")
+    etcd.ctl("snapshot", "save", snapshot).check_returncode()
+    plane.ask("cordon", "b")
+    for part in (*plane.daemons(), b.host, c.host):
+        part.kill()
+    etcd.restore(snapshot)
+    a.restart_agent(disk="empty")
+    for daemon in plane.daemons():
+        daemon.start()
+    plane.await_hosts(1)
+
+    command = [rig.programs / "pageferry", "cordon", "a", "--patience", "1s"]
+    early = subprocess.run([*command, "--fleet", plane.operator_file], capture_output=True)
+    assert early.returncode == 3 and "may have been lost" in plane.cli("hosts").stdout
+    plane.ask("accept-intent")
+
+    # The others bring proof that the operator has accepted too little, which stops the cell again.
+    b.host.start()
+    c.host.start()
+    plane.await_hosts(3)
+    assert "were lost" in plane.cli("hosts").stdout
+    plane.ask("drain", "a", "--detach")
+    plane.ask("uncordon", "c")
+    status, body = fleetlock(plane.active_planner(CELL).address, c.host.config, "pre-reboot")
+    assert status == 503 and "accept-intent" in body
+    plane.ask("cordon", "b")
+    assert not a.host.migrations()
+    plane.ask("accept-intent")
+    plane.ask("drain", "a")
+    assert c.vmms.needed()["db"].verify()["identical"]
+
+
 def test_a_drain_outlives_its_command_and_a_destination_and_needs_an_operator(rig):
     config = {"migration.peer_timeout": "5s", "migration.pause_timeout": "5s"}
     plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []}, **config)

@@ -155,6 +155,21 @@ def test_an_agent_serves_its_guests_though_its_metrics_port_is_taken(rig, a):
     assert b.stop() == 0 and "cannot serve metrics" in b.log.read_text()
 
 
+def test_a_revocation_list_that_has_expired_is_used_and_shown(rig, a):
+    series = "pageferry_revocation_list_expiry_timestamp_seconds"
+    assert series not in scrape(a.endpoint.address)
+    ca = rig.authority().folder
+    (ca / "index").touch()
+    (ca / "ca.cnf").write_text("[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=default\n")
+    command = "openssl ca -config ca.cnf -cert ca.crt -keyfile ca.key -gencrl -out old.crl"
+    dates = "-crl_lastupdate 19700101000000Z -crl_nextupdate 19700102000000Z"
+    subprocess.run(f"{command} {dates}".split(), cwd=ca, check=True)
+    a.stop()
+    a.config["tls.crl"] = ca / "old.crl"
+    a.start()
+    assert scrape(a.endpoint.address)[series] == 86400
+
+
 @pytest.mark.usefixtures("grpc_over_tls")
 def test_the_active_planner_tells_of_a_drain_that_is_stuck(rig):
     plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
@@ -165,16 +180,19 @@ def test_the_active_planner_tells_of_a_drain_that_is_stuck(rig):
         planner.start()
     machine = Machine(rig, "a", "east", "rack", plane.addresses("east"), "64MiB", {})
     machine.vmms.boot("db", "16MiB")
+    active = plane.active_planner("east")
+    assert scrape(active.address, PLANNER_PORT)['pageferry_planner_stopped{cell="east"}'] == 1
     plane.await_hosts(1)
     plane.ask("rollout", "start", "--detach")
     plane.ask("rollout", "pause")
     plane.ask("drain", "a", "--detach")
 
-    active = plane.active_planner("east")
     expected = {
         'pageferry_planner_active{cell="east"}': 1,
         'pageferry_planner_hosts{cell="east",state="draining"}': 1,
         'pageferry_planner_stuck_vms{cell="east"}': 1,
+        'pageferry_planner_stopped{cell="east"}': 0,
+        'pageferry_planner_unaccounted_hosts{cell="east"}': 0,
         'pageferry_planner_rollout_state{cell="east",state="paused"}': 1,
         'pageferry_planner_unpatched_hosts{cell="east"}': 1,
     }

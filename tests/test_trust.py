@@ -144,6 +144,7 @@ def test_a_planner_refuses_revoked_hosts_and_operators(rig):
         planner.config_file.write_text(f'tls.crl = "{crl}"\n{planner.config_file.read_text()}')
         planner.start()
     plane.await_hosts(1)
+    plane.ask("accept-intent")  # One of its two witnesses is gone for good.
     assert not plane.hosts()["a"]["silent"]
     assert "operator's certificate" in plane.cli("hosts", file=thief).stderr
     active = plane.active_planner("east").address

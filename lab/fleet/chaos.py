@@ -35,12 +35,12 @@ class Faults:
     def __init__(self, dice, network, plane, machines):
         self._dice, self._network, self._plane, self._machines = dice, network, plane, machines
 
-    def _busy_machine(self):
+    def _busy_machine(self, roles=("source", "destination")):
         """One that has a VM on the move, if there is one soon."""
 
         def is_busy(machine):
             with machine.power:
-                return any(not migration.outcome for migration in machine.host.migrations())
+                return any(m.role in roles and not m.outcome for m in machine.host.migrations())
 
         for _ in range(20):
             if busy := list(filter(is_busy, self._machines)):
@@ -67,6 +67,26 @@ class Faults:
             machine.host.pause()
             time.sleep(OUTAGE_S / 2)
             machine.host.resume()
+
+    def _restart_agent_while_vmms_are_stalled(self, disk):
+        """The host is one that is being drained, since that is what would be let reboot."""
+        machine = self._busy_machine(roles=["source"])
+        with contextlib.ExitStack() as stalls:
+            with machine.power:
+                for vmm in machine.vmms.needed().values():
+                    stalls.enter_context(vmm.stalled())
+                machine.restart_agent(disk)
+            time.sleep(OUTAGE_S / 2)
+        if disk == "full":
+            time.sleep(OUTAGE_S / 2)
+            with machine.power:
+                machine.restart_agent()
+
+    def stall_vmms_and_restart_agent_with_empty_disk(self):
+        self._restart_agent_while_vmms_are_stalled("empty")
+
+    def stall_vmms_and_restart_agent_with_full_disk(self):
+        self._restart_agent_while_vmms_are_stalled("full")
 
     def cut_off_host(self):
         self._partition([self._busy_machine()])

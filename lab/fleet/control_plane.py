@@ -98,7 +98,7 @@ class ControlPlane:
     """Starts etcd, and two planners for each of `cells`. `limits` are the planners' by key."""
 
     def __init__(self, rig, cells, members=3, limits=None, etcd_folder=None, place=Loopback):
-        self._rig, self._place = rig, place
+        self._rig, self._place, self._is_new = rig, place, True
         self.authority = rig.authority()
         etcd_authority = rig.authority("etcd-ca")
         places = {f"etcd-{n}": place() for n in range(members)}
@@ -129,6 +129,9 @@ class ControlPlane:
         for planner in planners:
             planner.start()
         return planners
+
+    def daemons(self):
+        return self.etcd + [planner for cell in self.planners.values() for planner in cell]
 
     def addresses(self, cell):
         return [planner.address for planner in self.planners[cell]]
@@ -167,7 +170,12 @@ class ControlPlane:
         return {host["name"]: host for host in self.ask("hosts")[0]["hosts"]}
 
     def await_hosts(self, count):
+        """The first call also starts the new cells, as an operator would."""
+
         def are_there():
             return sum(not host["silent"] for host in self.hosts().values()) == count
 
         wait_until(are_there, f"{count} hosts to report", every=0.5)
+        if self._is_new:
+            self.ask("accept-intent")
+            self._is_new = False

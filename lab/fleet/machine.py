@@ -3,12 +3,14 @@
 import contextlib
 import http.client
 import json
+import shutil
 import ssl
 import threading
 import time
 import uuid
 
 from rig import Endpoint
+from rig.disk import on_a_full_disk
 from rig.units import parse_size
 
 from .places import Loopback
@@ -80,6 +82,19 @@ class Machine:
             if status not in (0, 503):
                 break
         return status, body
+
+    def restart_agent(self, disk="intact"):
+        """Kills it, and starts another on a `disk` that is intact, "empty" or "full".
+
+        A full disk lasts until the next restart, which finds the disk as it was before.
+        """
+        self.host.kill()
+        state = self.host.config["state_dir"]
+        if disk == "empty":
+            shutil.rmtree(state)
+        self.host.agent_wrapper = on_a_full_disk(state) if disk == "full" else []
+        self.host.start()
+        self.host.agent_wrapper = []
 
     def reboot(self, seconds=0):
         """Ends the agent and every VMM, as a real reboot would."""

@@ -1,8 +1,9 @@
 """Plays one part of a rollout on separate machines, and checks their records afterwards.
 
 Run etcd and the planners as docs/fleet.md says, with `unplanned_reboots = 0`. Start `host` on each
-machine, as root, and then `operator` on one. Cause faults meanwhile; a host restarts an agent that
-was killed. When the operator has finished, send each host SIGTERM, and `check` all the records.
+machine, as root, run `pageferry accept-intent`, and then start `operator` on one. Cause faults
+meanwhile; a host restarts an agent that was killed.
+When the operator has finished, send each host SIGTERM, and `check` all the records.
 The wall clocks must agree within 100 ms.
 """
 

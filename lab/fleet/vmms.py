@@ -5,6 +5,7 @@ import json
 import os
 import queue
 import shlex
+import signal
 import socket
 import struct
 import threading
@@ -49,6 +50,17 @@ class Vmm:
 
     def verify(self):
         return self.tell(do="verify", resume=True)
+
+    @contextlib.contextmanager
+    def stalled(self):
+        """Stops the process for the time being, unless it has exited."""
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGCONT)
 
     def close(self):
         with contextlib.suppress(OSError):

@@ -110,6 +110,12 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }}, or its CA, expires within 30 days.
 
+      - alert: PageferryRevocationListExpired
+        expr: pageferry_revocation_list_expiry_timestamp_seconds < time()
+        labels: {severity: warning}
+        annotations:
+          summary: The revocation list of {{ $labels.instance }} has expired.
+
   - name: pageferry-planner
     rules:
       - alert: PageferryPlannerDown
@@ -125,6 +131,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No planner of cell {{ $labels.cell }} is active.
+
+      - alert: PageferryCellStopped
+        expr: max by (cell) (pageferry_planner_stopped) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Cell {{ $labels.cell }} has stopped until an operator has checked its orders.
+
+      - alert: PageferryVmmNotAttached
+        expr: max by (cell) (pageferry_planner_unaccounted_hosts) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A host of cell {{ $labels.cell }} may have a VMM that is not attached.
 
       - alert: PageferryDrainStuck
         expr: max by (cell) (pageferry_planner_stuck_vms) > 0

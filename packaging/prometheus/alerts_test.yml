@@ -190,6 +190,39 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pageferry_revocation_list_expiry_timestamp_seconds{instance="a"}', values: 90x2}
+    alert_rule_test:
+      - {alertname: PageferryRevocationListExpired, eval_time: 1m}
+      - alertname: PageferryRevocationListExpired
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The revocation list of a has expired."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'pageferry_planner_stopped{cell="east",instance="a"}', values: 1x6}
+      - {series: 'pageferry_planner_stopped{cell="east",instance="b"}', values: 0x6}
+      - {series: 'pageferry_planner_stopped{cell="west",instance="c"}', values: 1 0x5}
+      - {series: 'pageferry_planner_unaccounted_hosts{cell="east"}', values: 0 1 0x4}
+      - {series: 'pageferry_planner_unaccounted_hosts{cell="west"}', values: 2x6}
+    alert_rule_test:
+      - {alertname: PageferryCellStopped, eval_time: 1m}
+      - alertname: PageferryCellStopped
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, cell: east}
+            exp_annotations:
+              summary: "Cell east has stopped until an operator has checked its orders."
+      - {alertname: PageferryVmmNotAttached, eval_time: 4m}
+      - alertname: PageferryVmmNotAttached
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, cell: west}
+            exp_annotations: {summary: "A host of cell west may have a VMM that is not attached."}
+
+  - interval: 1m
+    input_series:
       - {series: 'up{job="pageferry-planner",instance="a"}', values: 0x6}
     alert_rule_test:
       - {alertname: PageferryPlannerDown, eval_time: 4m}

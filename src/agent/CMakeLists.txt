@@ -10,6 +10,7 @@ pageferry_library(agent
     host/host_facts.cc
     host/launcher.cc
     host/metrics.cc
+    host/state_file.cc
     host/vm_registry.cc
     observing/notes.cc
     observing/observer.cc
@@ -33,10 +34,10 @@ pageferry_library(agent
     dry_run/inquiry.cc
     dry_run/sampler.cc
     api/api_server.cc
+    membership/disk_store.cc
     membership/fleet_member.cc
     membership/planner_call.cc
     membership/uplink.cc
-    membership/vmm_roster.cc
     agent.cc
     agent_metrics.cc
     agent_peers.cc

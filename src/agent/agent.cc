@@ -42,6 +42,8 @@ Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener v
              std::vector<Listener> lanes, Fd own_pagemap)
     : host_(config, std::move(tls)), vmm_listener_(std::move(vmms)) {
   host_.pagemap = std::move(own_pagemap);
+  // The host may hold a grant to reboot. A disk that shows none may be old or have been emptied.
+  door_.store(config.fleet.planners.empty() ? Door::kOpen : Door::kAwaitingPlanner);
   reception_ =
       std::make_unique<Reception>(host_, std::bind_front(&Agent::route, this), std::move(lanes));
   vmm_acceptor_ = std::jthread(&Agent::accept_vmms, this);

@@ -34,7 +34,7 @@ class Agent : public Control {
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
-  void set_closed(bool closed) override { closed_ = closed; }
+  void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
 
   // agent_metrics.cc
   std::vector<prometheus::MetricFamily> metrics();
@@ -44,6 +44,7 @@ class Agent : public Control {
 
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
+  enum class Door { kOpen, kClosed, kAwaitingPlanner };
   using Command = Result<> (Migration::*)();
 
   // agent_vmms.cc
@@ -54,7 +55,7 @@ class Agent : public Control {
 
   // agent_peers.cc
   std::optional<wire::Frame> route(Greeted& greeted);
-  Result<> check_open_to(const std::string& peer) const;
+  Result<> check_open_to(const std::string& peer, Door door) const;
   Result<> check_room_for(std::string_view peer);
   wire::Prospect answer_dry_run(const wire::Hello& hello, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
@@ -74,7 +75,7 @@ class Agent : public Control {
   std::mutex mutex_;
   Migrations migrations_;
   bool stopping_ = false;
-  std::atomic<bool> closed_ = false;
+  Synchronized<Door> door_;              // Taken before `mutex_`.
   std::atomic<size_t> silent_vmms_ = 0;  // They have connected, and have yet to send Attach.
 
   Doorbell stop_;

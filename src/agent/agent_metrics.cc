@@ -85,7 +85,7 @@ std::vector<prometheus::MetricFamily> Agent::metrics() {
   describe_under_way(all, gauges);
   describe_endings(all, gauges);
   describe_vms(vms(), gauges);
-  if (host_.tls) describe_certificate(host_.tls->expiry(), gauges);
+  if (host_.tls) describe_tls(*host_.tls, gauges);
 
   std::vector<prometheus::MetricFamily> families = host_.metrics.collect();
   std::ranges::move(gauges.collect(), std::back_inserter(families));

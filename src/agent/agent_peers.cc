@@ -56,33 +56,45 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
     return reject(false, "its agent has no record of this migration's VMM");
   }
 
-  if (Result<> open = check_open_to(peer); !open) return reject(true, open.error().message);
-  if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
-  if (Result<> room = check_headroom_for_migration(under_way().size()); !room) {
-    return reject(true, room.error().message);
-  }
-  Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
-  if (!migration) return reject(false, migration.error().message);
-  return hand_to(**migration);
+  // Once set_closed() has returned, every migration that got in is listed.
+  return door_.with([&](Door door) -> std::optional<wire::Frame> {
+    if (Result<> open = check_open_to(peer, door); !open) {
+      return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
+    }
+    if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
+    if (Result<> room = check_headroom_for_migration(under_way().size()); !room) {
+      return reject(true, room.error().message);
+    }
+    Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
+    if (!migration) return reject(false, migration.error().message);
+    return hand_to(**migration);
+  });
 }
 
 wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
   wire::Prospect prospect = prospect_for(host_, hello, peer);
-  Result<> welcome = check_open_to(peer);
+  Result<> welcome = check_open_to(peer, door_.load());
   if (welcome) welcome = check_room_for(peer);
   if (welcome) welcome = check_headroom_for_migration(under_way().size());
   if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
   return prospect;
 }
 
-Result<> Agent::check_open_to(const std::string& peer) const {
+// An error of kind kRefused is final.
+Result<> Agent::check_open_to(const std::string& peer, Door door) const {
   auto matches = [&](const std::string& pattern) {
     return ::fnmatch(pattern.c_str(), peer.c_str(), FNM_CASEFOLD) == 0;
   };
   if (std::ranges::none_of(host_.config.migration.sources, matches)) {
-    return fail("that host takes no VMs from {}; add it to migration.sources there", peer);
+    return fail(Error::Kind::kRefused,
+                "that host takes no VMs from {}; add it to migration.sources there", peer);
   }
-  if (closed_) return fail("that host is being drained; uncordon it, or name another");
+  if (door == Door::kClosed) {
+    return fail(Error::Kind::kRefused, "that host is being drained; uncordon it, or name another");
+  }
+  if (door == Door::kAwaitingPlanner) {
+    return fail("that host has yet to hear from its planner whether it may take VMs");
+  }
   return {};
 }
 

@@ -3,8 +3,9 @@
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 
-#include <chrono>
 #include <string>
+
+#include "net/tls_context.h"
 
 namespace pageferry {
 
@@ -26,10 +27,15 @@ class Gauges {
   prometheus::Registry registry_;
 };
 
-inline void describe_certificate(std::chrono::sys_seconds expiry, Gauges& gauges) {
+inline void describe_tls(const TlsContext& tls, Gauges& gauges) {
   gauges.define("pageferry_certificate_expiry_timestamp_seconds",
                 "When the certificate in use expires, or its CA if that is sooner.")(
-      {}, expiry.time_since_epoch().count());
+      {}, tls.expiry().time_since_epoch().count());
+  if (auto expiry = tls.revocations_expiry()) {
+    gauges.define("pageferry_revocation_list_expiry_timestamp_seconds",
+                  "When a newer revocation list is due, for the first of those in use.")(
+        {}, expiry->time_since_epoch().count());
+  }
 }
 
 }  // namespace pageferry

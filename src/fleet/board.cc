@@ -38,7 +38,8 @@ Board::Board(const Hosts& hosts, const v1::Intent& intent, const Policy& policy)
   rooms_.reserve(hosts.size());
   for (const auto& [name, host] : hosts) {
     rooms_.push_back({.host = &host,
-                      .open = host.present && !host.closed && !intent.marks().contains(name),
+                      .open = host.present && !host.closed && !host.may_have_unseen_vms() &&
+                              !intent.marks().contains(name),
                       .patched = !awaits_rollout(intent, name),
                       .free = host.free});
   }

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kSurveyInterval = 100ms;
 // A roll call goes on for up to twice its time while new hosts keep coming at most this far apart.
 constexpr Duration kStragglerTime = 500ms;
-// These hosts are given every version of the intent. The others get the latest, one in each poll.
-constexpr size_t kWitnesses = 5;
 
 }  // namespace
 
@@ -37,6 +35,7 @@ void Cell::recall(v1::Intent intent) {
   if (intent.version() <= intent_.version()) return;
   intent_ = std::move(intent);
   recalled_ = intent_.version();
+  trusts_intent_ = false;
   // Other hosts may have been cut off too, and have a later one still.
   if (!in_roll_call()) call_roll();
 }
@@ -46,8 +45,14 @@ bool Cell::has_missed(uint64_t version) const {
   return recalled_ < version && version < std::min<uint64_t>(intent_.version(), began_unix_ms_);
 }
 
+void Cell::handle_missed(uint64_t version) {
+  recalled_ = version;
+  intent_.set_lost_changes(true);
+  touch();
+}
+
 void Cell::handle_report(const std::string& name, const v1::Report& report, Instant now) {
-  if (!in_roll_call() && !has_heard_a_host()) call_roll();
+  if (!in_roll_call() && hosts_.empty()) call_roll();
   if (in_roll_call() && !hosts_.contains(name)) {
     roll_call_ends_ =
         std::clamp(now + kStragglerTime, roll_call_ends_, roll_call_began_ + 2 * kPlannerLease);
@@ -56,7 +61,7 @@ void Cell::handle_report(const std::string& name, const v1::Report& report, Inst
   host.name = name;
   if (report.number() == 1) host.rejoin();
   for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
-  if (!in_roll_call()) judge_endings(host);
+  if (trusts_intent_) judge_endings(host);
   if (now >= host.told + kReportInterval / 2) host.outbox_due = true;
 }
 
@@ -69,10 +74,15 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   for (auto& [name, host] : hosts_) {
     if (now > host.heard + kFleetSilence) host.present = false;
   }
-  if (in_roll_call() || !has_heard_a_host()) return take_orders();
+  trusts_intent_ = trusts_intent_ || (!in_roll_call() && has_heard_witnesses());
+  if (!trusts_intent_) return take_orders();
 
   for (auto& [name, host] : hosts_) judge_endings(host);
+  adopt_grants();
   tend_copies();
+  tend_witnesses();
+  if (!is_deciding()) return take_orders();
+
   take_back_rebooted();
   bool surveys = now >= next_survey_;
   if (surveys) drop_stale_plans();
@@ -91,30 +101,6 @@ int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }
 
 // With the time in it, a version also outranks those of a history that has been lost.
 void Cell::touch() { intent_.set_version(std::max<uint64_t>(intent_.version() + 1, unix_ms())); }
-
-void Cell::tend_copies() {
-  std::vector<std::pair<std::pair<bool, size_t>, Host*>> ranked;
-  for (auto& [name, host] : hosts_) {
-    // Hashing spreads the witnesses over the racks.
-    if (host.present) ranked.push_back({{host.closed, std::hash<std::string>()(name)}, &host});
-  }
-  size_t witnesses = std::min(kWitnesses, ranked.size());
-  auto others = ranked.begin() + static_cast<ptrdiff_t>(witnesses);
-  std::ranges::nth_element(ranked, others);
-
-  std::vector<uint64_t> witnessed;
-  for (auto [rank, host] : std::span(ranked).first(witnesses)) {
-    witnessed.push_back(host->copy_version);
-    if (host->offer_copy(stored_)) host->ask();
-  }
-  auto stalest = std::ranges::min_element(
-      others, ranked.end(), {}, [](const auto& entry) { return entry.second->copy_offered; });
-  if (stalest != ranked.end()) stalest->second->offer_copy(stored_);
-
-  std::ranges::sort(witnessed, std::greater());
-  uint64_t with_most = witnessed.empty() ? stored_ : witnessed[witnessed.size() / 2];
-  safe_ = std::max(safe_, std::min(stored_, with_most));
-}
 
 std::vector<Cell::Dispatch> Cell::take_orders() {
   std::vector<Dispatch> dispatches;

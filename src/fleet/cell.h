@@ -14,8 +14,9 @@ namespace pageferry::fleet {
 //
 // What operators and reboot agents want is the intent, which the caller stores. What is where comes
 // from the hosts' reports. A term begins with a roll call, during which it only listens. A change
-// of intent is acted on once it is safe: stored, and copied to some hosts in case the store is
-// lost. A first host or a newer intent that comes after the roll call starts another.
+// of intent is acted on once it is safe: stored, and on the disks of enough witnesses in case the
+// store is lost. So a term decides nothing until it has heard enough of them to have met every safe
+// change. A first host or a newer intent that comes after the roll call starts another.
 class Cell {
  public:
   struct Dispatch {
@@ -31,12 +32,16 @@ class Cell {
   void recall(v1::Intent intent);
   // Whether an earlier term stored this version, and this one has gone on from an older one.
   bool has_missed(uint64_t version) const;
+  // Stops the cell's own decisions for that, until an operator accepts the intent.
+  void handle_missed(uint64_t version);
   const v1::Intent& intent() const { return intent_; }
   void handle_stored(uint64_t version) { stored_ = version; }
   uint64_t safe_version() const { return safe_; }
   bool in_roll_call() const { return now_ < roll_call_ends_; }
-  // Until then nothing can show that the store was behind, so the intent must not be changed.
-  bool has_heard_a_host() const { return !hosts_.empty(); }
+  // Until then the store may have been behind, so only accept_intent() may change the intent.
+  bool trusts_intent() const { return trusts_intent_; }
+  // Why the cell needs its witnesses or an operator to go on, and what to do. Empty if it does not.
+  std::string doubt() const;
 
   void handle_report(const std::string& name, const v1::Report& report, Instant now);
   void handle_hang_up(const std::string& name);
@@ -51,6 +56,7 @@ class Cell {
   Result<v1::HostStatus> cordon(const std::string& name);
   Result<v1::HostStatus> uncordon(const std::string& name, bool dead = false);
   Result<v1::HostStatus> drain(const v1::DrainRequest& request);
+  Result<> accept_intent();
   v1::RolloutStatus rollout() const;
   Result<v1::RolloutStatus> start_rollout(const v1::RolloutPlan& plan);
   Result<v1::RolloutStatus> pause_rollout(std::string_view why);
@@ -68,13 +74,20 @@ class Cell {
   int64_t unix_ms() const;
   void call_roll();
   void touch();
-  void tend_copies();
+  bool is_deciding() const { return trusts_intent_ && !intent_.lost_changes(); }
   std::vector<Dispatch> take_orders();
+
+  // cell_witnesses.cc
+  bool has_heard_witnesses() const;
+  bool can_confirm() const;
+  void tend_copies();
+  void tend_witnesses();
 
   // cell_marks.cc
   Result<> check_known(const std::string& name) const;
   Result<Host*> find_present(const std::string& name);
   void set_mark(const std::string& name, v1::Mark mark);
+  void adopt_grants();
   void take_back_rebooted();
   bool is_to_be_emptied(const Host& host) const;
 
@@ -117,7 +130,8 @@ class Cell {
 
   Hosts hosts_;
   v1::Intent intent_;
-  uint64_t recalled_ = 0;
+  bool trusts_intent_ = false;
+  uint64_t recalled_ = 0;  // Or else the latest version that is known to have been missed.
   uint64_t stored_ = 0;
   uint64_t safe_ = 0;
   std::vector<std::string> news_;

@@ -18,6 +18,7 @@ Result<> check_empty(const Host& host) {
   if (!host.migrations.empty()) {
     return fail(kRefused, "{} migrations are under way on it", host.migrations.size());
   }
+  if (host.may_have_unseen_vms()) return fail(kRefused, "{}", host.facts.unaccounted());
   if (!host.is_empty()) return fail(kRefused, "it still has VMs");
   return {};
 }
@@ -106,6 +107,7 @@ bool Cell::is_to_be_emptied(const Host& host) const {
 }
 
 Result<uint64_t> Cell::ask_to_reboot(const std::string& name) {
+  if (!is_deciding()) return fail("{}", doubt());
   Host& host = *PF_TRY(find_present(name));
   v1::Mark mark = mark_of(intent_, name);
   if (has_rebooted(mark, host)) return fail(kRefused, "it has had its turn; send steady-state");
@@ -123,13 +125,22 @@ Result<uint64_t> Cell::ask_to_reboot(const std::string& name) {
   return host.ask();
 }
 
-// The answer rests on a report that was written after the question, by a host that was closed.
+// The answer rests on a report that was written after the question, by a host that was closed and
+// had the grant on its disk.
 Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
+  if (!is_deciding()) return fail("{}", doubt());
   Host& host = *PF_TRY(find_present(name));
   if (host.obeyed < ticket) return false;
   PF_TRY(check_empty(host));
   v1::Mark mark = mark_of(intent_, name);
-  if (may_reboot(mark, host)) return host.closed && mark.version() <= safe_;
+  if (may_reboot(mark, host)) {
+    if (!host.granted && !host.disk_problem.empty()) {
+      return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
+    }
+    // Former witnesses are still needed, and this host may be one.
+    return host.closed && host.granted && host.obeyed >= host.door_orders &&
+           mark.version() <= safe_ && intent_.witnesses().former().empty();
+  }
 
   if (!is_to_be_emptied(host)) return fail(kRefused, "the rollout is paused or was aborted");
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
@@ -152,6 +163,21 @@ void Cell::handle_steady(const std::string& name) {
   set_mark(name, mark);
 }
 
+// A host's own grant outranks an intent that has lost it.
+void Cell::adopt_grants() {
+  for (const auto& [name, host] : hosts_) {
+    if (!host.granted || !host.present) continue;
+    v1::Mark mark = mark_of(intent_, name);
+    if (mark.granted_boot() == host.facts.boot_id()) continue;
+    mark.set_turn(true);
+    mark.set_granted_boot(host.facts.boot_id());
+    mark.clear_patches();
+    mark.clear_steady();
+    set_mark(name, mark);
+    news_.push_back(fmt::format("{} holds a grant that the intent had lost", name));
+  }
+}
+
 // Reboot agents also say "steady" whenever they start, so only a new boot id proves a reboot.
 void Cell::take_back_rebooted() {
   std::vector<std::string> steady;
@@ -160,7 +186,7 @@ void Cell::take_back_rebooted() {
   }
   for (const std::string& name : steady) {
     Result<Host*> host = find_present(name);
-    if (!host) continue;
+    if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool rebooted = has_rebooted(mark, **host);
     if (!rebooted && awaits_rollout(intent_, name)) continue;

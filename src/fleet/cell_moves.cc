@@ -126,12 +126,17 @@ Duration Cell::time_to_empty(const Host& host) const {
 void Cell::tend_doors(const Board& board) {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
-    bool closed =
-        mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || may_reboot(mark, host);
-    if (!host.present || closed == host.closed || host.obeyed < host.door_orders) continue;
-    if (mark.version() > safe_ || (closed && board.expects_arrivals(host))) continue;
-    host.outbox.set_closed(closed);
-    host.door_orders = host.ask();
+    if (!host.present || host.obeyed < host.door_orders || mark.version() > safe_) continue;
+    bool granted = may_reboot(mark, host);
+    bool closed = mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || granted;
+    if (host.awaits_door || (closed != host.closed && !(closed && board.expects_arrivals(host)))) {
+      host.outbox.set_closed(closed);
+    }
+    // A disk that has failed is tried again only when orders are due anyway.
+    if (granted != host.granted && (host.disk_problem.empty() || host.outbox_due)) {
+      host.outbox.set_granted(granted);
+    }
+    if (host.outbox.has_closed() || host.outbox.has_granted()) host.door_orders = host.ask();
   }
 }
 

@@ -113,7 +113,7 @@ std::vector<Host*> Cell::candidates(const Board& board) {
   std::vector<Host*> hosts;
   for (auto& [name, host] : hosts_) {
     if (host.present && awaits_rollout(intent_, name) && !intent_.marks().contains(name) &&
-        !board.expects_arrivals(host)) {
+        !host.may_have_unseen_vms() && !board.expects_arrivals(host)) {
       hosts.push_back(&host);
     }
   }

@@ -60,6 +60,8 @@ v1::HostStatus Cell::describe(const std::string& name) const {
   status.set_state(state_of(mark, host));
   status.set_silent(!host.present);
   status.set_unpatched(is_unpatched);
+  status.set_unaccounted(host.facts.unaccounted());
+  status.set_disk_problem(host.disk_problem);
   status.set_vms(host.vms.size() - std::ranges::count(host.vms, v1::Vm::STATE_GONE, &Vm::state));
   for (uint64_t page : Memory::kPageSizes) {
     if (host.free.on(page) <= 0) continue;
@@ -104,6 +106,7 @@ v1::ListHostsResponse Cell::list() const {
   }
   v1::ListHostsResponse list;
   for (const std::string& name : names) *list.add_hosts() = describe(name);
+  if (std::string why = doubt(); !why.empty()) (*list.mutable_doubts())[name_] = why;
   return list;
 }
 
@@ -112,6 +115,7 @@ v1::RolloutStatus Cell::rollout() const {
   v1::RolloutStatus status;
   status.set_cell(name_);
   *status.mutable_rollout() = current;
+  status.set_doubt(doubt());
   status.set_patched(current.hosts() - intent_.unpatched().size());
 
   for (const auto& [name, mark] : intent_.marks()) {
@@ -120,7 +124,8 @@ v1::RolloutStatus Cell::rollout() const {
   for (const auto& [name, rack] : intent_.unpatched()) {
     const v1::Mark& mark = mark_of(intent_, name);
     auto host = hosts_.find(name);
-    bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty();
+    bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty() &&
+                  !host->second.may_have_unseen_vms();
     if (!is_out(mark) && (mark.cordoned() || !is_fit)) *status.add_held_up() = describe(name);
   }
   for (auto* hosts : {status.mutable_out(), status.mutable_held_up()}) {

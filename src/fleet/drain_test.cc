@@ -96,9 +96,10 @@ TEST_F(Drain, DryRunChangesNothing) {
   for (const char* host : {"a", "b"}) add_host(host, 100);
   add_vm("a", "vm", 10);
   elect();
+  uint64_t before = cell_->intent().version();
   EXPECT_EQ(drain("a", true).departures(0).to(), "b");
   EXPECT_THAT(moving(), IsEmpty());
-  EXPECT_EQ(cell_->intent().version(), 0);
+  EXPECT_EQ(cell_->intent().version(), before);
 }
 
 TEST_F(Drain, CutsPrecopyShortOnlyWhenTheDeadlineIsAtRisk) {

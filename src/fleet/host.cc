@@ -92,6 +92,9 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
   facts = report.facts();
   closed = report.closed();
+  awaits_door = !report.has_closed();
+  granted = report.granted();
+  disk_problem = report.disk_problem();
   // Only a first report has a seal to check. Later ones repeat the version, even of a bad copy.
   if (report.number() == 1) copy_offered = report.copy().version();
   if (report.copy().version() <= copy_offered) copy_version = report.copy().version();
@@ -129,7 +132,8 @@ const Vm* Host::find(std::string_view vm) const {
 
 bool Host::is_empty() const {
   auto is_gone = [](const Vm& vm) { return vm.state == v1::Vm::STATE_GONE; };
-  return migrations.empty() && landings.empty() && std::ranges::all_of(vms, is_gone);
+  return !may_have_unseen_vms() && migrations.empty() && landings.empty() &&
+         std::ranges::all_of(vms, is_gone);
 }
 
 }  // namespace pageferry::fleet

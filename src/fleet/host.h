@@ -67,8 +67,10 @@ struct Host {
   bool offer_copy(uint64_t version);
 
   const Vm* find(std::string_view vm) const;
-  // It runs no VM, serves no pages, and is owed none.
+  // It runs no VM, serves no pages, and is owed none, and its agent has proof that it sees every
+  // VMM.
   bool is_empty() const;
+  bool may_have_unseen_vms() const { return !facts.unaccounted().empty(); }
   Rate link() const { return Rate::gbit(std::max(facts.link_gbit(), 0.001)); }
 
   std::string name;
@@ -81,6 +83,9 @@ struct Host {
   std::vector<Vm> vms;                    // Those that hold memory, biggest first.
   std::vector<v1::Migration> migrations;  // Those under way, in either direction.
   bool closed = false;
+  bool awaits_door = false;  // Its agent is new, and makes VMs wait until it is opened or closed.
+  bool granted = false;
+  std::string disk_problem;
   uint64_t copy_version = 0;
 
   std::map<std::string, Move> leaving;
@@ -95,7 +100,7 @@ struct Host {
   bool outbox_due = false;
   Instant told;
   uint64_t copy_offered = 0;  // Or else what it had as it called.
-  uint64_t door_orders = 0;   // The latest that opened or closed it.
+  uint64_t door_orders = 0;   // The latest that opened or closed it, or gave or took its grant.
 };
 
 using Hosts = std::map<std::string, Host, std::less<>>;

@@ -124,6 +124,55 @@ TEST_F(Rollout, GrantsNoRebootThatOnlyTheStoreKnowsOf) {
   EXPECT_TRUE(may_reboot("a"));
 }
 
+TEST_F(Rollout, NeitherRebootsNorFillsAHostThatMayHaveAnUnseenVm) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("b", "vm", 10);
+  hosts_["a"].report.mutable_facts()->set_unaccounted("a VMM is stalled");
+  elect();
+  drain("b");
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_EQ(drain("a").state(), v1::HostStatus::STATE_DRAINING);
+  EXPECT_FALSE(may_reboot("a"));
+  hosts_["a"].report.mutable_facts()->clear_unaccounted();
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(Rollout, GrantsNoRebootThatTheHostCannotKeep) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  hosts_["a"].report.set_disk_problem("it is full");
+  drain("a");
+  EXPECT_FALSE(may_reboot("a"));
+  pass();
+  EXPECT_FALSE(may_reboot("a"));
+  hosts_["a"].report.clear_disk_problem();
+  EXPECT_TRUE(may_reboot("a"));
+  EXPECT_TRUE(hosts_["a"].report.granted());
+}
+
+TEST_F(Rollout, AGrantIsMendedFromEitherSideUntilItIsGivenBack) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  v1::Intent old = store_;
+  ASSERT_TRUE(may_reboot("a"));
+  restart_agent("a", v1::Intent());
+  pass();
+  EXPECT_TRUE(hosts_["a"].report.granted() && hosts_["a"].report.closed());
+
+  store_ = old;
+  for (const char* host : {"a", "b"}) restart_agent(host, old);
+  hosts_["a"].report.set_granted(true);
+  elect();
+  pass();
+  EXPECT_THAT(out(), ElementsAre("a"));
+  EXPECT_FALSE(may_reboot("b"));
+
+  cell_->handle_steady("a");
+  pass();
+  EXPECT_THAT(out(), IsEmpty());
+  EXPECT_FALSE(hosts_["a"].report.granted() || hosts_["a"].report.closed());
+}
+
 TEST_F(Rollout, OnlyANewBootIdCountsAsPatched) {
   add_host("a", 100);
   elect();
@@ -268,6 +317,7 @@ TEST_F(Rollout, KnowsAnIntentThatCameTooLate) {
   v1::Intent old = store_;
   drain("b");
   uint64_t lost = std::exchange(store_, old).version();
+  for (const char* host : {"a", "b", "c"}) restart_agent(host, old);
 
   elect();
   EXPECT_FALSE(cell_->has_missed(lost));  // It could still be recalled.

@@ -17,6 +17,7 @@ class CellTest : public testing::Test {
     v1::Report report;
     std::vector<v1::Orders> received;
     std::vector<v1::Migration> ended;
+    v1::Intent copy;
     bool silent = false;
   };
 
@@ -45,8 +46,10 @@ class CellTest : public testing::Test {
     region.set_page_bytes(page);
   }
 
-  // Begins a term, with what the store has, and lets the roll call pass.
+  // Begins a term, with what the store has, and lets the roll call pass. The first term also
+  // starts the new cell.
   void elect(Duration time = kPlannerLease + 100ms) {
+    bool is_first = !cell_;
     cell_.emplace("cell", policy_, now_, 1'000'000 + now_.time_since_epoch() / 1ms);
     cell_->recall(store_);
     for (auto& [name, host] : hosts_) {
@@ -54,6 +57,9 @@ class CellTest : public testing::Test {
       host.report.set_obeyed(0);
     }
     pass(time);
+    if (!is_first) return;
+    ASSERT_TRUE(cell_->accept_intent());
+    pass(2s);
   }
 
   void pass(Duration time = 1s) {
@@ -112,11 +118,24 @@ class CellTest : public testing::Test {
   void reboot(const std::string& host) {
     v1::Report& report = hosts_.at(host).report;
     report.mutable_facts()->set_boot_id(report.facts().boot_id() + "+");
-    report.set_number(0);
-    report.set_obeyed(0);
-    report.set_closed(false);
+    report.clear_granted();
+    restart_agent(host);
     cell_->handle_steady(host);
     pass();
+  }
+
+  // If a copy is given, the host's disk then has that, and no grant.
+  void restart_agent(const std::string& name, std::optional<v1::Intent> copy = {}) {
+    FakeHost& host = hosts_.at(name);
+    host.silent = false;
+    host.report.set_number(0);
+    host.report.set_obeyed(0);
+    host.report.clear_closed();
+    if (copy) {
+      host.report.mutable_copy()->set_version((host.copy = *copy).version());
+      host.report.clear_granted();
+    }
+    if (host.report.granted()) host.report.set_closed(true);
   }
 
   Policy policy_;
@@ -131,7 +150,11 @@ class CellTest : public testing::Test {
     if (host.silent) return;
     host.report.set_number(host.report.number() + 1);
     v1::Report told = host.report;
-    if (told.number() == 1) told.mutable_migrations()->Add(host.ended.begin(), host.ended.end());
+    if (told.number() == 1) {
+      told.mutable_migrations()->Add(host.ended.begin(), host.ended.end());
+      cell_->recall(host.copy);
+      if (cell_->has_missed(host.copy.version())) cell_->handle_missed(host.copy.version());
+    }
     cell_->handle_report(name, told, now_);
     auto& migrations = *host.report.mutable_migrations();
     auto has_ended = [](const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPECIFIED; };
@@ -145,8 +168,12 @@ class CellTest : public testing::Test {
     if (host.silent) return;
     host.received.push_back(orders);
     host.report.set_obeyed(orders.number());
-    if (orders.has_closed()) host.report.set_closed(orders.closed());
-    if (orders.has_copy()) host.report.mutable_copy()->set_version(store_.version());
+    bool disk_works = host.report.disk_problem().empty();
+    if (orders.has_granted()) host.report.set_granted(orders.granted() && disk_works);
+    if (orders.has_closed()) host.report.set_closed(orders.closed() || host.report.granted());
+    if (orders.has_copy() && disk_works) {
+      host.report.mutable_copy()->set_version((host.copy = store_).version());
+    }
     for (const v1::MigrateRequest& request : orders.migrate()) {
       auto vm = std::ranges::find(*host.report.mutable_vms(), request.vm(), &v1::Vm::name);
       ASSERT_EQ(vm->state(), v1::Vm::STATE_RUNNING) << request.vm() << " was ordered off twice";

@@ -76,4 +76,10 @@ std::string first_name(const X509* certificate) {
   return {};
 }
 
+std::chrono::sys_seconds time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&parts)));
+}
+
 }  // namespace pageferry::openssl

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -49,5 +50,7 @@ std::string first_name(const X509* certificate);
 inline bool names_one_host(const std::string& name) {
   return !name.empty() && name[0] != '.' && !name.contains('\0');
 }
+
+std::chrono::sys_seconds time_of(const ASN1_TIME* time);
 
 }  // namespace pageferry::openssl

@@ -63,4 +63,17 @@ bool is_revoked(X509_STORE* store, X509* certificate) {
   });
 }
 
+std::optional<std::chrono::sys_seconds> next_update_of_revocations(X509_STORE* store) {
+  std::optional<std::chrono::sys_seconds> earliest;
+  any_object(store, [&](const X509_OBJECT* object) {
+    const X509_CRL* list = X509_OBJECT_get0_X509_CRL(object);
+    if (const ASN1_TIME* due = list != nullptr ? X509_CRL_get0_nextUpdate(list) : nullptr) {
+      std::chrono::sys_seconds time = openssl::time_of(due);
+      earliest = std::min(earliest.value_or(time), time);
+    }
+    return false;
+  });
+  return earliest;
+}
+
 }  // namespace pageferry

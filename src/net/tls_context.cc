@@ -117,11 +117,13 @@ std::chrono::sys_seconds TlsContext::expiry() const {
   auto* chain = check ? X509_STORE_CTX_get0_chain(check.get()) : nullptr;
   auto earliest = std::chrono::sys_seconds::max();
   for (int i = 0; i < sk_X509_num(chain); ++i) {
-    std::tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &time);
-    earliest = std::min(earliest, std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time))));
+    earliest = std::min(earliest, openssl::time_of(X509_get0_notAfter(sk_X509_value(chain, i))));
   }
   return earliest;
+}
+
+std::optional<std::chrono::sys_seconds> TlsContext::revocations_expiry() const {
+  return next_update_of_revocations(SSL_CTX_get_cert_store(current().get()));
 }
 
 Result<> TlsContext::replace_with(const TlsContext& fresh) const {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -27,6 +28,8 @@ class TlsContext {
   const std::string& name() const { return name_; }
   // When the certificate in use expires, or any that vouches for it.
   std::chrono::sys_seconds expiry() const;
+  // When the first of the revocation lists says that a newer one is due. It stays in force.
+  std::optional<std::chrono::sys_seconds> revocations_expiry() const;
 
   // For a peer that another library has verified. What is no certificate counts as revoked.
   bool revokes(std::string_view pem_certificate) const;

@@ -1,5 +1,5 @@
 # The protocol, and the agent's end of the socket.
-pageferry_library(vmm SOURCES protocol.cc session.cc socket.cc LINKS pf_memory)
+pageferry_library(vmm SOURCES presence.cc protocol.cc session.cc socket.cc LINKS pf_memory)
 
 # libpageferry, the VMM's end. It exports the C API and nothing else.
 add_library(pageferry SHARED
@@ -20,5 +20,6 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pageferry.pc
 
 pageferry_test(vmm
   SOURCES library/attach_test.cc library/destination_test.cc library/source_test.cc
-          library/shortage_test.cc library/take_back_test.cc protocol_test.cc session_test.cc
+          library/shortage_test.cc library/take_back_test.cc presence_test.cc protocol_test.cc
+          session_test.cc
   LINKS pageferry pf_test_region)

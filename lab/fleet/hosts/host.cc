@@ -35,7 +35,8 @@ Host::Host(World& world, const nlohmann::json& plan, Credentials credentials)
 }
 
 void Host::boot() {
-  closed_ = false;
+  closed_ = true;
+  store_.set_granted(false);
   facts_.set_boot_id(facts_.boot_id() + "1");
   std::vector<std::shared_ptr<grpc::Channel>> planners;
   for (const std::string& address : world_.planners) {
@@ -43,7 +44,8 @@ void Host::boot() {
         dial(credentials_, address, kPlannerPort, planner_name(world_.cell)).value());
   }
   uplink_.emplace(
-      *this, std::move(planners), [this](auto) { return facts_; }, [this] { has_news_ = true; });
+      *this, store_, std::move(planners), [this](auto) { return facts_; },
+      [this] { has_news_ = true; });
 }
 
 void Host::step(Instant now) {

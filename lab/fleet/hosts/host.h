@@ -55,6 +55,7 @@ class Host final : public Control {
 
   std::atomic<bool> has_news_ = false;
   Instant uplink_due_;
+  MemoryStore store_;
   std::optional<Uplink> uplink_;
 
   Stage stage_ = Stage::kUnpatched;

@@ -32,7 +32,8 @@ class Control {
   }
   virtual std::vector<v1::Migration> migrations() = 0;
   virtual std::vector<v1::Vm> vms() = 0;
-  // A closed host refuses migrations that have not yet reached it. It is open when it starts.
+  // A closed host refuses migrations that have not yet reached it. Until the first call, a host of
+  // a fleet makes them wait, and any other is open.
   virtual void set_closed(bool closed) = 0;
 };
 

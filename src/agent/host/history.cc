@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "agent/host/state_file.h"
 #include "base/vm_spec.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
@@ -19,70 +18,12 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".migration";
 constexpr std::string_view kRecordingExtension = ".recording";
-constexpr size_t kMaxFileBytes = 64 * kKiB;
-
-// A file is this line and then the serialised message.
-std::string header_for(std::string_view message) {
-  return fmt::format("pageferry 1 {:016x}\n", XXH3_64bits(message.data(), message.size()));
-}
-
-std::string content_for(const google::protobuf::Message& message) {
-  std::string bytes = message.SerializeAsString();
-  return header_for(bytes) + bytes;
-}
-
-template <typename Message>
-Result<Message> read_file(const fs::path& file) {
-  Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  char buffer[kMaxFileBytes];
-  ssize_t size = fd ? ::read(fd.get(), buffer, sizeof buffer) : -1;
-  if (size < 0) return fail_errno("reading it");
-
-  std::string_view content(buffer, size);
-  std::string message(content.substr(content.find('\n') + 1));
-  Message parsed;
-  if (content != header_for(message) + message || !parsed.ParseFromString(message)) {
-    return fail("it is damaged");
-  }
-  return parsed;
-}
 
 Result<v1::Migration> read_record(const fs::path& file) {
-  v1::Migration record = PF_TRY(read_file<v1::Migration>(file));
+  v1::Migration record;
+  PF_TRY(state_file::read(file, record));
   if (record.id() != file.stem()) return fail("it is damaged");
   return record;
-}
-
-Result<> sync_directory(const fs::path& dir) {
-  Fd fd(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!fd || ::fsync(fd.get()) != 0) return fail_errno("syncing {}", dir.native());
-  return {};
-}
-
-// A new directory is only durable once its parent has been synced.
-Result<> make_directory(const fs::path& dir) {
-  std::error_code error;
-  if (fs::is_directory(dir, error)) return {};
-  fs::path parent = dir.has_parent_path() ? dir.parent_path() : ".";
-  if (parent != dir) PF_TRY(make_directory(parent));
-  fs::create_directory(dir, error);
-  if (error) return fail("creating {}: {}", dir.native(), error.message());
-  return sync_directory(parent);
-}
-
-Result<> write_record(const fs::path& file, const v1::Migration& record) {
-  std::string content = content_for(record);
-  PF_TRY(make_directory(file.parent_path()));
-
-  // All records share one draft, so crashes cannot litter the directory.
-  fs::path draft = file.parent_path() / "migration.draft";
-  Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (fd) errno = ENOSPC;  // What a short write means.
-  if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
-      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
-    return fail_errno("writing {}", file.native());
-  }
-  return sync_directory(file.parent_path());
 }
 
 }  // namespace
@@ -93,7 +34,7 @@ double ended_unix_s(const v1::Migration& record) {
 
 std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
   std::unique_ptr<History> history(new History(std::move(dir), kept_ended));
-  if (Result<> made = make_directory(history->dir_); !made) {
+  if (Result<> made = state_file::make_directory(history->dir_); !made) {
     log::warn("state directory unusable", {{"error", made.error().message}});
   }
   history->load();
@@ -112,7 +53,7 @@ Result<> History::save(const v1::Migration& migration) {
   std::scoped_lock disk_lock(disk_mutex_);
   // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
   Result<> written =
-      write_record(file_of(record.id(), kExtension), find(record.id()).value_or(record));
+      state_file::write(file_of(record.id(), kExtension), find(record.id()).value_or(record));
   while (std::optional<std::string> id = take_surplus()) {
     ::unlink(file_of(*id, kRecordingExtension).c_str());
     ::unlink(file_of(*id, kExtension).c_str());
@@ -123,7 +64,7 @@ Result<> History::save(const v1::Migration& migration) {
 // It is written over in place, since ext4 starts writing out any file that replaces another.
 Result<> History::save_recording(std::string_view id, const v1::Recording& recording) {
   if (!find(id)) return fail(Error::Kind::kNotFound, "its migration is not in the history");
-  std::string content = content_for(recording);
+  std::string content = state_file::content_for(recording);
   fs::path file = file_of(id, kRecordingExtension);
   std::scoped_lock lock(recordings_mutex_);
   Fd fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
@@ -138,7 +79,9 @@ Result<> History::save_recording(std::string_view id, const v1::Recording& recor
 v1::Recording History::recording(std::string_view id) const {
   if (!find(id)) return {};
   std::scoped_lock lock(recordings_mutex_);
-  return read_file<v1::Recording>(file_of(id, kRecordingExtension)).value_or(v1::Recording());
+  v1::Recording recording;
+  if (!state_file::read(file_of(id, kRecordingExtension), recording)) return {};
+  return recording;
 }
 
 std::optional<v1::Migration> History::find(std::string_view id) const {

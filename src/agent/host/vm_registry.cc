@@ -143,6 +143,7 @@ std::vector<v1::Vm> VmRegistry::list() const {
     vm.set_name(entry.vm->name());
     vm.set_state(entry.state);
     vm.set_pid(entry.vm->pid());
+    vm.set_presence_id(entry.vm->presence_id());
     for (RegionShape shape : entry.vm->memory().shapes()) {
       v1::Region& region = *vm.add_regions();
       region.set_bytes(shape.bytes);

@@ -4,15 +4,22 @@
 
 #include "agent/host/host_facts.h"
 #include "agent/membership/uplink.h"
-#include "daemon/log.h"
+#include "daemon/printable.h"
 #include "net/certs.h"
 #include "net/endpoint.h"
+#include "vmm/presence.h"
 
 namespace pageferry {
 namespace {
 
-// VMMs attach again within a tenth of this.
+// VMMs that are not stalled attach again within a tenth of this.
 constexpr Duration kReattachTime = 500ms;
+
+Result<> check_all_attached(const std::filesystem::path& socket, std::span<const v1::Vm> vms) {
+  std::vector<vmm::PresenceId> attached;
+  for (const v1::Vm& vm : vms) attached.push_back(vm.presence_id());
+  return vmm::check_all_attached(socket, std::move(attached));
+}
 
 Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name) {
   const Config::Fleet& fleet = config.fleet;
@@ -57,19 +64,27 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
-  auto facts = [fixed, memory = config.fleet.memory](std::span<const v1::Vm> vms) {
-    return with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
+  auto facts = [fixed, memory = config.fleet.memory,
+                socket = config.local.vmm_socket](std::span<const v1::Vm> vms) {
+    v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
+    if (Result<> complete = check_all_attached(socket, vms); !complete) {
+      present.set_unaccounted(printable(complete.error().message));
+    }
+    return present;
   };
 
-  std::unique_ptr<FleetMember> member(new FleetMember(config, control));
-  member->uplink_ = std::make_unique<Uplink>(control, std::move(planners), facts,
+  std::unique_ptr<FleetMember> member(new FleetMember(config, control, fixed.boot_id()));
+  member->uplink_ = std::make_unique<Uplink>(control, member->store_, std::move(planners), facts,
                                              [&bell = member->bell_] { bell.ring(); });
   member->thread_ = std::jthread(std::bind_front(&FleetMember::run, member.get()));
   return member;
 }
 
-FleetMember::FleetMember(const Config& config, Control& control)
-    : config_(config.fleet), control_(control), roster_(config.state_dir / "vmms") {}
+FleetMember::FleetMember(const Config& config, Control& control, const std::string& boot_id)
+    : config_(config.fleet),
+      vmm_socket_(config.local.vmm_socket),
+      control_(control),
+      store_(config.state_dir, boot_id, [this] { bell_.ring(); }) {}
 
 FleetMember::~FleetMember() {
   thread_.request_stop();
@@ -83,17 +98,14 @@ Result<> FleetMember::replace_certificates(const Credentials& credentials) {
 }
 
 void FleetMember::run(std::stop_token stop) {
-  for (int awaited = 0; !stop.stop_requested();) {
-    bell_.wait(now() + kReattachTime);
-    int pid = roster_.absentee(control_.vms());
-    if (pid == 0) break;
-    if (std::exchange(awaited, pid) == pid) continue;
-    log::warn("not reporting to the planner until a VMM attaches again or exits", {{"pid", pid}});
+  // This only spares the planner a report in which VMs are missing.
+  Instant reattached_by = now() + kReattachTime;
+  while (now() < reattached_by && !check_all_attached(vmm_socket_, control_.vms())) {
+    std::this_thread::sleep_for(10ms);
   }
   while (!stop.stop_requested()) {
     Channels fresh = fresh_channels_.with([](Channels& slot) { return std::exchange(slot, {}); });
     if (!fresh.empty()) uplink_->replace_channels(std::move(fresh));
-    roster_.note(control_.vms());
     bell_.wait(uplink_->step());
   }
 }

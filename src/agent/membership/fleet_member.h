@@ -5,7 +5,7 @@
 
 #include "agent/api/control.h"
 #include "agent/config/config.h"
-#include "agent/membership/vmm_roster.h"
+#include "agent/membership/disk_store.h"
 #include "daemon/fleet_tls.h"
 #include "os/thread.h"
 #include "os/wait.h"
@@ -27,15 +27,16 @@ class FleetMember {
  private:
   using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
 
-  FleetMember(const Config& config, Control& control);
+  FleetMember(const Config& config, Control& control, const std::string& boot_id);
 
   void run(std::stop_token stop);
 
   const Config::Fleet config_;
+  const std::filesystem::path vmm_socket_;
   Control& control_;
   Synchronized<Channels> fresh_channels_;
-  VmmRoster roster_;
   Doorbell bell_;
+  DiskStore store_;
   std::unique_ptr<Uplink> uplink_;
   std::jthread thread_;
 };

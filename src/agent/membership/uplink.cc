@@ -14,7 +14,7 @@ constexpr Duration kComplaintInterval = 1min;
 
 // The part of a report that cannot wait for the next regular one.
 std::string news_of(const v1::Report& report) {
-  std::string news;
+  std::string news = std::to_string(report.copy().version());
   for (const v1::Vm& vm : report.vms()) news += vm.name() + static_cast<char>(vm.state());
   for (const v1::Migration& m : report.migrations()) news += m.id() + static_cast<char>(m.phase());
   return news;
@@ -32,6 +32,16 @@ v1::Migration failure_to_start(const v1::MigrateRequest& request, const Error& e
 }
 
 }  // namespace
+
+Uplink::Uplink(Control& control, Store& store, std::vector<std::shared_ptr<grpc::Channel>> planners,
+               Facts facts, std::function<void()> wake)
+    : control_(control),
+      store_(store),
+      planners_(std::move(planners)),
+      facts_(std::move(facts)),
+      wake_(std::move(wake)) {
+  if (store_.granted()) set_closed(true);
+}
 
 Instant Uplink::step() {
   if (!call_) {
@@ -56,7 +66,7 @@ Result<> Uplink::listen() {
     // The lease under which late orders were given may have run out. The next report shows that
     // they had no effect, and a planner that is still in office gives them again.
     if (now() <= answered->second + kOrderLife) obey(orders);
-    if (orders.has_copy()) copy_ = orders.copy();
+    if (orders.has_copy()) store_.keep_copy(orders.copy());
     if (orders.report_now()) session_.report_due = {};
     session_.obeyed = orders.number();
     session_.unanswered = 0;
@@ -73,7 +83,8 @@ Result<> Uplink::listen() {
 }
 
 void Uplink::obey(const v1::Orders& orders) {
-  if (orders.has_closed()) control_.set_closed(closed_ = orders.closed());
+  if (orders.has_granted()) store_.set_granted(orders.granted());
+  if (orders.has_closed() || store_.granted()) set_closed(orders.closed() || store_.granted());
   for (const v1::MigrateRequest& request : orders.migrate()) {
     Result<v1::Migration> started = control_.migrate(request);
     if (started) under_way_.insert(started->id());
@@ -83,6 +94,10 @@ void Uplink::obey(const v1::Orders& orders) {
   for (const std::string& vm : orders.switch_over()) std::ignore = control_.switch_over(vm);
 }
 
+void Uplink::set_closed(bool closed) {
+  if (std::exchange(closed_, closed) != closed) control_.set_closed(closed);
+}
+
 void Uplink::report() {
   Instant written = now();
   v1::Report report;
@@ -90,15 +105,17 @@ void Uplink::report() {
   add_migrations(report);
   std::vector<v1::Vm> vms = control_.vms();
   report.mutable_vms()->Add(vms.begin(), vms.end());
+  report.mutable_copy()->set_version(store_.copy_version());
   std::string news = news_of(report);
   if (written < session_.report_due && news == session_.last_news) return;
 
   report.set_number(++session_.reports);
   report.set_obeyed(session_.obeyed);
   *report.mutable_facts() = facts_(vms);
-  report.set_closed(closed_);
-  if (report.number() == 1) *report.mutable_copy() = copy_;
-  report.mutable_copy()->set_version(copy_.version());
+  if (closed_) report.set_closed(*closed_);
+  report.set_granted(store_.granted());
+  report.set_disk_problem(printable(store_.problem()));
+  if (report.number() == 1) *report.mutable_copy() = store_.copy();
 
   session_.written[report.number()] = written;
   ++session_.unanswered;

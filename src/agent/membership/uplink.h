@@ -10,6 +10,7 @@
 
 #include "agent/api/control.h"
 #include "agent/membership/planner_call.h"
+#include "agent/membership/store.h"
 #include "base/units.h"
 
 namespace pageferry {
@@ -21,12 +22,8 @@ class Uplink {
   using Facts = std::function<v1::HostFacts(std::span<const v1::Vm>)>;
 
   // `wake` may be called on any thread, and asks for a step().
-  Uplink(Control& control, std::vector<std::shared_ptr<grpc::Channel>> planners, Facts facts,
-         std::function<void()> wake)
-      : control_(control),
-        planners_(std::move(planners)),
-        facts_(std::move(facts)),
-        wake_(std::move(wake)) {}
+  Uplink(Control& control, Store& store, std::vector<std::shared_ptr<grpc::Channel>> planners,
+         Facts facts, std::function<void()> wake);
 
   // Does what is due without waiting, and returns when it wants to be called again.
   Instant step();
@@ -51,11 +48,13 @@ class Uplink {
 
   Result<> listen();
   void obey(const v1::Orders& orders);
+  void set_closed(bool closed);
   void report();
   void add_migrations(v1::Report& report);
   void hang_up(std::string_view why);
 
   Control& control_;
+  Store& store_;
   std::vector<std::shared_ptr<grpc::Channel>> planners_;
   const Facts facts_;
   const std::function<void()> wake_;
@@ -68,8 +67,7 @@ class Uplink {
 
   std::set<std::string> under_way_;  // The ids of migrations whose endings are yet to be reported.
   std::vector<v1::Migration> not_started_;
-  bool closed_ = false;
-  v1::SealedIntent copy_;
+  std::optional<bool> closed_;  // Unset until a planner or the store has said.
 };
 
 }  // namespace pageferry

@@ -1,14 +1,13 @@
 #include "agent/membership/uplink.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <thread>
 
 #include "agent/api/fake_control.h"
 #include "agent/host/fake_pool.h"
 #include "agent/host/host_facts.h"
-#include "agent/membership/vmm_roster.h"
+#include "agent/membership/disk_store.h"
 #include "base/fleet_timing.h"
 #include "os/scratch_dir.h"
 
@@ -43,8 +42,9 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
   std::unique_ptr<grpc::Server> server =
       grpc::ServerBuilder().RegisterService(&planner).BuildAndStart();
   FakeControl control;
+  MemoryStore store;
   Uplink uplink(
-      control, {server->InProcessChannel({})}, [](auto) { return v1::HostFacts(); }, [] {});
+      control, store, {server->InProcessChannel({})}, [](auto) { return v1::HostFacts(); }, [] {});
   while (!testing::Value(control.calls(), Contains(HasSubstr("timely")))) {
     uplink.step();
     std::this_thread::sleep_for(10ms);
@@ -52,15 +52,33 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
   EXPECT_THAT(control.calls(), Not(Contains(HasSubstr("late"))));
 }
 
-TEST(VmmRoster, MissesALivingVmmButNotADeadOne) {
+TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
   ScratchDir dir;
-  std::vector<v1::Vm> vms(2);
-  vms[0].set_pid(INT32_MAX);
-  vms[1].set_pid(::getpid());
-  VmmRoster(dir / "vmms").note(vms);
-  VmmRoster restarted(dir / "vmms");
-  EXPECT_EQ(restarted.absentee({}), ::getpid());
-  EXPECT_EQ(restarted.absentee(std::span(vms).last(1)), 0);
+  auto open = [&](const char* boot_id) { return DiskStore(dir / "state", boot_id, [] {}); };
+  open("first").set_granted(true);
+  EXPECT_TRUE(open("first").granted());
+  EXPECT_FALSE(open("second").granted());
+  open("first").set_granted(false);
+  EXPECT_FALSE(open("first").granted());
+}
+
+TEST(DiskStore, ClaimsNothingThatItCouldNotWriteAndTriesAgain) {
+  ScratchDir dir;
+  std::filesystem::create_symlink("/nowhere", dir / "state");
+  v1::SealedIntent copy;
+  copy.set_version(7);
+  copy.set_intent(std::string(kMiB, 'x'));
+  DiskStore store(dir / "state", "boot", [] {});
+  store.keep_copy(copy);
+  while (store.problem().empty()) std::this_thread::sleep_for(1ms);
+  store.set_granted(true);
+  EXPECT_FALSE(store.granted());
+  EXPECT_EQ(store.copy_version(), 0);
+
+  std::filesystem::remove(dir / "state");
+  while (store.copy_version() != 7) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(store.problem(), "");
+  EXPECT_EQ(DiskStore(dir / "state", "next boot", [] {}).copy().intent().size(), kMiB);
 }
 
 TEST(HostFacts, LeaveOutHugePagesThatOthersHoldOrHaveReserved) {

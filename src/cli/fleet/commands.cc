@@ -50,10 +50,9 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
   return host;
 }
 
-}  // namespace
-
-Exit hosts(const Options& options) {
-  auto answers = PF_TRY(FleetClient::open(options.fleet)).ask(&Stub::ListHosts, v1::CellRef());
+Exit list_hosts(const Options& options,
+                FleetClient::Method<v1::CellRef, v1::ListHostsResponse> method) {
+  auto answers = PF_TRY(FleetClient::open(options.fleet)).ask(method, v1::CellRef());
   v1::ListHostsResponse all;
   for (const auto& [cell, answer] : answers) {
     if (answer) all.MergeFrom(*answer);
@@ -63,6 +62,12 @@ Exit hosts(const Options& options) {
   PF_TRY(complete);
   return kOk;
 }
+
+}  // namespace
+
+Exit hosts(const Options& options) { return list_hosts(options, &Stub::ListHosts); }
+
+Exit accept_intent(const Options& options) { return list_hosts(options, &Stub::AcceptIntent); }
 
 Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon, ref_to(options)); }
 

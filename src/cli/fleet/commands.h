@@ -12,6 +12,7 @@ namespace pageferry::cli {
 void add_fleet_commands(CLI::App& app, Options& options, Exit (*&chosen)(const Options&));
 
 Exit hosts(const Options& options);
+Exit accept_intent(const Options& options);
 Exit cordon(const Options& options);
 Exit uncordon(const Options& options);
 Exit drain(const Options& options);

@@ -46,6 +46,7 @@ void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   };
 
   add(app, "hosts", hosts, "List a fleet's hosts");
+  add(app, "accept-intent", accept_intent, "Start a new cell, or one that may have lost orders");
   add_for_host("cordon", cordon, "Move no more VMs to a host");
   add_for_host("uncordon", uncordon, "Put a host back into service, and end its drain")
       .add_flag("--dead", fleet.dead, "It will not be back soon: let another host have its turn");

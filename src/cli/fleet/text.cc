@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/units.h"
@@ -29,6 +30,18 @@ std::string state_of(const v1::HostStatus& host) {
          (host.silent() && !is_expected ? ", silent" : "");
 }
 
+// What keeps a host from being rebooted, apart from the VMs that it lists.
+std::string trouble_of(const v1::HostStatus& host) {
+  if (host.silent()) return "";
+  return host.unaccounted().empty() ? host.disk_problem() : host.unaccounted();
+}
+
+std::string summary_of(const v1::HostStatus& host) {
+  std::string trouble = trouble_of(host);
+  return fmt::format("{} is {}{}", host.name(), state_of(host),
+                     trouble.empty() ? "" : " (" + trouble + ")");
+}
+
 std::string state_of(const v1::Departure& vm) {
   if (vm.phase() != v1::PHASE_UNSPECIFIED) return word_of(v1::Phase_Name(vm.phase()));
   return vm.to().empty() && !vm.problem().empty() ? "stays: " + vm.problem() : "waiting";
@@ -46,7 +59,7 @@ std::string departures_of(const v1::HostStatus& host) {
 }
 
 std::string headline_of(const v1::HostStatus& host) {
-  std::string line = fmt::format("{} is {}", host.name(), state_of(host));
+  std::string line = summary_of(host);
   if (host.state() != v1::HostStatus::STATE_DRAINING || host.vms() == 0) return line;
   line +=
       fmt::format(": {} left, about {}", count_of(host.vms(), "VM"), roughly(host.time_left_s()));
@@ -58,7 +71,7 @@ std::string headline_of(const v1::HostStatus& host) {
 
 std::string hold_up_of(const v1::HostStatus& host) {
   auto stuck = std::ranges::find_if(host.departures(), is_homeless);
-  if (stuck == host.departures().end()) return fmt::format("{} is {}", host.name(), state_of(host));
+  if (stuck == host.departures().end()) return summary_of(host);
   return fmt::format("{} cannot be emptied: {} {}", host.name(), stuck->vm(), state_of(*stuck));
 }
 
@@ -117,7 +130,14 @@ std::string table(const v1::ListHostsResponse& list) {
       row.push_back(pool == host.free().end() ? "-" : format_size(pool->bytes()));
     }
   }
-  return align(rows);
+  std::string text = align(rows);
+  for (const v1::HostStatus& host : list.hosts()) {
+    if (!trouble_of(host).empty()) text += fmt::format("{}: {}.\n", host.name(), trouble_of(host));
+  }
+  for (const auto& [cell, doubt] : std::map(list.doubts().begin(), list.doubts().end())) {
+    text += fmt::format("Cell {} has stopped: {}.\n", cell, doubt);
+  }
+  return text;
 }
 
 std::string describe(const v1::HostStatus& host) {
@@ -138,6 +158,9 @@ std::string describe(std::span<const v1::RolloutStatus> cells) {
     if (cell.rollout().state() == v1::Rollout::STATE_PAUSED) {
       text +=
           fmt::format("  cell {} is paused: {}\n", cell.cell(), cell.rollout().paused_because());
+    }
+    if (!cell.doubt().empty()) {
+      text += fmt::format("  cell {} has stopped: {}\n", cell.cell(), cell.doubt());
     }
     for (const v1::HostStatus& host : cell.out()) out.push_back(headline_of(host));
     for (const v1::HostStatus& host : cell.held_up())

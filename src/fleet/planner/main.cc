@@ -38,8 +38,8 @@ class Planner {
   Planner(const PlannerConfig& config, Keys keys)
       : config_(config),
         own_(keys.own),
-        expiry_(own_.context.expiry()),
-        office_(config, std::move(keys.store), own_.key) {}
+        tls_(own_.context),
+        office_(config, std::move(keys.store), derive_seal_key(own_.key)) {}
 
   Result<> serve() {
     PF_TRY(listen());
@@ -62,7 +62,7 @@ class Planner {
   std::vector<prometheus::MetricFamily> collect() {
     Gauges gauges;
     describe_cell(config_.cell, office_, gauges);
-    describe_certificate(expiry_.load(), gauges);
+    describe_tls(tls_.load(), gauges);
     return gauges.collect();
   }
 
@@ -72,8 +72,8 @@ class Planner {
     fleet_lock_.reset();
     server_.reset();
     own_ = keys.own;
-    expiry_.store(own_.context.expiry());
-    office_.replace_keys(std::move(keys.store), own_.key);
+    tls_.store(own_.context);
+    office_.replace_keys(std::move(keys.store), derive_seal_key(own_.key));
     listening_ = listen();
     if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the seat to another.
     return listening_;
@@ -81,7 +81,7 @@ class Planner {
 
   const PlannerConfig& config_;
   Credentials own_;
-  Synchronized<std::chrono::sys_seconds> expiry_;
+  Synchronized<TlsContext> tls_;  // That of `own_`, for scrapes.
   Office office_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<FleetLock> fleet_lock_;

@@ -15,7 +15,10 @@ void describe_hosts(const std::string& cell, const v1::ListHostsResponse& list, 
   auto overdue = gauges.define("pageferry_planner_overdue_drains", "Drains past their deadline.");
   auto stuck = gauges.define("pageferry_planner_stuck_vms",
                              "VMs that are to leave, and fit nowhere or have failed to move.");
+  auto unaccounted = gauges.define("pageferry_planner_unaccounted_hosts",
+                                   "Hosts that may have a VMM that is not attached.");
   for (const v1::HostStatus& host : list.hosts()) {
+    unaccounted({{"cell", cell}}, !host.silent() && !host.unaccounted().empty());
     hosts({{"cell", cell}, {"state", word_of(v1::HostStatus::State_Name(host.state()))}}, 1);
     silent({{"cell", cell}}, host.silent());
     overdue({{"cell", cell}}, host.overdue());
@@ -46,6 +49,8 @@ void describe_cell(const std::string& name, Office& office, Gauges& gauges) {
   });
   gauges.define("pageferry_planner_active", "1 if this planner is the one that gives orders.")(
       {{"cell", name}}, active.has_value());
+  gauges.define("pageferry_planner_stopped", "1 if the cell waits for witnesses or an operator.")(
+      {{"cell", name}}, hosts.doubts().contains(name));
   describe_hosts(name, hosts, gauges);
   describe_rollout(rollout, gauges);
 }

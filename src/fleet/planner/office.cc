@@ -4,7 +4,6 @@
 
 #include "base/fleet_timing.h"
 #include "daemon/log.h"
-#include "fleet/planner/seal.h"
 #include "os/wait.h"
 
 namespace pageferry::fleet {
@@ -26,21 +25,21 @@ std::string this_process() {
 
 }  // namespace
 
-Office::Office(PlannerConfig config, Etcd store, std::string secret)
+Office::Office(PlannerConfig config, Etcd store, const SealKey& key)
     : config_(std::move(config)),
-      secret_(std::move(secret)),
+      key_(key),
       store_(std::move(store)),
       keeper_(std::bind_front(&Office::stand_for_election, this)),
       dispatcher_(std::bind_front(&Office::give_orders, this)) {}
 
 void Office::resign() { keeper_ = {}; }
 
-void Office::replace_keys(Etcd store, std::string secret) {
+void Office::replace_keys(Etcd store, const SealKey& key) {
   Lock lock(mutex_);
-  if (std::optional<v1::Intent> intent = unseal(stored_, secret_.load())) {
-    stored_ = seal(*intent, secret);
+  if (std::optional<v1::Intent> intent = unseal(stored_, key_.load())) {
+    stored_ = seal(*intent, key);
   }
-  secret_.store(std::move(secret));
+  key_.store(key);
   fresh_store_ = std::move(store);
 }
 
@@ -90,7 +89,7 @@ void Office::serve_term(Seat& seat, std::stop_token stop) {
     if (!kept) std::this_thread::sleep_for(kPollInterval);
     lock.lock();
     if (kept && stored_.version() != intent.version()) {
-      stored_ = seal(intent, secret_.load());
+      stored_ = seal(intent, key_.load());
       cell_->handle_stored(intent.version());
     }
     polled_.wait_for(lock, kPollInterval,
@@ -115,6 +114,7 @@ void Office::complain(const Error& error) {
 bool Office::holds_lease() const { return cell_ && now() + kOrderLife <= lease_expiry_; }
 
 void Office::give_orders(std::stop_token stop) {
+  std::string last_doubt;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
     Lock lock(mutex_);
     dispatcher_has_run_ = true;
@@ -125,6 +125,10 @@ void Office::give_orders(std::stop_token stop) {
       lines_.at(host)->send(std::move(orders));
     }
     if (was_in_roll_call && !cell_->in_roll_call()) log::info("active", {{"hosts", lines_.size()}});
+    std::string doubt = cell_->in_roll_call() ? "" : cell_->doubt();
+    if (std::exchange(last_doubt, doubt) != doubt && !doubt.empty()) {
+      log::warn("the cell has stopped", {{"why", doubt}});
+    }
     for (const std::string& news : cell_->take_news()) log::info("news", {{"what", news}});
     polled_.notify_all();
   }
@@ -133,7 +137,7 @@ void Office::give_orders(std::stop_token stop) {
 void Office::hear(const std::string& host, Line& line, v1::Report& report) {
   std::optional<v1::Intent> copy;
   if (report.number() == 1) {
-    copy = unseal(report.copy(), secret_.load());
+    copy = unseal(report.copy(), key_.load());
     if (!copy) report.clear_copy();
   }
   Lock lock(mutex_);
@@ -152,6 +156,7 @@ void Office::hear(const std::string& host, Line& line, v1::Report& report) {
   } else if (copy && cell_->has_missed(copy->version())) {
     log::error("changes were lost with etcd's data; check cordons, drains and the rollout",
                {{"host", host}, {"its_copy", copy->version()}});
+    cell_->handle_missed(copy->version());
   }
   cell_->handle_report(host, report, now());
 }
@@ -189,13 +194,14 @@ Result<> Office::look(const std::function<Result<>(Cell&)>& action) {
   return action(*cell_);
 }
 
-Result<> Office::change(const std::function<Result<>(Cell&)>& action) {
+Result<> Office::change(const std::function<Result<>(Cell&)>& action, Doubt doubt) {
   Lock lock(mutex_);
   PF_TRY(check_active());
-  if (!cell_->has_heard_a_host()) return fail("no host has reported to the active planner");
+  if (doubt == Doubt::kHeed && !cell_->trusts_intent()) return fail("{}", cell_->doubt());
   PF_TRY(action(*cell_));
   uint64_t version = cell_->intent().version();
-  return await(lock, "the change to be stored", [&] { return cell_->safe_version() >= version; });
+  return await(lock, "etcd and the witnesses to store the change; see `pageferry hosts`",
+               [&] { return cell_->safe_version() >= version; });
 }
 
 Result<> Office::grant_reboot(const std::string& host) {

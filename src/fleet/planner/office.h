@@ -9,6 +9,7 @@
 
 #include "fleet/cell.h"
 #include "fleet/planner/config.h"
+#include "fleet/planner/seal.h"
 #include "fleet/planner/seat.h"
 #include "os/thread.h"
 
@@ -26,13 +27,13 @@ class Line {
 // callers. Any thread may use it. An error of kind kFailed means "ask again, or ask another".
 class Office {
  public:
-  // `secret` seals the hosts' copies of the intent.
-  Office(PlannerConfig config, Etcd store, std::string secret);
+  // `key` seals the hosts' copies of the intent.
+  Office(PlannerConfig config, Etcd store, const SealKey& key);
 
   // Ends the term, if there is one, and stands no more.
   void resign();
   // Goes on with these, in the same term. Hosts get copies with the new seal when they next call.
-  void replace_keys(Etcd store, std::string secret);
+  void replace_keys(Etcd store, const SealKey& key);
   // Fails if a thread has made no round since the last check, and hangs if the lock is stuck.
   Result<> check_pulse();
 
@@ -41,9 +42,10 @@ class Office {
   void forget(const std::string& host, const Line& line);
 
   // Runs `action` on the cell, if this planner may act. change() then waits until the intent is
-  // safe.
+  // safe. Unless told to ignore that, it refuses while the cell does not trust its intent.
+  enum class Doubt { kHeed, kIgnore };
   Result<> look(const std::function<Result<>(Cell&)>& action);
-  Result<> change(const std::function<Result<>(Cell&)>& action);
+  Result<> change(const std::function<Result<>(Cell&)>& action, Doubt doubt = Doubt::kHeed);
 
   // Succeeds only if the host may reboot now.
   Result<> grant_reboot(const std::string& host);
@@ -63,7 +65,7 @@ class Office {
   Result<> await(Lock& lock, std::string_view what, const std::function<Result<bool>()>& settled);
 
   const PlannerConfig config_;
-  Synchronized<std::string> secret_;
+  Synchronized<SealKey> key_;
   Etcd store_;
   Instant next_complaint_;
 

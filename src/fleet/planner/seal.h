@@ -1,16 +1,21 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
 #include "pageferry/v1/fleet.pb.h"
 
-// Hosts keep copies of the intent, and must not be able to write one. `secret` is the private key
-// that a cell's planners share.
+// Hosts keep copies of the intent, and must not be able to write one.
 namespace pageferry::fleet {
 
-v1::SealedIntent seal(const v1::Intent& intent, std::string_view secret);
-// Returns nothing unless `sealed` was made with the same secret.
-std::optional<v1::Intent> unseal(const v1::SealedIntent& sealed, std::string_view secret);
+using SealKey = std::array<unsigned char, 32>;
+
+// HKDF-SHA256 of the private key that a cell's planners share, so that no key serves two purposes.
+SealKey derive_seal_key(std::string_view private_key);
+
+v1::SealedIntent seal(const v1::Intent& intent, const SealKey& key);
+// Returns nothing unless `sealed` was made with the same key.
+std::optional<v1::Intent> unseal(const v1::SealedIntent& sealed, const SealKey& key);
 
 }  // namespace pageferry::fleet

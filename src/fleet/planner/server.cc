@@ -54,6 +54,13 @@ class OperatorService final : public v1::Fleet::Service {
     return serve(call, request->dry_run() ? "" : "drain " + request->host(), reply,
                  [&](Cell& cell) { return cell.drain(*request); });
   }
+  Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
+    auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
+      PF_TRY(cell.accept_intent());
+      return cell.list();
+    };
+    return serve(call, "accept-intent", reply, accept, Office::Doubt::kIgnore);
+  }
 
   Status StartRollout(Context* call, const v1::RolloutPlan* plan,
                       v1::RolloutStatus* reply) override {
@@ -77,7 +84,8 @@ class OperatorService final : public v1::Fleet::Service {
  private:
   // `order` is for the log. It is empty for a call that changes nothing.
   template <typename Reply>
-  Status serve(Context* call, const std::string& order, Reply* reply, auto ask) {
+  Status serve(Context* call, const std::string& order, Reply* reply, auto ask,
+               Office::Doubt doubt = Office::Doubt::kHeed) {
     std::string caller = caller_of(*call, tls_);
     if (!is_operator_name(caller)) {
       log::warn("turned away a caller who is no operator", {{"caller", caller}, {"order", order}});
@@ -89,7 +97,7 @@ class OperatorService final : public v1::Fleet::Service {
       if (!order.empty()) log::info("order", {{"operator", caller}, {"order", order}});
       return {};
     };
-    return status_of(order.empty() ? office_.look(action) : office_.change(action));
+    return status_of(order.empty() ? office_.look(action) : office_.change(action, doubt));
   }
 
   Office& office_;

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include "vmm/library/test_vmm.h"
+#include "vmm/presence.h"
 #include "vmm/socket.h"
 
 namespace pageferry {
@@ -40,7 +41,40 @@ TEST_F(AttachTest, ExplainsBadOptions) {
   EXPECT_THAT(refusal([](auto& o) { o.name = nullptr; }), HasSubstr("name"));
   EXPECT_THAT(refusal([](auto& o) { o.region_count = 33; }), HasSubstr("1 to 32"));
   EXPECT_THAT(refusal([](auto& o) { o.callbacks.save = nullptr; }), HasSubstr("callbacks"));
-  EXPECT_THAT(refusal([](auto& o) { o.socket = "/nowhere"; }), HasSubstr("agent running"));
+}
+
+TEST_F(AttachTest, OnlyAVmThatBootsHereDoesWithoutAnAgent) {
+  std::filesystem::rename(path_, path_ + ".down");
+  EXPECT_THAT(refusal([](auto& o) { o.flags = PAGEFERRY_INCOMING; }), HasSubstr("agent running"));
+  EXPECT_THAT(refusal([](auto& o) { o.source = "host-a"; }), HasSubstr("agent running"));
+  EXPECT_TRUE(vmm::check_all_attached(path_, {}));
+
+  pageferry_options chosen = options();
+  ASSERT_NE(vm_ = pageferry_attach(&chosen), nullptr);
+  EXPECT_THAT(pageferry_last_error(), HasSubstr("agent running"));
+  EXPECT_FALSE(vmm::check_all_attached(path_, {}));
+
+  std::filesystem::rename(path_ + ".down", path_);
+  restart_agent();
+  EXPECT_TRUE(vmm::check_all_attached(path_, {session().presence_id()}));
+  must(agent_->begin(ledger_).get());
+  pageferry_detach(std::exchange(vm_, nullptr));
+  EXPECT_TRUE(vmm::check_all_attached(path_, {}));
+}
+
+TEST_F(AttachTest, AnAgentThatHangsUpOnceHasDiedAndOneThatKeepsDoingSoRefuses) {
+  std::jthread refusing([&] {
+    for (int i = 0; i < 3; ++i) accept();
+  });
+  EXPECT_THAT(refusal(), HasSubstr("admits user"));
+  refusing.join();
+
+  std::jthread dying([&] {
+    Fd last = accept();
+    listener_ = {};
+  });
+  pageferry_options chosen = options();
+  EXPECT_NE(vm_ = pageferry_attach(&chosen), nullptr);
 }
 
 TEST_F(AttachTest, ReadsNoFurtherThanTheOptionsOfAnOlderHeader) {
@@ -48,6 +82,7 @@ TEST_F(AttachTest, ReadsNoFurtherThanTheOptionsOfAnOlderHeader) {
     o.size = offsetof(pageferry_options, source);
     o.source = reinterpret_cast<const char*>(1);
     o.socket = "/nowhere";
+    o.flags = PAGEFERRY_INCOMING;
   };
   EXPECT_THAT(refusal(older), HasSubstr("agent running"));
 }

@@ -1,10 +1,13 @@
 #include "vmm/library/attached_vm.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 
 #include "os/memfd.h"
 #include "vmm/library/dial.h"
+#include "vmm/presence.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -13,6 +16,8 @@ constexpr int kNoState = -1;
 constexpr Duration kAttachTimeout = 10s;
 constexpr Duration kShortestRetry = 2ms;
 constexpr Duration kLongestRetry = 50ms;
+// An agent hangs up on a user that it does not admit, but also as it dies. That it does only once.
+constexpr int kHangUpsThatRefuse = 3;
 
 std::string socket_path(const pageferry_options& options) {
   if (options.socket != nullptr) return options.socket;
@@ -29,6 +34,11 @@ std::string source_of(const pageferry_options& options) {
 Result<int> without_state(Result<> result) {
   PF_TRY(std::move(result));
   return kNoState;
+}
+
+// An agent that has read the Attach, or will yet, keeps the VM until it reads this.
+void take_leave(const Fd& socket) {
+  if (socket) std::ignore = retry_if_short([&] { return send(socket, Detach{}); });
 }
 
 // The reply goes to the connection that asked, so a new agent never gets one meant for a dead one.
@@ -62,9 +72,14 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
   Doorbell bell = PF_TRY(Doorbell::open());
   std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory), std::move(bell)));
   if (vm->standing_.incoming()) PF_TRY(vm->memory_.expect_vm());
-  Fd socket = PF_TRY(vm->dial(now() + kAttachTimeout));
+  Call call = PF_TRY(vm->call_first_agent());
+  // Any sooner, each new VMM would look like a stalled one to its agent for a moment.
+  if (Result<> declared = vm->declare_presence(); !declared) {
+    take_leave(call.socket);
+    return std::unexpected(declared.error());
+  }
   vm->socket_thread_ =
-      start_library_thread("pf-socket", [self = vm.get(), first = std::move(socket)]() mutable {
+      start_library_thread("pf-socket", [self = vm.get(), first = std::move(call)]() mutable {
         self->stay_attached(std::move(first));
       });
   return vm;
@@ -85,7 +100,43 @@ void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   if (in_callback) std::ignore = vm.release();
 }
 
-Result<Fd> AttachedVm::dial(Instant deadline) const {
+Result<AttachedVm::Call> AttachedVm::call_first_agent() {
+  Instant deadline = now() + kAttachTimeout;
+  for (int hang_ups = 0; hang_ups < kHangUpsThatRefuse; ++hang_ups) {
+    Result<Fd> dialled = dial();
+    if (!dialled && dialled.error().kind == Error::Kind::kNotFound) {
+      return do_without_agent(dialled.error(), {});
+    }
+    Fd socket = PF_TRY(std::move(dialled));
+    Verdict verdict = PF_TRY(await_verdict(socket, detach_bell_, deadline));
+    if (verdict == Verdict::kAdmitted) return Call{std::move(socket), true};
+    if (verdict == Verdict::kNoneYet) {
+      return do_without_agent(fail("the agent does not answer (is it stopped?)").error(),
+                              std::move(socket));
+    }
+    std::this_thread::sleep_for(kLongestRetry);
+  }
+  return fail("the agent hung up; see its log, and check that it admits user {}", ::geteuid());
+}
+
+// A VMM that names a source was started to receive a VM. If it is about to boot a second copy
+// instead, only an agent can stop it.
+Result<AttachedVm::Call> AttachedVm::do_without_agent(Error why, Fd unanswered) {
+  if (standing_.incoming() || !source_.empty()) {
+    take_leave(unanswered);
+    return std::unexpected(std::move(why));
+  }
+  warning_ = fmt::format("{}; the VM runs, and can be moved once an agent is there", why.message);
+  return Call{std::move(unanswered)};
+}
+
+Result<> AttachedVm::declare_presence() {
+  PresenceId id = PF_TRY(presence_id(memory_.userfaultfd()));
+  presence_ = PF_TRY(vmm::declare_presence(socket_path_, id));
+  return {};
+}
+
+Result<Fd> AttachedVm::dial() const {
   Attach attach{.name = name_,
                 .regions = memory_.regions(),
                 .untracked_writes = untracked_writes_,
@@ -96,11 +147,12 @@ Result<Fd> AttachedVm::dial(Instant deadline) const {
                 .source = standing_.incoming() ? source_ : ""};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
-  return dial_agent(socket_path_, attach, fds, detach_bell_, deadline);
+  return call_agent(socket_path_, attach, fds);
 }
 
-void AttachedVm::stay_attached(Fd socket) {
-  for (; socket; socket = retry_if_short([&] { return reattach(); })) {
+void AttachedVm::stay_attached(Call first) {
+  auto next = [&] { return retry_if_short([&] { return reattach(std::move(first.socket)); }); };
+  for (Fd socket = first.admitted ? std::move(first.socket) : next(); socket; socket = next()) {
     // Unanswered commands share it.
     auto shared = retry_if_short([&] { return std::make_shared<const Fd>(std::move(socket)); });
     try {
@@ -110,18 +162,27 @@ void AttachedVm::stay_attached(Fd socket) {
     }
     // Nobody reads the log now, and it slows the guest.
     retry_if_short([&] { callback_thread_.post([this] { log_.stop(); }); });
-    if (detaching_) std::ignore = retry_if_short([&] { return send(*shared, Detach{}); });
+    if (detaching_) take_leave(*shared);
     ::shutdown(shared->get(), SHUT_RDWR);
   }
 }
 
-Fd AttachedVm::reattach() const {
+// There is no deadline, because giving up on a slow agent would be to detach.
+bool AttachedVm::is_admitted(const Fd& socket) const {
+  Result<Verdict> verdict = await_verdict(socket, detach_bell_, kNever);
+  if (verdict == Verdict::kNoneYet) take_leave(socket);
+  return verdict == Verdict::kAdmitted;
+}
+
+Fd AttachedVm::reattach(Fd unanswered) const {
+  if (unanswered && is_admitted(unanswered)) return unanswered;
+  unanswered = {};
   // A guest may be waiting for every millisecond, so the pause is a small share of the outage so
-  // far. There is no deadline, because giving up on a slow agent would be to detach.
+  // far.
   for (Instant lost = now(); !detaching_;) {
     detach_bell_.wait(now() + std::clamp((now() - lost) / 100, kShortestRetry, kLongestRetry));
     if (detaching_) break;
-    if (Result<Fd> socket = dial(kNever)) return std::move(*socket);
+    if (Result<Fd> socket = dial(); socket && is_admitted(*socket)) return std::move(*socket);
   }
   return {};
 }

@@ -30,18 +30,30 @@ class AttachedVm : public pageferry_vm {
   static Result<std::unique_ptr<AttachedVm>> attach(const pageferry_options& options);
   static void detach(std::unique_ptr<AttachedVm> vm);
 
+  // Why attach() succeeded without an agent. Empty if one had admitted the VM by then.
+  std::string take_warning() { return std::move(warning_); }
   bool page_is_here(const void* address) const { return here_.contains(address); }
 
  private:
   // The callback thread's share of a command. It yields the state to answer with, or -1.
   using Work = std::move_only_function<Result<int>()>;
 
+  // An Attach that has been sent. Its socket is empty if nobody listened.
+  struct Call {
+    Fd socket;
+    bool admitted = false;
+  };
+
   AttachedVm(const pageferry_options& options, OwnMemory memory, Doorbell detach_bell);
+  Result<Call> call_first_agent();
+  Result<Call> do_without_agent(Error why, Fd unanswered);
+  Result<> declare_presence();
 
   // All of these run on the socket thread, once there is one.
-  Result<Fd> dial(Instant deadline) const;
-  void stay_attached(Fd socket);
-  Fd reattach() const;
+  Result<Fd> dial() const;
+  void stay_attached(Call first);
+  bool is_admitted(const Fd& socket) const;
+  Fd reattach(Fd unanswered) const;
   void obey(const std::shared_ptr<const Fd>& socket);
   Result<Work> take_note(Received command);
   Result<Work> begin(Fd ledger, std::optional<uint64_t> bitmap_offset);
@@ -53,6 +65,8 @@ class AttachedVm : public pageferry_vm {
   const std::string source_;
   const bool untracked_writes_;
   const OwnMemory memory_;
+  std::vector<Fd> presence_;
+  std::string warning_;
   HereMap here_;
   Standing standing_;
   Fd ledger_;

@@ -48,7 +48,9 @@ Result<> validate(const pageferry_options* options) {
 Result<pageferry_vm*> attach(const pageferry_options* given) {
   pageferry_options options = PF_TRY(upgrade(given));
   PF_TRY(validate(&options));
-  return PF_TRY(AttachedVm::attach(options)).release();
+  AttachedVm* vm = PF_TRY(AttachedVm::attach(options)).release();
+  last_error = vm->take_warning();
+  return vm;
 }
 
 Result<> append(pageferry_state& state, std::span<const std::byte> bytes) {

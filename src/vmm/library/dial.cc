@@ -18,12 +18,15 @@ Result<Fd> connect_to(const std::string& path) {
   }
   path.copy(address.sun_path, path.size());
   Fd socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (!socket ||
-      ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
-    return fail_errno("connecting to {} (is pageferry-agent running, and open to this user?)",
-                      path);
+  if (socket &&
+      ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0) {
+    return socket;
   }
-  return socket;
+  // EAGAIN is a full backlog, at which nobody accepts.
+  if (errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN) {
+    return fail(Error::Kind::kNotFound, "nobody listens at {} (is pageferry-agent running?)", path);
+  }
+  return fail_errno("connecting to {} (is it open to this user?)", path);
 }
 
 Result<> check_agent(const Fd& socket, const std::filesystem::path& path) {
@@ -40,38 +43,31 @@ Result<> check_agent(const Fd& socket, const std::filesystem::path& path) {
               agent, path.string());
 }
 
-Result<> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline) {
+}  // namespace
+
+Result<Fd> call_agent(const std::string& path, const Attach& attach, std::span<const int> fds) {
+  Fd socket = PF_TRY(connect_to(path));
+  PF_TRY(check_agent(socket, path));
+  // If the agent has hung up already, what it said first explains more than a broken pipe does.
+  if (Result<> sent = send(socket, attach, fds); !sent && !hung_up(socket)) PF_TRY(sent);
+  return socket;
+}
+
+Result<Verdict> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline) {
   for (;;) {
     Received received = receive(socket);
-    if (received.status == Received::Status::kClosed) {
-      return fail("the agent hung up; see its log, and check that it admits user {}", ::geteuid());
-    }
+    if (received.status == Received::Status::kClosed) return Verdict::kHungUp;
     if (received.status == Received::Status::kMessage) {
       Message message = PF_TRY(std::move(received.message));
       const auto* reply = std::get_if<Reply>(&message);
       if (reply == nullptr) return fail("the agent sent a command before it had admitted the VM");
       if (reply->failure) return fail("the agent refused the VM: {}", *reply->failure);
-      return {};
+      return Verdict::kAdmitted;
     }
     pollfd fds[] = {{.fd = stop.fd(), .events = POLLIN}, {.fd = socket.get(), .events = POLLIN}};
     wait_for(fds, deadline);
-    if (fds[0].revents != 0 || now() >= deadline) {
-      std::ignore = send(socket, Detach{});  // It may yet read the Attach.
-      return fail("the agent does not answer; check that it is not stopped");
-    }
+    if (fds[0].revents != 0 || now() >= deadline) return Verdict::kNoneYet;
   }
-}
-
-}  // namespace
-
-Result<Fd> dial_agent(const std::string& path, const Attach& attach, std::span<const int> fds,
-                      const Doorbell& stop, Instant deadline) {
-  Fd socket = PF_TRY(connect_to(path));
-  PF_TRY(check_agent(socket, path));
-  // If the agent has hung up already, what it said first explains more than a broken pipe does.
-  if (Result<> sent = send(socket, attach, fds); !sent && !hung_up(socket)) PF_TRY(sent);
-  PF_TRY(await_verdict(socket, stop, deadline));
-  return socket;
 }
 
 }  // namespace pageferry::vmm

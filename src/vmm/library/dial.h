@@ -8,10 +8,14 @@
 
 namespace pageferry::vmm {
 
-// Connects to the agent at `path`, attaches, and returns the socket once the agent has admitted
-// the VM. It gives up when `stop` rings. The descriptors are all of guest memory, so they go only
-// to an agent that runs as root, as this user, or as the owner of the socket's directory.
-Result<Fd> dial_agent(const std::string& path, const Attach& attach, std::span<const int> fds,
-                      const Doorbell& stop, Instant deadline);
+// Connects to the agent at `path`, and sends `attach`. The error is kNotFound if no agent is there.
+// The descriptors are all of guest memory, so they go only to an agent that runs as root, as this
+// user, or as the owner of the socket's directory.
+Result<Fd> call_agent(const std::string& path, const Attach& attach, std::span<const int> fds);
+
+enum class Verdict { kAdmitted, kHungUp, kNoneYet };
+
+// Waits for the answer to that, until the deadline or until `stop` rings. A refusal is an error.
+Result<Verdict> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline);
 
 }  // namespace pageferry::vmm

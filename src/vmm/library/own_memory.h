@@ -24,6 +24,7 @@ class OwnMemory {
   // What an Attach says and carries.
   std::vector<Attach::Region> regions() const;
   std::vector<int> descriptors() const;
+  int userfaultfd() const { return userfaultfd_.fd(); }
 
   // Empties the regions, and makes every touch wait until an agent has placed its page.
   Result<> expect_vm() const;

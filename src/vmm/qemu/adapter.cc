@@ -135,6 +135,7 @@ Result<> attach(const Orders& orders, Gate& gate) {
       .dirty_log = {start_log, collect_log, stop_log}};
   std::scoped_lock lock(adapter->starting);
   if (pageferry_attach(&options) == nullptr) return fail("{}", pageferry_last_error());
+  if (*pageferry_last_error() != '\0') say(pageferry_last_error());
   return orders.incoming || orders.start_paused ? Result<>() : adapter->machine.resume();
 }
 

@@ -1,0 +1,78 @@
+#include "agent/host/state_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "os/fd.h"
+
+namespace pageferry::state_file {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxFileBytes = 4 * kMiB;
+
+// A file is this line and then the serialised message.
+std::string header_for(std::string_view message) {
+  return fmt::format("pageferry 1 {:016x}\n", XXH3_64bits(message.data(), message.size()));
+}
+
+Result<> sync_directory(const fs::path& dir) {
+  Fd fd(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!fd || ::fsync(fd.get()) != 0) return fail_errno("syncing {}", dir.native());
+  return {};
+}
+
+}  // namespace
+
+// A new directory is only durable once its parent has been synced.
+Result<> make_directory(const fs::path& dir) {
+  std::error_code error;
+  if (fs::is_directory(dir, error)) return {};
+  fs::path parent = dir.has_parent_path() ? dir.parent_path() : ".";
+  if (parent != dir) PF_TRY(make_directory(parent));
+  fs::create_directory(dir, error);
+  if (error) return fail("creating {}: {}", dir.native(), error.message());
+  return sync_directory(parent);
+}
+
+std::string content_for(const google::protobuf::Message& message) {
+  std::string bytes = message.SerializeAsString();
+  return header_for(bytes) + bytes;
+}
+
+Result<> read(const fs::path& file, google::protobuf::Message& message) {
+  Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!fd && errno == ENOENT) return fail(Error::Kind::kNotFound, "there is no such file");
+  struct stat status{};
+  if (!fd || ::fstat(fd.get(), &status) != 0) return fail_errno("reading it");
+  std::string content(std::min<size_t>(status.st_size, kMaxFileBytes), '\0');
+  if (::read(fd.get(), content.data(), content.size()) < 0) return fail_errno("reading it");
+
+  std::string bytes = content.substr(content.find('\n') + 1);
+  if (content != header_for(bytes) + bytes || !message.ParseFromString(bytes)) {
+    return fail("it is damaged");
+  }
+  return {};
+}
+
+Result<> write(const fs::path& file, const google::protobuf::Message& message) {
+  std::string content = content_for(message);
+  PF_TRY(make_directory(file.parent_path()));
+
+  fs::path draft = file.parent_path() / (file.extension().native().substr(1) + ".draft");
+  Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (fd) errno = ENOSPC;  // What a short write means.
+  if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
+      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
+    return fail_errno("writing {}", file.native());
+  }
+  return sync_directory(file.parent_path());
+}
+
+}  // namespace pageferry::state_file

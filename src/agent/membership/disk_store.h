@@ -1,0 +1,49 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "agent/membership/store.h"
+
+namespace pageferry {
+
+// The files "fleet.intent" and "fleet.grant" of the state directory. One that cannot be read counts
+// as missing, which a planner takes for no evidence at all.
+//
+// Copies are written by a thread of their own, so that a host with a failing disk can still be
+// drained. A grant is written by the caller, since its host is empty by then.
+class DiskStore final : public Store {
+ public:
+  // `wake` is called on that thread after each attempt to write.
+  DiskStore(const std::filesystem::path& dir, std::string boot_id, std::function<void()> wake);
+
+  v1::SealedIntent copy() const override;
+  uint64_t copy_version() const override;
+  void keep_copy(v1::SealedIntent copy) override;
+  bool granted() const override { return granted_; }
+  void set_granted(bool granted) override;
+  std::string problem() const override;
+
+ private:
+  void write_copies(std::stop_token stop);
+  bool write(const std::filesystem::path& file, const google::protobuf::Message& message);
+
+  const std::filesystem::path copy_file_;
+  const std::filesystem::path grant_file_;
+  const std::string boot_id_;
+  const std::function<void()> wake_;
+  bool granted_ = false;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any offered_;
+  v1::SealedIntent copy_;
+  std::optional<v1::SealedIntent> unwritten_;
+  std::string problem_;
+  std::jthread writer_;
+};
+
+}  // namespace pageferry

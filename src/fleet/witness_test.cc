@@ -1,0 +1,154 @@
+#include <random>
+
+#include "fleet/testing.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Witnesses : public CellTest {
+ protected:
+  void start_with(int hosts) {
+    for (int i = 0; i < hosts; ++i) add_host(std::to_string(i), 100, std::to_string(i / 2));
+    elect();
+  }
+
+  std::vector<std::string> witnesses() const {
+    const auto& names = cell_->intent().witnesses().hosts();
+    return {names.begin(), names.end()};
+  }
+
+  // Returns whether that was confirmed.
+  bool cordon(const std::string& host, Duration patience = 1s) {
+    if (!cell_->trusts_intent() || !cell_->cordon(host)) return false;
+    uint64_t version = cell_->intent().version();
+    pass(patience);
+    return cell_->safe_version() >= version;
+  }
+
+  bool is_cordoned(const std::string& host) const {
+    Result<v1::HostStatus> status = cell_->status(host);
+    return status && status->state() == v1::HostStatus::STATE_CORDONED;
+  }
+};
+
+TEST_F(Witnesses, AreSpreadOverRacksAndReplacedAsTheyDieOneByOne) {
+  start_with(10);
+  EXPECT_THAT(witnesses(), testing::ElementsAre("0", "2", "4", "6", "8"));
+  for (int left = 10; left > 1; --left) {
+    hosts_[witnesses().front()].silent = true;
+    pass(kFleetSilence + 1s);
+    elect();
+    ASSERT_EQ(cell_->doubt(), "") << left;
+    ASSERT_TRUE(cordon(witnesses().front())) << left;
+  }
+}
+
+TEST_F(Witnesses, ThatDieTogetherStopChangesUntilAnOperatorAccepts) {
+  start_with(10);
+  for (const char* host : {"0", "2", "4"}) hosts_[host].silent = true;
+  EXPECT_FALSE(cordon("9", 10s));
+  EXPECT_THAT(cell_->doubt(), HasSubstr("(0, 2, 4, 6, 8)"));
+  ASSERT_TRUE(cell_->accept_intent());
+  EXPECT_TRUE(cordon("9"));
+}
+
+TEST_F(Witnesses, AnOldStoreDecidesNothingUntilTheyAreBack) {
+  start_with(3);
+  add_vm("0", "vm", 10);
+  store_works_ = false;
+  drain("0");
+  v1::Intent old = cell_->intent();
+  ASSERT_TRUE(cell_->uncordon("0"));
+  store_works_ = true;
+  ASSERT_TRUE(cordon("1"));
+
+  store_ = old;
+  restart_agent("0", old);
+  restart_agent("1", v1::Intent());
+  hosts_["2"].silent = true;
+  elect(1min);
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_EQ(cell_->intent().version(), old.version());
+  EXPECT_THAT(cell_->doubt(), HasSubstr("may have been lost"));
+
+  restart_agent("2");
+  pass(kPlannerLease + 1s);
+  EXPECT_EQ(cell_->doubt(), "");
+  EXPECT_TRUE(is_cordoned("1"));
+}
+
+TEST_F(Witnesses, ACellThatHasLostEverythingLooksNewAndWaits) {
+  start_with(2);
+  store_.Clear();
+  for (const char* host : {"0", "1"}) restart_agent(host, v1::Intent());
+  elect(1min);
+  EXPECT_THAT(cell_->doubt(), HasSubstr("is new or has lost it"));
+  EXPECT_FALSE(may_reboot("0"));
+  EXPECT_FALSE(hosts_["0"].report.has_closed());
+}
+
+TEST_F(Witnesses, ALossThatShowsLateStopsEveryPlannerUntilAnOperatorAccepts) {
+  start_with(3);
+  add_vm("0", "vm", 10);
+  v1::Intent old = store_;
+  ASSERT_TRUE(cordon("1"));
+  store_ = old;
+  for (const char* host : {"0", "1"}) restart_agent(host, old);
+  hosts_["2"].silent = true;
+  elect();
+  pass();
+  ASSERT_EQ(cell_->doubt(), "") << "old disks look like sound ones";
+
+  restart_agent("2");
+  pass();
+  elect();
+  EXPECT_THAT(cell_->doubt(), HasSubstr("were lost"));
+  EXPECT_TRUE(cordon("1"));
+  drain("0");
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_FALSE(may_reboot("2"));
+  ASSERT_TRUE(cell_->accept_intent());
+  pass();
+  EXPECT_EQ(moving()["vm"], "2");
+}
+
+// Hosts fall silent and lose their disks, and each new planner finds any store that there ever was.
+TEST_F(Witnesses, APlannerThatTrustsItsIntentHasEveryConfirmedChange) {
+  int trusted = 0, stopped = 0;
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    start_with(2 + static_cast<int>(seed % 9));
+    std::mt19937 dice(seed);
+    std::vector<v1::Intent> stores = {{}, store_};
+    std::vector<std::string> confirmed;
+    for (int step = 0; step < 40; ++step) {
+      std::string name = std::to_string(dice() % hosts_.size());
+      uint64_t action = dice() % 12;
+      if (action < 3) {
+        hosts_[name].silent = true;
+      } else if (action < 7) {
+        restart_agent(name, action == 3 ? std::optional(v1::Intent()) : std::nullopt);
+      } else if (action < 10) {
+        if (cordon(name, 200ms)) confirmed.push_back(name);
+      } else {
+        store_ = stores[dice() % stores.size()];
+        elect();
+        ++(cell_->trusts_intent() ? trusted : stopped);
+      }
+      pass(50ms * (dice() % 2 == 0 ? 1 : dice() % 80));
+      stores.push_back(store_);
+      if (!cell_->trusts_intent()) continue;
+      for (const std::string& host : confirmed) ASSERT_TRUE(is_cordoned(host)) << "seed " << seed;
+    }
+  }
+  EXPECT_GT(trusted, 100);
+  EXPECT_GT(stopped, 10);
+}
+
+}  // namespace
+}  // namespace pageferry::fleet
