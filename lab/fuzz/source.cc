@@ -33,7 +33,7 @@ class SourceFuzzer {
  private:
   struct Lane {
     bool connected = false;
-    std::optional<Piece> examining;
+    std::optional<Batch> examining;
     std::vector<Sequence> unacknowledged;
   };
 
@@ -57,8 +57,12 @@ class SourceFuzzer {
   void step_lane(LaneId id) {
     Lane& lane = lanes_[id.value];
     if (lane.examining) {
-      BlockMask changed = input_.mask() & std::exchange(lane.examining, {})->blocks;
-      return source_->handle_examined(id, {changed & ~1ULL, changed & 1});
+      Batch batch = *std::exchange(lane.examining, {});
+      BlockMask changed = input_.mask();
+      for (Piece& piece : batch) {
+        piece.changes = {changed & piece.blocks & ~1ULL, changed & piece.blocks & 1};
+      }
+      return source_->handle_examined(id, batch);
     }
     if (!std::exchange(lane.connected, true)) {
       PF_CHECK(transmit(source_->hello(id, "vm", now_), decoder_) != nullptr);
@@ -103,12 +107,22 @@ class SourceFuzzer {
 
   void poll(LaneId id) {
     SourceStep next = source_->poll_lane(id, now_);
-    if (const auto* piece = std::get_if<Piece>(&next)) {
-      PF_CHECK(layout_.contains(piece->chunk, piece->blocks) && !has_ended(source_->stage()));
-      lanes_[id.value].examining = *piece;
+    auto send = [&](const wire::Frame& frame) {
+      PF_CHECK(transmit(frame, decoder_) != nullptr);
+      std::visit([&](const auto& sent) { note_sent(lanes_[id.value], sent); }, frame);
+    };
+    if (const auto* batch = std::get_if<Batch>(&next)) {
+      uint64_t doubtful_bytes = 0;
+      for (const Piece& piece : *batch) {
+        PF_CHECK(layout_.contains(piece.chunk, piece.blocks) && !has_ended(source_->stage()));
+        doubtful_bytes += bytes_of(piece.doubtful());
+      }
+      PF_CHECK(doubtful_bytes <= kChunkBytes);
+      lanes_[id.value].examining = *batch;
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&next)) {
+      std::ranges::for_each(*frames, send);
     } else if (const auto* frame = std::get_if<wire::Frame>(&next)) {
-      PF_CHECK(transmit(*frame, decoder_) != nullptr);
-      std::visit([&](const auto& sent) { note_sent(lanes_[id.value], sent); }, *frame);
+      send(*frame);
     } else if (const auto* wait = std::get_if<Wait>(&next); wait != nullptr && input_.flag()) {
       now_ = std::clamp(wait->until, now_, now_ + 1ms);
     }

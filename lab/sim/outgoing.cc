@@ -125,8 +125,12 @@ Task<> Outgoing::serve(Lane& lane, Socket& socket) {
     if (const auto* idle = std::get_if<Wait>(&step)) {
       sound = co_await wait(socket, lane.id, std::min(idle->until, lane.redial.next_look(now())),
                             lane.redial.patience(now()));
-    } else if (const auto* piece = std::get_if<Piece>(&step)) {
-      co_await examine(lane, *piece);
+    } else if (const auto* batch = std::get_if<Batch>(&step)) {
+      co_await examine(lane, *batch);
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
+      if (!world_.plan.punctual) co_await threads_->yield();
+      for (const wire::Chunk& chunk : *frames) send(lane, socket, chunk);
+      co_await threads_->yield();
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
       // A punctual thread sends at the very time that it was given.
       if (!world_.plan.punctual) co_await threads_->yield();
@@ -158,21 +162,24 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
 }
 
 // As agent/migration/examiner.cc, with each content for its own fingerprint.
-Task<> Outgoing::examine(Lane& lane, Piece piece) {
+Task<> Outgoing::examine(Lane& lane, Batch batch) {
   co_await threads_->sleep(world_.dice.up_to(10us));
-  std::span fingerprints = ledger_.fingerprints(piece.chunk);
-  Changes changes;
-  for (BlockMask left = piece.blocks & ~piece.unchanged; left != 0; left &= left - 1) {
-    unsigned index = std::countr_zero(left);
-    BlockMask bit = BlockMask{1} << index;
-    Content content = lane.copy[index] = vmm_->memory()[piece.chunk.value * kChunkBlocks + index];
-    if ((piece.comparable & bit) != 0 && fingerprints[index] == Fingerprint{content, 1}) continue;
-    if (!piece.final) fingerprints[index] = {content, 1};
-    (content == kZeros ? changes.zeros : changes.data) |= bit;
+  lane.copy.clear();
+  for (Piece& piece : batch) {
+    std::span fingerprints = ledger_.fingerprints(piece.chunk);
+    for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
+      unsigned index = std::countr_zero(left);
+      BlockMask bit = BlockMask{1} << index;
+      Content content = vmm_->memory()[piece.chunk.value * kChunkBlocks + index];
+      if ((piece.comparable & bit) != 0 && fingerprints[index] == Fingerprint{content, 1}) continue;
+      if (!piece.final) fingerprints[index] = {content, 1};
+      if (!piece.final && content != kZeros) lane.copy.push_back(content);
+      (content == kZeros ? piece.changes.zeros : piece.changes.data) |= bit;
+    }
   }
   co_await threads_->yield();
   note_work();
-  core(lane.id)->handle_examined(lane.id, changes);
+  core(lane.id)->handle_examined(lane.id, batch);
 }
 
 void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
@@ -182,10 +189,10 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
   size_t count = 0;
   bool bulk = false;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
-    const Content* from =
-        chunk->final ? &vmm_->memory()[chunk->chunk.value * kChunkBlocks] : lane.copy.data();
+    const Content* memory = &vmm_->memory()[chunk->chunk.value * kChunkBlocks];
     for (BlockMask left = chunk->data; left != 0; left &= left - 1) {
-      payload[count++] = from[std::countr_zero(left)];
+      payload[count++] = chunk->final ? memory[std::countr_zero(left)] : lane.copy.front();
+      if (!chunk->final) lane.copy.pop_front();
     }
     // Urgent data takes a bulk lane when no urgent one is fit.
     bulk = lane.id.channel() == Channel::kBulk &&

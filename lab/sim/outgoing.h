@@ -19,7 +19,7 @@ class Outgoing : public Driver<Source> {
     LaneId id;
     Redial redial;
     bool missing = false;
-    std::array<Content, kChunkBlocks> copy{};
+    std::deque<Content> copy;  // The data of a batch of precopy, in order.
   };
 
   Task<> perform(Chore chore) override;
@@ -31,7 +31,7 @@ class Outgoing : public Driver<Source> {
   Task<> connect_and_serve(Lane& lane);
   Task<> serve(Lane& lane, Socket& socket);
   Task<bool> receive(Lane& lane, Socket& socket);
-  Task<> examine(Lane& lane, Piece piece);
+  Task<> examine(Lane& lane, Batch batch);
   void send(Lane& lane, Socket& socket, const wire::Frame& frame);
   void note_requested(PageIndex page);
   void set_missing(Lane& lane, bool missing);

@@ -14,6 +14,9 @@ inline constexpr uint64_t kBlockBytes = 4 * kKiB;
 inline constexpr uint64_t kChunkBlocks = 64;
 inline constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
 
+// Where a chunk has few blocks to send, those of up to this many chunks leave together.
+inline constexpr size_t kMaxBatchChunks = 32;
+
 // Scans, and reports of what they found, cover at most this many chunks, or one page.
 inline constexpr uint64_t kWindowChunks = 512;
 

@@ -19,16 +19,17 @@ void BulkOrder::handle_hurry(const wire::Hurry& hurry) {
 }
 
 // What a vCPU waits for is left to the urgent lanes, or it would wait its turn as bulk.
-std::optional<Piece> BulkOrder::take(uint64_t most_blocks) {
+std::optional<Piece> BulkOrder::take(Room room) {
   for (int tries = 0; tries < kMostTries; ++tries) {
     std::optional<ChunkIndex> chunk = next_hint();
     if (!chunk) break;
     Footprint wanted = demand_.wanted(*chunk);
-    if (auto piece = stock_.take_due(*chunk, ~wanted.mask, most_blocks)) return piece;
+    if ((stock_.due(*chunk) & ~wanted.mask) != 0)
+      return stock_.take_due(*chunk, ~wanted.mask, room);
     ChunkIndex rest = wanted.chunks.limit;
     skip_hint_to(stock_.first_due(rest, rest + kMostSkippedChunks));
   }
-  return stock_.take_next(demand_.wanted(stock_.sweep()), most_blocks);
+  return stock_.take_next(demand_.wanted(stock_.sweep()), room);
 }
 
 std::optional<ChunkIndex> BulkOrder::next_hint() {

@@ -21,7 +21,7 @@ class BulkOrder {
   void handle_hurry(const wire::Hurry& hurry);
 
   // It may give nothing although more is left, to keep each call short.
-  std::optional<Piece> take(uint64_t most_blocks);
+  std::optional<Piece> take(Room room);
 
  private:
   std::optional<ChunkIndex> next_hint();

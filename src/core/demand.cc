@@ -1,6 +1,7 @@
 #include "core/demand.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pageferry {
 namespace {
@@ -39,12 +40,18 @@ bool Demand::add(const Footprint& footprint, Duration leeway, Instant now) {
 bool Demand::has_open_page() const { return std::ranges::any_of(pages_, &Page::is_open); }
 
 std::optional<Piece> Demand::take() {
+  taken_from_ = nullptr;
   if (std::optional<Piece> piece = take_borrowed()) return piece;
-  while (Page* page = choose()) {
+  while (Page* page = taken_from_ = choose()) {
     if (std::optional<Piece> piece = take_from(*page)) return piece;
     if (stock_.is_settled(page->footprint)) pages_.erase(pages_.begin() + (page - pages_.data()));
   }
   return {};
+}
+
+std::optional<Piece> Demand::take_more(uint64_t room) {
+  if (taken_from_ == nullptr || room == 0) return {};
+  return take_from(*taken_from_, room);
 }
 
 std::optional<Piece> Demand::take_borrowed() {
@@ -104,8 +111,10 @@ Demand::Page* Demand::choose() {
   return largest != nullptr ? largest : smallest;
 }
 
-std::optional<Piece> Demand::take_from(Page& page) {
+std::optional<Piece> Demand::take_from(Page& page, uint64_t room) {
   for (; page.is_open(); ++page.next) {
+    if (std::cmp_greater(std::popcount(stock_.doubtful(page.next) & page.footprint.mask), room))
+      return {};
     std::optional<Piece> piece = stock_.take(page.next, page.footprint.mask);
     if (!piece) continue;
     ++page.next;

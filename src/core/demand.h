@@ -30,6 +30,9 @@ class Demand {
   // The same, but for a few loans, which one lane sends sooner than it could wake another.
   bool wants_help() const { return borrows_.size() > kFewBorrows || has_open_page(); }
   std::optional<Piece> take();
+  // The next piece of the page that take() last gave a piece of, if it has no more than `room`
+  // doubtful blocks. No other call comes in between.
+  std::optional<Piece> take_more(uint64_t room);
 
   // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
   Footprint wanted(ChunkIndex chunk) const;
@@ -54,12 +57,13 @@ class Demand {
   bool add(const Footprint& footprint, Duration leeway, Instant now);
   std::optional<Piece> take_borrowed();
   Page* choose();
-  std::optional<Piece> take_from(Page& page);
+  std::optional<Piece> take_from(Page& page, uint64_t room = kChunkBlocks);
 
   Stock& stock_;
   std::vector<Page> pages_;  // Oldest first.
   Ring<std::pair<Footprint, Instant>> borrows_{kMaxRequests};
   uint64_t overtaking_bytes_ = 0;
+  Page* taken_from_ = nullptr;  // By the last take(), and valid only until the pages next change.
 };
 
 }  // namespace pageferry

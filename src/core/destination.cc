@@ -90,7 +90,9 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   if (!cargo || stage() == kPreparing) return fail("the source sent a frame that is out of place");
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
-  lanes_[lane.value].arrival = now - unread_for;
+  if (!std::exchange(lanes_[lane.value].in_batch, chunk != nullptr && chunk->more)) {
+    lanes_[lane.value].arrival = now - unread_for;
+  }
   if (!has_ended(stage())) received_bytes_ += wire::link_bytes(frame);
   if (const auto* state = std::get_if<wire::State>(&frame)) begin_state(lane, *state);
   // With no claim, the payload of a frame that comes after the end is read and dropped.
@@ -155,7 +157,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else {
     return {};
   }
-  lanes_[lane.value].ack = wire::Ack{sequence, lanes_[lane.value].arrival};
+  if (Lane& state = lanes_[lane.value]; !state.in_batch) state.ack = {sequence, state.arrival};
   for (PageRange pages : sealed) {
     for (PageIndex page = pages.first; page < pages.limit; ++page) {
       placed_twice_ += mapped_[page.value] ? 1 : 0;

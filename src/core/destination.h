@@ -111,7 +111,8 @@ class Destination {
  private:
   struct Lane {
     Instant greeted;
-    Instant arrival;  // Of the frame that has begun.
+    Instant arrival;  // Of the frame that has begun, or of the first of its batch.
+    bool in_batch = false;
     std::optional<wire::Ack> ack;
   };
 

@@ -20,6 +20,7 @@ class Passes {
 
   // Whether precopy should end, because it no longer pays or an operator has said so.
   bool are_enough() const { return switchover_.is_due(ledger_.record().passes); }
+  void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
   void handle_order() { switchover_.handle_order(); }
 
   Duration allowance() const { return switchover_.allowance(); }

@@ -16,6 +16,18 @@ constexpr Duration kWindowSlack = 100us;
 // A link that was last used longer ago than this has no queue of ours.
 constexpr Duration kLongestHiddenQueue = 100ms;
 
+bool holds(const Cargo& cargo, auto is_meant) {
+  const auto* batch = std::get_if<Batch>(&cargo);
+  return batch != nullptr && std::ranges::any_of(*batch, is_meant);
+}
+
+uint64_t link_bytes(const SourceStep& step) {
+  if (const auto* frame = std::get_if<wire::Frame>(&step)) return wire::link_bytes(*frame);
+  uint64_t bytes = 0;
+  for (const wire::Chunk& chunk : std::get<ChunkFrames>(step)) bytes += wire::link_bytes(chunk);
+  return bytes;
+}
+
 }  // namespace
 
 Sender::Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups)
@@ -53,12 +65,12 @@ void Sender::handle_lane_down(LaneId lane) {
   wakeups_.add(crew_.up());
 }
 
-void Sender::freeze() {
+void Sender::freeze(bool rewritten_last) {
   for (LaneId lane : LaneSet::all()) {
     release_next(lane);
     for (Flight& flight : lanes_[lane.value].flights) release(flight.cargo);
   }
-  stock_.begin_last_pass();
+  stock_.begin_last_pass(rewritten_last);
 }
 
 void Sender::offer_state(uint64_t bytes, uint16_t peer_version) {
@@ -93,8 +105,8 @@ void Sender::release_bulk(const Footprint& page) {
   for (LaneId lane : crew_.up()) {
     const std::optional<Flight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
-    const auto* piece = std::get_if<Piece>(&next->cargo);
-    if (piece != nullptr && page.overlaps(piece->chunk, piece->blocks)) release_next(lane);
+    auto is_in_page = [&](const Piece& piece) { return page.overlaps(piece.chunk, piece.blocks); };
+    if (holds(next->cargo, is_in_page)) release_next(lane);
   }
 }
 
@@ -104,8 +116,10 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   if (ack.sequence == Sequence{}) return {};
 
   std::vector<Flight>& flights = lanes_[lane.value].flights;
-  auto last = std::ranges::find(flights, ack.sequence, &Flight::sequence);
-  if (last == flights.end()) return fail("the peer acknowledged a frame that is not in flight");
+  auto last = std::ranges::lower_bound(flights, ack.sequence, {}, &Flight::sequence);
+  if (last == flights.end() || ack.sequence < last->first)
+    return fail("the peer acknowledged a frame that is not in flight");
+  if (ack.sequence != last->sequence) return {};  // The rest of its batch is still to come.
 
   learn(*last, ack, now);
   crew_.handle_ack(lane, ack.sequence);
@@ -121,7 +135,7 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   const Slot& slot = flight.slot;
   ack_timer_.handle_round_trip(now - slot.sent);
   ack_timer_.handle_ack(now - slot.ends);
-  Instant started = clock_.started(bytes_of(flight.changes.data), slot.sent, ack.arrival, now);
+  Instant started = clock_.started(flight.payload_bytes, slot.sent, ack.arrival, now);
   if (flight.priority != Priority::kUrgent)
     ack_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
   Instant ended = std::max(started, now - ack_timer_.round_trip());
@@ -137,8 +151,11 @@ void Sender::learn(const Flight& flight, const wire::Ack& ack, Instant now) {
   }
 }
 
-void Sender::handle_examined(LaneId lane, Changes changes) {
-  if (std::optional<Flight>& next = lanes_[lane.value].next) next->changes = changes;
+void Sender::handle_examined(LaneId lane, const Batch& batch) {
+  std::optional<Flight>& next = lanes_[lane.value].next;
+  if (!next) return;
+  next->cargo = batch;
+  for (const Piece& piece : batch) next->payload_bytes += bytes_of(piece.changes.data);
 }
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
@@ -163,8 +180,8 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
         lane.channel() == Channel::kBulk && stock_.can_sweep() && !crew_.is_crowded(Channel::kBulk);
     return Wait{wants_room || !demand_.empty() ? crew_.next_overdue(now) : kNever};
   }
-  if (const auto* piece = std::get_if<Piece>(&next->cargo); piece != nullptr && fresh)
-    return *piece;
+  if (const auto* batch = std::get_if<Batch>(&next->cargo); batch != nullptr && fresh)
+    return *batch;
   return launch(lane, now);
 }
 
@@ -177,7 +194,7 @@ void Sender::make_way(LaneId lane, Instant now) {
     rescue_overdue(now);
     if (state_.is_due() || stock_.has_keep() || demand_.is_open()) return release_next(lane);
   }
-  if (next->held && bytes_of(next->changes.data) > bulk_blocks() * kBlockBytes) {
+  if (next->held && next->payload_bytes > bulk_blocks() * kBlockBytes) {
     release_next(lane);
   }
 }
@@ -189,22 +206,43 @@ std::optional<Flight> Sender::take(LaneId lane, Instant now) {
     if (crew_.is_crowded(Channel::kUrgent)) return {};
     // For a few KiB, it frees more memory than any page does.
     if (auto chunks = stock_.take_keep()) return Flight{*chunks, Priority::kUrgent};
-    if (auto piece = demand_.take()) return Flight{*piece, Priority::kUrgent};
+    if (Batch batch = take_urgent(); !batch.empty()) return Flight{batch, Priority::kUrgent};
   }
   if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = stock_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
-  if (auto piece = bulk_order_.take(bulk_blocks())) return Flight{*piece, priority};
+  if (Batch batch = take_bulk(); !batch.empty()) return Flight{batch, priority};
   return {};
+}
+
+// Only the pieces of huge pages wait for each other: a small page or a loan frees a vCPU by itself.
+Batch Sender::take_urgent() {
+  Batch batch;
+  for (uint64_t room = kChunkBlocks; !batch.full();) {
+    std::optional<Piece> piece = batch.empty() ? demand_.take() : demand_.take_more(room);
+    if (!piece) break;
+    batch.push_back(*piece);
+    room -= std::popcount(piece->doubtful());
+  }
+  return batch;
+}
+
+Batch Sender::take_bulk() {
+  Batch batch;
+  for (uint64_t room = bulk_blocks(); room > 0 && !batch.full();) {
+    std::optional<Piece> piece = bulk_order_.take({room, batch.empty()});
+    if (!piece) break;
+    batch.push_back(*piece);
+    room -= std::popcount(piece->blocks);
+  }
+  return batch;
 }
 
 SourceStep Sender::launch(LaneId lane, Instant now) {
   LaneLoad& state = lanes_[lane.value];
   Flight& flight = *state.next;
-  // The destination lets the later of two frames for a block win, so number them as they leave.
-  flight.sequence = sequence_ + 1;
-  wire::Frame frame = frame_of(flight);
-  uint64_t bytes = wire::link_bytes(frame);
+  SourceStep frames = frames_of(flight);
+  uint64_t bytes = link_bytes(frames);
   Channel channel = channel_of(flight.priority);
   if (channel == Channel::kBulk && now < share_.next_turn()) {
     flight.held = true;
@@ -217,11 +255,15 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   if (!slot) return slot.error();
 
   if (channel == Channel::kBulk) flight.place = share_.handle_sent(bytes, link_.rate(), now);
-  ++sequence_;
+  sequence_ = flight.sequence;
   sent_bytes_ += bytes;
-  if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
-    examined_bytes_ += bytes_of(piece->blocks);
-    stock_.handle_sent(*piece, flight.changes);
+  bool long_page = false;
+  if (const auto* batch = std::get_if<Batch>(&flight.cargo)) {
+    for (const Piece& piece : *batch) {
+      examined_bytes_ += bytes_of(piece.blocks);
+      stock_.handle_sent(piece);
+    }
+    long_page = stock_.layout().page_bytes(batch->begin()->chunk) == kGiB;
   }
   flight.slot = *slot;
   // The faults of other hosts may be ahead of it. Sending it again would only add to them.
@@ -233,40 +275,51 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
 
   Duration backlog = slot->ends - now;
   if (channel == Channel::kUrgent) {
-    const auto* chunk = std::get_if<wire::Chunk>(&frame);
-    bool long_page = chunk != nullptr && stock_.layout().page_bytes(chunk->chunk) == kGiB;
     if (backlog < (long_page ? kLongPageBacklog : kUrgentBacklog) && has_urgent_work())
       crew_.call_for_help(crew_.urgent_carriers(now));
   } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !crew_.bulk_yields(now)) {
     crew_.call_for_help(crew_.fit_lanes(Channel::kBulk, now));
   }
-  return frame;
+  return frames;
 }
 
-wire::Frame Sender::frame_of(const Flight& flight) const {
-  if (const auto* piece = std::get_if<Piece>(&flight.cargo)) {
-    return wire::Chunk{flight.sequence,     piece->chunk,         piece->blocks,
-                       flight.changes.data, flight.changes.zeros, piece->final};
-  }
+// The destination lets the later of two frames for a block win, so they are numbered as they leave.
+SourceStep Sender::frames_of(Flight& flight) const {
+  flight.first = flight.sequence = sequence_ + 1;
   if (const auto* chunks = std::get_if<ChunkRange>(&flight.cargo)) {
     return wire::Keep{flight.sequence, chunks->first, stock_.keep_masks(*chunks)};
   }
-  return state_.frame_of(std::get<UnsentState::Part>(flight.cargo), flight.sequence);
+  if (const auto* part = std::get_if<UnsentState::Part>(&flight.cargo)) {
+    return state_.frame_of(*part, flight.sequence);
+  }
+  const Batch& batch = std::get<Batch>(flight.cargo);
+  flight.sequence = sequence_ + batch.size();
+  ChunkFrames frames;
+  for (const Piece& piece : batch) {
+    Sequence sequence = flight.first + frames.size();
+    frames.push_back({sequence, piece.chunk, piece.blocks, piece.changes.data, piece.changes.zeros,
+                      piece.final, sequence != flight.sequence});
+  }
+  return frames;
 }
 
 void Sender::deliver(const Cargo& cargo) {
-  if (const auto* piece = std::get_if<Piece>(&cargo)) {
-    stock_.handle_delivered(*piece);
-    demand_.handle_delivered(*piece);
+  if (const auto* batch = std::get_if<Batch>(&cargo)) {
+    for (const Piece& piece : *batch) {
+      stock_.handle_delivered(piece);
+      demand_.handle_delivered(piece);
+    }
   } else if (const auto* chunks = std::get_if<ChunkRange>(&cargo)) {
     stock_.handle_kept(*chunks);
   }
 }
 
 void Sender::release(Cargo& cargo) {
-  if (const auto* piece = std::get_if<Piece>(&cargo)) {
-    stock_.release(*piece);
-    demand_.handle_released(*piece);
+  if (const auto* batch = std::get_if<Batch>(&cargo)) {
+    for (const Piece& piece : *batch) {
+      stock_.release(piece);
+      demand_.handle_released(piece);
+    }
   } else if (const auto* chunks = std::get_if<ChunkRange>(&cargo)) {
     stock_.release_keep(*chunks);
   } else if (const auto* part = std::get_if<UnsentState::Part>(&cargo)) {
@@ -299,11 +352,11 @@ void Sender::rescue_overdue(Instant now) {
   for (LaneId lane : crew_.up()) {
     for (Flight& flight : lanes_[lane.value].flights) {
       if (flight.overdue > now) break;
-      const auto* piece = std::get_if<Piece>(&flight.cargo);
       bool stray_state = std::holds_alternative<UnsentState::Part>(flight.cargo) &&
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
-      if (stray_state || (piece != nullptr && demand_.wants(*piece))) release(flight.cargo);
+      auto is_wanted = [&](const Piece& piece) { return demand_.wants(piece); };
+      if (stray_state || holds(flight.cargo, is_wanted)) release(flight.cargo);
     }
   }
 }

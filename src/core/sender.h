@@ -14,15 +14,17 @@
 
 namespace pageferry {
 
-// A lane's next step at the source. A Piece has to be examined, and its Changes handed in. A frame
-// has to be sent, with its payload.
-using SourceStep = std::variant<Wait, HangUp, Piece, wire::Frame>;
+using ChunkFrames = FixedVector<wire::Chunk, kMaxBatchChunks>;
+
+// A lane's next step at the source. A Batch has to be examined, and handed back with its changes.
+// Frames have to be sent, with their payloads.
+using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
 
 // Puts one migration's memory and state on its lanes.
 //
-// A lane takes a piece, examines it, bids for the link, sends it, and takes the next. Until it is
-// acknowledged the piece is in flight. It goes back into stock if its lane goes down, or if a vCPU
-// waits for it while it is held up.
+// A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
+// Until it is acknowledged the batch is in flight. It goes back into stock if its lane goes down,
+// or if a vCPU waits for it while it is held up.
 class Sender {
  public:
   Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups);
@@ -33,7 +35,7 @@ class Sender {
   void handle_lane_up(LaneId lane);
   void handle_lane_down(LaneId lane);
   // The VM is paused: what precopy still has in flight no longer counts.
-  void freeze();
+  void freeze(bool rewritten_last = false);
   // Sends the VM's state, once more if need be.
   void offer_state(uint64_t bytes, uint16_t peer_version);
   // A scan may have brought work.
@@ -45,7 +47,7 @@ class Sender {
   void handle_hurry(const wire::Hurry& hurry) { bulk_order_.handle_hurry(hurry); }
   void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
-  void handle_examined(LaneId lane, Changes changes);
+  void handle_examined(LaneId lane, const Batch& batch);
   SourceStep poll(LaneId lane, Instant now);
 
   uint64_t examined_bytes() const { return examined_bytes_; }
@@ -60,7 +62,9 @@ class Sender {
   void make_way(LaneId lane, Instant now);
   std::optional<Flight> take(LaneId lane, Instant now);
   SourceStep launch(LaneId lane, Instant now);
-  wire::Frame frame_of(const Flight& flight) const;
+  Batch take_urgent();
+  Batch take_bulk();
+  SourceStep frames_of(Flight& flight) const;
   void deliver(const Cargo& cargo);
   void release(Cargo& cargo);
   void release_lane(LaneId lane);

@@ -214,6 +214,7 @@ void Source::handle_prepared(const Result<>& result, Instant now) {
 void Source::handle_tracking(Tracking tracking, std::string_view why) {
   tracking_ = tracking;
   tracking_note_ = why;
+  passes_.handle_tracking(tracking);
 }
 
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
@@ -233,7 +234,8 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   if (stage() == kPausing) {
     ledger_.update([&](Record& record) { record.progress_at_pause = progress().millionths; });
     advance(kPaused, now);
-    sender_.freeze();
+    sender_.freeze(stock_.leaves_out_rewritten() && passes_.allowance() > 0s);
+    awaits_only_rest_ = stock_.leaves_out_rewritten();
   }
   offer_state();
   step(now);
@@ -304,6 +306,7 @@ void Source::step(Instant now) {
     if (now < handover_due()) return;
     bool whole = stock_.pass_is_done();
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
+    stock_.include_rewritten();
     advance(kHandedOver, now);
   }
 }
@@ -312,7 +315,8 @@ void Source::step(Instant now) {
 // comes within milliseconds, so that is waited for.
 Instant Source::handover_due() const {
   if (stock_.pass_is_done()) return {};
-  Instant due = ledger_.record().paused + passes_.allowance();
+  bool rest_is_sent = awaits_only_rest_ && !stock_.leaves_out_rewritten();
+  Instant due = ledger_.record().paused + (rest_is_sent ? 0s : passes_.allowance());
   if (tracking_ != Tracking::kLog || stock_.all_kept()) return due;
   return stock_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
 }

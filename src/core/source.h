@@ -30,7 +30,7 @@ class Source {
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
   Redial::Need need_for(LaneId lane) const;
   SourceStep poll_lane(LaneId lane, Instant now);
-  void handle_examined(LaneId lane, Changes changes) { sender_.handle_examined(lane, changes); }
+  void handle_examined(LaneId lane, const Batch& batch) { sender_.handle_examined(lane, batch); }
 
   // Chores.
   Chore next_chore() const;
@@ -103,6 +103,7 @@ class Source {
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;
   Instant last_scanned_;
+  bool awaits_only_rest_ = false;  // In the pause. What was set aside is left for postcopy.
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
   bool vmm_gone_ = false;

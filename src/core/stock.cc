@@ -1,6 +1,7 @@
 #include "core/stock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pageferry {
 namespace {
@@ -17,7 +18,7 @@ Stock::Stock(Ledger& ledger)
       taken_masks_(layout_.chunk_limit().value),
       clean_(clean_masks_),
       taken_(taken_masks_),
-      rewritten_(layout_.chunk_limit().value),
+      rewritten_(divide_up(layout_.chunk_limit().value, 8)),
       vouched_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
@@ -29,11 +30,15 @@ void Stock::begin_pass(bool without_rewritten) {
   bytes_ahead_ = 0;
 }
 
-void Stock::begin_last_pass() {
-  begin_pass();
+void Stock::begin_last_pass(bool rewritten_last) {
+  begin_pass(rewritten_last);
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
   if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
+}
+
+void Stock::include_rewritten() {
+  if (std::exchange(without_rewritten_, false)) sweep_ = {};
 }
 
 bool Stock::pass_is_done() const {
@@ -72,17 +77,20 @@ void Stock::handle_scanned(const Scan& scan, const Findings& found) {
   skip_idle_chunks();
 }
 
-std::optional<Piece> Stock::take_next(const Footprint& leave, uint64_t most_blocks) {
+std::optional<Piece> Stock::take_next(const Footprint& leave, Room room) {
   if (!can_sweep()) return {};
-  std::optional<Piece> piece = take_due(sweep_, ~leave.mask, most_blocks);
-  if (!piece) sweep_ = leave.chunks.limit;
+  bool has_due = (due(sweep_) & ~leave.mask) != 0;
+  std::optional<Piece> piece = take_due(sweep_, ~leave.mask, room);
+  if (!has_due) sweep_ = leave.chunks.limit;
   skip_idle_chunks();
   return piece;
 }
 
-std::optional<Piece> Stock::take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks) {
+std::optional<Piece> Stock::take_due(ChunkIndex chunk, BlockMask blocks, Room room) {
   blocks &= due(chunk);
-  return take(chunk, blocks & first_blocks(std::countr_zero(blocks) + most_blocks));
+  if (std::cmp_less_equal(std::popcount(blocks), room.blocks)) return take(chunk, blocks);
+  if (!room.may_split) return {};
+  return take(chunk, blocks & first_blocks(std::countr_zero(blocks) + room.blocks));
 }
 
 std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
@@ -102,7 +110,8 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
   return piece;
 }
 
-void Stock::handle_sent(const Piece& piece, Changes changes) {
+void Stock::handle_sent(const Piece& piece) {
+  Changes changes = piece.changes;
   if (piece.final && !vouched_.empty()) {
     // A clean block that has no fingerprint was a hole, so zeros are no change.
     BlockMask& vouched = vouched_[piece.chunk.value];
@@ -110,10 +119,11 @@ void Stock::handle_sent(const Piece& piece, Changes changes) {
     vouched &= ~piece.blocks;
   }
   if (piece.final) return;
-  BlockMask changed = changes.data;
-  bool rewritten = bytes_of(changed & piece.comparable) >= kRewrittenBytes;
-  rewritten_[piece.chunk.value] = rewritten;
-  if (rewritten) rewritten_bytes_ += bytes_of(changed);
+  bool rewritten = bytes_of(changes.data & piece.comparable) >= kRewrittenBytes;
+  uint8_t& bits = rewritten_[piece.chunk.value / 8];
+  uint8_t bit = 1 << piece.chunk.value % 8;
+  bits = rewritten ? bits | bit : bits & ~bit;
+  if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
 }
 
 void Stock::handle_delivered(const Piece& piece) {
@@ -165,6 +175,10 @@ BlockMask Stock::available(ChunkIndex chunk) const {
   return layout_.blocks(chunk) & ~taken_[chunk] & ~ledger_.settled()[chunk];
 }
 
+BlockMask Stock::doubtful(ChunkIndex chunk) const {
+  return available(chunk) & (chunk < scanned_ ? ~clean_[chunk] : kAllBlocks);
+}
+
 BlockMask Stock::due(ChunkIndex chunk) const {
   return clean_[chunk] == kAllBlocks || is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
 }
@@ -176,6 +190,7 @@ ChunkIndex Stock::first_due(ChunkIndex from, ChunkIndex limit) const {
 
 void Stock::skip_idle_chunks() {
   sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kGiB / kChunkBytes));
+  if (frozen_ && sweep_ == layout_.chunk_limit()) include_rewritten();
 }
 
 void Stock::settle(ChunkIndex chunk, BlockMask blocks) {

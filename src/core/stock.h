@@ -9,6 +9,13 @@
 
 namespace pageferry {
 
+// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
+// become zero.
+struct Changes {
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+};
+
 // Some blocks of one chunk, taken to be sent as one frame.
 struct Piece {
   ChunkIndex chunk;
@@ -18,13 +25,17 @@ struct Piece {
   // and the ones that the last scan has shown to be right there already.
   BlockMask unchanged = 0;
   bool final = false;
+  Changes changes;  // Once it has been examined.
+
+  // The blocks that have to be examined.
+  BlockMask doubtful() const { return blocks & ~unchanged; }
 };
 
-// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
-// become zero.
-struct Changes {
-  BlockMask data = 0;
-  BlockMask zeros = 0;
+// How large a piece may be. A chunk is split only for the first piece of a batch, since it would
+// not be seen to be rewritten in parts.
+struct Room {
+  uint64_t blocks = kChunkBlocks;
+  bool may_split = true;
 };
 
 // The source's account of every block: what the destination holds of it, and what is on its way.
@@ -38,15 +49,19 @@ struct Changes {
 // result, starts with none.
 class Stock {
  public:
-  // A chunk counts as rewritten if this much of it has changed.
+  // A chunk counts as rewritten if this much of it has changed, and is left out only if the others
+  // of its aligned 2 MiB do too. A hot chunk among cold ones would keep many vCPUs waiting.
   static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
 
   explicit Stock(Ledger& ledger);
 
   // Rewritten chunks, which had changed all over when they were last sent, may be left out.
   void begin_pass(bool without_rewritten = false);
-  // Nothing is taken at this point: pieces of precopy have been released.
-  void begin_last_pass();
+  // Nothing is taken at this point: pieces of precopy have been released. Rewritten chunks may be
+  // left out until the rest has been taken, or until include_rewritten().
+  void begin_last_pass(bool rewritten_last = false);
+  void include_rewritten();
+  bool leaves_out_rewritten() const { return without_rewritten_; }
   bool frozen() const { return frozen_; }
   bool pass_is_done() const;
 
@@ -58,20 +73,25 @@ class Stock {
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
   // caller sees to. It may give none although can_sweep(), to keep each call short.
-  std::optional<Piece> take_next(const Footprint& leave, uint64_t most_blocks = kChunkBlocks);
+  std::optional<Piece> take_next(const Footprint& leave, Room room = {});
   ChunkIndex sweep() const { return sweep_; }
   bool can_sweep() const { return sweep_ < scanned_; }
 
   // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
   std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
 
-  // The same, but only what the sweep would send, and no more than `most_blocks`.
-  std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, uint64_t most_blocks);
+  // Those of them that would have to be examined.
+  BlockMask doubtful(ChunkIndex chunk) const;
+
+  // As take(), but only what the sweep would send, as far as there is room.
+  std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, Room room);
+  // What the sweep would send of a chunk.
+  BlockMask due(ChunkIndex chunk) const;
 
   // The first chunk from `from` on that has something due. It looks no further than `limit`.
   ChunkIndex first_due(ChunkIndex from, ChunkIndex limit) const;
 
-  void handle_sent(const Piece& piece, Changes changes);
+  void handle_sent(const Piece& piece);
   // Only when verifying: the blocks that the last scan called clean, and that had changed.
   uint64_t missed_blocks() const { return missed_blocks_; }
   // A running total of the chunks that a pass found rewritten, or left out though they were
@@ -98,8 +118,9 @@ class Stock {
 
  private:
   BlockMask available(ChunkIndex chunk) const;
-  bool is_left_out(ChunkIndex chunk) const { return without_rewritten_ && rewritten_[chunk.value]; }
-  BlockMask due(ChunkIndex chunk) const;
+  bool is_left_out(ChunkIndex chunk) const {
+    return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;
+  }
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);
 
@@ -109,7 +130,7 @@ class Stock {
   std::vector<BlockMask> taken_masks_;
   BlockMap clean_;
   BlockMap taken_;
-  std::vector<bool> rewritten_;  // By chunk.
+  std::vector<uint8_t> rewritten_;  // A bit for each chunk.
   uint64_t rewritten_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
   uint64_t keeps_taken_ = 0;

@@ -9,10 +9,12 @@ constexpr Extent kEverything{0, 0, 2 * kChunkBytes};
 
 class StockTest : public testing::Test {
  protected:
+  explicit StockTest(RegionShape shape = {2 * kChunkBytes, kBlockBytes}) : test_{{}, {shape}} {}
+
   // A scan of precopy reports written pages, and the last one unwritten pages.
   Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
     Findings found(scan);
-    found.mark(stock_->layout(), kEverything, scan.last);
+    found.mark(stock_->layout(), stock_->layout().extent(scan.chunks), scan.last);
     for (Extent extent : reported) found.mark(stock_->layout(), extent, !scan.last);
     return found;
   }
@@ -49,7 +51,7 @@ class StockTest : public testing::Test {
     return sweep();
   }
 
-  TestLedger test_{{}, {{2 * kChunkBytes, kBlockBytes}}};
+  TestLedger test_;
   std::optional<Stock> stock_{test_.ledger};
 };
 
@@ -82,23 +84,46 @@ TEST_F(StockTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
   EXPECT_EQ(again.comparable, 0);
 }
 
-TEST_F(StockTest, RewrittenChunksThatPrecopyLeavesOutAreSentAfterThePause) {
-  precopy({});
-  std::vector<Piece> pieces = precopy({kEverything});
-  stock_->handle_sent(pieces.at(0), {kAllBlocks});
-  stock_->handle_sent(pieces.at(1), {0xffff});
-  EXPECT_EQ(stock_->rewritten_bytes(), kChunkBytes);
+// Two pages of 2 MiB have been written, and all has changed but for a part of the last chunk.
+class RewrittenTest : public StockTest {
+ protected:
+  RewrittenTest() : StockTest({4 * kMiB, 2 * kMiB}) {
+    precopy({});
+    for (Piece piece : precopy({kBoth})) {
+      piece.changes.data = piece.chunk == ChunkIndex{15} ? 0xffff : kAllBlocks;
+      stock_->handle_sent(piece);
+    }
+  }
 
+  static constexpr Extent kBoth{0, 0, 4 * kMiB};
+};
+
+TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
+  EXPECT_EQ(stock_->rewritten_bytes(), 15 * kChunkBytes);
   stock_->begin_pass(true);
-  scan({kEverything});
-  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{1})));
+  scan({kBoth});
+  std::vector<Piece> pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(0).chunk, ChunkIndex{8});
   EXPECT_TRUE(stock_->pass_is_done());
-  EXPECT_EQ(stock_->rewritten_bytes(), 2 * kChunkBytes);
+  EXPECT_EQ(stock_->rewritten_bytes(), 23 * kChunkBytes);
 
   stock_->begin_last_pass();
-  scan({kEverything});
+  scan({kBoth});
   EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], 0);
-  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+  pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(7).chunk, ChunkIndex{7});
+}
+
+TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
+  stock_->begin_last_pass(true);
+  scan({});
+  std::vector<Piece> pieces = sweep();
+  ASSERT_EQ(pieces.size(), 16);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{8});
+  EXPECT_EQ(pieces[8].chunk, ChunkIndex{0});
+  EXPECT_TRUE(stock_->pass_is_done());
 }
 
 TEST_F(StockTest, OnlyWhatTheLastScanVouchesForIsKept) {

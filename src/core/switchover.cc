@@ -1,5 +1,6 @@
 #include "core/switchover.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pageferry {
@@ -12,6 +13,10 @@ constexpr double kLeastGain = 0.75;
 constexpr uint64_t kExaminedPerSent = 8;
 // A smaller share of a pass is not worth leaving out.
 constexpr double kLeastToSetAside = 0.125;
+// Passes that gain less may together take this part of the first one's work,
+constexpr uint64_t kBudgetDivisor = 4;
+// until so many in a row have not been the smallest yet. Short passes vary by more than they gain.
+constexpr int kPatience = 4;
 
 bool shrinks(uint64_t from, uint64_t to) {
   return static_cast<double>(to) < static_cast<double>(from) * kLeastGain;
@@ -31,13 +36,28 @@ void Switchover::handle_pass(const Pass& pass) {
         shrinks(last_->rewritten_bytes, pass.rewritten_bytes) ? Aside::kRuledOut : Aside::kForGood;
     if (aside_ == Aside::kRuledOut) return;
   }
-  converged_ = aside_ != Aside::kForGood && is_short(pass.length);
-  shrinking_ = !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
-  if (aside_ == Aside::kNotYet && is_worth_setting_aside(pass)) {
-    aside_ = Aside::kOnTrial;
+  if (!last_) budget_ = work_of(pass) / kBudgetDivisor;
+  converged_ = is_short(pass.length);
+  bool gains_much =
+      !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
+  shrinking_ = still_gains(pass, gains_much);
+  // A trial that was too short for a writer to come round has ruled it out wrongly.
+  bool undecided = aside_ == Aside::kNotYet || (aside_ == Aside::kRuledOut && !gains_much);
+  if (undecided && is_worth_setting_aside(pass)) {
+    aside_ = aside_ == Aside::kNotYet ? Aside::kOnTrial : Aside::kForGood;
     shrinking_ = true;
   }
   last_was_first_ = !std::exchange(last_, pass);
+}
+
+bool Switchover::still_gains(const Pass& pass, bool gains_much) {
+  uint64_t work = work_of(pass);
+  passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
+  least_work_ = std::min(least_work_, work);
+  if (gains_much) return true;
+  if (!has_log_ || work > budget_) return false;
+  budget_ -= work;
+  return passes_since_least_ < kPatience;
 }
 
 // On huge pages, a pass may have to compare as much as the one before although it sends far less.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "core/scan.h"
 
 namespace pageferry {
 
@@ -16,6 +17,9 @@ namespace pageferry {
 // them. So one pass leaves it out, and if it has all been written again by then, it is set aside
 // for postcopy. The shorter passes that follow leave less of the rest behind, and the rest is what
 // most vCPUs will wait for.
+//
+// With a dirty log a short pass costs little, and a database's passes shrink slowly for a long
+// time. So then passes that gain little go on too, within a budget.
 class Switchover {
  public:
   struct Pass {
@@ -31,6 +35,7 @@ class Switchover {
       : fixed_passes_(fixed_passes), max_blackout_(max_blackout) {}
 
   void handle_pass(const Pass& pass);
+  void handle_tracking(Tracking tracking) { has_log_ = tracking == Tracking::kLog; }
   void handle_order() { ordered_ = true; }
 
   bool is_due(uint32_t passes) const {
@@ -40,13 +45,17 @@ class Switchover {
     return aside_ == Aside::kOnTrial || aside_ == Aside::kForGood;
   }
 
-  // How long the paused VM may wait for the rest of its memory, so as to need no postcopy.
-  Duration allowance() const { return converged_ ? max_blackout_ : Duration::zero(); }
+  // How long the paused VM may wait for the rest of its memory, apart from what is set aside. It
+  // would otherwise run only to trap on it.
+  Duration allowance() const {
+    return last_ && last_->length <= max_blackout_ ? max_blackout_ : 0s;
+  }
 
  private:
   enum class Aside : uint8_t { kNotYet, kOnTrial, kForGood, kRuledOut };
 
   bool is_short(Duration pass) const { return pass <= max_blackout_ / 2; }
+  bool still_gains(const Pass& pass, bool gains_much);
   bool is_worth_setting_aside(const Pass& pass) const;
   bool is_bound_by_comparing(const Pass& pass) const;
 
@@ -58,6 +67,11 @@ class Switchover {
   bool converged_ = false;
   Aside aside_ = Aside::kNotYet;
   bool ordered_ = false;
+
+  bool has_log_ = false;
+  uint64_t budget_ = 0;  // The work that passes of little gain may still take.
+  uint64_t least_work_ = UINT64_MAX;
+  int passes_since_least_ = 0;
 };
 
 }  // namespace pageferry

@@ -50,13 +50,45 @@ Switchover after_finding_2_gib_rewritten() {
 
 TEST(Switchover, WhatIsAlwaysRewrittenIsSetAsideAndTheRestGoesOnShrinking) {
   Switchover switchover = after_finding_2_gib_rewritten();
-  // However short passes get now, the VM has not converged.
-  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
+  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
   EXPECT_TRUE(switchover.sets_rewritten_aside());
   EXPECT_FALSE(switchover.is_due(3));
-  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
-  EXPECT_TRUE(switchover.is_due(4));
   EXPECT_EQ(switchover.allowance(), 0ms);
+  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
+  EXPECT_TRUE(switchover.is_due(4) && switchover.sets_rewritten_aside());
+  EXPECT_EQ(switchover.allowance(), 20ms);
+}
+
+TEST(Switchover, WhatATrialRuledOutIsSetAsideOnceItKeepsPassesFromShrinking) {
+  Switchover switchover = after_finding_2_gib_rewritten();
+  switchover.handle_pass({100ms, kMiB, kMiB, kGiB});
+  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
+  EXPECT_FALSE(switchover.sets_rewritten_aside());
+  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
+  EXPECT_TRUE(switchover.sets_rewritten_aside());
+  EXPECT_FALSE(switchover.is_due(5));
+}
+
+// Returns the time of the last pass, if each is so much of the one before.
+Duration last_of_passes(Tracking tracking, Duration second, double ratio) {
+  Switchover switchover(-1, 20ms);
+  switchover.handle_tracking(tracking);
+  auto pass = [&](Duration length) {
+    uint64_t bytes = Rate::gbit(25).bytes_in(length);
+    switchover.handle_pass({length, bytes, bytes});
+    return length;
+  };
+  pass(10s);
+  Duration last = pass(second);
+  while (!switchover.is_due(0)) last = pass(from_seconds(to_seconds(last) * ratio));
+  return last;
+}
+
+TEST(Switchover, WithALogPassesThatGainLittleGoOnWhileTheyAreCheap) {
+  EXPECT_GT(last_of_passes(Tracking::kPages, 200ms, 0.9), 170ms);
+  EXPECT_LE(last_of_passes(Tracking::kLog, 200ms, 0.9), 10ms);
+  EXPECT_GT(last_of_passes(Tracking::kLog, 4s, 0.9), 3s);
+  EXPECT_LT(last_of_passes(Tracking::kLog, 50ms, 1.01), 53ms);
 }
 
 TEST(Switchover, WhatIsRewrittenMoreSlowlyThanItIsSentMayStillConverge) {

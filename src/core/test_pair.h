@@ -118,11 +118,14 @@ class TestPair : public testing::Test {
 
   void send(Lane& lane) {
     SourceStep step = source_->poll_lane(lane.id, now_);
-    if (const auto* piece = std::get_if<Piece>(&step)) {
-      source_->handle_examined(lane.id, {.data = piece->blocks});
+    if (auto* batch = std::get_if<Batch>(&step)) {
+      for (Piece& piece : *batch) piece.changes.data = piece.blocks;
+      source_->handle_examined(lane.id, *batch);
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
+      std::ranges::copy(*frames, std::back_inserter(lane.in_transit));
+      std::ranges::copy(*frames, std::back_inserter(lane.sent));
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
       lane.in_transit.push_back(*frame);
-      if (const auto* chunk = std::get_if<wire::Chunk>(frame)) lane.sent.push_back(*chunk);
     }
   }
 

@@ -28,7 +28,10 @@ void fields(auto& io, Status& f) {
   io.trailing(f.version);
   io.trailing(f.notes);
 }
-void fields(auto& io, Chunk& f) { io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final); }
+void fields(auto& io, Chunk& f) {
+  io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final);
+  io.trailing(f.more);
+}
 void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
 void fields(auto& io, Rivals& f) {

@@ -122,6 +122,7 @@ struct Chunk {
   BlockMask data = 0;
   BlockMask zeros = 0;
   bool final = false;  // The source is paused, so these blocks will never be sent differently.
+  bool more = false;   // Another Chunk follows at once, and one Ack will do for both.
 
   bool operator==(const Chunk&) const = default;
 };

@@ -4,29 +4,41 @@
 #include <span>
 
 #include "agent/migration/fingerprinter.h"
-#include "core/sender.h"
+#include "core/stock.h"
 
 namespace pageferry {
 
-// Finds out which blocks of a piece have to travel. Each lane has its own.
+// Finds out which blocks of a batch have to travel, and where they lie. Each lane has its own.
 class Examiner {
  public:
   explicit Examiner(const FingerprintKey& key) : hash_(key) {}
 
-  // `chunk` is the guest's memory. In precopy, this brings `fingerprints` up to date.
+  void begin_batch() { used_ = found_ = given_ = 0; }
+
+  // `chunk` is the guest's memory. In precopy, this brings `fingerprints` up to date, and copies
+  // the blocks that have changed, so that the guest cannot write between hashing and sending.
   Changes examine(const Piece& piece, const std::byte* chunk,
                   std::span<Fingerprint, kChunkBlocks> fingerprints);
 
-  // Where to send the last piece's blocks from. In precopy it is a copy, so that the guest cannot
-  // change a block between its being hashed and its being sent.
-  const std::byte* examined() const { return examined_; }
+  // For memory that cannot be read in place: the caller copies the piece's doubtful blocks, one
+  // after another, to space() and then calls examine_copy().
+  std::span<std::byte> space() { return std::span(*copy_).subspan(used_ * kBlockBytes); }
+  Changes examine_copy(const Piece& piece, std::span<Fingerprint, kChunkBlocks> fingerprints);
+
+  // The next of the batch's blocks of data, or several that lie side by side, but at most `blocks`.
+  std::span<const std::byte> take_data(size_t blocks);
 
  private:
   struct alignas(kBlockBytes) Copy : std::array<std::byte, kChunkBytes> {};
 
+  void note(const std::byte* block, unsigned index, Changes& changes);
+
   const Fingerprinter hash_;
   const std::unique_ptr<Copy> copy_ = std::make_unique_for_overwrite<Copy>();
-  const std::byte* examined_ = nullptr;
+  size_t used_ = 0;  // Blocks of the copy.
+  std::array<const std::byte*, kChunkBlocks> data_;
+  size_t found_ = 0;
+  size_t given_ = 0;
 };
 
 }  // namespace pageferry

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace pageferry {
 namespace {
 
@@ -10,7 +12,10 @@ class ExaminerTest : public testing::Test {
  protected:
   ExaminerTest() { memory_[0] = memory_[2 * kBlockBytes - 1] = std::byte{1}; }
 
-  Changes examine(Piece piece) { return examiner_.examine(piece, memory_.data(), fingerprints_); }
+  Changes examine(Piece piece) {
+    examiner_.begin_batch();
+    return examiner_.examine(piece, memory_.data(), fingerprints_);
+  }
 
   std::vector<std::byte> memory_{kChunkBytes};
   std::array<Fingerprint, kChunkBlocks> fingerprints_{};
@@ -57,7 +62,18 @@ TEST_F(ExaminerTest, AFinalPieceThatIsSentAgainHasTheSameChanges) {
 TEST_F(ExaminerTest, PrecopySendsTheVeryBytesThatItHashed) {
   examine({.blocks = 1});
   memory_[0] = std::byte{2};
-  EXPECT_EQ(examiner_.examined()[0], std::byte{1});
+  EXPECT_EQ(examiner_.take_data(1)[0], std::byte{1});
+}
+
+TEST_F(ExaminerTest, ABatchGivesItsDataInOrderHoweverItWasRead) {
+  examine({.blocks = 0b0110});
+  std::ranges::fill(examiner_.space().first(2 * kBlockBytes), std::byte{7});
+  EXPECT_EQ(examiner_.examine_copy({.blocks = 0b11000}, fingerprints_).data, 0b11000);
+  examiner_.examine({.blocks = 1, .final = true}, memory_.data(), fingerprints_);
+
+  EXPECT_EQ(examiner_.take_data(1).back(), std::byte{1});
+  EXPECT_EQ(std::ranges::count(examiner_.take_data(3), std::byte{7}), 2 * kBlockBytes);
+  EXPECT_EQ(examiner_.take_data(1).data(), memory_.data());
 }
 
 TEST_F(ExaminerTest, FingerprintsDependOnTheKey) {

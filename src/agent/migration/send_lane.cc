@@ -64,8 +64,10 @@ Result<> SendLane::serve(Connection& connection) {
     if (const auto* wait = std::get_if<Wait>(&step)) {
       PF_TRY(sleep(connection, wait->until));
       breaks.note_rest();
-    } else if (const auto* piece = std::get_if<Piece>(&step)) {
-      PF_TRY(examine(*piece));
+    } else if (auto* batch = std::get_if<Batch>(&step)) {
+      PF_TRY(examine(*batch));
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
+      PF_TRY(send(connection, *frames));
     } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
       auto notes = context_.notes.attach_to(*frame);
       PF_TRY(send(connection, *frame));
@@ -92,60 +94,71 @@ Result<> SendLane::receive(Connection& connection) {
   return {};
 }
 
-Result<> SendLane::examine(const Piece& piece) {
-  const std::byte* chunk = PF_TRY(read(piece));
-  Changes changes = examiner_.examine(piece, chunk, context_.ledger.fingerprints(piece.chunk));
+Result<> SendLane::examine(Batch& batch) {
+  examiner_.begin_batch();
+  used_mapping_ = false;
+  for (Piece& piece : batch) piece.changes = PF_TRY(examine(piece));
   PF_TRY(check_reading());
-  core_.lock(lane_)->handle_examined(lane_, changes);
+  core_.lock(lane_)->handle_examined(lane_, batch);
   return {};
 }
 
 // The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page to
 // fill with. Reading the file is slower, but fills no hole, and fails only in the first case.
-Result<const std::byte*> SendLane::read(const Piece& piece) {
+Result<Changes> SendLane::examine(const Piece& piece) {
   const GuestMemory& memory = vm_->memory();
   Extent chunk = context_.ledger.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
-  peeking_ = memory.has_small_pages(chunk.region) || !memory.intact();
-  if (!peeking_) return memory.at(chunk.region, chunk.offset);
-
-  peeked_.resize(kChunkBytes);
-  for (BlockRun run : BlockRuns(piece.blocks & ~piece.unchanged)) {
-    std::span into = std::span(peeked_).subspan(run.offset(), run.bytes());
-    if (Result<> peeked = memory.peek(chunk.region, chunk.offset + run.offset(), into); !peeked) {
-      if (peeked.error().kind == Error::Kind::kInvalid)
-        core_.lock(lane_)->handle_memory_lost(now());
-      return std::unexpected(peeked.error());
-    }
+  std::span fingerprints = context_.ledger.fingerprints(piece.chunk);
+  if (!memory.has_small_pages(chunk.region) && memory.intact()) {
+    used_mapping_ = true;
+    return examiner_.examine(piece, memory.at(chunk.region, chunk.offset), fingerprints);
   }
-  return peeked_.data();
+
+  std::span space = examiner_.space();
+  PF_CHECK(bytes_of(piece.doubtful()) <= space.size());
+  for (BlockRun run : BlockRuns(piece.doubtful())) {
+    Result<> read =
+        memory.peek(chunk.region, chunk.offset + run.offset(), space.first(run.bytes()));
+    if (!read && read.error().kind == Error::Kind::kInvalid) {
+      core_.lock(lane_)->handle_memory_lost(now());
+    }
+    PF_TRY(read);
+    space = space.subspan(run.bytes());
+  }
+  return examiner_.examine_copy(piece, fingerprints);
 }
 
 // A mapping that has broken reads as zeros, which must not pass for the guest's.
 Result<> SendLane::check_reading() const {
-  if (peeking_ || vm_->memory().intact()) return {};
+  if (!used_mapping_ || vm_->memory().intact()) return {};
   return fail("the mapping of the VM's memory broke while it was read");
 }
 
-Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
-  PF_TRY(connection.send(frame));
-  if (wire::payload_bytes(frame) > 0) PF_TRY(send_payload(connection, frame));
-  if (std::holds_alternative<wire::Chunk>(frame)) PF_TRY(check_reading());
+Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
+  for (const wire::Chunk& chunk : frames) {
+    PF_TRY(connection.send(chunk));
+    for (size_t left = std::popcount(chunk.data); left > 0;) {
+      std::span data = examiner_.take_data(left);
+      PF_TRY(connection.send_payload(data));
+      left -= data.size() / kBlockBytes;
+    }
+    if (chunk.data != 0) PF_TRY(connection.end_payload());
+    PF_TRY(check_reading());
+  }
   PF_TRY(connection.flush());
   return {};
 }
 
-Result<> SendLane::send_payload(Connection& connection, const wire::Frame& frame) {
-  if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
-    for (BlockRun run : BlockRuns(chunk->data)) {
-      PF_TRY(connection.send_payload({examiner_.examined() + run.offset(), run.bytes()}));
-    }
-  } else {
+Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
+  PF_TRY(connection.send(frame));
+  if (uint64_t bytes = wire::payload_bytes(frame); bytes > 0) {
     const auto* part = std::get_if<wire::StatePart>(&frame);
-    PF_TRY(connection.send_payload(
-        std::span(context_.state)
-            .subspan(part != nullptr ? part->offset : 0, wire::payload_bytes(frame))));
+    std::span state = std::span(context_.state).subspan(part != nullptr ? part->offset : 0, bytes);
+    PF_TRY(connection.send_payload(state));
+    PF_TRY(connection.end_payload());
   }
-  return connection.end_payload();
+  PF_TRY(connection.flush());
+  return {};
 }
 
 }  // namespace pageferry

@@ -42,11 +42,11 @@ class SendLane {
   Result<> serve(Connection& connection);
   Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
-  Result<> examine(const Piece& piece);
-  Result<const std::byte*> read(const Piece& piece);
-  Result<> check_reading() const;
+  Result<> examine(Batch& batch);
+  Result<Changes> examine(const Piece& piece);
+  Result<> send(Connection& connection, const ChunkFrames& frames);
   Result<> send(Connection& connection, const wire::Frame& frame);
-  Result<> send_payload(Connection& connection, const wire::Frame& frame);
+  Result<> check_reading() const;
 
   Context& context_;
   SharedCore<Source>& core_;
@@ -54,8 +54,7 @@ class SendLane {
   Redial redial_;
   Examiner examiner_;
   Vm vm_;
-  bool peeking_ = false;  // The last piece was not read through the mapping, but into `peeked_`.
-  std::vector<std::byte> peeked_;
+  bool used_mapping_ = false;  // For the batch at hand.
   std::optional<Endpoint> endpoint_;
 };
 
