@@ -168,37 +168,40 @@ Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
 }
 
 Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
-  return order(id_or_vm, &Migration::cancel);
+  return order(id_or_vm, Command::kCancel);
 }
 
 Result<v1::Migration> Agent::switch_over(std::string_view id_or_vm) {
-  return order(id_or_vm, &Migration::switch_over);
+  return order(id_or_vm, Command::kSwitchOver);
 }
 
 Result<v1::Migration> Agent::abandon(std::string_view id_or_vm) {
-  return order(id_or_vm, &Migration::abandon);
+  return order(id_or_vm, Command::kAbandon);
 }
 
 Result<v1::Migration> Agent::take_over(std::string_view id_or_vm) {
-  return order(id_or_vm, &Migration::take_over);
+  return order(id_or_vm, Command::kTakeOver);
 }
 
 Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   v1::Migration known = PF_TRY(status(id_or_vm));
   for (const auto& migration : under_way()) {
     if (to_string(migration->record().id) != known.id()) continue;
-    PF_TRY(std::invoke(command, *migration));
+    PF_TRY(command == Command::kCancel       ? migration->cancel()
+           : command == Command::kSwitchOver ? migration->switch_over()
+           : command == Command::kAbandon    ? migration->abandon()
+                                             : migration->take_over());
     return migration->status();
   }
 
   known = PF_TRY(status(known.id()));
-  if (command == &Migration::cancel && has_ended(known)) {
+  if (command == Command::kCancel && has_ended(known)) {
     PF_TRY(answer_to_late_cancel(last_word(known).stage));
     return known;
   }
   if (has_ended(known)) return fail(kRefused, "the migration has already ended");
   // The disk may be out of date, so without the ledger we cannot tell who owns the VM.
-  if (command != &Migration::abandon) {
+  if (command != Command::kAbandon) {
     return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
   }
   known.set_phase(v1::PHASE_ENDED);

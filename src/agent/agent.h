@@ -45,7 +45,7 @@ class Agent : public Control {
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Door { kOpen, kClosed, kAwaitingPlanner };
-  using Command = Result<> (Migration::*)();
+  enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver };
 
   // agent_vmms.cc
   void accept_vmms();
