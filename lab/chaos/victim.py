@@ -7,13 +7,7 @@ import threading
 import time
 
 from rig import shortage
-
-# The agent gets a mount namespace of its own, in which its state lies on a tmpfs with no room left.
-_ON_A_FULL_DISK = """
-mkdir -p "$0" && cd "$0" && mount -t tmpfs -o size=256k tmpfs "$0" && cp -r . "$0" || exit
-cat /dev/zero >"$0/filler" 2>/dev/null
-exec "$@"
-"""
+from rig.disk import on_a_full_disk
 
 
 class Victim:
@@ -52,7 +46,7 @@ class Victim:
             self._spoil(disk)
             time.sleep(for_s)
             if disk == "full":
-                self.host.wrapper = ["unshare", "--mount", "sh", "-c", _ON_A_FULL_DISK, self._state]
+                self.host.wrapper = on_a_full_disk(self._state)
             self.host.start()
             self.host.wrapper = []
 

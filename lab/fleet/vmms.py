@@ -54,13 +54,14 @@ class Vmm:
     @contextlib.contextmanager
     def stalled(self):
         """Stops the process for the time being, unless it has exited."""
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(self.pid, signal.SIGSTOP)
-        try:
-            yield
-        finally:
+        with contextlib.ExitStack() as undo:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self.pid, signal.SIGCONT)
+                process = os.pidfd_open(self.pid)
+                undo.callback(os.close, process)
+                signal.pidfd_send_signal(process, signal.SIGSTOP)
+                undo.enter_context(contextlib.suppress(ProcessLookupError))
+                undo.callback(signal.pidfd_send_signal, process, signal.SIGCONT)
+            yield
 
     def close(self):
         with contextlib.suppress(OSError):

@@ -1,7 +1,6 @@
 #include "vmm/presence.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -56,12 +55,6 @@ Result<> check_unlocked(const Directory& directory, off_t begin, off_t end) {
 }
 
 }  // namespace
-
-Result<PresenceId> presence_id(int userfaultfd) {
-  struct stat file{};
-  if (::fstat(userfaultfd, &file) != 0) return fail_errno("examining the userfaultfd");
-  return static_cast<PresenceId>(file.st_ino);
-}
 
 // The locks belong to the open file, so the VMM does not lose them when it closes another
 // descriptor of the directory, or forks to become a daemon.

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "os/fd.h"
+#include "os/descriptor.h"
 
 // How an agent can tell that its host has no VMM but those that are attached.
 //
@@ -17,7 +17,9 @@ namespace pageferry::vmm {
 // Tells the VMMs of a host apart, whatever their namespaces: it is the number of the userfaultfd's
 // inode, which the VMM and its agent both hold.
 using PresenceId = uint32_t;
-Result<PresenceId> presence_id(int userfaultfd);
+inline PresenceId presence_id(FileId userfaultfd) {
+  return static_cast<PresenceId>(userfaultfd.inode);
+}
 
 // The locks last until the descriptors are closed. Directories that are missing, or closed to this
 // user, are left out, but it fails if that leaves none.

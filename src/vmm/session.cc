@@ -75,7 +75,6 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
       new VmmSession(*attach, std::move(memory), std::move(faults), std::move(writes)));
   session->ledger_ = std::move(ledger);
   session->pid_ = peer.pid;
-  session->presence_id_ = PF_TRY(vmm::presence_id(userfaultfd.get()));
   session->process_ = std::move(process);
   session->userfaultfd_ = PF_TRY(FileId::of(userfaultfd));
   return session;

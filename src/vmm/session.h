@@ -59,7 +59,7 @@ class VmmSession {
   const std::string& name() const { return attach_.name; }
   const std::string& source() const { return attach_.source; }
   pid_t pid() const { return pid_; }
-  vmm::PresenceId presence_id() const { return presence_id_; }
+  vmm::PresenceId presence_id() const { return vmm::presence_id(userfaultfd_); }
   bool incoming() const { return attach_.incoming; }
   bool gone() const { return attach_.gone; }
   bool untracked_writes() const { return attach_.untracked_writes; }
@@ -122,7 +122,6 @@ class VmmSession {
   const WriteTracker writes_;
   Fd ledger_;
   pid_t pid_ = 0;
-  vmm::PresenceId presence_id_ = 0;
   Fd process_;          // A pidfd.
   FileId userfaultfd_;  // Each attachment has one of its own.
 

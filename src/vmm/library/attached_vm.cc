@@ -131,7 +131,8 @@ Result<AttachedVm::Call> AttachedVm::do_without_agent(Error why, Fd unanswered) 
 }
 
 Result<> AttachedVm::declare_presence() {
-  PresenceId id = PF_TRY(presence_id(memory_.userfaultfd()));
+  Fd userfaultfd = PF_TRY(duplicate(memory_.userfaultfd()));
+  PresenceId id = presence_id(PF_TRY(FileId::of(userfaultfd)));
   presence_ = PF_TRY(vmm::declare_presence(socket_path_, id));
   return {};
 }
