@@ -55,6 +55,19 @@ TEST_F(Witnesses, ThatDieTogetherStopChangesUntilAnOperatorAccepts) {
   EXPECT_TRUE(cordon("9"));
 }
 
+// A planner on an old store would ask only the former ones, and they would not know.
+TEST_F(Witnesses, NewOnesConfirmNothingUntilTheFormerKnowOfThem) {
+  start_with(10);
+  std::vector<std::string> former = witnesses();
+  for (const std::string& host : former) hosts_[host].report.set_closed(true);
+  pass(50ms);
+  ASSERT_THAT(witnesses(), testing::ElementsAre("1", "3", "5", "7", "9"));
+  for (const std::string& host : former) hosts_[host].silent = true;
+  EXPECT_FALSE(cordon("9", 10s));
+  for (const std::string& host : former) restart_agent(host);
+  EXPECT_TRUE(cordon("9"));
+}
+
 TEST_F(Witnesses, AnOldStoreDecidesNothingUntilTheyAreBack) {
   start_with(3);
   add_vm("0", "vm", 10);
