@@ -27,5 +27,11 @@ It was refused, because a monitor can get the disks back after a migration only 
 the two functions that do it without. Whether the VM was running is taken from QEMU's run state hook at the moment
 that it stops, and not from an earlier query, so a `stop` that comes in between is kept too.
 
+## Found on the way
+- Before each pause the backends were compared by name and size. A DIMM that was replaced by its like passed, and on 7.2 the
+  move completed with the old DIMM's memory. The adapter now keeps each backend alive, and asks whether it is still plugged in.
+- QEMU leaves its log on while a VM is stopped. After a paused VM's cancelled move it would have stayed on without the
+  backends, and QEMU's own next migration would have lost writes. A test shows that, if the step that prevents it is left out.
+
 ## How we know
-With the old adapter, 18 of the 24 cases in `test_qemu_settings.py` and `test_qemu_gate.py` failed, on 7.2 and 10.
+With the old adapter, 18 of the first 24 cases in `test_qemu_settings.py` and `test_qemu_gate.py` failed, on 7.2 and 10.

@@ -8,6 +8,7 @@ from qemu.monitor import Monitor, monitor_options
 from rig import procfs, wait_until
 from rig.process import PATIENCE_S, Process
 
+KVM = "-accel kvm -cpu host".split()
 COUNTER = 0x1000
 COUNT = bytes.fromhex("66ff060010 ebf9")  # inc dword [COUNTER]; jmp back.
 

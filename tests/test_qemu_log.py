@@ -9,7 +9,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from counting import Counting
+from counting import KVM, Counting
 from database import Database, Shape
 from qemu import Client, Guest, Shuttle, Site
 from relay import Relay, final_memory
@@ -19,7 +19,7 @@ from wire import Stage
 
 pytestmark = pytest.mark.heavy
 
-KVM = "-accel kvm -cpu host".split()
+KVM_RING = "-accel kvm,dirty-ring-size=4096 -cpu host".split()
 SPOT, OLD, NEW = 8 * MiB, b"old", b"new"
 
 
@@ -28,7 +28,7 @@ def accelerator(request):
     if request.param == "tcg":
         return []
     request.getfixturevalue("kvm")
-    return KVM
+    return KVM if request.param == "kvm" else KVM_RING
 
 
 class Move:
@@ -73,6 +73,7 @@ class Move:
         assert f"dirty log cannot be used: {reason}" in self.vm.log.read_text()
 
 
+@pytest.mark.parametrize("accelerator", ["tcg", "kvm", "ring"], indirect=True)
 def test_the_log_has_what_vcpus_and_devices_write_and_nothing_else(rig, a, b, qemu, accelerator):
     """The write that is planted here is the one that the tests below plant."""
     move = Move(rig, a, b, qemu, *accelerator, verify=True)
@@ -126,7 +127,7 @@ def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, distur
 
 
 def test_a_missed_write_arrives_after_the_log_was_off_for_a_moment(rig, a, b, qemu, kvm):
-    move = Move(rig, a, b, qemu, "-accel", "kvm,dirty-ring-size=4096", "-cpu", "host")
+    move = Move(rig, a, b, qemu, *KVM_RING)
     limit = ("set-vcpu-dirty-limit", {"dirty-rate": 1000})
     a.pause()
     move.vm.monitor.execute(*limit)

@@ -1,10 +1,11 @@
 """A move leaves QEMU as it found it: its settings, its snapshots, and a VM that was paused."""
 
 import contextlib
+import json
 import os
 
 import pytest
-from counting import Counting
+from counting import COUNTER, KVM, Counting
 from relay import Relay
 from rig import RigError, wait_until
 from wire import Stage
@@ -39,10 +40,10 @@ def assert_is_as_found(vm, found):
 
 
 @contextlib.contextmanager
-def held_before_the_handover(a, b):
+def held_before_the_handover(a, b, passes=1):
     with contextlib.closing(Relay(a, b)) as relay:
         relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
-        a.migrate("db1", relay, precopy_passes=1)
+        a.migrate("db1", relay, precopy_passes=passes)
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
         yield
         relay.release()
@@ -119,4 +120,47 @@ def test_a_paused_vm_moves_and_stays_paused(a, b, start, how):
         wait_until(lambda: not source.vms(), "the agent to forget the VM")
         assert_is_paused()
     vm.monitor.execute("cont")
+    vm.await_counting()
+
+
+def test_qemus_own_migration_sees_writes_after_a_paused_move_was_cancelled(rig, a, b, start, kvm):
+    """QEMU leaves its log on while a VM is stopped, as the adapter's migration had set it up."""
+    vm, _ = start(a, *KVM), start(b, *KVM, incoming=True)
+    vm.await_counting()
+    vm.monitor.execute("stop")
+    found = settings(vm)
+    with held_before_the_handover(a, b, passes=0):
+        a.cancel("db1")
+    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back")
+
+    os.pwrite(vm.memory.fileno(), b"filling!" * (1 << 19), SPOT)
+    vm.human("migrate_set_capability xbzrle off")
+    vm.human("migrate_set_parameter max-bandwidth 10G")
+    os.mkfifo(pipe := rig.directory / "stream")
+    vm.monitor.execute("migrate", {"uri": f"exec:cat >{pipe}"})
+    with open(pipe, "rb") as stream:
+        assert b"filling!" in stream.read(1 << 20)  # The counter has been sent, and QEMU waits.
+        vm.monitor.execute("cont")
+        vm.await_counting()
+        rest = stream.read()
+    assert rest.count(vm.read(COUNTER, 4096)) > 0
+
+
+def test_a_vm_stays_if_a_backend_was_replaced_by_its_like(a, b, start):
+    backend = {"qom-type": "memory-backend-memfd", "id": "more", "size": 2 << 20, "share": True}
+    dimm = {"driver": "pc-dimm", "id": "dimm", "memdev": "more"}
+    options = ["-m", "slots=1,maxmem=1G", "-object", json.dumps(backend)]
+    options += ["-device", json.dumps(dimm)]
+    vm, _ = start(a, *options), start(b, *options, incoming=True)
+    vm.qtest("outl", 0xA00, 0)
+    vm.qtest("outb", 0xA14, 8)  # The guest ejects the DIMM.
+    vm.monitor.execute("object-del", {"id": "more"})
+    vm.monitor.execute("stop")  # QEMU finishes the removal once the vCPU has left the guest.
+    vm.monitor.time_of("DEVICE_DELETED")
+    vm.monitor.execute("object-add", backend)
+    vm.monitor.execute("device_add", dimm)
+    vm.monitor.execute("cont")
+    a.migrate("db1", b)
+    assert a.wait("db1").outcome == "failed"
+    assert "memory backends have changed" in vm.log.read_text()
     vm.await_counting()

@@ -4,7 +4,7 @@ import argparse
 
 from rig import run_tool
 
-from . import bench, chaos, demo
+from . import bench, chaos, demo, versions
 
 
 def _parser():
@@ -22,6 +22,7 @@ def _parser():
     option("--moves", type=int, default=20, help="how many moves must complete [20]")
     option("--seed", type=int, default=1, help="draws the faults [1]")
     option("--page-size", choices=["4KiB", "2MiB", "1GiB"], default="2MiB", help="[2MiB]")
+    option("--qemu", choices=versions.VERSIONS, default="7.2", help="its version [7.2]")
     option("--keep-logs", metavar="DIR", help="copy all logs there")
 
     option = add("bench", bench)

@@ -6,7 +6,7 @@ import time
 
 from rig import Rig
 
-from . import FAULTS, Client, Guest, Shuttle, Site
+from . import FAULTS, Client, Guest, Shuttle, Site, versions
 
 # Slow enough that precopy and postcopy each last a second or so.
 _GBIT = 4
@@ -19,11 +19,11 @@ def _troubles(dice):
         yield from dice.sample(pairs, len(pairs))
 
 
-def run(moves, seed, page_size, keep_logs):
+def run(moves, seed, page_size, qemu, keep_logs):
     dice = random.Random(seed)
     troubles = _troubles(dice)
     with Rig(keep_logs=keep_logs) as rig:
-        site = Site(rig)
+        site = Site(rig, qemu=versions.program(qemu, rig.programs))
         guest = Guest(site, [("1GiB", page_size)], threads=2, load_mib=512, disk_mib=128)
         shuttle = Shuttle(site, guest, _GBIT)
         guest.boot(shuttle.source)

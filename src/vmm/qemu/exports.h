@@ -67,6 +67,8 @@ struct Exports {
                                            uint64_t* offset) = link("memory_region_from_host");
   RamBlock* (*ram_block_from_host)(void* address, bool round,
                                    uint64_t* offset) = link("qemu_ram_block_from_host");
+  void (*memory_region_ref)(MemoryRegion*) = link("memory_region_ref");
+  bool (*memory_region_is_mapped)(MemoryRegion*) = link("memory_region_is_mapped");
   // A bit for each user of QEMU's dirty log.
   const unsigned* global_dirty_tracking = link("global_dirty_tracking");
 };

@@ -51,7 +51,7 @@ Result<> Machine::pause() {
     return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
   }
   // Anything may have been plugged in since the start.
-  if (PF_TRY(inspect(monitor_)) != backends_) {
+  if (PF_TRY(inspect(monitor_)) != backends_ || !ram_.is_plugged_in(qemu_)) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
   hints_ = Hints::gather(qemu_, monitor_, ram_);

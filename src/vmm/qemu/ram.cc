@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <regex>
@@ -90,8 +91,14 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     uint64_t offset = 0;
     ram.blocks_.push_back({qemu.memory_region_from_host(region.address, &offset),
                            qemu.ram_block_from_host(region.address, false, &offset)});
+    qemu.memory_region_ref(ram.blocks_.back().region);
   }
   return ram;
+}
+
+bool Ram::is_plugged_in(const Exports& qemu) const {
+  BigLock lock(qemu);
+  return std::ranges::all_of(blocks_, qemu.memory_region_is_mapped, &Block::region);
 }
 
 Result<std::optional<Spot>> Ram::page_at(Monitor& monitor, uint64_t guest_address) const {

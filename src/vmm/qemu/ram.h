@@ -21,7 +21,7 @@ struct Spot {
 // Where QEMU, which is this process, has mapped its memory backends.
 class Ram {
  public:
-  // A backend, as QEMU's functions know it.
+  // A backend, as QEMU's functions know it. It is never freed, even if it is unplugged.
   struct Block {
     MemoryRegion* region;
     RamBlock* block;
@@ -34,6 +34,9 @@ class Ram {
   std::span<const pageferry_region> regions() const { return regions_; }
   // In the same order.
   std::span<const Block> blocks() const { return blocks_; }
+
+  // False if a backend has been unplugged, even if another has taken its name and its place.
+  bool is_plugged_in(const Exports& qemu) const;
 
   // The start of the page behind a guest-physical address, if that is in a backend.
   Result<std::optional<Spot>> page_at(Monitor& monitor, uint64_t guest_address) const;
