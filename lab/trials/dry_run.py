@@ -24,6 +24,8 @@ def _cases():
         "hot-range": dict(groups=_writers(4, range=[0, 0.125], ops_per_s=50000)),
         "database": database,
         "database-1-pass": dict(database, precopy_passes=1),
+        "logged-database": dict(database, dirty_log=True),
+        "logged-light": dict(groups=light, dirty_log=True),
         "rewriting": dict(groups=_writers(8, "64KiB", pattern="sequential")),
         "zeros": dict(zero_fraction=0.75, groups=light),
         "no-precopy": dict(groups=light, precopy_passes=0),

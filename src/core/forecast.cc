@@ -21,8 +21,12 @@ struct KernelRates {
   Rate placing;
 };
 
+// How fast a dirty log is read, and its news of clean memory sent.
+constexpr Rate kLogRate{10e12};
+
 constexpr KernelRates rates_for(uint64_t page_bytes) {
-  if (page_bytes == kBlockBytes) return {{3.4e9}, {0.5e12}, {30e9}};
+  // Small pages are allocated as they arrive.
+  if (page_bytes == kBlockBytes) return {{1e18}, {0.5e12}, {30e9}};
   return {{48e9}, {1.7e12}, {1.7e12}};
 }
 
@@ -106,7 +110,10 @@ class Slice {
 class Sweep {
  public:
   Sweep(const Sample& sample, const Circumstances& given)
-      : given_(given), slice_bytes_(Layout(given.shapes).bytes() / sample.size() / kSlicesOfAPart) {
+      : given_(given),
+        slice_bytes_(Layout(given.shapes).bytes() / sample.size() / kSlicesOfAPart),
+        hole_share_(static_cast<double>(given.hole_bytes) /
+                    static_cast<double>(Layout(given.shapes).bytes())) {
     for (size_t i = 0; i < sample.size() * kSlicesOfAPart; ++i) {
       uint64_t middle = i * slice_bytes_ + slice_bytes_ / 2;
       slices_.emplace_back(sample[i / kSlicesOfAPart], page_bytes_at(given.shapes, middle));
@@ -127,12 +134,17 @@ class Sweep {
       Duration written_until = paused ? began : clock_;
       longest_age_ = std::max(longest_age_, slice.age(written_until));
       Work work = slice.visit(written_until, without_rewritten);
-      if (paused && given_.untracked_writes) work.examined = 1;
+      bool logs = given_.tracking == Tracking::kLog;
+      if (logs) work.examined = work.sent + work.zeros;
+      if (paused && given_.tracking == Tracking::kComparing) work.examined = 1 - hole_share_;
+      double holes = std::min(work.zeros, hole_share_);
+      work.zeros -= holes;
+      work.examined -= holes;
       pass.examined_bytes += of_a_slice(work.examined);
       pass.sent_bytes += of_a_slice(work.sent);
       pass.rewritten_bytes += of_a_slice(work.rewritten);
       KernelRates kernel = rates_for(slice.page_bytes());
-      clock_ += time_for(work, paused ? kernel.placing : kernel.scanning);
+      clock_ += time_for(work, logs ? kLogRate : paused ? kernel.placing : kernel.scanning);
     }
     clock_ += given_.round_trip;
     pass.length = clock_ - began;
@@ -154,6 +166,7 @@ class Sweep {
 
   const Circumstances& given_;
   const uint64_t slice_bytes_;
+  const double hole_share_;
   std::vector<Slice> slices_;
   Duration clock_{};
   Duration longest_age_{};
@@ -171,6 +184,7 @@ Forecast forecast(const Sample& sample, const Circumstances& circumstances) {
   Forecast result{.precopy = time_to_prepare(circumstances.shapes)};
   Sweep sweep(sample, circumstances);
   Switchover switchover(circumstances.fixed_passes, circumstances.max_blackout);
+  switchover.handle_tracking(circumstances.tracking);
   while (!switchover.is_due(result.passes) && result.precopy < kForever) {
     Switchover::Pass pass = sweep.pass(switchover.sets_rewritten_aside());
     switchover.handle_pass(pass);

@@ -5,6 +5,7 @@
 
 #include "base/vm_spec.h"
 #include "core/change_curve.h"
+#include "core/scan.h"
 
 namespace pageferry {
 
@@ -26,7 +27,8 @@ using Sample = std::vector<Part>;
 // All that a migration's course depends on, besides how the VM writes.
 struct Circumstances {
   std::span<const RegionShape> shapes;
-  bool untracked_writes = false;
+  uint64_t hole_bytes = 0;
+  Tracking tracking = Tracking::kPages;
   int64_t fixed_passes = -1;  // As for Switchover.
   Duration max_blackout{};
   Rate link;

@@ -53,8 +53,25 @@ TEST_F(Forecasting, WrittenPagesCostComparingThoughFewBlocksAreSent) {
   EXPECT_LT(postcopy_s(), 4);
 }
 
+TEST_F(Forecasting, WithALogOnlyWrittenBlocksCost) {
+  given_.fixed_passes = 1;
+  given_.tracking = Tracking::kLog;
+  given_.max_blackout = {};
+  rewrite(0.001, 0.5);
+  shape_.page_bytes = kGiB;
+  EXPECT_NEAR(postcopy_s(), 0.1, 0.02);
+}
+
+TEST_F(Forecasting, HolesAreNotRead) {
+  shape_.page_bytes = kBlockBytes;
+  sample_[0].zero_share = 0.99;
+  double with_zeros = to_seconds(run().precopy);
+  given_.hole_bytes = 99 * kGiB;
+  EXPECT_NEAR(with_zeros - to_seconds(run().precopy), 9.9, 0.3);
+}
+
 TEST_F(Forecasting, AVmWhoseWritesAreNotTrackedIsComparedWhole) {
-  given_.untracked_writes = true;
+  given_.tracking = Tracking::kComparing;
   given_.max_blackout = {};
   EXPECT_NEAR(postcopy_s(), 10, 1);
 }

@@ -73,9 +73,13 @@ void write_forecast(const Forecast& course, v1::Prediction& out) {
 Circumstances circumstances_of(Host& host, const Record& record, const VmmSession& vm) {
   unsigned lanes = std::min(host.config.link.bulk_lanes, usable_cores());
   Rate comparing = measure_fingerprinting() * (lanes * kLaneEfficiency);
+  Tracking tracking = vm.untracked_writes() ? Tracking::kComparing : Tracking::kPages;
+  if (vm.has_dirty_log()) tracking = Tracking::kLog;
+  if (record.verify != 0) tracking = Tracking::kComparing;
   std::scoped_lock lock(host.link_mutex);
   return {.shapes = vm.memory().shapes(),
-          .untracked_writes = vm.untracked_writes(),
+          .hole_bytes = vm.memory().hole_bytes(),
+          .tracking = tracking,
           .fixed_passes = record.fixed_passes,
           .max_blackout = host.settings_for(vm).max_blackout,
           .link = host.link.rate(),
