@@ -56,6 +56,7 @@ struct Config {
     std::vector<std::string> sources = {"*"};
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 20ms;
+    Duration long_first_pass = 1s;
     // Before the handover, a migration fails when the other host is out of reach for this long.
     Duration peer_timeout = 15s;
     // Before the handover, it also fails when the VM has been paused for this long.

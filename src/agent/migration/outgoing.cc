@@ -61,12 +61,23 @@ void Outgoing::prepare() {
   if (*result) {
     result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
   }
-  if (result && *result && logs) {
-    result = start_log();
+  log_is_put_off_ = logs && first_pass_needs_no_log();
+  if (log_is_put_off_) core_.lock()->handle_tracking(Tracking::kLog);
+  if (result && *result && logs && !log_is_put_off_) {
+    result = start_log(Chore::kPrepare);
     if (result && !*result) result = track_pages(true, result->error().message);
   }
   if (result && *result) result = map_memory();
   if (result) core_.lock()->handle_prepared(*result, now());
+}
+
+// The log slows the guest, and the first pass is most of precopy. Without a log of it, the second
+// pass has to compare all memory, but it does so while it sends. That takes huge pages, which are
+// quick to read, and a second pass, which an operator may have ruled out.
+bool Outgoing::first_pass_needs_no_log() const {
+  const Layout& layout = file_->layout();
+  return lane_context_.record.fixed_passes < 0 && !layout.has_pages_of(kBlockBytes) &&
+         host_.config.link.rate.time_for(layout.bytes()) > host_.config.migration.long_first_pass;
 }
 
 // Small pages are read from their file, so only the scanner has to map those.
@@ -92,6 +103,7 @@ std::optional<Result<>> Outgoing::map_memory() {
 // Tracking can be trusted only if it began before the first block was read.
 Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
   log_.reset();
+  log_is_put_off_ = false;
   if (!why.empty()) log::warn("doing without the dirty log", {{"vm", vm_name_}, {"error", why}});
   trusted &= !vm_->untracked_writes();
   core_.lock()->handle_tracking(trusted ? Tracking::kPages : Tracking::kComparing, why);
@@ -100,12 +112,13 @@ Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
   return {};
 }
 
-std::optional<Result<>> Outgoing::start_log() {
+std::optional<Result<>> Outgoing::start_log(Chore chore) {
   Result<LogScanner> log = LogScanner::create(file_->layout());
   if (!log) return std::unexpected(log.error());
-  auto started = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->start_log(log->masks(), done); });
+  auto started = ask_vmm(chore, [&](auto done) { vm_->start_log(log->masks(), done); });
   if (!started || !*started) return started;
   log_ = *std::move(log);
+  log_is_put_off_ = false;
   core_.lock()->handle_tracking(Tracking::kLog);
   return started;
 }
@@ -113,7 +126,13 @@ std::optional<Result<>> Outgoing::start_log() {
 void Outgoing::scan() {
   std::optional<Scan> scan = core_.lock()->next_scan();
   if (!scan) return;
-  std::optional<Result<>> ready = log_ ? collect_log(*scan) : Result<>();
+  std::optional<Result<>> ready = Result<>();
+  if (log_is_put_off_ && scan->last) {
+    ready = fail("the VM was paused before a second pass had turned the log on");
+  } else if (log_is_put_off_ && record().passes > 0) {
+    ready = start_log(Chore::kScan);
+  }
+  if (ready && *ready && log_) ready = collect_log(*scan);
   if (!ready) return;
   if (!*ready) ready = track_pages(false, ready->error().message);
   Result<Findings> found = *ready ? find_written(*scan) : std::unexpected(ready->error());

@@ -22,7 +22,8 @@ class Outgoing : public Driver<Source> {
   void prepare();
   std::optional<Result<>> map_memory();
   Result<> track_pages(bool trusted, std::string_view why = {});
-  std::optional<Result<>> start_log();
+  std::optional<Result<>> start_log(Chore chore);
+  bool first_pass_needs_no_log() const;
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan);
   Result<Findings> find_written(const Scan& scan);
@@ -34,6 +35,7 @@ class Outgoing : public Driver<Source> {
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
+  bool log_is_put_off_ = false;  // Until the second pass.
 };
 
 }  // namespace pageferry

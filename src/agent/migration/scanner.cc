@@ -77,6 +77,7 @@ Result<LogScanner> LogScanner::create(const Layout& layout) {
   uint64_t bytes = layout.chunk_limit().value * sizeof(BlockMask);
   Fd file = PF_TRY(create_memfd("pageferry-dirty-log", bytes));
   GuardedMapping mapping = PF_TRY(GuardedMapping::map(file, 0, bytes));
+  std::ranges::fill(mapping.bytes(), std::byte{0xff});
   return LogScanner(layout, std::move(file), std::move(mapping));
 }
 

@@ -46,7 +46,7 @@ class PageScanner {
 // for as many windows at once as held a few MiB of dirty blocks lately.
 class LogScanner {
  public:
-  // `layout` outlives the scanner.
+  // `layout` outlives the scanner. At first every block counts as written.
   static Result<LogScanner> create(const Layout& layout);
 
   const Fd& masks() const { return file_; }
