@@ -222,7 +222,12 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (std::holds_alternative<StartLog>(message)) {
     if (!standing_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
-    return [this, masks = std::move(command.fds[0])] { return without_state(log_.start(masks)); };
+    return [this, masks = std::move(command.fds[0])] {
+      Result<> started = log_.start(masks);
+      // The agent then turns to the kernel's write tracking, which vouches only for mapped pages.
+      if (!started) std::ignore = memory_.populate([&] { return detaching_.load(); });
+      return without_state(started);
+    };
   }
   if (const auto* body = std::get_if<CollectLog>(&message)) {
     return [this, chunks = body->chunks] { return without_state(log_.collect(chunks)); };
