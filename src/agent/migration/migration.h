@@ -103,10 +103,11 @@ class Driver : public Migration {
       bell->ring();
     });
     if (chore == Chore::kPrepare) vmm_preparing_since_ = now();
+    if (chore == Chore::kScan) vmm_collecting_since_ = now();
     auto answered = [&] { return future.wait_for(0s) == std::future_status::ready; };
     auto is_over = [&] { return answered() || !vm_->alive() || now() >= deadline; };
     bool ready = await(chore, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
-    vmm_preparing_since_ = kNever;
+    vmm_preparing_since_ = vmm_collecting_since_ = kNever;
     if (!ready) return {};
     return future.get();
   }
@@ -159,14 +160,19 @@ class Driver : public Migration {
     std::scoped_lock lock(status_mutex_);
     Summary summary = core_.lock()->summary(now());
     summary.wound_up |= ended;
-    // To the core, preparing is one chore, of which the VMM's part is only a step.
-    bool vmm_is_late = vmm_preparing_since_.load() < now() - host_.settings().notable_wait();
-    if (vmm_is_late && summary.waiting_for.empty()) summary.waiting_for = "the VMM here to prepare";
+    // To the core, preparing or scanning is one chore, of which the VMM's part is only a step.
+    Instant late = now() - host_.settings().notable_wait();
+    if (vmm_collecting_since_.load() < late) {
+      summary.waiting_for = "the VMM here to hand in its dirty log";
+    } else if (vmm_preparing_since_.load() < late && summary.waiting_for.empty()) {
+      summary.waiting_for = "the VMM here to prepare";
+    }
     return status_writer_.write(summary, now());
   }
 
   std::optional<Result<Vigil>> vigil_;
   std::atomic<Instant> vmm_preparing_since_ = kNever;
+  std::atomic<Instant> vmm_collecting_since_ = kNever;
   std::mutex status_mutex_;
   StatusWriter status_writer_;
 };
