@@ -112,6 +112,7 @@ LIES = {
     "no_wrong_read": lambda r: last(r, "remains").update(bad_reads=1),
     "memory_is_identical": lambda r: last(r, "remains").update(identical=False),
     "pages_are_placed_once": lambda r: status(r, "b").update(placed_twice=1),
+    "tracking_misses_no_write": lambda r: status(r, "a").update(missed_blocks=1),
     "never_runs_twice": lambda r: event(r, "source", "saved").update(event="resumed"),
     "never_lost": lambda r: r.remove(last(r, "remains")),
     "only_an_operator_gives_up": lambda r: event(r, "destination", "ended").update(

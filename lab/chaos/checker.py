@@ -98,6 +98,12 @@ def pages_are_placed_once(story):
         yield "a page was placed twice"
 
 
+def tracking_misses_no_write(story):
+    """Only a move with `verify` can tell. A log that has missed a write here always says so."""
+    if missed := max((status["missed_blocks"] for status in story.statuses("source")), default=0):
+        yield f"tracking called {missed} blocks clean that had changed"
+
+
 def never_runs_twice(story):
     if len(story.keepers) > 1 or any((story.remains(s) or {}).get("double_runs") for s in SIDES):
         yield "both VMMs ran the VM"
@@ -282,6 +288,7 @@ _OF_MIGRATIONS = (
     no_wrong_read,
     memory_is_identical,
     pages_are_placed_once,
+    tracking_misses_no_write,
     never_runs_twice,
     never_lost,
     only_an_operator_gives_up,

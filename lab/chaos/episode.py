@@ -174,6 +174,8 @@ class _Round:
             move.order(side, do)
         elif do == "kill_vmm":
             move.kill_vmm(side)
+        elif do == "miss":
+            move.miss(**details)
         elif do == "destroy":
             self._victims[move.hosts[side]].kill(0.5, "empty", lambda: move.kill_vmm(side))
         elif do == "short":

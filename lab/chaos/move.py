@@ -7,8 +7,10 @@ import threading
 import time
 
 from rig import ApiError, RigError, shortage, wait_until
+from rig.units import SMALL_PAGE
 
 from . import probes
+from .plan import LOG_POINTS
 from .story import names_a_shortage
 
 _GUEST_EVENTS = ("paused", "saved", "loaded", "resumed", "ended")
@@ -21,7 +23,7 @@ class Move:
     """`hosts` and `guests` are by side: "source" or "destination"."""
 
     def __init__(self, record, vm, guest, source, destination, trip):
-        self.vm, self.id, self._record, self._passes = vm, None, record, trip.passes
+        self.vm, self.id, self._record, self._trip = vm, None, record, trip
         self.hosts = {"source": source, "destination": destination}
         self.guests = {"source": guest, "destination": vm.expect(destination)}
         self._killed = set()
@@ -31,14 +33,16 @@ class Move:
         for side, tripwires in trip.tripwires.items():
             for point, action in tripwires.items():
                 self.guests[side].ask("on", point=point, action=action)
-                self._told_to_fail |= action == "fail"
+                # A log that fails is no reason for a move to fail.
+                self._told_to_fail |= action == "fail" and point not in LOG_POINTS
         # Each host's latest answer.
         self._answers = {}
         self._ran_short_at = math.inf
 
     def start(self, link):
         self.guests["source"].ask("start")
-        order = self.vm.name, link, self._passes, self.vm.spec.get("lend_pages", False)
+        lend_pages = self.vm.spec.get("lend_pages", False)
+        order = self.vm.name, link, self._trip.passes, lend_pages, self._trip.verify
 
         def ask():
             call = self._record.call(self.hosts["source"], "migrate", *order)
@@ -66,6 +70,12 @@ class Move:
         self._record.add("harm", do="kill_vmm", id=self.id, side=side)
         self._killed.add(side)
         self.guests[side].process.kill()
+
+    def miss(self, place, admit):
+        """Keeps a write from the dirty log, unless that is off, or the VM is paused or gone."""
+        offset = int(place * self.vm.memory) // SMALL_PAGE * SMALL_PAGE
+        with contextlib.suppress(RigError, OSError):
+            self.guests["source"].ask("miss", offset=offset, admit=admit)
 
     @contextlib.contextmanager
     def harming_vmm(self, side, do, spare=None):
@@ -99,7 +109,7 @@ class Move:
         return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]
 
     def has_reached(self, moment):
-        side = "source" if moment in ("paused", "saved") else "destination"
+        side = "source" if moment in ("log_started", "paused", "saved") else "destination"
         return bool(self.events(side, moment))
 
     @property
@@ -186,6 +196,6 @@ def record_ending(record, migration, side, guest, since_ns, never_began=False):
     if keeps:
         report = guest.verify(resume=True)
     about |= {key: report.get(key) for key in ("running", "identical", "bad_reads", "double_runs")}
-    watched = probes.is_watched(guest.process.pid)
+    watched = probes.is_watched(guest.process.pid) or report["dirty_log"]["on"]
     record.add("remains", **about, bytes=_bytes_held(guest), watched=watched)
     return keeps

@@ -13,6 +13,7 @@ CALLBACK_POINTS = {
     "source": ("pause", "paused", "saved", "resume", "resumed"),
     "destination": ("load", "loaded", "resume", "resumed"),
 }
+LOG_POINTS = ("start_log", "collect", "collected")
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Trip:
 
     passes: int | None
     tripwires: dict
+    verify: bool = False
 
 
 @dataclass
@@ -81,6 +83,7 @@ def draw_episode(seed):
     pass_s = _pass_s(vms, gbit)
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]
+    _draw_dirty_logs(random.Random(f"dirty log {seed}"), vms, rounds, pass_s)
     return Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
 
 
@@ -170,6 +173,23 @@ def _draw_round(rng, vms, pass_s, is_last):
     elif twist < 0.75 and is_last:
         faults.append(Fault("destroy", vm, *in_postcopy, {"side": rng.choice(SIDES)}))
     return Round(trips, faults)
+
+
+def _draw_dirty_logs(rng, vms, rounds, pass_s):
+    """Gives some VMs a dirty log, which may be slow or fail, and has some moves verified."""
+    for vm, (spec, _) in enumerate(vms):
+        spec["dirty_log"] = rng.random() < 0.5
+        for plan in rounds:
+            trip = plan.trips[vm]
+            trip.verify = rng.random() < 0.3
+            if not spec["dirty_log"]:
+                continue
+            for point in LOG_POINTS:
+                actions = ("none", "2ms", "30ms", "fail")
+                trip.tripwires["source"][point] = rng.choices(actions, (20, 6, 3, 1))[0]
+            if rng.random() < 0.4:
+                miss = {"place": rng.random(), "admit": rng.choice(("at_once", "after_pause"))}
+                plan.faults.append(Fault("miss", vm, "log_started", rng.uniform(0, pass_s), miss))
 
 
 def _draw_trip(rng):
