@@ -4,11 +4,14 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "base/limits.h"
 #include "fuzz/input.h"
 #include "memory/userfaultfd.h"
 #include "os/memfd.h"
+#include "os/wait.h"
 #include "vmm/session.h"
 #include "vmm/socket.h"
 
@@ -138,6 +141,11 @@ void converse(Input& input, const Descriptors& own) {
     if (input.flag()) say(input.rarely() ? any_attach(input, own) : any_reply(input, own));
   }
   ::shutdown(socket.get(), SHUT_WR);
+  // A session outlasts its connection, since the VMM's process lives and may connect again.
+  std::jthread closer([&] {
+    for (pollfd end{socket.get(), POLLRDHUP}; end.revents == 0;) wait_for({&end, 1});
+    (*session)->close();
+  });
   (*session)->serve();
 }
 
