@@ -12,6 +12,7 @@
 #include "memory/userfaultfd.h"
 #include "os/memfd.h"
 #include "os/wait.h"
+#include "vmm/library/dirty_log.h"
 #include "vmm/session.h"
 #include "vmm/socket.h"
 
@@ -45,7 +46,10 @@ struct Packet {
 
 Packet any_attach(Input& input, const Descriptors& own) {
   auto place = [&] { return input.number() * (input.rarely() ? 1 : kBlockBytes); };
-  vmm::Attach attach{.name = "vm", .incoming = input.flag(), .has_ledger = input.flag()};
+  vmm::Attach attach{.name = "vm",
+                     .incoming = input.flag(),
+                     .has_ledger = input.flag(),
+                     .has_dirty_log = input.flag()};
   std::vector<int> fds;
   for (unsigned i = input.rarely() ? input.below(kMaxRegions + 2) : 1; i > 0; --i) {
     attach.regions.push_back({place(), place(), place()});
@@ -69,6 +73,14 @@ Packet any_lending_message(Input& input, const Descriptors& own) {
   if (input.flag())
     return {vmm::encode(vmm::Queues{}), std::vector<int>(input.below(10), own.userfaultfd.fd())};
   return {vmm::encode(vmm::TakenBack{{input.below(3), input.number(), input.number()}})};
+}
+
+ChunkRange any_chunks(Input& input) { return {{input.number()}, {input.number()}}; }
+
+// Only an agent may send these.
+Packet any_log_command(Input& input, const Descriptors& own) {
+  if (input.flag()) return {vmm::encode(vmm::StartLog{}), {own.choose(input, own.sealed.get())}};
+  return {vmm::encode(vmm::CollectLog{any_chunks(input)})};
 }
 
 // Overwrites the packet from some point on.
@@ -110,13 +122,15 @@ void touch_memory(const GuestMemory& memory, Input& input, const Descriptors& ow
 
 void command(VmmSession& session, Input& input, const Descriptors& own) {
   auto done = [answered = false](const auto&) mutable { PF_CHECK(!std::exchange(answered, true)); };
-  unsigned choice = input.below(6);
+  unsigned choice = input.below(8);
   if (choice == 0) session.begin(own.sealed, {}, done);
   if (choice == 1) session.pause(done);
   if (choice == 2) session.load({}, done);
   if (choice == 3) session.resume(done);
   if (choice == 4) session.end(PAGEFERRY_STAYED);
   if (choice == 5) std::ignore = session.lend(false, done);
+  if (choice == 6) session.start_log(own.sealed, done);
+  if (choice == 7) session.collect_log(any_chunks(input), done);
 }
 
 void converse(Input& input, const Descriptors& own) {
@@ -138,6 +152,7 @@ void converse(Input& input, const Descriptors& own) {
   for (int turn = 0; turn < 32 && !input.empty(); ++turn) {
     if (input.flag()) command(**session, input, own);
     if (input.rarely()) say(any_lending_message(input, own));
+    if (input.rarely()) say(any_log_command(input, own));
     if (input.flag()) say(input.rarely() ? any_attach(input, own) : any_reply(input, own));
   }
   ::shutdown(socket.get(), SHUT_WR);
@@ -147,6 +162,60 @@ void converse(Input& input, const Descriptors& own) {
     (*session)->close();
   });
   (*session)->serve();
+}
+
+// A VMM's log that fails and reports as it pleases, and holds its caller to the C API's contract.
+struct HostileLog {
+  static constexpr std::array<RegionShape, 3> kShapes = {
+      {{70 * kBlockBytes, kBlockBytes}, {kGiB + 2 * kMiB, 2 * kMiB}, {kBlockBytes, kBlockBytes}}};
+
+  static int start(void* context) {
+    auto& log = *static_cast<HostileLog*>(context);
+    PF_CHECK(!log.on);
+    log.on = !log.input.rarely();
+    log.failed = false;
+    return log.on ? 0 : -1;
+  }
+
+  static int collect(void* context, size_t region, uint64_t offset, uint64_t bytes,
+                     uint64_t* bitmap) {
+    auto& log = *static_cast<HostileLog*>(context);
+    PF_CHECK(log.on && !log.failed && region < kShapes.size());
+    uint64_t end = kShapes[region].bytes;
+    PF_CHECK(offset % kChunkBytes == 0 && offset < end && bytes <= end - offset);
+    PF_CHECK(bytes % kChunkBytes == 0 || offset + bytes == end);
+    std::span masks(bitmap, (bytes + kChunkBytes - 1) / kChunkBytes);
+    PF_CHECK(std::ranges::none_of(masks, std::identity()));
+    std::ranges::fill(masks, log.input.mask());
+    log.failed = log.input.rarely();
+    return log.failed ? -1 : 0;
+  }
+
+  static void stop(void* context) {
+    PF_CHECK(std::exchange(static_cast<HostileLog*>(context)->on, false));
+  }
+
+  Input& input;
+  bool on = false;
+  bool failed = false;
+};
+
+// Plays the library's end of the log's commands, in any order and with any contents.
+void drive_log(Input& input, const Descriptors& own) {
+  uint64_t chunks = Layout(HostileLog::kShapes).chunk_limit().value;
+  Fd masks = create_memfd("masks", chunks * sizeof(BlockMask)).value();
+  HostileLog hostile{input};
+  vmm::DirtyLog log({HostileLog::start, HostileLog::collect, HostileLog::stop}, &hostile,
+                    HostileLog::kShapes);
+  for (int turn = 0; turn < 16 && !input.empty(); ++turn) {
+    unsigned choice = input.below(4);
+    if (choice == 0) std::ignore = log.start(duplicate(own.choose(input, masks.get())).value());
+    if (choice == 1) log.stop();
+    if (choice < 2) continue;
+    bool collected =
+        log.collect(choice == 2 ? any_chunks(input) : ChunkRange{{}, {chunks}}).has_value();
+    PF_CHECK(hostile.failed ? !collected && !hostile.on : hostile.on || !collected);
+  }
 }
 
 int count_descriptors() {
@@ -160,6 +229,7 @@ void run(Input input) {
   PF_CHECK(::ftruncate(kOwn.memory.get(), kFileBytes) == 0);
   int before = count_descriptors();
   converse(input, kOwn);
+  drive_log(input, kOwn);
   PF_CHECK(count_descriptors() == before);
 }
 

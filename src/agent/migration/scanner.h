@@ -3,10 +3,10 @@
 #include <optional>
 #include <stop_token>
 
-#include "agent/host/vm_registry.h"
 #include "core/scan.h"
 #include "memory/guarded_mapping.h"
 #include "memory/hole_witness.h"
+#include "vmm/session.h"
 
 namespace pageferry {
 
