@@ -19,7 +19,7 @@ Stock::Stock(Ledger& ledger)
       clean_(clean_masks_),
       taken_(taken_masks_),
       rewritten_(divide_up(layout_.chunk_limit().value, 8)),
-      vouched_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
+      verified_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
 void Stock::begin_pass(bool without_rewritten) {
@@ -33,6 +33,8 @@ void Stock::begin_pass(bool without_rewritten) {
 void Stock::begin_last_pass(bool rewritten_last) {
   begin_pass(rewritten_last);
   frozen_ = true;
+  for (size_t i = 0; i < verified_.size(); ++i)
+    verified_[i].vouched = std::exchange(clean_masks_[i], 0);
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
   if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
 }
@@ -64,7 +66,8 @@ void Stock::handle_scanned(const Scan& scan, const Findings& found) {
   for (size_t i = 0; i < scan.chunks.size(); ++i) {
     ChunkIndex chunk = scan.chunks.first + i;
     clean_[chunk] &= ~found.written[i];
-    if (scan.last && !vouched_.empty()) vouched_[chunk.value] = std::exchange(clean_[chunk], 0);
+    if (!verified_.empty()) verified_[chunk.value].vouched &= ~found.written[i];
+    if (!verified_.empty() && scan.last) count_missed(chunk);
     if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
   }
   if (scan.last != frozen_) return;
@@ -112,11 +115,10 @@ std::optional<Piece> Stock::take(ChunkIndex chunk, BlockMask blocks) {
 
 void Stock::handle_sent(const Piece& piece) {
   Changes changes = piece.changes;
-  if (piece.final && !vouched_.empty()) {
+  if (piece.final && !verified_.empty()) {
     // A clean block that has no fingerprint was a hole, so zeros are no change.
-    BlockMask& vouched = vouched_[piece.chunk.value];
-    missed_blocks_ += std::popcount(vouched & (changes.data | (changes.zeros & piece.comparable)));
-    vouched &= ~piece.blocks;
+    verified_[piece.chunk.value].changed |= changes.data | (changes.zeros & piece.comparable);
+    if (piece.chunk < scanned_) count_missed(piece.chunk);
   }
   if (piece.final) return;
   bool rewritten = bytes_of(changes.data & piece.comparable) >= kRewrittenBytes;
@@ -124,6 +126,13 @@ void Stock::handle_sent(const Piece& piece) {
   uint8_t bit = 1 << piece.chunk.value % 8;
   bits = rewritten ? bits | bit : bits & ~bit;
   if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
+}
+
+// A fault may have a chunk compared before the last scan has come by, so either can be first.
+void Stock::count_missed(ChunkIndex chunk) {
+  auto& [vouched, changed] = verified_[chunk.value];
+  missed_blocks_ += std::popcount(vouched & changed);
+  vouched &= ~changed;
 }
 
 void Stock::handle_delivered(const Piece& piece) {

@@ -117,10 +117,16 @@ class Stock {
   uint64_t remaining_bytes() const;
 
  private:
+  struct Verified {
+    BlockMask vouched = 0;  // They would have been kept, and have not been counted as missed.
+    BlockMask changed = 0;
+  };
+
   BlockMask available(ChunkIndex chunk) const;
   bool is_left_out(ChunkIndex chunk) const {
     return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;
   }
+  void count_missed(ChunkIndex chunk);
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);
 
@@ -135,7 +141,7 @@ class Stock {
   uint64_t pieces_taken_ = 0;
   uint64_t keeps_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
-  std::vector<BlockMask> vouched_;  // By chunk, and only when verifying.
+  std::vector<Verified> verified_;  // By chunk, and only when verifying.
   uint64_t missed_blocks_ = 0;
   uint64_t settled_bytes_;
 
