@@ -4,6 +4,7 @@
 #include "core/source.h"
 
 #include "fuzz/hostile.h"
+#include "fuzz/logged_guest.h"
 
 namespace pageferry::fuzz {
 namespace {
@@ -16,7 +17,11 @@ class SourceFuzzer {
   explicit SourceFuzzer(Input input)
       : input_(input),
         layout_(any_layout(input_)),
-        ledger_(layout_, {.id = {1}, .started = now_, .fixed_passes = input_.below(4) - 1L}) {
+        ledger_(layout_, {.id = {1},
+                          .started = now_,
+                          .fixed_passes = input_.below(4) - 1L,
+                          .verify = input_.rarely()}) {
+    if (input_.flag()) guest_.emplace(layout_);
     source_.emplace(ledger_.get(), link_, Settings{}, now_);
   }
 
@@ -49,6 +54,9 @@ class SourceFuzzer {
         return chore_ == Chore::kNone ? begin_chore() : finish_chore();
       case 4:
         return upset();
+      case 5:
+        if (guest_ && source_->stage() < Stage::kPaused) return guest_->write(input_);
+        [[fallthrough]];
       default:
         return step_lane(any_lane(input_));
     }
@@ -116,6 +124,8 @@ class SourceFuzzer {
       for (const Piece& piece : *batch) {
         PF_CHECK(layout_.contains(piece.chunk, piece.blocks) && !has_ended(source_->stage()));
         doubtful_bytes += bytes_of(piece.doubtful());
+        if (piece.final) check_is_clean(piece.chunk, piece.unchanged);
+        if (guest_) guest_->handle_read(piece);
       }
       PF_CHECK(doubtful_bytes <= kChunkBytes);
       lanes_[id.value].examining = *batch;
@@ -123,6 +133,11 @@ class SourceFuzzer {
       std::ranges::for_each(*frames, send);
     } else if (const auto* frame = std::get_if<wire::Frame>(&next)) {
       send(*frame);
+      if (const auto* keep = std::get_if<wire::Keep>(frame)) {
+        ChunkIndex chunk = keep->first;
+        for (BlockMask blocks : keep->masks)
+          check_is_clean(std::exchange(chunk, chunk + 1), blocks);
+      }
     } else if (const auto* wait = std::get_if<Wait>(&next); wait != nullptr && input_.flag()) {
       now_ = std::clamp(wait->until, now_, now_ + 1ms);
     }
@@ -136,12 +151,18 @@ class SourceFuzzer {
   // Anything may happen between the two halves of a chore.
   void begin_chore() {
     chore_ = source_->next_chore();
-    if (chore_ == Chore::kScan) scan_ = source_->next_scan().value();
+    if (chore_ != Chore::kScan) return;
+    scan_ = source_->next_scan().value();
+    if (guest_ && guest_->is_logging()) guest_->collect(scan_, input_);
   }
 
   void finish_chore() {
     Chore chore = std::exchange(chore_, Chore::kNone);
     Result<> result = any_result(input_);
+    if (chore == Chore::kPrepare && guest_ && !input_.rarely()) {
+      guest_->start_log();
+      source_->handle_tracking(Tracking::kLog);
+    }
     if (chore == Chore::kPrepare) source_->handle_prepared(result, now_);
     if (chore == Chore::kResume) source_->handle_resumed(result);
     if (chore == Chore::kWindUp) source_->handle_wound_up();
@@ -150,10 +171,17 @@ class SourceFuzzer {
       source_->handle_paused(result ? Result<uint64_t>(bytes) : fail("no"), now_);
     }
     if (chore == Chore::kScan) {
+      // The agent stops waiting for the VMM's log when it has something else to do.
+      if (guest_ && source_->next_chore() != chore) return;
+      if (guest_ && (!result || input_.rarely())) {
+        guest_->stop_log();
+        source_->handle_tracking(Tracking::kComparing, "the log has failed");
+      }
       Findings found(scan_);
       for (Extent pages : any_pages_of(scan_.chunks)) found.mark(layout_, pages, false);
       BlockMask holes = input_.mask();
       for (size_t i = 0; i < found.hole.size(); ++i) found.hole[i] = (holes >> i % 64 & 1) != 0;
+      if (guest_) guest_->scan(scan_, found);
       source_->handle_scanned(scan_, result ? Result<Findings>(found) : fail("no"), now_);
     }
   }
@@ -199,6 +227,7 @@ class SourceFuzzer {
 
   void restart() {
     source_.reset();
+    if (guest_) guest_->stop_log();
     lanes_ = {};
     chore_ = Chore::kNone;
     if (ledger_.reopen()) source_.emplace(ledger_.get(), link_, Settings{}, now_);
@@ -210,6 +239,10 @@ class SourceFuzzer {
     PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
     bool handed_over = ledger_.get().record().handed_over != kNever;
     PF_CHECK(source_->next_chore() != Chore::kResume || !handed_over || refused_);
+  }
+
+  void check_is_clean(ChunkIndex chunk, BlockMask blocks) const {
+    PF_CHECK(!guest_ || ledger_.scribbled() || !guest_->has_stale(chunk, blocks));
   }
 
   // Lanes that have stopped bidding, as when the peer no longer reads, keep no other waiting.
@@ -228,6 +261,7 @@ class SourceFuzzer {
   Instant now_ = kStart;
   Layout layout_;
   SharedLedger ledger_;
+  std::optional<LoggedGuest> guest_;  // Only if the VMM has a dirty log.
   LinkScheduler link_{kLink, 2 * kChunkBytes};
   std::optional<Source> source_;
   wire::Decoder decoder_;

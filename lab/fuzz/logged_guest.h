@@ -1,0 +1,74 @@
+#pragma once
+
+#include "agent/migration/scanner.h"
+#include "base/check.h"
+#include "core/stock.h"
+#include "fuzz/input.h"
+
+namespace pageferry::fuzz {
+
+// A guest's writes, and a dirty log that takes every liberty of the C API: it reports too much, and
+// while the VM runs, too late. The agent's real LogScanner reads it.
+class LoggedGuest {
+ public:
+  explicit LoggedGuest(const Layout& layout)
+      : layout_(layout), logged_(layout.chunk_limit().value), stale_(logged_.size()) {}
+
+  void write(Input& input) {
+    size_t chunk = input.number() % logged_.size();
+    BlockMask blocks = input.mask();
+    logged_[chunk] |= blocks;
+    stale_[chunk] |= blocks;
+  }
+
+  void start_log() {
+    scanner_ = LogScanner::create(layout_).value();
+    masks_ = GuardedMapping::map(scanner_->masks(), 0, logged_.size() * sizeof(BlockMask)).value();
+    std::ranges::fill(logged_, 0);
+  }
+  void stop_log() { scanner_.reset(); }
+  bool is_logging() const { return scanner_.has_value(); }
+
+  // The VMM's half of a scan. The agent may never come to the other.
+  void collect(const Scan& scan, Input& input) {
+    collected_ = scanner_->to_collect(scan);
+    if (!collected_) return;
+    PF_CHECK(layout_.chunk_limit() >= collected_->limit);
+    BlockMask in_time = scan.last ? kAllBlocks : input.mask();
+    BlockMask too_much = input.rarely() ? input.mask() : 0;
+    auto* masks = reinterpret_cast<BlockMask*>(masks_->bytes().data());
+    for (size_t chunk = collected_->first.value; chunk < collected_->limit.value; ++chunk) {
+      masks[chunk] |= (logged_[chunk] & in_time) | too_much;
+      logged_[chunk] &= ~in_time;
+    }
+  }
+
+  // Puts right what a hostile tracker has `found`, as far as the VM's safety rests on it.
+  void scan(const Scan& scan, Findings& found) {
+    if (scanner_ && collected_) scanner_->handle_collected(scan, *collected_);
+    if (scanner_) scanner_->scan(found);
+    if (!scanner_ && scan.last) std::ranges::fill(found.written, kAllBlocks);
+    for (size_t i = 0; i < found.hole.size(); ++i) {
+      if (stale_[found.first.value + i] != 0) found.hole[i] = false;
+    }
+  }
+
+  void handle_read(const Piece& piece) {
+    if (!piece.final) stale_[piece.chunk.value] &= ~piece.doubtful();
+  }
+
+  // Whether any of these blocks was written after precopy last read it.
+  bool has_stale(ChunkIndex chunk, BlockMask blocks) const {
+    return (stale_[chunk.value] & blocks & layout_.blocks(chunk)) != 0;
+  }
+
+ private:
+  const Layout& layout_;
+  std::vector<BlockMask> logged_;
+  std::vector<BlockMask> stale_;
+  std::optional<LogScanner> scanner_;
+  std::optional<GuardedMapping> masks_;
+  std::optional<ChunkRange> collected_;
+};
+
+}  // namespace pageferry::fuzz
