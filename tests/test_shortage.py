@@ -213,3 +213,19 @@ def test_a_stalled_vmm_does_not_revive_a_move_that_failed_without_it(rig, a, b):
             assert "no VMM is waiting" in staged.assert_stays("failed").reason
         assert staged.arriving.ending() == "discarded"
         assert "no VMM is waiting" in b.wait(staged.id).reason
+
+
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_connections_of_one_vmm_that_arrive_together_pick_its_move_up_once(rig, a, b, side):
+    with Staged(rig, a, b) as staged:
+        staged.reach("postcopy")
+        host, guest = (a, staged.leaving) if side == "source" else (b, staged.arriving)
+        with stalled_through_a_restart(guest, host):
+            host.pause()
+        for _ in range(20):
+            time.sleep(0.01)
+            shortage.break_connection(guest.process, host.vmm_socket)
+        host.resume()
+        await_pick_up(host)
+        staged.assert_moves()
+        assert host.log.read_text().count('"VMM attached"') == 2  # Once to each agent.

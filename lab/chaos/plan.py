@@ -113,6 +113,8 @@ def draw_scarce_episode(seed):
         harm = functools.partial(_draw_shortage, may_restart=may_restart)
         for _ in range(rng.randint(2, 4)):
             plan.faults += _draw_chain(rng, rng.randrange(len(episode.vms)), pass_s, harm)
+    for spec, _ in episode.vms:
+        spec["dirty_log"] = rng.random() < 0.5
     episode.has_shortages = True
     return episode
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -75,8 +76,9 @@ class Agent : public Control {
   std::mutex mutex_;
   Migrations migrations_;
   bool stopping_ = false;
-  Synchronized<Door> door_;              // Taken before `mutex_`.
-  std::atomic<size_t> silent_vmms_ = 0;  // They have connected, and have yet to send Attach.
+  Synchronized<Door> door_;                    // Taken before `mutex_`.
+  std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
+  std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
 
   Doorbell stop_;
   ThreadGroup migration_threads_;

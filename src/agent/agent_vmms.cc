@@ -52,8 +52,12 @@ void Agent::serve_vmm(Fd socket) {
   --silent_vmms_;
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
+  // A VMM whose connection broke may call again before its first call is dealt with.
+  std::unique_lock turn(attach_mutexes_[vm->pid() % attach_mutexes_.size()]);
   Vm known = host_.vms.find_same(*vm);
-  if (Result<> attached = known ? known->reconnect(*vm) : attach(vm); !attached) {
+  Result<> attached = known ? known->reconnect(*vm) : attach(vm);
+  turn.unlock();
+  if (!attached) {
     log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", attached.error().message}});
     return vm->refuse(attached.error().message);
   }
