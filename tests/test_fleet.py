@@ -139,6 +139,37 @@ def test_a_vmm_that_is_not_attached_blocks_a_reboot_whatever_the_disk(rig):
     assert b.vmms.needed()["new"].verify()["identical"]
 
 
+@pytest.mark.parametrize("heard", [True, False])
+def test_a_move_that_only_an_old_disk_tells_of_does_not_block_a_reboot(rig, heard):
+    """It pauses the rollout if no planner has heard how it ended."""
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": []})
+    a, b = machines.values()
+    db, state = a.vmms.needed()["db"], a.host.config["state_dir"]
+    db.tell(do="on", point="pause", action="hold")
+    plane.ask("drain", "a", "--detach")
+    plane.ask("rollout", "start", "--detach", "--max-fault-p99", "1h", "--max-out-per-cell", 1)
+    (record,) = wait_until(lambda: list(state.glob("*.migration")), "the move to be on the disk")
+    unfinished = record.read_bytes()
+    wait_until(lambda: any(entry["event"] == "held" for entry in a.record), "the pause")
+
+    for planner in plane.planners[CELL] * (not heard):
+        planner.kill()
+    db.tell(do="release")
+    wait_until(lambda: not a.host.vms(), "the move to end")
+    if heard:
+        plane.ask("drain", "a")
+    a.host.kill()
+    record.write_bytes(unfinished)
+    a.host.start()
+    for planner in plane.planners[CELL] * (not heard):
+        planner.start()
+
+    await_grant(a)
+    rollout = plane.ask("rollout", "status")[0]["rollout"]
+    assert ("may have lost the VM" in rollout["paused_because"]) != heard
+    assert not a.host.status("db").outcome and b.vmms.needed()["db"].verify()["identical"]
+
+
 def test_a_host_keeps_its_grant_and_is_granted_nothing_that_it_cannot_keep(rig):
     plane, machines = start_fleet(rig, {"a": ["db"], "b": []}, **{"migration.peer_timeout": "2s"})
     a, b = machines.values()

@@ -51,7 +51,7 @@ class Machine:
         self.host.endpoint = Endpoint(name, self.place.address)
         self.host.wrapper = list(self.place.wrapper)
         self.vmms = Vmms(rig, self.host, self._note, **guests)
-        self._memory = memory
+        self._memory, self._moves = memory, {}
         self._boot_id = self.host.directory / "boot_id"
         self._boot_id.write_text(str(uuid.uuid4()))
         self.host.config = {
@@ -83,11 +83,19 @@ class Machine:
                 break
         return status, body
 
+    def _remember_moves(self):
+        """The record must not forget what a bad disk does."""
+        for move in self.host.migrations():
+            if move.outcome or not (move.id in self._moves and self._moves[move.id].outcome):
+                self._moves[move.id] = move
+
     def restart_agent(self, disk="intact"):
         """Kills it, and starts another on a `disk` that is intact, "empty" or "full".
 
         A full disk lasts until the next restart, which finds the disk as it was before.
         """
+        if self.host.process.alive:
+            self._remember_moves()
         self.host.kill()
         state = self.host.config["state_dir"]
         if disk == "empty":
@@ -146,7 +154,8 @@ class Machine:
         # A guest's own clock is right even if this process was slow to hear of it.
         boot = time.time() - time.monotonic()
         record = [dict(e, time=boot + e["at_ns"] / 1e9) if "at_ns" in e else e for e in self.record]
-        for move in self.host.migrations():
+        self._remember_moves()
+        for move in self._moves.values():
             if move.role == "source":
                 sent = move.started_unix_ms / 1e3
                 entry = dict(event="migration", host=self.name, sent=sent, time=sent + move.total_s)

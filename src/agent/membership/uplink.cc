@@ -1,5 +1,7 @@
 #include "agent/membership/uplink.h"
 
+#include <algorithm>
+
 #include "base/fleet_timing.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
@@ -102,8 +104,10 @@ void Uplink::report() {
   Instant written = now();
   v1::Report report;
   // In this order, a VM that arrives meanwhile is in at least one of the two lists.
-  add_migrations(report);
+  std::vector<v1::Migration> migrations = control_.migrations();
   std::vector<v1::Vm> vms = control_.vms();
+  end_orphans(migrations, vms);
+  add_migrations(std::move(migrations), report);
   report.mutable_vms()->Add(vms.begin(), vms.end());
   report.mutable_copy()->set_version(store_.copy_version());
   std::string news = news_of(report);
@@ -124,8 +128,27 @@ void Uplink::report() {
   call_->send(std::move(report));
 }
 
-void Uplink::add_migrations(v1::Report& report) {
-  std::vector<v1::Migration> all = control_.migrations();
+// A disk that was full or is old can tell of a migration whose VMM has long gone. Once every living
+// VMM is attached, this host has no part in it, and it must not keep the host from being drained.
+// The record itself is left for an operator, since ending it would tell the other host something.
+void Uplink::end_orphans(std::span<v1::Migration> migrations, std::span<const v1::Vm> vms) {
+  for (v1::Migration& m : migrations) {
+    if (m.phase() != v1::PHASE_UNSPECIFIED) continue;
+    bool has_just_attached = std::ranges::any_of(vms, [&](const v1::Vm& vm) {
+      return vm.name() == m.vm() &&
+             (vm.state() == v1::Vm::STATE_LEAVING || vm.state() == v1::Vm::STATE_ARRIVING);
+    });
+    if (!orphans_.contains(m.id()) && (has_just_attached || !facts_(vms).unaccounted().empty())) {
+      continue;
+    }
+    orphans_.insert(m.id());
+    m.set_phase(v1::PHASE_ENDED);
+    m.set_outcome(v1::OUTCOME_UNKNOWN);
+    m.set_reason("its VMM has gone, and its ending is not on the disk");
+  }
+}
+
+void Uplink::add_migrations(std::vector<v1::Migration> all, v1::Report& report) {
   // The last planner may have died before it heard or stored how these ended.
   size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
   for (size_t i = all.size(); i > 0 && to_retell > 0; --i) {

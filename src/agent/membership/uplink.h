@@ -50,7 +50,8 @@ class Uplink {
   void obey(const v1::Orders& orders);
   void set_closed(bool closed);
   void report();
-  void add_migrations(v1::Report& report);
+  void end_orphans(std::span<v1::Migration> migrations, std::span<const v1::Vm> vms);
+  void add_migrations(std::vector<v1::Migration> all, v1::Report& report);
   void hang_up(std::string_view why);
 
   Control& control_;
@@ -66,6 +67,7 @@ class Uplink {
   Session session_;
 
   std::set<std::string> under_way_;  // The ids of migrations whose endings are yet to be reported.
+  std::set<std::string> orphans_;  // The ids of those that only the disk tells of, and no VMM will.
   std::vector<v1::Migration> not_started_;
   std::optional<bool> closed_;  // Unset until a planner or the store has said.
 };
