@@ -111,6 +111,26 @@ def test_pure_postcopy_leaves_the_log_off(rig, a, b):
     assert not leaving.events("log_started")
 
 
+@pytest.mark.parametrize(
+    "then, tracking",
+    [("starts", "log"), ("fails", "comparing"), ("is overtaken", "comparing")],
+)
+def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking):
+    a = rig.host("a", {"migration.long_first_pass": "0s"})
+    vm = rig.vm(logged("2MiB"))
+    need_hugetlb(vm)
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    await_hold(leaving, "start_log", lambda: a.migrate(vm.name, b))
+    assert a.status(vm.name).transferred_bytes >= vm.memory
+    leaving.ask("refill", offset=QUIET)
+    if then == "is overtaken":
+        a.switch_over(vm.name)
+        a.wait(vm.name, lambda now: now.phase == "handover")
+    leaving.ask("release", fail=then == "fails")
+    assert_moved(vm, a, b, leaving, arriving)
+    assert a.status(vm.name).tracking == tracking
+
+
 @pytest.mark.parametrize("page_size", PAGE_SIZES)
 def test_holes_that_are_punched_and_filled_in_precopy_arrive(rig, a, b, relay, page_size):
     move = Precopy(rig, a, b, relay, logged(page_size))

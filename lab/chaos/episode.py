@@ -25,6 +25,8 @@ def play(episode, keep_logs=None):
     record = Record()
     record.add("episode", seed=episode.seed, tls=episode.tls, impatient=episode.impatient)
     config = {"link.rate": f"{episode.gbit}Gbit", **(IMPATIENT if episode.impatient else {})}
+    if episode.seed % 2:
+        config["migration.long_first_pass"] = "0s"
     with Rig(tls=episode.tls, config=config, keep_logs=keep_logs) as rig:
         try:
             _play_rounds(rig, episode, record)

@@ -186,6 +186,8 @@ def _draw_dirty_logs(rng, vms, rounds, pass_s):
             trip.verify = rng.random() < 0.3
             if not spec["dirty_log"]:
                 continue
+            # Only when the mover decides may it leave the log off during the first pass.
+            trip.passes = None if rng.random() < 0.3 else trip.passes
             for point in LOG_POINTS:
                 actions = ("none", "2ms", "30ms", "fail")
                 trip.tripwires["source"][point] = rng.choices(actions, (20, 6, 3, 1))[0]
