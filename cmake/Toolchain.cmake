@@ -10,6 +10,8 @@ set(PAGEFERRY_SANITIZE "" CACHE STRING "A value for -fsanitize=, such as address
 
 # There is one kind of build: optimised, with line numbers, and with assertions on.
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -fstack-protector-strong)
+# Without this, position-independent code inlines no function that another file could call.
+add_compile_options(-fno-semantic-interposition)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-march=x86-64-v2)

@@ -35,6 +35,7 @@ class Layout {
   PageIndex page_limit() const { return regions_.back().pages.limit; }
 
   bool has_pages_of(uint64_t page_bytes) const;
+  bool has_huge_pages() const { return has_pages_of(2 * kMiB) || has_pages_of(kGiB); }
 
   bool contains(PageIndex page) const;
   bool contains(ChunkIndex chunk, BlockMask blocks) const;

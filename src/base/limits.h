@@ -17,8 +17,11 @@ inline constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
 // Where a chunk has few blocks to send, those of up to this many chunks leave together.
 inline constexpr size_t kMaxBatchChunks = 32;
 
-// Scans, and reports of what they found, cover at most this many chunks, or one page.
+// A scan of precopy covers at most this many chunks, or one page.
 inline constexpr uint64_t kWindowChunks = 512;
+// A scan of the paused VM, and a Keep with its findings, cover at most this many. Each costs tens
+// of microseconds whatever its size, and a large VM waits for all of them.
+inline constexpr uint64_t kKeepChunks = kGiB / kChunkBytes;
 
 inline constexpr size_t kMaxRegions = 32;
 inline constexpr uint64_t kMaxVmBytes = 16 * 1024 * kGiB;

@@ -45,6 +45,7 @@ pageferry_test(core
     forecast_test.cc
     handover_test.cc
     intake_test.cc
+    last_scan_test.cc
     ledger_test.cc
     lending_test.cc
     link_scheduler_test.cc

@@ -63,7 +63,7 @@ void Receiver::finish_chunk(LaneId lane, std::vector<PageRange>& sealed) {
   Claim claim = claims_[lane.value];
   revoke(lane);
   if (claim.settles == 0) return;
-  settle(claim.chunk, claim.settles);
+  settle(claim.chunk, {&claim.settles, 1});
   seal({claim.chunk, claim.chunk + 1}, sealed);
 }
 
@@ -74,7 +74,7 @@ Result<> Receiver::keep(const wire::Keep& keep, std::vector<PageRange>& sealed) 
     return fail("a list of kept blocks is out of range");
   }
   freeze();
-  for (size_t i = 0; i < keep.masks.size(); ++i) settle(keep.first + i, keep.masks[i]);
+  settle(keep.first, keep.masks);
   seal(chunks, sealed);
   return {};
 }
@@ -83,14 +83,29 @@ uint64_t Receiver::missing_bytes() const {
   return layout_.bytes() - std::min(settled_bytes_, layout_.bytes());
 }
 
-void Receiver::settle(ChunkIndex chunk, BlockMask blocks) {
-  // A sound source never calls a block unchanged while it is also sending it.
-  for (const Claim& claim : claims_) {
-    if (claim.chunk == chunk) blocks &= ~(claim.writes | claim.writing);
+// A sound source never calls a block unchanged while it is also sending it.
+void Receiver::settle(ChunkIndex first, std::span<const BlockMask> masks) {
+  ChunkRange chunks{first, first + masks.size()};
+  bool contested = std::ranges::any_of(claims_, [&](const Claim& claim) {
+    return chunks.contains(claim.chunk) && (claim.writes | claim.writing) != 0;
+  });
+  BlockMap settled = ledger_.settled();
+  uint64_t bytes = 0;
+  for (ChunkIndex chunk = first; chunk < chunks.limit; ++chunk) {
+    BlockMask blocks = masks[chunk - first] & ~settled[chunk];
+    if (contested) blocks &= ~being_written(chunk);
+    bytes += bytes_of(blocks);
+    settled[chunk] |= blocks;
   }
-  BlockMask& settled = ledger_.settled()[chunk];
-  settled_bytes_ += bytes_of(blocks & ~settled);
-  settled |= blocks;
+  settled_bytes_ += bytes;
+}
+
+BlockMask Receiver::being_written(ChunkIndex chunk) const {
+  BlockMask blocks = 0;
+  for (const Claim& claim : claims_) {
+    if (claim.chunk == chunk) blocks |= claim.writes | claim.writing;
+  }
+  return blocks;
 }
 
 void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
@@ -105,13 +120,13 @@ void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
 
 // Page by page, a Keep would hold the lock for a millisecond.
 void Receiver::seal_small(ChunkRange chunks, std::vector<PageRange>& sealed) {
+  PageRange pages = layout_.pages(chunks);
+  BlockMap settled = ledger_.settled();
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
-    PageIndex first = layout_.pages({chunk, chunk + 1}).first;
-    BlockMask fresh = ledger_.seal(first, ledger_.settled()[chunk] & layout_.blocks(chunk));
-    while (fresh != 0) {
-      BlockRun run = first_run(fresh);
+    PageIndex first = pages.first + (chunk - chunks.first) * kChunkBlocks;
+    BlockMask fresh = ledger_.seal(first, settled[chunk] & first_blocks(pages.limit - first));
+    for (BlockRun run : BlockRuns(fresh)) {
       append(sealed, {first + run.first, first + run.first + run.count});
-      fresh &= ~run.mask();
     }
   }
 }

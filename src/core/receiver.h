@@ -55,7 +55,8 @@ class Receiver {
     }
   };
 
-  void settle(ChunkIndex chunk, BlockMask blocks);
+  void settle(ChunkIndex first, std::span<const BlockMask> masks);
+  BlockMask being_written(ChunkIndex chunk) const;
   void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
   void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
 

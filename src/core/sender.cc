@@ -204,7 +204,11 @@ std::optional<Flight> Sender::take(LaneId lane, Instant now) {
     rescue_overdue(now);
     if (auto part = state_.take()) return Flight{*part, Priority::kUrgent};
     if (crew_.is_crowded(Channel::kUrgent)) return {};
-    // For a few KiB, it frees more memory than any page does.
+    // For a few KiB, a Keep frees more memory than any page does. But a small page is less to send
+    // than a Keep, and its vCPU would wait for all those of a large VM.
+    if (!stock_.layout().has_huge_pages()) {
+      if (Batch batch = take_urgent(); !batch.empty()) return Flight{batch, Priority::kUrgent};
+    }
     if (auto chunks = stock_.take_keep()) return Flight{*chunks, Priority::kUrgent};
     if (Batch batch = take_urgent(); !batch.empty()) return Flight{batch, Priority::kUrgent};
   }

@@ -312,12 +312,14 @@ void Source::step(Instant now) {
 }
 
 // A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news
-// comes within milliseconds, so that is waited for.
+// comes within milliseconds, so that is waited for, unless all pages are small: asking for one of
+// those takes only a round trip.
 Instant Source::handover_due() const {
   if (stock_.pass_is_done()) return {};
   bool rest_is_sent = awaits_only_rest_ && !stock_.leaves_out_rewritten();
   Instant due = ledger_.record().paused + (rest_is_sent ? 0s : passes_.allowance());
-  if (tracking_ != Tracking::kLog || stock_.all_kept()) return due;
+  if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() || stock_.all_kept())
+    return due;
   return stock_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
 }
 

@@ -49,9 +49,10 @@ bool Stock::pass_is_done() const {
 
 std::optional<Scan> Stock::next_scan() const {
   if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
+  if (frozen_) return Scan{layout_.clip(scanned_, kKeepChunks), true};
   // A page that is protected early only has more time to be written again.
-  if (!frozen_ && scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
-  return Scan{layout_.window(scanned_), frozen_};
+  if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
+  return Scan{layout_.window(scanned_), false};
 }
 
 bool Stock::may_find_holes(ChunkRange chunks, Tracking tracking) const {
@@ -152,7 +153,7 @@ void Stock::release(const Piece& piece) {
 
 std::optional<ChunkRange> Stock::take_keep() {
   while (has_keep()) {
-    ChunkRange chunks = layout_.clip(kept_, std::min(kWindowChunks, scanned_ - kept_));
+    ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));
     kept_ = chunks.limit;
     if (std::ranges::none_of(keep_masks(chunks), std::identity())) continue;
     ++keeps_taken_;

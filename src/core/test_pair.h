@@ -9,7 +9,8 @@
 namespace pageferry {
 
 // A Source and a Destination joined back to back on virtual time, by one lane of each channel. They
-// move two pages of 2 MiB without precopy, and every chore succeeds at once.
+// move a VM without precopy, by default two pages of 2 MiB. Every chore but a scan succeeds at
+// once.
 class TestPair : public testing::Test {
  protected:
   struct Lane {
@@ -20,7 +21,8 @@ class TestPair : public testing::Test {
     std::vector<wire::Chunk> sent;
   };
 
-  TestPair() {
+  explicit TestPair(std::vector<RegionShape> shapes = {{4 * kMiB, 2 * kMiB}})
+      : shapes_(std::move(shapes)) {
     restart_source();
     restart_destination();
   }
@@ -75,7 +77,7 @@ class TestPair : public testing::Test {
     return written;
   }
 
-  const std::vector<RegionShape> shapes_{{4 * kMiB, 2 * kMiB}};
+  const std::vector<RegionShape> shapes_;
   TestLedger source_ledger_{{.id = {1}, .fixed_passes = 0}, shapes_};
   TestLedger destination_ledger_{{.role = Role::kDestination, .id = {1}, .berth = {7}}, shapes_};
   LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};

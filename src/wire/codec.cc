@@ -101,7 +101,7 @@ class Writer {
   }
   void copy(std::span<const std::byte> bytes) {
     PF_CHECK(bytes.size() <= space_.size() - written_);
-    std::ranges::copy(bytes, space_.subspan(written_).begin());
+    std::copy_n(bytes.data(), bytes.size(), space_.data() + written_);
     written_ += bytes.size();
   }
 
@@ -162,7 +162,7 @@ class Reader {
   void copy(std::span<std::byte> into) {
     ok_ &= into.size() <= rest_.size();
     if (!ok_) return;
-    std::ranges::copy(rest_.first(into.size()), into.begin());
+    std::copy_n(rest_.data(), into.size(), into.data());
     rest_ = rest_.subspan(into.size());
   }
 

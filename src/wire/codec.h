@@ -11,7 +11,7 @@ namespace pageferry::wire {
 
 inline constexpr size_t kPrefixBytes = 8;
 inline constexpr size_t kChecksumBytes = 8;
-inline constexpr size_t kMaxFrameBytes = 8 * kKiB;
+inline constexpr size_t kMaxFrameBytes = 33 * kKiB;
 
 using FrameBuffer = std::array<std::byte, kMaxFrameBytes>;
 
@@ -36,7 +36,7 @@ class Decoder {
   FrameBuffer buffer_;
   size_t filled_ = 0;
   size_t wanted_ = kPrefixBytes;
-  std::array<BlockMask, kWindowChunks> masks_;
+  std::array<BlockMask, kKeepChunks> masks_;
   Frame frame_;
 };
 

@@ -51,7 +51,7 @@ bool is_refused(const Bytes& bytes) {
 }
 
 TEST(Codec, EveryFrameComesBackAsItWas) {
-  std::vector<BlockMask> masks(kWindowChunks, 0x123456789);
+  std::vector<BlockMask> masks(kKeepChunks, 0x123456789);
   const Frame frames[] = {
       Hello{2, 1, {3}, {4}, {5}, {6}, true, "vm"sv, {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
       Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
@@ -85,7 +85,7 @@ TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
 }
 
 TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
-  std::vector<BlockMask> too_many(kWindowChunks + 1);
+  std::vector<BlockMask> too_many(kKeepChunks + 1);
   const Frame frames[] = {
       Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
       Hello{.vm = "vm"sv},
