@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 #include "fuzz/input.h"
 #include "wire/codec.h"
 

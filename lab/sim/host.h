@@ -4,8 +4,8 @@
 #include <list>
 #include <map>
 
-#include "core/intake.h"
-#include "core/link_scheduler.h"
+#include "core/link/intake.h"
+#include "core/link/link_scheduler.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/destination.h"
-#include "core/intake.h"
+#include "core/handover/destination.h"
+#include "core/link/intake.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {

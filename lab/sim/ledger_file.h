@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <memory>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 
 namespace pageferry::sim {
 

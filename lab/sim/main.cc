@@ -8,8 +8,8 @@
 #include <random>
 #include <thread>
 
-#include "core/destination.h"
-#include "core/source.h"
+#include "core/handover/destination.h"
+#include "core/handover/source.h"
 #include "sim/run.h"
 
 namespace pageferry::sim {

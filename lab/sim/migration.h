@@ -3,7 +3,7 @@
 #include <source_location>
 
 #include "core/driving.h"
-#include "core/summary.h"
+#include "core/handover/summary.h"
 #include "sim/vmm.h"
 
 namespace pageferry::sim {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/redial.h"
-#include "core/source.h"
+#include "core/handover/source.h"
+#include "core/link/redial.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {

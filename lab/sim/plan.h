@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 #include "core/settings.h"
 
 namespace pageferry::sim {

@@ -22,62 +22,62 @@ function(plant name promise file right wrong)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "breaks \"(${promise})\"")
 endfunction()
 
-plant(double_placement "placed once" receiver.cc
+plant(double_placement "placed once" transfer/receiver.cc
       "ledger_.is_sealed(page) || " "")
-plant(write_to_a_placed_page "no write after sealing" receiver.cc
+plant(write_to_a_placed_page "no write after sealing" transfer/receiver.cc
       "? ledger_.settled()[frame.chunk] :" "? 0 :")
-plant(late_precopy_frame "right memory|no write after sealing" receiver.cc
+plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
-plant(dead_agent_heard "right memory" destination.cc
+plant(dead_agent_heard "right memory" handover/destination.cc
       "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047)
-plant(dropped_request "fault service" faults.cc
+plant(dropped_request "fault service" transfer/faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
-plant(lost_wakeup "fault service" destination.cc
+plant(lost_wakeup "fault service" handover/destination.cc
       "if (!links_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
-plant(skipped_last_scan "right memory" stock.cc
+plant(skipped_last_scan "right memory" transfer/stock.cc
       "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ =" "scanned_ =")
-plant(forgotten_scan "right memory" stock.cc
+plant(forgotten_scan "right memory" transfer/stock.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
-plant(stale_fingerprint "right memory" stock.cc
+plant(stale_fingerprint "right memory" transfer/stock.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
-plant(resume_after_handover "one runner" source.cc
+plant(resume_after_handover "one runner" handover/source.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
-plant(cancel_after_handover "cancel holds" source_operator.cc
+plant(cancel_after_handover "cancel holds" handover/source_operator.cc
       "if (stage() == kHandedOver) {" "if (false) {")
-plant(cancel_without_a_vmm "one runner" source.cc
+plant(cancel_without_a_vmm "one runner" handover/source.cc
       "if (agrees_to_keep()) keep" "if (asked_to_keep_ && stage() < kHandedOver) keep")
-plant(run_before_handover "one runner" destination.cc
+plant(run_before_handover "one runner" handover/destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
-plant(state_sent_once "it completes" source.cc
+plant(state_sent_once "it completes" handover/source.cc
       "state_witnesses_.remove(lane);" "" 6241)
-plant(frames_lost_with_their_lane "it ends" stock.cc
+plant(frames_lost_with_their_lane "it ends" transfer/stock.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
-plant(spinning_lane "no spinning" sender.cc
+plant(spinning_lane "no spinning" transfer/sender.cc
       "if (more_bulk) return Wait{now};" "return Wait{now};")
-plant(unpaced_bulk "bulk ahead" link_scheduler.cc
+plant(unpaced_bulk "bulk ahead" link/link_scheduler.cc
       "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
-plant(idle_link "busy link" pacer.cc
+plant(idle_link "busy link" link/pacer.cc
       "nominal * kHeadroom" "nominal * 0.8")
-plant(loan_after_recall "no loan after recall" lending.cc
+plant(loan_after_recall "no loan after recall" lending/lending.cc
       "if (!waiter.account->lends()) {"
       "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push({chunk, 1ULL << waiter.block}), false)")
-plant(recall_during_a_loan "no loan after recall" lending_recalls.cc
+plant(recall_during_a_loan "no loan after recall" lending/lending_recalls.cc
       "if (closed_loans_ > 0)" "if (false)")
-plant(loan_of_an_unsettled_block "right memory" lending.cc
+plant(loan_of_an_unsettled_block "right memory" lending/lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
-plant(budget_forgotten_by_a_new_agent "lending budget" lending.cc
+plant(budget_forgotten_by_a_new_agent "lending budget" lending/lending.cc
       "figures_.lent_bytes += account.lent_bytes" "" 424)
-plant(done_before_taking_back "right memory" destination.cc
+plant(done_before_taking_back "right memory" handover/destination.cc
       "lending_->all_taken_back())) {" "true)) {")
-plant(held_loan_after_recall "no loan after recall" lending.cc
+plant(held_loan_after_recall "no loan after recall" lending/lending.cc
       "if (!account.lends()) return"
       "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 23420)
-plant(seals_forgotten_by_a_new_agent "it ends" lending.cc
+plant(seals_forgotten_by_a_new_agent "it ends" lending/lending.cc
       "note_seals(account, {})" "")
-plant(endless_window "bulk ahead" bulk_window.cc
+plant(endless_window "bulk ahead" link/bulk_window.cc
       "taken < 1 && own * senders < 1" "true" 1 --family hiccups)
-plant(rivals_not_told "bulk ahead" intake.cc
+plant(rivals_not_told "bulk ahead" link/intake.cc
       "other.destination.tell(*news)" "(void)news" 1 --family sources)
-plant(hidden_queue "bulk ahead" sender.cc
+plant(hidden_queue "bulk ahead" transfer/sender.cc
       "clock_.poll_doubt(now)" "false" 1 --family latecomers)

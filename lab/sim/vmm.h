@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "core/lending.h"
+#include "core/lending/lending.h"
 #include "sim/guest.h"
 #include "sim/ledger_file.h"
 #include "vmm/library/standing.h"

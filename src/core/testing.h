@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 
 // What the tests of the core share.
 namespace pageferry {

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "agent/dry_run/inquiry.h"
-#include "core/forecast.h"
+#include "core/stats/forecast.h"
 #include "daemon/printable.h"
 
 namespace pageferry {

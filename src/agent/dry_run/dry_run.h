@@ -2,7 +2,7 @@
 
 #include "agent/dry_run/sampler.h"
 #include "agent/host/host.h"
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {

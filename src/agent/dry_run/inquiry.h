@@ -2,7 +2,7 @@
 
 #include "agent/dry_run/sampler.h"
 #include "agent/host/host.h"
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 #include "wire/frames.h"
 
 // Asks, and answers, whether a host would take a VM. Nothing is begun or reserved.

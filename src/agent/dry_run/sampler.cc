@@ -7,7 +7,7 @@
 #include "agent/migration/fingerprinter.h"
 #include "base/layout.h"
 #include "base/limits.h"
-#include "core/stock.h"
+#include "core/transfer/stock.h"
 #include "os/random.h"
 #include "os/wait.h"
 

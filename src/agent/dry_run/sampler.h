@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/forecast.h"
+#include "core/stats/forecast.h"
 #include "memory/guest_memory.h"
 
 namespace pageferry {

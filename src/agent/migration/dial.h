@@ -2,7 +2,7 @@
 
 #include "agent/host/host.h"
 #include "agent/migration/connection.h"
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 
 // How a source reaches the destination of `record`. Lanes and dry runs go the same way.
 namespace pageferry {

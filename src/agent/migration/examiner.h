@@ -4,7 +4,7 @@
 #include <span>
 
 #include "agent/migration/fingerprinter.h"
-#include "core/stock.h"
+#include "core/transfer/stock.h"
 
 namespace pageferry {
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "agent/host/host.h"
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 
 namespace pageferry {
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 
 namespace pageferry {
 

@@ -5,7 +5,7 @@
 
 #include "agent/migration/migration.h"
 #include "agent/migration/receive_lane.h"
-#include "core/destination.h"
+#include "core/handover/destination.h"
 
 namespace pageferry {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "core/ledger.h"
+#include "core/handover/ledger.h"
 #include "memory/guarded_mapping.h"
 
 namespace pageferry {

@@ -4,12 +4,12 @@
 
 #include "agent/host/host.h"
 #include "agent/migration/shared_core.h"
-#include "core/destination.h"
+#include "core/handover/destination.h"
 
 namespace pageferry {
 
-// Does what core/lending.h decides for an arriving VM: it reads the faults on the VM's small pages,
-// copies blocks into them, and passes recalls to the VMM.
+// Does what core/lending/lending.h decides for an arriving VM: it reads the faults on the VM's
+// small pages, copies blocks into them, and passes recalls to the VMM.
 class Lender {
  public:
   Lender(const Host& host, SharedCore<Destination>& core, const Layout& layout, const Vm& vm)

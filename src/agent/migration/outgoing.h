@@ -3,7 +3,7 @@
 #include "agent/migration/migration.h"
 #include "agent/migration/scanner.h"
 #include "agent/migration/send_lane.h"
-#include "core/source.h"
+#include "core/handover/source.h"
 
 namespace pageferry {
 

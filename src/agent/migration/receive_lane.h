@@ -9,7 +9,7 @@
 #include "agent/migration/lender.h"
 #include "agent/migration/shared_core.h"
 #include "agent/observing/notes.h"
-#include "core/destination.h"
+#include "core/handover/destination.h"
 
 namespace pageferry {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <stop_token>
 
-#include "core/scan.h"
+#include "core/transfer/scan.h"
 #include "memory/guarded_mapping.h"
 #include "memory/hole_witness.h"
 #include "vmm/session.h"

@@ -7,8 +7,8 @@
 #include "agent/migration/examiner.h"
 #include "agent/migration/shared_core.h"
 #include "agent/observing/notes.h"
-#include "core/redial.h"
-#include "core/source.h"
+#include "core/handover/source.h"
+#include "core/link/redial.h"
 
 namespace pageferry {
 

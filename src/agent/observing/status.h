@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/summary.h"
+#include "core/handover/summary.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {

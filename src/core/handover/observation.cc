@@ -1,0 +1,11 @@
+#include "core/handover/observation.h"
+
+namespace pageferry {
+
+Duration Observation::stall() const {
+  Duration sum{};
+  for (const Stalls::Account& account : stalls) sum += account.settled(time).total;
+  return sum;
+}
+
+}  // namespace pageferry

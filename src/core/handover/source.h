@@ -1,0 +1,126 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/handover/observation.h"
+#include "core/handover/summary.h"
+#include "core/link/links.h"
+#include "core/link/redial.h"
+#include "core/transfer/passes.h"
+#include "core/transfer/sender.h"
+
+namespace pageferry {
+
+// The source's side of one migration: its stages, from precopy through the handover to the end.
+// core/driving.h says how to drive it. It shares `link` with the host's other sources, so one lock
+// covers them all.
+//
+// Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
+// takes the VM back only if the destination promises never to run it, and no timeout does so.
+class Source {
+ public:
+  // Carries on from wherever the ledger stands.
+  Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now);
+
+  // Lanes. An error ends the lane's connection, which is then reported as down like any other.
+  wire::Hello hello(LaneId lane, std::string_view vm, Instant now);
+  Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
+  void handle_lane_down(LaneId lane, const Error& why, Instant now);
+  Redial::Need need_for(LaneId lane) const;
+  SourceStep poll_lane(LaneId lane, Instant now);
+  void handle_examined(LaneId lane, const Batch& batch) { sender_.handle_examined(lane, batch); }
+
+  // Chores.
+  Chore next_chore() const;
+  void handle_prepared(const Result<>& result, Instant now);
+  // How scans find writes from now on, and why, if that is not as good as the VMM could do.
+  void handle_tracking(Tracking tracking, std::string_view why = {});
+  std::optional<Scan> next_scan() const { return stock_.next_scan(); }
+  bool may_find_holes(ChunkRange chunks) const { return stock_.may_find_holes(chunks, tracking_); }
+  void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
+  void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
+  void handle_resumed(const Result<>& result);
+  void handle_wound_up();
+  void handle_vmm_gone(Instant now);
+  void handle_memory_lost(Instant now);
+  // Returns when to call it again.
+  Instant handle_time(Instant now);
+
+  // The operator. These are in source_operator.cc.
+  Result<> cancel(Instant now);
+  Result<> switch_over(Instant now);
+  Result<> abandon(Instant now);
+  Summary summary(Instant now) const;
+  void observe(Observation& into, Instant now) const;
+
+  Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
+  Stage stage() const { return ledger_.stage(); }
+  // From the pause to the end, unless the destination is out of reach.
+  bool expects_faults() const {
+    return stage() >= Stage::kPausing && !has_ended(stage()) && !links_.up().empty();
+  }
+  // Nothing is left to do, or to tell the destination.
+  bool is_finished() const { return wound_up_ && !owes_farewell_; }
+
+ private:
+  struct Lane {
+    Instant greeted;
+    bool carrying = false;  // It leads to our berth, and that has its memory ready.
+  };
+
+  void offer_state();
+  Result<> handle_lending(const wire::Frame& frame, Instant now);
+  Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
+  bool is_possible(Stage peer_stage) const;
+  void follow_peer(const wire::Status& status, Instant now);
+  bool agrees_to_keep() const {
+    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_;
+  }
+  void keep_as_asked(Instant now);
+  void step(Instant now);
+  Instant handover_due() const;
+  void step_precopy(Instant now);
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+  void give_up(std::string_view reason, Instant now);
+  Instant give_up_at() const;
+  Instant farewell_until() const;
+  wire::Progress progress() const;
+  std::string waiting_for(Instant now) const;
+  std::string_view peer() const { return ledger_.record().peer.view(); }
+
+  Ledger& ledger_;
+  const Settings settings_;
+  Wakeups wakeups_;
+  Switchboard& switchboard_;
+  Links links_;
+  Stock stock_;
+  Sender sender_;
+  Passes passes_;
+  std::array<Lane, LaneId::kCount> lanes_;
+
+  Tracking tracking_ = Tracking::kComparing;
+  std::string tracking_note_;
+  Instant last_scanned_;
+  bool awaits_only_rest_ = false;  // In the pause. What was set aside is left for postcopy.
+  bool prepared_ = false;
+  std::optional<uint64_t> state_bytes_;
+  bool vmm_gone_ = false;
+  bool resumed_here_ = false;
+  bool wound_up_ = false;
+  bool owes_farewell_ = false;
+
+  Stage peer_stage_ = Stage::kPreparing;
+  std::optional<wire::Reason> asked_to_keep_;
+  uint16_t peer_version_ = wire::kOldestVersion;
+  LaneSet state_witnesses_;  // Up ever since the state was last offered.
+  Instant peer_resumed_ = kNever;
+  const bool began_after_handover_ = stage() >= Stage::kHandedOver;
+  wire::FaultTimes faults_;
+  std::optional<wire::LendingFigures> lending_;
+  std::string last_trouble_;
+  unsigned refusals_ = 0;
+};
+
+}  // namespace pageferry

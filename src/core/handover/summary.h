@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "core/handover/ledger.h"
+#include "core/transfer/scan.h"
+
+namespace pageferry {
+
+// What one side can tell an operator about a migration.
+struct Summary {
+  Record record;
+  bool wound_up = false;  // It has ended, and this host has dealt with the ending.
+  std::string waiting_for;
+  wire::Progress progress;
+  wire::FaultTimes faults;
+  std::optional<wire::LendingFigures> lending;
+  // At the destination, as far as this side knows. One that restarts after the handover does not.
+  Instant resumed = kNever;
+  uint64_t transferred_bytes = 0;
+  uint32_t reconnects = 0;
+  uint64_t placed_twice = 0;
+  std::optional<Rate> dirty_rate;
+  std::optional<Tracking> tracking;
+  std::string tracking_note;
+  std::optional<uint64_t> missed_blocks;
+  size_t waiting_vcpus = 0;
+  Duration longest_wait{};  // Among those.
+};
+
+// Cancelling what is cancelled does no harm, and any other ending is not what was asked for.
+inline Result<> answer_to_late_cancel(Stage ending) {
+  if (ending == Stage::kCancelled) return {};
+  return fail(Error::Kind::kRefused, "the migration has already {}",
+              ending == Stage::kFailed ? "failed" : "ended");
+}
+
+}  // namespace pageferry

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <deque>
+
+#include "core/handover/destination.h"
+#include "core/handover/source.h"
+#include "core/testing.h"
+
+namespace pageferry {
+
+// A Source and a Destination joined back to back on virtual time, by one lane of each channel. They
+// move a VM without precopy, by default two pages of 2 MiB. Every chore but a scan succeeds at
+// once.
+class TestPair : public testing::Test {
+ protected:
+  struct Lane {
+    LaneId id;
+    bool sends = true;     // The source's thread runs.
+    bool delivers = true;  // What it sent gets through.
+    std::deque<wire::Frame> in_transit;
+    std::vector<wire::Chunk> sent;
+  };
+
+  explicit TestPair(std::vector<RegionShape> shapes = {{4 * kMiB, 2 * kMiB}})
+      : shapes_(std::move(shapes)) {
+    restart_source();
+    restart_destination();
+  }
+
+  void restart_source() {
+    source_.reset();
+    source_.emplace(source_ledger_.ledger, link_, Settings{}, now_);
+    reconnect();
+  }
+  void restart_destination() {
+    destination_.emplace(destination_ledger_.ledger, Settings{}, now_);
+    reconnect();
+  }
+
+  void reset(Lane& lane) {
+    lane.in_transit.clear();
+    source_->handle_lane_down(lane.id, {}, now_);
+    destination_->handle_lane_down(lane.id, now_);
+    EXPECT_TRUE(destination_->handle_hello(source_->hello(lane.id, "vm", now_), now_));
+  }
+
+  [[nodiscard]] bool run_until(auto done) {
+    for (int round = 0; round < 10'000 && !done(); ++round) {
+      now_ += 10us;
+      do_chores();
+      for (Lane* lane : {&urgent_, &bulk_}) {
+        if (lane->sends) send(*lane);
+        if (lane->delivers) deliver(*lane);
+      }
+      for (Lane* lane : {&urgent_, &bulk_}) answer(*lane);
+    }
+    return done();
+  }
+  [[nodiscard]] bool run_to_end() {
+    return run_until([&] { return source_->is_finished(); });
+  }
+
+  // Takes a frame in as the destination's lane does, and returns the blocks that it wrote.
+  BlockMask receive(LaneId lane, const wire::Frame& frame) {
+    EXPECT_TRUE(destination_->begin_frame(lane, frame, now_));
+    return finish(lane, frame);
+  }
+  BlockMask finish(LaneId lane, const wire::Frame& frame) {
+    BlockMask written = destination_->begin_write(lane).value();
+    destination_->end_write(lane);
+    std::vector<PageRange> sealed;
+    EXPECT_TRUE(destination_->finish_frame(lane, frame, sealed, now_));
+    for (PageRange pages : sealed) {
+      for (PageIndex page = pages.first; page < pages.limit; ++page) placed_.push_back(page.value);
+      destination_->handle_placed(pages, true, now_);
+    }
+    return written;
+  }
+
+  const std::vector<RegionShape> shapes_;
+  TestLedger source_ledger_{{.id = {1}, .fixed_passes = 0}, shapes_};
+  TestLedger destination_ledger_{{.role = Role::kDestination, .id = {1}, .berth = {7}}, shapes_};
+  LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
+  std::optional<Source> source_;
+  std::optional<Destination> destination_;
+  Lane urgent_{kUrgentLane};
+  Lane bulk_{kBulkLane};
+
+  Instant now_ = kStart;
+  uint64_t state_bytes_ = 100;
+  Stage source_hears_ = Stage::kLost;  // The latest of the destination's stages that it is told.
+  bool runs_at_source_ = true;
+  bool runs_at_destination_ = false;
+  std::vector<uint64_t> placed_;
+
+ private:
+  void reconnect() {
+    if (!destination_) return;
+    for (Lane* lane : {&urgent_, &bulk_}) reset(*lane);
+  }
+
+  void do_chores() {
+    source_->handle_time(now_);
+    Chore chore = source_->next_chore();
+    if (chore == Chore::kPrepare) source_->handle_prepared({}, now_);
+    if (chore == Chore::kPause) source_->handle_paused(state_bytes_, now_);
+    if (chore == Chore::kResume) source_->handle_resumed({});
+    if (chore == Chore::kWindUp) source_->handle_wound_up();
+    runs_at_source_ = chore == Chore::kResume || (runs_at_source_ && chore != Chore::kPause);
+
+    destination_->handle_time(now_);
+    chore = destination_->next_chore();
+    if (chore == Chore::kPrepare) destination_->handle_prepared({}, now_);
+    if (chore == Chore::kLoad) destination_->handle_loaded({}, now_);
+    if (chore == Chore::kResume) destination_->handle_resumed({}, now_);
+    if (chore == Chore::kWindUp) destination_->handle_wound_up();
+    runs_at_destination_ |= chore == Chore::kResume;
+    EXPECT_FALSE(runs_at_source_ && runs_at_destination_);
+  }
+
+  void send(Lane& lane) {
+    SourceStep step = source_->poll_lane(lane.id, now_);
+    if (auto* batch = std::get_if<Batch>(&step)) {
+      for (Piece& piece : *batch) piece.changes.data = piece.blocks;
+      source_->handle_examined(lane.id, *batch);
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
+      std::ranges::copy(*frames, std::back_inserter(lane.in_transit));
+      std::ranges::copy(*frames, std::back_inserter(lane.sent));
+    } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
+      lane.in_transit.push_back(*frame);
+    }
+  }
+
+  void deliver(Lane& lane) {
+    for (const wire::Frame& frame : std::exchange(lane.in_transit, {})) receive(lane.id, frame);
+  }
+
+  void answer(Lane& lane) {
+    DestinationStep step = destination_->poll_lane(lane.id, now_);
+    if (auto* frame = std::get_if<wire::Frame>(&step)) {
+      if (auto* status = std::get_if<wire::Status>(frame)) {
+        status->stage = std::min(status->stage, source_hears_);
+      }
+      EXPECT_TRUE(source_->handle_frame(lane.id, *frame, now_));
+    }
+  }
+};
+
+}  // namespace pageferry

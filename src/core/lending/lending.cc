@@ -1,0 +1,213 @@
+#include "core/lending/lending.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// A loan is of two aligned blocks, the usual page of a database. More than that in a row looks like
+// a scan, which is lent this many times as much as it has had.
+constexpr unsigned kLeastBlocks = 2;
+constexpr unsigned kGrowth = 3;
+// What follows a scan is hurried this far. Any further, and a fast scan would leave bulk no time
+// for the pages that all other vCPUs are borrowing from.
+constexpr uint64_t kReadAheadChunks = 2 * kMiB / kChunkBytes;
+// A span is hurried when this much is lent from it, and again whenever that has doubled. Any
+// less, and so many would arrive out of order that none could be taken back with its neighbours.
+constexpr uint64_t kFirstHurryBytes = kChunkBytes;
+// Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
+// asked for at a time, which is enough to fill the link.
+constexpr size_t kMostRequested = 4;
+
+}  // namespace
+
+Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults)
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      faults_(faults),
+      budget_bytes_(settings.budget_for(layout_.bytes())),
+      accounts_(open_accounts(ledger, settings)) {
+  if (ledger.stage() == Stage::kPreparing) return;
+  for (Account& account : accounts_) {
+    for (ChunkIndex chunk = account.span.chunks.first; chunk < account.span.chunks.limit; ++chunk) {
+      account.lent_bytes += bytes_of(ledger.lent()[chunk]);
+    }
+    figures_.lent_bytes += account.lent_bytes;
+    note_seals(account, {});
+  }
+  for (Account& account : accounts_) close_around(account);
+}
+
+auto Lending::open_accounts(Ledger& ledger, const Settings::Lending& settings)
+    -> std::vector<Account> {
+  const Layout& layout = ledger.layout();
+  // An agent with other settings must not lend from a span that this one has recalled.
+  if (ledger.record().span_bytes == 0) {
+    ledger.update([&](Record& r) { r.span_bytes = span_bytes_for(layout, settings.mappings); });
+  }
+  std::vector<Account> accounts;
+  for (Span span : cut_into_spans(layout, ledger.record().span_bytes)) {
+    accounts.push_back({.span = span, .unsealed = span.pages.first});
+  }
+  return accounts;
+}
+
+bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
+
+void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
+  ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
+  Waiter waiter{&account_of(chunk), chunk,
+                static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
+  // A scan would go on to borrow all of a sealed span.
+  if (is_scanned(waiter)) close_around(*waiter.account);
+  if (!waiter.account->lends()) {
+    await_vmm(waiter);
+  } else if (!borrow(waiter, starved_.empty(), now)) {
+    starve(waiter);
+  }
+}
+
+// Returns false if the budget has no room for it, or others come first.
+bool Lending::borrow(const Waiter& waiter, bool its_turn, Instant now) {
+  auto [account, chunk, block, since] = waiter;
+  BlockMask touched = BlockMask{1} << block;
+  if (!its_turn && (ledger_.lent()[chunk] & touched) == 0) return false;
+
+  unsigned streak = streak_before(*account, chunk, block);
+  BlockMask least = first_blocks(kLeastBlocks) << (block - block % kLeastBlocks);
+  BlockMask blocks = least | (streak > kLeastBlocks ? first_blocks(kGrowth * streak) << block : 0);
+  if (!promise(*account, chunk, blocks) && !promise(*account, chunk, blocks = least)) return false;
+  hurry(*account, chunk, streak >= kChunkBlocks);
+
+  if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
+    lend({chunk, blocks & settled}, now);
+  } else {
+    borrowers_.add({chunk, touched, blocks, since});
+    news_ = true;
+  }
+  return true;
+}
+
+void Lending::starve(const Waiter& waiter) {
+  ++figures_.over_budget;
+  waiter.account->starves = true;
+  close_around(*waiter.account);
+  if (!waiter.account->lends()) return await_vmm(waiter);
+  if (!starved_.full()) starved_.push(waiter);
+  feed_starved(waiter.since);
+}
+
+void Lending::feed_starved(Instant now) {
+  while (!starved_.empty() &&
+         (!starved_.front().account->lends() || borrow(starved_.front(), true, now))) {
+    starved_.pop();
+  }
+  for (size_t place = 0; place < starved_.size() && requested_ < kMostRequested; ++place) {
+    Account& account = *starved_[place].account;
+    if (account.state != State::kOpen || std::exchange(account.requested, true)) continue;
+    ++requested_;
+    news_ = true;
+    for (PageIndex page = account.unsealed; page < account.span.pages.limit; ++page) {
+      if (!ledger_.is_sealed(page)) faults_.add(page, now);
+    }
+  }
+}
+
+bool Lending::is_scanned(const Waiter& waiter) const {
+  return waiter.block == 0 && waiter.chunk > waiter.account->span.chunks.first &&
+         ledger_.lent()[{waiter.chunk.value - 1}] == kAllBlocks;
+}
+
+// How many blocks in a row the guest seems to have come through, up to a chunk or a little more.
+unsigned Lending::streak_before(const Account& account, ChunkIndex chunk, unsigned block) const {
+  unsigned streak = block == 0 ? 0 : std::countl_one(ledger_.lent()[chunk] << (64 - block));
+  if (streak < block || chunk == ChunkIndex{}) return streak;
+  bool from_whole_page = chunk == account.span.chunks.first && &account != accounts_.data() &&
+                         (&account - 1)->state != State::kOpen;
+  if (from_whole_page) return kChunkBlocks;
+  return streak + std::countl_one(ledger_.lent()[{chunk.value - 1}]);
+}
+
+// Blocks count against the budget from now on, so that it holds however many are on their way.
+bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
+  BlockMask& lent = ledger_.lent()[chunk];
+  uint64_t bytes = bytes_of(blocks & ~lent);
+  if (bytes > 0 && figures_.lent_bytes + bytes > budget_bytes_) return false;
+  lent |= blocks;
+  account.lent_bytes += bytes;
+  sealed_lent_bytes_ += account.state == State::kSealed ? bytes : 0;
+  figures_.lent_bytes += bytes;
+  figures_.peak_bytes = std::max(figures_.peak_bytes, figures_.lent_bytes);
+  return true;
+}
+
+void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
+  if (account.state != State::kOpen || hurries_.size() + 2 > kMaxRequests) return;
+  if (scanning) hurries_.push({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
+  if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
+  account.hurried_at = account.lent_bytes;
+  hurries_.push({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
+  news_ = true;
+}
+
+void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now) {
+  // Loans come first, because none may follow a recall.
+  borrowers_.serve_settled(chunks, ledger_.settled(), [&](const Borrowers::Borrower& borrower) {
+    faults_.add_time(now - borrower.since);
+    lend({borrower.chunk, borrower.blocks & ledger_.settled()[borrower.chunk]}, now);
+  });
+  std::erase_if(sealed, [&](PageRange pages) {
+    if (!covers(pages.first)) return false;
+    auto account = first_from(pages.first);
+    for (; account != accounts_.end() && account->span.pages.first < pages.limit; ++account) {
+      note_seals(*account, now);
+      if (account->starves) close_around(*account);
+    }
+    return true;
+  });
+  feed_starved(now);
+}
+
+std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
+  bool leads = lane.channel() == Channel::kUrgent || lane == *up;
+  if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane, leads, now)) return *borrow;
+  if (!hurries_.empty()) return hurries_.pop();
+  return {};
+}
+
+void Lending::lend(Loan loan, Instant now) {
+  Account& account = account_of(loan.chunk);
+  if (!account.lends()) return;
+  if (round_.holds_until != Instant()) {
+    if (!held_.full()) held_.push({loan, now});
+  } else if (!loans_.full()) {
+    ++account.loans;
+    loans_.push(loan);
+  }
+}
+
+std::optional<Loan> Lending::poll_loan() {
+  if (loans_.empty()) return {};
+  return loans_.pop();
+}
+
+void Lending::handle_lent(const Loan& loan) {
+  Account& account = account_of(loan.chunk);
+  PF_CHECK(account.loans > 0);
+  --account.loans;
+  closed_loans_ -= account.lends() ? 0 : 1;
+}
+
+auto Lending::first_from(PageIndex page) -> std::vector<Account>::iterator {
+  return std::ranges::upper_bound(accounts_, page, {},
+                                  [](const Account& a) { return a.span.pages.limit; });
+}
+
+Lending::Account& Lending::account_of(ChunkIndex chunk) {
+  auto account = std::ranges::upper_bound(accounts_, chunk, {},
+                                          [](const Account& a) { return a.span.chunks.limit; });
+  PF_CHECK(account != accounts_.end() && account->span.chunks.contains(chunk));
+  return *account;
+}
+
+}  // namespace pageferry

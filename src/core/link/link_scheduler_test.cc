@@ -1,0 +1,64 @@
+#include "core/link/link_scheduler.h"
+
+#include <gtest/gtest.h>
+
+namespace pageferry {
+namespace {
+
+using enum Priority;
+using Bid = LinkScheduler::Bid;
+
+constexpr Rate kRate = Rate::gbit(25);
+constexpr uint64_t kBound = 512 * kKiB;
+
+Bid bid_of(uint64_t migration, uint8_t lane, Priority priority) {
+  return {{migration}, {lane}, priority, kChunkBytes};
+}
+
+class LinkSchedulerTest : public testing::Test {
+ protected:
+  // All lanes bid all the time. Returns how often each has won.
+  std::vector<int> contend(const std::vector<Bid>& bids, Duration length) {
+    std::vector<int> wins(bids.size());
+    for (Instant end = now_ + length; now_ < end; now_ += 1us) {
+      for (size_t i = 0; i < bids.size(); ++i) wins[i] += link_.bid(bids[i], now_) ? 1 : 0;
+      longest_queue_ = std::max(longest_queue_, link_.backlog(now_));
+    }
+    return wins;
+  }
+
+  LinkScheduler link_{kRate, kBound};
+  Instant now_{1h};
+  Duration longest_queue_{};
+};
+
+TEST_F(LinkSchedulerTest, FillsTheLinkWithBulkWithoutPassingTheBound) {
+  auto wins =
+      contend({bid_of(1, 8, kPrecopy), bid_of(1, 9, kPrecopy), bid_of(2, 8, kPrecopy)}, 100ms);
+  EXPECT_GT((wins[0] + wins[1] + wins[2]) * kChunkBytes, 0.99 * kRate.bytes_in(100ms));
+  EXPECT_LE(kRate.bytes_in(longest_queue_), kBound);
+  EXPECT_NEAR(wins[0] + wins[1], wins[2], 3) << "more lanes are no claim to more of the link";
+}
+
+TEST_F(LinkSchedulerTest, SendsNoBulkWhileAnyVmHasUrgentFrames) {
+  auto wins =
+      contend({bid_of(1, 0, kUrgent), bid_of(2, 0, kUrgent), bid_of(3, 8, kPostcopy)}, 50ms);
+  EXPECT_NEAR(wins[0], wins[1], 10);
+  EXPECT_EQ(wins[2], 0);
+}
+
+TEST_F(LinkSchedulerTest, LetsAQuietVmSendAPageAheadOfAStorm) {
+  contend({bid_of(1, 0, kUrgent)}, 50ms);
+  link_.withdraw({1}, {0});
+  auto wins = contend({bid_of(2, 0, kUrgent), bid_of(1, 0, kUrgent)}, 1600us);
+  EXPECT_GE(wins[0], 6);
+  EXPECT_LE(wins[1], 1);
+}
+
+TEST_F(LinkSchedulerTest, GivesPostcopyMoreThanPrecopy) {
+  auto wins = contend({bid_of(1, 8, kPostcopy), bid_of(2, 8, kPrecopy)}, 100ms);
+  EXPECT_NEAR(1.0 * wins[0] / wins[1], 4, 0.2);
+}
+
+}  // namespace
+}  // namespace pageferry

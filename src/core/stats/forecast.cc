@@ -1,0 +1,211 @@
+#include "core/stats/forecast.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "base/layout.h"
+#include "base/limits.h"
+#include "core/transfer/switchover.h"
+
+namespace pageferry {
+namespace {
+
+// journal/dry-run.md says where these come from.
+constexpr double kLinkEfficiency = 0.98;
+
+// How fast the kernel deals with memory, whatever the link does.
+struct KernelRates {
+  Rate allocating;
+  Rate scanning;
+  Rate placing;
+};
+
+// How fast a dirty log is read, and its news of clean memory sent.
+constexpr Rate kLogRate{10e12};
+
+constexpr KernelRates rates_for(uint64_t page_bytes) {
+  // Small pages are allocated as they arrive.
+  if (page_bytes == kBlockBytes) return {{1e18}, {0.5e12}, {30e9}};
+  return {{48e9}, {1.7e12}, {1.7e12}};
+}
+
+// An operator may ask for any number of passes. Those after this many are taken to be all alike.
+constexpr uint32_t kMostPassesPlayed = 1000;
+// Nothing is worth telling apart beyond this, and sums of it cannot overflow.
+constexpr Duration kForever = 24h * 365;
+
+uint64_t page_bytes_at(std::span<const RegionShape> shapes, uint64_t offset) {
+  for (; offset >= shapes.front().bytes; shapes = shapes.subspan(1)) offset -= shapes.front().bytes;
+  return shapes.front().page_bytes;
+}
+
+// Shares of a slice of memory.
+struct Work {
+  double examined = 0;
+  double sent = 0;
+  double zeros = 0;
+  double rewritten = 0;
+
+  Work operator+(const Work& other) const {
+    return {examined + other.examined, sent + other.sent, zeros + other.zeros,
+            rewritten + other.rewritten};
+  }
+};
+
+// A little memory, which a pass visits at one moment. Think of its chunks as sorted, with those
+// that are rewritten soonest at the front, so that what passes leave out is a band at the front
+// too.
+class Slice {
+ public:
+  Slice(const Part& part, uint64_t page_bytes) : part_(part), page_bytes_(page_bytes) {}
+
+  uint64_t page_bytes() const { return page_bytes_; }
+  Duration age(Duration now) const { return now - visited_.value_or(now); }
+
+  Work visit(Duration now, bool without_rewritten) {
+    if (!visited_) {
+      visited_ = front_visited_ = now;
+      return {1, 1 - part_.zero_share, part_.zero_share};
+    }
+    Work front = work_on(0, front_, now - front_visited_);
+    Work rest = work_on(front_, 1, now - *visited_);
+    visited_ = now;
+    if (without_rewritten && front_ > 0) {
+      front_ = std::min(1.0, front_ + rest.rewritten);
+      return rest + Work{.rewritten = front.examined};
+    }
+    front_visited_ = now;
+    front_ = std::min(1.0, front.rewritten + rest.rewritten);
+    return front + rest;
+  }
+
+ private:
+  Work work_on(double from, double to, Duration age) const {
+    double blocks = part_.blocks.at(age);
+    double chunks = std::min(blocks, part_.chunks.at(age));
+    // The stretches of a page are taken to be written independently of each other.
+    double stretches = std::max(blocks, part_.stretches.at(age));
+    double pages = page_bytes_ == kBlockBytes
+                       ? blocks
+                       : 1 - std::pow(1 - stretches, page_bytes_ / kStretchBytes);
+
+    // Whatever has changed outside rewritten chunks is spread evenly over the others.
+    double rewritten = std::clamp(chunks, from, to) - from;
+    auto in_band = [&](double share) {
+      return rewritten +
+             (chunks < 1 ? (to - from - rewritten) * (share - chunks) / (1 - chunks) : 0);
+    };
+    return {.examined = in_band(pages), .sent = in_band(blocks), .rewritten = rewritten};
+  }
+
+  const Part& part_;
+  const uint64_t page_bytes_;
+  std::optional<Duration> visited_;
+  double front_ = 0;
+  Duration front_visited_{};
+};
+
+// Memory is swept in order, so how much of a slice has changed depends on when it was last visited.
+class Sweep {
+ public:
+  Sweep(const Sample& sample, const Circumstances& given)
+      : given_(given),
+        slice_bytes_(Layout(given.shapes).bytes() / sample.size() / kSlicesOfAPart),
+        hole_share_(static_cast<double>(given.hole_bytes) /
+                    static_cast<double>(Layout(given.shapes).bytes())) {
+    for (size_t i = 0; i < sample.size() * kSlicesOfAPart; ++i) {
+      uint64_t middle = i * slice_bytes_ + slice_bytes_ / 2;
+      slices_.emplace_back(sample[i / kSlicesOfAPart], page_bytes_at(given.shapes, middle));
+    }
+  }
+
+  Switchover::Pass pass(bool without_rewritten) { return sweep(false, without_rewritten); }
+  Switchover::Pass last_pass() { return sweep(true, false); }
+  Duration longest_age() const { return longest_age_; }
+
+ private:
+  static constexpr size_t kSlicesOfAPart = 32;
+
+  Switchover::Pass sweep(bool paused, bool without_rewritten) {
+    Duration began = clock_;
+    Switchover::Pass pass;
+    for (Slice& slice : slices_) {
+      Duration written_until = paused ? began : clock_;
+      longest_age_ = std::max(longest_age_, slice.age(written_until));
+      Work work = slice.visit(written_until, without_rewritten);
+      bool logs = given_.tracking == Tracking::kLog;
+      if (logs) work.examined = work.sent + work.zeros;
+      if (paused && given_.tracking == Tracking::kComparing) work.examined = 1 - hole_share_;
+      double holes = std::min(work.zeros, hole_share_);
+      work.zeros -= holes;
+      work.examined -= holes;
+      pass.examined_bytes += of_a_slice(work.examined);
+      pass.sent_bytes += of_a_slice(work.sent);
+      pass.rewritten_bytes += of_a_slice(work.rewritten);
+      KernelRates kernel = rates_for(slice.page_bytes());
+      clock_ += time_for(work, logs ? kLogRate : paused ? kernel.placing : kernel.scanning);
+    }
+    clock_ += given_.round_trip;
+    pass.length = clock_ - began;
+    pass.link_idle = pass.length - given_.link.time_for(pass.sent_bytes);
+    return pass;
+  }
+
+  // Comparing and sending overlap, except that zeros come in long runs, which leave the link idle.
+  Duration time_for(Work work, Rate kernel) const {
+    return given_.comparing.time_for(of_a_slice(work.zeros)) +
+           std::max({(given_.link * kLinkEfficiency).time_for(of_a_slice(work.sent)),
+                     given_.comparing.time_for(of_a_slice(work.examined - work.zeros)),
+                     kernel.time_for(slice_bytes_)});
+  }
+
+  uint64_t of_a_slice(double share) const {
+    return static_cast<uint64_t>(std::max(share, 0.0) * static_cast<double>(slice_bytes_));
+  }
+
+  const Circumstances& given_;
+  const uint64_t slice_bytes_;
+  const double hole_share_;
+  std::vector<Slice> slices_;
+  Duration clock_{};
+  Duration longest_age_{};
+};
+
+Duration time_to_prepare(std::span<const RegionShape> shapes) {
+  Duration time{};
+  for (auto [bytes, page_bytes] : shapes) time += rates_for(page_bytes).allocating.time_for(bytes);
+  return time;
+}
+
+}  // namespace
+
+Forecast forecast(const Sample& sample, const Circumstances& circumstances) {
+  Forecast result{.precopy = time_to_prepare(circumstances.shapes)};
+  Sweep sweep(sample, circumstances);
+  Switchover switchover(circumstances.fixed_passes, circumstances.max_blackout);
+  switchover.handle_tracking(circumstances.tracking);
+  while (!switchover.is_due(result.passes) && result.precopy < kForever) {
+    Switchover::Pass pass = sweep.pass(switchover.sets_rewritten_aside());
+    switchover.handle_pass(pass);
+    int64_t alike = 1;
+    if (result.passes >= kMostPassesPlayed) {
+      int64_t bearable = kForever / std::max(pass.length, 1ns);
+      alike = std::max<int64_t>(1, std::min(circumstances.fixed_passes - result.passes, bearable));
+    }
+    result.passes += alike;
+    result.precopy += pass.length * alike;
+    result.transferred_bytes += pass.sent_bytes * alike;
+  }
+
+  Switchover::Pass last = sweep.last_pass();
+  result.transferred_bytes += last.sent_bytes;
+  result.longest_age = sweep.longest_age();
+  if (last.length > switchover.allowance()) {
+    result.postcopy = last.length - switchover.allowance();
+    result.postcopy_bytes = last.sent_bytes;
+  }
+  return result;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/vm_spec.h"
+#include "core/stats/change_curve.h"
+#include "core/transfer/scan.h"
+
+namespace pageferry {
+
+// The kernel reports writes for each page, but 1 GiB is too much to watch. So huge pages of both
+// sizes are watched in stretches of this size.
+inline constexpr uint64_t kStretchBytes = 2 * kMiB;
+
+// What was seen of one part of a running VM's memory.
+struct Part {
+  double zero_share = 0;
+  ChangeCurve blocks;
+  ChangeCurve stretches;  // Changed anywhere.
+  ChangeCurve chunks;     // Rewritten, as Stock has it.
+};
+
+// One or more parts of equal size, in the order in which a pass comes to them.
+using Sample = std::vector<Part>;
+
+// All that a migration's course depends on, besides how the VM writes.
+struct Circumstances {
+  std::span<const RegionShape> shapes;
+  uint64_t hole_bytes = 0;
+  Tracking tracking = Tracking::kPages;
+  int64_t fixed_passes = -1;  // As for Switchover.
+  Duration max_blackout{};
+  Rate link;
+  Duration round_trip{};
+  Rate comparing;  // Of all bulk lanes together.
+};
+
+struct Forecast {
+  uint32_t passes = 0;
+  Duration precopy{};   // From the start, preparation included, until the pause.
+  Duration postcopy{};  // Zero if the VM converges.
+  uint64_t transferred_bytes = 0;
+  uint64_t postcopy_bytes = 0;
+  // The longest that any memory is left alone between two passes. The sample should be as long.
+  Duration longest_age{};
+};
+
+// Plays a migration through on paper. The real Switchover decides when precopy ends.
+Forecast forecast(const Sample& sample, const Circumstances& circumstances);
+
+}  // namespace pageferry

@@ -1,0 +1,114 @@
+#include "core/transfer/crew.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+constexpr size_t kUsualLanes = 3;
+
+}  // namespace
+
+void Crew::handle_down(LaneId lane) {
+  up_.remove(lane);
+  idle_.remove(lane);
+}
+
+void Crew::handle_idle(LaneId lane) {
+  if (up_.contains(lane)) idle_.add(lane);
+}
+
+void Crew::handle_ack(LaneId lane, Sequence sequence) {
+  Sequence& heard = heard_[std::to_underlying(lane.channel())];
+  heard = std::max(heard, sequence);
+}
+
+bool Crew::is_fit(LaneId lane, Instant now) const {
+  const std::vector<Flight>& flights = lanes_[lane.value].flights;
+  return up_.contains(lane) && flights.size() < kMaxFlights &&
+         (flights.empty() || now < flights.front().overdue);
+}
+
+LaneSet Crew::fit_lanes(Channel channel, Instant now) const {
+  LaneSet fit;
+  for (LaneId lane : LaneSet::of(channel)) {
+    if (is_fit(lane, now)) fit.add(lane);
+  }
+  return fit;
+}
+
+Instant Crew::next_overdue(Instant now) const {
+  Instant next = kNever;
+  for (LaneId lane : up_) {
+    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    if (flights.empty()) continue;
+    // Once a lane is held up, there is no need to look again at each of its frames in turn.
+    Instant overdue = (flights.front().overdue > now ? flights.front() : flights.back()).overdue;
+    if (overdue > now) next = std::min(next, overdue);
+  }
+  return next;
+}
+
+LaneSet Crew::urgent_carriers(Instant now) const {
+  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
+  if (!urgent.empty() && !urgent_is_stuck(now)) return urgent;
+  LaneSet bulk = fit_lanes(Channel::kBulk, now);
+  return bulk.empty() ? urgent : bulk;
+}
+
+// One lane may be stuck by itself. If bulk has overtaken two, and nothing urgent has, then trying
+// the others in turn would only cost a timeout each.
+bool Crew::urgent_is_stuck(Instant now) const {
+  auto [urgent_heard, bulk_heard] = heard_;
+  int overtaken = 0;
+  for (LaneId lane : up_& LaneSet::of(Channel::kUrgent)) {
+    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    if (flights.empty() || now < flights.front().overdue) continue;
+    Sequence oldest = flights.front().sequence;
+    overtaken += urgent_heard < oldest && oldest < bulk_heard ? 1 : 0;
+  }
+  return overtaken >= 2;
+}
+
+bool Crew::may_take_bulk(LaneId lane, Instant now) const {
+  if (lane.channel() != Channel::kBulk || is_crowded(Channel::kBulk)) return false;
+  return !is_crowded(Channel::kUrgent) || !urgent_carriers(now).contains(lane);
+}
+
+bool Crew::is_crowded(Channel channel) const {
+  auto waits = [&](const LaneLoad& lane) {
+    return lane.next && lane.next->held && channel_of(lane.next->priority) == channel;
+  };
+  return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
+}
+
+bool Crew::is_spare(LaneId lane, Instant now) const {
+  LaneSet others = fit_lanes(lane.channel(), now);
+  others.remove(lane);
+  if (lane.channel() == Channel::kBulk && bulk_yields(now)) return (others & idle_) != others;
+  return idle_.contains(lane) && is_staffed(others);
+}
+
+// Faults that need every urgent lane are held up by comparing, and not by the link. Bulk then makes
+// do with one lane, or it would take half of the memory's bandwidth from them.
+bool Crew::bulk_yields(Instant now) const {
+  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
+  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && demand_.is_open();
+}
+
+void Crew::staff(LaneSet lanes) {
+  if (!is_staffed(lanes)) call_for_help(lanes);
+}
+
+void Crew::call_for_help(LaneSet lanes) {
+  LaneSet helpers = lanes & idle_;
+  if (helpers.empty()) return;
+  wakeups_.lanes.add(*helpers);
+  idle_.remove(*helpers);
+}
+
+bool Crew::is_staffed(LaneSet lanes) const {
+  return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
+}
+
+}  // namespace pageferry

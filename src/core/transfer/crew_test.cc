@@ -1,0 +1,47 @@
+#include "core/transfer/crew.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+constexpr LaneId urgent(unsigned index) { return LaneId::of(Channel::kUrgent, index); }
+
+// Three urgent lanes are up, and one for bulk.
+class CrewTest : public testing::Test {
+ protected:
+  CrewTest() {
+    for (LaneId lane : {urgent(0), urgent(1), urgent(2), kBulkLane}) crew_.handle_up(lane);
+  }
+
+  void lose_frame(LaneId lane, Sequence sequence) {
+    lanes_[lane.value].flights.push_back({.sequence = sequence, .overdue = kStart});
+  }
+  LaneId first_carrier() const { return *crew_.urgent_carriers(kStart); }
+
+  TestLedger test_{{}, {{2 * kMiB, 2 * kMiB}}};
+  Stock stock_{test_.ledger};
+  Demand demand_{stock_};
+  LaneLoads lanes_;
+  Wakeups wakeups_;
+  Crew crew_{lanes_, demand_, wakeups_};
+};
+
+TEST_F(CrewTest, AnotherUrgentLaneStandsInForOneThatIsStuck) {
+  lose_frame(urgent(0), {1});
+  crew_.handle_ack(kBulkLane, {3});
+  EXPECT_EQ(first_carrier(), urgent(1));
+}
+
+TEST_F(CrewTest, BulkLanesCarryFaultsWhileOnlyTheyDeliver) {
+  lose_frame(urgent(0), {1});
+  lose_frame(urgent(1), {2});
+  EXPECT_EQ(first_carrier(), urgent(2));
+  crew_.handle_ack(kBulkLane, {4});
+  EXPECT_EQ(first_carrier(), kBulkLane);
+  crew_.handle_ack(urgent(2), {3});
+  EXPECT_EQ(first_carrier(), urgent(2));
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "core/transfer/dirty_rate.h"
+#include "core/transfer/sender.h"
+#include "core/transfer/switchover.h"
+
+namespace pageferry {
+
+// Takes precopy from one pass to the next, and measures each for Switchover and DirtyRate.
+class Passes {
+ public:
+  Passes(Ledger& ledger, Stock& stock, const Sender& sender, Duration max_blackout);
+
+  bool under_way() const { return began_.has_value(); }
+  void begin(Instant now);
+  // Ends the pass that is under way, if all of it has been delivered.
+  void end_if_done(Instant now);
+
+  // Whether precopy should end, because it no longer pays or an operator has said so.
+  bool are_enough() const { return switchover_.is_due(ledger_.record().passes); }
+  void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
+  void handle_order() { switchover_.handle_order(); }
+
+  Duration allowance() const { return switchover_.allowance(); }
+  std::optional<Rate> dirty_rate() const { return dirty_rate_.get(); }
+
+ private:
+  // The running totals at one time.
+  struct Mark {
+    Instant time;
+    uint64_t examined_bytes;
+    uint64_t sent_bytes;
+    uint64_t rewritten_bytes;
+    Duration link_time;
+  };
+
+  Ledger& ledger_;
+  Stock& stock_;
+  const Sender& sender_;
+  Switchover switchover_;
+  DirtyRate dirty_rate_;
+  std::optional<Mark> began_;
+};
+
+}  // namespace pageferry

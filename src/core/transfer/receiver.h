@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "core/driving.h"
+#include "core/handover/ledger.h"
+
+namespace pageferry {
+
+// Adds pages to runs that all lie in their region.
+void append(std::vector<PageRange>& runs, PageRange pages);
+
+// Decides which lane may write which blocks of the destination's memory, and when a page is whole.
+//
+// A block has one writer at a time, and none once it is settled. Of two frames for a block the
+// later wins, so a lane that is stuck halfway through a frame loses it at once. A lane holds its
+// right to write only while it is copying bytes that have arrived, never while it waits for more.
+class Receiver {
+ public:
+  // Seals the pages that a dead agent had settled without sealing them.
+  explicit Receiver(Ledger& ledger);
+
+  // The source has paused. Frames of precopy that are still under way write nothing more.
+  void freeze();
+  bool frozen() const { return frozen_; }
+
+  Result<> begin_chunk(LaneId lane, const wire::Chunk& chunk);
+  // The blocks that the lane may write until end_write(), or nothing while a lane that has lost
+  // some of them is still copying. That does not last.
+  std::optional<BlockMask> begin_write(LaneId lane);
+  void end_write(LaneId lane) { claims_[lane.value].writing = 0; }
+  bool is_writing() const;
+  // The lane will not finish its frame.
+  void revoke(LaneId lane);
+
+  // These two add the pages that they have sealed to `sealed`. Each page is sealed once.
+  void finish_chunk(LaneId lane, std::vector<PageRange>& sealed);
+  Result<> keep(const wire::Keep& keep, std::vector<PageRange>& sealed);
+
+  uint64_t missing_bytes() const;
+
+ private:
+  struct Claim {
+    Sequence sequence;
+    ChunkIndex chunk;
+    BlockMask settles = 0;  // When the frame is complete.
+    BlockMask writes = 0;
+    BlockMask writing = 0;  // Right now. It may have lost these since it began.
+
+    void lose(BlockMask blocks) {
+      settles &= ~blocks;
+      writes &= ~blocks;
+    }
+  };
+
+  void settle(ChunkIndex first, std::span<const BlockMask> masks);
+  BlockMask being_written(ChunkIndex chunk) const;
+  void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
+  void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
+
+  Ledger& ledger_;
+  const Layout& layout_;
+  std::array<Claim, LaneId::kCount> claims_;
+  LaneSet claiming_;
+  uint64_t settled_bytes_ = 0;
+  bool frozen_ = false;
+};
+
+}  // namespace pageferry

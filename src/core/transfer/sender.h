@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/link/ack_timer.h"
+#include "core/link/bulk_share.h"
+#include "core/link/link_scheduler.h"
+#include "core/transfer/bulk_order.h"
+#include "core/transfer/crew.h"
+#include "core/transfer/demand.h"
+#include "core/transfer/state_parts.h"
+#include "core/transfer/stock.h"
+
+namespace pageferry {
+
+using ChunkFrames = FixedVector<wire::Chunk, kMaxBatchChunks>;
+
+// A lane's next step at the source. A Batch has to be examined, and handed back with its changes.
+// Frames have to be sent, with their payloads.
+using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
+
+// Puts one migration's memory and state on its lanes.
+//
+// A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
+// Until it is acknowledged the batch is in flight. It goes back into stock if its lane goes down,
+// or if a vCPU waits for it while it is held up.
+class Sender {
+ public:
+  Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups);
+  Sender(const Sender&) = delete;
+  ~Sender();
+
+  void handle_greeting(Instant sent, Instant arrival, Instant now);
+  void handle_lane_up(LaneId lane);
+  void handle_lane_down(LaneId lane);
+  // The VM is paused: what precopy still has in flight no longer counts.
+  void freeze(bool rewritten_last = false);
+  // Sends the VM's state, once more if need be.
+  void offer_state(uint64_t bytes, uint16_t peer_version);
+  // A scan may have brought work.
+  void handle_scanned(Instant now);
+  // Sends nothing more.
+  void stop();
+
+  void handle_request(const Footprint& page, uint32_t waiters, Instant now);
+  void handle_hurry(const wire::Hurry& hurry) { bulk_order_.handle_hurry(hurry); }
+  void handle_borrow(const Footprint& blocks, Instant now);
+  Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
+  void handle_examined(LaneId lane, const Batch& batch);
+  SourceStep poll(LaneId lane, Instant now);
+
+  uint64_t examined_bytes() const { return examined_bytes_; }
+  bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
+  uint64_t sent_bytes() const { return sent_bytes_; }
+  Duration link_time() const { return link_.busy_time(); }
+  // The shortest, or zero until one is known.
+  Duration round_trip() const { return ack_timer_.shortest_round_trip().value_or(0s); }
+
+ private:
+  void learn(const Flight& flight, const wire::Ack& ack, Instant now);
+  void make_way(LaneId lane, Instant now);
+  std::optional<Flight> take(LaneId lane, Instant now);
+  SourceStep launch(LaneId lane, Instant now);
+  Batch take_urgent();
+  Batch take_bulk();
+  SourceStep frames_of(Flight& flight) const;
+  void deliver(const Cargo& cargo);
+  void release(Cargo& cargo);
+  void release_lane(LaneId lane);
+  void release_bulk(const Footprint& page);
+  void release_next(LaneId lane);
+  void rescue_overdue(Instant now);
+
+  bool has_urgent_work() const;
+  bool has_bulk_work(LaneId lane, Instant now) const;
+  uint64_t bulk_blocks() const;
+  Duration bulk_round_trip() const;
+
+  const MigrationId id_;
+  Stock& stock_;
+  LinkScheduler& link_;
+  Wakeups& wakeups_;
+  Demand demand_;
+  BulkOrder bulk_order_;
+  BulkShare share_;
+  PathClock clock_;
+  AckTimer ack_timer_;
+
+  LaneLoads lanes_;
+  Crew crew_;
+  UnsentState state_;
+  Sequence sequence_;
+  uint64_t examined_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace pageferry

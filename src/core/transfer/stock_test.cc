@@ -1,0 +1,190 @@
+#include "core/transfer/stock.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Extent kEverything{0, 0, 2 * kChunkBytes};
+
+class StockTest : public testing::Test {
+ protected:
+  explicit StockTest(RegionShape shape = {2 * kChunkBytes, kBlockBytes}) : test_{{}, {shape}} {}
+
+  // A scan of precopy reports written pages, and the last one unwritten pages.
+  Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
+    Findings found(scan);
+    found.mark(stock_->layout(), stock_->layout().extent(scan.chunks), scan.last);
+    for (Extent extent : reported) found.mark(stock_->layout(), extent, !scan.last);
+    return found;
+  }
+
+  void scan(const std::vector<Extent>& reported) {
+    Scan next = stock_->next_scan().value();
+    stock_->handle_scanned(next, findings(next, reported));
+  }
+
+  void scan_and_find_only_holes() {
+    Scan next = stock_->next_scan().value();
+    Findings found(next);
+    found.hole.flip();
+    stock_->handle_scanned(next, found);
+  }
+
+  std::optional<Piece> take_next() {
+    return stock_->take_next({{stock_->sweep(), stock_->sweep() + 1}});
+  }
+
+  // Delivers all that the sweep gives.
+  std::vector<Piece> sweep() {
+    std::vector<Piece> pieces;
+    while (std::optional<Piece> piece = take_next()) {
+      stock_->handle_delivered(*piece);
+      pieces.push_back(*piece);
+    }
+    return pieces;
+  }
+
+  std::vector<Piece> precopy(const std::vector<Extent>& written) {
+    stock_->begin_pass();
+    scan(written);
+    return sweep();
+  }
+
+  TestLedger test_;
+  std::optional<Stock> stock_{test_.ledger};
+};
+
+TEST_F(StockTest, NothingIsSentBeforeItsScanHasProtectedIt) {
+  stock_->begin_pass();
+  EXPECT_FALSE(take_next());
+  scan({});
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(stock_->pass_is_done());
+}
+
+TEST_F(StockTest, ALaterPassSendsOnlyWhatWasWritten) {
+  precopy({});
+  std::vector<Piece> pieces = precopy({{0, kChunkBytes + kBlockBytes, kBlockBytes}});
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{1});
+  EXPECT_EQ(pieces[0].blocks, 0b10);
+  EXPECT_EQ(pieces[0].comparable, 0b10);
+}
+
+TEST_F(StockTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
+  precopy({});
+  stock_->begin_pass();
+  scan({{0, 0, kBlockBytes}});
+  Piece lost = take_next().value();
+  EXPECT_FALSE(stock_->pass_is_done());
+  stock_->release(lost);
+  Piece again = take_next().value();
+  EXPECT_EQ(again.blocks, lost.blocks);
+  EXPECT_EQ(again.comparable, 0);
+}
+
+// Two pages of 2 MiB have been written, and all has changed but for a part of the last chunk.
+class RewrittenTest : public StockTest {
+ protected:
+  RewrittenTest() : StockTest({4 * kMiB, 2 * kMiB}) {
+    precopy({});
+    for (Piece piece : precopy({kBoth})) {
+      piece.changes.data = piece.chunk == ChunkIndex{15} ? 0xffff : kAllBlocks;
+      stock_->handle_sent(piece);
+    }
+  }
+
+  static constexpr Extent kBoth{0, 0, 4 * kMiB};
+};
+
+TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
+  EXPECT_EQ(stock_->rewritten_bytes(), 15 * kChunkBytes);
+  stock_->begin_pass(true);
+  scan({kBoth});
+  std::vector<Piece> pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(0).chunk, ChunkIndex{8});
+  EXPECT_TRUE(stock_->pass_is_done());
+  EXPECT_EQ(stock_->rewritten_bytes(), 23 * kChunkBytes);
+
+  stock_->begin_last_pass();
+  scan({kBoth});
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], 0);
+  pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(7).chunk, ChunkIndex{7});
+}
+
+TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
+  stock_->begin_last_pass(true);
+  scan({});
+  std::vector<Piece> pieces = sweep();
+  ASSERT_EQ(pieces.size(), 16);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{8});
+  EXPECT_EQ(pieces[8].chunk, ChunkIndex{0});
+  EXPECT_TRUE(stock_->pass_is_done());
+}
+
+TEST_F(StockTest, OnlyWhatTheLastScanVouchesForIsKept) {
+  precopy({});
+  stock_->begin_last_pass();
+  EXPECT_FALSE(stock_->take_keep());
+  scan({{0, kBlockBytes, kChunkBytes - kBlockBytes}});
+  ChunkRange kept = stock_->take_keep().value();
+  EXPECT_THAT(std::vector(stock_->keep_masks(kept).begin(), stock_->keep_masks(kept).end()),
+              testing::ElementsAre(~BlockMask{1}, 0));
+  stock_->handle_kept(kept);
+  EXPECT_EQ(stock_->remaining_bytes(), kChunkBytes + kBlockBytes);
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(stock_->pass_is_done());
+}
+
+TEST_F(StockTest, AScanOfPrecopyThatEndsAfterThePauseIsNotTheLastScan) {
+  precopy({});
+  stock_->begin_pass();
+  Scan late = stock_->next_scan().value();
+  stock_->begin_last_pass();
+  stock_->handle_scanned(late, findings(late, {{0, 0, kBlockBytes}}));
+  EXPECT_FALSE(stock_->take_keep());
+  scan({kEverything});
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
+}
+
+TEST_F(StockTest, AFaultBeforeTheLastScanTrustsNothing) {
+  precopy({});
+  stock_->begin_last_pass();
+  EXPECT_EQ(stock_->take({0}, 1).value().unchanged, 0);
+  scan({kEverything});
+  EXPECT_EQ(stock_->take({0}, 0b11).value().unchanged, 0b10);
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[0], ~BlockMask{1});
+}
+
+TEST_F(StockTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
+  stock_->begin_pass();
+  scan({});
+  stock_->release(take_next().value());
+  stock_.emplace(test_.ledger);
+  stock_->begin_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+
+  stock_->begin_last_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+  EXPECT_EQ(stock_->keep_masks(stock_->take_keep().value())[1], kAllBlocks);
+}
+
+TEST_F(StockTest, ARestartedAgentComparesEverything) {
+  precopy({});
+  stock_.emplace(test_.ledger);
+  stock_->begin_last_pass();
+  scan({kEverything});
+  EXPECT_FALSE(stock_->take_keep());
+  Piece piece = take_next().value();
+  EXPECT_EQ(piece.unchanged, 0);
+  EXPECT_EQ(piece.comparable, kAllBlocks);
+}
+
+}  // namespace
+}  // namespace pageferry

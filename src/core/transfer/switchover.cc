@@ -1,0 +1,78 @@
+#include "core/transfer/switchover.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pageferry {
+namespace {
+
+// Another pass is worth it only if the last took less than this share of the one before. So all
+// passes together take at most about four times as much as the first.
+constexpr double kLeastGain = 0.75;
+// Comparing this many bytes takes about as long as sending one.
+constexpr uint64_t kExaminedPerSent = 8;
+// A smaller share of a pass is not worth leaving out.
+constexpr double kLeastToSetAside = 0.125;
+// Passes that gain less may together take this part of the first one's work,
+constexpr uint64_t kBudgetDivisor = 4;
+// until so many in a row have not been the smallest yet. Short passes vary by more than they gain.
+constexpr int kPatience = 4;
+
+bool shrinks(uint64_t from, uint64_t to) {
+  return static_cast<double>(to) < static_cast<double>(from) * kLeastGain;
+}
+
+// Work, and not time, so that an outage in one pass does not make the next look like progress.
+uint64_t work_of(const Switchover::Pass& pass) {
+  return pass.sent_bytes + pass.examined_bytes / kExaminedPerSent;
+}
+
+}  // namespace
+
+void Switchover::handle_pass(const Pass& pass) {
+  if (aside_ == Aside::kOnTrial) {
+    // If much of it was not written again, it may yet converge, and this pass does not count.
+    aside_ =
+        shrinks(last_->rewritten_bytes, pass.rewritten_bytes) ? Aside::kRuledOut : Aside::kForGood;
+    if (aside_ == Aside::kRuledOut) return;
+  }
+  if (!last_) budget_ = work_of(pass) / kBudgetDivisor;
+  converged_ = is_short(pass.length);
+  bool gains_much =
+      !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
+  shrinking_ = still_gains(pass, gains_much);
+  // A trial that was too short for a writer to come round has ruled it out wrongly.
+  bool undecided = aside_ == Aside::kNotYet || (aside_ == Aside::kRuledOut && !gains_much);
+  if (undecided && is_worth_setting_aside(pass)) {
+    aside_ = aside_ == Aside::kNotYet ? Aside::kOnTrial : Aside::kForGood;
+    shrinking_ = true;
+  }
+  last_was_first_ = !std::exchange(last_, pass);
+}
+
+bool Switchover::still_gains(const Pass& pass, bool gains_much) {
+  uint64_t work = work_of(pass);
+  passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
+  least_work_ = std::min(least_work_, work);
+  if (gains_much) return true;
+  if (!has_log_ || work > budget_) return false;
+  budget_ -= work;
+  return passes_since_least_ < kPatience;
+}
+
+// On huge pages, a pass may have to compare as much as the one before although it sends far less.
+// If that is what took its time, the next will be no shorter, and there is no need to try. The
+// first pass tells nothing of this, since it takes all memory whether written or not.
+bool Switchover::is_bound_by_comparing(const Pass& pass) const {
+  return !last_was_first_ && !shrinks(last_->examined_bytes, pass.examined_bytes) &&
+         to_seconds(pass.link_idle) > to_seconds(pass.length) * (1 - kLeastGain);
+}
+
+// It is if the rewritten part is much of the pass, and by itself rules out converging.
+bool Switchover::is_worth_setting_aside(const Pass& pass) const {
+  if (fixed_passes_ >= 0 || pass.rewritten_bytes == 0) return false;
+  double share = static_cast<double>(pass.rewritten_bytes) / static_cast<double>(work_of(pass));
+  return share >= kLeastToSetAside && !is_short(from_seconds(to_seconds(pass.length) * share));
+}
+
+}  // namespace pageferry
