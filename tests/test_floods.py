@@ -166,7 +166,7 @@ def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, 
         while len(lanes) < 7:
             lane = Lane(server.accept()[0], b.config, server=True)
             lanes[lane.expect(Hello).lane] = lane
-            lane.send(Status(Stage.COPYING, berth=1))
+            lane.send(Status(Stage.COPYING, attempt=1))
         lanes[0].expect(Status, stage=Stage.PAUSED)
 
         requests = [Request(page, waiters=2**32 - 1) for page in range(0, 16384, 2)]

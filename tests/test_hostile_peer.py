@@ -10,7 +10,7 @@ from hostile import CHUNKS, NEVER_LAUNCHES, PAGES, fake_destination
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged
 from support import assert_runs_on, move
-from wire import CHUNK, Ack, Chunk, Keep, Lane, Reject, Request, Stage, State, Status
+from wire import CHUNK, Ack, Chunk, CleanBitmap, Lane, Reject, Request, Stage, State, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
@@ -41,10 +41,10 @@ def test_only_the_source_of_a_migration_can_join_it(rig, a, b):
             "no certificate": (None, hello),
             "another authority": (rig.certificate("a", authority="other"), hello),
             "another host": (other_host, hello),
-            "another host, anew": (other_host, hello._replace(berth=0, may_begin=True)),
+            "another host, anew": (other_host, hello._replace(attempt=0, may_begin=True)),
             "another host, as an heir": (other_host, hello._replace(epoch=99)),
             "another migration": (a.config, hello._replace(id=hello.id ^ 1)),
-            "another berth": (a.config, hello._replace(berth=hello.berth ^ 2)),
+            "another attempt": (a.config, hello._replace(attempt=hello.attempt ^ 2)),
             "a dead agent": (a.config, hello._replace(epoch=0)),
         }
         for who, (certificate, greeting) in impostors.items():
@@ -87,7 +87,7 @@ def test_a_source_sends_nothing_to_an_impostor(rig, a, name, authority):
         def is_refused():
             with contextlib.suppress(OSError):
                 lane = Lane(server.accept()[0], rig.certificate(name, authority), server=True)
-                lane.send(Status(Stage.COPYING, berth=1), Request(0))
+                lane.send(Status(Stage.COPYING, attempt=1), Request(0))
                 assert lane.drain() == []
             return a.status(vm.name).outcome
 
@@ -116,9 +116,11 @@ MALFORMED = {
     "too short": wire.wrap(number_of(Chunk), bytes(7)),
     "an unknown stage": Status(Stage.LOST + 1),
     "an endless reason": Status(Stage.COPYING, reason=b"x" * 401),
-    "a list longer than its frame": wire.wrap(number_of(Keep), struct.pack("<QQH", 1, 0, 500)),
-    "too many masks": Keep(1, 0, ALL_KEPT * 513),
-    "no masks": Keep(1, 0, b""),
+    "a list longer than its frame": wire.wrap(
+        number_of(CleanBitmap), struct.pack("<QQH", 1, 0, 500)
+    ),
+    "too many masks": CleanBitmap(1, 0, ALL_KEPT * 513),
+    "no masks": CleanBitmap(1, 0, b""),
     "no blocks": Chunk(1, 0, blocks=0, data=0),
     "data outside its blocks": Chunk(1, 0, blocks=1, data=3),
     "data that is zeros too": Chunk(1, 0, zeros=1),
@@ -135,8 +137,8 @@ def wrong_for_a_destination(point, hello):
         "a chunk past the end": Chunk(1, CHUNKS, final=True),
         "a chunk far past the end": Chunk(1, 2**64 - 1, final=True),
         "a chunk whose offset wraps": Chunk(1, 2**46, final=True),
-        "kept blocks past the end": Keep(1, CHUNKS - 1, ALL_KEPT * 2),
-        "kept blocks that wrap": Keep(1, 2**64 - 1, ALL_KEPT * 2),
+        "kept blocks past the end": CleanBitmap(1, CHUNKS - 1, ALL_KEPT * 2),
+        "kept blocks that wrap": CleanBitmap(1, 2**64 - 1, ALL_KEPT * 2),
         "a second hello": hello,
         "a request": Request(0),
         "an acknowledgement": Ack(1),
@@ -155,16 +157,16 @@ def wrong_for_a_source(point, hello):
         "an acknowledgement of nothing": Ack(2**60),
         "a hello": hello,
         "a chunk": Chunk(1, 0),
-        "kept blocks": Keep(1, 0, ALL_KEPT),
+        "kept blocks": CleanBitmap(1, 0, ALL_KEPT),
         "state": State(1, 10),
-        "another berth's promise": Status(Stage.CANCELLED, hello.berth ^ 2),
-        "a stage that only a source has": Status(Stage.PAUSING, hello.berth),
+        "another attempt's promise": Status(Stage.CANCELLED, hello.attempt ^ 2),
+        "a stage that only a source has": Status(Stage.PAUSING, hello.attempt),
     }
     stages = [Stage.CANCELLED, Stage.FAILED]
     if point == "precopy":
         frames["an early request"] = Request(0)
         stages = [Stage.PAUSED, Stage.HANDED_OVER, Stage.COMPLETED]
-    return frames | {stage.name: Status(stage, hello.berth) for stage in stages}
+    return frames | {stage.name: Status(stage, hello.attempt) for stage in stages}
 
 
 @pytest.mark.parametrize("point", ["precopy", "postcopy"])
@@ -220,7 +222,7 @@ def test_a_bad_first_frame_begins_nothing(rig, a, b):
 
 def test_cargo_is_refused_until_there_is_memory_for_it(rig, a):
     b = rig.host("b", NEVER_LAUNCHES)
-    for number, cargo in enumerate([Chunk(1, 0), Keep(1, 0, ALL_KEPT), State(1, 10)], 1):
+    for number, cargo in enumerate([Chunk(1, 0), CleanBitmap(1, 0, ALL_KEPT), State(1, 10)], 1):
         lane = Lane.dial(b, a.config, wire.hello_for(rig.vm(SMALL), id=number))
         lane.send(cargo)
         assert {frame.stage for frame in lane.drain()} <= {Stage.PREPARING}

@@ -10,7 +10,7 @@ from rig.units import KiB, MiB
 from staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
 from support import QUERIES, REWRITER, assert_moved, assert_runs_on, move, need_hugetlb
 from support import slow_link, spec
-from wire import ALL_BLOCKS, Borrow, Chunk, Hurry, Request
+from wire import ALL_BLOCKS, Borrow, Chunk, Prefetch, Request
 
 FLAT_OUT = dict(vcpus=4, record="8KiB", write_fraction=0.5, phase="after_switchover")
 LENT = spec("16MiB", groups=(QUERIES, {**STORM, "vcpus": 8}), lend_pages=True)
@@ -119,7 +119,7 @@ def test_a_scan_borrows_more_and_more_and_has_bulk_go_ahead_of_it(rig, a, b):
     scan = {**REWRITER, "phase": "after_switchover"}
     with staged(rig, a, b, spec("16MiB", groups=[scan], lend_pages=True), passes=0) as migration:
         migration.reach("postcopy").relay.hold(bulk)
-        wait_until(lambda: migration.relay.answered(Hurry), "a page to be hurried")
+        wait_until(lambda: migration.relay.answered(Prefetch), "a page to be prefetched")
         wait_until(
             lambda: any(f.blocks.bit_count() > 32 for f in migration.relay.answered(Borrow)),
             "the scan to borrow much at once",

@@ -9,7 +9,7 @@ from relay import Relay, all_but, final_memory, nothing
 from rig import wait_until
 from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
-from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, Keep, Lane, Status
+from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, CleanBitmap, Lane, Status
 
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
 LANES = {"urgent": 8, "bulk": 6, "all": 14}  # The defaults.
@@ -94,7 +94,7 @@ def test_by_default_a_lane_is_given_up_before_250ms_of_silence(rig):
         def answer_once_and_listen():
             try:
                 lanes.append(Lane(server.accept()[0], b.config, server=True))
-                lanes[-1].send(Status(wire.Stage.PREPARING, berth=1))
+                lanes[-1].send(Status(wire.Stage.PREPARING, attempt=1))
             except OSError:
                 pass  # That attempt had run out of patience.
             return "nothing heard for 200" in a.log.read_text()
@@ -288,7 +288,7 @@ def test_a_chunk_that_comes_twice_or_late_never_touches_a_placed_page(rig, page_
             for chunk in range(32):
                 repeater.send(garbage(chunk, 10**9), garbage(chunk, 10**9, final=False))
                 repeater.send(Chunk(10**9, chunk, data=0, zeros=ALL_BLOCKS, final=True))
-            repeater.send(Keep(10**9 + 1, 0, b"\xff" * 8 * 32))
+            repeater.send(CleanBitmap(10**9 + 1, 0, b"\xff" * 8 * 32))
             repeater.expect(Ack, sequence=10**9 + 1)
             wait_until_vcpus_run(move.arriving, 1000)
             assert move.arriving.report()["bad_reads"] == 0

@@ -39,7 +39,7 @@ def test_a_vm_that_has_moved_before_is_taken_on_by_an_agent_with_other_ledgers(r
     vm = rig.vm(SMALL)
     move(vm, a, b)
     # The destination's threads end once the source has hung up.
-    wait_until(lambda: "chores" not in b.threads().values(), "the migration to be over")
+    wait_until(lambda: "tasks" not in b.threads().values(), "the migration to be over")
     for host in (a, b):
         install(host, ledger=9)
         host.start()

@@ -28,7 +28,7 @@ class Hello(NamedTuple):
     version: int = 1
     oldest_version: int = 1
     id: int = 0
-    berth: int = 0
+    attempt: int = 0
     epoch: int = 1
     lane: int = 0
     may_begin: bool = False
@@ -44,7 +44,7 @@ class Reject(NamedTuple):
 
 class Status(NamedTuple):
     stage: int
-    berth: int = 0
+    attempt: int = 0
     reason: bytes = b""
     figures: bytes = bytes(56)
     asks_to_keep: bool = False
@@ -60,7 +60,7 @@ class Chunk(NamedTuple):
     final: bool = False
 
 
-class Keep(NamedTuple):
+class CleanBitmap(NamedTuple):
     sequence: int
     first: int
     masks: bytes
@@ -86,7 +86,7 @@ class Borrow(NamedTuple):
     blocks: int
 
 
-class Hurry(NamedTuple):
+class Prefetch(NamedTuple):
     first: int
     limit: int
     weight: int = 1
@@ -111,17 +111,17 @@ _FIELDS = {
     Reject: ("B", 1),
     Status: ("B", "Q", 1, "56s", "B"),
     Chunk: "QQQQQB",
-    Keep: ("Q", "Q", 8),
+    CleanBitmap: ("Q", "Q", 8),
     State: "QQ",
     Ack: "Qq",
     Request: "QI",
     Borrow: "QQ",
-    Hurry: "QQQ",
+    Prefetch: "QQQ",
     Prospect: ("H", "B", 1, 24),
     StatePart: "QQQ",
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, Keep, State, StatePart)
+CARGO = (Chunk, CleanBitmap, State, StatePart)
 
 
 def checksum(data):
@@ -176,7 +176,7 @@ def payload_bytes(frame):
 def hello_for(vm, migration=None, **fields):
     """A hello that joins `migration` on a lane that no agent uses, or else begins a new one."""
     if migration:
-        fields = {"id": int(migration.id, 16), "berth": migration.berth, **fields}
+        fields = {"id": int(migration.id, 16), "attempt": migration.berth, **fields}
     shapes = struct.pack("<QQ", vm.memory, vm.page_bytes if vm.backing == "hugetlb" else BLOCK)
     usual = Hello(lane=LANES_PER_CHANNEL - 1, may_begin=not migration, vm=vm.name.encode())
     return usual._replace(**{"shapes": shapes, **fields})

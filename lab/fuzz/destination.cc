@@ -16,7 +16,7 @@ class DestinationFuzzer {
       : input_(input),
         layout_(any_layout(input_)),
         ledger_(layout_, {.role = Role::kDestination,
-                          .berth = kBerth,
+                          .attempt = kAttempt,
                           .started = now_,
                           .lend_pages = input_.flag()}),
         sealed_(layout_.page_limit().value),
@@ -49,11 +49,11 @@ class DestinationFuzzer {
     switch (input_.below(lends() ? 22 : 16)) {
       case 0:
         now_ += any_pause(input_);
-        PF_CHECK(destination_->handle_time(now_) > now_);  // Or the chore thread would spin.
+        PF_CHECK(destination_->handle_time(now_) > now_);  // Or the task thread would spin.
         return;
       case 1:
       case 2:
-        return do_chore();
+        return do_task();
       case 3:
         return upset();
       case 4:
@@ -130,14 +130,14 @@ class DestinationFuzzer {
       PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
       placing_.push_back(pages);
     }
-    if (const auto* keep = std::get_if<wire::Keep>(&frame)) note_kept(*keep);
+    if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) note_kept(*bitmap);
     return {};
   }
 
   // Small pages that are kept are sealed without a word to the lane.
-  void note_kept(const wire::Keep& keep) {
-    ChunkRange chunks{keep.first, keep.first + keep.masks.size()};
-    if (!layout_.contains(chunks) || layout_.page_bytes(keep.first) != kBlockBytes) return;
+  void note_kept(const wire::CleanBitmap& bitmap) {
+    ChunkRange chunks{bitmap.first, bitmap.first + bitmap.masks.size()};
+    if (!layout_.contains(chunks) || layout_.page_bytes(bitmap.first) != kBlockBytes) return;
     PageRange pages = layout_.pages(chunks);
     for (PageIndex page = pages.first; page < pages.limit; ++page) {
       if (ledger_.get().is_sealed(page)) sealed_[page.value] = true;
@@ -211,15 +211,15 @@ class DestinationFuzzer {
     if (input_.flag()) destination_->handle_taken_back(recall->pages, now_);
   }
 
-  // Anything may happen between asking for a chore and handing in its result.
-  void do_chore() {
-    Chore chore = std::exchange(chore_, Chore::kNone);
-    if (chore == Chore::kNone) chore_ = destination_->next_chore();
-    if (chore == Chore::kPrepare) destination_->handle_prepared(any_result(input_), now_);
-    if (chore == Chore::kLoad) destination_->handle_loaded(any_result(input_), now_);
-    if (chore == Chore::kResume) destination_->handle_resumed(any_result(input_), now_);
-    if (chore == Chore::kPlace) take_unplaced();
-    if (chore == Chore::kWindUp) destination_->handle_wound_up();
+  // Anything may happen between asking for a task and handing in its result.
+  void do_task() {
+    Task task = std::exchange(task_, Task::kNone);
+    if (task == Task::kNone) task_ = destination_->next_task();
+    if (task == Task::kPrepare) destination_->handle_prepared(any_result(input_), now_);
+    if (task == Task::kLoad) destination_->handle_loaded(any_result(input_), now_);
+    if (task == Task::kResume) destination_->handle_resumed(any_result(input_), now_);
+    if (task == Task::kPlace) take_unplaced();
+    if (task == Task::kCleanUp) destination_->handle_wound_up();
   }
 
   void upset() {
@@ -247,7 +247,7 @@ class DestinationFuzzer {
         lanes_ = {};
         placing_.clear();
         loans_.clear();
-        chore_ = Chore::kNone;
+        task_ = Task::kNone;
         if (ledger_.reopen()) destination_.emplace(ledger_.get(), settings_, now_);
     }
   }
@@ -261,7 +261,7 @@ class DestinationFuzzer {
     Stage before = std::exchange(stage_, destination_->stage());
     PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
     PF_CHECK(before != Stage::kHandedOver || !stays_at_source(stage_));
-    PF_CHECK(destination_->next_chore() != Chore::kResume || handed_over_);
+    PF_CHECK(destination_->next_task() != Task::kResume || handed_over_);
     if (stage_ == Stage::kCompleted && before != stage_) {
       PF_CHECK(ledger_.get().settled().bytes() == layout_.bytes());
     }
@@ -272,7 +272,7 @@ class DestinationFuzzer {
     const wire::Chunk& chunk = *lane.chunk();
     BlockMask blocks = *lane.writing;
     PF_CHECK(layout_.contains(chunk.chunk, blocks) && (blocks & ~(chunk.data | chunk.zeros)) == 0);
-    PF_CHECK(destination_->next_chore() != Chore::kWindUp);
+    PF_CHECK(destination_->next_task() != Task::kCleanUp);
     for (const auto& other : lanes_) {
       if (!other || other.get() == &lane || !other->writing) continue;
       PF_CHECK(other->chunk()->chunk != chunk.chunk || (*other->writing & blocks) == 0);
@@ -293,7 +293,7 @@ class DestinationFuzzer {
   std::array<std::unique_ptr<Lane>, LaneId::kCount> lanes_;
   std::vector<PageRange> placing_;
   std::vector<Loan> loans_;
-  Chore chore_ = Chore::kNone;
+  Task task_ = Task::kNone;
 
   std::vector<bool> sealed_;
   std::vector<bool> recalled_;

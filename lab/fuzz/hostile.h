@@ -10,7 +10,7 @@
 // What the fuzzers of the two state machines share: a hostile peer, a hostile VMM, and time.
 namespace pageferry::fuzz {
 
-inline constexpr Berth kBerth{1};
+inline constexpr AttemptId kAttempt{1};
 inline constexpr Instant kStart{100s};
 
 inline LaneId any_lane(Input& input) {
@@ -53,9 +53,9 @@ inline const wire::Frame* transmit(const wire::Frame& frame, wire::Decoder& deco
 }
 
 inline wire::Status any_status(Input& input) {
-  wire::Status status{static_cast<Stage>(input.below(10)), kBerth};
+  wire::Status status{static_cast<Stage>(input.below(10)), kAttempt};
   if (!input.rarely()) return status;
-  status.berth = {input.number()};
+  status.attempt = {input.number()};
   status.asks_to_keep = input.flag();
   status.reason = std::string_view(std::string(input.below(3) * 200, '{'));
   status.progress = {static_cast<uint32_t>(input.number()), input.raw<uint32_t>(), input.number()};
@@ -82,7 +82,7 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       case 2:
         masks.resize(input.rarely() ? kKeepChunks : input.below(17), input.mask());
         if (!masks.empty()) masks.back() = input.mask();
-        return wire::Keep{{input.number()}, {input.number()}, masks};
+        return wire::CleanBitmap{{input.number()}, {input.number()}, masks};
       case 3:
         if (input.flag()) {
           return wire::StatePart{{input.number()}, input.number(), input.below(4) * kChunkBytes};
@@ -98,7 +98,7 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       case 10:
         return wire::Borrow{{input.number()}, input.mask()};
       case 11:
-        return wire::Hurry{{{input.number()}, {input.number()}}, input.number()};
+        return wire::Prefetch{{{input.number()}, {input.number()}}, input.number()};
       default:
         return any_chunk(input);
     }

@@ -2,7 +2,7 @@
 
 #include "agent/migration/scanner.h"
 #include "base/check.h"
-#include "core/transfer/stock.h"
+#include "core/transfer/block_table.h"
 #include "fuzz/input.h"
 
 namespace pageferry::fuzz {

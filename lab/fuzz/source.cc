@@ -46,12 +46,12 @@ class SourceFuzzer {
     switch (input_.below(16)) {
       case 0:
         now_ += any_pause(input_);
-        PF_CHECK(source_->handle_time(now_) > now_);  // Or the chore thread would spin.
+        PF_CHECK(source_->handle_time(now_) > now_);  // Or the task thread would spin.
         return;
       case 1:
       case 2:
       case 3:
-        return chore_ == Chore::kNone ? begin_chore() : finish_chore();
+        return task_ == Task::kNone ? begin_task() : finish_task();
       case 4:
         return upset();
       case 5:
@@ -70,7 +70,7 @@ class SourceFuzzer {
       for (Piece& piece : batch) {
         piece.changes = {changed & piece.blocks & ~1ULL, changed & piece.blocks & 1};
       }
-      return source_->handle_examined(id, batch);
+      return source_->handle_diffed(id, batch);
     }
     if (!std::exchange(lane.connected, true)) {
       PF_CHECK(transmit(source_->hello(id, "vm", now_), decoder_) != nullptr);
@@ -92,7 +92,7 @@ class SourceFuzzer {
   }
 
   // A destination that keeps in step lets the fuzzer reach the late stages.
-  wire::Status echo() const { return {std::max(source_->stage(), Stage::kCopying), kBerth}; }
+  wire::Status echo() const { return {std::max(source_->stage(), Stage::kCopying), kAttempt}; }
 
   void acknowledge(LaneId id) {
     std::vector<Sequence>& sent = lanes_[id.value].unacknowledged;
@@ -106,7 +106,7 @@ class SourceFuzzer {
   void receive(LaneId id, const wire::Frame* frame) {
     const auto* status = std::get_if<wire::Status>(frame);
     refused_ |= status != nullptr && stays_at_source(status->stage) &&
-                status->berth == ledger_.get().record().berth;
+                status->attempt == ledger_.get().record().attempt;
     Result<> taken = frame != nullptr ? source_->handle_frame(id, *frame, now_) : fail("malformed");
     if (taken) return;
     lanes_[id.value] = {};
@@ -133,9 +133,9 @@ class SourceFuzzer {
       std::ranges::for_each(*frames, send);
     } else if (const auto* frame = std::get_if<wire::Frame>(&next)) {
       send(*frame);
-      if (const auto* keep = std::get_if<wire::Keep>(frame)) {
-        ChunkIndex chunk = keep->first;
-        for (BlockMask blocks : keep->masks)
+      if (const auto* bitmap = std::get_if<wire::CleanBitmap>(frame)) {
+        ChunkIndex chunk = bitmap->first;
+        for (BlockMask blocks : bitmap->masks)
           check_is_clean(std::exchange(chunk, chunk + 1), blocks);
       }
     } else if (const auto* wait = std::get_if<Wait>(&next); wait != nullptr && input_.flag()) {
@@ -148,31 +148,31 @@ class SourceFuzzer {
     if constexpr (requires { frame.sequence; }) lane.unacknowledged.push_back(frame.sequence);
   }
 
-  // Anything may happen between the two halves of a chore.
-  void begin_chore() {
-    chore_ = source_->next_chore();
-    if (chore_ != Chore::kScan) return;
+  // Anything may happen between the two halves of a task.
+  void begin_task() {
+    task_ = source_->next_task();
+    if (task_ != Task::kScan) return;
     scan_ = source_->next_scan().value();
     if (guest_ && guest_->is_logging()) guest_->collect(scan_, input_);
   }
 
-  void finish_chore() {
-    Chore chore = std::exchange(chore_, Chore::kNone);
+  void finish_task() {
+    Task task = std::exchange(task_, Task::kNone);
     Result<> result = any_result(input_);
-    if (chore == Chore::kPrepare && guest_ && !input_.rarely()) {
+    if (task == Task::kPrepare && guest_ && !input_.rarely()) {
       guest_->start_log();
       source_->handle_tracking(Tracking::kLog);
     }
-    if (chore == Chore::kPrepare) source_->handle_prepared(result, now_);
-    if (chore == Chore::kResume) source_->handle_resumed(result);
-    if (chore == Chore::kWindUp) source_->handle_wound_up();
-    if (chore == Chore::kPause) {
+    if (task == Task::kPrepare) source_->handle_prepared(result, now_);
+    if (task == Task::kResume) source_->handle_resumed(result);
+    if (task == Task::kCleanUp) source_->handle_wound_up();
+    if (task == Task::kPause) {
       uint64_t bytes = input_.number() % (kMaxStateBytes + 1);
       source_->handle_paused(result ? Result<uint64_t>(bytes) : fail("no"), now_);
     }
-    if (chore == Chore::kScan) {
+    if (task == Task::kScan) {
       // The agent stops waiting for the VMM's log when it has something else to do.
-      if (guest_ && source_->next_chore() != chore) return;
+      if (guest_ && source_->next_task() != task) return;
       if (guest_ && (!result || input_.rarely())) {
         guest_->stop_log();
         source_->handle_tracking(Tracking::kComparing, "the log has failed");
@@ -229,7 +229,7 @@ class SourceFuzzer {
     source_.reset();
     if (guest_) guest_->stop_log();
     lanes_ = {};
-    chore_ = Chore::kNone;
+    task_ = Task::kNone;
     if (ledger_.reopen()) source_.emplace(ledger_.get(), link_, Settings{}, now_);
   }
 
@@ -238,7 +238,7 @@ class SourceFuzzer {
     Stage before = std::exchange(stage_, source_->stage());
     PF_CHECK(has_ended(before) ? stage_ == before : stage_ >= before);
     bool handed_over = ledger_.get().record().handed_over != kNever;
-    PF_CHECK(source_->next_chore() != Chore::kResume || !handed_over || refused_);
+    PF_CHECK(source_->next_task() != Task::kResume || !handed_over || refused_);
   }
 
   void check_is_clean(ChunkIndex chunk, BlockMask blocks) const {
@@ -266,11 +266,11 @@ class SourceFuzzer {
   std::optional<Source> source_;
   wire::Decoder decoder_;
   std::array<Lane, LaneId::kCount> lanes_;
-  Chore chore_ = Chore::kNone;
+  Task task_ = Task::kNone;
   Scan scan_;
 
   Stage stage_ = Stage::kPreparing;
-  bool refused_ = false;  // Our berth has promised never to run the VM.
+  bool refused_ = false;  // Our attempt has promised never to run the VM.
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ std::array<Console::Streams, 2> joined_streams() {
 
 class Commands : public testing::Test {
  protected:
-  json next_event() { return json::parse(runner.read_line(Doorbell()).value()); }
+  json next_event() { return json::parse(runner.read_line(EventFd()).value()); }
   json ask(std::string_view command) {
     EXPECT_TRUE(obey(command, machine, tripwires, console));
     return next_event();

@@ -29,7 +29,7 @@ void Console::send(std::string_view event, nlohmann::json fields) {
   }
 }
 
-std::optional<std::string> Console::read_line(const Doorbell& stop) {
+std::optional<std::string> Console::read_line(const EventFd& stop) {
   while (!unread_.contains('\n')) {
     pollfd fds[] = {{input_fd(), POLLIN}, {stop.fd(), POLLIN}};
     wait_for(fds);

@@ -27,7 +27,7 @@ class Console {
   void send(std::string_view event, nlohmann::json fields = nlohmann::json::object());
 
   // Waits for the next line. It is empty at the end of the input, and once `stop` has rung.
-  std::optional<std::string> read_line(const Doorbell& stop);
+  std::optional<std::string> read_line(const EventFd& stop);
 
   int input_fd() const { return streams_.input.get(); }
 

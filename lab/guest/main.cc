@@ -27,7 +27,7 @@ class OrphanGuard {
     }
   }
 
-  Doorbell dismissed_;
+  EventFd dismissed_;
   std::jthread thread_;
 };
 

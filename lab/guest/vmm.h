@@ -46,7 +46,7 @@ class Vmm {
   std::atomic<pageferry_vm*> vm_ = nullptr;
   std::atomic<bool> arriving_ = false;
   std::mutex starting_;  // Keeps callbacks back until vm_ is set and `ready` is sent.
-  Doorbell moved_;
+  EventFd moved_;
 };
 
 }  // namespace pageferry::guest

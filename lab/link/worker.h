@@ -70,7 +70,7 @@ class Worker {
   Errors errors_;
   bool stopped_ = false;
 
-  Doorbell bell_;
+  EventFd bell_;
   std::atomic<std::function<void()>*> job_ = nullptr;
   std::jthread thread_;
 };

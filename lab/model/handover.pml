@@ -15,34 +15,34 @@
 #define has_ended(stage)       (stage >= COMPLETED)
 #define stays_at_source(stage) (stage == STAYED)
 
-/* A destination that has forgotten the migration may begin it again. Berth 0 is "none yet". */
-#define BERTHS 2
-byte berths;
+/* A destination that has forgotten the migration may begin it again. AttemptId 0 is "none yet". */
+#define ATTEMPTS 2
+byte attempts;
 
-/* The VMMs, one for each berth. */
+/* The VMMs, one for each attempt. */
 bool s_vmm = true, s_running = true;
-bool d_vmm[BERTHS + 1], d_running[BERTHS + 1];
+bool d_vmm[ATTEMPTS + 1], d_running[ATTEMPTS + 1];
 bool ran_at_destination;
 #define runners (s_running + d_running[1] + d_running[2])
 
 /* The ledgers. Each can be read only while an agent holds it, and lasts while its VMM does. */
-byte s_stage, s_berth;
-byte d_stage[BERTHS + 1];
-bool d_asks_to_keep[BERTHS + 1];
+byte s_stage, s_attempt;
+byte d_stage[ATTEMPTS + 1];
+bool d_asks_to_keep[ATTEMPTS + 1];
 
 /* What dies with an agent. */
 bool s_held = true, s_vmm_gone, s_has_state;
 byte s_peer_stage;
-bool d_held[BERTHS + 1];
+bool d_held[ATTEMPTS + 1];
 
-/* The destination's history on disk: a berth, and its ending or else PREPARING. */
-byte disk_berth, disk_stage;
+/* The destination's history on disk: an attempt, and its ending or else PREPARING. */
+byte disk_attempt, disk_stage;
 
 /*
  * The lanes hold all that was ever said, as sets of stages, and deliver any of it at any time or
  * never. That covers loss, repeats and reordering. The source's PAUSED stands for the VM's state too.
  */
-byte s_said, d_said[BERTHS + 1];
+byte s_said, d_said[ATTEMPTS + 1];
 #define say(set, stage)  set = set | (1 << (stage))
 #define said(set, stage) ((set & (1 << (stage))) != 0)
 
@@ -54,10 +54,10 @@ bool abandoned;
 /* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
 #define s_advance(stage) s_stage = stage; say(s_said, s_stage)
 
-#ifdef BUG_ANY_BERTH_COUNTS
+#ifdef BUG_ANY_ATTEMPT_COUNTS
 #define is_ours(b) true
 #else
-#define is_ours(b) (s_berth == 0 || s_berth == b)
+#define is_ours(b) (s_attempt == 0 || s_attempt == b)
 #endif
 
 #ifdef BUG_LOST_COUNTS_AS_REFUSAL
@@ -90,7 +90,7 @@ bool abandoned;
 /* Source::handle_status and Source::follow_peer. */
 inline follow_peer(b, stage) {
   if
-  :: s_berth == 0 && !has_ended(stage) -> s_berth = b
+  :: s_attempt == 0 && !has_ended(stage) -> s_attempt = b
   :: else
   fi;
   if
@@ -114,7 +114,7 @@ inline follow_peer(b, stage) {
   :: d_step { s_held && said(d_said[b], stage) && is_ours(b) && \
               stage > s_peer_stage && !has_ended(s_peer_stage) -> follow_peer(b, stage) }
 
-#define s_hears_berth(b) \
+#define s_hears_attempt(b) \
   s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
   s_hears(b, STAYED) s_hears(b, LOST) \
   :: d_step { s_held && d_asks_to_keep[b] && is_ours(b) && s_may_cancel -> \
@@ -123,8 +123,8 @@ inline follow_peer(b, stage) {
 active proctype source() {
 end:
   do
-  s_hears_berth(1)
-  s_hears_berth(2)
+  s_hears_attempt(1)
+  s_hears_attempt(2)
   :: d_step { s_held && (s_stage > PAUSED || s_has_state) && !said(s_said, s_stage) ->
               say(s_said, s_stage) }
   :: d_step { s_held && s_stage == PREPARING && s_peer_stage == COPYING -> s_stage = COPYING }
@@ -151,7 +151,7 @@ end:
 
 /* ---- The destination ---- */
 
-/* The source closes a lane on which another berth answers. An ending is told only when wound up. */
+/* The source closes a lane on which another attempt answers. An ending is told only when wound up. */
 #define d_hears(b, stage)   (is_ours(b) && said(s_said, stage))
 #define d_advance(b, stage) d_stage[b] = stage; say(d_said[b], stage)
 
@@ -202,10 +202,10 @@ proctype destination(byte b) {
 end:
   do
   /* A hello that lets it begin can come at any time, however late. */
-  :: d_step { berths == b - 1 && !d_held[b - 1] && disk_berth == 0 ->
-              berths++; d_held[b] = true; d_vmm[b] = true }
+  :: d_step { attempts == b - 1 && !d_held[b - 1] && disk_attempt == 0 ->
+              attempts++; d_held[b] = true; d_vmm[b] = true }
   :: d_step { d_held[b] && d_stage[b] == PREPARING && d_vmm[b] ->
-              d_advance(b, COPYING); disk_berth = b; disk_stage = PREPARING }
+              d_advance(b, COPYING); disk_attempt = b; disk_stage = PREPARING }
   :: d_step { d_held[b] && d_stage[b] == COPYING && d_vmm[b] && d_hears(b, PAUSED) ->
               d_advance(b, PAUSED) }
   :: d_step { d_held[b] && d_stage[b] == PAUSED && d_hears(b, GO) -> d_advance(b, HANDED_OVER) }
@@ -216,12 +216,12 @@ end:
   d_follows(b, LOST)
   :: d_step { d_held[b] && !d_vmm[b] && !has_ended(d_stage[b]) -> d_give_up(b) }
   :: d_step { d_held[b] && has_ended(d_stage[b]) && !said(d_said[b], d_stage[b]) ->
-              disk_berth = b; disk_stage = d_stage[b]; say(d_said[b], d_stage[b]);
+              disk_attempt = b; disk_stage = d_stage[b]; say(d_said[b], d_stage[b]);
               d_running[b] = d_running[b] && d_stage[b] == COMPLETED }
   :: d_step { d_held[b] && d_stage[b] > PREPARING && !has_ended(d_stage[b]) &&
               !said(d_said[b], d_stage[b]) -> say(d_said[b], d_stage[b]) }
   /* Without the ledger, only an ending on disk is passed on. */
-  :: d_step { !d_held[b] && disk_berth == b && has_ended(disk_word) && !said(d_said[b], disk_word) ->
+  :: d_step { !d_held[b] && disk_attempt == b && has_ended(disk_word) && !said(d_said[b], disk_word) ->
               say(d_said[b], disk_word) }
   :: d_step { !d_held[b] && d_vmm[b] -> d_held[b] = true }
   od
@@ -234,32 +234,32 @@ end:
 #define d_suffers(b) \
   :: d_step { d_held[b] && d_may_refuse(b) -> d_stage[b] = STAYED } \
   :: d_step { d_held[b] && d_cancels_alone(b) -> \
-              assert(s_berth != b || cancel_is_safe); d_stage[b] = STAYED } \
+              assert(s_attempt != b || cancel_is_safe); d_stage[b] = STAYED } \
   :: d_step { d_held[b] && d_stage[b] > PREPARING && d_stage[b] < HANDED_OVER -> \
               d_asks_to_keep[b] = true } \
   :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off -> d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
-  :: d_step { b <= berths -> kill_destination_agent(); disk_berth = b; disk_stage = PREPARING }
+  :: d_step { b <= attempts -> kill_destination_agent(); disk_attempt = b; disk_stage = PREPARING }
 
-#define can_live (!abandoned && s_vmm && (s_berth == 0 || d_vmm[s_berth]))
+#define can_live (!abandoned && s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
 
 init {
   atomic { run destination(1); run destination(2) }
 progress:
   do
-  /* Timeouts and chores that fail; cancel; abandon. */
+  /* Timeouts and tasks that fail; cancel; abandon. */
   :: d_step { s_held && s_may_give_up -> s_advance((s_vmm_gone -> LOST : STAYED)) }
   :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0 }
-  /* For each berth: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
+  /* For each attempt: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
   d_suffers(1)
   d_suffers(2)
   :: d_step { kill_destination_agent() }
-  :: d_step { kill_destination_agent(); disk_berth = 0; disk_stage = PREPARING }
+  :: d_step { kill_destination_agent(); disk_attempt = 0; disk_stage = PREPARING }
   /* An operator abandons a migration whose VMM seems to have gone, and may be wrong about that. */
-  :: d_step { disk_berth != 0 && !d_held[disk_berth] && !has_ended(disk_stage) ->
+  :: d_step { disk_attempt != 0 && !d_held[disk_attempt] && !has_ended(disk_stage) ->
               disk_stage = LOST; abandoned = true }
   /* What was under way is lost, so recovery rests on what each side repeats. */
   :: atomic { can_live -> s_said = 0; d_said[1] = 0; d_said[2] = 0; break }

@@ -1,7 +1,7 @@
 add_library(sim OBJECT
   guest.cc host.cc incoming.cc lender.cc main.cc migration.cc mishaps.cc network.cc outgoing.cc pace.cc
   plan.cc run.cc threads.cc timeline.cc vmm.cc vmm_lending.cc vmm_memory.cc
-  ${PROJECT_SOURCE_DIR}/src/vmm/library/standing.cc)
+  ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
 target_link_libraries(sim PUBLIC pf_core CLI11::CLI11)
 
 add_executable(pageferry-sim)

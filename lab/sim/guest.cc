@@ -74,7 +74,7 @@ void Guest::check_page(const Vmm& vmm, PageIndex page) const {
 
 // A vCPU slows down while nothing is sent, which keeps long outages cheap to simulate.
 void Guest::think() {
-  Duration quiet = world_.timeline.now() - world_.pace.last_cargo();
+  Duration quiet = world_.timeline.now() - world_.pace.last_payload();
   world_.timeline.after(world_.dice.up_to(plan_.think + quiet * plan_.vcpus / 4),
                         [this, run = run_] { operate(draw_block(), run); });
 }

@@ -106,7 +106,7 @@ void Host::start_agent(Duration attach_time) {
   for (Vmm& vmm : vmms_) agent_->threads.spawn(attach(vmm, world_.dice.up_to(attach_time)));
 }
 
-Task<> Host::attach(Vmm& vmm, Duration delay) {
+Coroutine<> Host::attach(Vmm& vmm, Duration delay) {
   co_await agent_->threads.sleep(delay);
   --agent_->unattached;
   if (!vmm.alive() || !vmm.ledger()) co_return;
@@ -123,7 +123,7 @@ Task<> Host::attach(Vmm& vmm, Duration delay) {
   if (world_.stopwatch != nullptr) world_.stopwatch->stop(__FILE__, __LINE__);
 }
 
-Task<> Host::greet(std::unique_ptr<Socket> socket) {
+Coroutine<> Host::greet(std::unique_ptr<Socket> socket) {
   Bell bell;
   socket->watch(bell);
   Instant deadline = world_.timeline.now() + kHandshakeTime;
@@ -139,7 +139,9 @@ Task<> Host::greet(std::unique_ptr<Socket> socket) {
 }
 
 std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wire::Hello& hello) {
-  auto is_meant = [&](Berth berth) { return hello.berth == Berth{} || hello.berth == berth; };
+  auto is_meant = [&](AttemptId attempt) {
+    return hello.attempt == AttemptId{} || hello.attempt == attempt;
+  };
   auto hand_to = [&](Migration& migration) {
     static_cast<Incoming&>(migration).adopt(std::move(socket), hello);
     return std::nullopt;
@@ -148,13 +150,14 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
 
   bool id_is_taken = false;
   for (Migration* migration : migrations_of(guest)) {
-    if (is_meant(migration->record().berth)) return hand_to(*migration);
+    if (is_meant(migration->record().attempt)) return hand_to(*migration);
     id_is_taken = true;
   }
   if (auto past = agent_->history.find(hello.id); past != agent_->history.end()) {
     const Record& record = past->second.record;
-    if (is_meant(record.berth) && has_ended(record.stage)) {
-      return wire::Status{.stage = record.stage, .berth = record.berth, .reason = record.reason};
+    if (is_meant(record.attempt) && has_ended(record.stage)) {
+      return wire::Status{
+          .stage = record.stage, .attempt = record.attempt, .reason = record.reason};
     }
     id_is_taken = true;
   }
@@ -163,7 +166,7 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
   LedgerFile file(guest.layout(),
                   {.role = Role::kDestination,
                    .id = hello.id,
-                   .berth = {world_.dice.between(1, 999'999'999)},
+                   .attempt = {world_.dice.between(1, 999'999'999)},
                    .peer = std::string_view(fmt::format("source{}", guest.plan().from)),
                    .started = now(),
                    .lend_pages = hello.lend_pages});

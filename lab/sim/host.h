@@ -60,8 +60,8 @@ class Host {
   };
 
   void start_agent(Duration attach_time);
-  Task<> attach(Vmm& vmm, Duration delay);
-  Task<> greet(std::unique_ptr<Socket> socket);
+  Coroutine<> attach(Vmm& vmm, Duration delay);
+  Coroutine<> greet(std::unique_ptr<Socket> socket);
   std::optional<wire::Frame> route(std::unique_ptr<Socket>& socket, const wire::Hello& hello);
 
   World& world_;

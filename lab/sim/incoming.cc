@@ -6,7 +6,7 @@ namespace pageferry::sim {
 
 Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
     : Driver(host, guest, file, vmm, host.world().plan.settings), intake_(host.intake()) {
-  intake_.join(record().berth, record().peer.view(),
+  intake_.join(record().attempt, record().peer.view(),
                {[this] { return core()->waiting_pages(); },
                 [this](const wire::Rivals& news) { core()->handle_rivals(news); }});
   Stage stage = record().stage;
@@ -18,7 +18,7 @@ Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
 
 Incoming::~Incoming() {
   threads_.reset();
-  intake_.leave(record().berth);
+  intake_.leave(record().attempt);
 }
 
 void Incoming::adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello) {
@@ -29,24 +29,24 @@ void Incoming::adopt(std::unique_ptr<Socket> socket, const wire::Hello& hello) {
   bells_[hello.lane.value].ring();
 }
 
-Task<> Incoming::perform(Chore chore) {
-  if (chore == Chore::kNone) co_return;
-  if (chore == Chore::kPrepare) co_return co_await prepare();
-  if (chore == Chore::kPlace) co_return co_await place_more();
-  if (chore == Chore::kWindUp) co_return co_await wind_up();
+Coroutine<> Incoming::perform(Task task) {
+  if (task == Task::kNone) co_return;
+  if (task == Task::kPrepare) co_return co_await prepare();
+  if (task == Task::kPlace) co_return co_await place_more();
+  if (task == Task::kCleanUp) co_return co_await clean_up();
 
-  std::optional<Result<>> result = co_await ask_vmm(chore);
-  if (result && chore == Chore::kLoad) core()->handle_loaded(*result, now());
-  if (result && chore == Chore::kResume) core()->handle_resumed(*result, now());
+  std::optional<Result<>> result = co_await ask_vmm(task);
+  if (result && task == Task::kLoad) core()->handle_loaded(*result, now());
+  if (result && task == Task::kResume) core()->handle_resumed(*result, now());
 }
 
-Task<> Incoming::prepare() {
+Coroutine<> Incoming::prepare() {
   if (vmm_ == nullptr) {
     co_await threads_->sleep(world_.dice.spread(1us, 2ms));
     vmm_ = &host_.launch(guest_, Role::kDestination);
-    vmm_->ring_on_exit(chore_bell_);
+    vmm_->ring_on_exit(task_event_);
   }
-  std::optional<Result<>> result = co_await ask_vmm(Chore::kPrepare);
+  std::optional<Result<>> result = co_await ask_vmm(Task::kPrepare);
   if (!result) co_return;
   if (*result) {
     start_lending();
@@ -57,7 +57,7 @@ Task<> Incoming::prepare() {
   core()->handle_prepared(*result, now());
 }
 
-Task<> Incoming::wind_up() {
+Coroutine<> Incoming::clean_up() {
   bool arrived = record().stage == Stage::kCompleted;
   world_.timeline.require(summary().placed_twice == 0, "placed once", "the core counts a second");
   serving_faults_ = false;
@@ -74,7 +74,7 @@ Task<> Incoming::wind_up() {
   vmm_->end(PAGEFERRY_DISCARDED);
 }
 
-Task<> Incoming::serve_faults() {
+Coroutine<> Incoming::serve_faults() {
   vmm_->wake_all(fault_bell_);
   while (serving_faults_) {
     std::optional<PageIndex> page = vmm_->read_fault();
@@ -92,24 +92,24 @@ Task<> Incoming::serve_faults() {
     PageRange pages{*page, *page + 1};
     if (sealed) co_await place(pages);
     if (after > before)
-      intake_.handle_fault(record().berth, guest_.layout().footprint(*page).bytes(), now());
+      intake_.handle_fault(record().attempt, guest_.layout().footprint(*page).bytes(), now());
   }
 }
 
-Task<> Incoming::place(PageRange pages) {
+Coroutine<> Incoming::place(PageRange pages) {
   co_await threads_->yield();
   bool mapped = vmm_->place(pages);
   co_await threads_->yield();
   core()->handle_placed(pages, mapped, now());
 }
 
-Task<> Incoming::place_more() {
+Coroutine<> Incoming::place_more() {
   std::vector<PageRange> runs;
   core()->take_unplaced(runs);
   for (PageRange pages : runs) co_await place(pages);
 }
 
-Task<> Incoming::run_lane(Lane& lane) {
+Coroutine<> Incoming::run_lane(Lane& lane) {
   for (;;) {
     while (!lane.successor) co_await threads_->wait(bells_[lane.id.value]);
     std::unique_ptr<Socket> socket = std::move(lane.successor);
@@ -124,7 +124,7 @@ Task<> Incoming::run_lane(Lane& lane) {
   }
 }
 
-Task<> Incoming::serve(Lane& lane, Socket& socket) {
+Coroutine<> Incoming::serve(Lane& lane, Socket& socket) {
   const Instant greeted = socket.last_heard();
   for (Input input = Input::kMore; input != Input::kBad && !lane.successor;) {
     co_await threads_->yield();
@@ -134,7 +134,7 @@ Task<> Incoming::serve(Lane& lane, Socket& socket) {
       note_work();
       wire::Frame& frame = std::get<wire::Frame>(step);
       if (auto* ack = std::get_if<wire::Ack>(&frame))
-        ack->rivals = intake_.rivals(record().berth, now());
+        ack->rivals = intake_.rivals(record().attempt, now());
       socket.send(frame);
     }
     if (std::holds_alternative<HangUp>(step)) break;
@@ -151,7 +151,7 @@ Task<> Incoming::serve(Lane& lane, Socket& socket) {
 }
 
 // Reads up to the end of one frame.
-Task<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
+Coroutine<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
   if (lane.frame == nullptr) {
     lane.frame = socket.read_frame();
     if (lane.frame == nullptr) co_return socket.broken() ? Input::kBad : Input::kDry;
@@ -179,7 +179,7 @@ Task<Incoming::Input> Incoming::receive(Lane& lane, Socket& socket) {
   co_return co_await finish(lane);
 }
 
-Task<> Incoming::read_chunk(Lane& lane, Socket& socket, wire::Chunk chunk) {
+Coroutine<> Incoming::read_chunk(Lane& lane, Socket& socket, wire::Chunk chunk) {
   std::optional<BlockMask> writable;
   while (!(writable = core(lane.id)->begin_write(lane.id))) co_await threads_->sleep(10us);
   co_await threads_->yield();
@@ -213,15 +213,16 @@ void Incoming::write_blocks(Lane& lane, ChunkIndex chunk, const Segment& segment
   lane.payload_read = segment.ends_payload;
 }
 
-Task<Incoming::Input> Incoming::finish(Lane& lane) {
+Coroutine<Incoming::Input> Incoming::finish(Lane& lane) {
   const wire::Frame& frame = *std::exchange(lane.frame, nullptr);
   co_await threads_->yield();
   std::vector<PageRange> sealed;
   if (!core(lane.id)->finish_frame(lane.id, frame, sealed, now())) co_return Input::kBad;
-  intake_.handle_data(record().berth, lane.id.channel(), wire::payload_bytes(frame), now());
+  intake_.handle_data(record().attempt, lane.id.channel(), wire::payload_bytes(frame), now());
   for (PageRange pages : sealed) vmm_->note_sealed(pages);
-  if (const auto* keep = std::get_if<wire::Keep>(&frame); keep != nullptr && vmm_ != nullptr)
-    vmm_->note_kept(guest_.layout().pages({keep->first, keep->first + keep->masks.size()}),
+  if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame);
+      bitmap != nullptr && vmm_ != nullptr)
+    vmm_->note_kept(guest_.layout().pages({bitmap->first, bitmap->first + bitmap->masks.size()}),
                     ledger_);
   for (PageRange pages : sealed) co_await place(pages);
   if (record().lend_pages != 0) co_await lend();

@@ -31,24 +31,24 @@ class Incoming : public Driver<Destination> {
   };
   enum class Input : uint8_t { kMore, kDry, kBad };
 
-  Task<> perform(Chore chore) override;
-  Task<> prepare();
-  Task<> wind_up();
-  Task<> serve_faults();
-  Task<> place(PageRange pages);
-  Task<> place_more();
+  Coroutine<> perform(Task task) override;
+  Coroutine<> prepare();
+  Coroutine<> clean_up();
+  Coroutine<> serve_faults();
+  Coroutine<> place(PageRange pages);
+  Coroutine<> place_more();
 
   void start_lending();
-  Task<> serve_block_faults();
-  Task<> lend();
-  Task<> serve_recalls();
+  Coroutine<> serve_block_faults();
+  Coroutine<> lend();
+  Coroutine<> serve_recalls();
 
-  Task<> run_lane(Lane& lane);
-  Task<> serve(Lane& lane, Socket& socket);
-  Task<Input> receive(Lane& lane, Socket& socket);
-  Task<> read_chunk(Lane& lane, Socket& socket, wire::Chunk chunk);
+  Coroutine<> run_lane(Lane& lane);
+  Coroutine<> serve(Lane& lane, Socket& socket);
+  Coroutine<Input> receive(Lane& lane, Socket& socket);
+  Coroutine<> read_chunk(Lane& lane, Socket& socket, wire::Chunk chunk);
   void write_blocks(Lane& lane, ChunkIndex chunk, const Segment& segment, BlockMask writable);
-  Task<Input> finish(Lane& lane);
+  Coroutine<Input> finish(Lane& lane);
 
   Intake& intake_;
   std::array<std::optional<Lane>, LaneId::kCount> lanes_;

@@ -11,7 +11,7 @@ void Incoming::start_lending() {
   threads_->spawn(serve_recalls());
 }
 
-Task<> Incoming::serve_block_faults() {
+Coroutine<> Incoming::serve_block_faults() {
   for (;;) {
     std::optional<uint64_t> block = vmm_->read_block_fault();
     co_await (block ? threads_->yield() : threads_->wait(block_fault_bell_));
@@ -24,7 +24,7 @@ Task<> Incoming::serve_block_faults() {
   }
 }
 
-Task<> Incoming::lend() {
+Coroutine<> Incoming::lend() {
   co_await threads_->yield();
   for (std::optional<Loan> loan; (loan = core()->poll_loan());) {
     co_await threads_->yield();
@@ -35,7 +35,7 @@ Task<> Incoming::lend() {
   if (core()->has_recall()) recall_bell_.ring();
 }
 
-Task<> Incoming::serve_recalls() {
+Coroutine<> Incoming::serve_recalls() {
   for (;;) {
     while (std::optional<PageRange> pages = vmm_->read_answer()) {
       note_work();

@@ -10,14 +10,14 @@ constexpr unsigned kMostIdleWaits = 2000;
 
 std::string describe(const wire::Frame& frame) {
   if (const auto* status = std::get_if<wire::Status>(&frame)) {
-    return fmt::format("status: {}, berth {}", name_of(status->stage), status->berth.value);
+    return fmt::format("status: {}, attempt {}", name_of(status->stage), status->attempt.value);
   }
   if (const auto* c = std::get_if<wire::Chunk>(&frame)) {
     return fmt::format("#{} chunk {}{}: blocks {:x}, data {:x}, zeros {:x}", c->sequence.value,
                        c->chunk.value, c->final ? " final" : "", c->blocks, c->data, c->zeros);
   }
-  if (const auto* keep = std::get_if<wire::Keep>(&frame)) {
-    return fmt::format("#{} keep from chunk {}", keep->sequence.value, keep->first.value);
+  if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
+    return fmt::format("#{} keep from chunk {}", bitmap->sequence.value, bitmap->first.value);
   }
   if (const auto* state = std::get_if<wire::State>(&frame)) {
     return fmt::format("#{} state", state->sequence.value);
@@ -34,7 +34,7 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* borrow = std::get_if<wire::Borrow>(&frame)) {
     return fmt::format("borrow {:#x} of chunk {}", borrow->blocks, borrow->chunk.value);
   }
-  if (std::holds_alternative<wire::Hurry>(frame)) return "hurry";
+  if (std::holds_alternative<wire::Prefetch>(frame)) return "prefetch";
   return std::holds_alternative<wire::Hello>(frame) ? "hello" : "reject";
 }
 
@@ -48,13 +48,13 @@ Migration::Migration(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
       ledger_(file.open()),
       vmm_(vmm),
       threads_(std::in_place, host.process()) {
-  if (vmm != nullptr) vmm->ring_on_exit(chore_bell_);
+  if (vmm != nullptr) vmm->ring_on_exit(task_event_);
 }
 
 Instant Migration::now() const { return host_.now(); }
 Instant Migration::when(Instant local) const { return host_.clock().when(local); }
 
-Task<bool> Migration::wait(Socket& socket, LaneId lane, Instant until, Duration patience) {
+Coroutine<bool> Migration::wait(Socket& socket, LaneId lane, Instant until, Duration patience) {
   if (socket.has_news()) {
     co_await threads_->yield();
     co_return true;
@@ -76,11 +76,11 @@ void Migration::after_call(Stage stage, Wakeups wakeups, std::source_location wh
     asleep_.remove(lane);
     bells_[lane.value].ring();
   }
-  if (wakeups.chores) chore_bell_.ring();
+  if (wakeups.tasks) task_event_.ring();
 
   if (std::exchange(traced_, stage) != stage) {
-    world_.timeline.trace("VM {} {} is {} (berth {}) {}", guest_.number(), name_of(record().role),
-                          name_of(stage), record().berth.value, record().reason.view());
+    world_.timeline.trace("VM {} {} is {} (attempt {}) {}", guest_.number(), name_of(record().role),
+                          name_of(stage), record().attempt.value, record().reason.view());
   }
   world_.after_call(guest_.number(), record().role, stage);
 }

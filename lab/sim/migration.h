@@ -31,7 +31,7 @@ class Migration {
   Instant when(Instant local) const;
   // Sleeps until the bell rings, the socket has news, or our clock reads `until`. Returns false if
   // the peer has been silent for too long.
-  Task<bool> wait(Socket& socket, LaneId lane, Instant until, Duration patience);
+  Coroutine<bool> wait(Socket& socket, LaneId lane, Instant until, Duration patience);
 
   void before_call();
   void after_call(Stage stage, Wakeups wakeups, std::source_location where);
@@ -51,7 +51,7 @@ class Migration {
 
   LaneSet asleep_;
   std::array<Bell, LaneId::kCount> bells_;
-  Bell chore_bell_;
+  Bell task_event_;
   std::optional<Threads> threads_;
 
  private:
@@ -59,7 +59,7 @@ class Migration {
   unsigned idle_waits_ = 0;
 };
 
-// What the two sides have in common: a core, and a thread that does its chores.
+// What the two sides have in common: a core, and a thread that does its tasks.
 template <typename Core>
 class Driver : public Migration {
  public:
@@ -80,7 +80,7 @@ class Driver : public Migration {
   template <typename... Args>
   Driver(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm, Args&&... args)
       : Migration(host, guest, file, vmm), core_(ledger_, std::forward<Args>(args)..., now()) {
-    threads_->spawn(do_chores());
+    threads_->spawn(do_tasks());
   }
 
   Access core(std::optional<LaneId> awake = {},
@@ -97,56 +97,56 @@ class Driver : public Migration {
     return step;
   }
 
-  virtual Task<> perform(Chore chore) = 0;
+  virtual Coroutine<> perform(Task task) = 0;
 
-  // Waits for `done()`. Returns false if `chore` has been overtaken by events.
-  Task<bool> await(Chore chore, std::function<bool()> done) {
+  // Waits for `done()`. Returns false if `task` has been overtaken by events.
+  Coroutine<bool> await(Task task, std::function<bool()> done) {
     for (;;) {
       auto [wanted, deadline] = look();
-      if (wanted != chore) co_return false;
+      if (wanted != task) co_return false;
       if (done()) co_return true;
       note_wait();
-      co_await threads_->wait(chore_bell_, when(deadline));
+      co_await threads_->wait(task_event_, when(deadline));
     }
   }
 
   // Gives the VMM a command, and waits for its answer in the same way.
-  Task<std::optional<Result<>>> ask_vmm(Chore chore) {
+  Coroutine<std::optional<Result<>>> ask_vmm(Task task) {
     auto answer = std::make_shared<std::optional<Result<>>>();
-    Vmm::Done done = [answer, bell = chore_bell_](Result<> result) {
+    Vmm::Done done = [answer, bell = task_event_](Result<> result) {
       *answer = std::move(result);
       bell.ring();
     };
-    if (chore == Chore::kPrepare) vmm_->begin(file_, done);
-    if (chore == Chore::kPause) vmm_->pause(done);
-    if (chore == Chore::kLoad) vmm_->load(done);
-    if (chore == Chore::kResume) vmm_->resume(done);
+    if (task == Task::kPrepare) vmm_->begin(file_, done);
+    if (task == Task::kPause) vmm_->pause(done);
+    if (task == Task::kLoad) vmm_->load(done);
+    if (task == Task::kResume) vmm_->resume(done);
     std::function<bool()> answered = [&answer] { return answer->has_value(); };
-    bool wanted = co_await await(chore, answered);
+    bool wanted = co_await await(task, answered);
     co_await threads_->yield();
     co_return wanted ? *answer : std::nullopt;
   }
 
  private:
-  Task<> do_chores() {
+  Coroutine<> do_tasks() {
     std::function<bool()> finished = [this] { return core()->is_finished(); };
     for (;;) {
-      bool done = co_await await(Chore::kNone, finished);
+      bool done = co_await await(Task::kNone, finished);
       if (done) break;
       co_await threads_->yield();
-      Chore chore = look().first;
+      Task task = look().first;
       co_await threads_->yield();
-      co_await perform(chore);
+      co_await perform(task);
       co_await threads_->yield();
     }
     leave();
   }
 
-  std::pair<Chore, Instant> look() {
+  std::pair<Task, Instant> look() {
     Access access = core();
     if (vmm_ != nullptr && !vmm_->alive()) access->handle_vmm_gone(now());
     Instant deadline = access->handle_time(now());
-    return {access->next_chore(), deadline};
+    return {access->next_task(), deadline};
   }
 
   Core core_;

@@ -159,10 +159,10 @@ void Run::cancel(size_t vm, Role side) {
         "cancel holds", "the {} is {}, and gives the wrong answer", name_of(side), name_of(stage));
     fate.may_stay |= result.has_value();
     fate.asked_to_cancel |= pending;
-    // A berth that the source has not chosen speaks only for itself.
+    // An attempt that the source has not chosen speaks only for itself.
     bool chosen = side == Role::kSource ||
                   (fate.source->ledger() &&
-                   fate.source->ledger()->open().record().berth == migration->record().berth);
+                   fate.source->ledger()->open().record().attempt == migration->record().attempt);
     fate.cancelled |= result && chosen;
   }
 }

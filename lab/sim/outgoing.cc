@@ -20,8 +20,9 @@ Outgoing::Outgoing(Host& host, LinkScheduler& link, const LedgerFile& file, Vmm&
                                 {Channel::kBulk, world_.plan.bulk_lanes}}) {
     for (unsigned index = 0; index < count; ++index) {
       LaneId id = LaneId::of(channel, index);
-      Redial redial(redial_, id, world_.plan.settings, record().berth == Berth{}, now());
-      threads_->spawn(run_lane(lanes_.emplace_back(Lane{id, redial})));
+      Reconnector reconnector(reconnector_, id, world_.plan.settings,
+                              record().attempt == AttemptId{}, now());
+      threads_->spawn(run_lane(lanes_.emplace_back(Lane{id, reconnector})));
     }
   }
 }
@@ -31,22 +32,22 @@ Outgoing::~Outgoing() {
   for (Lane& lane : lanes_) set_missing(lane, false);
 }
 
-Task<> Outgoing::perform(Chore chore) {
-  if (chore == Chore::kNone) co_return;
-  if (chore == Chore::kScan) co_return co_await scan();
-  if (chore == Chore::kWindUp) co_return co_await wind_up();
+Coroutine<> Outgoing::perform(Task task) {
+  if (task == Task::kNone) co_return;
+  if (task == Task::kScan) co_return co_await scan();
+  if (task == Task::kCleanUp) co_return co_await clean_up();
 
-  std::optional<Result<>> result = co_await ask_vmm(chore);
+  std::optional<Result<>> result = co_await ask_vmm(task);
   if (!result) co_return;
   uint64_t state_bytes = guest_.plan().state_bytes;
-  if (chore == Chore::kPrepare) core()->handle_prepared(*result, now());
-  if (chore == Chore::kResume) core()->handle_resumed(*result);
-  if (chore != Chore::kPause) co_return;
+  if (task == Task::kPrepare) core()->handle_prepared(*result, now());
+  if (task == Task::kResume) core()->handle_resumed(*result);
+  if (task != Task::kPause) co_return;
   core()->handle_paused(*result ? Result<uint64_t>(state_bytes) : std::unexpected(result->error()),
                         now());
 }
 
-Task<> Outgoing::scan() {
+Coroutine<> Outgoing::scan() {
   std::optional<Scan> scan = core()->next_scan();
   if (!scan) co_return;
   co_await threads_->sleep(world_.dice.spread(1us, 200us));
@@ -68,7 +69,7 @@ Task<> Outgoing::scan() {
   core()->handle_scanned(*scan, result, now());
 }
 
-Task<> Outgoing::wind_up() {
+Coroutine<> Outgoing::clean_up() {
   Stage ending = record().stage;
   bool stays = stays_at_source(ending);
   if (stays) vmm_->stop_tracking();
@@ -80,34 +81,34 @@ Task<> Outgoing::wind_up() {
   core()->handle_wound_up();
 }
 
-Task<> Outgoing::run_lane(Lane& lane) {
+Coroutine<> Outgoing::run_lane(Lane& lane) {
   set_missing(lane, true);
   while (!std::holds_alternative<HangUp>(poll_lane(lane.id))) {
-    Redial::Need need = core(lane.id)->need_for(lane.id);
-    if (lane.redial.take_turn(need, now())) co_await call(lane);
-    co_await threads_->wait(bells_[lane.id.value], when(now() + lane.redial.pause(now())));
+    Reconnector::Need need = core(lane.id)->need_for(lane.id);
+    if (lane.reconnector.take_turn(need, now())) co_await call(lane);
+    co_await threads_->wait(bells_[lane.id.value], when(now() + lane.reconnector.pause(now())));
   }
   set_missing(lane, false);
 }
 
-Task<> Outgoing::call(Lane& lane) {
+Coroutine<> Outgoing::call(Lane& lane) {
   co_await connect_and_serve(lane);
   world_.timeline.trace("  VM {} source lane {} is down", guest_.number(), lane.id.value);
   set_missing(lane, !has_ended(record().stage));
   note_work();
   co_await threads_->yield();
   core(lane.id)->handle_lane_down(lane.id, Error{}, now());
-  lane.redial.handle_down(now());
+  lane.reconnector.handle_down(now());
 }
 
-Task<> Outgoing::connect_and_serve(Lane& lane) {
+Coroutine<> Outgoing::connect_and_serve(Lane& lane) {
   std::unique_ptr<Socket> socket = host_.connect(guest_.plan().host, lane.id.channel());
   socket->watch(bells_[lane.id.value]);
   socket->send_handshake();
   while (!socket->read()) {
     if (socket->broken()) co_return;
-    bool heard =
-        co_await wait(*socket, lane.id, lane.redial.next_look(now()), lane.redial.patience(now()));
+    bool heard = co_await wait(*socket, lane.id, lane.reconnector.next_look(now()),
+                               lane.reconnector.patience(now()));
     if (!heard) co_return;
   }
   wire::Frame hello = core(lane.id)->hello(lane.id, "vm", now());
@@ -116,17 +117,18 @@ Task<> Outgoing::connect_and_serve(Lane& lane) {
   co_await serve(lane, *socket);
 }
 
-Task<> Outgoing::serve(Lane& lane, Socket& socket) {
+Coroutine<> Outgoing::serve(Lane& lane, Socket& socket) {
   for (bool sound = true; sound;) {
     if (socket.has_news()) sound = co_await receive(lane, socket);
     if (!sound) break;
     SourceStep step = socket.is_full() ? Wait{} : poll_lane(lane.id);
 
     if (const auto* idle = std::get_if<Wait>(&step)) {
-      sound = co_await wait(socket, lane.id, std::min(idle->until, lane.redial.next_look(now())),
-                            lane.redial.patience(now()));
+      sound =
+          co_await wait(socket, lane.id, std::min(idle->until, lane.reconnector.next_look(now())),
+                        lane.reconnector.patience(now()));
     } else if (const auto* batch = std::get_if<Batch>(&step)) {
-      co_await examine(lane, *batch);
+      co_await diff(lane, *batch);
     } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
       if (!world_.plan.punctual) co_await threads_->yield();
       for (const wire::Chunk& chunk : *frames) send(lane, socket, chunk);
@@ -142,7 +144,7 @@ Task<> Outgoing::serve(Lane& lane, Socket& socket) {
   }
 }
 
-Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
+Coroutine<bool> Outgoing::receive(Lane& lane, Socket& socket) {
   while (const wire::Frame* frame = socket.read_frame()) {
     trace(lane.id, "gets", *frame);
     note_work();
@@ -154,15 +156,15 @@ Task<bool> Outgoing::receive(Lane& lane, Socket& socket) {
     if (const auto* request = std::get_if<wire::Request>(frame)) note_requested(request->page);
     if (const auto* borrow = std::get_if<wire::Borrow>(frame))
       requested_[borrow->chunk.value] |= borrow->blocks;
-    lane.redial.handle_frame(now());
+    lane.reconnector.handle_frame(now());
     set_missing(lane, false);
     co_await threads_->yield();
   }
   co_return !socket.broken();
 }
 
-// As agent/migration/examiner.cc, with each content for its own fingerprint.
-Task<> Outgoing::examine(Lane& lane, Batch batch) {
+// As agent/migration/differ.cc, with each content for its own fingerprint.
+Coroutine<> Outgoing::diff(Lane& lane, Batch batch) {
   co_await threads_->sleep(world_.dice.up_to(10us));
   lane.copy.clear();
   for (Piece& piece : batch) {
@@ -179,7 +181,7 @@ Task<> Outgoing::examine(Lane& lane, Batch batch) {
   }
   co_await threads_->yield();
   note_work();
-  core(lane.id)->handle_examined(lane.id, batch);
+  core(lane.id)->handle_diffed(lane.id, batch);
 }
 
 void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
@@ -197,10 +199,10 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
     // Urgent data takes a bulk lane when no urgent one is fit.
     bulk = lane.id.channel() == Channel::kBulk &&
            (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
-    world_.pace.handle_cargo(!bulk, bytes_of(chunk->blocks));
+    world_.pace.handle_payload(!bulk, bytes_of(chunk->blocks));
   } else if (std::holds_alternative<wire::State>(frame) ||
              std::holds_alternative<wire::StatePart>(frame)) {
-    world_.pace.handle_cargo(true, wire::payload_bytes(frame));
+    world_.pace.handle_payload(true, wire::payload_bytes(frame));
   }
   socket.send(frame, std::span(payload).first(count), bulk);
 }

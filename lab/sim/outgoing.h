@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/handover/source.h"
-#include "core/link/redial.h"
+#include "core/link/reconnector.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {
@@ -17,28 +17,28 @@ class Outgoing : public Driver<Source> {
  private:
   struct Lane {
     LaneId id;
-    Redial redial;
+    Reconnector reconnector;
     bool missing = false;
     std::deque<Content> copy;  // The data of a batch of precopy, in order.
   };
 
-  Task<> perform(Chore chore) override;
-  Task<> scan();
-  Task<> wind_up();
+  Coroutine<> perform(Task task) override;
+  Coroutine<> scan();
+  Coroutine<> clean_up();
 
-  Task<> run_lane(Lane& lane);
-  Task<> call(Lane& lane);
-  Task<> connect_and_serve(Lane& lane);
-  Task<> serve(Lane& lane, Socket& socket);
-  Task<bool> receive(Lane& lane, Socket& socket);
-  Task<> examine(Lane& lane, Batch batch);
+  Coroutine<> run_lane(Lane& lane);
+  Coroutine<> call(Lane& lane);
+  Coroutine<> connect_and_serve(Lane& lane);
+  Coroutine<> serve(Lane& lane, Socket& socket);
+  Coroutine<bool> receive(Lane& lane, Socket& socket);
+  Coroutine<> diff(Lane& lane, Batch batch);
   void send(Lane& lane, Socket& socket, const wire::Frame& frame);
   void note_requested(PageIndex page);
   void set_missing(Lane& lane, bool missing);
 
   std::deque<Lane> lanes_;
   std::vector<BlockMask> requested_;  // By chunk.
-  Redial::Shared redial_;
+  Reconnector::Shared reconnector_;
 };
 
 }  // namespace pageferry::sim

@@ -16,8 +16,8 @@ Instant Pace::enqueue(uint64_t bytes, bool bulk) {
   while (!queue_.empty() && queue_.front().ends <= now) queue_.pop_front();
   Instant starts = std::max(now, idle_at_);
   Duration length = rate_.time_for(bytes);
-  // Heartbeats after the last cargo do not count.
-  if (steady_since(idle_at_) && last_cargo_ == now) {
+  // Heartbeats after the last payload do not count.
+  if (steady_since(idle_at_) && last_payload_ == now) {
     steady_idle_ += starts - std::clamp(excused_until_, idle_at_, starts);
     steady_busy_ += length;
   }
@@ -35,14 +35,14 @@ void Pace::set_rate(Rate rate) {
 
 void Pace::hold_link(Duration length) { idle_at_ = std::max(timeline_.now(), idle_at_) + length; }
 
-void Pace::handle_cargo(bool urgent, uint64_t covered_bytes) {
-  last_cargo_ = timeline_.now();
+void Pace::handle_payload(bool urgent, uint64_t covered_bytes) {
+  last_payload_ = timeline_.now();
   if (timeline_.tracing())
     timeline_.trace("  queued: {} KiB of bulk, {} KiB else", queued(true) / kKiB,
                     queued(false) / kKiB);
   if (!urgent) return;
   urgent_bytes_ += covered_bytes;
-  if (!steady_since(last_cargo_)) return;
+  if (!steady_since(last_payload_)) return;
   uint64_t ahead = queued(true);
   bulk_ahead_.add(plan_.rate.time_for(ahead));
   timeline_.require(ahead <= (plan_.hiccup_gap ? kMostPiledUp : Plan::kBulkBound), "bulk ahead",

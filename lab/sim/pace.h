@@ -32,8 +32,8 @@ class Pace {
   void excuse_idling(Instant until) { excused_until_ = std::max(excused_until_, until); }
 
   // Some of a VM's memory or state is about to be queued, as the sign of work being done.
-  void handle_cargo(bool urgent, uint64_t covered_bytes);
-  Instant last_cargo() const { return last_cargo_; }
+  void handle_payload(bool urgent, uint64_t covered_bytes);
+  Instant last_payload() const { return last_payload_; }
 
   Mark mark() const {
     return {timeline_.now(), urgent_bytes_ - std::min(urgent_bytes_, queued(false))};
@@ -68,7 +68,7 @@ class Pace {
 
   Instant steady_from_;
   int missing_lanes_ = 0;
-  Instant last_cargo_;
+  Instant last_payload_;
   uint64_t urgent_bytes_ = 0;
   Duration steady_busy_{};
   Duration steady_idle_{};

@@ -31,15 +31,15 @@ plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
 plant(dead_agent_heard "right memory" handover/destination.cc
       "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047)
-plant(dropped_request "fault service" transfer/faults.cc
+plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" handover/destination.cc
-      "if (!links_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
-plant(skipped_last_scan "right memory" transfer/stock.cc
+      "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
+plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ =" "scanned_ =")
-plant(forgotten_scan "right memory" transfer/stock.cc
+plant(forgotten_scan "right memory" transfer/block_table.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
-plant(stale_fingerprint "right memory" transfer/stock.cc
+plant(stale_fingerprint "right memory" transfer/block_table.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" handover/source.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
@@ -51,7 +51,7 @@ plant(run_before_handover "one runner" handover/destination.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" handover/source.cc
       "state_witnesses_.remove(lane);" "" 6241)
-plant(frames_lost_with_their_lane "it ends" transfer/stock.cc
+plant(frames_lost_with_their_lane "it ends" transfer/block_table.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" transfer/sender.cc
       "if (more_bulk) return Wait{now};" "return Wait{now};")

@@ -41,9 +41,9 @@ Threads::Threads(Process& process)
 
 Threads::~Threads() { life_->over = true; }
 
-void Threads::spawn(Task<> task) {
-  tasks_.remove_if([](const Task<>& old) { return old.handle().done(); });
-  life_->resume(tasks_.emplace_back(std::move(task)).handle(), process_.timeline.now());
+void Threads::spawn(Coroutine<> coroutine) {
+  coroutines_.remove_if([](const Coroutine<>& old) { return old.handle().done(); });
+  life_->resume(coroutines_.emplace_back(std::move(coroutine)).handle(), process_.timeline.now());
 }
 
 void Threads::park(std::coroutine_handle<> thread, const Bell* bell, Instant until) {

@@ -3,8 +3,8 @@
 #include <list>
 #include <memory>
 
+#include "sim/coroutine.h"
 #include "sim/dice.h"
-#include "sim/task.h"
 #include "sim/timeline.h"
 
 namespace pageferry::sim {
@@ -58,7 +58,7 @@ class Threads {
   Threads(const Threads&) = delete;
   ~Threads();
 
-  void spawn(Task<> task);
+  void spawn(Coroutine<> coroutine);
 
   // Lets anything else happen first.
   Sleep yield() { return sleep({}); }
@@ -70,7 +70,7 @@ class Threads {
 
   Process& process_;
   const std::shared_ptr<Bell::Life> life_;
-  std::list<Task<>> tasks_;
+  std::list<Coroutine<>> coroutines_;
 };
 
 }  // namespace pageferry::sim

@@ -9,7 +9,7 @@ Vmm::Vmm(World& world, Guest& guest, Role role)
       guest_(guest),
       role_(role),
       memory_(role == Role::kSource ? guest.truth() : Memory(guest.truth().size())),
-      standing_(role == Role::kDestination),
+      vm_state_(role == Role::kDestination),
       protected_(guest.layout().page_limit().value),
       sealed_(protected_.size()),
       mapped_(protected_.size()),
@@ -21,23 +21,23 @@ Vmm::Vmm(World& world, Guest& guest, Role role)
 }
 
 void Vmm::begin(const LedgerFile& ledger, Done done) {
-  Result<> allowed = ledger_ == ledger ? Result<>() : standing_.may_begin();
+  Result<> allowed = ledger_ == ledger ? Result<>() : vm_state_.may_begin();
   if (allowed && ledger_ != ledger && alive()) {
-    standing_.begin();
+    vm_state_.begin();
     ledger_ = ledger;
   }
   post(Step::kBegin, allowed, std::move(done));
 }
 
-void Vmm::pause(Done done) { post(Step::kPause, standing_.pause(), std::move(done)); }
-void Vmm::load(Done done) { post(Step::kLoad, standing_.load(), std::move(done)); }
-void Vmm::resume(Done done) { post(Step::kResume, standing_.resume(), std::move(done)); }
+void Vmm::pause(Done done) { post(Step::kPause, vm_state_.pause(), std::move(done)); }
+void Vmm::load(Done done) { post(Step::kLoad, vm_state_.load(), std::move(done)); }
+void Vmm::resume(Done done) { post(Step::kResume, vm_state_.resume(), std::move(done)); }
 
 void Vmm::end(pageferry_ending ending) {
   world_.timeline.require(ending_.value_or(ending) == ending, "one ending",
                           "the VMM at the {} was told of two", name_of(role_));
   ending_ = ending;
-  if (standing_.end(ending) != true || !standing_.gone()) return;
+  if (vm_state_.end(ending) != true || !vm_state_.gone()) return;
   // One that has no more use for its VM exits, and takes the ledger with it. It may take a while.
   if (ending == PAGEFERRY_DISCARDED) commands_.clear();
   world_.timeline.after(world_.dice.spread(1us, 100ms), [this] { exit(); });
@@ -58,7 +58,7 @@ void Vmm::post(Step step, Result<> allowed, Done done) {
   command_bell_.ring();
 }
 
-Task<> Vmm::obey() {
+Coroutine<> Vmm::obey() {
   for (;;) {
     while (commands_.empty()) co_await threads_->wait(command_bell_);
     Command command = std::move(commands_.front());
@@ -70,7 +70,7 @@ Task<> Vmm::obey() {
   }
 }
 
-Task<Result<>> Vmm::carry_out(Step step) {
+Coroutine<Result<>> Vmm::carry_out(Step step) {
   if (step == Step::kPause) {
     guest_.stop_on(*this);
     if (!saved_) saved_ = unless_failing();
@@ -94,7 +94,7 @@ Task<Result<>> Vmm::carry_out(Step step) {
 }
 
 // Loading devices reads guest memory, before the VM has been handed over.
-Task<> Vmm::touch_memory() {
+Coroutine<> Vmm::touch_memory() {
   uint64_t block = guest_.draw_block();
   PageIndex page = guest_.page_of(block);
   // A VMM that waits for a page this long makes the handover time out, and rightly so.

@@ -7,7 +7,7 @@
 #include "core/lending/lending.h"
 #include "sim/guest.h"
 #include "sim/ledger_file.h"
-#include "vmm/library/standing.h"
+#include "vmm/library/vm_state.h"
 
 namespace pageferry::sim {
 
@@ -84,14 +84,14 @@ class Vmm {
   };
 
   void post(Step step, Result<> allowed, Done done);
-  Task<> obey();
-  Task<Result<>> carry_out(Step step);
-  Task<> touch_memory();
+  Coroutine<> obey();
+  Coroutine<Result<>> carry_out(Step step);
+  Coroutine<> touch_memory();
   Result<> unless_failing();
   std::vector<Extent> scan(ChunkRange chunks, bool wanted);
   void trap(PageIndex page, std::function<void()> retry);
   void wake(PageRange pages);
-  Task<> take_back();
+  Coroutine<> take_back();
   void wake_blocks(uint64_t first, uint64_t limit);
 
   World& world_;
@@ -100,7 +100,7 @@ class Vmm {
   Memory memory_;
   std::optional<LedgerFile> ledger_;
 
-  vmm::Standing standing_;
+  vmm::VmState vm_state_;
   std::deque<Command> commands_;
   std::optional<Result<>> saved_;
   std::optional<Result<>> loaded_;

@@ -69,7 +69,7 @@ std::optional<PageRange> Vmm::read_answer() {
   return pages;
 }
 
-Task<> Vmm::take_back() {
+Coroutine<> Vmm::take_back() {
   for (;;) {
     while (recalls_.empty()) co_await threads_->wait(recall_bell_);
     PageRange pages = recalls_.front();

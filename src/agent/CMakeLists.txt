@@ -20,7 +20,7 @@ pageferry_library(agent
     observing/timeline.cc
     migration/connection.cc
     migration/dial.cc
-    migration/examiner.cc
+    migration/differ.cc
     migration/farewells.cc
     migration/fingerprinter.cc
     migration/incoming.cc
@@ -28,7 +28,7 @@ pageferry_library(agent
     migration/lender.cc
     migration/outgoing.cc
     migration/receive_lane.cc
-    migration/reception.cc
+    migration/acceptor.cc
     migration/scanner.cc migration/send_lane.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc
@@ -60,7 +60,7 @@ pageferry_test(agent
     observing/notes_test.cc
     observing/recorder_test.cc
     observing/thread_names_test.cc
-    migration/examiner_test.cc
+    migration/differ_test.cc
     migration/fingerprinter_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc

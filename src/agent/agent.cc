@@ -44,13 +44,13 @@ Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener v
   host_.pagemap = std::move(own_pagemap);
   // The host may hold a grant to reboot. A disk that shows none may be old or have been emptied.
   door_.store(config.fleet.planners.empty() ? Door::kOpen : Door::kAwaitingPlanner);
-  reception_ =
-      std::make_unique<Reception>(host_, std::bind_front(&Agent::route, this), std::move(lanes));
+  acceptor_ =
+      std::make_unique<Acceptor>(host_, std::bind_front(&Agent::route, this), std::move(lanes));
   vmm_acceptor_ = std::jthread(&Agent::accept_vmms, this);
 }
 
 Agent::~Agent() {
-  reception_.reset();
+  acceptor_.reset();
   stop_.ring();
   vmm_acceptor_ = {};
   {
@@ -160,7 +160,7 @@ Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
   const v1::Migration& known = report.migration();
   auto live = std::ranges::find_if(running, [&](const auto& migration) {
     Record record = migration->record();
-    return to_string(record.id) == known.id() && record.berth.value == known.berth();
+    return to_string(record.id) == known.id() && record.attempt.value == known.berth();
   });
   *report.mutable_recording() =
       live != running.end() ? (*live)->recording() : host_.history->recording(known.id());
@@ -217,7 +217,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
 Result<> Agent::check_pulse() {
   for (const auto& migration : under_way()) std::ignore = migration->record();
   std::ignore = host_.vms.list();
-  return host_.roll_call.call();
+  return host_.watchdog.call();
 }
 
 void Agent::run(std::shared_ptr<Migration> migration) {

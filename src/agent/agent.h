@@ -9,9 +9,9 @@
 
 #include "agent/api/control.h"
 #include "agent/host/host.h"
+#include "agent/migration/acceptor.h"
 #include "agent/migration/farewells.h"
 #include "agent/migration/migration.h"
-#include "agent/migration/reception.h"
 #include "os/unix_listener.h"
 
 namespace pageferry {
@@ -80,11 +80,11 @@ class Agent : public Control {
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
 
-  Doorbell stop_;
+  EventFd stop_;
   ThreadGroup migration_threads_;
   ThreadGroup vmm_threads_;
   std::jthread vmm_acceptor_;
-  std::unique_ptr<Reception> reception_;
+  std::unique_ptr<Acceptor> acceptor_;
 };
 
 }  // namespace pageferry

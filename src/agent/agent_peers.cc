@@ -29,8 +29,8 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   if (hello.only_asks) return answer_dry_run(hello, peer);
 
   // To any other peer, a migration looks just like one that we have never heard of.
-  auto is_meant = [&](std::string_view its_peer, Berth berth) {
-    return its_peer == peer && (hello.berth == Berth{} || hello.berth == berth);
+  auto is_meant = [&](std::string_view its_peer, AttemptId attempt) {
+    return its_peer == peer && (hello.attempt == AttemptId{} || hello.attempt == attempt);
   };
   auto hand_to = [&](Migration& migration) {
     static_cast<Incoming&>(migration).adopt(std::move(greeted));
@@ -42,7 +42,7 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
     Record record = migration->record();
     if (record.id != hello.id) continue;
     if (record.role == Role::kSource) return reject(true, "that is this very host; name another");
-    if (is_meant(record.peer.view(), record.berth)) return hand_to(*migration);
+    if (is_meant(record.peer.view(), record.attempt)) return hand_to(*migration);
     id_is_taken = true;
   }
 
@@ -114,7 +114,7 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                                                          std::string_view peer) {
   Record record{.role = Role::kDestination,
                 .id = hello.id,
-                .berth = {draw_random<uint64_t>() | 1},
+                .attempt = {draw_random<uint64_t>() | 1},
                 .peer = peer,
                 .lend_pages = hello.lend_pages,
                 .hole_bytes = hello.hole_bytes};

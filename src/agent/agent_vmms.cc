@@ -24,7 +24,7 @@ VmRegistry::State state_at_rest(const Vm& vm) {
 }  // namespace
 
 void Agent::accept_vmms() {
-  RollCall::Member member(host_.roll_call, "the thread that accepts VMMs");
+  Watchdog::Member member(host_.watchdog, "the thread that accepts VMMs");
   for (;;) {
     pollfd events[] = {{stop_.fd(), POLLIN}, {vmm_listener_.fd(), POLLIN}, member.poll_request()};
     wait_for(events);
@@ -90,7 +90,7 @@ Result<> Agent::attach(const Vm& vm) {
   Record record = file->ledger().record();
   for (const auto& migration : under_way()) {
     Record other = migration->record();
-    if (other.id == record.id && other.berth == record.berth) {
+    if (other.id == record.id && other.attempt == record.attempt) {
       return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
     }
   }

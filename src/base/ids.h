@@ -32,7 +32,7 @@ struct Range {
 
 using MigrationId = Id<struct MigrationTag>;
 // One attempt of the destination to take in a migration, drawn at random. Zero is "none yet".
-using Berth = Id<struct BerthTag>;
+using AttemptId = Id<struct AttemptTag>;
 // Counts the source agents that have carried a migration. Each fences off those before it.
 using Epoch = Id<struct EpochTag>;
 // Orders the frames of one epoch over all lanes.

@@ -19,8 +19,8 @@ inline constexpr size_t kMaxBatchChunks = 32;
 
 // A scan of precopy covers at most this many chunks, or one page.
 inline constexpr uint64_t kWindowChunks = 512;
-// A scan of the paused VM, and a Keep with its findings, cover at most this many. Each costs tens
-// of microseconds whatever its size, and a large VM waits for all of them.
+// A scan of the paused VM, and a CleanBitmap with its findings, cover at most this many. Each costs
+// tens of microseconds whatever its size, and a large VM waits for all of them.
 inline constexpr uint64_t kKeepChunks = kGiB / kChunkBytes;
 
 inline constexpr size_t kMaxRegions = 32;

@@ -9,7 +9,7 @@
 
 #include "memory/probe.h"
 #include "net/tls_context.h"
-#include "os/vigil.h"
+#include "os/cpu_latency_request.h"
 
 namespace pageferry::cli {
 namespace {
@@ -67,9 +67,9 @@ Finding check_realtime() {
 }
 
 Finding check_idle_cores() {
-  if (Vigil::begin(1s)) return {kOk, "this user may keep them from sleeping deeply"};
+  if (CpuLatencyRequest::begin(1s)) return {kOk, "this user may keep them from sleeping deeply"};
   return {kWarning, "they may sleep deeply, and waking them slows every fault",
-          fmt::format("let the agent's user write to {}", Vigil::kDevice)};
+          fmt::format("let the agent's user write to {}", CpuLatencyRequest::kDevice)};
 }
 
 Finding check_huge_pages(const std::filesystem::path& pools) {

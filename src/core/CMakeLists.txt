@@ -14,22 +14,22 @@ pageferry_library(core
     link/bulk_window.cc
     link/cuts.cc
     link/intake.cc
+    link/lane_status.cc
     link/link_scheduler.cc
-    link/links.cc
     link/pacer.cc
-    link/redial.cc
+    link/reconnector.cc
     stats/change_curve.cc
     stats/forecast.cc
     stats/stalls.cc
+    transfer/block_table.cc
     transfer/bulk_order.cc
     transfer/crew.cc
-    transfer/demand.cc
-    transfer/faults.cc
+    transfer/fault_scheduler.cc
     transfer/passes.cc
+    transfer/pending_faults.cc
     transfer/read_ahead.cc
     transfer/receiver.cc
     transfer/sender.cc
-    transfer/stock.cc
     transfer/switchover.cc
   LINKS pf_base pf_wire)
 
@@ -47,14 +47,14 @@ pageferry_test(core
     link/intake_test.cc
     link/link_scheduler_test.cc
     link/pacer_test.cc
-    link/redial_test.cc
+    link/reconnector_test.cc
     stats/change_curve_test.cc
     stats/forecast_test.cc
     stats/stalls_test.cc
+    transfer/block_table_test.cc
     transfer/crew_test.cc
-    transfer/demand_test.cc
-    transfer/faults_test.cc
+    transfer/fault_scheduler_test.cc
+    transfer/pending_faults_test.cc
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
-    transfer/stock_test.cc
     transfer/switchover_test.cc)

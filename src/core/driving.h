@@ -6,7 +6,7 @@
 #include "base/units.h"
 
 // How Source and Destination are driven. Events go in by handle_*(). Each lane asks poll_lane() for
-// its next step, and one more thread asks next_chore() for everything else. A thread that was told
+// its next step, and one more thread asks next_task() for everything else. A thread that was told
 // to wait is named in poll_wakeups() when it should ask again early.
 namespace pageferry {
 
@@ -18,9 +18,9 @@ struct Wait {
 // Close the connection, once what was sent has left.
 struct HangUp {};
 
-// Work with the VMM or the kernel. A chore is asked for until its result is handed in, and may be
+// Work with the VMM or the kernel. A task is asked for until its result is handed in, and may be
 // dropped halfway when another is asked for instead. All are safe to repeat after a restart.
-enum class Chore : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kPlace, kWindUp };
+enum class Task : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kPlace, kCleanUp };
 
 class LaneSet {
  public:
@@ -54,7 +54,7 @@ class LaneSet {
 
 struct Wakeups {
   LaneSet lanes;
-  bool chores = false;
+  bool tasks = false;
 
   void everyone() { *this = {LaneSet::all(), true}; }
   void add(LaneSet more) { lanes = lanes | more; }

@@ -28,7 +28,7 @@ class LastScan : public TestPair {
     EXPECT_TRUE(source_->handle_frame(urgent_.id, wire::Request{{3}, 1}, now_));
     urgent_.sends = true;
     auto is_cargo = [](const wire::Frame& frame) {
-      return std::holds_alternative<wire::Keep>(frame) ||
+      return std::holds_alternative<wire::CleanBitmap>(frame) ||
              std::holds_alternative<wire::Chunk>(frame);
     };
     EXPECT_TRUE(run_until([&] { return std::ranges::any_of(urgent_.in_transit, is_cargo); }));

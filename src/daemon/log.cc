@@ -17,7 +17,7 @@ constexpr size_t kMaxStringBytes = 2048;
 // Writes to the descriptor itself. Stuck inside stdio, it would hold a lock that others need.
 class StderrSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  Doorbell flushed;
+  EventFd flushed;
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {

@@ -38,7 +38,7 @@ class MetricsServer {
   const Listener listener_;
   const Collect collect_;
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
-  Doorbell stopping_;
+  EventFd stopping_;
   std::jthread thread_;
 };
 

@@ -86,14 +86,14 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   take_back_rebooted();
   bool surveys = now >= next_survey_;
   if (surveys) drop_stale_plans();
-  Board board(hosts_, intent_, policy_);
-  start_moves(board);
+  Placer placer(hosts_, intent_, policy_);
+  start_moves(placer);
   if (surveys) {
     next_survey_ = now + kSurveyInterval;
-    plan_drains(board);
-    advance_rollout(board);
+    plan_drains(placer);
+    advance_rollout(placer);
   }
-  tend_doors(board);
+  tend_doors(placer);
   return take_orders();
 }
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "fleet/board.h"
 #include "fleet/host.h"
+#include "fleet/placer.h"
 
 namespace pageferry::fleet {
 
@@ -94,20 +94,20 @@ class Cell {
   // cell_moves.cc
   void handle_ending(Host& from, const Ending& ending);
   void drop_stale_plans();
-  void plan_drains(Board& board);
+  void plan_drains(Placer& placer);
   void plan(Host& host, const std::vector<Placement>& placements);
-  void start_moves(Board& board);
+  void start_moves(Placer& placer);
   void start_move(Host& from, Move& move);
   void hurry(Host& host);
-  void tend_doors(const Board& board);
+  void tend_doors(const Placer& placer);
   Duration time_to_empty(const Host& host) const;
 
   // cell_rollout.cc
   void restart_rollout();
-  void advance_rollout(Board& board);
-  std::vector<Host*> candidates(const Board& board);
-  void give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice);
-  bool plan_all(Board& board, Host& host, Board::Choice choice);
+  void advance_rollout(Placer& placer);
+  std::vector<Host*> candidates(const Placer& placer);
+  void give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice);
+  bool plan_all(Placer& placer, Host& host, Placer::Choice choice);
   bool has_turn_in_progress() const;
 
   // cell_judge.cc

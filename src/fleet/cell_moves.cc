@@ -40,13 +40,13 @@ void Cell::handle_ending(Host& from, const Ending& ending) {
 void Cell::drop_stale_plans() {
   std::vector<std::pair<Host*, std::string>> stale;
   std::vector<Host*> forsaken;
-  Board board(hosts_, intent_, policy_);
+  Placer placer(hosts_, intent_, policy_);
   for (auto& [name, host] : hosts_) {
     host.homeless.clear();
     if (now_ > host.heard + kLongSilence) forsaken.push_back(&host);
     bool is_wanted = !host.leaving.empty() && host.present && is_to_be_emptied(host);
     for (const auto& entry : host.leaving) {
-      if (!is_planned(entry) || (is_wanted && board.still_fits(entry.second))) continue;
+      if (!is_planned(entry) || (is_wanted && placer.still_fits(entry.second))) continue;
       stale.emplace_back(&host, entry.first);
     }
   }
@@ -54,7 +54,7 @@ void Cell::drop_stale_plans() {
   for (Host* host : forsaken) host->leaving.clear();
 }
 
-void Cell::plan_drains(Board& board) {
+void Cell::plan_drains(Placer& placer) {
   for (auto& [name, host] : hosts_) {
     if (!host.present || !is_to_be_emptied(host)) continue;
     std::vector<const Vm*> vms = unplaced_vms(host);
@@ -62,7 +62,7 @@ void Cell::plan_drains(Board& board) {
       auto setback = host.setbacks.find(vm->name);
       return setback != host.setbacks.end() && now_ < setback->second.retry;
     });
-    plan(host, board.place(host, vms));
+    plan(host, placer.place(host, vms));
     hurry(host);
   }
 }
@@ -74,7 +74,7 @@ void Cell::plan(Host& host, const std::vector<Placement>& placements) {
   }
 }
 
-void Cell::start_moves(Board& board) {
+void Cell::start_moves(Placer& placer) {
   for (auto& [name, host] : hosts_) {
     if (host.leaving.empty() || !host.present || !is_to_be_emptied(host)) continue;
     if (mark_of(intent_, name).version() > safe_) continue;
@@ -82,7 +82,7 @@ void Cell::start_moves(Board& board) {
       auto entry = host.leaving.find(vm.name);
       if (entry == host.leaving.end() || !is_planned(*entry)) continue;
       Move& move = entry->second;
-      if (board.still_fits(move) && board.take_links(host, move)) start_move(host, move);
+      if (placer.still_fits(move) && placer.take_links(host, move)) start_move(host, move);
     }
   }
 }
@@ -123,13 +123,13 @@ Duration Cell::time_to_empty(const Host& host) const {
 }
 
 // A host that is out is closed once what was on its way there has got in.
-void Cell::tend_doors(const Board& board) {
+void Cell::tend_doors(const Placer& placer) {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
     if (!host.present || host.obeyed < host.door_orders || mark.version() > safe_) continue;
     bool granted = may_reboot(mark, host);
     bool closed = mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || granted;
-    if (host.awaits_door || (closed != host.closed && !(closed && board.expects_arrivals(host)))) {
+    if (host.awaits_door || (closed != host.closed && !(closed && placer.expects_arrivals(host)))) {
       host.outbox.set_closed(closed);
     }
     // A disk that has failed is tried again only when orders are due anyway.

@@ -9,7 +9,7 @@ namespace pageferry::fleet {
 namespace {
 
 using enum Error::Kind;
-using enum Board::Choice;
+using enum Placer::Choice;
 
 Result<> validate(const v1::RolloutPlan& plan) {
   if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
@@ -22,9 +22,9 @@ Result<> validate(const v1::RolloutPlan& plan) {
 
 // Pools of 1 GiB pages are few. Hosts that overtake this one must not take the last that it can
 // use.
-void keep_scarce_room(Board& board, const Host& host) {
+void keep_scarce_room(Placer& placer, const Host& host) {
   for (const Vm* vm : unplaced_vms(host)) {
-    if (vm->memory.is_scarce()) board.place_all(host, {&vm, 1}, kPatchedOnly);
+    if (vm->memory.is_scarce()) placer.place_all(host, {&vm, 1}, kPatchedOnly);
   }
 }
 
@@ -93,7 +93,7 @@ Result<v1::RolloutStatus> Cell::abort_rollout() {
 
 // A VM that lands on an unpatched host must move again. So a host gets its turn only when all its
 // VMs fit on patched ones, unless nothing else is happening that could make room.
-void Cell::advance_rollout(Board& board) {
+void Cell::advance_rollout(Placer& placer) {
   if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
   auto is_left_alone = [&](const auto& entry) { return mark_of(intent_, entry.first).cordoned(); };
   if (std::ranges::all_of(intent_.unpatched(), is_left_alone) && !has_turn_in_progress()) {
@@ -101,19 +101,19 @@ void Cell::advance_rollout(Board& board) {
     news_.emplace_back("the rollout is done");
     return touch();
   }
-  std::vector<Host*> hosts = candidates(board);
-  give_turns(board, hosts, kPatchedOnly);
+  std::vector<Host*> hosts = candidates(placer);
+  give_turns(placer, hosts, kPatchedOnly);
   if (has_turn_in_progress()) return;
-  Board with_nothing_kept(hosts_, intent_, policy_);
+  Placer with_nothing_kept(hosts_, intent_, policy_);
   give_turns(with_nothing_kept, hosts, kAnyHost);
 }
 
 // Empty hosts come first, since they cost no move. Then those whose VMs are the hardest to place.
-std::vector<Host*> Cell::candidates(const Board& board) {
+std::vector<Host*> Cell::candidates(const Placer& placer) {
   std::vector<Host*> hosts;
   for (auto& [name, host] : hosts_) {
     if (host.present && awaits_rollout(intent_, name) && !intent_.marks().contains(name) &&
-        !host.may_have_unseen_vms() && !board.expects_arrivals(host)) {
+        !host.may_have_unseen_vms() && !placer.expects_arrivals(host)) {
       hosts.push_back(&host);
     }
   }
@@ -123,7 +123,7 @@ std::vector<Host*> Cell::candidates(const Board& board) {
   return hosts;
 }
 
-void Cell::give_turns(Board& board, std::span<Host* const> hosts, Board::Choice choice) {
+void Cell::give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice) {
   const v1::RolloutPlan& limits = intent_.rollout().plan();
   uint32_t out = 0;
   std::map<std::string, uint32_t> out_of_rack;
@@ -133,23 +133,23 @@ void Cell::give_turns(Board& board, std::span<Host* const> hosts, Board::Choice 
   for (Host* host : hosts) {
     if (out >= limits.max_out_per_cell()) return;
     bool rack_allows = out_of_rack[host->facts.rack()] < limits.max_out_per_rack();
-    if (!rack_allows || !plan_all(board, *host, choice)) {
-      if (choice == kPatchedOnly) keep_scarce_room(board, *host);
+    if (!rack_allows || !plan_all(placer, *host, choice)) {
+      if (choice == kPatchedOnly) keep_scarce_room(placer, *host);
       continue;
     }
 
     v1::Mark mark;
     mark.set_turn(true);
     set_mark(host->name, mark);
-    board.close(*host);
+    placer.close(*host);
     news_.push_back(fmt::format("{} has its turn", host->name));
     if (choice == kAnyHost) return;
     ++out, ++out_of_rack[host->facts.rack()];
   }
 }
 
-bool Cell::plan_all(Board& board, Host& host, Board::Choice choice) {
-  std::vector<Placement> placements = board.place_all(host, unplaced_vms(host), choice);
+bool Cell::plan_all(Placer& placer, Host& host, Placer::Choice choice) {
+  std::vector<Placement> placements = placer.place_all(host, unplaced_vms(host), choice);
   plan(host, placements);
   return placements.empty() || !placements.front().to.empty();
 }

@@ -81,7 +81,7 @@ v1::HostStatus Cell::rehearse_drain(const Host& host) const {
   Host imagined = host;
   imagined.homeless.clear();
   for (const auto& [vm, to, problem] :
-       Board(hosts_, intent_, policy_).place(host, unplaced_vms(host))) {
+       Placer(hosts_, intent_, policy_).place(host, unplaced_vms(host))) {
     if (to.empty()) imagined.homeless[vm->name] = problem;
     if (!to.empty()) imagined.leaving[vm->name] = {*vm, to};
   }

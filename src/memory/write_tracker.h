@@ -29,7 +29,7 @@ class WriteTracker {
 
   // The last scan. Reports only pages that are present, protected and unwritten, and changes
   // nothing. A VMM that is dead or not being tracked yields nothing, or an error. It takes a page
-  // that was punched out and then read for unwritten, so ask a HoleWitness too.
+  // that was punched out and then read for unwritten, so ask a HoleDetector too.
   Result<> unwritten(Extent pages, const Report& report) const;
 
  private:

@@ -15,23 +15,23 @@ void wait_for(std::span<pollfd> fds, Instant deadline) {
   ::ppoll(fds.data(), fds.size(), deadline == kNever ? nullptr : &timeout, nullptr);
 }
 
-Doorbell::Doorbell() : fd_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) { PF_CHECK(fd_); }
+EventFd::EventFd() : fd_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) { PF_CHECK(fd_); }
 
-Result<Doorbell> Doorbell::open() {
+Result<EventFd> EventFd::open() {
   Fd fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!fd) return fail_errno("making an eventfd");
-  return Doorbell(std::move(fd));
+  return EventFd(std::move(fd));
 }
 
-void Doorbell::ring() const { ::eventfd_write(fd(), 1); }
+void EventFd::ring() const { ::eventfd_write(fd(), 1); }
 
-void Doorbell::wait(Instant deadline, pollfd other) const {
+void EventFd::wait(Instant deadline, pollfd other) const {
   pollfd fds[] = {{.fd = fd(), .events = POLLIN}, other};
   wait_for(fds, deadline);
   if (fds[0].revents != 0) clear();
 }
 
-void Doorbell::clear() const {
+void EventFd::clear() const {
   eventfd_t rings = 0;
   ::eventfd_read(fd(), &rings);
 }

@@ -15,11 +15,11 @@ inline Instant now() { return std::chrono::steady_clock::now(); }
 void wait_for(std::span<pollfd> fds, Instant deadline = kNever);
 
 // Lets any thread end another thread's sleep. A ring is remembered until a wait has seen it.
-class Doorbell {
+class EventFd {
  public:
   // It aborts if there is no descriptor to be had. The agent waits for one instead.
-  Doorbell();
-  static Result<Doorbell> open();
+  EventFd();
+  static Result<EventFd> open();
 
   void ring() const;
 
@@ -31,7 +31,7 @@ class Doorbell {
   void clear() const;
 
  private:
-  explicit Doorbell(Fd fd) : fd_(std::move(fd)) {}
+  explicit EventFd(Fd fd) : fd_(std::move(fd)) {}
 
   Fd fd_;
 };

@@ -101,7 +101,7 @@ Result<> VmmSession::reconnect(VmmSession& other) {
   if (socket_ && !vmm::hung_up(socket_)) return fail(kRefused, "this VM is attached already");
   PF_TRY(other.admit());
   next_socket_ = std::move(other.socket_);
-  doorbell_.ring();
+  event_.ring();
   return {};
 }
 
@@ -110,9 +110,9 @@ void VmmSession::serve() {
     std::unique_lock lock(mutex_);
     Instant retry = socket_ && !unsent_.empty() ? now() + kSendRetry : kNever;
     lock.unlock();
-    pollfd events[] = {{process_.get(), POLLIN}, {socket_.get(), POLLIN}, {doorbell_.fd(), POLLIN}};
+    pollfd events[] = {{process_.get(), POLLIN}, {socket_.get(), POLLIN}, {event_.fd(), POLLIN}};
     wait_for(events, retry);
-    if (events[2].revents != 0) doorbell_.clear();
+    if (events[2].revents != 0) event_.clear();
 
     lock.lock();
     send_unsent();
@@ -134,7 +134,7 @@ void VmmSession::close() {
   std::lock_guard lock(mutex_);
   closed_ = true;
   ::shutdown(socket_.get(), SHUT_RDWR);
-  doorbell_.ring();
+  event_.ring();
 }
 
 void VmmSession::begin(const Fd& ledger, std::optional<uint64_t> bitmap_offset, Done done) {
@@ -196,7 +196,7 @@ void VmmSession::send(const vmm::Message& message, std::span<const int> fds, Ans
   if (closed_) return;
   unsent_.push_back({message, std::move(copies), std::move(answered)});
   send_unsent();
-  if (!unsent_.empty()) doorbell_.ring();
+  if (!unsent_.empty()) event_.ring();
 }
 
 // Whatever keeps a command from being sent will pass, or the VMM will exit.
@@ -215,7 +215,7 @@ void VmmSession::fail_later(Error error, Answered answered) {
   std::lock_guard lock(mutex_);
   if (closed_) return;
   failed_.emplace_back(std::move(answered), std::move(error));
-  doorbell_.ring();
+  event_.ring();
 }
 
 void VmmSession::report_failures() {

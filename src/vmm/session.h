@@ -127,7 +127,7 @@ class VmmSession {
 
   std::atomic<bool> alive_ = true;
   std::atomic<bool> closed_ = false;
-  Doorbell doorbell_;
+  EventFd event_;
 
   std::mutex mutex_;  // Covers the rest.
   Fd socket_;         // Empty while the connection is broken. Only serve() changes it.

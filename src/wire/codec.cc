@@ -16,12 +16,12 @@ static_assert(std::endian::native == std::endian::little, "numbers are copied as
 // Each frame's fields, in order, for both a Writer and a Reader. A later version may add fields at
 // the end, which an older Reader skips.
 void fields(auto& io, Hello& f) {
-  io(f.version, f.oldest_version, f.id, f.berth, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
+  io(f.version, f.oldest_version, f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
   io.trailing(f.lend_pages, f.only_asks, f.hole_bytes);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
-  io(f.stage, f.berth, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep);
+  io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep);
   if (!f.notes.empty() && !f.version) f.version = 1;  // What its absence means.
   if (f.version && !f.lending) f.lending.emplace();   // Zeros keep its place.
   io.trailing(f.lending);
@@ -32,7 +32,7 @@ void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final);
   io.trailing(f.more);
 }
-void fields(auto& io, Keep& f) { io(f.sequence, f.first, f.masks); }
+void fields(auto& io, CleanBitmap& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
 void fields(auto& io, Rivals& f) {
   io(f.senders, f.urgent_bytes);
@@ -44,7 +44,7 @@ void fields(auto& io, Ack& f) {
 }
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
-void fields(auto& io, Hurry& f) { io(f.chunks, f.weight); }
+void fields(auto& io, Prefetch& f) { io(f.chunks, f.weight); }
 void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
 void fields(auto& io, StatePart& f) { io(f.sequence, f.state_bytes, f.offset); }
 
@@ -180,7 +180,7 @@ bool is_sound(const Status& f) { return f.stage <= Stage::kLost && is_plausible(
 bool is_sound(const Chunk& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
 }
-bool is_sound(const Keep& f) { return !f.masks.empty(); }
+bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
 bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
 bool is_sound(const Ack& f) {
   uint64_t senders = f.rivals ? f.rivals->senders : 1;
@@ -188,7 +188,7 @@ bool is_sound(const Ack& f) {
 }
 bool is_sound(const Request& f) { return f.waiters > 0; }
 bool is_sound(const Borrow& f) { return f.blocks != 0; }
-bool is_sound(const Hurry& f) { return f.chunks.first < f.chunks.limit; }
+bool is_sound(const Prefetch& f) { return f.chunks.first < f.chunks.limit; }
 bool is_sound(const Prospect& f) {
   return std::ranges::all_of(f.pools, [](const auto& pool) { return pool.page_bytes != 0; });
 }
@@ -217,8 +217,8 @@ uint64_t payload_bytes(const Frame& frame) {
 
 uint64_t link_bytes(const Frame& frame) {
   constexpr uint64_t kFixedBytes = 96;
-  const auto* keep = std::get_if<Keep>(&frame);
-  uint64_t bytes = keep != nullptr ? keep->masks.size_bytes() : payload_bytes(frame);
+  const auto* bitmap = std::get_if<CleanBitmap>(&frame);
+  uint64_t bytes = bitmap != nullptr ? bitmap->masks.size_bytes() : payload_bytes(frame);
   return kFixedBytes + bytes + bytes / kTlsRecordBytes * kTlsRecordOverhead;
 }
 

@@ -47,7 +47,7 @@ struct Hello {
   uint16_t version = kVersion;
   uint16_t oldest_version = kOldestVersion;
   MigrationId id;
-  Berth berth;
+  AttemptId attempt;
   Epoch epoch;
   LaneId lane;
   bool may_begin = false;  // The destination may begin this migration if it does not know it.
@@ -96,7 +96,7 @@ struct LendingFigures {
 // Both ways, on every lane: whenever the stage changes, and as the heartbeat.
 struct Status {
   Stage stage = Stage::kPreparing;
-  Berth berth;
+  AttemptId attempt;
   Reason reason;      // Why it ended.
   Progress progress;  // From the source.
   FaultTimes faults;  // From the destination.
@@ -129,12 +129,12 @@ struct Chunk {
 
 // The last scan found these blocks unwritten, so what precopy brought is final. There is a mask for
 // each chunk from `first` on, in memory that the frame does not own.
-struct Keep {
+struct CleanBitmap {
   Sequence sequence;
   ChunkIndex first;
   std::span<const BlockMask> masks;
 
-  bool operator==(const Keep& other) const {
+  bool operator==(const CleanBitmap& other) const {
     return sequence == other.sequence && first == other.first &&
            std::ranges::equal(masks, other.masks);
   }
@@ -195,11 +195,11 @@ struct Borrow {
 };
 
 // Bulk should bring these chunks before all that have less weight. Nobody waits for them.
-struct Hurry {
+struct Prefetch {
   ChunkRange chunks;
   uint64_t weight = 0;  // The bytes that are lent from each, on average, or soon would be.
 
-  bool operator==(const Hurry&) const = default;
+  bool operator==(const Prefetch&) const = default;
 };
 
 // What the VM of a Hello that only asks would find at the destination. It promises nothing.
@@ -221,8 +221,8 @@ struct Prospect {
 };
 
 // The order gives each its type number on the wire: add only at the end.
-using Frame = std::variant<Hello, Reject, Status, Chunk, Keep, State, Ack, Request, Borrow, Hurry,
-                           Prospect, StatePart>;
+using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, State, Ack, Request, Borrow,
+                           Prefetch, Prospect, StatePart>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

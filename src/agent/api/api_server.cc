@@ -66,7 +66,7 @@ Status obey(const ServerContext& call, std::string_view order, v1::Migration* re
 }
 
 // Returns whether `bell` rang before `time` had passed.
-bool rings_within(const Doorbell& bell, Duration time) {
+bool rings_within(const EventFd& bell, Duration time) {
   pollfd fds[] = {{.fd = bell.fd(), .events = POLLIN}};
   wait_for(fds, now() + time);
   return fds[0].revents != 0;
@@ -74,7 +74,7 @@ bool rings_within(const Doorbell& bell, Duration time) {
 
 class Service final : public v1::Agent::Service {
  public:
-  Service(Control& control, const Doorbell& stopping) : control_(control), stopping_(stopping) {}
+  Service(Control& control, const EventFd& stopping) : control_(control), stopping_(stopping) {}
 
   Status Migrate(ServerContext* call, const v1::MigrateRequest* request,
                  v1::Migration* reply) override {
@@ -166,7 +166,7 @@ class Service final : public v1::Agent::Service {
   }
 
   Control& control_;
-  const Doorbell& stopping_;
+  const EventFd& stopping_;
   std::atomic<int> watches_ = 0;
   std::atomic<size_t> dry_runs_ = 0;
 };

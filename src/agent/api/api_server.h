@@ -32,7 +32,7 @@ class ApiServer {
   void accept_callers();
 
   UnixListener listener_;
-  Doorbell stopping_;  // Never cleared, so that every thread sees it.
+  EventFd stopping_;  // Never cleared, so that every thread sees it.
   std::unique_ptr<grpc::Service> service_;
   std::unique_ptr<grpc::Service> health_;
   std::unique_ptr<grpc::Server> server_;

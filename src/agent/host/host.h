@@ -12,8 +12,8 @@
 #include "core/link/link_scheduler.h"
 #include "core/settings.h"
 #include "net/tls_context.h"
-#include "os/roll_call.h"
 #include "os/thread.h"
+#include "os/watchdog.h"
 
 namespace pageferry {
 
@@ -46,7 +46,7 @@ struct Host {
   const std::unique_ptr<History> history;
   VmRegistry vms;
   Metrics metrics;
-  mutable RollCall roll_call;
+  mutable Watchdog watchdog;
   Fd pagemap;  // The agent's own.
 
   std::mutex link_mutex;  // Covers the link and every Source.

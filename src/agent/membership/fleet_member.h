@@ -35,7 +35,7 @@ class FleetMember {
   const std::filesystem::path vmm_socket_;
   Control& control_;
   Synchronized<Channels> fresh_channels_;
-  Doorbell bell_;
+  EventFd bell_;
   DiskStore store_;
   std::unique_ptr<Uplink> uplink_;
   std::jthread thread_;

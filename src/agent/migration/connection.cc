@@ -88,7 +88,7 @@ Result<> Connection::end_payload() {
   return stream_.write(std::as_bytes(std::span(&trailer, 1)));
 }
 
-Result<> Connection::wait(const Doorbell& bell, Instant until, Duration patience) {
+Result<> Connection::wait(const EventFd& bell, Instant until, Duration patience) {
   note_break();
   if (stream_.bytes_received() != bytes_heard_) heard_ = now();
   bytes_heard_ = stream_.bytes_received();

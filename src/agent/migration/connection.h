@@ -41,7 +41,7 @@ class Connection {
 
   // Sleeps until there is input or room for more output, `bell` rings or it is `until`. It fails if
   // nothing at all has been read for `patience`. Read all input and flush before calling it.
-  Result<> wait(const Doorbell& bell, Instant until, Duration patience);
+  Result<> wait(const EventFd& bell, Instant until, Duration patience);
 
   // Gives what was sent some time to arrive.
   void close(Duration patience);

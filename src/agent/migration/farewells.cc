@@ -18,7 +18,7 @@ constexpr Duration kLongestPause = 5min;
 wire::Hello hello_for(const v1::Migration& ended) {
   // The ending is final, so it outranks whatever any agent of this host has said before. A
   // destination looks at the regions only to begin a migration.
-  wire::Hello hello{.berth = {ended.berth()},
+  wire::Hello hello{.attempt = {ended.berth()},
                     .epoch = {std::numeric_limits<decltype(Epoch::value)>::max()},
                     .vm = std::string_view(ended.vm()),
                     .shapes = {{kBlockBytes, kBlockBytes}}};

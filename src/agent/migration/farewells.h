@@ -38,7 +38,7 @@ class Farewells {
 
   Host& host_;
   Synchronized<Schedules> owed_;
-  Doorbell bell_;
+  EventFd bell_;
   std::jthread thread_;
 };
 

@@ -17,10 +17,10 @@ constexpr Duration kCancelWait = 3s;
 Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
     : Driver(host, std::move(file), std::move(vm_name), std::move(vm), nullptr, host.settings()),
       lane_context_{
-          host, file_->ledger().record().berth, core_, file_->layout(), vm_, observer_.notes()} {
+          host, file_->ledger().record().attempt, core_, file_->layout(), vm_, observer_.notes()} {
   std::string_view peer = file_->ledger().record().peer.view();
   host.intake.with([&](Intake& intake) {
-    intake.join(lane_context_.berth, peer,
+    intake.join(lane_context_.attempt, peer,
                 {[this] { return core_.lock()->waiting_pages(); },
                  [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); }});
   });
@@ -30,7 +30,7 @@ Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_
 }
 
 Incoming::~Incoming() {
-  host_.intake.with([&](Intake& intake) { intake.leave(lane_context_.berth); });
+  host_.intake.with([&](Intake& intake) { intake.leave(lane_context_.attempt); });
 }
 
 void Incoming::run() {
@@ -39,7 +39,7 @@ void Incoming::run() {
     if (lane_context_.lender) start_lending([](const Result<>&) {});
     start_serving_faults();
   }
-  do_chores();
+  do_tasks();
   fault_bell_.ring();
   // No lane is started once the core is stopped.
   std::scoped_lock lock(lanes_mutex_);
@@ -71,22 +71,22 @@ void Incoming::adopt(Greeted greeted) {
   lane->adopt(std::move(greeted));
 }
 
-void Incoming::perform(Chore chore) {
-  if (chore == Chore::kPrepare) prepare();
-  if (chore == Chore::kLoad) load();
-  if (chore == Chore::kResume) resume();
-  if (chore == Chore::kPlace) place();
-  if (chore == Chore::kWindUp) wind_up();
+void Incoming::perform(Task task) {
+  if (task == Task::kPrepare) prepare();
+  if (task == Task::kLoad) load();
+  if (task == Task::kResume) resume();
+  if (task == Task::kPlace) place();
+  if (task == Task::kCleanUp) clean_up();
 }
 
 void Incoming::prepare() {
   std::optional<Result<>> result = vm_ ? Result<>() : find_vmm();
   if (result && *result) {
     uint64_t seals = file_->ledger().seals_offset();
-    result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), seals, done); });
+    result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(file_->fd(), seals, done); });
   }
   if (result && *result && lane_context_.lender) {
-    result = ask_vmm(Chore::kPrepare, [&](auto done) { start_lending(done); });
+    result = ask_vmm(Task::kPrepare, [&](auto done) { start_lending(done); });
   }
   if (result && *result) {
     remember(false);
@@ -108,7 +108,7 @@ std::optional<Result<>> Incoming::find_vmm() {
       vm = host_.vms.claim_arriving(vm_name_, source, shapes);
       return vm || vm.error().kind != Error::Kind::kNotFound || now() >= deadline || hopeless();
     };
-    return await(Chore::kPrepare, settled, 5ms);
+    return await(Task::kPrepare, settled, 5ms);
   };
 
   // Without its disk, a restarted agent may begin anew a migration whose VMM has yet to return.
@@ -173,20 +173,20 @@ std::optional<Result<>> Incoming::allocate() {
       }
     });
   }
-  if (await(Chore::kPrepare, [&] { return workers.size() == 0; }, 2ms)) return result;
+  if (await(Task::kPrepare, [&] { return workers.size() == 0; }, 2ms)) return result;
   end_with(fail("overtaken"));
   return {};
 }
 
 void Incoming::load() {
-  auto result = ask_vmm(Chore::kLoad, [&](auto done) {
+  auto result = ask_vmm(Task::kLoad, [&](auto done) {
     lane_context_.state.with([&](const std::vector<std::byte>& state) { vm_->load(state, done); });
   });
   if (result) core_.lock()->handle_loaded(*result, now());
 }
 
 void Incoming::resume() {
-  auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
+  auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
   if (result) core_.lock()->handle_resumed(*result, now());
 }
 
@@ -197,7 +197,7 @@ void Incoming::place() {
   breaks_.take_if_due();
 }
 
-void Incoming::wind_up() {
+void Incoming::clean_up() {
   bool arrived = core_.lock()->stage() == Stage::kCompleted;
   fault_bell_.ring();
   if (Result<> released = arrived ? vm_->faults().release() : Result<>(); !released) {
@@ -231,7 +231,7 @@ void Incoming::serve_faults() {
   make_punctual("faults", host_.realtime());
   const FaultQueue& queue = vm_->faults();
   queue.wake_all();
-  RollCall::Member member(host_.roll_call, "the thread for the faults of " + vm_name_);
+  Watchdog::Member member(host_.watchdog, "the thread for the faults of " + vm_name_);
   std::array<Fault, 64> faults;
   for (;;) {
     pollfd events[] = {{.fd = fault_bell_.fd(), .events = POLLIN},
@@ -268,7 +268,7 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
   if (after == before) return;
   uint64_t bytes = file_->layout().footprint(page).bytes();
   host_.intake.with(
-      [&](Intake& intake) { intake.handle_fault(lane_context_.berth, bytes, now()); });
+      [&](Intake& intake) { intake.handle_fault(lane_context_.attempt, bytes, now()); });
 }
 
 }  // namespace pageferry

@@ -25,14 +25,14 @@ class Incoming : public Driver<Destination> {
   void adopt(Greeted greeted);
 
  private:
-  void perform(Chore chore) override;
+  void perform(Task task) override;
   void prepare();
   std::optional<Result<>> find_vmm();
   std::optional<Result<>> allocate();
   void load();
   void resume();
   void place();
-  void wind_up();
+  void clean_up();
   void discard();
   void start_lending(const VmmSession::Done& done);
   void start_serving_faults();
@@ -42,8 +42,8 @@ class Incoming : public Driver<Destination> {
   ReceiveLane::Context lane_context_;
   std::mutex lanes_mutex_;
   std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_;
-  Doorbell fault_bell_;
-  Breaks breaks_;  // Of the chore thread.
+  EventFd fault_bell_;
+  Breaks breaks_;  // Of the task thread.
   ThreadGroup threads_;
 };
 

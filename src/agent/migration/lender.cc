@@ -15,7 +15,7 @@ constexpr Duration kLendRetry = 20ms;
 
 }  // namespace
 
-void Lender::run(const VmmSession::Done& done, const Doorbell& stop) {
+void Lender::run(const VmmSession::Done& done, const EventFd& stop) {
   make_punctual("recalls", host_.realtime());
   Result<Fd> channel = open_channel(done, stop);
   if (!channel) {
@@ -33,14 +33,14 @@ void Lender::run(const VmmSession::Done& done, const Doorbell& stop) {
   serve_recalls(*channel, stop);
 }
 
-Result<Fd> Lender::open_channel(const VmmSession::Done& done, const Doorbell& stop) {
+Result<Fd> Lender::open_channel(const VmmSession::Done& done, const EventFd& stop) {
   Result<Fd> channel = vm_->lend(host_.realtime(), done);
   if (!channel) done(std::unexpected(channel.error()));
   if (channel) PF_TRY(await_queues(*channel, stop));
   return channel;
 }
 
-Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
+Result<> Lender::await_queues(const Fd& channel, const EventFd& stop) {
   vmm::Received received;
   while ((received = vmm::receive(channel)).status == vmm::Received::Status::kNothing) {
     pollfd events[] = {{stop.fd(), POLLIN}, {channel.get(), POLLIN}};
@@ -58,7 +58,7 @@ Result<> Lender::await_queues(const Fd& channel, const Doorbell& stop) {
   return {};
 }
 
-void Lender::serve_faults(const Doorbell& stop) {
+void Lender::serve_faults(const EventFd& stop) {
   make_punctual("loans", host_.realtime());
   std::vector<pollfd> events;
   for (const FaultQueue& queue : queues_) {
@@ -117,7 +117,7 @@ void Lender::copy(const Loan& loan) const {
   }
 }
 
-void Lender::serve_recalls(const Fd& channel, const Doorbell& stop) {
+void Lender::serve_recalls(const Fd& channel, const EventFd& stop) {
   for (std::optional<Recall> unsent; read_answers(channel);) {
     Instant next = core_.lock()->plan_recalls(now());
     unsent = send_recalls(channel, unsent);

@@ -17,18 +17,18 @@ class Lender {
 
   // Asks the VMM to be lent pages, and works with it until `stop` rings. `done` gets its first
   // answer. Call it once.
-  void run(const VmmSession::Done& done, const Doorbell& stop);
+  void run(const VmmSession::Done& done, const EventFd& stop);
 
   // Makes the loans that are due. Any thread calls it after it has handed in faults or a frame.
   void lend();
 
  private:
-  Result<Fd> open_channel(const VmmSession::Done& done, const Doorbell& stop);
-  Result<> await_queues(const Fd& channel, const Doorbell& stop);
-  void serve_faults(const Doorbell& stop);
+  Result<Fd> open_channel(const VmmSession::Done& done, const EventFd& stop);
+  Result<> await_queues(const Fd& channel, const EventFd& stop);
+  void serve_faults(const EventFd& stop);
   void hand_in(std::span<const Fault> faults);
   void copy(const Loan& loan) const;
-  void serve_recalls(const Fd& channel, const Doorbell& stop);
+  void serve_recalls(const Fd& channel, const EventFd& stop);
   std::optional<Recall> send_recalls(const Fd& channel, std::optional<Recall> unsent);
   bool read_answers(const Fd& channel);
 
@@ -37,7 +37,7 @@ class Lender {
   const Layout& layout_;
   const Vm& vm_;
   std::vector<FaultQueue> queues_;  // Set before any fault is read, and so before any loan.
-  Doorbell recall_bell_;
+  EventFd recall_bell_;
 };
 
 }  // namespace pageferry

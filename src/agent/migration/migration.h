@@ -13,7 +13,7 @@
 #include "agent/observing/observer.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
-#include "os/vigil.h"
+#include "os/cpu_latency_request.h"
 
 namespace pageferry {
 
@@ -37,12 +37,12 @@ class Migration {
   virtual Result<> take_over() = 0;
 };
 
-// What the two sides have in common: a core, and a thread that does its chores.
+// What the two sides have in common: a core, and a thread that does its tasks.
 template <typename Core>
 class Driver : public Migration {
  public:
   void stop() override { core_.stop(); }
-  void nudge() override { core_.chore_bell()->ring(); }
+  void nudge() override { core_.task_event()->ring(); }
 
   Record record() override { return core_.lock()->summary(now()).record; }
   v1::Migration status() override { return write_status(false); }
@@ -64,49 +64,49 @@ class Driver : public Migration {
                   [this](Observation& into) { core_.lock()->observe(into, now()); }),
         status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
 
-  // Does the chore and hands in its result, or returns early if await() says so.
-  virtual void perform(Chore chore) = 0;
+  // Does the task and hands in its result, or returns early if await() says so.
+  virtual void perform(Task task) = 0;
 
-  void do_chores() {
-    make_punctual("chores", host_.realtime());
+  void do_tasks() {
+    make_punctual("tasks", host_.realtime());
     log_status("migration under way", status());
     std::jthread observing(&Observer::run, &observer_);
-    while (!await(Chore::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
+    while (!await(Task::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
       perform(look().first);
     }
     if (core_.lock()->is_finished()) file_->ledger().mark_spent();
     core_.stop();
-    vigil_.reset();
+    cpu_latency_.reset();
     observer_.stop();
   }
 
-  // Waits for `done()`, asking at least every `interval`. Returns false if `chore` has been
+  // Waits for `done()`, asking at least every `interval`. Returns false if `task` has been
   // overtaken by events.
-  bool await(Chore chore, auto done, Duration interval = 1h) {
+  bool await(Task task, auto done, Duration interval = 1h) {
     for (;;) {
-      keep_vigil();
+      keep_cores_awake();
       auto [wanted, deadline] = look();
-      if (wanted != chore || core_.stopped()) return false;
+      if (wanted != task || core_.stopped()) return false;
       if (done()) return true;
-      core_.chore_bell()->wait(std::min(deadline, now() + interval));
+      core_.task_event()->wait(std::min(deadline, now() + interval));
     }
   }
 
   // Calls `command(callback)`, and waits for the VMM's answer in the same way. It also gives
   // up at the deadline, and when the VMM has gone.
   template <typename T = void>
-  std::optional<Result<T>> ask_vmm(Chore chore, auto command, Instant deadline = kNever) {
+  std::optional<Result<T>> ask_vmm(Task task, auto command, Instant deadline = kNever) {
     auto answer = std::make_shared<std::promise<Result<T>>>();
     std::future<Result<T>> future = answer->get_future();
-    command([answer, bell = core_.chore_bell()](Result<T> result) {
+    command([answer, bell = core_.task_event()](Result<T> result) {
       answer->set_value(std::move(result));
       bell->ring();
     });
-    if (chore == Chore::kPrepare) vmm_preparing_since_ = now();
-    if (chore == Chore::kScan) vmm_collecting_since_ = now();
+    if (task == Task::kPrepare) vmm_preparing_since_ = now();
+    if (task == Task::kScan) vmm_collecting_since_ = now();
     auto answered = [&] { return future.wait_for(0s) == std::future_status::ready; };
     auto is_over = [&] { return answered() || !vm_->alive() || now() >= deadline; };
-    bool ready = await(chore, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
+    bool ready = await(task, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
     vmm_preparing_since_ = vmm_collecting_since_ = kNever;
     if (!ready) return {};
     return future.get();
@@ -118,7 +118,7 @@ class Driver : public Migration {
     v1::Migration status = write_status(ended);
     // A restarted agent knows less of an ending than the one that saw it.
     std::optional<v1::Migration> known = host_.history->find(status.id());
-    // A berth that the source never chose must not erase the word that the VM has arrived.
+    // An attempt that the source never chose must not erase the word that the VM has arrived.
     if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
     bool is_known = known && known->berth() == status.berth() &&
                     known->phase() == v1::PHASE_ENDED && known->outcome() == status.outcome();
@@ -136,31 +136,31 @@ class Driver : public Migration {
   Host& host_;
   const std::unique_ptr<LedgerFile> file_;
   const std::string vm_name_;
-  Vm vm_;  // Only the chore thread changes it.
+  Vm vm_;  // Only the task thread changes it.
   std::mutex own_mutex_;
   SharedCore<Core> core_;
   Observer observer_;
 
  private:
-  std::pair<Chore, Instant> look() {
+  std::pair<Task, Instant> look() {
     auto core = core_.lock();
     if (vm_ && !vm_->alive() && !core_.stopped()) core->handle_vmm_gone(now());
     Instant deadline = core->handle_time(now());
-    return {core->next_chore(), deadline};
+    return {core->next_task(), deadline};
   }
 
   // Without the permission, faults are only slower. `pageferry check` says so.
-  void keep_vigil() {
+  void keep_cores_awake() {
     if (!host_.realtime()) return;
-    if (!core_.lock()->expects_faults()) return vigil_.reset();
-    if (!vigil_) vigil_ = Vigil::begin(host_.config.threads.wake_latency);
+    if (!core_.lock()->expects_faults()) return cpu_latency_.reset();
+    if (!cpu_latency_) cpu_latency_ = CpuLatencyRequest::begin(host_.config.threads.wake_latency);
   }
 
   v1::Migration write_status(bool ended) {
     std::scoped_lock lock(status_mutex_);
     Summary summary = core_.lock()->summary(now());
     summary.wound_up |= ended;
-    // To the core, preparing or scanning is one chore, of which the VMM's part is only a step.
+    // To the core, preparing or scanning is one task, of which the VMM's part is only a step.
     Instant late = now() - host_.settings().notable_wait();
     if (vmm_collecting_since_.load() < late) {
       summary.waiting_for = "the VMM here to hand in its dirty log";
@@ -170,7 +170,7 @@ class Driver : public Migration {
     return status_writer_.write(summary, now());
   }
 
-  std::optional<Result<Vigil>> vigil_;
+  std::optional<Result<CpuLatencyRequest>> cpu_latency_;
   std::atomic<Instant> vmm_preparing_since_ = kNever;
   std::atomic<Instant> vmm_collecting_since_ = kNever;
   std::mutex status_mutex_;

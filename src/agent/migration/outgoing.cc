@@ -27,10 +27,10 @@ void Outgoing::run() {
           [this, lane = LaneId::of(channel, index)] { SendLane(lane_context_, lane).run(); });
     }
   }
-  do_chores();
+  do_tasks();
 }
 
-// The chore thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
+// The task thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
 // can still live on at the destination.
 Result<> Outgoing::cancel() {
   Vm vm = lane_context_.vm.load();
@@ -44,12 +44,12 @@ Result<> Outgoing::take_over() {
               record().peer.view());
 }
 
-void Outgoing::perform(Chore chore) {
-  if (chore == Chore::kPrepare) prepare();
-  if (chore == Chore::kScan) scan();
-  if (chore == Chore::kPause) pause();
-  if (chore == Chore::kResume) resume();
-  if (chore == Chore::kWindUp) wind_up();
+void Outgoing::perform(Task task) {
+  if (task == Task::kPrepare) prepare();
+  if (task == Task::kScan) scan();
+  if (task == Task::kPause) pause();
+  if (task == Task::kResume) resume();
+  if (task == Task::kCleanUp) clean_up();
 }
 
 void Outgoing::prepare() {
@@ -59,12 +59,12 @@ void Outgoing::prepare() {
   bool logs = precopies && vm_->has_dirty_log();
   std::optional<Result<>> result = logs ? Result<>() : track_pages(precopies);
   if (*result) {
-    result = ask_vmm(Chore::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
+    result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
   }
   log_is_put_off_ = logs && first_pass_needs_no_log();
   if (log_is_put_off_) core_.lock()->handle_tracking(Tracking::kLog);
   if (result && *result && logs && !log_is_put_off_) {
-    result = start_log(Chore::kPrepare);
+    result = start_log(Task::kPrepare);
     if (result && !*result) result = track_pages(true, result->error().message);
   }
   if (result && *result) result = map_memory();
@@ -90,13 +90,13 @@ std::optional<Result<>> Outgoing::map_memory() {
     nudge();
   });
   for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
-    if (!await(Chore::kPrepare, [] { return true; })) return {};
+    if (!await(Task::kPrepare, [] { return true; })) return {};
     ChunkRange window = layout.window(chunk);
     chunk = window.limit;
     if (layout.page_bytes(window.first) == kBlockBytes) continue;
     if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
   }
-  if (!await(Chore::kPrepare, [&] { return watching.load(); })) return {};
+  if (!await(Task::kPrepare, [&] { return watching.load(); })) return {};
   return Result<>();
 }
 
@@ -112,10 +112,10 @@ Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
   return {};
 }
 
-std::optional<Result<>> Outgoing::start_log(Chore chore) {
+std::optional<Result<>> Outgoing::start_log(Task task) {
   Result<LogScanner> log = LogScanner::create(file_->layout());
   if (!log) return std::unexpected(log.error());
-  auto started = ask_vmm(chore, [&](auto done) { vm_->start_log(log->masks(), done); });
+  auto started = ask_vmm(task, [&](auto done) { vm_->start_log(log->masks(), done); });
   if (!started || !*started) return started;
   log_ = *std::move(log);
   log_is_put_off_ = false;
@@ -130,7 +130,7 @@ void Outgoing::scan() {
   if (log_is_put_off_ && scan->last) {
     ready = fail("the VM was paused before a second pass had turned the log on");
   } else if (log_is_put_off_ && record().passes > 0) {
-    ready = start_log(Chore::kScan);
+    ready = start_log(Task::kScan);
   }
   if (ready && *ready && log_) ready = collect_log(*scan);
   if (!ready) return;
@@ -147,7 +147,7 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
       scan.last ? now() + std::min(kLastCollection, host_.config.migration.pause_timeout / 4)
                 : kNever;
   auto collected =
-      ask_vmm(Chore::kScan, [&](auto done) { vm_->collect_log(*chunks, done); }, deadline);
+      ask_vmm(Task::kScan, [&](auto done) { vm_->collect_log(*chunks, done); }, deadline);
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");
@@ -166,7 +166,7 @@ Result<Findings> Outgoing::find_written(const Scan& scan) {
 
 void Outgoing::pause() {
   auto state =
-      ask_vmm<std::vector<std::byte>>(Chore::kPause, [&](auto saved) { vm_->pause(saved); });
+      ask_vmm<std::vector<std::byte>>(Task::kPause, [&](auto saved) { vm_->pause(saved); });
   if (!state) return;
   if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
   lane_context_.state = std::move(**state);
@@ -174,11 +174,11 @@ void Outgoing::pause() {
 }
 
 void Outgoing::resume() {
-  auto result = ask_vmm(Chore::kResume, [&](auto done) { vm_->resume(done); });
+  auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
   if (result) core_.lock()->handle_resumed(*result);
 }
 
-void Outgoing::wind_up() {
+void Outgoing::clean_up() {
   Stage ending = core_.lock()->stage();
   bool stays = stays_at_source(ending);
   if (Result<> stopped = stays ? vm_->writes().stop() : Result<>(); !stopped && vm_->alive()) {

@@ -18,18 +18,18 @@ class Outgoing : public Driver<Source> {
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
 
  private:
-  void perform(Chore chore) override;
+  void perform(Task task) override;
   void prepare();
   std::optional<Result<>> map_memory();
   Result<> track_pages(bool trusted, std::string_view why = {});
-  std::optional<Result<>> start_log(Chore chore);
+  std::optional<Result<>> start_log(Task task);
   bool first_pass_needs_no_log() const;
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan);
   Result<Findings> find_written(const Scan& scan);
   void pause();
   void resume();
-  void wind_up();
+  void clean_up();
 
   SendLane::Context lane_context_;
   // At most one is in use, and none if this agent took over after the pause.

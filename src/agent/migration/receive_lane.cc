@@ -84,7 +84,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
 Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
   if (auto* ack = std::get_if<wire::Ack>(&frame)) {
     ack->rivals = context_.host.intake.with(
-        [&](Intake& intake) { return intake.rivals(context_.berth, now()); });
+        [&](Intake& intake) { return intake.rivals(context_.attempt, now()); });
   }
   auto notes = context_.notes.attach_to(frame);
   return connection.send(frame);
@@ -222,7 +222,7 @@ Result<int64_t> ReceiveLane::finish() {
     settled_bytes = missing - core->missing_bytes();
   }
   context_.host.intake.with([&](Intake& intake) {
-    intake.handle_data(context_.berth, lane_.channel(), wire::payload_bytes(frame), now());
+    intake.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
   });
   for (PageRange pages : sealed_) context_.place(pages);
   if (context_.lender) context_.lender->lend();

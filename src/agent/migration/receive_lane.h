@@ -26,7 +26,7 @@ class ReceiveLane {
   // What the lanes of a migration share.
   struct Context {
     Host& host;
-    const Berth berth;
+    const AttemptId attempt;
     SharedCore<Destination>& core;
     const Layout& layout;
     // Set before the core lets a lane write or place anything.

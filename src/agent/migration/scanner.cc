@@ -27,7 +27,7 @@ Result<PageScanner> PageScanner::start(const VmmSession& vm, const Layout& layou
                                        const Fd& own_pagemap, bool vouches) {
   PageScanner scanner(vm, layout);
   if (vouches) {
-    scanner.witness_ = PF_TRY(HoleWitness::open(own_pagemap, vm.memory().files()));
+    scanner.witness_ = PF_TRY(HoleDetector::open(own_pagemap, vm.memory().files()));
   }
   PF_TRY(vm.writes().start());
   return scanner;

@@ -5,7 +5,7 @@
 
 #include "core/transfer/scan.h"
 #include "memory/guarded_mapping.h"
-#include "memory/hole_witness.h"
+#include "memory/hole_detector.h"
 #include "vmm/session.h"
 
 namespace pageferry {
@@ -36,7 +36,7 @@ class PageScanner {
 
   const VmmSession* vm_;
   const Layout* layout_;
-  std::optional<HoleWitness> witness_;  // Only if the last scan can vouch for anything.
+  std::optional<HoleDetector> witness_;  // Only if the last scan can vouch for anything.
 };
 
 // Finds written blocks in the VMM's dirty log. The VMM adds what it has logged to masks that the

@@ -10,16 +10,16 @@ SendLane::SendLane(Context& context, LaneId lane)
     : context_(context),
       core_(context.core),
       lane_(lane),
-      redial_(context.redial, lane, context.host.settings(), context.record.berth == Berth{},
-              now()),
-      examiner_(context.record.key) {}
+      reconnector_(context.reconnector, lane, context.host.settings(),
+                   context.record.attempt == AttemptId{}, now()),
+      differ_(context.record.key) {}
 
 void SendLane::run() {
   make_punctual(fmt::format("send-{}", lane_.value), context_.host.realtime());
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
-    Redial::Need need = core_.lock()->need_for(lane_);
-    if (redial_.take_turn(need, now())) call();
-    core_.bell(lane_).wait(now() + redial_.pause(now()));
+    Reconnector::Need need = core_.lock()->need_for(lane_);
+    if (reconnector_.take_turn(need, now())) call();
+    core_.bell(lane_).wait(now() + reconnector_.pause(now()));
   }
 }
 
@@ -28,7 +28,7 @@ void SendLane::call() {
   vm_.reset();
   Error why = served ? Error{} : served.error();
   core_.lock(lane_)->handle_lane_down(lane_, why, now());
-  if (redial_.handle_down(now()) && !served) {
+  if (reconnector_.handle_down(now()) && !served) {
     log::info(
         "lane down",
         {{"id", to_string(context_.record.id)}, {"lane", lane_.value}, {"error", why.message}});
@@ -65,7 +65,7 @@ Result<> SendLane::serve(Connection& connection) {
       PF_TRY(sleep(connection, wait->until));
       breaks.note_rest();
     } else if (auto* batch = std::get_if<Batch>(&step)) {
-      PF_TRY(examine(*batch));
+      PF_TRY(diff(*batch));
     } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
       PF_TRY(send(connection, *frames));
     } else if (auto* frame = std::get_if<wire::Frame>(&step)) {
@@ -80,41 +80,41 @@ Result<> SendLane::serve(Connection& connection) {
 
 Result<> SendLane::sleep(Connection& connection, Instant until) {
   Instant time = now();
-  until = std::min(until, redial_.next_look(time));
-  return connection.wait(core_.bell(lane_), until, redial_.patience(time));
+  until = std::min(until, reconnector_.next_look(time));
+  return connection.wait(core_.bell(lane_), until, reconnector_.patience(time));
 }
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
     context_.notes.take_from(*frame);
     PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
-    redial_.handle_frame(now());
+    reconnector_.handle_frame(now());
     if (core_.stopped()) break;
   }
   return {};
 }
 
-Result<> SendLane::examine(Batch& batch) {
-  examiner_.begin_batch();
+Result<> SendLane::diff(Batch& batch) {
+  differ_.begin_batch();
   used_mapping_ = false;
-  for (Piece& piece : batch) piece.changes = PF_TRY(examine(piece));
+  for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
   PF_TRY(check_reading());
-  core_.lock(lane_)->handle_examined(lane_, batch);
+  core_.lock(lane_)->handle_diffed(lane_, batch);
   return {};
 }
 
 // The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page to
 // fill with. Reading the file is slower, but fills no hole, and fails only in the first case.
-Result<Changes> SendLane::examine(const Piece& piece) {
+Result<Changes> SendLane::diff(const Piece& piece) {
   const GuestMemory& memory = vm_->memory();
   Extent chunk = context_.ledger.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
   std::span fingerprints = context_.ledger.fingerprints(piece.chunk);
   if (!memory.has_small_pages(chunk.region) && memory.intact()) {
     used_mapping_ = true;
-    return examiner_.examine(piece, memory.at(chunk.region, chunk.offset), fingerprints);
+    return differ_.diff(piece, memory.at(chunk.region, chunk.offset), fingerprints);
   }
 
-  std::span space = examiner_.space();
+  std::span space = differ_.space();
   PF_CHECK(bytes_of(piece.doubtful()) <= space.size());
   for (BlockRun run : BlockRuns(piece.doubtful())) {
     Result<> read =
@@ -125,7 +125,7 @@ Result<Changes> SendLane::examine(const Piece& piece) {
     PF_TRY(read);
     space = space.subspan(run.bytes());
   }
-  return examiner_.examine_copy(piece, fingerprints);
+  return differ_.diff_copy(piece, fingerprints);
 }
 
 // A mapping that has broken reads as zeros, which must not pass for the guest's.
@@ -138,7 +138,7 @@ Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
   for (const wire::Chunk& chunk : frames) {
     PF_TRY(connection.send(chunk));
     for (size_t left = std::popcount(chunk.data); left > 0;) {
-      std::span data = examiner_.take_data(left);
+      std::span data = differ_.take_data(left);
       PF_TRY(connection.send_payload(data));
       left -= data.size() / kBlockBytes;
     }

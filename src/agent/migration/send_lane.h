@@ -4,11 +4,11 @@
 
 #include "agent/host/host.h"
 #include "agent/migration/connection.h"
-#include "agent/migration/examiner.h"
+#include "agent/migration/differ.h"
 #include "agent/migration/shared_core.h"
 #include "agent/observing/notes.h"
 #include "core/handover/source.h"
-#include "core/link/redial.h"
+#include "core/link/reconnector.h"
 
 namespace pageferry {
 
@@ -27,7 +27,7 @@ class SendLane {
     Synchronized<Vm> vm;
     // Set once, before the core hears of it.
     std::vector<std::byte> state;
-    Redial::Shared redial;
+    Reconnector::Shared reconnector;
   };
 
   SendLane(Context& context, LaneId lane);
@@ -42,8 +42,8 @@ class SendLane {
   Result<> serve(Connection& connection);
   Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
-  Result<> examine(Batch& batch);
-  Result<Changes> examine(const Piece& piece);
+  Result<> diff(Batch& batch);
+  Result<Changes> diff(const Piece& piece);
   Result<> send(Connection& connection, const ChunkFrames& frames);
   Result<> send(Connection& connection, const wire::Frame& frame);
   Result<> check_reading() const;
@@ -51,8 +51,8 @@ class SendLane {
   Context& context_;
   SharedCore<Source>& core_;
   const LaneId lane_;
-  Redial redial_;
-  Examiner examiner_;
+  Reconnector reconnector_;
+  Differ differ_;
   Vm vm_;
   bool used_mapping_ = false;  // For the batch at hand.
   std::optional<Endpoint> endpoint_;

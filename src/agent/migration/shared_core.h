@@ -33,7 +33,7 @@ class SharedCore {
       for (LaneId lane : lanes) shared_.asleep_.remove(lane);
       lock_.unlock();
       for (LaneId lane : lanes) shared_.bell(lane).ring();
-      if (wakeups.chores) shared_.chore_bell_->ring();
+      if (wakeups.tasks) shared_.task_event_->ring();
     }
 
     Core* operator->() const { return &*shared_.core_; }
@@ -62,15 +62,15 @@ class SharedCore {
     return step;
   }
 
-  const Doorbell& bell(LaneId lane) const { return lane_bells_[lane.value]; }
+  const EventFd& bell(LaneId lane) const { return lane_bells_[lane.value]; }
   // A VMM's late answer may ring it after the migration has gone.
-  const std::shared_ptr<Doorbell>& chore_bell() const { return chore_bell_; }
+  const std::shared_ptr<EventFd>& task_event() const { return task_event_; }
 
   // Tells all threads to end, and leaves the migration as it stands.
   void stop() {
     stopped_ = true;
-    for (const Doorbell& bell : lane_bells_) bell.ring();
-    chore_bell_->ring();
+    for (const EventFd& bell : lane_bells_) bell.ring();
+    task_event_->ring();
   }
   bool stopped() const { return stopped_; }
 
@@ -78,8 +78,8 @@ class SharedCore {
   std::mutex& mutex_;
   std::optional<Core> core_;
   LaneSet asleep_;
-  std::array<Doorbell, LaneId::kCount> lane_bells_;
-  const std::shared_ptr<Doorbell> chore_bell_ = std::make_shared<Doorbell>();
+  std::array<EventFd, LaneId::kCount> lane_bells_;
+  const std::shared_ptr<EventFd> task_event_ = std::make_shared<EventFd>();
   std::atomic<bool> stopped_ = false;
 };
 

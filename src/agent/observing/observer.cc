@@ -78,9 +78,10 @@ void Observer::save() {
   Demotion demotion;
   const Record& record = latest_.summary.record;
   std::string id = to_string(record.id);
-  // A second berth must not overwrite the recording of the one that the history tells of.
+  // A second attempt must not overwrite the recording of the one that the history tells of.
   std::optional<v1::Migration> known = host_.history->find(id);
-  if (!known || (record.role == Role::kDestination && known->berth() != record.berth.value)) return;
+  if (!known || (record.role == Role::kDestination && known->berth() != record.attempt.value))
+    return;
   if (Result<> saved = host_.history->save_recording(id, recorder_->recording()); !saved) {
     log::debug("cannot save a recording", {{"id", id}, {"error", saved.error().message}});
   }

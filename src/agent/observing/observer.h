@@ -41,7 +41,7 @@ class Observer {
   const std::function<void(Observation&)> observe_;
   std::atomic<pid_t> vmm_ = 0;
   Notes notes_;
-  Doorbell stop_;
+  EventFd stop_;
 
   std::mutex mutex_;
   Observation before_;

@@ -60,7 +60,7 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   const Record& record = summary.record;
   v1::Migration status = fixed_;
   status.set_id(to_string(record.id));
-  status.set_berth(record.berth.value);
+  status.set_berth(record.attempt.value);
   status.set_role(record.role == Role::kSource ? v1::ROLE_SOURCE : v1::ROLE_DESTINATION);
   status.set_peer(std::string(record.peer.view()));
   status.set_started_unix_ms(record.started_unix_ms);
@@ -131,8 +131,9 @@ void log_status(std::string_view event, const v1::Migration& status) {
 
 wire::Status last_word(const v1::Migration& ended) {
   // An unknown outcome is no promise that the VM never ran here, so it must not send the VM back.
-  wire::Status status{
-      .stage = Stage::kLost, .berth = {ended.berth()}, .reason = std::string_view(ended.reason())};
+  wire::Status status{.stage = Stage::kLost,
+                      .attempt = {ended.berth()},
+                      .reason = std::string_view(ended.reason())};
   for (auto [stage, outcome] : kEndings) {
     if (ended.outcome() == outcome) status.stage = stage;
   }

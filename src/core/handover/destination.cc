@@ -5,15 +5,15 @@ namespace {
 
 using enum Stage;
 
-// A more pressing chore waits for this many to be placed.
-constexpr uint64_t kPagesPerChore = 512;
+// A more pressing task waits for this many to be placed.
+constexpr uint64_t kPagesPerTask = 512;
 
 constexpr Duration kVmmRetry = 1s;
 
 }  // namespace
 
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
-    : ledger_(ledger), settings_(settings), links_(settings, now), receiver_(ledger) {
+    : ledger_(ledger), settings_(settings), lane_status_(settings, now), receiver_(ledger) {
   if (stage() != kPreparing) mapped_.resize(ledger.layout().page_limit().value);
   if (ledger.record().lend_pages != 0) lending_.emplace(ledger, settings.lending, faults_);
 }
@@ -21,12 +21,12 @@ Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
 Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   if (hello.epoch < epoch_) return fail("a connection is from a source agent that has died");
   if (std::exchange(epoch_, hello.epoch) < hello.epoch) {
-    for (LaneId lane : links_.up()) drop(lane, now);
+    for (LaneId lane : lane_status_.up()) drop(lane, now);
   }
-  wakeups_.chores |= links_.up().empty();
+  wakeups_.tasks |= lane_status_.up().empty();
   version_to_tell_ = hello.version > 1 ? std::optional(wire::kVersion) : std::nullopt;
   takes_news_ = hello.version >= wire::kVersionWithNews;
-  links_.handle_up(hello.lane, now);
+  lane_status_.handle_up(hello.lane, now);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
   lanes_[hello.lane.value] = {.greeted = now};
@@ -41,26 +41,26 @@ void Destination::handle_lane_down(LaneId lane, Instant now) {
 void Destination::drop(LaneId lane, Instant now) {
   receiver_.revoke(lane);
   if (reads_state(lane)) state_lane_.reset();
-  links_.handle_down(lane, now);
+  lane_status_.handle_down(lane, now);
   faults_.handle_lane_down(lane);
   // Another lane may have to lead with the requests now.
   wakeups_.everyone();
 }
 
 DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
-  if (!links_.up().contains(lane)) return HangUp{};
+  if (!lane_status_.up().contains(lane)) return HangUp{};
   // An ending is told only once this host has dealt with it, and has it on disk.
   Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
-  if (links_.take_status_turn(lane, told, now)) return status_for(lane, told);
+  if (lane_status_.take_status_turn(lane, told, now)) return status_for(lane, told);
   if (wound_up_) return HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
-    if (auto frame = lending_ ? lending_->poll_lane(lane, links_.up(), now) : std::nullopt)
+    if (auto frame = lending_ ? lending_->poll_lane(lane, lane_status_.up(), now) : std::nullopt)
       return *frame;
   }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
-  return Wait{links_.next_heartbeat(lane)};
+  return Wait{lane_status_.next_heartbeat(lane)};
 }
 
 wire::Status Destination::status_for(LaneId lane, Stage told) {
@@ -69,7 +69,7 @@ wire::Status Destination::status_for(LaneId lane, Stage told) {
     ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
   }
   return {.stage = told,
-          .berth = record.berth,
+          .attempt = record.attempt,
           .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
           .faults = faults_.times(),
           .asks_to_keep = asks_to_keep(),
@@ -80,14 +80,16 @@ wire::Status Destination::status_for(LaneId lane, Stage told) {
 
 Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
                                   Duration unread_for) {
-  if (!links_.up().contains(lane)) return fail("a newer source agent has taken over");
+  if (!lane_status_.up().contains(lane)) return fail("a newer source agent has taken over");
   if (const auto* status = std::get_if<wire::Status>(&frame)) return handle_status(*status, now);
 
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   const auto* part = std::get_if<wire::StatePart>(&frame);
-  bool cargo = chunk != nullptr || part != nullptr || std::holds_alternative<wire::Keep>(frame) ||
-               std::holds_alternative<wire::State>(frame);
-  if (!cargo || stage() == kPreparing) return fail("the source sent a frame that is out of place");
+  bool payload = chunk != nullptr || part != nullptr ||
+                 std::holds_alternative<wire::CleanBitmap>(frame) ||
+                 std::holds_alternative<wire::State>(frame);
+  if (!payload || stage() == kPreparing)
+    return fail("the source sent a frame that is out of place");
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
   if (!std::exchange(lanes_[lane.value].in_batch, chunk != nullptr && chunk->more)) {
@@ -114,12 +116,12 @@ void Destination::finish_state(Instant now) {
   has_state_ = true;
   receiver_.freeze();
   ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
-  wakeups_.chores = true;
+  wakeups_.tasks = true;
 }
 
 void Destination::end_write(LaneId lane) {
   receiver_.end_write(lane);
-  wakeups_.chores |= has_ended(stage());
+  wakeups_.tasks |= has_ended(stage());
 }
 
 void Destination::handle_allocated(const Result<>& result, Instant now) {
@@ -133,7 +135,7 @@ void Destination::handle_allocated(const Result<>& result, Instant now) {
 Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
                                    std::vector<PageRange>& sealed, Instant now) {
   sealed.clear();
-  if (!links_.up().contains(lane)) return fail("a newer source agent has taken over");
+  if (!lane_status_.up().contains(lane)) return fail("a newer source agent has taken over");
   if (has_ended(stage())) return {};
 
   Sequence sequence;
@@ -141,10 +143,10 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     sequence = chunk->sequence;
     receiver_.finish_chunk(lane, sealed);
     if (lending_) lending_->handle_settled({chunk->chunk, chunk->chunk + 1}, sealed, now);
-  } else if (const auto* keep = std::get_if<wire::Keep>(&frame)) {
-    sequence = keep->sequence;
-    PF_TRY(receiver_.keep(*keep, sealed));
-    ChunkRange chunks{keep->first, keep->first + keep->masks.size()};
+  } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
+    sequence = bitmap->sequence;
+    PF_TRY(receiver_.handle_clean_bitmap(*bitmap, sealed));
+    ChunkRange chunks{bitmap->first, bitmap->first + bitmap->masks.size()};
     if (lending_) lending_->handle_settled(chunks, sealed, now);
     if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
       leave_unplaced(ledger_.layout().pages(chunks), sealed);
@@ -168,20 +170,20 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   return {};
 }
 
-// One Keep seals tens of thousands of small pages, and placing them would stop its lane for tens of
-// milliseconds. So the lane places only those that vCPUs wait for, and the rest are a chore. Those
-// that are left at the end need no placing, since nothing traps any more.
+// One CleanBitmap seals tens of thousands of small pages, and placing them would stop its lane for
+// tens of milliseconds. So the lane places only those that vCPUs wait for, and the rest are a task.
+// Those that are left at the end need no placing, since nothing traps any more.
 void Destination::leave_unplaced(PageRange pages, std::vector<PageRange>& sealed) {
   sealed = faults_.awaited_among(sealed);
   unplaced_.push_back(pages);
-  wakeups_.chores = true;
+  wakeups_.tasks = true;
 }
 
 void Destination::take_unplaced(std::vector<PageRange>& runs) {
   runs.clear();
-  if (next_chore() != Chore::kPlace) return;
+  if (next_task() != Task::kPlace) return;
   PageRange& rest = unplaced_.back();
-  for (PageIndex limit = std::min(rest.limit, rest.first + kPagesPerChore); rest.first < limit;
+  for (PageIndex limit = std::min(rest.limit, rest.first + kPagesPerTask); rest.first < limit;
        ++rest.first) {
     PageIndex page = rest.first;
     if (ledger_.is_sealed(page) && !mapped_[page.value]) append(runs, {page, page + 1});
@@ -214,9 +216,9 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
 }
 
 void Destination::handle_rivals(const wire::Rivals& rivals) {
-  if (!takes_news_ || links_.up().empty()) return;
+  if (!takes_news_ || lane_status_.up().empty()) return;
   news_ = rivals;
-  wakeups_.lanes.add(*links_.up());
+  wakeups_.lanes.add(*lane_status_.up());
 }
 
 bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {
@@ -228,7 +230,7 @@ bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {
   }
   faults_.add(page, now);
   stalls_.handle_fault(thread, {page}, now);
-  if (!links_.up().empty()) wakeups_.lanes.add(*links_.up());
+  if (!lane_status_.up().empty()) wakeups_.lanes.add(*lane_status_.up());
   return false;
 }
 
@@ -239,7 +241,7 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
     mapped_[page.value] = true;
   }
   --placing_;
-  wakeups_.chores |= has_ended(stage());
+  wakeups_.tasks |= has_ended(stage());
   step(now);
 }
 
@@ -260,7 +262,7 @@ void Destination::handle_lent(const Loan& loan, Instant now) {
 }
 
 Wakeups Destination::poll_wakeups() {
-  LaneSet up = links_.up();
+  LaneSet up = lane_status_.up();
   if (lending_ && lending_->poll_news() && !up.empty()) wakeups_.lanes.add(*up);
   return std::exchange(wakeups_, {});
 }
@@ -271,18 +273,18 @@ void Destination::handle_taken_back(PageRange pages, Instant now) {
   step(now);
 }
 
-Chore Destination::next_chore() const {
+Task Destination::next_task() const {
   if (has_ended(stage())) {
     bool quiet = !receiver_.is_writing() && placing_ == 0;
-    return quiet && !wound_up_ ? Chore::kWindUp : Chore::kNone;
+    return quiet && !wound_up_ ? Task::kCleanUp : Task::kNone;
   }
-  if (stage() == kPreparing) return Chore::kPrepare;
-  if (retry_at_ != kNever) return Chore::kNone;
-  if (stage() == kCopying && has_state_) return Chore::kLoad;
-  if (stage() == kHandedOver && resumed_ == kNever) return Chore::kResume;
+  if (stage() == kPreparing) return Task::kPrepare;
+  if (retry_at_ != kNever) return Task::kNone;
+  if (stage() == kCopying && has_state_) return Task::kLoad;
+  if (stage() == kHandedOver && resumed_ == kNever) return Task::kResume;
   // Not in the blackout, which it could make longer, and not once it only puts off the end.
   bool pays = resumed_ != kNever && receiver_.missing_bytes() > 0;
-  return pays && !unplaced_.empty() ? Chore::kPlace : Chore::kNone;
+  return pays && !unplaced_.empty() ? Task::kPlace : Task::kNone;
 }
 
 void Destination::handle_prepared(const Result<>& result, Instant now) {
@@ -311,7 +313,7 @@ void Destination::handle_resumed(const Result<>& result, Instant now) {
 void Destination::retry_later(const Error& failure, Instant now) {
   vmm_failure_ = std::string_view(failure.message);
   retry_at_ = now + kVmmRetry;
-  links_.tell_again();
+  lane_status_.tell_again();
   wakeups_.everyone();
 }
 
@@ -326,9 +328,9 @@ void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was
 
 Instant Destination::handle_time(Instant now) {
   if (now >= retry_at_) retry_at_ = kNever;
-  if (stage() >= kPaused || knows_of_pause() || !links_.up().empty()) return retry_at_;
+  if (stage() >= kPaused || knows_of_pause() || !lane_status_.up().empty()) return retry_at_;
   // The source gives up first, so that it is the one to say why.
-  Instant deadline = links_.degraded_since() + 2 * settings_.peer_timeout;
+  Instant deadline = lane_status_.degraded_since() + 2 * settings_.peer_timeout;
   if (now < deadline) return deadline;
   give_up(fmt::format("gave up waiting for {}", waiting_for(now)), now);
   return kNever;
@@ -349,7 +351,7 @@ void Destination::take_ownership(Instant now, std::string_view reason) {
 void Destination::advance(Stage stage, Instant now, std::string_view reason) {
   ledger_.advance(stage, now, reason);
   if (has_ended(stage)) {
-    for (LaneId lane : links_.up()) receiver_.revoke(lane);
+    for (LaneId lane : lane_status_.up()) receiver_.revoke(lane);
   }
   wakeups_.everyone();
 }

@@ -7,8 +7,8 @@
 #include "core/handover/observation.h"
 #include "core/handover/summary.h"
 #include "core/lending/lending.h"
-#include "core/link/links.h"
-#include "core/transfer/faults.h"
+#include "core/link/lane_status.h"
+#include "core/transfer/pending_faults.h"
 #include "core/transfer/receiver.h"
 #include "core/transfer/state_parts.h"
 
@@ -59,7 +59,7 @@ class Destination {
   // Returns true if the page is sealed already. Then it only has to be placed.
   bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
   size_t waiting_pages() const { return faults_.waiting_pages(); }
-  // For Chore::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
+  // For Task::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
   void take_unplaced(std::vector<PageRange>& runs);
   uint64_t missing_bytes() const { return receiver_.missing_bytes(); }
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew,
@@ -79,8 +79,8 @@ class Destination {
   }
   void handle_taken_back(PageRange pages, Instant now);
 
-  // Chores.
-  Chore next_chore() const;
+  // Tasks.
+  Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
   void handle_loaded(const Result<>& result, Instant now);
   void handle_resumed(const Result<>& result, Instant now);
@@ -103,10 +103,10 @@ class Destination {
   Stage stage() const { return ledger_.stage(); }
   // From the pause to the end, unless the source is out of reach.
   bool expects_faults() const {
-    return receiver_.frozen() && !has_ended(stage()) && !links_.up().empty();
+    return receiver_.frozen() && !has_ended(stage()) && !lane_status_.up().empty();
   }
   // A source that has yet to hear any other ending gets it from the host's history.
-  bool is_finished() const { return wound_up_ && links_.up().empty(); }
+  bool is_finished() const { return wound_up_ && lane_status_.up().empty(); }
 
  private:
   struct Lane {
@@ -147,9 +147,9 @@ class Destination {
   Ledger& ledger_;
   const Settings settings_;
   Wakeups wakeups_;
-  Links links_;
+  LaneStatus lane_status_;
   Receiver receiver_;
-  Faults faults_;
+  PendingFaults faults_;
   Stalls stalls_;
   std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;

@@ -22,7 +22,7 @@ Result<> Destination::cancel(Instant now) {
   }
   if (ledger_.record().wants_cancel == 0) {
     ledger_.update([](Record& record) { record.wants_cancel = 1; });
-    links_.tell_again();
+    lane_status_.tell_again();
     wakeups_.everyone();
   }
   return fail(kPending,
@@ -33,7 +33,7 @@ Result<> Destination::cancel(Instant now) {
 
 Result<> Destination::abandon(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (!links_.up().empty() && !source_lost_ && !vmm_failure_) {
+  if (!lane_status_.up().empty() && !source_lost_ && !vmm_failure_) {
     return fail(
         kRefused, "{} can be reached, so {}", peer(),
         stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
@@ -59,13 +59,14 @@ Result<> Destination::take_over(Instant now) {
 }
 
 Result<> Destination::check_source_may_be_off(Instant now) const {
-  if (!links_.up().empty()) return fail(kRefused, "{} answers, so it is not powered off", peer());
+  if (!lane_status_.up().empty())
+    return fail(kRefused, "{} answers, so it is not powered off", peer());
   if (ledger_.record().has_asked_to_keep != 0) {
     return fail(kRefused, "{} was asked to cancel the move, and so may have run the VM again",
                 peer());
   }
   // Lanes are also down for a moment whenever they reconnect, or an agent restarts.
-  if (Duration silent = now - links_.down_since(); silent < settings_.peer_timeout) {
+  if (Duration silent = now - lane_status_.down_since(); silent < settings_.peer_timeout) {
     return fail(kRefused, "{} has been out of reach for only {}; try again in {}", peer(),
                 format_duration(silent), format_duration(settings_.peer_timeout - silent));
   }
@@ -84,7 +85,7 @@ Summary Destination::summary(Instant now) const {
           .lending = lending_figures(),
           .resumed = began_after_handover_ ? kNever : resumed_,
           .transferred_bytes = received_bytes_,
-          .reconnects = links_.reconnects(),
+          .reconnects = lane_status_.reconnects(),
           .placed_twice = placed_twice_,
           .waiting_vcpus = has_ended(stage()) ? 0 : stalls_.waiting(),
           .longest_wait = has_ended(stage()) ? 0s : stalls_.longest_wait(now)};
@@ -93,7 +94,7 @@ Summary Destination::summary(Instant now) const {
 void Destination::observe(Observation& into, Instant now) const {
   into.time = std::min(now, ledger_.record().ended);
   into.summary = summary(now);
-  into.cuts = links_.cuts();
+  into.cuts = lane_status_.cuts();
   into.fault_times = faults_.histogram();
   into.stalls.assign(stalls_.accounts().begin(), stalls_.accounts().end());
   into.most_waiting = stalls_.most_waiting();
@@ -123,8 +124,8 @@ std::string Destination::waiting_for(Instant now) const {
     return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,
                        peer(), source_lost_->view());
   }
-  std::string outage = links_.describe_outage(peer(), now);
-  if (outage.empty() && next_chore() == Chore::kResume &&
+  std::string outage = lane_status_.describe_outage(peer(), now);
+  if (outage.empty() && next_task() == Task::kResume &&
       ledger_.record().handed_over <= now - settings_.silence) {
     return "the VMM here to resume the VM";
   }

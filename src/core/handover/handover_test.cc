@@ -94,7 +94,7 @@ TEST_F(Handover, NoTimeoutAtTheDestinationEndsAVmThatCannotStay) {
 }
 
 TEST_F(Handover, ALoadThatFailsIsTriedAgainForAVmThatCannotStay) {
-  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kLoad; }));
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kLoad; }));
   source_->handle_vmm_gone(now_);
   destination_->handle_loaded(fail("too many open files"), now_);
   EXPECT_FALSE(run_until([&] { return destination_->stage() != kCopying; }));
@@ -104,7 +104,7 @@ TEST_F(Handover, ALoadThatFailsIsTriedAgainForAVmThatCannotStay) {
 }
 
 TEST_F(Handover, ALoadThatFailsLeavesAVmThatCanStayAtTheSource) {
-  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kLoad; }));
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kLoad; }));
   destination_->handle_loaded(fail("no such device"), now_);
   expect_ending(kFailed);
   EXPECT_THAT(source_->summary(now_).record.reason.view(), HasSubstr("no such device"));
@@ -128,7 +128,7 @@ TEST_F(Handover, AnAbandonedDestinationLetsASourceThatReturnsRunTheVm) {
 }
 
 TEST_F(Handover, AResumeThatFailsAtTheDestinationIsTriedAgain) {
-  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kResume; }));
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kResume; }));
   destination_->handle_resumed(fail("the disk is locked"), now_);
   EXPECT_FALSE(run_until([&] { return runs_at_destination_; }));
   EXPECT_THAT(destination_->summary(now_).waiting_for, HasSubstr("the disk is locked"));
@@ -138,7 +138,7 @@ TEST_F(Handover, AResumeThatFailsAtTheDestinationIsTriedAgain) {
 }
 
 TEST_F(Handover, AVmThatFailsToResumeCanBeAbandoned) {
-  ASSERT_TRUE(run_until([&] { return destination_->next_chore() == Chore::kResume; }));
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kResume; }));
   destination_->handle_resumed(fail("the disk is gone"), now_);
   EXPECT_TRUE(destination_->abandon(now_));
   ASSERT_TRUE(run_to_end());
@@ -166,9 +166,9 @@ TEST_F(TakeOver, WaitsUntilTheSourceHasLongBeenSilent) {
   EXPECT_THAT(refusal(), HasSubstr("try again in 1"));
   now_ += 1000h;
   destination_->handle_time(now_);
-  EXPECT_EQ(destination_->next_chore(), Chore::kNone);
+  EXPECT_EQ(destination_->next_task(), Task::kNone);
   EXPECT_TRUE(destination_->take_over(now_));
-  EXPECT_EQ(destination_->next_chore(), Chore::kResume);
+  EXPECT_EQ(destination_->next_task(), Task::kResume);
 }
 
 TEST_F(TakeOver, NeedsTheStateAndAllMemory) {
@@ -281,7 +281,7 @@ TEST_F(Handover, ATimeoutBeforeItResumesTheVmAtTheSource) {
   expect_ending(kFailed);
 }
 
-TEST_F(Handover, OnlyOurBerthCanGiveTheVmBack) {
+TEST_F(Handover, OnlyOurAttemptCanGiveTheVmBack) {
   run_to_handover();
   EXPECT_FALSE(source_->handle_frame(kUrgentLane, wire::Status{kFailed, {8}}, now_));
   expect_ending(kCompleted);
@@ -291,7 +291,7 @@ TEST_F(Handover, ALostDestinationMayHaveRunTheVmUnheard) {
   run_to_handover();
   EXPECT_TRUE(source_->handle_frame(kUrgentLane, wire::Status{kLost, {7}}, now_));
   EXPECT_EQ(source_->stage(), kLost);
-  EXPECT_NE(source_->next_chore(), Chore::kResume);
+  EXPECT_NE(source_->next_task(), Task::kResume);
 }
 
 TEST_F(Handover, AVmThatHasRunAtTheDestinationIsLostWithItsVmm) {

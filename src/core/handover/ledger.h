@@ -22,7 +22,7 @@ using FingerprintKey = std::array<uint64_t, 2>;
 struct Record {
   Role role = Role::kSource;
   MigrationId id;
-  Berth berth;
+  AttemptId attempt;
   Text<kMaxHostBytes> peer;  // The name in its certificate.
 
   Stage stage = Stage::kPreparing;

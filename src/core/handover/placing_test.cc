@@ -19,7 +19,7 @@ class PlacingSmallPages : public testing::Test {
 
   // Returns what the lane had to place.
   std::vector<PageRange> keep(ChunkIndex chunk, BlockMask blocks) {
-    wire::Frame frame = wire::Keep{++sequence_, chunk, {&blocks, 1}};
+    wire::Frame frame = wire::CleanBitmap{++sequence_, chunk, {&blocks, 1}};
     std::vector<PageRange> sealed;
     EXPECT_TRUE(destination_->begin_frame(kBulkLane, frame, kStart));
     EXPECT_TRUE(destination_->finish_frame(kBulkLane, frame, sealed, kStart));
@@ -32,18 +32,18 @@ class PlacingSmallPages : public testing::Test {
   Sequence sequence_;
 };
 
-TEST_F(PlacingSmallPages, ALanePlacesWhatIsWaitedForAndAChoreTheRest) {
+TEST_F(PlacingSmallPages, ALanePlacesWhatIsWaitedForAndATaskTheRest) {
   for (uint64_t page : {11, 2, 5, 40}) EXPECT_FALSE(destination_->handle_fault({page}, kStart));
   EXPECT_THAT(keep({0}, 0xf0f), ElementsAre(PageRange{{11}, {12}}, PageRange{{2}, {3}}));
 
-  ASSERT_EQ(destination_->next_chore(), Chore::kPlace);
+  ASSERT_EQ(destination_->next_task(), Task::kPlace);
   std::vector<PageRange> runs;
   destination_->take_unplaced(runs);
   EXPECT_THAT(runs, ElementsAre(PageRange{{0}, {2}}, PageRange{{3}, {4}}, PageRange{{8}, {11}}));
-  EXPECT_EQ(destination_->next_chore(), Chore::kNone);
+  EXPECT_EQ(destination_->next_task(), Task::kNone);
 }
 
-TEST_F(PlacingSmallPages, AVcpuDoesNotWaitForTheChore) {
+TEST_F(PlacingSmallPages, AVcpuDoesNotWaitForTheTask) {
   EXPECT_THAT(keep({0}, kAllBlocks), IsEmpty());
   EXPECT_TRUE(destination_->handle_fault({5}, kStart));
 }

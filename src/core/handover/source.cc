@@ -17,11 +17,11 @@ constexpr Duration kLongFarewell = 1h;
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
     : ledger_(ledger),
       settings_(settings),
-      switchboard_(link.switchboard()),
-      links_(settings, now),
-      stock_(ledger),
-      sender_(ledger.record().id, stock_, link, wakeups_),
-      passes_(ledger, stock_, sender_, settings.max_blackout),
+      last_answers_(link.last_answers()),
+      lane_status_(settings, now),
+      table_(ledger),
+      sender_(ledger.record().id, table_, link, wakeups_),
+      passes_(ledger, table_, sender_, settings.max_blackout),
       owes_farewell_(stage() != kCompleted) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
@@ -32,10 +32,10 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
   const Record& record = ledger_.record();
   std::span shapes = ledger_.layout().shapes();
   return {.id = record.id,
-          .berth = record.berth,
+          .attempt = record.attempt,
           .epoch = record.epoch,
           .lane = lane,
-          .may_begin = record.berth == Berth{} && !has_ended(stage()),
+          .may_begin = record.attempt == AttemptId{} && !has_ended(stage()),
           .vm = vm,
           .shapes = {shapes.begin(), shapes.end()},
           .lend_pages = record.lend_pages != 0};
@@ -54,10 +54,10 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     return {};
   } else if (ack != nullptr && carrying) {
     PF_TRY(sender_.handle_ack(lane, *ack, now));
-  } else if (request != nullptr && carrying && stock_.frozen()) {
+  } else if (request != nullptr && carrying && table_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);
-  } else if (ledger_.record().lend_pages != 0 && carrying && stock_.frozen()) {
+  } else if (ledger_.record().lend_pages != 0 && carrying && table_.frozen()) {
     PF_TRY(handle_lending(frame, now));
   } else {
     return fail("the destination sent a frame that is out of place");
@@ -68,11 +68,11 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
 
 Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
   const auto* borrow = std::get_if<wire::Borrow>(&frame);
-  const auto* hurry = std::get_if<wire::Hurry>(&frame);
+  const auto* prefetch = std::get_if<wire::Prefetch>(&frame);
   if (borrow != nullptr && ledger_.layout().contains(borrow->chunk, borrow->blocks)) {
     sender_.handle_borrow({{borrow->chunk, borrow->chunk + 1}, borrow->blocks}, now);
-  } else if (hurry != nullptr && ledger_.layout().contains(hurry->chunks)) {
-    sender_.handle_hurry(*hurry);
+  } else if (prefetch != nullptr && ledger_.layout().contains(prefetch->chunks)) {
+    sender_.handle_prefetch(*prefetch);
   } else {
     return fail("the destination sent a frame that is out of place or out of range");
   }
@@ -80,22 +80,22 @@ Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
 }
 
 Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant now) {
-  // A destination that forgot a migration may begin it again. Only the berth that we began to fill
-  // has our memory, and only its word counts.
+  // A destination that forgot a migration may begin it again. Only the attempt that we began to
+  // fill has our memory, and only its word counts.
   bool ready = status.stage >= kCopying && !has_ended(status.stage);
-  if (ledger_.record().berth == Berth{} && ready) {
-    ledger_.update([&](Record& record) { record.berth = status.berth; });
+  if (ledger_.record().attempt == AttemptId{} && ready) {
+    ledger_.update([&](Record& record) { record.attempt = status.attempt; });
   }
-  Berth berth = ledger_.record().berth;
-  if (berth != Berth{} && status.berth != berth) return fail("another berth answered");
+  AttemptId attempt = ledger_.record().attempt;
+  if (attempt != AttemptId{} && status.attempt != attempt) return fail("another attempt answered");
 
   if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
 
   Lane& state = lanes_[lane.value];
-  if (!links_.up().contains(lane)) {
-    wakeups_.chores |= links_.up().empty();
-    links_.handle_up(lane, now);
-    switchboard_.handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
+  if (!lane_status_.up().contains(lane)) {
+    wakeups_.tasks |= lane_status_.up().empty();
+    lane_status_.handle_up(lane, now);
+    last_answers_.handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }
   if (ready && !state.carrying && !has_ended(stage())) {
@@ -114,7 +114,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 void Source::offer_state() {
   if (!state_bytes_ || peer_stage_ >= kPaused || !state_witnesses_.empty()) return;
   // Loading it touches memory, and a log is read much sooner than a page of 1 GiB is compared.
-  if (tracking_ == Tracking::kLog && stock_.next_scan() && ledger_.layout().has_pages_of(kGiB))
+  if (tracking_ == Tracking::kLog && table_.next_scan() && ledger_.layout().has_pages_of(kGiB))
     return;
   for (LaneId lane : LaneSet::all()) {
     if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
@@ -136,7 +136,7 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
   if (has_ended(status.stage) && std::exchange(owes_farewell_, false)) wakeups_.everyone();
   if (status.asks_to_keep && !asked_to_keep_) {
     asked_to_keep_ = status.reason;
-    wakeups_.chores = true;
+    wakeups_.tasks = true;
   }
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
@@ -159,11 +159,11 @@ void Source::follow_peer(const wire::Status& status, Instant now) {
 
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   if (std::exchange(lanes_[lane.value].carrying, false)) sender_.handle_lane_down(lane);
-  links_.handle_down(lane, now);
+  lane_status_.handle_down(lane, now);
   state_witnesses_.remove(lane);
   offer_state();
   last_trouble_ = why.message;
-  wakeups_.chores = true;
+  wakeups_.tasks = true;
 
   if (why.kind == Error::Kind::kInvalid && stage() == kPreparing &&
       ++refusals_ == kRefusalsToBelieve) {
@@ -171,38 +171,38 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   }
 }
 
-Redial::Need Source::need_for(LaneId lane) const {
-  if (!links_.has(lane.channel())) return Redial::Need::kAnyLane;
-  return sender_.has_flights(lane) ? Redial::Need::kThisLane : Redial::Need::kNone;
+Reconnector::Need Source::need_for(LaneId lane) const {
+  if (!lane_status_.has(lane.channel())) return Reconnector::Need::kAnyLane;
+  return sender_.has_flights(lane) ? Reconnector::Need::kThisLane : Reconnector::Need::kNone;
 }
 
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!owes_farewell_) return HangUp{};
-  if (!links_.up().contains(lane)) return Wait{};
-  if (links_.take_status_turn(lane, stage(), now)) {
+  if (!lane_status_.up().contains(lane)) return Wait{};
+  if (lane_status_.take_status_turn(lane, stage(), now)) {
     const Record& record = ledger_.record();
-    return wire::Status{stage(), record.berth, record.reason, progress()};
+    return wire::Status{stage(), record.attempt, record.reason, progress()};
   }
 
-  bool had_scan = stock_.next_scan().has_value();
+  bool had_scan = table_.next_scan().has_value();
   SourceStep next = sender_.poll(lane, now);
-  wakeups_.chores |= !had_scan && stock_.next_scan();
+  wakeups_.tasks |= !had_scan && table_.next_scan();
   if (auto* wait = std::get_if<Wait>(&next)) {
     if (stage() == kCopying) step(now);
-    wait->until = std::min(wait->until, links_.next_heartbeat(lane));
+    wait->until = std::min(wait->until, lane_status_.next_heartbeat(lane));
   }
   return next;
 }
 
-Chore Source::next_chore() const {
+Task Source::next_task() const {
   if (has_ended(stage())) {
     bool paused = stays_at_source(stage()) && ledger_.record().paused != kNever;
-    if (paused && !resumed_here_ && !vmm_gone_) return Chore::kResume;
-    return wound_up_ ? Chore::kNone : Chore::kWindUp;
+    if (paused && !resumed_here_ && !vmm_gone_) return Task::kResume;
+    return wound_up_ ? Task::kNone : Task::kCleanUp;
   }
-  if (stage() < kPausing && !prepared_) return Chore::kPrepare;
-  if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Chore::kPause;
-  return stock_.next_scan() ? Chore::kScan : Chore::kNone;
+  if (stage() < kPausing && !prepared_) return Task::kPrepare;
+  if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Task::kPause;
+  return table_.next_scan() ? Task::kScan : Task::kNone;
 }
 
 void Source::handle_prepared(const Result<>& result, Instant now) {
@@ -219,8 +219,8 @@ void Source::handle_tracking(Tracking tracking, std::string_view why) {
 
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
   if (!found && !scan.last) return give_up(found.error().message, now);
-  if (found) stock_.handle_scanned(scan, *found);
-  if (!found) stock_.handle_scanned(scan, Findings(scan));
+  if (found) table_.handle_scanned(scan, *found);
+  if (!found) table_.handle_scanned(scan, Findings(scan));
   last_scanned_ = now;
   sender_.handle_scanned(now);
   offer_state();
@@ -234,8 +234,8 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   if (stage() == kPausing) {
     ledger_.update([&](Record& record) { record.progress_at_pause = progress().millionths; });
     advance(kPaused, now);
-    sender_.freeze(stock_.leaves_out_rewritten() && passes_.allowance() > 0s);
-    awaits_only_rest_ = stock_.leaves_out_rewritten();
+    sender_.freeze(table_.leaves_out_rewritten() && passes_.allowance() > 0s);
+    awaits_only_rest_ = table_.leaves_out_rewritten();
   }
   offer_state();
   step(now);
@@ -304,9 +304,9 @@ void Source::step(Instant now) {
   if (stage() == kCopying && prepared_) step_precopy(now);
   if (stage() == kPaused && peer_stage_ == kPaused) {
     if (now < handover_due()) return;
-    bool whole = stock_.pass_is_done();
+    bool whole = table_.pass_is_done();
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
-    stock_.include_rewritten();
+    table_.include_rewritten();
     advance(kHandedOver, now);
   }
 }
@@ -315,22 +315,22 @@ void Source::step(Instant now) {
 // comes within milliseconds, so that is waited for, unless all pages are small: asking for one of
 // those takes only a round trip.
 Instant Source::handover_due() const {
-  if (stock_.pass_is_done()) return {};
-  bool rest_is_sent = awaits_only_rest_ && !stock_.leaves_out_rewritten();
+  if (table_.pass_is_done()) return {};
+  bool rest_is_sent = awaits_only_rest_ && !table_.leaves_out_rewritten();
   Instant due = ledger_.record().paused + (rest_is_sent ? 0s : passes_.allowance());
-  if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() || stock_.all_kept())
+  if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() || table_.all_kept())
     return due;
-  return stock_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
+  return table_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
 }
 
 void Source::step_precopy(Instant now) {
   passes_.end_if_done(now);
   if (passes_.are_enough()) {
     // Postcopy is not begun over a link that is already half down.
-    if (links_.degraded_since() == kNever) advance(kPausing, now);
+    if (lane_status_.degraded_since() == kNever) advance(kPausing, now);
   } else if (!passes_.under_way()) {
     passes_.begin(now);
-    wakeups_.chores = true;
+    wakeups_.tasks = true;
   }
 }
 
@@ -350,8 +350,9 @@ Instant Source::give_up_at() const {
   if (stage() >= kPausing) return paused == kNever ? kNever : paused + settings_.pause_timeout;
   Instant deadline = kNever;
   for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
-    if (links_.has(channel)) continue;
-    Instant since = std::max(links_.last_loss(channel), switchboard_.last_answer(peer(), channel));
+    if (lane_status_.has(channel)) continue;
+    Instant since =
+        std::max(lane_status_.last_loss(channel), last_answers_.last_answer(peer(), channel));
     deadline = std::min(deadline, since + settings_.peer_timeout);
   }
   return deadline;

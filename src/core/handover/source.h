@@ -5,8 +5,8 @@
 
 #include "core/handover/observation.h"
 #include "core/handover/summary.h"
-#include "core/link/links.h"
-#include "core/link/redial.h"
+#include "core/link/lane_status.h"
+#include "core/link/reconnector.h"
 #include "core/transfer/passes.h"
 #include "core/transfer/sender.h"
 
@@ -28,17 +28,17 @@ class Source {
   Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
   // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
-  Redial::Need need_for(LaneId lane) const;
+  Reconnector::Need need_for(LaneId lane) const;
   SourceStep poll_lane(LaneId lane, Instant now);
-  void handle_examined(LaneId lane, const Batch& batch) { sender_.handle_examined(lane, batch); }
+  void handle_diffed(LaneId lane, const Batch& batch) { sender_.handle_diffed(lane, batch); }
 
-  // Chores.
-  Chore next_chore() const;
+  // Tasks.
+  Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
   // How scans find writes from now on, and why, if that is not as good as the VMM could do.
   void handle_tracking(Tracking tracking, std::string_view why = {});
-  std::optional<Scan> next_scan() const { return stock_.next_scan(); }
-  bool may_find_holes(ChunkRange chunks) const { return stock_.may_find_holes(chunks, tracking_); }
+  std::optional<Scan> next_scan() const { return table_.next_scan(); }
+  bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
   void handle_resumed(const Result<>& result);
@@ -59,7 +59,7 @@ class Source {
   Stage stage() const { return ledger_.stage(); }
   // From the pause to the end, unless the destination is out of reach.
   bool expects_faults() const {
-    return stage() >= Stage::kPausing && !has_ended(stage()) && !links_.up().empty();
+    return stage() >= Stage::kPausing && !has_ended(stage()) && !lane_status_.up().empty();
   }
   // Nothing is left to do, or to tell the destination.
   bool is_finished() const { return wound_up_ && !owes_farewell_; }
@@ -67,7 +67,7 @@ class Source {
  private:
   struct Lane {
     Instant greeted;
-    bool carrying = false;  // It leads to our berth, and that has its memory ready.
+    bool carrying = false;  // It leads to our attempt, and that has its memory ready.
   };
 
   void offer_state();
@@ -93,9 +93,9 @@ class Source {
   Ledger& ledger_;
   const Settings settings_;
   Wakeups wakeups_;
-  Switchboard& switchboard_;
-  Links links_;
-  Stock stock_;
+  LastAnswers& last_answers_;
+  LaneStatus lane_status_;
+  BlockTable table_;
   Sender sender_;
   Passes passes_;
   std::array<Lane, LaneId::kCount> lanes_;

@@ -35,7 +35,7 @@ Result<> Source::abandon(Instant now) {
   if (stage() < kHandedOver && !vmm_gone_) {
     return fail(kRefused, "the VM can still run on here; use cancel instead");
   }
-  if (!links_.up().empty()) {
+  if (!lane_status_.up().empty()) {
     return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
   }
   advance(kLost, now, "abandoned by an operator at the source");
@@ -51,18 +51,18 @@ Summary Source::summary(Instant now) const {
           .lending = lending_,
           .resumed = began_after_handover_ ? kNever : peer_resumed_,
           .transferred_bytes = sender_.sent_bytes(),
-          .reconnects = links_.reconnects(),
+          .reconnects = lane_status_.reconnects(),
           .dirty_rate = passes_.dirty_rate(),
           .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
           .tracking_note = tracking_note_,
           .missed_blocks =
-              ledger_.record().verify != 0 ? std::optional(stock_.missed_blocks()) : std::nullopt};
+              ledger_.record().verify != 0 ? std::optional(table_.missed_blocks()) : std::nullopt};
 }
 
 void Source::observe(Observation& into, Instant now) const {
   into.time = std::min(now, ledger_.record().ended);
   into.summary = summary(now);
-  into.cuts = links_.cuts();
+  into.cuts = lane_status_.cuts();
   into.examined_bytes = sender_.examined_bytes();
   into.round_trip = sender_.round_trip();
 }
@@ -71,10 +71,10 @@ void Source::observe(Observation& into, Instant now) const {
 // the rest.
 wire::Progress Source::progress() const {
   const Record& record = ledger_.record();
-  uint64_t remaining = stage() == kCompleted ? 0 : stock_.remaining_bytes();
+  uint64_t remaining = stage() == kCompleted ? 0 : table_.remaining_bytes();
   double swept = 1 - static_cast<double>(remaining) / static_cast<double>(ledger_.layout().bytes());
   double share = 0;
-  if (stock_.frozen()) {
+  if (table_.frozen()) {
     share = std::lerp(std::min(record.progress_at_pause / 1e6, 1.0), 1.0, swept);
   } else {
     double passes = record.passes + (passes_.under_way() ? swept : 0);
@@ -84,10 +84,10 @@ wire::Progress Source::progress() const {
 }
 
 std::string Source::waiting_for(Instant now) const {
-  Chore chore = next_chore();
-  if (chore == Chore::kResume) return "the VMM here to resume the VM";
+  Task task = next_task();
+  if (task == Task::kResume) return "the VMM here to resume the VM";
   if (has_ended(stage())) return {};
-  if (std::string outage = links_.describe_outage(peer(), now); !outage.empty()) {
+  if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
   }
   if (stage() == kPreparing && prepared_ &&
@@ -95,9 +95,9 @@ std::string Source::waiting_for(Instant now) const {
     return fmt::format("{} to prepare a VMM and its memory", peer());
   }
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
-  if (links_.up().empty()) return fmt::format("the agent on {}", peer());
-  return chore == Chore::kPause ? "the VMM here to pause the VM"
-                                : fmt::format("the VMM on {} to load the VM", peer());
+  if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
+  return task == Task::kPause ? "the VMM here to pause the VM"
+                              : fmt::format("the VMM on {} to load the VM", peer());
 }
 
 }  // namespace pageferry

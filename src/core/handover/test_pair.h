@@ -9,7 +9,7 @@
 namespace pageferry {
 
 // A Source and a Destination joined back to back on virtual time, by one lane of each channel. They
-// move a VM without precopy, by default two pages of 2 MiB. Every chore but a scan succeeds at
+// move a VM without precopy, by default two pages of 2 MiB. Every task but a scan succeeds at
 // once.
 class TestPair : public testing::Test {
  protected:
@@ -47,7 +47,7 @@ class TestPair : public testing::Test {
   [[nodiscard]] bool run_until(auto done) {
     for (int round = 0; round < 10'000 && !done(); ++round) {
       now_ += 10us;
-      do_chores();
+      do_tasks();
       for (Lane* lane : {&urgent_, &bulk_}) {
         if (lane->sends) send(*lane);
         if (lane->delivers) deliver(*lane);
@@ -79,7 +79,7 @@ class TestPair : public testing::Test {
 
   const std::vector<RegionShape> shapes_;
   TestLedger source_ledger_{{.id = {1}, .fixed_passes = 0}, shapes_};
-  TestLedger destination_ledger_{{.role = Role::kDestination, .id = {1}, .berth = {7}}, shapes_};
+  TestLedger destination_ledger_{{.role = Role::kDestination, .id = {1}, .attempt = {7}}, shapes_};
   LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
   std::optional<Source> source_;
   std::optional<Destination> destination_;
@@ -99,22 +99,22 @@ class TestPair : public testing::Test {
     for (Lane* lane : {&urgent_, &bulk_}) reset(*lane);
   }
 
-  void do_chores() {
+  void do_tasks() {
     source_->handle_time(now_);
-    Chore chore = source_->next_chore();
-    if (chore == Chore::kPrepare) source_->handle_prepared({}, now_);
-    if (chore == Chore::kPause) source_->handle_paused(state_bytes_, now_);
-    if (chore == Chore::kResume) source_->handle_resumed({});
-    if (chore == Chore::kWindUp) source_->handle_wound_up();
-    runs_at_source_ = chore == Chore::kResume || (runs_at_source_ && chore != Chore::kPause);
+    Task task = source_->next_task();
+    if (task == Task::kPrepare) source_->handle_prepared({}, now_);
+    if (task == Task::kPause) source_->handle_paused(state_bytes_, now_);
+    if (task == Task::kResume) source_->handle_resumed({});
+    if (task == Task::kCleanUp) source_->handle_wound_up();
+    runs_at_source_ = task == Task::kResume || (runs_at_source_ && task != Task::kPause);
 
     destination_->handle_time(now_);
-    chore = destination_->next_chore();
-    if (chore == Chore::kPrepare) destination_->handle_prepared({}, now_);
-    if (chore == Chore::kLoad) destination_->handle_loaded({}, now_);
-    if (chore == Chore::kResume) destination_->handle_resumed({}, now_);
-    if (chore == Chore::kWindUp) destination_->handle_wound_up();
-    runs_at_destination_ |= chore == Chore::kResume;
+    task = destination_->next_task();
+    if (task == Task::kPrepare) destination_->handle_prepared({}, now_);
+    if (task == Task::kLoad) destination_->handle_loaded({}, now_);
+    if (task == Task::kResume) destination_->handle_resumed({}, now_);
+    if (task == Task::kCleanUp) destination_->handle_wound_up();
+    runs_at_destination_ |= task == Task::kResume;
     EXPECT_FALSE(runs_at_source_ && runs_at_destination_);
   }
 
@@ -122,7 +122,7 @@ class TestPair : public testing::Test {
     SourceStep step = source_->poll_lane(lane.id, now_);
     if (auto* batch = std::get_if<Batch>(&step)) {
       for (Piece& piece : *batch) piece.changes.data = piece.blocks;
-      source_->handle_examined(lane.id, *batch);
+      source_->handle_diffed(lane.id, *batch);
     } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
       std::ranges::copy(*frames, std::back_inserter(lane.in_transit));
       std::ranges::copy(*frames, std::back_inserter(lane.sent));

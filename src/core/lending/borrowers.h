@@ -12,9 +12,9 @@ namespace pageferry {
 
 // The single blocks that vCPUs wait to be lent.
 //
-// They are too many for every lane to ask for each, as with Faults. So one lane asks at once, one
-// more for what is still missing a little later, and then all. So no request is lost with a lane,
-// and a storm that is merely slow is not made slower.
+// They are too many for every lane to ask for each, as with PendingFaults. So one lane asks at
+// once, one more for what is still missing a little later, and then all. So no request is lost with
+// a lane, and a storm that is merely slow is not made slower.
 class Borrowers {
  public:
   struct Borrower {

@@ -9,19 +9,19 @@ namespace {
 // a scan, which is lent this many times as much as it has had.
 constexpr unsigned kLeastBlocks = 2;
 constexpr unsigned kGrowth = 3;
-// What follows a scan is hurried this far. Any further, and a fast scan would leave bulk no time
+// What follows a scan is prefetched this far. Any further, and a fast scan would leave bulk no time
 // for the pages that all other vCPUs are borrowing from.
 constexpr uint64_t kReadAheadChunks = 2 * kMiB / kChunkBytes;
-// A span is hurried when this much is lent from it, and again whenever that has doubled. Any
+// A span is prefetched when this much is lent from it, and again whenever that has doubled. Any
 // less, and so many would arrive out of order that none could be taken back with its neighbours.
-constexpr uint64_t kFirstHurryBytes = kChunkBytes;
+constexpr uint64_t kFirstPrefetchBytes = kChunkBytes;
 // Most faults that find the budget spent are soon lent to after all. So only a few whole spans are
 // asked for at a time, which is enough to fill the link.
 constexpr size_t kMostRequested = 4;
 
 }  // namespace
 
-Lending::Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults)
+Lending::Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults)
     : ledger_(ledger),
       layout_(ledger.layout()),
       faults_(faults),
@@ -77,7 +77,7 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn, Instant now) {
   BlockMask least = first_blocks(kLeastBlocks) << (block - block % kLeastBlocks);
   BlockMask blocks = least | (streak > kLeastBlocks ? first_blocks(kGrowth * streak) << block : 0);
   if (!promise(*account, chunk, blocks) && !promise(*account, chunk, blocks = least)) return false;
-  hurry(*account, chunk, streak >= kChunkBlocks);
+  prefetch(*account, chunk, streak >= kChunkBlocks);
 
   if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
     lend({chunk, blocks & settled}, now);
@@ -141,12 +141,12 @@ bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
   return true;
 }
 
-void Lending::hurry(Account& account, ChunkIndex chunk, bool scanning) {
-  if (account.state != State::kOpen || hurries_.size() + 2 > kMaxRequests) return;
-  if (scanning) hurries_.push({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
-  if (account.lent_bytes < std::max(kFirstHurryBytes, 2 * account.hurried_at)) return;
-  account.hurried_at = account.lent_bytes;
-  hurries_.push({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
+void Lending::prefetch(Account& account, ChunkIndex chunk, bool scanning) {
+  if (account.state != State::kOpen || prefetches_.size() + 2 > kMaxRequests) return;
+  if (scanning) prefetches_.push({layout_.clip(chunk, kReadAheadChunks), kChunkBytes});
+  if (account.lent_bytes < std::max(kFirstPrefetchBytes, 2 * account.prefetched_at)) return;
+  account.prefetched_at = account.lent_bytes;
+  prefetches_.push({account.span.chunks, account.lent_bytes / account.span.chunks.size()});
   news_ = true;
 }
 
@@ -171,7 +171,7 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {
   bool leads = lane.channel() == Channel::kUrgent || lane == *up;
   if (std::optional<wire::Borrow> borrow = borrowers_.poll(lane, leads, now)) return *borrow;
-  if (!hurries_.empty()) return hurries_.pop();
+  if (!prefetches_.empty()) return prefetches_.pop();
   return {};
 }
 

@@ -8,7 +8,7 @@
 #include "core/lending/borrowers.h"
 #include "core/lending/spans.h"
 #include "core/settings.h"
-#include "core/transfer/faults.h"
+#include "core/transfer/pending_faults.h"
 
 namespace pageferry {
 
@@ -37,7 +37,7 @@ class Lending {
  public:
   // Carries on from the ledger, and recalls again every span that is sealed. When the budget is
   // spent, it asks for whole pages through `faults`.
-  Lending(Ledger& ledger, const Settings::Lending& settings, Faults& faults);
+  Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults);
 
   // False in a region of small pages, which are placed as ever.
   bool covers(PageIndex page) const;
@@ -79,9 +79,9 @@ class Lending {
     bool requested = false;  // As whole pages.
     uint32_t loans = 0;      // Under way.
     uint64_t lent_bytes = 0;
-    uint64_t hurried_at = 0;  // Of lent bytes.
-    uint64_t waiters = 0;     // For the VMM,
-    Instant counted_until;    // whose time is in the figures up to here.
+    uint64_t prefetched_at = 0;  // Of lent bytes.
+    uint64_t waiters = 0;        // For the VMM,
+    Instant counted_until;       // whose time is in the figures up to here.
 
     bool lends() const { return state <= State::kSealed; }
   };
@@ -107,7 +107,7 @@ class Lending {
   bool is_scanned(const Waiter& waiter) const;
   unsigned streak_before(const Account& account, ChunkIndex chunk, unsigned block) const;
   bool promise(Account& account, ChunkIndex chunk, BlockMask blocks);
-  void hurry(Account& account, ChunkIndex chunk, bool scanning);
+  void prefetch(Account& account, ChunkIndex chunk, bool scanning);
   void lend(Loan loan, Instant now);
 
   // lending_recalls.cc has these.
@@ -120,7 +120,7 @@ class Lending {
 
   Ledger& ledger_;
   const Layout& layout_;
-  Faults& faults_;
+  PendingFaults& faults_;
   const uint64_t budget_bytes_;
   std::vector<Account> accounts_;
   size_t open_ = accounts_.size();
@@ -130,7 +130,7 @@ class Lending {
   // all who wait for it.
   bool news_ = false;
   Borrowers borrowers_;
-  Ring<wire::Hurry> hurries_{kMaxRequests};
+  Ring<wire::Prefetch> prefetches_{kMaxRequests};
   Ring<Loan> loans_{kMaxRequests};
   Ring<std::pair<Loan, Instant>> held_{kMaxRequests};  // By a round, and since when.
   Ring<Waiter> starved_{kMaxRequests};  // For room in the budget, or their whole span.

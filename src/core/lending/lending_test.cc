@@ -43,7 +43,7 @@ class LendingTest : public testing::Test {
   Settings::Lending settings_{.budget_percent = 0, .least_budget = 2 * kBlockBytes};
   TestLedger test_{{.role = Role::kDestination, .stage = Stage::kHandedOver},
                    {{8 * kMiB, 2 * kMiB}}};
-  Faults faults_;
+  PendingFaults faults_;
   std::optional<Lending> lending_;
 };
 

@@ -17,11 +17,11 @@ constexpr uint64_t kMissedTurns = 8 * kMiB;
 
 }  // namespace
 
-void Intake::join(Berth id, std::string_view peer, Hooks destination) {
+void Intake::join(AttemptId id, std::string_view peer, Hooks destination) {
   members_[id] = {.peer = std::string(peer), .destination = std::move(destination)};
 }
 
-void Intake::handle_fault(Berth id, uint64_t page_bytes, Instant now) {
+void Intake::handle_fault(AttemptId id, uint64_t page_bytes, Instant now) {
   if (!members_.contains(id)) return;
   Member& member = members_[id];
   if (member.destination.waiting_pages() <= 1) {
@@ -34,7 +34,7 @@ void Intake::handle_fault(Berth id, uint64_t page_bytes, Instant now) {
   announce(member, now);
 }
 
-void Intake::handle_data(Berth id, Channel channel, uint64_t bytes, Instant now) {
+void Intake::handle_data(AttemptId id, Channel channel, uint64_t bytes, Instant now) {
   if (!members_.contains(id)) return;
   Member& member = members_[id];
   uint64_t& due_bytes = member.spell.due_bytes;
@@ -48,7 +48,7 @@ void Intake::handle_data(Berth id, Channel channel, uint64_t bytes, Instant now)
   announce(member, now);
 }
 
-std::optional<wire::Rivals> Intake::rivals(Berth id, Instant now) const {
+std::optional<wire::Rivals> Intake::rivals(AttemptId id, Instant now) const {
   auto self = members_.find(id);
   if (self == members_.end()) return {};
   uint64_t senders = 1, due_bytes = 0;

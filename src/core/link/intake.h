@@ -24,15 +24,15 @@ class Intake {
     std::function<void(const wire::Rivals&)> tell;
   };
 
-  void join(Berth id, std::string_view peer, Hooks destination);
-  void leave(Berth id) { members_.erase(id); }
+  void join(AttemptId id, std::string_view peer, Hooks destination);
+  void leave(AttemptId id) { members_.erase(id); }
 
   // The Destination has begun to wait for another page.
-  void handle_fault(Berth id, uint64_t page_bytes, Instant now);
+  void handle_fault(AttemptId id, uint64_t page_bytes, Instant now);
   // A whole frame has come, and its pages are yet to be placed.
-  void handle_data(Berth id, Channel channel, uint64_t bytes, Instant now);
+  void handle_data(AttemptId id, Channel channel, uint64_t bytes, Instant now);
   // Nothing while no other host is sending.
-  std::optional<wire::Rivals> rivals(Berth id, Instant now) const;
+  std::optional<wire::Rivals> rivals(AttemptId id, Instant now) const;
 
  private:
   // Faults that overlap.
@@ -55,7 +55,7 @@ class Intake {
 
   void announce(Member& member, Instant now);
 
-  std::map<Berth, Member> members_;
+  std::map<AttemptId, Member> members_;
   uint64_t urgent_bytes_ = 0;  // Announced, in all.
   uint64_t bulk_bytes_ = 0;    // Received, in all.
 };

@@ -8,7 +8,7 @@ namespace {
 using enum Channel;
 
 constexpr Instant kNow(1h);
-constexpr Berth kOwn{1}, kSibling{2}, kOther{3};
+constexpr AttemptId kOwn{1}, kSibling{2}, kOther{3};
 
 class IntakeTest : public testing::Test {
  protected:
@@ -23,7 +23,7 @@ class IntakeTest : public testing::Test {
     intake_.join(kOther, "b", {waiting, [](const wire::Rivals&) {}});
   }
 
-  void send_bulk(Berth id) { intake_.handle_data(id, kBulk, kChunkBytes, kNow); }
+  void send_bulk(AttemptId id) { intake_.handle_data(id, kBulk, kChunkBytes, kNow); }
 
   Intake intake_;
   size_t waiting_pages_ = 1;

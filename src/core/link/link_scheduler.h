@@ -7,8 +7,8 @@
 
 #include "core/driving.h"
 #include "core/link/bulk_window.h"
+#include "core/link/last_answers.h"
 #include "core/link/pacer.h"
-#include "core/link/switchboard.h"
 
 namespace pageferry {
 
@@ -56,7 +56,7 @@ class LinkScheduler {
   Rate nominal() const { return pacer_.nominal(); }
   // No bulk wins while this is full. Senders tell it what becomes of their frames.
   BulkWindow& window() { return window_; }
-  Switchboard& switchboard() { return switchboard_; }
+  LastAnswers& last_answers() { return last_answers_; }
 
  private:
   // Start-time fair queueing: a frame's turn is the count of bytes that its migration has sent.
@@ -80,7 +80,7 @@ class LinkScheduler {
   BulkWindow window_;
   Duration busy_time_{};
   Instant last_sent_;
-  Switchboard switchboard_;
+  LastAnswers last_answers_;
   std::array<Fairness, 2> fairness_;  // By channel.
   std::vector<Waiter> waiters_;       // In the order in which they should go.
 };

@@ -18,7 +18,7 @@ struct Part {
   double zero_share = 0;
   ChangeCurve blocks;
   ChangeCurve stretches;  // Changed anywhere.
-  ChangeCurve chunks;     // Rewritten, as Stock has it.
+  ChangeCurve chunks;     // Rewritten, as BlockTable has it.
 };
 
 // One or more parts of equal size, in the order in which a pass comes to them.

@@ -24,7 +24,7 @@ void Crew::handle_ack(LaneId lane, Sequence sequence) {
 }
 
 bool Crew::is_fit(LaneId lane, Instant now) const {
-  const std::vector<Flight>& flights = lanes_[lane.value].flights;
+  const std::vector<InFlight>& flights = lanes_[lane.value].flights;
   return up_.contains(lane) && flights.size() < kMaxFlights &&
          (flights.empty() || now < flights.front().overdue);
 }
@@ -37,10 +37,10 @@ LaneSet Crew::fit_lanes(Channel channel, Instant now) const {
   return fit;
 }
 
-Instant Crew::next_overdue(Instant now) const {
+Instant Crew::next_timeout(Instant now) const {
   Instant next = kNever;
   for (LaneId lane : up_) {
-    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    const std::vector<InFlight>& flights = lanes_[lane.value].flights;
     if (flights.empty()) continue;
     // Once a lane is held up, there is no need to look again at each of its frames in turn.
     Instant overdue = (flights.front().overdue > now ? flights.front() : flights.back()).overdue;
@@ -62,7 +62,7 @@ bool Crew::urgent_is_stuck(Instant now) const {
   auto [urgent_heard, bulk_heard] = heard_;
   int overtaken = 0;
   for (LaneId lane : up_& LaneSet::of(Channel::kUrgent)) {
-    const std::vector<Flight>& flights = lanes_[lane.value].flights;
+    const std::vector<InFlight>& flights = lanes_[lane.value].flights;
     if (flights.empty() || now < flights.front().overdue) continue;
     Sequence oldest = flights.front().sequence;
     overtaken += urgent_heard < oldest && oldest < bulk_heard ? 1 : 0;
@@ -93,7 +93,7 @@ bool Crew::is_spare(LaneId lane, Instant now) const {
 // do with one lane, or it would take half of the memory's bandwidth from them.
 bool Crew::bulk_yields(Instant now) const {
   LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && demand_.is_open();
+  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && fault_scheduler_.is_open();
 }
 
 void Crew::staff(LaneSet lanes) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/transfer/demand.h"
-#include "core/transfer/flight.h"
+#include "core/transfer/fault_scheduler.h"
+#include "core/transfer/in_flight.h"
 
 namespace pageferry {
 
@@ -12,8 +12,8 @@ namespace pageferry {
 // leaves the link short of work.
 class Crew {
  public:
-  Crew(const LaneLoads& lanes, const Demand& demand, Wakeups& wakeups)
-      : lanes_(lanes), demand_(demand), wakeups_(wakeups) {}
+  Crew(const LaneLoads& lanes, const FaultScheduler& fault_scheduler, Wakeups& wakeups)
+      : lanes_(lanes), fault_scheduler_(fault_scheduler), wakeups_(wakeups) {}
 
   void handle_up(LaneId lane) { up_.add(lane); }
   void handle_down(LaneId lane);
@@ -29,7 +29,7 @@ class Crew {
   bool is_fit(LaneId lane, Instant now) const;
   LaneSet fit_lanes(Channel channel, Instant now) const;
   // When a lane may next be found to be stuck, so that others can take over from it.
-  Instant next_overdue(Instant now) const;
+  Instant next_timeout(Instant now) const;
 
   // The urgent lanes that are fit, or the bulk lanes if there is none or their channel is stuck.
   LaneSet urgent_carriers(Instant now) const;
@@ -50,7 +50,7 @@ class Crew {
   bool urgent_is_stuck(Instant now) const;
 
   const LaneLoads& lanes_;
-  const Demand& demand_;
+  const FaultScheduler& fault_scheduler_;
   Wakeups& wakeups_;
   LaneSet up_;
   LaneSet idle_;                     // Waiting with nothing to send.

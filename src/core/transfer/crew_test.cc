@@ -20,11 +20,11 @@ class CrewTest : public testing::Test {
   LaneId first_carrier() const { return *crew_.urgent_carriers(kStart); }
 
   TestLedger test_{{}, {{2 * kMiB, 2 * kMiB}}};
-  Stock stock_{test_.ledger};
-  Demand demand_{stock_};
+  BlockTable table_{test_.ledger};
+  FaultScheduler fault_scheduler_{table_};
   LaneLoads lanes_;
   Wakeups wakeups_;
-  Crew crew_{lanes_, demand_, wakeups_};
+  Crew crew_{lanes_, fault_scheduler_, wakeups_};
 };
 
 TEST_F(CrewTest, AnotherUrgentLaneStandsInForOneThatIsStuck) {

@@ -2,25 +2,25 @@
 
 namespace pageferry {
 
-Passes::Passes(Ledger& ledger, Stock& stock, const Sender& sender, Duration max_blackout)
+Passes::Passes(Ledger& ledger, BlockTable& table, const Sender& sender, Duration max_blackout)
     : ledger_(ledger),
-      stock_(stock),
+      table_(table),
       sender_(sender),
       switchover_(ledger.record().fixed_passes, max_blackout) {}
 
 void Passes::begin(Instant now) {
-  began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), stock_.rewritten_bytes(),
+  began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), table_.rewritten_bytes(),
             sender_.link_time()};
-  stock_.begin_pass(switchover_.sets_rewritten_aside());
+  table_.begin_pass(switchover_.sets_rewritten_aside());
 }
 
 void Passes::end_if_done(Instant now) {
-  if (!began_ || !stock_.pass_is_done()) return;
+  if (!began_ || !table_.pass_is_done()) return;
   Mark began = *std::exchange(began_, {});
   Switchover::Pass pass{.length = now - began.time,
                         .examined_bytes = sender_.examined_bytes() - began.examined_bytes,
                         .sent_bytes = sender_.sent_bytes() - began.sent_bytes,
-                        .rewritten_bytes = stock_.rewritten_bytes() - began.rewritten_bytes};
+                        .rewritten_bytes = table_.rewritten_bytes() - began.rewritten_bytes};
   pass.link_idle = pass.length - (sender_.link_time() - began.link_time);
   uint64_t left_out = switchover_.sets_rewritten_aside() ? pass.rewritten_bytes : 0;
   dirty_rate_.handle_pass(pass.length, pass.sent_bytes + left_out);

@@ -11,7 +11,7 @@ namespace pageferry {
 // Takes precopy from one pass to the next, and measures each for Switchover and DirtyRate.
 class Passes {
  public:
-  Passes(Ledger& ledger, Stock& stock, const Sender& sender, Duration max_blackout);
+  Passes(Ledger& ledger, BlockTable& table, const Sender& sender, Duration max_blackout);
 
   bool under_way() const { return began_.has_value(); }
   void begin(Instant now);
@@ -37,7 +37,7 @@ class Passes {
   };
 
   Ledger& ledger_;
-  Stock& stock_;
+  BlockTable& table_;
   const Sender& sender_;
   Switchover switchover_;
   DirtyRate dirty_rate_;

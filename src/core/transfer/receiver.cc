@@ -67,14 +67,15 @@ void Receiver::finish_chunk(LaneId lane, std::vector<PageRange>& sealed) {
   seal({claim.chunk, claim.chunk + 1}, sealed);
 }
 
-Result<> Receiver::keep(const wire::Keep& keep, std::vector<PageRange>& sealed) {
-  ChunkRange chunks{keep.first, keep.first + keep.masks.size()};
+Result<> Receiver::handle_clean_bitmap(const wire::CleanBitmap& bitmap,
+                                       std::vector<PageRange>& sealed) {
+  ChunkRange chunks{bitmap.first, bitmap.first + bitmap.masks.size()};
   if (!layout_.contains(chunks) ||
-      !layout_.contains(keep.first + (chunks.size() - 1), keep.masks.back())) {
+      !layout_.contains(bitmap.first + (chunks.size() - 1), bitmap.masks.back())) {
     return fail("a list of kept blocks is out of range");
   }
   freeze();
-  settle(keep.first, keep.masks);
+  settle(bitmap.first, bitmap.masks);
   seal(chunks, sealed);
   return {};
 }
@@ -118,7 +119,7 @@ void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
   }
 }
 
-// Page by page, a Keep would hold the lock for a millisecond.
+// Page by page, a CleanBitmap would hold the lock for a millisecond.
 void Receiver::seal_small(ChunkRange chunks, std::vector<PageRange>& sealed) {
   PageRange pages = layout_.pages(chunks);
   BlockMap settled = ledger_.settled();

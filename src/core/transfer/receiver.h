@@ -37,7 +37,7 @@ class Receiver {
 
   // These two add the pages that they have sealed to `sealed`. Each page is sealed once.
   void finish_chunk(LaneId lane, std::vector<PageRange>& sealed);
-  Result<> keep(const wire::Keep& keep, std::vector<PageRange>& sealed);
+  Result<> handle_clean_bitmap(const wire::CleanBitmap& bitmap, std::vector<PageRange>& sealed);
 
   uint64_t missing_bytes() const;
 

@@ -26,7 +26,7 @@ class ReceiverTest : public testing::Test {
   }
   Result<std::vector<PageRange>> keep(uint64_t first, const std::vector<BlockMask>& masks) {
     std::vector<PageRange> sealed;
-    PF_TRY(receiver_.keep({{}, {first}, masks}, sealed));
+    PF_TRY(receiver_.handle_clean_bitmap({{}, {first}, masks}, sealed));
     return sealed;
   }
 

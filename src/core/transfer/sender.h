@@ -3,14 +3,14 @@
 #include <optional>
 #include <variant>
 
-#include "core/link/ack_timer.h"
 #include "core/link/bulk_share.h"
 #include "core/link/link_scheduler.h"
+#include "core/link/retransmit_timer.h"
+#include "core/transfer/block_table.h"
 #include "core/transfer/bulk_order.h"
 #include "core/transfer/crew.h"
-#include "core/transfer/demand.h"
+#include "core/transfer/fault_scheduler.h"
 #include "core/transfer/state_parts.h"
-#include "core/transfer/stock.h"
 
 namespace pageferry {
 
@@ -23,11 +23,11 @@ using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
 // Puts one migration's memory and state on its lanes.
 //
 // A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
-// Until it is acknowledged the batch is in flight. It goes back into stock if its lane goes down,
-// or if a vCPU waits for it while it is held up.
+// Until it is acknowledged the batch is in flight. It goes back into the block table if its lane
+// goes down, or if a vCPU waits for it while it is held up.
 class Sender {
  public:
-  Sender(MigrationId id, Stock& stock, LinkScheduler& link, Wakeups& wakeups);
+  Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups);
   Sender(const Sender&) = delete;
   ~Sender();
 
@@ -44,10 +44,10 @@ class Sender {
   void stop();
 
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
-  void handle_hurry(const wire::Hurry& hurry) { bulk_order_.handle_hurry(hurry); }
+  void handle_prefetch(const wire::Prefetch& prefetch) { bulk_order_.handle_prefetch(prefetch); }
   void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
-  void handle_examined(LaneId lane, const Batch& batch);
+  void handle_diffed(LaneId lane, const Batch& batch);
   SourceStep poll(LaneId lane, Instant now);
 
   uint64_t examined_bytes() const { return examined_bytes_; }
@@ -55,22 +55,22 @@ class Sender {
   uint64_t sent_bytes() const { return sent_bytes_; }
   Duration link_time() const { return link_.busy_time(); }
   // The shortest, or zero until one is known.
-  Duration round_trip() const { return ack_timer_.shortest_round_trip().value_or(0s); }
+  Duration round_trip() const { return retransmit_timer_.shortest_round_trip().value_or(0s); }
 
  private:
-  void learn(const Flight& flight, const wire::Ack& ack, Instant now);
+  void learn(const InFlight& flight, const wire::Ack& ack, Instant now);
   void make_way(LaneId lane, Instant now);
-  std::optional<Flight> take(LaneId lane, Instant now);
+  std::optional<InFlight> take(LaneId lane, Instant now);
   SourceStep launch(LaneId lane, Instant now);
   Batch take_urgent();
   Batch take_bulk();
-  SourceStep frames_of(Flight& flight) const;
-  void deliver(const Cargo& cargo);
-  void release(Cargo& cargo);
+  SourceStep frames_of(InFlight& flight) const;
+  void deliver(const Payload& payload);
+  void release(Payload& payload);
   void release_lane(LaneId lane);
   void release_bulk(const Footprint& page);
   void release_next(LaneId lane);
-  void rescue_overdue(Instant now);
+  void retransmit_timed_out(Instant now);
 
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
@@ -78,14 +78,14 @@ class Sender {
   Duration bulk_round_trip() const;
 
   const MigrationId id_;
-  Stock& stock_;
+  BlockTable& table_;
   LinkScheduler& link_;
   Wakeups& wakeups_;
-  Demand demand_;
+  FaultScheduler fault_scheduler_;
   BulkOrder bulk_order_;
   BulkShare share_;
   PathClock clock_;
-  AckTimer ack_timer_;
+  RetransmitTimer retransmit_timer_;
 
   LaneLoads lanes_;
   Crew crew_;

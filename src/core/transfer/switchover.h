@@ -26,7 +26,7 @@ class Switchover {
     Duration length{};
     uint64_t examined_bytes = 0;
     uint64_t sent_bytes = 0;
-    uint64_t rewritten_bytes = 0;  // See Stock.
+    uint64_t rewritten_bytes = 0;  // See BlockTable.
     Duration link_idle{};          // For this long no migration used the link.
   };
 

@@ -1,5 +1,5 @@
 pageferry_library(planner
-  SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc office.cc seal.cc seat.cc server.cc session.cc
+  SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc leader.cc seal.cc leader_lease.cc server.cc session.cc
   LINKS pf_daemon pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)

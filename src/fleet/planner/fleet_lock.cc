@@ -58,7 +58,7 @@ bool require_certificates(SSL_CTX& context, SSL_CTX* checked) {
 
 Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
                                                     const Credentials& credentials,
-                                                    Office& office) {
+                                                    Leader& leader) {
   auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
     return require_certificates(context, credentials.context.current().get());
   });
@@ -67,12 +67,12 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
   server->set_payload_max_length(4 * kKiB);
   server->set_keep_alive_max_count(1);
   server->set_tcp_nodelay(true);
-  server->Post("/v1/pre-reboot", [&office](const Request& request, Response& response) {
-    serve(request, response, [&](const std::string& host) { return office.grant_reboot(host); });
+  server->Post("/v1/pre-reboot", [&leader](const Request& request, Response& response) {
+    serve(request, response, [&](const std::string& host) { return leader.grant_reboot(host); });
   });
-  server->Post("/v1/steady-state", [&office](const Request& request, Response& response) {
+  server->Post("/v1/steady-state", [&leader](const Request& request, Response& response) {
     serve(request, response, [&](const std::string& host) {
-      return office.change([&](Cell& cell) { return cell.handle_steady(host), Result<>(); });
+      return leader.change([&](Cell& cell) { return cell.handle_steady(host), Result<>(); });
     });
   });
   if (!server->bind_to_port(config.listen, config.fleetlock_port)) {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <thread>
 
-#include "fleet/planner/office.h"
+#include "fleet/planner/leader.h"
 
 namespace httplib {
 class SSLServer;
@@ -15,9 +15,9 @@ namespace pageferry::fleet {
 // certificate, and speaks for that host alone, whatever id it sends.
 class FleetLock {
  public:
-  // `office` must outlive the server.
+  // `leader` must outlive the server.
   static Result<std::unique_ptr<FleetLock>> start(const PlannerConfig& config,
-                                                  const Credentials& credentials, Office& office);
+                                                  const Credentials& credentials, Leader& leader);
   ~FleetLock();
 
  private:

@@ -39,7 +39,7 @@ class Planner {
       : config_(config),
         own_(keys.own),
         tls_(own_.context),
-        office_(config, std::move(keys.store), derive_seal_key(own_.key)) {}
+        leader_(config, std::move(keys.store), derive_seal_key(own_.key)) {}
 
   Result<> serve() {
     PF_TRY(listen());
@@ -47,21 +47,21 @@ class Planner {
         config_.metrics.listen, MetricsServer::kPlannerPort, [&] { return collect(); });
     log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config_.cell}});
     serve_until_stopped(
-        {.reload = [&] { return reload(); }, .check_pulse = [&] { return office_.check_pulse(); }});
-    office_.resign();
+        {.reload = [&] { return reload(); }, .check_pulse = [&] { return leader_.check_pulse(); }});
+    leader_.resign();
     return listening_;
   }
 
  private:
   Result<> listen() {
-    server_ = PF_TRY(Server::start(config_, own_, office_));
-    fleet_lock_ = PF_TRY(FleetLock::start(config_, own_, office_));
+    server_ = PF_TRY(Server::start(config_, own_, leader_));
+    fleet_lock_ = PF_TRY(FleetLock::start(config_, own_, leader_));
     return {};
   }
 
   std::vector<prometheus::MetricFamily> collect() {
     Gauges gauges;
-    describe_cell(config_.cell, office_, gauges);
+    describe_cell(config_.cell, leader_, gauges);
     describe_tls(tls_.load(), gauges);
     return gauges.collect();
   }
@@ -73,16 +73,16 @@ class Planner {
     server_.reset();
     own_ = keys.own;
     tls_.store(own_.context);
-    office_.replace_keys(std::move(keys.store), derive_seal_key(own_.key));
+    leader_.replace_keys(std::move(keys.store), derive_seal_key(own_.key));
     listening_ = listen();
-    if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the seat to another.
+    if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the lease to another.
     return listening_;
   }
 
   const PlannerConfig& config_;
   Credentials own_;
   Synchronized<TlsContext> tls_;  // That of `own_`, for scrapes.
-  Office office_;
+  Leader leader_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<FleetLock> fleet_lock_;
   Result<> listening_;

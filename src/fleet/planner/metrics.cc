@@ -39,10 +39,10 @@ void describe_rollout(const v1::RolloutStatus& status, Gauges& gauges) {
 
 }  // namespace
 
-void describe_cell(const std::string& name, Office& office, Gauges& gauges) {
+void describe_cell(const std::string& name, Leader& leader, Gauges& gauges) {
   v1::ListHostsResponse hosts;
   v1::RolloutStatus rollout;
-  Result<> active = office.look([&](Cell& cell) {
+  Result<> active = leader.look([&](Cell& cell) {
     hosts = cell.list();
     rollout = cell.rollout();
     return Result<>();

@@ -33,7 +33,7 @@ Status status_of(const Result<>& result) {
 
 class OperatorService final : public v1::Fleet::Service {
  public:
-  OperatorService(Office& office, TlsContext tls) : office_(office), tls_(std::move(tls)) {}
+  OperatorService(Leader& leader, TlsContext tls) : leader_(leader), tls_(std::move(tls)) {}
 
   Status ListHosts(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     return serve(call, "", reply, [](Cell& cell) { return cell.list(); });
@@ -59,7 +59,7 @@ class OperatorService final : public v1::Fleet::Service {
       PF_TRY(cell.accept_intent());
       return cell.list();
     };
-    return serve(call, "accept-intent", reply, accept, Office::Doubt::kIgnore);
+    return serve(call, "accept-intent", reply, accept, Leader::Doubt::kIgnore);
   }
 
   Status StartRollout(Context* call, const v1::RolloutPlan* plan,
@@ -85,7 +85,7 @@ class OperatorService final : public v1::Fleet::Service {
   // `order` is for the log. It is empty for a call that changes nothing.
   template <typename Reply>
   Status serve(Context* call, const std::string& order, Reply* reply, auto ask,
-               Office::Doubt doubt = Office::Doubt::kHeed) {
+               Leader::Doubt doubt = Leader::Doubt::kHeed) {
     std::string caller = caller_of(*call, tls_);
     if (!is_operator_name(caller)) {
       log::warn("turned away a caller who is no operator", {{"caller", caller}, {"order", order}});
@@ -97,37 +97,37 @@ class OperatorService final : public v1::Fleet::Service {
       if (!order.empty()) log::info("order", {{"operator", caller}, {"order", order}});
       return {};
     };
-    return status_of(order.empty() ? office_.look(action) : office_.change(action, doubt));
+    return status_of(order.empty() ? leader_.look(action) : leader_.change(action, doubt));
   }
 
-  Office& office_;
+  Leader& leader_;
   const TlsContext tls_;
 };
 
 class HostService final : public v1::Hosts::CallbackService {
  public:
-  HostService(Office& office, TlsContext tls) : office_(office), tls_(std::move(tls)) {}
+  HostService(Leader& leader, TlsContext tls) : leader_(leader), tls_(std::move(tls)) {}
 
   Session* Attend(grpc::CallbackServerContext* call) override {
     std::string caller = caller_of(*call, tls_);
-    return new Session(*call, office_, is_host_name(caller) ? caller : "");
+    return new Session(*call, leader_, is_host_name(caller) ? caller : "");
   }
 
  private:
-  Office& office_;
+  Leader& leader_;
   const TlsContext tls_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
-                                              const Credentials& credentials, Office& office) {
+                                              const Credentials& credentials, Leader& leader) {
   grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   tls.pem_root_certs = credentials.ca;
   tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
   std::string address = join_host_port(config.listen, config.port);
 
-  std::unique_ptr<Server> server(new Server(office, credentials.context));
+  std::unique_ptr<Server> server(new Server(leader, credentials.context));
   grpc::ServerBuilder builder;
   builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -142,9 +142,9 @@ Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
   return server;
 }
 
-Server::Server(Office& office, const TlsContext& tls)
-    : operators_(std::make_unique<OperatorService>(office, tls)),
-      hosts_(std::make_unique<HostService>(office, tls)) {}
+Server::Server(Leader& leader, const TlsContext& tls)
+    : operators_(std::make_unique<OperatorService>(leader, tls)),
+      hosts_(std::make_unique<HostService>(leader, tls)) {}
 
 Server::~Server() {
   if (server_) server_->Shutdown(std::chrono::system_clock::now() + 100ms);

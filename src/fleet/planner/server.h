@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "fleet/planner/office.h"
+#include "fleet/planner/leader.h"
 
 namespace grpc {
 class Server;
@@ -14,13 +14,13 @@ namespace pageferry::fleet {
 // Serves fleet.proto until it is destroyed. Each caller's certificate decides what it may call.
 class Server {
  public:
-  // `office` must outlive the server.
+  // `leader` must outlive the server.
   static Result<std::unique_ptr<Server>> start(const PlannerConfig& config,
-                                               const Credentials& credentials, Office& office);
+                                               const Credentials& credentials, Leader& leader);
   ~Server();
 
  private:
-  Server(Office& office, const TlsContext& tls);
+  Server(Leader& leader, const TlsContext& tls);
 
   std::unique_ptr<grpc::Service> operators_;
   std::unique_ptr<grpc::Service> hosts_;

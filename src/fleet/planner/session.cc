@@ -7,8 +7,8 @@ constexpr size_t kMostUnsent = 256;
 
 }  // namespace
 
-Session::Session(grpc::CallbackServerContext& context, Office& office, std::string host)
-    : context_(context), office_(office), host_(std::move(host)) {
+Session::Session(grpc::CallbackServerContext& context, Leader& leader, std::string host)
+    : context_(context), leader_(leader), host_(std::move(host)) {
   if (host_.empty()) {
     end({grpc::PERMISSION_DENIED, "this needs a host's certificate"});
   } else {
@@ -38,7 +38,7 @@ void Session::end(grpc::Status status) {
 
 void Session::OnReadDone(bool ok) {
   if (!ok) return hang_up("the agent has hung up");
-  office_.hear(host_, *this, arriving_);
+  leader_.hear(host_, *this, arriving_);
   std::scoped_lock lock(mutex_);
   if (!ending_) StartRead(&arriving_);
 }
@@ -52,7 +52,7 @@ void Session::OnWriteDone(bool ok) {
 }
 
 void Session::OnDone() {
-  office_.forget(host_, *this);
+  leader_.forget(host_, *this);
   delete this;
 }
 

@@ -6,15 +6,15 @@
 #include <mutex>
 #include <optional>
 
-#include "fleet/planner/office.h"
+#include "fleet/planner/leader.h"
 
 namespace pageferry::fleet {
 
 // One agent's call of Hosts.Attend. It takes no thread, and deletes itself when the call is over.
-class Session final : public grpc::ServerBidiReactor<v1::Report, v1::Orders>, public Line {
+class Session final : public grpc::ServerBidiReactor<v1::Report, v1::Orders>, public AgentStream {
  public:
   // An empty `host` is a caller who is no host, and is turned away.
-  Session(grpc::CallbackServerContext& context, Office& office, std::string host);
+  Session(grpc::CallbackServerContext& context, Leader& leader, std::string host);
 
   void send(v1::Orders orders) override;
   void hang_up(std::string_view why) override;
@@ -26,11 +26,11 @@ class Session final : public grpc::ServerBidiReactor<v1::Report, v1::Orders>, pu
   void end(grpc::Status status);
 
   grpc::CallbackServerContext& context_;
-  Office& office_;
+  Leader& leader_;
   const std::string host_;
   v1::Report arriving_;
 
-  std::mutex mutex_;  // Never held while calling the office.
+  std::mutex mutex_;  // Never held while calling the leader.
   std::deque<v1::Orders> outbox_;
   std::optional<grpc::Status> ending_;
 };

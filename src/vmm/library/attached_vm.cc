@@ -52,15 +52,15 @@ void answer(const Fd& socket, const Result<int>& state) {
 
 }  // namespace
 
-AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Doorbell detach_bell)
+AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, EventFd detach_bell)
     : socket_path_(socket_path(options)),
       name_(options.name),
       source_(source_of(options)),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
-      standing_((options.flags & PAGEFERRY_INCOMING) != 0),
-      steps_(options.callbacks, options.context, standing_.incoming()),
+      vm_state_((options.flags & PAGEFERRY_INCOMING) != 0),
+      steps_(options.callbacks, options.context, vm_state_.incoming()),
       log_(options.dirty_log, options.context, memory_.layout().shapes()),
       detach_bell_(std::move(detach_bell)) {}
 
@@ -69,9 +69,9 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
   if ((options.flags & PAGEFERRY_INCOMING) != 0 && (options.flags & PAGEFERRY_ALLOW_LENDING) != 0) {
     PF_TRY(memory.allow_lending());
   }
-  Doorbell bell = PF_TRY(Doorbell::open());
+  EventFd bell = PF_TRY(EventFd::open());
   std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory), std::move(bell)));
-  if (vm->standing_.incoming()) PF_TRY(vm->memory_.expect_vm());
+  if (vm->vm_state_.incoming()) PF_TRY(vm->memory_.expect_vm());
   Call call = PF_TRY(vm->call_first_agent());
   // Any sooner, each new VMM would look like a stalled one to its agent for a moment.
   if (Result<> declared = vm->declare_presence(); !declared) {
@@ -92,10 +92,10 @@ void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   vm->detach_bell_.ring();
   vm->socket_thread_.join();
   vm->lending_.reset();
-  if (!vm->standing_.incoming()) return;
+  if (!vm->vm_state_.incoming()) return;
 
   vm->memory_.forbid_access();
-  if (vm->standing_.may_have_run()) vm->memory_.trap_for_ever();
+  if (vm->vm_state_.may_have_run()) vm->memory_.trap_for_ever();
   // That callback may be waiting for memory, so its thread cannot be joined, and needs `vm`.
   if (in_callback) std::ignore = vm.release();
 }
@@ -122,7 +122,7 @@ Result<AttachedVm::Call> AttachedVm::call_first_agent() {
 // A VMM that names a source was started to receive a VM. If it is about to boot a second copy
 // instead, only an agent can stop it.
 Result<AttachedVm::Call> AttachedVm::do_without_agent(Error why, Fd unanswered) {
-  if (standing_.incoming() || !source_.empty()) {
+  if (vm_state_.incoming() || !source_.empty()) {
     take_leave(unanswered);
     return std::unexpected(std::move(why));
   }
@@ -141,11 +141,11 @@ Result<Fd> AttachedVm::dial() const {
   Attach attach{.name = name_,
                 .regions = memory_.regions(),
                 .untracked_writes = untracked_writes_,
-                .incoming = standing_.incoming(),
-                .gone = standing_.gone(),
+                .incoming = vm_state_.incoming(),
+                .gone = vm_state_.gone(),
                 .has_ledger = static_cast<bool>(ledger_),
                 .has_dirty_log = log_.is_offered(),
-                .source = standing_.incoming() ? source_ : ""};
+                .source = vm_state_.incoming() ? source_ : ""};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
   return call_agent(socket_path_, attach, fds);
@@ -209,19 +209,19 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     return begin(std::move(command.fds[0]), body->bitmap_offset);
   }
   if (std::holds_alternative<Pause>(message)) {
-    PF_TRY(standing_.pause());
+    PF_TRY(vm_state_.pause());
     return [this] { return steps_.pause(); };
   }
   if (std::holds_alternative<Load>(message)) {
-    PF_TRY(standing_.load());
+    PF_TRY(vm_state_.load());
     return [this, state = std::move(command.fds[0])] { return without_state(steps_.load(state)); };
   }
   if (std::holds_alternative<Resume>(message)) {
-    PF_TRY(standing_.resume());
+    PF_TRY(vm_state_.resume());
     return [this] { return without_state(steps_.resume()); };
   }
   if (std::holds_alternative<StartLog>(message)) {
-    if (!standing_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
+    if (!vm_state_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
     return [this, masks = std::move(command.fds[0])] {
       Result<> started = log_.start(masks);
       // The agent then turns to the kernel's write tracking, which vouches only for mapped pages.
@@ -242,22 +242,22 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
 Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bitmap_offset) {
   PF_TRY(memfd_size(ledger));
   if (FileId id = PF_TRY(FileId::of(ledger)); id != ledger_id_) {
-    PF_TRY(standing_.may_begin());
+    PF_TRY(vm_state_.may_begin());
     if (lending_)
       return fail(Error::Kind::kRefused,
                   "the VMM was to be lent pages by an earlier migration; start a new one");
-    if (standing_.incoming()) {
+    if (vm_state_.incoming()) {
       if (!bitmap_offset) return fail(Error::Kind::kRefused, "the VMM has no VM yet to send");
       PF_TRY(here_.follow(ledger, *bitmap_offset));
     } else if (bitmap_offset) {
       return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");
     }
-    standing_.begin();
+    vm_state_.begin();
     ledger_ = std::move(ledger);
     ledger_id_ = id;
   }
   // Only the kernel's write tracking needs pages to be mapped.
-  if (!standing_.precopying() || log_.is_offered()) return [] { return kNoState; };
+  if (!vm_state_.precopying() || log_.is_offered()) return [] { return kNoState; };
   return [this] { return without_state(memory_.populate([&] { return detaching_.load(); })); };
 }
 
@@ -270,7 +270,7 @@ Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
         "the VMM does not allow page lending (PAGEFERRY_ALLOW_LENDING); migrate without it");
   }
   if (!lending_) {
-    PF_TRY(standing_.may_lend());
+    PF_TRY(vm_state_.may_lend());
     lending_ = TakeBackThread::start(memory_, realtime);
   }
   if (!*lending_) return std::unexpected(lending_->error());
@@ -280,7 +280,7 @@ Result<AttachedVm::Work> AttachedVm::lend(Fd channel, bool realtime) {
 }
 
 Result<AttachedVm::Work> AttachedVm::end(pageferry_ending ending) {
-  if (!PF_TRY(standing_.end(ending))) return [] { return kNoState; };
+  if (!PF_TRY(vm_state_.end(ending))) return [] { return kNoState; };
   if (ending == PAGEFERRY_ARRIVED) {
     here_.set_all_here();
     lending_.reset();

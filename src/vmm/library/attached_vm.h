@@ -10,11 +10,11 @@
 #include "os/wait.h"
 #include "vmm/library/callback_thread.h"
 #include "vmm/library/dirty_log.h"
-#include "vmm/library/here_map.h"
 #include "vmm/library/own_memory.h"
-#include "vmm/library/standing.h"
+#include "vmm/library/presence_map.h"
 #include "vmm/library/steps.h"
 #include "vmm/library/take_back.h"
+#include "vmm/library/vm_state.h"
 #include "vmm/socket.h"
 
 // What the C API calls an AttachedVm.
@@ -44,7 +44,7 @@ class AttachedVm : public pageferry_vm {
     bool admitted = false;
   };
 
-  AttachedVm(const pageferry_options& options, OwnMemory memory, Doorbell detach_bell);
+  AttachedVm(const pageferry_options& options, OwnMemory memory, EventFd detach_bell);
   Result<Call> call_first_agent();
   Result<Call> do_without_agent(Error why, Fd unanswered);
   Result<> declare_presence();
@@ -67,8 +67,8 @@ class AttachedVm : public pageferry_vm {
   const OwnMemory memory_;
   std::vector<Fd> presence_;
   std::string warning_;
-  HereMap here_;
-  Standing standing_;
+  PresenceMap here_;
+  VmState vm_state_;
   Fd ledger_;
   std::optional<FileId> ledger_id_;
   Steps steps_;
@@ -76,7 +76,7 @@ class AttachedVm : public pageferry_vm {
   std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   std::atomic<bool> detaching_ = false;
-  Doorbell detach_bell_;
+  EventFd detach_bell_;
   std::thread socket_thread_;
   CallbackThread callback_thread_;  // Last, so that it is joined while the rest still exists.
 };

@@ -53,7 +53,7 @@ Result<Fd> call_agent(const std::string& path, const Attach& attach, std::span<c
   return socket;
 }
 
-Result<Verdict> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline) {
+Result<Verdict> await_verdict(const Fd& socket, const EventFd& stop, Instant deadline) {
   for (;;) {
     Received received = receive(socket);
     if (received.status == Received::Status::kClosed) return Verdict::kHungUp;

@@ -16,6 +16,6 @@ Result<Fd> call_agent(const std::string& path, const Attach& attach, std::span<c
 enum class Verdict { kAdmitted, kHungUp, kNoneYet };
 
 // Waits for the answer to that, until the deadline or until `stop` rings. A refusal is an error.
-Result<Verdict> await_verdict(const Fd& socket, const Doorbell& stop, Instant deadline);
+Result<Verdict> await_verdict(const Fd& socket, const EventFd& stop, Instant deadline);
 
 }  // namespace pageferry::vmm

@@ -19,7 +19,7 @@ constexpr Duration kRetry = 100us;
 
 Result<std::unique_ptr<TakeBackThread>> TakeBackThread::start(const OwnMemory& memory,
                                                               bool realtime) {
-  Doorbell bell = PF_TRY(Doorbell::open());
+  EventFd bell = PF_TRY(EventFd::open());
   std::unique_ptr<TakeBackThread> taker(new TakeBackThread(memory.layout(), std::move(bell)));
   for (size_t region = 0; region < memory.layout().shapes().size(); ++region) {
     bool huge = memory.layout().shapes()[region].page_bytes > kBlockBytes;

@@ -39,8 +39,7 @@ class TakeBackThread {
     Instant due;
   };
 
-  TakeBackThread(const VmmLayout& layout, Doorbell bell)
-      : layout_(layout), bell_(std::move(bell)) {}
+  TakeBackThread(const VmmLayout& layout, EventFd bell) : layout_(layout), bell_(std::move(bell)) {}
 
   void run();
   void read_recalls();
@@ -58,7 +57,7 @@ class TakeBackThread {
   std::mutex mutex_;
   Fd next_channel_;
   std::atomic<bool> stopped_ = false;
-  Doorbell bell_;
+  EventFd bell_;
   std::thread thread_;
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <thread>
+
+#include "agent/host/host.h"
+#include "agent/migration/receive_lane.h"
+#include "net/listener.h"
+
+namespace pageferry {
+
+// Listens on both ports, and sees each connection through its handshake and its Hello. One thread
+// does it all, and holds a bounded number of connections: a flood pushes out those that have come
+// least far, and never touches one that a migration has taken.
+class Acceptor {
+ public:
+  // Takes the connection and returns nothing, or leaves it and returns a last frame for the peer.
+  using Route = std::function<std::optional<wire::Frame>(Greeted& greeted)>;
+
+  Acceptor(const Host& host, Route route, std::vector<Listener> listeners);
+  ~Acceptor();
+
+ private:
+  struct Caller {
+    std::unique_ptr<Connection> connection;
+    Instant deadline;
+    bool authenticated = false;
+    bool answered = false;
+  };
+
+  void run();
+  void accept(const Listener& listener);
+  bool attend(Caller& caller);
+  Result<bool> advance(Caller& caller);
+
+  const Host& host_;
+  const Route route_;
+  const std::vector<Listener> listeners_;
+  std::list<Caller> callers_;  // Oldest first.
+  Instant next_complaint_;
+  EventFd stop_;
+  std::jthread thread_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,89 @@
+#include "core/link/reconnector.h"
+
+#include <utility>
+
+#include "base/limits.h"
+
+namespace pageferry {
+namespace {
+
+// These are in units of Settings::silence.
+constexpr int kSlowAnswer = 4;
+constexpr int kLastingOutage = 8;
+constexpr int kLongestQueue = 32;
+
+constexpr unsigned kQueuingLane = 2;
+
+// A late answer is forgotten once the destination has been prompt for this many times as long.
+constexpr int kMemory = 8;
+
+}  // namespace
+
+Reconnector::Reconnector(Shared& shared, LaneId lane, const Settings& settings, bool is_new,
+                         Instant now)
+    : shared_(shared),
+      came_up_(shared.came_up[std::to_underlying(lane.channel())]),
+      answered_(shared.answered[std::to_underlying(lane.channel())]),
+      index_(lane.value % kMaxLanesPerChannel),
+      settings_(settings),
+      is_new_(is_new),
+      down_since_(now) {}
+
+bool Reconnector::take_turn(Need need, Instant now) {
+  Duration haste = is_new_ ? settings_.heartbeat() : kLastingOutage * settings_.silence;
+  bool has_lasted = now - down_since_ > haste;
+  bool slow = now < shared_.slow_until.load();
+  bool is_chosen = index_ == kQueuingLane || need == Need::kThisLane;
+  // A slow destination has no use for more lanes, and other VMs may be waiting for their first.
+  bool is_spare = need == Need::kAnyLane ? index_ > kQueuingLane : slow && !is_chosen;
+  if (has_lasted && is_spare) return false;
+
+  // Most calls are short. Some are long enough for a slow network. Each lane makes those half as
+  // often as the one before, so they are never all waiting when an outage ends. Once another lane
+  // has come up, it has ended.
+  bool patient = ++calls_ % (uint64_t{2} << index_) == 0 || came_up_.load() > down_since_;
+  bool queues = is_chosen && (has_lasted || slow);
+  call_patience_ = queues    ? kLongestQueue * settings_.silence
+                   : patient ? kSlowAnswer * settings_.silence
+                             : settings_.heartbeat();
+  heard_ = now;
+  return true;
+}
+
+void Reconnector::handle_frame(Instant now) {
+  Instant silent_since = std::exchange(heard_, now);
+  if (now - silent_since > settings_.patience()) note_slowness(now - silent_since, now);
+  if (std::exchange(up_, true)) return;
+  is_new_ = false;
+  calls_ = 0;
+  came_up_ = now;
+  answered_ = silent_since;
+}
+
+void Reconnector::note_slowness(Duration silence, Instant now) {
+  slowness_ = now < slow_until_ ? std::max(slowness_, silence) : silence;
+  slow_until_ =
+      std::max(slow_until_, now + std::min(kMemory * silence, kLongestQueue * settings_.silence));
+  shared_.slow_until = std::max(shared_.slow_until.load(), slow_until_);
+}
+
+bool Reconnector::handle_down(Instant now) {
+  if (up_) down_since_ = now;
+  return std::exchange(up_, false);
+}
+
+Duration Reconnector::patience(Instant now) const {
+  // Only the lane that queues makes allowance, so the others notice a cut as soon as ever.
+  if (up_)
+    return index_ == kQueuingLane && now < slow_until_ ? 2 * slowness_ : settings_.patience();
+  // A call is in no queue if a later one was answered promptly. It was lost in an outage.
+  bool overtaken = answered_.load() > heard_ && now >= shared_.slow_until.load();
+  return overtaken ? std::min(call_patience_, kSlowAnswer * settings_.silence) : call_patience_;
+}
+
+// An outage is made longer by a sixteenth at most.
+Duration Reconnector::pause(Instant now) const {
+  return std::clamp<Duration>((now - down_since_) / 16, 1ms, settings_.silence);
+}
+
+}  // namespace pageferry

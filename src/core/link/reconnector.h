@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/ids.h"
+#include "core/settings.h"
+
+namespace pageferry {
+
+// When one lane of a source calls its destination, and how long it bears silence.
+//
+// Silence has two causes that look alike, and have opposite cures. A connection that was opened
+// during an outage may stay silent for good, so only a new one helps. A destination that is short
+// of CPU takes its callers in turn, so a new one goes to the back of the queue and adds to the
+// work. So once an outage has lasted, the lanes of a channel part ways: the first two go on
+// probing, the third keeps its place in the queue, and the rest stand by.
+class Reconnector {
+ public:
+  // What the lanes of a migration learn from each other. It needs no lock.
+  struct Shared {
+    std::array<std::atomic<Instant>, 2> came_up{};   // By channel: when a lane last did.
+    std::array<std::atomic<Instant>, 2> answered{};  // And when that lane had called.
+    std::atomic<Instant> slow_until{};               // Till then, the destination counts as slow.
+  };
+
+  // What the migration needs in order to go on, when this lane is down.
+  enum class Need : uint8_t {
+    kAnyLane,   // Of its channel, which has none.
+    kThisLane,  // A pass cannot end until it is back, since it went down with frames in flight.
+    kNone,
+  };
+
+  // `is_new` says that the migration has yet to reach its destination, so no vCPU can be waiting.
+  Reconnector(Shared& shared, LaneId lane, const Settings& settings, bool is_new, Instant now);
+
+  // True if the lane is to call now, and false if it stands by for another pause.
+  bool take_turn(Need need, Instant now);
+  void handle_frame(Instant now);
+  // Returns true if the lane had been up.
+  bool handle_down(Instant now);
+
+  // The connection is given up after this long without a byte.
+  Duration patience(Instant now) const;
+  // When to ask for that again, since other lanes may shorten it.
+  Instant next_look(Instant now) const { return up_ ? kNever : now + settings_.silence; }
+  // How long to wait before the next turn.
+  Duration pause(Instant now) const;
+
+ private:
+  void note_slowness(Duration silence, Instant now);
+
+  Shared& shared_;
+  std::atomic<Instant>& came_up_;
+  std::atomic<Instant>& answered_;
+  const unsigned index_;  // Within its channel.
+  const Settings settings_;
+
+  bool is_new_;
+  bool up_ = false;
+  Instant down_since_;
+  uint64_t calls_ = 0;  // Since then.
+  Duration call_patience_{};
+  Instant heard_;        // Or called.
+  Duration slowness_{};  // The longest recent silence that ended in a frame.
+  Instant slow_until_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,107 @@
+#include "core/link/reconnector.h"
+
+#include "base/limits.h"
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+using enum Reconnector::Need;
+using testing::ElementsAre;
+
+class ReconnectorTest : public testing::Test {
+ protected:
+  // All lanes of a channel go down at kStart, after they had been up.
+  void SetUp() override {
+    begin(false);
+    for (Reconnector& lane : lanes_) come_up(lane, kStart - 1ms, 0s);
+    for (Reconnector& lane : lanes_) lane.handle_down(kStart);
+  }
+
+  void begin(bool is_new) {
+    lanes_.clear();
+    for (unsigned index = 0; index < kMaxLanesPerChannel; ++index) {
+      lanes_.emplace_back(shared_, LaneId::of(Channel::kBulk, index), Settings{}, is_new, kStart);
+    }
+  }
+
+  static void come_up(Reconnector& lane, Instant now, Duration took) {
+    EXPECT_TRUE(lane.take_turn(kAnyLane, now - took));
+    lane.handle_frame(now);
+  }
+
+  std::vector<size_t> callers(Reconnector::Need need, Instant now) {
+    std::vector<size_t> indices;
+    for (size_t index = 0; index < lanes_.size(); ++index) {
+      if (lanes_[index].take_turn(need, now)) indices.push_back(index);
+    }
+    return indices;
+  }
+
+  Reconnector::Shared shared_;
+  std::vector<Reconnector> lanes_;
+};
+
+TEST_F(ReconnectorTest, AfterACutEveryLaneMakesAShortCall) {
+  EXPECT_EQ(callers(kAnyLane, kStart + 1900ms).size(), lanes_.size());
+  for (const Reconnector& lane : lanes_) EXPECT_EQ(lane.patience(kStart + 1900ms), 50ms);
+}
+
+TEST_F(ReconnectorTest, InALastingOutageTwoProbeOneQueuesAndTheRestStandBy) {
+  Instant now = kStart + 2100ms;
+  EXPECT_THAT(callers(kAnyLane, now), ElementsAre(0, 1, 2));
+  EXPECT_EQ(lanes_[0].patience(now), 50ms);
+  EXPECT_EQ(lanes_[1].patience(now), 50ms);
+  EXPECT_EQ(lanes_[2].patience(now), 8s);
+
+  come_up(lanes_[0], now, 1ms);
+  EXPECT_EQ(callers(kNone, now).size(), lanes_.size());
+}
+
+TEST_F(ReconnectorTest, ALaneStopsQueuingOnceALaterCallIsAnsweredPromptly) {
+  Instant now = kStart + 2100ms;
+  EXPECT_TRUE(lanes_[2].take_turn(kAnyLane, now));
+  come_up(lanes_[0], now + 1ms, 2ms);
+  EXPECT_EQ(lanes_[2].patience(now + 1ms), 8s);
+  come_up(lanes_[1], now + 900ms, 1ms);
+  EXPECT_EQ(lanes_[2].patience(now + 900ms), 1s);
+}
+
+TEST_F(ReconnectorTest, ANewMigrationQueuesAsSoonAsAShortCallHasFailed) {
+  begin(true);
+  EXPECT_EQ(callers(kAnyLane, kStart).size(), lanes_.size());
+  EXPECT_THAT(callers(kAnyLane, kStart + 60ms), ElementsAre(0, 1, 2));
+  EXPECT_EQ(lanes_[2].patience(kStart + 60ms), 8s);
+}
+
+TEST_F(ReconnectorTest, ASlowDestinationGetsNoMoreLanesUntilItHasLongBeenPrompt) {
+  Instant now = kStart + 4s;
+  come_up(lanes_[2], now, 1s);
+  EXPECT_EQ(lanes_[2].patience(now), 2s);
+  for (; now < kStart + 12s; now += 50ms) {
+    lanes_[2].handle_frame(now);
+    EXPECT_FALSE(lanes_[0].take_turn(kNone, now));
+    EXPECT_FALSE(lanes_[3].take_turn(kNone, now));
+  }
+  EXPECT_EQ(lanes_[2].patience(now), 200ms);
+  EXPECT_TRUE(lanes_[3].take_turn(kNone, now));
+}
+
+TEST_F(ReconnectorTest, ALaneThatAPassWaitsForQueuesThoughTheDestinationIsSlow) {
+  come_up(lanes_[2], kStart + 4s, 1s);
+  EXPECT_TRUE(lanes_[3].take_turn(kThisLane, kStart + 4s));
+  EXPECT_EQ(lanes_[3].patience(kStart + 4s), 8s);
+}
+
+TEST_F(ReconnectorTest, OneLongStopOfTheDestinationIsSoonForgotten) {
+  come_up(lanes_[2], kStart + 10s, 7s);
+  EXPECT_EQ(callers(kNone, kStart + 18s).size(), lanes_.size());
+}
+
+TEST_F(ReconnectorTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
+  come_up(lanes_[0], kStart + 1s, 900ms);
+  EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
+}
+
+}  // namespace
+}  // namespace pageferry

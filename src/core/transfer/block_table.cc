@@ -1,0 +1,212 @@
+#include "core/transfer/block_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pageferry {
+namespace {
+
+// Where little is dirty, scans run this far ahead, so that the link never waits for one.
+constexpr uint64_t kLeastBytesAhead = 8 * kMiB;
+
+}  // namespace
+
+BlockTable::BlockTable(Ledger& ledger)
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      clean_masks_(layout_.chunk_limit().value),
+      taken_masks_(layout_.chunk_limit().value),
+      clean_(clean_masks_),
+      taken_(taken_masks_),
+      rewritten_(divide_up(layout_.chunk_limit().value, 8)),
+      verified_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
+      settled_bytes_(ledger.settled().bytes()) {}
+
+void BlockTable::begin_pass(bool without_rewritten) {
+  PF_CHECK(pieces_taken_ == 0 && !frozen_);
+  sweeping_ = true;
+  without_rewritten_ = without_rewritten;
+  scanned_ = sweep_ = {};
+  bytes_ahead_ = 0;
+}
+
+void BlockTable::begin_last_pass(bool rewritten_last) {
+  begin_pass(rewritten_last);
+  frozen_ = true;
+  for (size_t i = 0; i < verified_.size(); ++i)
+    verified_[i].vouched = std::exchange(clean_masks_[i], 0);
+  // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
+  if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
+}
+
+void BlockTable::include_rewritten() {
+  if (std::exchange(without_rewritten_, false)) sweep_ = {};
+}
+
+bool BlockTable::pass_is_done() const {
+  return frozen_ ? remaining_bytes() == 0 : sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
+}
+
+std::optional<Scan> BlockTable::next_scan() const {
+  if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
+  if (frozen_) return Scan{layout_.clip(scanned_, kKeepChunks), true};
+  // A page that is protected early only has more time to be written again.
+  if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
+  return Scan{layout_.window(scanned_), false};
+}
+
+bool BlockTable::may_find_holes(ChunkRange chunks, Tracking tracking) const {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
+    if (tracking == Tracking::kLog && clean_[chunk] != 0) continue;
+    if (!ledger_.may_have_sent(chunk)) return true;
+  }
+  return false;
+}
+
+void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
+  for (size_t i = 0; i < scan.chunks.size(); ++i) {
+    ChunkIndex chunk = scan.chunks.first + i;
+    clean_[chunk] &= ~found.written[i];
+    if (!verified_.empty()) verified_[chunk.value].vouched &= ~found.written[i];
+    if (!verified_.empty() && scan.last) count_missed(chunk);
+    if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
+  }
+  if (scan.last != frozen_) return;
+  for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
+    if (clean_[chunk] == kAllBlocks) continue;
+    uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
+    (is_left_out(chunk) ? rewritten_bytes_ : bytes_ahead_) += bytes;
+  }
+  scanned_ = scan.chunks.limit;
+  skip_idle_chunks();
+}
+
+std::optional<Piece> BlockTable::take_next(const Footprint& leave, Room room) {
+  if (!can_sweep()) return {};
+  bool has_due = (due(sweep_) & ~leave.mask) != 0;
+  std::optional<Piece> piece = take_due(sweep_, ~leave.mask, room);
+  if (!has_due) sweep_ = leave.chunks.limit;
+  skip_idle_chunks();
+  return piece;
+}
+
+std::optional<Piece> BlockTable::take_due(ChunkIndex chunk, BlockMask blocks, Room room) {
+  blocks &= due(chunk);
+  if (std::cmp_less_equal(std::popcount(blocks), room.blocks)) return take(chunk, blocks);
+  if (!room.may_split) return {};
+  return take(chunk, blocks & first_blocks(std::countr_zero(blocks) + room.blocks));
+}
+
+std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
+  blocks &= available(chunk);
+  if (blocks == 0) return {};
+
+  // Out of turn, before the last scan has come by, nothing vouches for a clean block.
+  if (chunk >= scanned_) clean_[chunk] &= ~blocks;
+  BlockMask& fingerprinted = ledger_.fingerprinted()[chunk];
+  Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
+  // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
+  if (!frozen_) fingerprinted &= ~blocks;
+  ledger_.note_sending(chunk);
+  taken_[chunk] |= blocks;
+  ++pieces_taken_;
+  bytes_ahead_ -= std::min(bytes_ahead_, bytes_of(blocks));
+  return piece;
+}
+
+void BlockTable::handle_sent(const Piece& piece) {
+  Changes changes = piece.changes;
+  if (piece.final && !verified_.empty()) {
+    // A clean block that has no fingerprint was a hole, so zeros are no change.
+    verified_[piece.chunk.value].changed |= changes.data | (changes.zeros & piece.comparable);
+    if (piece.chunk < scanned_) count_missed(piece.chunk);
+  }
+  if (piece.final) return;
+  bool rewritten = bytes_of(changes.data & piece.comparable) >= kRewrittenBytes;
+  uint8_t& bits = rewritten_[piece.chunk.value / 8];
+  uint8_t bit = 1 << piece.chunk.value % 8;
+  bits = rewritten ? bits | bit : bits & ~bit;
+  if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
+}
+
+// A fault may have a chunk compared before the last scan has come by, so either can be first.
+void BlockTable::count_missed(ChunkIndex chunk) {
+  auto& [vouched, changed] = verified_[chunk.value];
+  missed_blocks_ += std::popcount(vouched & changed);
+  vouched &= ~changed;
+}
+
+void BlockTable::handle_delivered(const Piece& piece) {
+  taken_[piece.chunk] &= ~piece.blocks;
+  --pieces_taken_;
+  if (piece.final) return settle(piece.chunk, piece.blocks);
+  ledger_.fingerprinted()[piece.chunk] |= piece.blocks;
+  clean_[piece.chunk] |= piece.blocks;
+  any_clean_ = true;
+}
+
+void BlockTable::release(const Piece& piece) {
+  taken_[piece.chunk] &= ~piece.blocks;
+  --pieces_taken_;
+  sweep_ = std::min(sweep_, piece.chunk);
+}
+
+std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
+  while (has_clean_bitmap()) {
+    ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));
+    kept_ = chunks.limit;
+    if (std::ranges::none_of(clean_masks(chunks), std::identity())) continue;
+    ++clean_bitmaps_taken_;
+    return chunks;
+  }
+  return {};
+}
+
+std::span<const BlockMask> BlockTable::clean_masks(ChunkRange chunks) const {
+  return std::span(clean_masks_).subspan(chunks.first.value, chunks.size());
+}
+
+void BlockTable::handle_clean_bitmap_delivered(ChunkRange chunks) {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean_[chunk]);
+  --clean_bitmaps_taken_;
+}
+
+void BlockTable::release_clean_bitmap(ChunkRange chunks) {
+  kept_ = std::min(kept_, chunks.first);
+  --clean_bitmaps_taken_;
+}
+
+uint64_t BlockTable::remaining_bytes() const {
+  uint64_t done = frozen_ ? settled_bytes_ : sweep_.value * kChunkBytes;
+  return layout_.bytes() - std::min(done, layout_.bytes());
+}
+
+BlockMask BlockTable::available(ChunkIndex chunk) const {
+  return layout_.blocks(chunk) & ~taken_[chunk] & ~ledger_.settled()[chunk];
+}
+
+BlockMask BlockTable::doubtful(ChunkIndex chunk) const {
+  return available(chunk) & (chunk < scanned_ ? ~clean_[chunk] : kAllBlocks);
+}
+
+BlockMask BlockTable::due(ChunkIndex chunk) const {
+  return clean_[chunk] == kAllBlocks || is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
+}
+
+ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
+  for (limit = std::min(limit, layout_.chunk_limit()); from < limit && due(from) == 0;) ++from;
+  return from;
+}
+
+void BlockTable::skip_idle_chunks() {
+  sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kGiB / kChunkBytes));
+  if (frozen_ && sweep_ == layout_.chunk_limit()) include_rewritten();
+}
+
+void BlockTable::settle(ChunkIndex chunk, BlockMask blocks) {
+  BlockMask& settled = ledger_.settled()[chunk];
+  settled_bytes_ += bytes_of(blocks & ~settled);
+  settled |= blocks;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,157 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/handover/ledger.h"
+#include "core/transfer/scan.h"
+
+namespace pageferry {
+
+// What a lane found when it looked at a piece: the blocks that have to travel, and those that have
+// become zero.
+struct Changes {
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+};
+
+// Some blocks of one chunk, taken to be sent as one frame.
+struct Piece {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+  // Of those, the ones whose fingerprint tells what the destination holds,
+  BlockMask comparable = 0;
+  // and the ones that the last scan has shown to be right there already.
+  BlockMask unchanged = 0;
+  bool final = false;
+  Changes changes;  // Once it has been examined.
+
+  // The blocks that have to be examined.
+  BlockMask doubtful() const { return blocks & ~unchanged; }
+};
+
+// How large a piece may be. A chunk is split only for the first piece of a batch, since it would
+// not be seen to be rewritten in parts.
+struct Room {
+  uint64_t blocks = kChunkBlocks;
+  bool may_split = true;
+};
+
+// The source's account of every block: what the destination holds of it, and what is on its way.
+//
+// A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
+// VM is paused, and only what it delivers is final.
+//
+// A block is clean if precopy delivered it and no scan since has doubted it. So is a hole that was
+// never sent, since the destination begins with zeros. Only the last scan's word makes a clean
+// block final. Cleanness is not in the ledger, so a restarted agent, which may have missed a scan's
+// result, starts with none.
+class BlockTable {
+ public:
+  // A chunk counts as rewritten if this much of it has changed, and is left out only if the others
+  // of its aligned 2 MiB do too. A hot chunk among cold ones would keep many vCPUs waiting.
+  static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
+
+  explicit BlockTable(Ledger& ledger);
+
+  // Rewritten chunks, which had changed all over when they were last sent, may be left out.
+  void begin_pass(bool without_rewritten = false);
+  // Nothing is taken at this point: pieces of precopy have been released. Rewritten chunks may be
+  // left out until the rest has been taken, or until include_rewritten().
+  void begin_last_pass(bool rewritten_last = false);
+  void include_rewritten();
+  bool leaves_out_rewritten() const { return without_rewritten_; }
+  bool frozen() const { return frozen_; }
+  bool pass_is_done() const;
+
+  std::optional<Scan> next_scan() const;
+  // Whether it is worth looking for holes in the chunks of a scan. A log remembers those it has
+  // seen.
+  bool may_find_holes(ChunkRange chunks, Tracking tracking) const;
+  void handle_scanned(const Scan& scan, const Findings& found);
+
+  // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
+  // caller sees to. It may give none although can_sweep(), to keep each call short.
+  std::optional<Piece> take_next(const Footprint& leave, Room room = {});
+  ChunkIndex sweep() const { return sweep_; }
+  bool can_sweep() const { return sweep_ < scanned_; }
+
+  // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
+  std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
+
+  // Those of them that would have to be examined.
+  BlockMask doubtful(ChunkIndex chunk) const;
+
+  // As take(), but only what the sweep would send, as far as there is room.
+  std::optional<Piece> take_due(ChunkIndex chunk, BlockMask blocks, Room room);
+  // What the sweep would send of a chunk.
+  BlockMask due(ChunkIndex chunk) const;
+
+  // The first chunk from `from` on that has something due. It looks no further than `limit`.
+  ChunkIndex first_due(ChunkIndex from, ChunkIndex limit) const;
+
+  void handle_sent(const Piece& piece);
+  // Only when verifying: the blocks that the last scan called clean, and that had changed.
+  uint64_t missed_blocks() const { return missed_blocks_; }
+  // A running total of the chunks that a pass found rewritten, or left out though they were
+  // written.
+  uint64_t rewritten_bytes() const { return rewritten_bytes_; }
+
+  // Each piece ends in one of these two ways.
+  void handle_delivered(const Piece& piece);
+  void release(const Piece& piece);
+
+  // The next chunks that the last scan has clean blocks in, and the same two ends for them.
+  std::optional<ChunkRange> take_clean_bitmap();
+  std::span<const BlockMask> clean_masks(ChunkRange chunks) const;
+  void handle_clean_bitmap_delivered(ChunkRange chunks);
+  void release_clean_bitmap(ChunkRange chunks);
+  bool has_clean_bitmap() const { return frozen_ && kept_ < scanned_; }
+  // The last scan is over, and the destination has heard of every block that it found clean.
+  bool all_kept() const { return kept_ == layout_.chunk_limit() && clean_bitmaps_taken_ == 0; }
+
+  const Layout& layout() const { return layout_; }
+  bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
+  // What the present pass has yet to look at, or in the last pass, to settle.
+  uint64_t remaining_bytes() const;
+
+ private:
+  struct Verified {
+    BlockMask vouched = 0;  // They would have been kept, and have not been counted as missed.
+    BlockMask changed = 0;
+  };
+
+  BlockMask available(ChunkIndex chunk) const;
+  bool is_left_out(ChunkIndex chunk) const {
+    return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;
+  }
+  void count_missed(ChunkIndex chunk);
+  void skip_idle_chunks();
+  void settle(ChunkIndex chunk, BlockMask blocks);
+
+  Ledger& ledger_;
+  const Layout& layout_;
+  std::vector<BlockMask> clean_masks_;
+  std::vector<BlockMask> taken_masks_;
+  BlockMap clean_;
+  BlockMap taken_;
+  std::vector<uint8_t> rewritten_;  // A bit for each chunk.
+  uint64_t rewritten_bytes_ = 0;
+  uint64_t pieces_taken_ = 0;
+  uint64_t clean_bitmaps_taken_ = 0;
+  uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
+  std::vector<Verified> verified_;  // By chunk, and only when verifying.
+  uint64_t missed_blocks_ = 0;
+  uint64_t settled_bytes_;
+
+  bool sweeping_ = false;
+  bool without_rewritten_ = false;
+  bool frozen_ = false;
+  bool any_clean_ = false;
+  ChunkIndex scanned_;  // Everything before this has been scanned in this pass,
+  ChunkIndex sweep_;    // taken or skipped,
+  ChunkIndex kept_;     // and announced if it is clean.
+};
+
+}  // namespace pageferry

@@ -1,0 +1,191 @@
+#include "core/transfer/block_table.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Extent kEverything{0, 0, 2 * kChunkBytes};
+
+class BlockTableTest : public testing::Test {
+ protected:
+  explicit BlockTableTest(RegionShape shape = {2 * kChunkBytes, kBlockBytes})
+      : test_{{}, {shape}} {}
+
+  // A scan of precopy reports written pages, and the last one unwritten pages.
+  Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
+    Findings found(scan);
+    found.mark(table_->layout(), table_->layout().extent(scan.chunks), scan.last);
+    for (Extent extent : reported) found.mark(table_->layout(), extent, !scan.last);
+    return found;
+  }
+
+  void scan(const std::vector<Extent>& reported) {
+    Scan next = table_->next_scan().value();
+    table_->handle_scanned(next, findings(next, reported));
+  }
+
+  void scan_and_find_only_holes() {
+    Scan next = table_->next_scan().value();
+    Findings found(next);
+    found.hole.flip();
+    table_->handle_scanned(next, found);
+  }
+
+  std::optional<Piece> take_next() {
+    return table_->take_next({{table_->sweep(), table_->sweep() + 1}});
+  }
+
+  // Delivers all that the sweep gives.
+  std::vector<Piece> sweep() {
+    std::vector<Piece> pieces;
+    while (std::optional<Piece> piece = take_next()) {
+      table_->handle_delivered(*piece);
+      pieces.push_back(*piece);
+    }
+    return pieces;
+  }
+
+  std::vector<Piece> precopy(const std::vector<Extent>& written) {
+    table_->begin_pass();
+    scan(written);
+    return sweep();
+  }
+
+  TestLedger test_;
+  std::optional<BlockTable> table_{test_.ledger};
+};
+
+TEST_F(BlockTableTest, NothingIsSentBeforeItsScanHasProtectedIt) {
+  table_->begin_pass();
+  EXPECT_FALSE(take_next());
+  scan({});
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(table_->pass_is_done());
+}
+
+TEST_F(BlockTableTest, ALaterPassSendsOnlyWhatWasWritten) {
+  precopy({});
+  std::vector<Piece> pieces = precopy({{0, kChunkBytes + kBlockBytes, kBlockBytes}});
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{1});
+  EXPECT_EQ(pieces[0].blocks, 0b10);
+  EXPECT_EQ(pieces[0].comparable, 0b10);
+}
+
+TEST_F(BlockTableTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) {
+  precopy({});
+  table_->begin_pass();
+  scan({{0, 0, kBlockBytes}});
+  Piece lost = take_next().value();
+  EXPECT_FALSE(table_->pass_is_done());
+  table_->release(lost);
+  Piece again = take_next().value();
+  EXPECT_EQ(again.blocks, lost.blocks);
+  EXPECT_EQ(again.comparable, 0);
+}
+
+// Two pages of 2 MiB have been written, and all has changed but for a part of the last chunk.
+class RewrittenTest : public BlockTableTest {
+ protected:
+  RewrittenTest() : BlockTableTest({4 * kMiB, 2 * kMiB}) {
+    precopy({});
+    for (Piece piece : precopy({kBoth})) {
+      piece.changes.data = piece.chunk == ChunkIndex{15} ? 0xffff : kAllBlocks;
+      table_->handle_sent(piece);
+    }
+  }
+
+  static constexpr Extent kBoth{0, 0, 4 * kMiB};
+};
+
+TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
+  EXPECT_EQ(table_->rewritten_bytes(), 15 * kChunkBytes);
+  table_->begin_pass(true);
+  scan({kBoth});
+  std::vector<Piece> pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(0).chunk, ChunkIndex{8});
+  EXPECT_TRUE(table_->pass_is_done());
+  EXPECT_EQ(table_->rewritten_bytes(), 23 * kChunkBytes);
+
+  table_->begin_last_pass();
+  scan({kBoth});
+  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], 0);
+  pieces = sweep();
+  EXPECT_EQ(pieces.size(), 8);
+  EXPECT_EQ(pieces.at(7).chunk, ChunkIndex{7});
+}
+
+TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
+  table_->begin_last_pass(true);
+  scan({});
+  std::vector<Piece> pieces = sweep();
+  ASSERT_EQ(pieces.size(), 16);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{8});
+  EXPECT_EQ(pieces[8].chunk, ChunkIndex{0});
+  EXPECT_TRUE(table_->pass_is_done());
+}
+
+TEST_F(BlockTableTest, OnlyWhatTheLastScanVouchesForIsKept) {
+  precopy({});
+  table_->begin_last_pass();
+  EXPECT_FALSE(table_->take_clean_bitmap());
+  scan({{0, kBlockBytes, kChunkBytes - kBlockBytes}});
+  ChunkRange kept = table_->take_clean_bitmap().value();
+  EXPECT_THAT(std::vector(table_->clean_masks(kept).begin(), table_->clean_masks(kept).end()),
+              testing::ElementsAre(~BlockMask{1}, 0));
+  table_->handle_clean_bitmap_delivered(kept);
+  EXPECT_EQ(table_->remaining_bytes(), kChunkBytes + kBlockBytes);
+  EXPECT_EQ(sweep().size(), 2);
+  EXPECT_TRUE(table_->pass_is_done());
+}
+
+TEST_F(BlockTableTest, AScanOfPrecopyThatEndsAfterThePauseIsNotTheLastScan) {
+  precopy({});
+  table_->begin_pass();
+  Scan late = table_->next_scan().value();
+  table_->begin_last_pass();
+  table_->handle_scanned(late, findings(late, {{0, 0, kBlockBytes}}));
+  EXPECT_FALSE(table_->take_clean_bitmap());
+  scan({kEverything});
+  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], ~BlockMask{1});
+}
+
+TEST_F(BlockTableTest, AFaultBeforeTheLastScanTrustsNothing) {
+  precopy({});
+  table_->begin_last_pass();
+  EXPECT_EQ(table_->take({0}, 1).value().unchanged, 0);
+  scan({kEverything});
+  EXPECT_EQ(table_->take({0}, 0b11).value().unchanged, 0b10);
+  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], ~BlockMask{1});
+}
+
+TEST_F(BlockTableTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
+  table_->begin_pass();
+  scan({});
+  table_->release(take_next().value());
+  table_.emplace(test_.ledger);
+  table_->begin_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+
+  table_->begin_last_pass();
+  scan_and_find_only_holes();
+  EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
+  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[1], kAllBlocks);
+}
+
+TEST_F(BlockTableTest, ARestartedAgentComparesEverything) {
+  precopy({});
+  table_.emplace(test_.ledger);
+  table_->begin_last_pass();
+  scan({kEverything});
+  EXPECT_FALSE(table_->take_clean_bitmap());
+  Piece piece = take_next().value();
+  EXPECT_EQ(piece.unchanged, 0);
+  EXPECT_EQ(piece.comparable, kAllBlocks);
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,129 @@
+#include "core/transfer/fault_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pageferry {
+namespace {
+
+// A page with one waiter is due this many of its own wire times after it was asked for. That is
+// also about how many places a page with many waiters can jump.
+constexpr int kLeeway = 32;
+
+// After this many bytes of smaller pages, a larger one that they overtook sends a chunk.
+constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
+
+}  // namespace
+
+FaultScheduler::FaultScheduler(BlockTable& table) : table_(table) { pages_.reserve(kMaxRequests); }
+
+bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters, Rate link,
+                                    Instant now) {
+  return add(footprint, link.time_for(footprint.bytes()) * kLeeway / waiters, now);
+}
+
+void FaultScheduler::handle_borrow(const Footprint& blocks, Instant now) {
+  if (!borrows_.full()) borrows_.push({blocks, now});
+}
+
+bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant now) {
+  for (Page& page : pages_) {
+    if (page.footprint != footprint) continue;
+    page.due = std::min(page.due, page.asked + leeway);
+    return false;
+  }
+  // A request that finds no room is not lost: bulk brings every page.
+  if (pages_.size() == kMaxRequests || table_.is_settled(footprint)) return false;
+  pages_.push_back({footprint, footprint.chunks.first, now, now + leeway});
+  return true;
+}
+
+bool FaultScheduler::has_open_page() const { return std::ranges::any_of(pages_, &Page::is_open); }
+
+std::optional<Piece> FaultScheduler::take() {
+  taken_from_ = nullptr;
+  if (std::optional<Piece> piece = take_borrowed()) return piece;
+  while (Page* page = taken_from_ = choose()) {
+    if (std::optional<Piece> piece = take_from(*page)) return piece;
+    if (table_.is_settled(page->footprint)) pages_.erase(pages_.begin() + (page - pages_.data()));
+  }
+  return {};
+}
+
+std::optional<Piece> FaultScheduler::take_more(uint64_t room) {
+  if (taken_from_ == nullptr || room == 0) return {};
+  return take_from(*taken_from_, room);
+}
+
+std::optional<Piece> FaultScheduler::take_borrowed() {
+  while (!borrows_.empty() && (overtaking_bytes_ < kOvertakingBytes || !has_open_page())) {
+    auto [blocks, asked] = borrows_.pop();
+    std::optional<Piece> piece = table_.take(blocks.chunks.first, blocks.mask);
+    if (!piece || piece->blocks != blocks.mask) add(blocks, {}, asked);
+    if (!piece) continue;
+    overtaking_bytes_ += bytes_of(piece->blocks);
+    return piece;
+  }
+  return {};
+}
+
+Footprint FaultScheduler::wanted(ChunkIndex chunk) const {
+  Footprint wanted{{chunk, chunk + 1}};
+  for (const Page& page : pages_) {
+    if (!page.footprint.chunks.contains(chunk)) continue;
+    wanted = {{chunk, page.footprint.chunks.limit}, wanted.mask | page.footprint.mask};
+  }
+  return wanted;
+}
+
+void FaultScheduler::handle_delivered(const Piece& piece) {
+  std::erase_if(pages_, [&](const Page& page) {
+    return !page.is_open() && page.footprint.overlaps(piece.chunk, piece.blocks) &&
+           table_.is_settled(page.footprint);
+  });
+}
+
+void FaultScheduler::handle_released(const Piece& piece) {
+  for (Page& page : pages_) {
+    if (page.footprint.overlaps(piece.chunk, piece.blocks)) {
+      page.next = std::min(page.next, piece.chunk);
+    }
+  }
+}
+
+FaultScheduler::Page* FaultScheduler::choose() {
+  auto rank = [](const Page& page) { return std::pair(!page.begun, page.due); };
+  Page* smallest = nullptr;  // The first in rank of the smallest pages,
+  Page* largest = nullptr;   // and of the larger ones, which take turns by when they are due.
+  for (Page& page : pages_) {
+    if (!page.is_open()) continue;
+    if (smallest == nullptr || std::pair(page.footprint.bytes(), rank(page)) <
+                                   std::pair(smallest->footprint.bytes(), rank(*smallest))) {
+      smallest = &page;
+    }
+  }
+  if (overtaking_bytes_ < kOvertakingBytes) return smallest;
+
+  overtaking_bytes_ = 0;
+  for (Page& page : pages_) {
+    if (!page.is_open() || page.footprint.bytes() == smallest->footprint.bytes()) continue;
+    if (largest == nullptr || page.due < largest->due) largest = &page;
+  }
+  return largest != nullptr ? largest : smallest;
+}
+
+std::optional<Piece> FaultScheduler::take_from(Page& page, uint64_t room) {
+  for (; page.is_open(); ++page.next) {
+    if (std::cmp_greater(std::popcount(table_.doubtful(page.next) & page.footprint.mask), room))
+      return {};
+    std::optional<Piece> piece = table_.take(page.next, page.footprint.mask);
+    if (!piece) continue;
+    ++page.next;
+    page.begun = true;
+    overtaking_bytes_ += bytes_of(piece->blocks);
+    return piece;
+  }
+  return {};
+}
+
+}  // namespace pageferry

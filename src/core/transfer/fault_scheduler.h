@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ring.h"
+#include "core/transfer/block_table.h"
+
+namespace pageferry {
+
+// The pages that one VM's vCPUs wait for, and the order in which to send them.
+//
+// A page is finished before the next is begun. The next is the one that is due first, and a page is
+// due sooner the fewer bytes it has for each vCPU that it frees. Waiting brings every page to the
+// front in the end. Smaller pages overtake a larger one, which keeps a share.
+class FaultScheduler {
+ public:
+  explicit FaultScheduler(BlockTable& table);
+
+  // Returns true if the request is news.
+  bool handle_request(const Footprint& page, uint32_t waiters, Rate link, Instant now);
+
+  // For a few blocks that are to be lent. They come by the hundred, so they are simply sent in
+  // turn. Only those that are on their way already are looked after like pages.
+  void handle_borrow(const Footprint& blocks, Instant now);
+
+  bool empty() const { return pages_.empty(); }
+  // True if take() may give something.
+  bool is_open() const { return !borrows_.empty() || has_open_page(); }
+  // The same, but for a few loans, which one lane sends sooner than it could wake another.
+  bool wants_help() const { return borrows_.size() > kFewBorrows || has_open_page(); }
+  std::optional<Piece> take();
+  // The next piece of the page that take() last gave a piece of, if it has no more than `room`
+  // doubtful blocks. No other call comes in between.
+  std::optional<Piece> take_more(uint64_t room);
+
+  // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
+  Footprint wanted(ChunkIndex chunk) const;
+  bool wants(const Piece& piece) const { return (wanted(piece.chunk).mask & piece.blocks) != 0; }
+  void handle_delivered(const Piece& piece);
+  void handle_released(const Piece& piece);
+
+ private:
+  static constexpr size_t kFewBorrows = 8;
+
+  struct Page {
+    Footprint footprint;
+    ChunkIndex next;  // What lies before this is final, or on its way.
+    Instant asked;
+    Instant due;
+    bool begun = false;
+
+    bool is_open() const { return next < footprint.chunks.limit; }
+  };
+
+  bool has_open_page() const;
+  bool add(const Footprint& footprint, Duration leeway, Instant now);
+  std::optional<Piece> take_borrowed();
+  Page* choose();
+  std::optional<Piece> take_from(Page& page, uint64_t room = kChunkBlocks);
+
+  BlockTable& table_;
+  std::vector<Page> pages_;  // Oldest first.
+  Ring<std::pair<Footprint, Instant>> borrows_{kMaxRequests};
+  uint64_t overtaking_bytes_ = 0;
+  Page* taken_from_ = nullptr;  // By the last take(), and valid only until the pages next change.
+};
+
+}  // namespace pageferry

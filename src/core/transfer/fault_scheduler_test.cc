@@ -1,0 +1,90 @@
+#include "core/transfer/fault_scheduler.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+using testing::ElementsAre;
+
+// Pages 0 to 3 have 2 MiB each, and these two follow.
+constexpr PageIndex kSmallPage{64};
+constexpr PageIndex kGiantPage{128};
+
+class FaultSchedulerTest : public testing::Test {
+ protected:
+  FaultSchedulerTest() { table_.begin_last_pass(); }
+
+  void request(PageIndex page, uint32_t waiters = 1, Instant now = kStart) {
+    fault_scheduler_.handle_request(test_.layout.footprint(page), waiters, Rate::gbit(25), now);
+  }
+
+  // Takes up to `most` pieces, and returns their pages. A page is named once for each run.
+  std::vector<uint64_t> take(size_t most = SIZE_MAX) {
+    std::vector<uint64_t> pages;
+    for (std::optional<Piece> piece; most-- > 0 && (piece = fault_scheduler_.take());) {
+      uint64_t page = test_.layout.pages({piece->chunk, piece->chunk + 1}).first.value;
+      if (pages.empty() || pages.back() != page) pages.push_back(page);
+      taken_.push_back(*piece);
+    }
+    return pages;
+  }
+
+  TestLedger test_{{}, {{8 * kMiB, 2 * kMiB}, {kBlockBytes, kBlockBytes}, {kGiB, kGiB}}};
+  BlockTable table_{test_.ledger};
+  FaultScheduler fault_scheduler_{table_};
+  std::vector<Piece> taken_;
+};
+
+TEST_F(FaultSchedulerTest, ManyRequestsForAPageSendItOnce) {
+  request({1});
+  take(3);
+  request({1}, 2);
+  take();
+  EXPECT_EQ(taken_.size(), 8);
+}
+
+TEST_F(FaultSchedulerTest, ThePageThatFreesMostVcpusGoesFirstButNoneIsInterrupted) {
+  request({0});
+  request({1});
+  EXPECT_THAT(take(1), ElementsAre(0));
+  request({2}, 10);
+  EXPECT_THAT(take(), ElementsAre(0, 2, 1));
+}
+
+TEST_F(FaultSchedulerTest, APageThatHasWaitedLongGoesFirst) {
+  request({0});
+  request({1}, 300, kStart + 1s);
+  EXPECT_THAT(take(), ElementsAre(0, 1));
+}
+
+TEST_F(FaultSchedulerTest, SmallerPagesOvertakeAGiantOneWhichKeepsAShare) {
+  request(kGiantPage);
+  take(1);
+  request({0});
+  request(kSmallPage);
+  EXPECT_THAT(take(2), ElementsAre(kSmallPage.value, 0));
+  EXPECT_THAT(take(4), testing::Contains(kGiantPage.value));
+}
+
+TEST_F(FaultSchedulerTest, APageIsWantedUntilAllOfItIsDelivered) {
+  request({0});
+  take();
+  Piece lost = taken_[2];
+  table_.release(lost);
+  fault_scheduler_.handle_released(lost);
+  taken_.erase(taken_.begin() + 2);
+  take();
+  ASSERT_EQ(taken_.back().chunk, lost.chunk);
+
+  for (const Piece& piece : taken_) {
+    EXPECT_TRUE(fault_scheduler_.wants(piece));
+    table_.handle_delivered(piece);
+    fault_scheduler_.handle_delivered(piece);
+  }
+  request({0});
+  EXPECT_TRUE(fault_scheduler_.empty());
+}
+
+}  // namespace
+}  // namespace pageferry

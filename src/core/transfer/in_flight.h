@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/fixed_vector.h"
+#include "core/link/link_scheduler.h"
+#include "core/transfer/block_table.h"
+#include "core/transfer/state_parts.h"
+
+namespace pageferry {
+
+// Pieces that are examined, sent and acknowledged together, with at most one chunk's worth of
+// doubtful blocks among them. A database dirties a few blocks of a chunk, and a turn on the link,
+// a system call and an acknowledgement for each would cost more than its bytes.
+using Batch = FixedVector<Piece, kMaxBatchChunks>;
+
+// Payload that was taken back is replaced by nothing. Its frame still has to be acknowledged.
+using Payload = std::variant<std::monostate, Batch, ChunkRange, UnsentState::Part>;
+
+// One frame, or those of a batch, from when a lane takes its payload until it is acknowledged.
+struct InFlight {
+  Payload payload;
+  Priority priority;
+  uint64_t payload_bytes = 0;  // Of a batch that has been examined.
+  bool held = false;           // By the link scheduler.
+  Sequence first;              // Of its frames,
+  Sequence sequence;           // and the last.
+  Slot slot;
+  Duration place{};  // In the schedule of BulkShare.
+  Instant overdue;
+};
+
+// What one lane carries.
+struct LaneLoad {
+  std::optional<InFlight> next;  // Taken, and yet to be sent.
+  std::vector<InFlight> flights;
+};
+using LaneLoads = std::array<LaneLoad, LaneId::kCount>;
+
+}  // namespace pageferry

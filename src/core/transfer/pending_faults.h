@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/histogram.h"
+#include "core/driving.h"
+#include "wire/frames.h"
+
+namespace pageferry {
+
+// The pages that vCPUs at the destination wait for.
+//
+// Every lane asks for every one of them, whenever it next runs and again after it has reconnected.
+// So no request is lost with a lane, and none waits for a silent lane to be noticed. In a storm
+// all those copies would hold up the answers, so there one lane of each channel asks at once, and
+// the others only for what is overdue.
+class PendingFaults {
+ public:
+  PendingFaults() { waiting_.reserve(kMaxRequests); }
+
+  void add(PageIndex page, Instant now);
+  // The pages of `runs`, which are in order, that a vCPU waits for.
+  std::vector<PageRange> awaited_among(std::span<const PageRange> runs) const;
+  void handle_placed(PageRange pages, Instant now);
+  // For a fault that was served in another way.
+  void add_time(Duration time) { times_.add(time); }
+
+  void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
+  void handle_lane_down(LaneId lane) { led_[std::to_underlying(lane.channel())] = 0; }
+  std::optional<wire::Request> poll(LaneId lane, Instant now);
+
+  size_t waiting_pages() const { return waiting_.size(); }
+  wire::FaultTimes times() const;
+  const Histogram& histogram() const { return times_; }
+
+ private:
+  struct Waiting {
+    wire::Request request;
+    Instant since;
+    uint64_t serial;
+  };
+
+  std::vector<Waiting> waiting_;  // By serial.
+  uint64_t serial_ = 0;
+  std::array<uint64_t, LaneId::kCount> asked_{};  // Each lane has sent all up to this serial,
+  std::array<uint64_t, 2> led_{};                 // and each channel.
+  Histogram times_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,78 @@
+#include "core/transfer/pending_faults.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::Request;
+
+std::vector<Request> drain(PendingFaults& faults, LaneId lane, Instant now = kStart) {
+  std::vector<Request> requests;
+  while (std::optional<Request> request = faults.poll(lane, now)) requests.push_back(*request);
+  return requests;
+}
+
+TEST(PendingFaults, EveryLaneAsksOnceAndAgainAfterReconnecting) {
+  PendingFaults faults;
+  faults.add({7}, kStart);
+  faults.add({3}, kStart);
+  EXPECT_THAT(drain(faults, kUrgentLane), ElementsAre(Request{{7}}, Request{{3}}));
+  EXPECT_THAT(drain(faults, kBulkLane), ElementsAre(Request{{7}}, Request{{3}}));
+  EXPECT_THAT(drain(faults, kUrgentLane), IsEmpty());
+
+  faults.handle_placed({{7}, {8}}, kStart);
+  faults.handle_lane_up(kUrgentLane);
+  EXPECT_THAT(drain(faults, kUrgentLane), ElementsAre(Request{{3}}));
+}
+
+TEST(PendingFaults, AnotherWaiterIsAnnouncedAndThePageIsTimedFromTheFirst) {
+  PendingFaults faults;
+  faults.add({7}, kStart);
+  drain(faults, kUrgentLane);
+  faults.add({7}, kStart + 2ms);
+  EXPECT_THAT(drain(faults, kUrgentLane), ElementsAre(Request{{7}, 2}));
+  faults.handle_placed({{0}, {8}}, kStart + 3ms);
+  EXPECT_EQ(faults.times(), (wire::FaultTimes{1, 3ms, 3ms, 3ms}));
+}
+
+class FaultsInAStorm : public testing::Test {
+ protected:
+  static constexpr size_t kCount = 100;
+  static constexpr LaneId kOtherLane = LaneId::of(Channel::kUrgent, 1);
+
+  FaultsInAStorm() {
+    for (uint64_t page = 0; page < kCount; ++page) faults_.add({page}, kStart);
+    EXPECT_EQ(drain(faults_, kUrgentLane).size(), kCount);
+  }
+
+  PendingFaults faults_;
+};
+
+TEST_F(FaultsInAStorm, EachChannelAsksOnce) {
+  EXPECT_THAT(drain(faults_, kOtherLane), IsEmpty());
+  EXPECT_EQ(drain(faults_, kBulkLane).size(), kCount);
+  faults_.add({kCount}, kStart);
+  EXPECT_THAT(drain(faults_, kOtherLane), ElementsAre(Request{{kCount}}));
+  EXPECT_THAT(drain(faults_, kUrgentLane, kStart + 1ms), IsEmpty());
+}
+
+TEST_F(FaultsInAStorm, EveryLaneAsksForWhatIsOverdue) {
+  EXPECT_EQ(drain(faults_, kOtherLane, kStart + 1s).size(), kCount);
+}
+
+TEST_F(FaultsInAStorm, AnotherLaneAsksAtOnceForWhatWasLostWithOne) {
+  faults_.handle_lane_down(kUrgentLane);
+  EXPECT_EQ(drain(faults_, kOtherLane).size(), kCount);
+}
+
+TEST(PendingFaults, AFloodTakesBoundedMemory) {
+  PendingFaults faults;
+  for (uint64_t page = 0; page <= kMaxRequests; ++page) faults.add({page}, kStart);
+  EXPECT_EQ(drain(faults, kUrgentLane).size(), kMaxRequests);
+}
+
+}  // namespace
+}  // namespace pageferry

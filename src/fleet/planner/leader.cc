@@ -1,0 +1,216 @@
+#include "fleet/planner/leader.h"
+
+#include <unistd.h>
+
+#include "base/fleet_timing.h"
+#include "daemon/log.h"
+#include "os/wait.h"
+
+namespace pageferry::fleet {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kElectionInterval = 250ms;
+constexpr Duration kCallerPatience = 3s;
+constexpr Duration kComplaintInterval = 5s;
+constexpr std::string_view kStandingBy = "this planner is not the active one";
+
+int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+std::string this_process() {
+  std::array<char, 256> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  return fmt::format("process {} on {}", ::getpid(), host.data());
+}
+
+}  // namespace
+
+Leader::Leader(PlannerConfig config, Etcd store, const SealKey& key)
+    : config_(std::move(config)),
+      key_(key),
+      store_(std::move(store)),
+      keeper_(std::bind_front(&Leader::stand_for_election, this)),
+      dispatcher_(std::bind_front(&Leader::give_orders, this)) {}
+
+void Leader::resign() { keeper_ = {}; }
+
+void Leader::replace_keys(Etcd store, const SealKey& key) {
+  Lock lock(mutex_);
+  if (std::optional<v1::Intent> intent = unseal(stored_, key_.load())) {
+    stored_ = seal(*intent, key);
+  }
+  key_.store(key);
+  fresh_store_ = std::move(store);
+}
+
+Result<> Leader::check_pulse() {
+  Lock lock(mutex_);
+  if (!std::exchange(keeper_has_run_, false)) return fail("the thread for etcd is stuck");
+  if (!std::exchange(dispatcher_has_run_, false)) return fail("the thread for orders is stuck");
+  return {};
+}
+
+// Only the keeper uses the store, so it is the one to change it.
+void Leader::begin_round() {
+  Lock lock(mutex_);
+  keeper_has_run_ = true;
+  if (fresh_store_) store_ = *std::exchange(fresh_store_, std::nullopt);
+}
+
+void Leader::stand_for_election(std::stop_token stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kElectionInterval)) {
+    begin_round();
+    Result<std::optional<LeaderLease>> lease =
+        LeaderLease::try_take(store_, config_.cell, this_process());
+    if (!lease) complain(lease.error());
+    if (!lease || !*lease) continue;
+    log::info("elected", {{"cell", config_.cell}, {"intent", (*lease)->found().version()}});
+    serve_term(**lease, stop);
+    end_term();
+    (*lease)->leave();
+    log::info("out of office", {{"cell", config_.cell}});
+  }
+}
+
+void Leader::serve_term(LeaderLease& lease, std::stop_token stop) {
+  v1::Intent intent = lease.found();
+  Lock lock(mutex_);
+  ++terms_;
+  cell_.emplace(config_.cell, config_.limits, now(), unix_ms());
+  cell_->recall(intent);
+  stored_.Clear();
+
+  while (!stop.stop_requested() && !lease.is_lost()) {
+    lease_expiry_ = lease.expiry();
+    if (cell_->intent().version() != intent.version()) intent = cell_->intent();
+    lock.unlock();
+    begin_round();
+    Result<> kept = lease.keep(intent);
+    if (!kept) complain(kept.error());
+    if (!kept) std::this_thread::sleep_for(kPollInterval);
+    lock.lock();
+    if (kept && stored_.version() != intent.version()) {
+      stored_ = seal(intent, key_.load());
+      cell_->handle_stored(intent.version());
+    }
+    polled_.wait_for(lock, kPollInterval,
+                     [&] { return cell_->intent().version() != intent.version(); });
+  }
+}
+
+void Leader::end_term() {
+  Lock lock(mutex_);
+  cell_.reset();
+  for (auto [host, stream] : std::exchange(streams_, {})) stream->hang_up(kStandingBy);
+}
+
+void Leader::complain(const Error& error) {
+  if (now() < next_complaint_) return;
+  next_complaint_ = now() + kComplaintInterval;
+  log::warn("trouble with etcd", {{"error", error.message}});
+}
+
+// Each report that the cell has was written before this test, and orders are void kOrderLife after
+// the report that they answer. So however late they leave or arrive, none outlives the lease.
+bool Leader::holds_lease() const { return cell_ && now() + kOrderLife <= lease_expiry_; }
+
+void Leader::give_orders(std::stop_token stop) {
+  std::string last_doubt;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
+    Lock lock(mutex_);
+    dispatcher_has_run_ = true;
+    if (!holds_lease()) continue;
+    bool was_in_roll_call = cell_->in_roll_call();
+    for (auto& [host, orders] : cell_->poll(now())) {
+      if (orders.has_copy()) *orders.mutable_copy() = stored_;
+      streams_.at(host)->send(std::move(orders));
+    }
+    if (was_in_roll_call && !cell_->in_roll_call())
+      log::info("active", {{"hosts", streams_.size()}});
+    std::string doubt = cell_->in_roll_call() ? "" : cell_->doubt();
+    if (std::exchange(last_doubt, doubt) != doubt && !doubt.empty()) {
+      log::warn("the cell has stopped", {{"why", doubt}});
+    }
+    for (const std::string& news : cell_->take_news()) log::info("news", {{"what", news}});
+    polled_.notify_all();
+  }
+}
+
+void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& report) {
+  std::optional<v1::Intent> copy;
+  if (report.number() == 1) {
+    copy = unseal(report.copy(), key_.load());
+    if (!copy) report.clear_copy();
+  }
+  Lock lock(mutex_);
+  if (!cell_) return stream.hang_up(kStandingBy);
+  if (report.number() == 1) {
+    AgentStream* older = std::exchange(streams_[host], &stream);
+    if (older != nullptr && older != &stream) older->hang_up("this host has called again");
+  }
+  if (auto known = streams_.find(host); known == streams_.end() || known->second != &stream) {
+    return stream.hang_up("this call is out of date");
+  }
+  if (copy && copy->version() > cell_->intent().version()) {
+    log::warn("etcd was behind a host's copy of the intent",
+              {{"host", host}, {"had", cell_->intent().version()}, {"now", copy->version()}});
+    cell_->recall(*std::move(copy));
+  } else if (copy && cell_->has_missed(copy->version())) {
+    log::error("changes were lost with etcd's data; check cordons, drains and the rollout",
+               {{"host", host}, {"its_copy", copy->version()}});
+    cell_->handle_missed(copy->version());
+  }
+  cell_->handle_report(host, report, now());
+}
+
+void Leader::forget(const std::string& host, const AgentStream& stream) {
+  Lock lock(mutex_);
+  auto known = streams_.find(host);
+  if (known == streams_.end() || known->second != &stream) return;
+  streams_.erase(known);
+  cell_->handle_hang_up(host);
+}
+
+Result<> Leader::check_active() const {
+  if (!cell_) return fail("{}", kStandingBy);
+  if (!holds_lease()) return fail("the active planner has lost touch with etcd");
+  if (cell_->in_roll_call()) return fail("a new planner is waiting for the hosts to report");
+  return {};
+}
+
+Result<> Leader::await(Lock& lock, std::string_view what,
+                       const std::function<Result<bool>()>& settled) {
+  uint64_t term = terms_;
+  Instant deadline = now() + kCallerPatience;
+  while (!PF_TRY(settled())) {
+    polled_.wait_until(lock, deadline);
+    PF_TRY(check_active());
+    if (term != terms_ || now() >= deadline) return fail("still waiting for {}", what);
+  }
+  return {};
+}
+
+Result<> Leader::look(const std::function<Result<>(Cell&)>& action) {
+  Lock lock(mutex_);
+  PF_TRY(check_active());
+  return action(*cell_);
+}
+
+Result<> Leader::change(const std::function<Result<>(Cell&)>& action, Doubt doubt) {
+  Lock lock(mutex_);
+  PF_TRY(check_active());
+  if (doubt == Doubt::kHeed && !cell_->trusts_intent()) return fail("{}", cell_->doubt());
+  PF_TRY(action(*cell_));
+  uint64_t version = cell_->intent().version();
+  return await(lock, "etcd and the witnesses to store the change; see `pageferry hosts`",
+               [&] { return cell_->safe_version() >= version; });
+}
+
+Result<> Leader::grant_reboot(const std::string& host) {
+  Lock lock(mutex_);
+  PF_TRY(check_active());
+  uint64_t ticket = PF_TRY(cell_->ask_to_reboot(host));
+  return await(lock, "the host's agent", [&] { return cell_->grant_reboot(host, ticket); });
+}
+
+}  // namespace pageferry::fleet

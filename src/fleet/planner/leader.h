@@ -1,0 +1,87 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "fleet/cell.h"
+#include "fleet/planner/config.h"
+#include "fleet/planner/leader_lease.h"
+#include "fleet/planner/seal.h"
+#include "os/thread.h"
+
+namespace pageferry::fleet {
+
+// The planner's end of one agent's call. Neither method waits, or calls back.
+class AgentStream {
+ public:
+  virtual ~AgentStream() = default;
+  virtual void send(v1::Orders orders) = 0;
+  virtual void hang_up(std::string_view why) = 0;
+};
+
+// Stands for election, and during each term of office joins a Cell to etcd, the agents and the
+// callers. Any thread may use it. An error of kind kFailed means "ask again, or ask another".
+class Leader {
+ public:
+  // `key` seals the hosts' copies of the intent.
+  Leader(PlannerConfig config, Etcd store, const SealKey& key);
+
+  // Ends the term, if there is one, and stands no more.
+  void resign();
+  // Goes on with these, in the same term. Hosts get copies with the new seal when they next call.
+  void replace_keys(Etcd store, const SealKey& key);
+  // Fails if a thread has made no round since the last check, and hangs if the lock is stuck.
+  Result<> check_pulse();
+
+  // A line must be forgotten before it is destroyed.
+  void hear(const std::string& host, AgentStream& stream, v1::Report& report);
+  void forget(const std::string& host, const AgentStream& stream);
+
+  // Runs `action` on the cell, if this planner may act. change() then waits until the intent is
+  // safe. Unless told to ignore that, it refuses while the cell does not trust its intent.
+  enum class Doubt { kHeed, kIgnore };
+  Result<> look(const std::function<Result<>(Cell&)>& action);
+  Result<> change(const std::function<Result<>(Cell&)>& action, Doubt doubt = Doubt::kHeed);
+
+  // Succeeds only if the host may reboot now.
+  Result<> grant_reboot(const std::string& host);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void stand_for_election(std::stop_token stop);
+  void serve_term(LeaderLease& lease, std::stop_token stop);
+  void end_term();
+  void begin_round();
+  void complain(const Error& error);
+  void give_orders(std::stop_token stop);
+  bool holds_lease() const;
+  Result<> check_active() const;
+  // Waits a moment for `settled` to return true or fail, all within the present term.
+  Result<> await(Lock& lock, std::string_view what, const std::function<Result<bool>()>& settled);
+
+  const PlannerConfig config_;
+  Synchronized<SealKey> key_;
+  Etcd store_;
+  Instant next_complaint_;
+
+  std::mutex mutex_;
+  std::condition_variable_any polled_;
+  uint64_t terms_ = 0;
+  std::optional<Etcd> fresh_store_;
+  bool keeper_has_run_ = true;
+  bool dispatcher_has_run_ = true;
+  std::optional<Cell> cell_;
+  Instant lease_expiry_;
+  v1::SealedIntent stored_;
+  std::map<std::string, AgentStream*> streams_;
+
+  std::jthread keeper_;
+  std::jthread dispatcher_;
+};
+
+}  // namespace pageferry::fleet
