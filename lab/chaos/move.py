@@ -118,7 +118,7 @@ class Move:
 
     @property
     def _never_began(self):
-        """The source's VMM may have got no ledger, for want of a descriptor. It then hears nothing."""
+        """A source's VMM that got no ledger, for want of a descriptor, hears no ending."""
         heard = any(self.events("source", name) for name in _GUEST_EVENTS)
         return not heard and time.monotonic() > self._ran_short_at + _ENDING_S
 

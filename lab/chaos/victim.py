@@ -1,4 +1,4 @@
-"""A host whose agent is stopped, made short of something, killed, and brought back with a bad disk."""
+"""A host whose agent is stopped, made short of something, or killed and given a bad disk."""
 
 import random
 import shutil
