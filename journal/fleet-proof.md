@@ -48,3 +48,29 @@ Two confirming sets need not overlap, since the lease and the roll call already 
 A new cell looks exactly like one whose etcd and disks are all empty, so it too needs `accept-intent`.
 What no design can see is an old etcd together with old disks on all the witnesses that are heard. That shows
 only when another host brings the change, and then stops the cell.
+
+## Evidence
+The fleet's chaos now also stalls all VMMs of a draining host while its agent restarts on an emptied or a
+full disk. With the test for locks taken out, seed 1 rebooted a host with three running VMs, so it can tell.
+Each run had 20 hosts and 54 VMs, on a busy machine.
+
+| run | faults | of them new | result |
+| --- | --- | --- | --- |
+| seeds 1 and 2 | 25, 14 | 4, 3 | No promise was broken |
+| `--audit`, seed 1 | 23 | 3 | **Failed**: one host was never rebooted |
+| after the fix, `--audit`, seeds 1 to 3 | 11, 14, 13 | 2 each | All 15 checks held |
+| after the fix, seeds 3 and 4 | 16, 14 | 3, 2 | No promise was broken |
+
+In the one that failed, two moves had ended while the host's disk was full. Its next agent listed them as
+under way for ever, and the planner rightly granted nothing. A loss of power would have done the same. The
+locks prove that no VMM will come back for such a move, so the agent now reports it as over, with an unknown
+outcome. That run's record had also lost those two endings, since it asked the hosts only at the end. It now
+asks before each disk is spoilt as well.
+
+No cell stopped in those after the fix, apart from waiting for its first `accept-intent`. With 500 simulated
+hosts all were drained at 42.5 moves a second, with a failover of 10.7 s and 1,475 writes to etcd. Before, it
+was 43, 10.5 s and 1,390.
+
+Three bugs were planted in the rules for witnesses. The random test caught too small a quorum, and a
+directed one an emptied disk that still counted. Nothing caught leaving out the former witnesses, until a
+test was written for it.
