@@ -32,11 +32,6 @@ def all_but(count, cargo):
     return lambda frame: cargo(frame) and next(left, None) is None
 
 
-def _tell(writer, status, latest):
-    if status:
-        writer.write(wire.encode(status._replace(stage=min(status.stage, latest))))
-
-
 class Connection:
     """One connection of one lane, and the frames that have crossed it."""
 
@@ -60,7 +55,7 @@ class Relay:
         self.closed_channels = ()
         self.answers_after_s = 0  # Each call waits this long, as at a busy destination.
         self.mangle = lambda frame, payload: payload
-        self.greet = lambda hello: hello
+        self.encode = wire.encode  # Of every frame that passes, either way.
         self._holds = dict.fromkeys(CHANNELS, nothing)
         self._target, self._tls = (over or destination).endpoint, source.tls
         self._as_source = wire.tls_context(source.config) if self._tls else None
@@ -208,10 +203,8 @@ class Relay:
                 connection.source_status = frame
                 self.source_stage = max(self.source_stage, frame.stage)
                 self._tell_destination(connection)
-            elif isinstance(frame, wire.Hello):
-                connection.to_destination.write(wire.encode(self.greet(frame)))
             else:
-                connection.to_destination.write(wire.encode(frame))
+                connection.to_destination.write(self.encode(frame))
 
     async def _backward(self, connection, reader):
         async for frame, _ in self._frames(reader, connection.to_source):
@@ -222,16 +215,20 @@ class Relay:
                 self.destination_stage = max(self.destination_stage, frame.stage)
                 self._tell_source(connection)
             else:
-                connection.to_source.write(wire.encode(frame))
+                connection.to_source.write(self.encode(frame))
 
     def _tell_source(self, connection):
-        _tell(connection.to_source, connection.destination_status, self._source_hears)
+        self._tell(connection.to_source, connection.destination_status, self._source_hears)
 
     def _tell_destination(self, connection):
-        _tell(connection.to_destination, connection.source_status, self._destination_hears)
+        self._tell(connection.to_destination, connection.source_status, self._destination_hears)
+
+    def _tell(self, writer, status, latest):
+        if status:
+            writer.write(self.encode(status._replace(stage=min(status.stage, latest))))
 
     def _deliver(self, connection):
         while connection.held and not self._holds[connection.channel](connection.held[0][0]):
             frame, payload = connection.held.popleft()
-            connection.to_destination.write(wire.encode(frame) + self.mangle(frame, payload))
+            connection.to_destination.write(self.encode(frame) + self.mangle(frame, payload))
             connection.delivered.append(frame)

@@ -6,7 +6,7 @@ from pathlib import Path
 from relay import Relay, all_but, final_memory, nothing
 from rig import RigError, wait_until
 from support import QUERIES, assert_moved, assert_runs_on, spec
-from wire import Borrow, Chunk, Stage, State
+from wire import Borrow, Chunk, Stage, StatePart
 
 STORM = dict(
     vcpus=64, pattern="distinct", record="4KiB", write_fraction=1, phase="after_switchover"
@@ -68,13 +68,13 @@ class Staged:
             yield "precopy"
 
         self.leaving.hold("save")
-        relay.hold(lambda frame: final_memory(frame) or isinstance(frame, State))
+        relay.hold(lambda frame: final_memory(frame) or isinstance(frame, StatePart))
         relay.let_hear(source=Stage.COPYING)
         self._wait_for_hold(self.leaving, "save")
         yield "pause"
 
         self.release_guest()
-        relay.wait_for_held(State)
+        relay.wait_for_held(StatePart)
         yield "state"
 
         self.arriving.hold("load")

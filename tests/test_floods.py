@@ -20,7 +20,7 @@ from rig.process import PATIENCE_S
 from rig.units import GiB, MiB
 from staging import SMALL, SMALL_STORM
 from support import assert_runs_on, is_stopped, move, spec
-from wire import CHUNK, Chunk, Hello, Lane, Reject, Request, Stage, State, Status
+from wire import CHUNK, Chunk, Hello, Lane, Reject, Request, Stage, StatePart, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
@@ -150,10 +150,11 @@ def test_a_source_that_floods_many_migrations_stops_no_other(rig, a):
 @pytest.mark.heavy
 def test_a_source_that_sends_a_state_on_every_lane_is_given_room_for_one(rig, a, b):
     lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
-    unfinished = bytes(wire.MAX_STATE - 1)
+    offsets = range(0, wire.MAX_STATE, CHUNK)
+    parts = b"".join(wire.encode(StatePart(1, wire.MAX_STATE, at)) + bytes(CHUNK) for at in offsets)
     with flooding(b):
-        for sequence, lane in enumerate(lanes, 1):
-            lane.send(State(sequence, wire.MAX_STATE), unfinished)
+        for lane in lanes:
+            lane.send(parts[:-1])
         move(rig.vm(SMALL), a, b)
 
 

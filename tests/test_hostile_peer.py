@@ -10,7 +10,7 @@ from hostile import CHUNKS, NEVER_LAUNCHES, PAGES, fake_destination
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged
 from support import assert_runs_on, move
-from wire import CHUNK, Ack, Chunk, CleanBitmap, Lane, Reject, Request, Stage, State, Status
+from wire import CHUNK, Ack, Chunk, CleanBitmap, Lane, Reject, Request, Stage, StatePart, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
@@ -119,14 +119,14 @@ MALFORMED = {
     "a list longer than its frame": wire.wrap(
         number_of(CleanBitmap), struct.pack("<QQH", 1, 0, 500)
     ),
-    "too many masks": CleanBitmap(1, 0, ALL_KEPT * 513),
+    "too many masks": CleanBitmap(1, 0, ALL_KEPT * 4097),
     "no masks": CleanBitmap(1, 0, b""),
     "no blocks": Chunk(1, 0, blocks=0, data=0),
     "data outside its blocks": Chunk(1, 0, blocks=1, data=3),
     "data that is zeros too": Chunk(1, 0, zeros=1),
     "a flag that is neither": Chunk(1, 0, final=2),
-    "too much state": State(1, wire.MAX_STATE + 1),
-    "a part beyond its state": wire.StatePart(1, CHUNK, CHUNK),
+    "too much state": StatePart(1, wire.MAX_STATE + 1),
+    "a part beyond its state": StatePart(1, CHUNK, CHUNK),
     "no waiters": Request(0, waiters=0),
     "a time before time": Ack(1, arrival=-1),
 }
@@ -158,7 +158,7 @@ def wrong_for_a_source(point, hello):
         "a hello": hello,
         "a chunk": Chunk(1, 0),
         "kept blocks": CleanBitmap(1, 0, ALL_KEPT),
-        "state": State(1, 10),
+        "state": StatePart(1, 10),
         "another attempt's promise": Status(Stage.CANCELLED, hello.attempt ^ 2),
         "a stage that only a source has": Status(Stage.PAUSING, hello.attempt),
     }
@@ -222,7 +222,7 @@ def test_a_bad_first_frame_begins_nothing(rig, a, b):
 
 def test_cargo_is_refused_until_there_is_memory_for_it(rig, a):
     b = rig.host("b", NEVER_LAUNCHES)
-    for number, cargo in enumerate([Chunk(1, 0), CleanBitmap(1, 0, ALL_KEPT), State(1, 10)], 1):
+    for number, cargo in enumerate([Chunk(1, 0), CleanBitmap(1, 0, ALL_KEPT), StatePart(1, 10)], 1):
         lane = Lane.dial(b, a.config, wire.hello_for(rig.vm(SMALL), id=number))
         lane.send(cargo)
         assert {frame.stage for frame in lane.drain()} <= {Stage.PREPARING}

@@ -211,7 +211,9 @@ def test_a_state_that_is_stuck_on_bulk_goes_again_once_urgent_is_back(rig, a, b)
         move.reach("state")
         move.relay.hold(lambda frame: True, "bulk")
         move.relay.closed_channels = ()
-        wait_until(lambda: move.relay.delivered(wire.State, "urgent"), "the state to be sent again")
+        wait_until(
+            lambda: move.relay.delivered(wire.StatePart, "urgent"), "the state to be sent again"
+        )
         move.arriving.wait("loaded")
         move.assert_moves()
 

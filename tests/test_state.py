@@ -10,11 +10,11 @@ from relay import Relay, all_but
 from rig.units import MiB
 from staging import SMALL, restart
 from support import assert_moved
-from wire import CHUNK, State, StatePart
+from wire import CHUNK, StatePart
 
 
 def is_state(frame):
-    return isinstance(frame, (State, StatePart))
+    return isinstance(frame, StatePart)
 
 
 @pytest.mark.parametrize("fault", [None, "cut", "kill a", "kill b"])
@@ -37,21 +37,10 @@ def test_a_large_state_travels_in_parts_through_cuts_and_kills(rig, a, b, fault)
         assert max(map(wire.payload_bytes, relay.delivered(wire.CARGO))) == CHUNK
 
 
-def move_state(a, b, relay, state):
-    arriving = FakeVmm(bytes(MiB), incoming=True)
-    assert FakeVmm(bytes(MiB), state=state).attach(a) and arriving.attach(b)
-    a.migrate("fake", relay, precopy_passes=0)
-    assert a.wait("fake").outcome == "completed"
-    assert arriving.loaded == state
-
-
 @pytest.mark.parametrize("size", [0, CHUNK, CHUNK + 1, 9 * CHUNK, wire.MAX_STATE])
 def test_a_state_of_any_size_arrives_as_it_was(a, b, size):
-    move_state(a, b, b, random.Random(size).randbytes(size))
-
-
-def test_a_destination_of_version_1_is_sent_a_large_state_whole(a, b):
-    with contextlib.closing(Relay(a, b)) as relay:
-        relay.greet = lambda hello: hello._replace(version=1)
-        move_state(a, b, relay, random.Random(1).randbytes(3 * CHUNK))
-        assert relay.delivered(State) and not relay.delivered(StatePart)
+    state, arriving = random.Random(size).randbytes(size), FakeVmm(bytes(MiB), incoming=True)
+    assert FakeVmm(bytes(MiB), state=state).attach(a) and arriving.attach(b)
+    a.migrate("fake", b, precopy_passes=0)
+    assert a.wait("fake").outcome == "completed"
+    assert arriving.loaded == state

@@ -2,8 +2,10 @@
 
 import re
 import shutil
+import struct
 
 import pytest
+import wire
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, assert_runs_on, move
@@ -49,10 +51,27 @@ def test_a_vm_that_has_moved_before_is_taken_on_by_an_agent_with_other_ledgers(r
     assert_moved(vm, b, a, leaving, arriving)
 
 
-@pytest.mark.parametrize("version", [0, 999])
+def test_a_peer_of_the_next_version_is_spoken_to_in_this_one(rig, a, b):
+    def as_next_version(frame):
+        if isinstance(frame, (wire.Hello, wire.Status)):
+            frame = frame._replace(version=wire.VERSION + 1)
+        return wire.encode(frame, added=b"a field that is yet to be invented")
+
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.relay.encode = as_next_version
+        staged.reach("postcopy")
+        staged.assert_moves()
+
+
+@pytest.mark.parametrize("version", [1, wire.VERSION - 1, wire.VERSION + 1])
 def test_a_peer_of_another_protocol_is_refused_before_anything_moves(rig, a, b, version):
+    def as_that_version(frame):
+        if not isinstance(frame, wire.Hello):
+            return wire.encode(frame)
+        return wire.wrap(0, struct.pack("<HH", version, version) + b"laid out otherwise")
+
     with Staged(rig, a, b) as staged:
-        staged.relay.greet = lambda hello: hello._replace(version=version, oldest_version=version)
+        staged.relay.encode = as_that_version
         result = a.cli("migrate", staged.vm.name, *staged.relay.endpoint.cli_flags())
         assert result.returncode == 10
         assert (

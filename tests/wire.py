@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
+VERSION = 3
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE = 64 << 20
@@ -25,8 +26,8 @@ Stage = enum.IntEnum(
 
 
 class Hello(NamedTuple):
-    version: int = 1
-    oldest_version: int = 1
+    version: int = VERSION
+    oldest_version: int = VERSION
     id: int = 0
     attempt: int = 0
     epoch: int = 1
@@ -34,7 +35,9 @@ class Hello(NamedTuple):
     may_begin: bool = False
     vm: bytes = b""
     shapes: bytes = b""
-    trailing: bytes = b""
+    lend_pages: bool = False
+    only_asks: bool = False
+    hole_bytes: int = 0
 
 
 class Reject(NamedTuple):
@@ -48,7 +51,9 @@ class Status(NamedTuple):
     reason: bytes = b""
     figures: bytes = bytes(56)
     asks_to_keep: bool = False
-    trailing: bytes = b""
+    lending: bytes = b""
+    version: int = VERSION
+    notes: bytes = b""
 
 
 class Chunk(NamedTuple):
@@ -58,6 +63,7 @@ class Chunk(NamedTuple):
     data: int = ALL_BLOCKS
     zeros: int = 0
     final: bool = False
+    more: bool = False
 
 
 class CleanBitmap(NamedTuple):
@@ -66,14 +72,16 @@ class CleanBitmap(NamedTuple):
     masks: bytes
 
 
-class State(NamedTuple):
+class StatePart(NamedTuple):
     sequence: int
-    bytes: int
+    state_bytes: int
+    offset: int = 0
 
 
 class Ack(NamedTuple):
     sequence: int
     arrival: int = 0
+    rivals: bytes = b""
 
 
 class Request(NamedTuple):
@@ -93,35 +101,37 @@ class Prefetch(NamedTuple):
 
 
 class Prospect(NamedTuple):
-    version: int = 1
+    version: int = VERSION
     launches: bool = False
     obstacle: bytes = b""
     pools: bytes = b""
 
 
-class StatePart(NamedTuple):
-    sequence: int
-    state_bytes: int
-    offset: int
+class _Items(NamedTuple):
+    """A count, and that many items of `size` bytes. An optional field counts with a flag."""
+
+    size: int
+    count: str = "H"
 
 
-# In the order of their type numbers. A field is a struct code, or the size of a list's items.
+_TEXT = _Items(1)
+
+# In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
-    Hello: (*"HHQQQBB", 1, 16),
-    Reject: ("B", 1),
-    Status: ("B", "Q", 1, "56s", "B"),
-    Chunk: "QQQQQB",
-    CleanBitmap: ("Q", "Q", 8),
-    State: "QQ",
-    Ack: "Qq",
+    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ"),
+    Reject: ("B", _TEXT),
+    Status: ("B", "Q", _TEXT, "56s", "B", _Items(32, "B"), "H", _TEXT),
+    Chunk: "QQQQQBB",
+    CleanBitmap: ("Q", "Q", _Items(8)),
+    StatePart: "QQQ",
+    Ack: ("Q", "q", _Items(24, "B")),
     Request: "QI",
     Borrow: "QQ",
     Prefetch: "QQQ",
-    Prospect: ("H", "B", 1, 24),
-    StatePart: "QQQ",
+    Prospect: ("H", "B", _TEXT, _Items(24)),
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, CleanBitmap, State, StatePart)
+CARGO = (Chunk, CleanBitmap, StatePart)
 
 
 def checksum(data):
@@ -139,14 +149,15 @@ def wrap(type_number, body):
     return checked + checksum(checked)
 
 
-def encode(frame):
+def encode(frame, added=b""):
+    """`added` stands for the fields of a later version."""
     body = b""
     for field, value in zip(_FIELDS[type(frame)], frame):
-        if isinstance(field, int):
-            body += struct.pack("<H", len(value) // field) + value
+        if isinstance(field, _Items):
+            body += struct.pack("<" + field.count, len(value) // field.size) + value
         else:
             body += struct.pack("<" + field, value)
-    return wrap(TYPES.index(type(frame)), body + getattr(frame, "trailing", b""))
+    return wrap(TYPES.index(type(frame)), body + added)
 
 
 def bytes_after(head):
@@ -158,11 +169,13 @@ def decode(raw):
     assert checksum(raw[:-CHECKSUM]) == raw[-CHECKSUM:]
     kind, at, values = TYPES[struct.unpack_from("<H", raw)[0]], PREFIX, []
     for field in _FIELDS[kind]:
-        if isinstance(field, int):
-            field, at = f"{struct.unpack_from('<H', raw, at)[0] * field}s", at + 2
+        if isinstance(field, _Items):
+            (count,) = struct.unpack_from("<" + field.count, raw, at)
+            field, at = f"{count * field.size}s", at + struct.calcsize(field.count)
         values += struct.unpack_from("<" + field, raw, at)
         at += struct.calcsize(field)
-    return kind(*values, *[raw[at:-CHECKSUM]] * ("trailing" in kind._fields))
+    assert at == len(raw) - CHECKSUM
+    return kind(*values)
 
 
 def payload_bytes(frame):
@@ -170,7 +183,7 @@ def payload_bytes(frame):
         return frame.data.bit_count() * BLOCK
     if isinstance(frame, StatePart):
         return min(CHUNK, frame.state_bytes - frame.offset)
-    return frame.bytes if isinstance(frame, State) else 0
+    return 0
 
 
 def hello_for(vm, migration=None, **fields):

@@ -84,10 +84,7 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
         if (!masks.empty()) masks.back() = input.mask();
         return wire::CleanBitmap{{input.number()}, {input.number()}, masks};
       case 3:
-        if (input.flag()) {
-          return wire::StatePart{{input.number()}, input.number(), input.below(4) * kChunkBytes};
-        }
-        return wire::State{{input.number()}, input.number()};
+        return wire::StatePart{{input.number()}, input.number(), input.below(4) * kChunkBytes};
       case 4:
         return wire::Ack{{input.number()}, Instant(Duration(input.number()))};
       case 5:

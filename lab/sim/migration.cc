@@ -19,9 +19,6 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
     return fmt::format("#{} keep from chunk {}", bitmap->sequence.value, bitmap->first.value);
   }
-  if (const auto* state = std::get_if<wire::State>(&frame)) {
-    return fmt::format("#{} state", state->sequence.value);
-  }
   if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
     return fmt::format("#{} state from {}", part->sequence.value, part->offset);
   }

@@ -200,8 +200,7 @@ void Outgoing::send(Lane& lane, Socket& socket, const wire::Frame& frame) {
     bulk = lane.id.channel() == Channel::kBulk &&
            (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
     world_.pace.handle_payload(!bulk, bytes_of(chunk->blocks));
-  } else if (std::holds_alternative<wire::State>(frame) ||
-             std::holds_alternative<wire::StatePart>(frame)) {
+  } else if (std::holds_alternative<wire::StatePart>(frame)) {
     world_.pace.handle_payload(true, wire::payload_bytes(frame));
   }
   socket.send(frame, std::span(payload).first(count), bulk);

@@ -1,7 +1,7 @@
-# plant(NAME PROMISE FILE RIGHT WRONG [SEED]) builds a simulator whose copy of src/core/FILE has a
+# plant(NAME PROMISE FILE RIGHT WRONG [SEED [FAILURES]]) builds a simulator whose copy of src/core/FILE has a
 # bug, and a test that passes only if that simulator finds PROMISE broken. The texts hold no
 # semicolon. A bug that shows in few seeds names one of them, and the search goes on from there if
-# that one no longer does.
+# that one no longer does. It stops at the first failure, unless the bug also breaks other promises.
 function(plant name promise file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/core/${file})
   set(script ${CMAKE_CURRENT_LIST_DIR}/plant.cmake)
@@ -16,7 +16,9 @@ function(plant name promise file right wrong)
   set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   set(search --seed 1 --failures 3)
   if(ARGN)
-    set(search --seed ${ARGN} --failures 1)
+    list(APPEND ARGN 1)
+    list(POP_FRONT ARGN seed failures)
+    set(search --seed ${seed} --failures ${failures})
   endif()
   add_test(NAME sim_catches_${name} COMMAND sim_${name} ${search} --seeds 100000)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "breaks \"(${promise})\"")
@@ -30,7 +32,7 @@ plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
 plant(dead_agent_heard "right memory" handover/destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047 3)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" handover/destination.cc

@@ -19,7 +19,7 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 
 std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   const wire::Hello& hello = greeted.hello;
-  if (hello.oldest_version > wire::kVersion || hello.version < wire::kOldestVersion) {
+  if (!hello.has_common_version()) {
     return reject(true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
                                     "the source {} to {}; upgrade the older",
                                     wire::kOldestVersion, wire::kVersion, hello.oldest_version,

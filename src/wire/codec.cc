@@ -16,37 +16,26 @@ static_assert(std::endian::native == std::endian::little, "numbers are copied as
 // Each frame's fields, in order, for both a Writer and a Reader. A later version may add fields at
 // the end, which an older Reader skips.
 void fields(auto& io, Hello& f) {
-  io(f.version, f.oldest_version, f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes);
-  io.trailing(f.lend_pages, f.only_asks, f.hole_bytes);
+  io(f.version, f.oldest_version);
+  if (!f.has_common_version()) return;
+  io(f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes, f.lend_pages, f.only_asks,
+     f.hole_bytes);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
-  io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep);
-  if (!f.notes.empty() && !f.version) f.version = 1;  // What its absence means.
-  if (f.version && !f.lending) f.lending.emplace();   // Zeros keep its place.
-  io.trailing(f.lending);
-  io.trailing(f.version);
-  io.trailing(f.notes);
+  io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep, f.lending,
+     f.version, f.notes);
 }
 void fields(auto& io, Chunk& f) {
-  io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final);
-  io.trailing(f.more);
+  io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);
 }
 void fields(auto& io, CleanBitmap& f) { io(f.sequence, f.first, f.masks); }
-void fields(auto& io, State& f) { io(f.sequence, f.bytes); }
-void fields(auto& io, Rivals& f) {
-  io(f.senders, f.urgent_bytes);
-  io.trailing(f.due_bytes);
-}
-void fields(auto& io, Ack& f) {
-  io(f.sequence, f.arrival);
-  io.trailing(f.rivals);
-}
+void fields(auto& io, StatePart& f) { io(f.sequence, f.state_bytes, f.offset); }
+void fields(auto& io, Ack& f) { io(f.sequence, f.arrival, f.rivals); }
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Prefetch& f) { io(f.chunks, f.weight); }
 void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
-void fields(auto& io, StatePart& f) { io(f.sequence, f.state_bytes, f.offset); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -66,19 +55,6 @@ class Writer {
   explicit Writer(std::span<std::byte> space) : space_(space) {}
 
   void operator()(const auto&... values) { (put(values), ...); }
-  // Last fields, which are left out unless they or later ones are set.
-  void trailing(std::integral auto first, std::integral auto... later) {
-    if (!(first || ... || later)) return;
-    put(first);
-    if constexpr (sizeof...(later) > 0) trailing(later...);
-  }
-  template <typename T>
-  void trailing(const std::optional<T>& value) {
-    if (value) put(*value);
-  }
-  void trailing(std::string_view bytes) {
-    if (!bytes.empty()) put_list(std::span(bytes));
-  }
   size_t written() const { return written_; }
 
  private:
@@ -87,7 +63,12 @@ class Writer {
   void put(const std::vector<T>& items) {
     put_list(std::span(items));
   }
-  void put(Rivals rivals) { fields(*this, rivals); }
+  template <typename T>
+  void put(const std::optional<T>& value) {
+    put(value.has_value());
+    if (value) put(*value);
+  }
+  void put(const std::string_view& bytes) { put_list(std::span(bytes)); }
   void put(const std::span<const BlockMask>& masks) { put_list(masks); }
   template <size_t N>
   void put(const Text<N>& text) {
@@ -115,19 +96,6 @@ class Reader {
       : rest_(body), masks_(masks) {}
 
   void operator()(auto&... values) { (get(values), ...); }
-  void trailing(std::integral auto&... values) { ((rest_.empty() ? void() : get(values)), ...); }
-  template <typename T>
-  void trailing(std::optional<T>& value) {
-    if (!rest_.empty()) get(value.emplace());
-  }
-  void trailing(std::string_view& bytes) {
-    uint16_t count = 0;
-    if (!rest_.empty()) get(count);
-    ok_ &= count <= std::min(rest_.size(), kMaxNotesBytes);
-    if (!ok_) return;
-    bytes = {reinterpret_cast<const char*>(rest_.data()), count};
-    rest_ = rest_.subspan(count);
-  }
   bool ok() const { return ok_; }
 
  private:
@@ -143,7 +111,20 @@ class Reader {
     items.resize(kMaxRegions);
     items.resize(get_list(std::span(items)));
   }
-  void get(Rivals& rivals) { fields(*this, rivals); }
+  template <typename T>
+  void get(std::optional<T>& value) {
+    bool is_there = false;
+    get(is_there);
+    if (is_there) get(value.emplace());
+  }
+  void get(std::string_view& bytes) {
+    uint16_t count = 0;
+    get(count);
+    ok_ &= count <= std::min(rest_.size(), kMaxNotesBytes);
+    if (!ok_) return;
+    bytes = {reinterpret_cast<const char*>(rest_.data()), count};
+    rest_ = rest_.subspan(count);
+  }
   void get(std::span<const BlockMask>& masks) { masks = masks_.first(get_list(masks_)); }
   template <size_t N>
   void get(Text<N>& text) {
@@ -172,16 +153,18 @@ class Reader {
 };
 
 bool is_sound(const Hello& f) {
+  if (!f.has_common_version()) return true;  // So that it can be told why it is rejected.
   return f.lane.value < LaneId::kCount && !(f.only_asks && f.may_begin) &&
          validate_vm_name(f.vm.view()) && validate_shapes(f.shapes);
 }
 bool is_sound(const Reject&) { return true; }
-bool is_sound(const Status& f) { return f.stage <= Stage::kLost && is_plausible(f.greeted); }
+bool is_sound(const Status& f) {
+  return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted);
+}
 bool is_sound(const Chunk& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
 }
 bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
-bool is_sound(const State& f) { return f.bytes <= kMaxStateBytes; }
 bool is_sound(const Ack& f) {
   uint64_t senders = f.rivals ? f.rivals->senders : 1;
   return is_plausible(f.arrival) && senders >= 1 && senders <= kMaxMigrations;
@@ -193,7 +176,8 @@ bool is_sound(const Prospect& f) {
   return std::ranges::all_of(f.pools, [](const auto& pool) { return pool.page_bytes != 0; });
 }
 bool is_sound(const StatePart& f) {
-  return f.state_bytes <= kMaxStateBytes && f.offset < f.state_bytes && f.offset % kChunkBytes == 0;
+  return f.state_bytes <= kMaxStateBytes && f.offset % kChunkBytes == 0 &&
+         (f.offset < f.state_bytes || f.offset == 0);
 }
 
 template <size_t kType = 0>
@@ -208,7 +192,6 @@ void start_frame(Frame& frame, size_t type) {
 
 uint64_t payload_bytes(const Frame& frame) {
   if (const auto* chunk = std::get_if<Chunk>(&frame)) return bytes_of(chunk->data);
-  if (const auto* state = std::get_if<State>(&frame)) return state->bytes;
   if (const auto* part = std::get_if<StatePart>(&frame)) {
     return std::min(kChunkBytes, part->state_bytes - part->offset);
   }

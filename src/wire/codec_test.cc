@@ -53,19 +53,25 @@ bool is_refused(const Bytes& bytes) {
 TEST(Codec, EveryFrameComesBackAsItWas) {
   std::vector<BlockMask> masks(kKeepChunks, 0x123456789);
   const Frame frames[] = {
-      Hello{2, 1, {3}, {4}, {5}, {6}, true, "vm"sv, {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
+      Hello{kVersion + 1,
+            kVersion,
+            {3},
+            {4},
+            {5},
+            {6},
+            true,
+            "vm"sv,
+            {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
       Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
       Prospect{2, true, "no"sv, {{kGiB, 3, 4}}},
       Reject{true, "no"sv},
       Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
-      Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = 2, .notes = "notes"},
+      Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = kVersion + 1, .notes = "notes"},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
       CleanBitmap{{1}, {2}, masks},
-      State{{1}, kMaxStateBytes},
+      StatePart{{1}, 0, 0},
       StatePart{{1}, kMaxStateBytes, kChunkBytes},
-      Status{.lending = LendingFigures{1, 2, 3}, .version = 4},
       Ack{{1}, Instant(2s)},
-      Ack{.rivals = Rivals{2, 3}},
       Ack{.rivals = Rivals{2, 3, 4}},
       Request{{1}, 2}};
   Decoder decoder;
@@ -98,7 +104,7 @@ TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
       Chunk{.blocks = 1, .data = 1, .zeros = 1},
       CleanBitmap{},
       CleanBitmap{.masks = too_many},
-      State{.bytes = kMaxStateBytes + 1},
+      Status{.version = kOldestVersion - 1},
       StatePart{.state_bytes = kMaxStateBytes + 1},
       StatePart{.state_bytes = kChunkBytes, .offset = kChunkBytes},
       StatePart{.state_bytes = kChunkBytes, .offset = 1},
@@ -117,12 +123,25 @@ TEST(Codec, RefusesUnknownTypesAndBodiesOfTheWrongSize) {
 }
 
 TEST(Codec, SkipsFieldsThatALaterVersionAdded) {
-  Frame request = Request{{1}, 2};
-  Bytes body = body_of(request);
-  body.push_back(std::byte{7});
-  Decoder decoder;
-  const Frame* decoded = feed(decoder, frame_around(request.index(), body)).value();
-  EXPECT_TRUE(decoded != nullptr && *decoded == request);
+  const Frame frames[] = {Hello{.version = kVersion + 1, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
+                          Status{.version = kVersion + 1}, Ack{{1}}, Request{{1}, 2}};
+  for (const Frame& frame : frames) {
+    Bytes body = body_of(frame);
+    body.push_back(std::byte{7});
+    Decoder decoder;
+    const Frame* decoded = feed(decoder, frame_around(frame.index(), body)).value();
+    EXPECT_TRUE(decoded != nullptr && *decoded == frame) << frame.index();
+  }
+}
+
+TEST(Codec, ReadsOnlyTheVersionsOfAHelloThatHasNoneOfOurs) {
+  for (uint16_t version : {kOldestVersion - 1, kVersion + 1}) {
+    const uint16_t body[] = {version, version, 0xffff};
+    Decoder decoder;
+    const Frame* decoded = feed(decoder, frame_around(0, std::as_bytes(std::span(body)))).value();
+    EXPECT_EQ(std::get<Hello>(*decoded).version, version);
+    EXPECT_FALSE(std::get<Hello>(*decoded).has_common_version());
+  }
 }
 
 }  // namespace

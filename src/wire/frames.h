@@ -14,10 +14,8 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 2;
-inline constexpr uint16_t kOldestVersion = 1;  // That this agent can still speak.
-inline constexpr uint16_t kVersionOfStateParts = 2;
-inline constexpr uint16_t kVersionWithNews = 2;  // The first to know an Ack of no frame.
+inline constexpr uint16_t kVersion = 3;
+inline constexpr uint16_t kOldestVersion = 3;  // That this agent can still speak.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -57,6 +55,10 @@ struct Hello {
   bool only_asks = false;   // For a dry run. Prospect or Reject answers it, and nothing begins.
   uint64_t hole_bytes = 0;  // Of its small pages. The destination needs no room for them.
 
+  // If this is false, only the two versions have been read, and the rest may be laid out otherwise.
+  bool has_common_version() const {
+    return oldest_version <= kVersion && version >= kOldestVersion;
+  }
   bool operator==(const Hello&) const = default;
 };
 
@@ -105,8 +107,7 @@ struct Status {
   bool asks_to_keep = false;
   Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
-  // The latest that the destination speaks. It is not told to a source of version 1.
-  std::optional<uint16_t> version;
+  uint16_t version = kVersion;            // The latest that the sender speaks.
   // For the peer's report, and opaque here. They lie in memory that the frame does not own.
   std::string_view notes;
 
@@ -140,16 +141,9 @@ struct CleanBitmap {
   }
 };
 
-// The paused VM's state follows the frame.
-struct State {
-  Sequence sequence;
-  uint64_t bytes = 0;
-
-  bool operator==(const State&) const = default;
-};
-
-// One chunk's worth of a state of `state_bytes` follows the frame, or what is left from `offset`
-// on. Parts come on any lane and in any order, so a large state keeps no fault waiting.
+// One chunk's worth of the paused VM's state follows the frame, or what is left from `offset` on.
+// Parts come on any lane and in any order, so a large state keeps no fault waiting. An empty state
+// has one part.
 struct StatePart {
   Sequence sequence;
   uint64_t state_bytes = 0;
@@ -160,9 +154,9 @@ struct StatePart {
 
 // Who else is sending to the destination.
 struct Rivals {
-  uint64_t senders = 1;               // Migrations, this one included.
-  uint64_t urgent_bytes = 0;          // That the faults of all of them have asked for, ever.
-  std::optional<uint64_t> due_bytes;  // That they still wait for. Older destinations do not say.
+  uint64_t senders = 1;       // Migrations, this one included.
+  uint64_t urgent_bytes = 0;  // That the faults of all of them have asked for, ever.
+  uint64_t due_bytes = 0;     // That they still wait for.
 
   bool operator==(const Rivals&) const = default;
 };
@@ -221,8 +215,8 @@ struct Prospect {
 };
 
 // The order gives each its type number on the wire: add only at the end.
-using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, State, Ack, Request, Borrow,
-                           Prefetch, Prospect, StatePart>;
+using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request,
+                           Borrow, Prefetch, Prospect>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

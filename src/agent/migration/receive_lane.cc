@@ -97,7 +97,6 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
     if (frame == nullptr) return false;
     PF_TRY(begin(*frame, connection.stream().arrived_by()));
   }
-  if (!state_.empty()) keeps_state();
   if (!payload_read_) {
     const auto* chunk = std::get_if<wire::Chunk>(frame_);
     payload_read_ =
@@ -174,27 +173,15 @@ Result<bool> ReceiveLane::read_blocks(Connection& connection, std::byte* memory,
   return true;
 }
 
+// A part is kept apart until it has been checked, since another lane may bring it too.
 Result<bool> ReceiveLane::read_state(Connection& connection) {
-  uint64_t bytes = wire::payload_bytes(*frame_);
-  std::array<std::byte, 4 * kBlockBytes> part;
-  while (filled_ < bytes) {
-    size_t wanted = std::min<uint64_t>(part.size(), bytes - filled_);
-    size_t count = PF_TRY(connection.read_payload(std::span(part).first(wanted)));
+  state_.resize(wire::payload_bytes(*frame_));
+  while (filled_ < state_.size()) {
+    size_t count = PF_TRY(connection.read_payload(std::span(state_).subspan(filled_)));
     if (count == 0) return false;
     filled_ += count;
-    if (!keeps_state()) continue;
-    state_.reserve(bytes);
-    state_.insert(state_.end(), part.begin(), part.begin() + count);
   }
   return true;
-}
-
-// Frees what this lane has read of the state, if another has overtaken it.
-bool ReceiveLane::keeps_state() {
-  bool keeps =
-      std::holds_alternative<wire::StatePart>(*frame_) || core_.lock(lane_)->reads_state(lane_);
-  if (!keeps) state_ = std::vector<std::byte>();
-  return keeps;
 }
 
 void ReceiveLane::store_state() {
@@ -204,8 +191,6 @@ void ReceiveLane::store_state() {
       state.resize(part->state_bytes);
       std::ranges::copy(state_, std::span(state).subspan(part->offset).begin());
     });
-  } else if (std::holds_alternative<wire::State>(*frame_) && keeps_state()) {
-    context_.state.with([&](std::vector<std::byte>& state) { state.swap(state_); });
   }
   state_ = std::vector<std::byte>();
 }

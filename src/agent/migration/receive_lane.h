@@ -57,7 +57,6 @@ class ReceiveLane {
   Result<bool> write_chunk(Connection& connection, const wire::Chunk& chunk, BlockMask writable);
   Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);
-  bool keeps_state();
   void store_state();
   Result<int64_t> finish();
 

@@ -152,8 +152,8 @@ Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
 Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
   PF_TRY(connection.send(frame));
   if (uint64_t bytes = wire::payload_bytes(frame); bytes > 0) {
-    const auto* part = std::get_if<wire::StatePart>(&frame);
-    std::span state = std::span(context_.state).subspan(part != nullptr ? part->offset : 0, bytes);
+    std::span state =
+        std::span(context_.state).subspan(std::get<wire::StatePart>(frame).offset, bytes);
     PF_TRY(connection.send_payload(state));
     PF_TRY(connection.end_payload());
   }

@@ -24,8 +24,6 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
     for (LaneId lane : lane_status_.up()) drop(lane, now);
   }
   wakeups_.tasks |= lane_status_.up().empty();
-  version_to_tell_ = hello.version > 1 ? std::optional(wire::kVersion) : std::nullopt;
-  takes_news_ = hello.version >= wire::kVersionWithNews;
   lane_status_.handle_up(hello.lane, now);
   faults_.handle_lane_up(hello.lane);
   if (lending_) lending_->handle_lane_up(hello.lane);
@@ -40,7 +38,6 @@ void Destination::handle_lane_down(LaneId lane, Instant now) {
 
 void Destination::drop(LaneId lane, Instant now) {
   receiver_.revoke(lane);
-  if (reads_state(lane)) state_lane_.reset();
   lane_status_.handle_down(lane, now);
   faults_.handle_lane_down(lane);
   // Another lane may have to lead with the requests now.
@@ -74,8 +71,7 @@ wire::Status Destination::status_for(LaneId lane, Stage told) {
           .faults = faults_.times(),
           .asks_to_keep = asks_to_keep(),
           .greeted = lanes_[lane.value].greeted,
-          .lending = lending_figures(),
-          .version = version_to_tell_};
+          .lending = lending_figures()};
 }
 
 Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
@@ -85,9 +81,8 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
 
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   const auto* part = std::get_if<wire::StatePart>(&frame);
-  bool payload = chunk != nullptr || part != nullptr ||
-                 std::holds_alternative<wire::CleanBitmap>(frame) ||
-                 std::holds_alternative<wire::State>(frame);
+  bool payload =
+      chunk != nullptr || part != nullptr || std::holds_alternative<wire::CleanBitmap>(frame);
   if (!payload || stage() == kPreparing)
     return fail("the source sent a frame that is out of place");
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
@@ -96,23 +91,12 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
     lanes_[lane.value].arrival = now - unread_for;
   }
   if (!has_ended(stage())) received_bytes_ += wire::link_bytes(frame);
-  if (const auto* state = std::get_if<wire::State>(&frame)) begin_state(lane, *state);
   // With no claim, the payload of a frame that comes after the end is read and dropped.
   if (chunk == nullptr || has_ended(stage())) return {};
   return receiver_.begin_chunk(lane, *chunk);
 }
 
-// The state may be large, and may come on all lanes at once. As with blocks, the later frame wins.
-void Destination::begin_state(LaneId lane, const wire::State& state) {
-  if (!wants_state()) return;
-  if (state_lane_ && state.sequence < state_sequence_) return;
-  if (state_lane_) wakeups_.lanes.add(*state_lane_);
-  state_lane_ = lane;
-  state_sequence_ = state.sequence;
-}
-
 void Destination::finish_state(Instant now) {
-  state_lane_.reset();
   has_state_ = true;
   receiver_.freeze();
   ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
@@ -150,9 +134,6 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     if (lending_) lending_->handle_settled(chunks, sealed, now);
     if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
       leave_unplaced(ledger_.layout().pages(chunks), sealed);
-  } else if (const auto* state = std::get_if<wire::State>(&frame)) {
-    sequence = state->sequence;
-    if (reads_state(lane)) finish_state(now);
   } else if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
     sequence = part->sequence;
     if (wants_state() && state_parts_.add(*part)) finish_state(now);
@@ -216,7 +197,7 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
 }
 
 void Destination::handle_rivals(const wire::Rivals& rivals) {
-  if (!takes_news_ || lane_status_.up().empty()) return;
+  if (lane_status_.up().empty()) return;
   news_ = rivals;
   wakeups_.lanes.add(*lane_status_.up());
 }

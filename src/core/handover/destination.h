@@ -45,8 +45,6 @@ class Destination {
   // is waited out: the lane goes down, and its chunk comes again. kInvalid is no shortage: the
   // memory was cut short.
   void handle_allocated(const Result<>& result, Instant now);
-  // Once this is false, the lane drops the State payload that it is reading, and what it had of it.
-  bool reads_state(LaneId lane) const { return state_lane_ == lane; }
   // While this is true, a lane stores a StatePart's payload before it finishes the frame.
   bool wants_state() const { return stage() == Stage::kCopying && !has_state_; }
   // Fills `sealed` with runs of pages that have to be placed.
@@ -118,7 +116,6 @@ class Destination {
 
   Result<> handle_status(const wire::Status& status, Instant now);
   wire::Status status_for(LaneId lane, Stage told);
-  void begin_state(LaneId lane, const wire::State& state);
   void finish_state(Instant now);
   void leave_unplaced(PageRange pages, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
@@ -154,12 +151,8 @@ class Destination {
   std::optional<Lending> lending_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;
-  std::optional<uint16_t> version_to_tell_;
 
   std::optional<wire::Rivals> news_;
-  bool takes_news_ = false;
-  std::optional<LaneId> state_lane_;
-  Sequence state_sequence_;
   ArrivingState state_parts_;
   bool has_state_ = false;
   Instant resumed_ = kNever;

@@ -100,8 +100,6 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   }
   if (ready && !state.carrying && !has_ended(stage())) {
     state.carrying = true;
-    uint16_t version = status.version.value_or(wire::kOldestVersion);
-    if (std::exchange(peer_version_, version) != version) state_witnesses_ = {};
     sender_.handle_lane_up(lane);
   }
   follow_peer(status, now);
@@ -119,7 +117,7 @@ void Source::offer_state() {
   for (LaneId lane : LaneSet::all()) {
     if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
   }
-  sender_.offer_state(*state_bytes_, peer_version_);
+  sender_.offer_state(*state_bytes_);
 }
 
 // A destination gets nowhere without the VM's state, and never refuses a VM that it owns.

@@ -113,7 +113,6 @@ class Source {
 
   Stage peer_stage_ = Stage::kPreparing;
   std::optional<wire::Reason> asked_to_keep_;
-  uint16_t peer_version_ = wire::kOldestVersion;
   LaneSet state_witnesses_;  // Up ever since the state was last offered.
   Instant peer_resumed_ = kNever;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;

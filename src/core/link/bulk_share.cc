@@ -41,13 +41,11 @@ void BulkShare::handle_rivals(const std::optional<wire::Rivals>& rivals, Rate li
 
   Duration reckoned = std::max<Duration>(faults_until_ - now, 0s);
   Duration left = reckoned + link.time_for(more <= kLargestStep ? more : 0);
-  if (rivals->due_bytes) {
-    Duration due = link.time_for(std::min(*rivals->due_bytes, kLongestQueue));
-    due_until_ = now + due;
-    left = std::min(left, due);
-    held_until_ =
-        std::max(held_until_, now + std::min(due - round_trip, link.time_for(kLongestHold)));
-  }
+  Duration due = link.time_for(std::min(rivals->due_bytes, kLongestQueue));
+  due_until_ = now + due;
+  left = std::min(left, due);
+  held_until_ =
+      std::max(held_until_, now + std::min(due - round_trip, link.time_for(kLongestHold)));
   faults_until_ = now + left;
   if (left != reckoned) book(left - reckoned, now);
 }

@@ -18,7 +18,7 @@ class BulkShareTest : public testing::Test {
     share_.handle_report({}, kNow - 1ms, kNow - 1ms);
   }
 
-  void tell(uint64_t urgent_bytes, std::optional<uint64_t> due_bytes, Instant now = kNow) {
+  void tell(uint64_t urgent_bytes, uint64_t due_bytes, Instant now = kNow) {
     share_.handle_rivals(wire::Rivals{3, urgent_bytes, due_bytes}, kRate, kRoundTrip, now);
   }
 
@@ -56,11 +56,6 @@ TEST_F(BulkShareTest, DoesNotWaitForBytesThatFaultsTurnOutNotToNeed) {
   tell(kMiB, kMiB);
   tell(kMiB, 0);
   EXPECT_EQ(share_.next_turn(), kNow);
-}
-
-TEST_F(BulkShareTest, GoesByTheCountAloneIfAnOlderDestinationSaysNoMore) {
-  tell(2 * kMiB, std::nullopt);
-  EXPECT_EQ(share_.next_turn(), kNow + kRate.time_for(2 * kMiB));
 }
 
 TEST_F(BulkShareTest, WaitsOutAQueueButNotOneLateFrame) {

@@ -16,7 +16,7 @@ class IntakeTest : public testing::Test {
     auto waiting = [this] { return waiting_pages_; };
     auto listen = [this](const wire::Rivals& news) {
       told_ = news.urgent_bytes;
-      due_ = news.due_bytes.value();
+      due_ = news.due_bytes;
     };
     intake_.join(kOwn, "a", {waiting, listen});
     intake_.join(kSibling, "a", {waiting, [](const wire::Rivals&) {}});

@@ -73,8 +73,8 @@ void Sender::freeze(bool rewritten_last) {
   table_.begin_last_pass(rewritten_last);
 }
 
-void Sender::offer_state(uint64_t bytes, uint16_t peer_version) {
-  state_.offer(bytes, peer_version);
+void Sender::offer_state(uint64_t bytes) {
+  state_.offer(bytes);
   wakeups_.add(crew_.up());
 }
 

@@ -37,7 +37,7 @@ class Sender {
   // The VM is paused: what precopy still has in flight no longer counts.
   void freeze(bool rewritten_last = false);
   // Sends the VM's state, once more if need be.
-  void offer_state(uint64_t bytes, uint16_t peer_version);
+  void offer_state(uint64_t bytes);
   // A scan may have brought work.
   void handle_scanned(Instant now);
   // Sends nothing more.

@@ -9,6 +9,11 @@
 
 namespace pageferry {
 
+// An empty state has one part too, since the destination has to hear of it.
+inline uint64_t state_parts(uint64_t bytes) {
+  return std::max<uint64_t>(1, divide_up(bytes, kChunkBytes));
+}
+
 // The parts of a VM's state that the source has yet to put on a lane.
 class UnsentState {
  public:
@@ -16,12 +21,11 @@ class UnsentState {
     uint64_t offset;
   };
 
-  // Makes all of it due, again if need be. Only a destination of version 1 takes a large one whole.
-  // It goes on from the part whose turn it was, or repeated cuts would keep the last from going.
-  void offer(uint64_t bytes, uint16_t peer_version) {
+  // Makes all of it due, again if need be. It goes on from the part whose turn it was, or repeated
+  // cuts would keep the last from going.
+  void offer(uint64_t bytes) {
     bytes_ = bytes;
-    whole_ = bytes <= kChunkBytes || peer_version < wire::kVersionOfStateParts;
-    uint64_t parts = whole_ ? 1 : divide_up(bytes, kChunkBytes);
+    uint64_t parts = state_parts(bytes);
     uint64_t first = due_.empty() ? 0 : due_.back() / kChunkBytes;
     due_.clear();
     for (uint64_t left = parts; left > 0; --left) {
@@ -40,18 +44,15 @@ class UnsentState {
 
   // The part may not have arrived.
   void release(Part part) {
-    uint64_t offset = whole_ ? 0 : part.offset;
-    if (std::ranges::count(due_, offset) == 0) due_.push_back(offset);
+    if (std::ranges::count(due_, part.offset) == 0) due_.push_back(part.offset);
   }
 
   wire::Frame frame_of(Part part, Sequence sequence) const {
-    if (whole_) return wire::State{sequence, bytes_};
     return wire::StatePart{sequence, bytes_, part.offset};
   }
 
  private:
   uint64_t bytes_ = 0;
-  bool whole_ = true;
   std::vector<uint64_t> due_;  // Offsets. The last goes first.
 };
 
@@ -60,9 +61,9 @@ class ArrivingState {
  public:
   // False if the part is of a state of another size than those before it.
   bool admit(const wire::StatePart& part) {
-    if (bytes_ == 0) {
+    if (has_.empty()) {
       bytes_ = part.state_bytes;
-      has_.resize(divide_up(bytes_, kChunkBytes));
+      has_.resize(state_parts(bytes_));
     }
     return part.state_bytes == bytes_;
   }
