@@ -60,6 +60,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 
 ## The lab
 - [guest-check-and-timing](guest-check-and-timing.md): the kernel says whether a load trapped.
+- [guest-log-and-late-queries](guest-log-and-late-queries.md): a mark after the write, behind a fence, and what the tests of the log found.
 - [database-benchmark](database-benchmark.md): SQLite with no kernel on real vCPUs, its check, its clock and its noise.
 - [link-emulator](link-emulator.md): its threads, its clock and its accuracy.
 - [reserving-huge-pages](reserving-huge-pages.md): claims on a shared pool, and a janitor.

@@ -91,8 +91,8 @@ def test_only_the_written_blocks_are_compared_after_the_pause(rig, a, b, relay, 
 @pytest.mark.parametrize("flags", [[], ["--untracked-writes"]], ids=["tracked", "untracked"])
 def test_a_vm_that_writes_flat_out_moves_again_and_again(rig, a, b, flags):
     groups = [dict(vcpus=2, record="256B", write_fraction=0.9), REWRITER]
-    regions = ["--regions", "270MiB:2MiB,12KiB:4KiB,2MiB:2MiB,8MiB:4KiB"]
-    vm = rig.vm(spec("280MiB", groups=groups, dirty_log=True), flags=regions + flags)
+    regions = ["--regions", "134MiB:2MiB,12KiB:4KiB,2MiB:2MiB,8MiB:4KiB"]
+    vm = rig.vm(spec("144MiB", groups=groups, dirty_log=True), flags=regions + flags)
     leaving = vm.boot(a)
     for source, destination, passes, verify in [(a, b, 3, 0), (b, a, 3, 1), (a, b, None, 0)]:
         arriving = vm.expect(destination, "--load-touches", "16")
