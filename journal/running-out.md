@@ -43,8 +43,7 @@ runs like it, 5, 4 and 3 migrations now completed, the rest were refused with wh
 | With no descriptor for `/proc/meminfo`, a destination said that it had no memory | It gives the real error |
 
 After those, seeds from 2000 made 1,008 moves under 4,135 faults, and kept every promise: 687 completed, 73 were cancelled, 238 failed and stayed,
-and 10 were lost, each after chaos had killed a VMM. Seeds from 1000 made 1,000 moves under 4,117 faults and kept every promise too,
-but that was before the second mend, and without dirty logs.
+and 10 were lost, each after chaos had killed a VMM. Seeds from 1000 made 1,000 moves under 4,226 faults, and kept every promise too: 679, 72, 235 and 14.
 
 The checker allows five things that it did not, each only in a round that met the fault, or with the status saying why:
 - a move that fails with the shortage, the broken socket or the missing VMM as its reason
