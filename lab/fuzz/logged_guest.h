@@ -1,8 +1,8 @@
 #pragma once
 
-#include "agent/migration/scanner.h"
 #include "base/check.h"
 #include "core/transfer/block_table.h"
+#include "driver/scanner.h"
 #include "fuzz/input.h"
 
 namespace pageferry::fuzz {
@@ -22,8 +22,7 @@ class LoggedGuest {
   }
 
   void start_log() {
-    scanner_ = LogScanner::create(layout_).value();
-    masks_ = GuardedMapping::map(scanner_->masks(), 0, logged_.size() * sizeof(BlockMask)).value();
+    scanner_.emplace(std::make_unique<Masks>(logged_.size()));
     std::ranges::fill(logged_, 0);
   }
   void stop_log() { scanner_.reset(); }
@@ -36,7 +35,7 @@ class LoggedGuest {
     PF_CHECK(layout_.chunk_limit() >= collected_->limit);
     BlockMask in_time = scan.last ? kAllBlocks : input.mask();
     BlockMask too_much = input.rarely() ? input.mask() : 0;
-    auto* masks = reinterpret_cast<BlockMask*>(masks_->bytes().data());
+    std::span masks = scanner_->log().masks();
     for (size_t chunk = collected_->first.value; chunk < collected_->limit.value; ++chunk) {
       masks[chunk] |= (logged_[chunk] & in_time) | too_much;
       logged_[chunk] &= ~in_time;
@@ -63,11 +62,21 @@ class LoggedGuest {
   }
 
  private:
+  // The fuzzer gives the VMM its commands itself.
+  struct Masks : driver::DirtyLog {
+    explicit Masks(size_t chunks) : shared(chunks) {}
+
+    std::span<BlockMask> masks() override { return shared; }
+    void start(driver::Vmm::Done) override {}
+    void collect(ChunkRange, driver::Vmm::Done) override {}
+
+    std::vector<BlockMask> shared;
+  };
+
   const Layout& layout_;
   std::vector<BlockMask> logged_;
   std::vector<BlockMask> stale_;
-  std::optional<LogScanner> scanner_;
-  std::optional<GuardedMapping> masks_;
+  std::optional<driver::LogScanner> scanner_;
   std::optional<ChunkRange> collected_;
 };
 

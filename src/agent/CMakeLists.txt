@@ -11,6 +11,7 @@ pageferry_library(agent
     host/launcher.cc
     host/metrics.cc
     host/state_file.cc
+    host/system_runtime.cc
     host/vm_registry.cc
     observing/notes.cc
     observing/observer.cc
@@ -18,18 +19,16 @@ pageferry_library(agent
     observing/status.cc
     observing/thread_names.cc
     observing/timeline.cc
+    migration/arriving_vm.cc
     migration/connection.cc
     migration/dial.cc
     migration/differ.cc
     migration/farewells.cc
     migration/fingerprinter.cc
-    migration/incoming.cc
+    migration/leaving_vm.cc
     migration/ledger_file.cc
-    migration/lender.cc
-    migration/outgoing.cc
-    migration/receive_lane.cc
+    migration/migration.cc
     migration/acceptor.cc
-    migration/scanner.cc migration/send_lane.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc
@@ -44,7 +43,7 @@ pageferry_library(agent
     agent_vmms.cc
     descriptor_store.cc
     sockets.cc
-  LINKS pf_core pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
+  LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
 
 add_executable(pageferry-agent main.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")

@@ -5,13 +5,15 @@
 
 #include "agent/dry_run/dry_run.h"
 #include "agent/host/headroom.h"
-#include "agent/migration/outgoing.h"
 #include "os/random.h"
 
 namespace pageferry {
 namespace {
 
 using enum Error::Kind;
+
+// A source that can be reached decides within a round trip.
+constexpr Duration kCancelWait = 3s;
 
 Result<Record> record_for(const v1::MigrateRequest& request) {
   auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
@@ -56,7 +58,7 @@ Agent::~Agent() {
   {
     std::scoped_lock lock(mutex_);
     stopping_ = true;
-    for (const auto& migration : migrations_) migration->stop();
+    for (const auto& migration : migrations_) migration->driver().stop();
   }
   migration_threads_.wait();
   host_.vms.close_all();
@@ -187,10 +189,10 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   v1::Migration known = PF_TRY(status(id_or_vm));
   for (const auto& migration : under_way()) {
     if (to_string(migration->record().id) != known.id()) continue;
-    PF_TRY(command == Command::kCancel       ? migration->cancel()
-           : command == Command::kSwitchOver ? migration->switch_over()
-           : command == Command::kAbandon    ? migration->abandon()
-                                             : migration->take_over());
+    PF_TRY(command == Command::kCancel       ? migration->driver().cancel(kCancelWait)
+           : command == Command::kSwitchOver ? migration->driver().switch_over()
+           : command == Command::kAbandon    ? migration->driver().abandon()
+                                             : migration->driver().take_over());
     return migration->status();
   }
 

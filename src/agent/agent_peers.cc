@@ -5,7 +5,6 @@
 #include "agent/agent.h"
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
-#include "agent/migration/incoming.h"
 #include "os/random.h"
 
 namespace pageferry {

@@ -2,8 +2,7 @@
 
 #include "agent/agent.h"
 #include "agent/host/headroom.h"
-#include "agent/migration/incoming.h"
-#include "agent/migration/outgoing.h"
+#include "daemon/log.h"
 
 namespace pageferry {
 namespace {
@@ -67,7 +66,7 @@ void Agent::serve_vmm(Fd socket) {
   vm->serve();
   log::info("VMM detached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   host_.vms.remove(vm);
-  for (const auto& migration : under_way()) migration->nudge();
+  for (const auto& migration : under_way()) migration->driver().nudge();
 }
 
 // A VMM that a migration depends on is never turned away for want of room.

@@ -6,17 +6,10 @@
 #include <span>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/fault.h"
 #include "base/vm_spec.h"
 
 namespace pageferry {
-
-// A byte of guest memory that a thread of the VMM waits for.
-struct Fault {
-  size_t region = 0;
-  uint64_t offset = 0;
-  ThreadId thread;
-};
 
 // Where the regions lie in the VMM's address space, which is how the kernel speaks of them.
 class VmmLayout {

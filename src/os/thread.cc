@@ -7,8 +7,6 @@
 #include <thread>
 #include <utility>
 
-#include "os/wait.h"
-
 namespace pageferry {
 
 void make_punctual(const std::string& name, bool realtime) {
@@ -25,16 +23,6 @@ Demotion::Demotion() : policy_(::sched_getscheduler(0)) {
 }
 
 Demotion::~Demotion() { ::sched_setscheduler(0, policy_, &priority_); }
-
-void Breaks::take_if_due() {
-  constexpr Duration kLongestRun = 1ms;
-  constexpr Duration kBreak = 80us;
-  if (now() - rested_ <= kLongestRun) return;
-  std::this_thread::sleep_for(kBreak);
-  note_rest();
-}
-
-void Breaks::note_rest() { rested_ = now(); }
 
 unsigned usable_cores() {
   cpu_set_t cores;

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/synchronized.h"
 #include "base/units.h"
 
 namespace pageferry {
@@ -27,51 +28,12 @@ class Demotion {
   sched_param priority_{};
 };
 
-// Once realtime threads have had 95% of a core for a second, Linux stops them for 50 ms. So one
-// that may never have to wait takes short breaks.
-class Breaks {
- public:
-  Breaks() { note_rest(); }
-
-  void take_if_due();
-  // The thread has slept for a reason of its own.
-  void note_rest();
-
- private:
-  Instant rested_;
-};
-
 // The cores that this thread may run on.
 unsigned usable_cores();
 
 // For a mutex that is held for a microsecond at a time. It tries for a while before it sleeps,
 // because being woken takes some tens of them.
 std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex);
-
-// A value that any thread may use.
-template <typename T>
-class Synchronized {
- public:
-  Synchronized(T value = {}) : value_(std::move(value)) {}
-
-  T load() const {
-    std::scoped_lock lock(mutex_);
-    return value_;
-  }
-  void store(T value) {
-    std::scoped_lock lock(mutex_);
-    std::swap(value_, value);
-  }
-  // Returns `use(value)`, during which no other thread has the value.
-  auto with(auto use) {
-    std::scoped_lock lock(mutex_);
-    return use(value_);
-  }
-
- private:
-  mutable std::mutex mutex_;
-  T value_;
-};
 
 // Threads that clean up after themselves when they end. The destructor waits for all of them.
 class ThreadGroup {

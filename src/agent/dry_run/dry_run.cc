@@ -76,13 +76,13 @@ Circumstances circumstances_of(Host& host, const Record& record, const VmmSessio
   Tracking tracking = vm.untracked_writes() ? Tracking::kComparing : Tracking::kPages;
   if (vm.has_dirty_log()) tracking = Tracking::kLog;
   if (record.verify != 0) tracking = Tracking::kComparing;
-  std::scoped_lock lock(host.link_mutex);
+  std::scoped_lock lock(*host.driver.link_mutex);
   return {.shapes = vm.memory().shapes(),
           .hole_bytes = vm.memory().hole_bytes(),
           .tracking = tracking,
           .fixed_passes = record.fixed_passes,
-          .max_blackout = host.settings_for(vm).max_blackout,
-          .link = host.link.rate(),
+          .max_blackout = host.driver.settings_for(vm).max_blackout,
+          .link = host.driver.link.rate(),
           .comparing = comparing};
 }
 

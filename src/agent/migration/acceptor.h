@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "agent/host/host.h"
-#include "agent/migration/receive_lane.h"
+#include "agent/migration/connection.h"
 #include "net/listener.h"
 
 namespace pageferry {

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "agent/host/system_runtime.h"
 #include "base/check.h"
 
 namespace pageferry {
@@ -30,6 +31,7 @@ Result<const wire::Frame*> Connection::receive() {
   while (size_t count = PF_TRY(stream_.read(decoder_.space()))) {
     if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) {
       note_frame();
+      if (notes_ != nullptr) notes_->take_from(*frame);
       return frame;
     }
   }
@@ -73,7 +75,12 @@ Result<bool> Connection::check_payload() {
 }
 
 Result<> Connection::send(const wire::Frame& frame) {
-  return stream_.write(wire::encode(frame, encoded_));
+  if (notes_ == nullptr || !std::holds_alternative<wire::Status>(frame)) {
+    return stream_.write(wire::encode(frame, encoded_));
+  }
+  wire::Frame status = frame;
+  auto notes = notes_->attach_to(status);
+  return stream_.write(wire::encode(status, encoded_));
 }
 
 Result<> Connection::send_payload(std::span<const std::byte> bytes) {
@@ -86,6 +93,10 @@ Result<> Connection::end_payload() {
   uint64_t trailer = XXH3_64bits_digest(sent_.get());
   XXH3_64bits_reset(sent_.get());
   return stream_.write(std::as_bytes(std::span(&trailer, 1)));
+}
+
+Result<> Connection::wait(driver::Event& event, Instant until, Duration patience) {
+  return wait(SystemRuntime::descriptor_of(event), until, patience);
 }
 
 Result<> Connection::wait(const EventFd& bell, Instant until, Duration patience) {

@@ -3,6 +3,8 @@
 #include <memory>
 #include <span>
 
+#include "agent/observing/notes.h"
+#include "driver/seam/connection.h"
 #include "net/stream.h"
 #include "os/thread.h"
 #include "os/wait.h"
@@ -12,9 +14,8 @@ struct XXH3_state_s;
 
 namespace pageferry {
 
-// Frames and payloads over one stream. Only wait() and close() block. Without TLS, each payload is
-// followed by a checksum.
-class Connection {
+// Frames and payloads over a real stream. Without TLS, each payload is followed by a checksum.
+class Connection final : public driver::Connection {
  public:
   Connection(Stream stream, bool tls);
 
@@ -22,29 +23,26 @@ class Connection {
   // The name in the peer's certificate, or without TLS its address.
   std::string peer() const;
 
-  // The next frame, which is valid until the next call, or null if it has not all arrived. Its
-  // payload has to be read and checked first. While frames come with no break, the calling thread
-  // is an ordinary one: a peer that floods us must not keep a core at realtime priority.
-  Result<const wire::Frame*> receive();
-  // That much of the time spent on frames was no flood.
-  void excuse(Duration time);
-  Result<size_t> read_payload(std::span<std::byte> into);
-  // True once the whole payload is known to be sound.
-  Result<bool> check_payload();
+  // From now on, each Status takes our notes along and leaves the peer's. They outlive this.
+  void carry(Notes& notes) { notes_ = &notes; }
 
-  // Nothing is complete at the peer before the next flush.
-  Result<> send(const wire::Frame& frame);
-  Result<> send_payload(std::span<const std::byte> bytes);
-  Result<> end_payload();
-  // True when the socket has taken everything.
-  Result<bool> flush() { return stream_.flush(); }
+  Result<bool> handshake() override { return stream_.handshake(); }
 
-  // Sleeps until there is input or room for more output, `bell` rings or it is `until`. It fails if
-  // nothing at all has been read for `patience`. Read all input and flush before calling it.
+  Result<const wire::Frame*> receive() override;
+  void excuse(Duration time) override;
+  Result<size_t> read_payload(std::span<std::byte> into) override;
+  Result<bool> check_payload() override;
+  uint64_t bytes_received() const override { return stream_.bytes_received(); }
+  Instant arrived_by() const override { return stream_.arrived_by(); }
+
+  Result<> send(const wire::Frame& frame) override;
+  Result<> send_payload(std::span<const std::byte> bytes) override;
+  Result<> end_payload() override;
+  Result<bool> flush() override { return stream_.flush(); }
+
+  Result<> wait(driver::Event& event, Instant until, Duration patience) override;
   Result<> wait(const EventFd& bell, Instant until, Duration patience);
-
-  // Gives what was sent some time to arrive.
-  void close(Duration patience);
+  void close(Duration patience) override;
 
  private:
   struct FreeChecksum {
@@ -56,6 +54,7 @@ class Connection {
   void note_break();
 
   Stream stream_;
+  Notes* notes_ = nullptr;
   wire::Decoder decoder_;
   wire::FrameBuffer encoded_;
 
@@ -69,6 +68,12 @@ class Connection {
 
   uint64_t bytes_heard_ = 0;
   Instant heard_ = now();
+};
+
+// A connection whose peer has authenticated and said hello.
+struct Greeted {
+  std::unique_ptr<Connection> connection;
+  wire::Hello hello;
 };
 
 }  // namespace pageferry

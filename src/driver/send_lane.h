@@ -1,16 +1,18 @@
 #pragma once
 
-#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
 
-#include "agent/host/host.h"
-#include "agent/migration/connection.h"
-#include "agent/migration/differ.h"
-#include "agent/migration/shared_core.h"
-#include "agent/observing/notes.h"
+#include "base/synchronized.h"
 #include "core/handover/source.h"
 #include "core/link/reconnector.h"
+#include "driver/host.h"
+#include "driver/seam/environment.h"
+#include "driver/seam/leaving_vm.h"
+#include "driver/shared_core.h"
 
-namespace pageferry {
+namespace pageferry::driver {
 
 // The thread of one lane at the source. It keeps the lane connected, and does what the core says.
 class SendLane {
@@ -19,12 +21,11 @@ class SendLane {
   struct Context {
     const Host& host;
     SharedCore<Source>& core;
-    const Ledger& ledger;  // Only its layout and fingerprints, which need no lock.
-    const Record record;   // As it was at the start.
-    const std::string& vm_name;
-    Notes& notes;
+    SourceEnvironment& environment;
+    const Record record;  // As it was at the start.
+    const std::string vm_name;
     // Null once the migration has let go of the VM. By then there is no memory to send.
-    Synchronized<Vm> vm;
+    Synchronized<std::shared_ptr<LeavingVm>> vm;
     // Set once, before the core hears of it.
     std::vector<std::byte> state;
     Reconnector::Shared reconnector;
@@ -38,24 +39,23 @@ class SendLane {
  private:
   void call();
   Result<> connect_and_serve();
-  Result<Connection> connect();
+  Result<std::unique_ptr<Connection>> connect();
   Result<> serve(Connection& connection);
   Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
   Result<> diff(Batch& batch);
-  Result<Changes> diff(const Piece& piece);
   Result<> send(Connection& connection, const ChunkFrames& frames);
   Result<> send(Connection& connection, const wire::Frame& frame);
-  Result<> check_reading() const;
+  Instant now() const { return runtime_.now(); }
 
   Context& context_;
+  Runtime& runtime_;
   SharedCore<Source>& core_;
   const LaneId lane_;
   Reconnector reconnector_;
-  Differ differ_;
-  Vm vm_;
-  bool used_mapping_ = false;  // For the batch at hand.
-  std::optional<Endpoint> endpoint_;
+  SourceEnvironment::Dialer dial_;
+  std::unique_ptr<BatchReader> reader_;  // Null if the migration had let go of the VM already.
+  std::shared_ptr<LeavingVm> vm_;        // While the lane is connected.
 };
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

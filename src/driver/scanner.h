@@ -4,14 +4,12 @@
 #include <stop_token>
 
 #include "core/transfer/scan.h"
-#include "memory/guarded_mapping.h"
-#include "memory/hole_detector.h"
-#include "vmm/session.h"
+#include "driver/seam/leaving_vm.h"
 
-namespace pageferry {
+namespace pageferry::driver {
 
 // Marks the chunks of small pages that are holes throughout.
-void find_holes(const GuestMemory& memory, const Layout& layout, Findings& found);
+void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found);
 
 // Finds written pages by the kernel's write tracking, which works under any VMM. It sees whole
 // pages only, and misses writes that bypass the VMM's page tables.
@@ -19,24 +17,24 @@ class PageScanner {
  public:
   // Starts tracking. The arguments outlive the scanner. Unless it `vouches`, it only steers
   // precopy, and the last scan finds everything written.
-  static Result<PageScanner> start(const VmmSession& vm, const Layout& layout,
-                                   const Fd& own_pagemap, bool vouches);
+  static Result<PageScanner> start(LeavingVm& vm, const Layout& layout, bool vouches);
 
   // Call this before any page is copied. It takes long on small pages, unless it is stopped.
-  void watch_for_punches(const std::stop_token& stop) const;
+  void watch_for_punches(const std::stop_token& stop) const { tracker_->watch_for_punches(stop); }
 
   // Fills in all but the holes, which it leaves alone: tracking them would take page tables.
   Result<> scan(const Scan& scan, Findings& found) const;
 
  private:
-  PageScanner(const VmmSession& vm, const Layout& layout) : vm_(&vm), layout_(&layout) {}
+  PageScanner(std::unique_ptr<PageTracker> tracker, const Layout& layout, bool vouches)
+      : tracker_(std::move(tracker)), layout_(&layout), vouches_(vouches) {}
 
   Result<> protect(Extent pages, Findings& found) const;
   Result<> vouch(Extent pages, Findings& found) const;
 
-  const VmmSession* vm_;
+  std::unique_ptr<PageTracker> tracker_;
   const Layout* layout_;
-  std::optional<HoleDetector> witness_;  // Only if the last scan can vouch for anything.
+  bool vouches_;
 };
 
 // Finds written blocks in the VMM's dirty log. The VMM adds what it has logged to masks that the
@@ -46,10 +44,10 @@ class PageScanner {
 // for as many windows at once as held a few MiB of dirty blocks lately.
 class LogScanner {
  public:
-  // `layout` outlives the scanner. At first every block counts as written.
-  static Result<LogScanner> create(const Layout& layout);
+  // At first every block counts as written.
+  explicit LogScanner(std::unique_ptr<DirtyLog> log);
 
-  const Fd& masks() const { return file_; }
+  DirtyLog& log() const { return *log_; }
 
   // What the VMM has to collect before this scan, if anything. For the last scan that is all memory
   // at once: a log that fails anywhere vouches for nothing.
@@ -60,16 +58,11 @@ class LogScanner {
   void scan(Findings& found);
 
  private:
-  LogScanner(const Layout& layout, Fd file, GuardedMapping mapping)
-      : layout_(&layout), file_(std::move(file)), mapping_(std::move(mapping)) {}
-
-  const Layout* layout_;
-  Fd file_;
-  GuardedMapping mapping_;
+  std::unique_ptr<DirtyLog> log_;
   ChunkRange collected_;  // And yet to be scanned.
   bool collected_last_ = false;
   uint64_t reach_ = kWindowChunks;
   uint64_t found_bytes_ = 0;  // Since the VMM was last asked.
 };
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

@@ -1,8 +1,6 @@
-#include "agent/migration/outgoing.h"
+#include "driver/outgoing.h"
 
-#include <thread>
-
-namespace pageferry {
+namespace pageferry::driver {
 namespace {
 
 // QEMU needs 40 ms for 768 GiB.
@@ -10,20 +8,20 @@ constexpr Duration kLastCollection = 1s;
 
 }  // namespace
 
-Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
-    : Driver(host, std::move(file), vm->name(), vm, &host.link_mutex, host.link,
-             host.settings_for(*vm)),
-      lane_context_{
-          host, core_, file_->ledger(), file_->ledger().record(), vm_name_, observer_.notes(), vm} {
-}
+Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_name,
+                   const std::shared_ptr<LeavingVm>& vm)
+    : Side(host, environment, vm, host.link_mutex.get(), host.link, host.settings_for(*vm)),
+      environment_(environment),
+      lane_context_{host, core_, environment, environment.ledger().record(), std::move(vm_name),
+                    vm} {}
 
 void Outgoing::run() {
-  std::vector<std::jthread> lanes;
-  const Config::Link& link = host_.config.link;
+  std::unique_ptr<Threads> lanes = runtime_.make_threads();
+  const Host::Options& options = host_.options;
   for (auto [channel, count] :
-       {std::pair(Channel::kUrgent, link.urgent_lanes), {Channel::kBulk, link.bulk_lanes}}) {
+       {std::pair(Channel::kUrgent, options.urgent_lanes), {Channel::kBulk, options.bulk_lanes}}) {
     for (unsigned index = 0; index < count; ++index) {
-      lanes.emplace_back(
+      lanes->spawn(
           [this, lane = LaneId::of(channel, index)] { SendLane(lane_context_, lane).run(); });
     }
   }
@@ -32,8 +30,8 @@ void Outgoing::run() {
 
 // The task thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
 // can still live on at the destination.
-Result<> Outgoing::cancel() {
-  Vm vm = lane_context_.vm.load();
+Result<> Outgoing::cancel(Duration /*patience*/) {
+  std::shared_ptr<LeavingVm> vm = lane_context_.vm.load();
   auto core = core_.lock();
   if (vm && !vm->alive() && !core_.stopped()) core->handle_vmm_gone(now());
   return core->cancel(now());
@@ -53,13 +51,13 @@ void Outgoing::perform(Task task) {
 }
 
 void Outgoing::prepare() {
-  remember(false);
-  file_->populate();
+  environment_.remember(false);
+  environment_.populate_ledger();
   bool precopies = lane_context_.record.fixed_passes != 0;
   bool logs = precopies && vm_->has_dirty_log();
   std::optional<Result<>> result = logs ? Result<>() : track_pages(precopies);
   if (*result) {
-    result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(file_->fd(), {}, done); });
+    result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
   log_is_put_off_ = logs && first_pass_needs_no_log();
   if (log_is_put_off_) core_.lock()->handle_tracking(Tracking::kLog);
@@ -75,28 +73,34 @@ void Outgoing::prepare() {
 // pass has to compare all memory, but it does so while it sends. That takes huge pages, which are
 // quick to read, and a second pass, which an operator may have ruled out.
 bool Outgoing::first_pass_needs_no_log() const {
-  const Layout& layout = file_->layout();
-  return lane_context_.record.fixed_passes < 0 && !layout.has_pages_of(kBlockBytes) &&
-         host_.config.link.rate.time_for(layout.bytes()) > host_.config.migration.long_first_pass;
+  return lane_context_.record.fixed_passes < 0 && !layout_.has_pages_of(kBlockBytes) &&
+         host_.options.rate.time_for(layout_.bytes()) > host_.options.long_first_pass;
 }
 
 // Small pages are read from their file, so only the scanner has to map those.
 std::optional<Result<>> Outgoing::map_memory() {
-  const Layout& layout = file_->layout();
+  std::stop_source stop;
   std::atomic<bool> watching = false;
-  std::jthread watcher([&](const std::stop_token& stop) {
-    if (pages_) pages_->watch_for_punches(stop);
+  std::unique_ptr<Threads> watcher = runtime_.make_threads();
+  watcher->spawn([&] {
+    if (pages_) pages_->watch_for_punches(stop.get_token());
     watching = true;
     nudge();
   });
-  for (ChunkIndex chunk; chunk < layout.chunk_limit();) {
+  std::optional<Result<>> mapped = prefault();
+  if (mapped && *mapped && !await(Task::kPrepare, [&] { return watching.load(); })) mapped.reset();
+  stop.request_stop();
+  return mapped;
+}
+
+std::optional<Result<>> Outgoing::prefault() {
+  for (ChunkIndex chunk; chunk < layout_.chunk_limit();) {
     if (!await(Task::kPrepare, [] { return true; })) return {};
-    ChunkRange window = layout.window(chunk);
+    ChunkRange window = layout_.window(chunk);
     chunk = window.limit;
-    if (layout.page_bytes(window.first) == kBlockBytes) continue;
-    if (Result<> mapped = vm_->memory().prefault(layout.extent(window)); !mapped) return mapped;
+    if (layout_.page_bytes(window.first) == kBlockBytes) continue;
+    if (Result<> mapped = vm_->prefault(layout_.extent(window)); !mapped) return mapped;
   }
-  if (!await(Task::kPrepare, [&] { return watching.load(); })) return {};
   return Result<>();
 }
 
@@ -104,20 +108,21 @@ std::optional<Result<>> Outgoing::map_memory() {
 Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
   log_.reset();
   log_is_put_off_ = false;
-  if (!why.empty()) log::warn("doing without the dirty log", {{"vm", vm_name_}, {"error", why}});
+  if (!why.empty()) warn("doing without the dirty log", why);
   trusted &= !vm_->untracked_writes();
   core_.lock()->handle_tracking(trusted ? Tracking::kPages : Tracking::kComparing, why);
   if (core_.lock()->stage() >= Stage::kPaused) return {};
-  pages_ = PF_TRY(PageScanner::start(*vm_, file_->layout(), host_.pagemap, trusted));
+  pages_ = PF_TRY(PageScanner::start(*vm_, layout_, trusted));
   return {};
 }
 
 std::optional<Result<>> Outgoing::start_log(Task task) {
-  Result<LogScanner> log = LogScanner::create(file_->layout());
+  Result<std::unique_ptr<DirtyLog>> log = vm_->make_log();
   if (!log) return std::unexpected(log.error());
-  auto started = ask_vmm(task, [&](auto done) { vm_->start_log(log->masks(), done); });
+  LogScanner scanner(*std::move(log));
+  auto started = ask_vmm(task, [&](auto done) { scanner.log().start(done); });
   if (!started || !*started) return started;
-  log_ = *std::move(log);
+  log_ = std::move(scanner);
   log_is_put_off_ = false;
   core_.lock()->handle_tracking(Tracking::kLog);
   return started;
@@ -144,10 +149,10 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
   std::optional<ChunkRange> chunks = log_->to_collect(scan);
   if (!chunks) return Result<>();
   Instant deadline =
-      scan.last ? now() + std::min(kLastCollection, host_.config.migration.pause_timeout / 4)
+      scan.last ? now() + std::min(kLastCollection, host_.options.settings.pause_timeout / 4)
                 : kNever;
   auto collected =
-      ask_vmm(Task::kScan, [&](auto done) { vm_->collect_log(*chunks, done); }, deadline);
+      ask_vmm(Task::kScan, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");
@@ -156,9 +161,9 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
 Result<Findings> Outgoing::find_written(const Scan& scan) {
   Findings found(scan);
   if (log_) log_->scan(found);
-  bool small_pages = file_->layout().page_bytes(scan.chunks.first) == kBlockBytes;
+  bool small_pages = layout_.page_bytes(scan.chunks.first) == kBlockBytes;
   if (small_pages && core_.lock()->may_find_holes(scan.chunks)) {
-    find_holes(vm_->memory(), file_->layout(), found);
+    find_holes(*vm_, layout_, found);
   }
   if (pages_) PF_TRY(pages_->scan(scan, found));
   return found;
@@ -181,16 +186,15 @@ void Outgoing::resume() {
 void Outgoing::clean_up() {
   Stage ending = core_.lock()->stage();
   bool stays = stays_at_source(ending);
-  if (Result<> stopped = stays ? vm_->writes().stop() : Result<>(); !stopped && vm_->alive()) {
-    log::warn("cannot stop tracking writes",
-              {{"vm", vm_name_}, {"error", stopped.error().message}});
+  if (Result<> stopped = stays ? vm_->stop_tracking() : Result<>(); !stopped && vm_->alive()) {
+    warn("cannot stop tracking writes", stopped.error().message);
   }
   // A VMM that is told to exit takes the ledger with it. So the disk comes first.
-  remember(true);
+  environment_.remember(true);
   vm_->end(stays                         ? PAGEFERRY_STAYED
            : ending == Stage::kCompleted ? PAGEFERRY_MOVED
                                          : PAGEFERRY_DISCARDED);
-  host_.vms.set_state(vm_, stays ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
+  vm_->release_claim(stays);
   core_.lock()->handle_wound_up();
 
   // Telling the destination may take long, and must not keep the VM's memory alive.
@@ -198,7 +202,7 @@ void Outgoing::clean_up() {
   pages_.reset();
   log_.reset();
   vm_.reset();
-  file_->drop_fingerprints();
+  environment_.drop_fingerprints();
 }
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

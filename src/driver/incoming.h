@@ -1,23 +1,23 @@
 #pragma once
 
 #include <array>
-#include <thread>
 
-#include "agent/migration/migration.h"
-#include "agent/migration/receive_lane.h"
 #include "core/handover/destination.h"
+#include "driver/breaks.h"
+#include "driver/migration.h"
+#include "driver/receive_lane.h"
 
-namespace pageferry {
+namespace pageferry::driver {
 
 // A VM that is arriving at this host.
-class Incoming : public Driver<Destination> {
+class Incoming : public Side<Destination, ArrivingVm> {
  public:
   // `vm` is null for a new migration, which has yet to find or launch its VMM.
-  Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm);
+  Incoming(Host& host, DestinationEnvironment& environment, std::shared_ptr<ArrivingVm> vm);
   ~Incoming() override;
 
   void run() override;
-  Result<> cancel() override;
+  Result<> cancel(Duration patience) override;
   Result<> switch_over() override;
   Result<> take_over() override { return core_.lock()->take_over(now()); }
 
@@ -34,17 +34,16 @@ class Incoming : public Driver<Destination> {
   void place();
   void clean_up();
   void discard();
-  void start_lending(const VmmSession::Done& done);
-  void start_serving_faults();
+  void start_lending(const Vmm::Done& done);
   void serve_faults();
   void serve_fault(PageIndex page, ThreadId thread);
 
+  DestinationEnvironment& environment_;
   ReceiveLane::Context lane_context_;
   std::mutex lanes_mutex_;
   std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_;
-  EventFd fault_bell_;
-  Breaks breaks_;  // Of the task thread.
-  ThreadGroup threads_;
+  Breaks breaks_{runtime_};  // Of the task thread.
+  const std::unique_ptr<Threads> threads_ = runtime_.make_threads();
 };
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

@@ -1,19 +1,20 @@
 #pragma once
 
-#include "agent/migration/migration.h"
-#include "agent/migration/scanner.h"
-#include "agent/migration/send_lane.h"
 #include "core/handover/source.h"
+#include "driver/migration.h"
+#include "driver/scanner.h"
+#include "driver/send_lane.h"
 
-namespace pageferry {
+namespace pageferry::driver {
 
 // A VM that is leaving this host.
-class Outgoing : public Driver<Source> {
+class Outgoing : public Side<Source, LeavingVm> {
  public:
-  Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm);
+  Outgoing(Host& host, SourceEnvironment& environment, std::string vm_name,
+           const std::shared_ptr<LeavingVm>& vm);
 
   void run() override;
-  Result<> cancel() override;
+  Result<> cancel(Duration patience) override;
   Result<> take_over() override;
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
 
@@ -21,6 +22,7 @@ class Outgoing : public Driver<Source> {
   void perform(Task task) override;
   void prepare();
   std::optional<Result<>> map_memory();
+  std::optional<Result<>> prefault();
   Result<> track_pages(bool trusted, std::string_view why = {});
   std::optional<Result<>> start_log(Task task);
   bool first_pass_needs_no_log() const;
@@ -31,6 +33,7 @@ class Outgoing : public Driver<Source> {
   void resume();
   void clean_up();
 
+  SourceEnvironment& environment_;
   SendLane::Context lane_context_;
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
@@ -38,4 +41,4 @@ class Outgoing : public Driver<Source> {
   bool log_is_put_off_ = false;  // Until the second pass.
 };
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

@@ -1,10 +1,8 @@
-#include "agent/migration/receive_lane.h"
+#include "driver/receive_lane.h"
 
-#include <thread>
+#include "driver/breaks.h"
 
-#include "daemon/log.h"
-
-namespace pageferry {
+namespace pageferry::driver {
 namespace {
 
 // A lane that has fallen behind in postcopy must keep its priority, or it waits for a core behind
@@ -16,15 +14,15 @@ constexpr Duration kExcusedPerBlock = 20us;
 void ReceiveLane::Context::place(PageRange pages) const {
   Extent extent = layout.extent(pages);
   // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
-  Result<uint64_t> mapped = vm->faults().place(extent, vm->memory().files()[extent.region]);
-  core.lock()->handle_placed(pages, mapped == extent.bytes, now());
+  Result<uint64_t> mapped = vm->place(extent);
+  core.lock()->handle_placed(pages, mapped == extent.bytes, environment.runtime().now());
 }
 
 void ReceiveLane::adopt(Greeted greeted) {
   std::scoped_lock lock(mutex_);
   successor_ = std::move(greeted);
   has_successor_ = true;
-  core_.bell(lane_).ring();
+  core_.event(lane_).notify();
 }
 
 std::optional<Greeted> ReceiveLane::take_successor() {
@@ -34,11 +32,11 @@ std::optional<Greeted> ReceiveLane::take_successor() {
 }
 
 void ReceiveLane::run() {
-  make_punctual(fmt::format("receive-{}", lane_.value), context_.host.realtime());
+  runtime_.make_punctual(fmt::format("receive-{}", lane_.value));
   while (!core_.stopped()) {
     std::optional<Greeted> greeted = take_successor();
     if (!greeted) {
-      core_.bell(lane_).wait();
+      core_.event(lane_).wait(kNever);
       continue;
     }
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
@@ -46,18 +44,19 @@ void ReceiveLane::run() {
     frame_ = nullptr;
     state_ = std::vector<std::byte>();
     core_.lock(lane_)->handle_lane_down(lane_, now());
-    if (!served)
-      log::debug("lane down", {{"lane", lane_.value}, {"error", served.error().message}});
+    if (served) continue;
+    context_.environment.log(Environment::Severity::kDebug, "lane down", served.error().message,
+                             lane_);
   }
 }
 
 Result<> ReceiveLane::serve(Connection& connection) {
   // Acknowledging a loan costs as much as making it.
   const int frames_per_ack = context_.lender && lane_.channel() == Channel::kUrgent ? 4 : 1;
-  const Settings settings = context_.host.settings();
-  const uint64_t greeting_bytes = connection.stream().bytes_received();
+  const Settings& settings = context_.host.options.settings;
+  const uint64_t greeting_bytes = connection.bytes_received();
   bool more = true;
-  for (Breaks breaks; !core_.stopped() && !has_successor_; breaks.take_if_due()) {
+  for (Breaks breaks(runtime_); !core_.stopped() && !has_successor_; breaks.take_if_due()) {
     // A peer that does not read is sent nothing more.
     DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
@@ -69,10 +68,10 @@ Result<> ReceiveLane::serve(Connection& connection) {
     }
     PF_TRY(connection.flush());
     // The source says nothing more until it has our answer, which takes a round trip.
-    bool has_spoken = connection.stream().bytes_received() > greeting_bytes;
+    bool has_spoken = connection.bytes_received() > greeting_bytes;
     Duration patience = has_spoken ? settings.patience() : 4 * settings.silence;
     if (!more) {
-      PF_TRY(connection.wait(core_.bell(lane_), std::get<Wait>(step).until, patience));
+      PF_TRY(connection.wait(core_.event(lane_), std::get<Wait>(step).until, patience));
       breaks.note_rest();
     }
     more = PF_TRY(receive(connection));
@@ -83,10 +82,9 @@ Result<> ReceiveLane::serve(Connection& connection) {
 
 Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
   if (auto* ack = std::get_if<wire::Ack>(&frame)) {
-    ack->rivals = context_.host.intake.with(
+    ack->rivals = context_.host.with_intake(
         [&](Intake& intake) { return intake.rivals(context_.attempt, now()); });
   }
-  auto notes = context_.notes.attach_to(frame);
   return connection.send(frame);
 }
 
@@ -95,7 +93,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   if (frame_ == nullptr) {
     const wire::Frame* frame = PF_TRY(connection.receive());
     if (frame == nullptr) return false;
-    PF_TRY(begin(*frame, connection.stream().arrived_by()));
+    PF_TRY(begin(*frame, connection.arrived_by()));
   }
   if (!payload_read_) {
     const auto* chunk = std::get_if<wire::Chunk>(frame_);
@@ -109,7 +107,6 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
 }
 
 Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
-  context_.notes.take_from(frame);
   Instant time = now();
   PF_TRY(core_.lock(lane_)->begin_frame(lane_, frame, time, time - arrival));
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
@@ -123,45 +120,45 @@ Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
 
 Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& chunk) {
   std::optional<BlockMask> writable;
-  while (!(writable = core_.lock(lane_)->begin_write(lane_))) std::this_thread::sleep_for(10us);
+  while (!(writable = core_.lock(lane_)->begin_write(lane_))) runtime_.sleep(10us);
 
-  Result<bool> done = *writable != 0 ? write_chunk(connection, chunk, *writable)
-                                     : read_blocks(connection, nullptr, 0);
+  Result<bool> done =
+      *writable != 0 ? write_chunk(connection, chunk, *writable) : read_blocks(connection, {}, 0);
 
   auto core = core_.lock(lane_);
   core->end_write(lane_);
-  if (*writable != 0 && !context_.vm->memory().intact()) core->handle_memory_lost(now());
+  if (*writable != 0 && !context_.vm->intact()) core->handle_memory_lost(now());
   return done;
 }
 
 Result<bool> ReceiveLane::write_chunk(Connection& connection, const wire::Chunk& chunk,
                                       BlockMask writable) {
-  const GuestMemory& memory = context_.vm->memory();
+  ArrivingVm& vm = *context_.vm;
   auto [region, offset, bytes] = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
   if (BlockMask blocks = std::exchange(unallocated_, 0) & writable;
-      blocks != 0 && memory.has_small_pages(region)) {
+      blocks != 0 && context_.layout.page_bytes(chunk.chunk) == kBlockBytes) {
     Result<> had;
     for (BlockRun run : BlockRuns(blocks)) {
-      if (had) had = memory.allocate({region, offset + run.offset(), run.bytes()});
+      if (had) had = vm.allocate({region, offset + run.offset(), run.bytes()});
     }
     core_.lock(lane_)->handle_allocated(had, now());
     PF_TRY(had);
   }
-  if (!PF_TRY(read_blocks(connection, memory.at(region, offset), writable))) return false;
+  if (!PF_TRY(read_blocks(connection, vm.memory({region, offset, bytes}), writable))) return false;
   for (BlockRun run : BlockRuns(chunk.zeros & writable)) {
-    memory.zero({region, offset + run.offset(), run.bytes()});
+    vm.zero({region, offset + run.offset(), run.bytes()});
   }
   return true;
 }
 
 // Reads what has arrived of a chunk, and drops the blocks that this lane may not write.
-Result<bool> ReceiveLane::read_blocks(Connection& connection, std::byte* memory,
+Result<bool> ReceiveLane::read_blocks(Connection& connection, std::span<std::byte> memory,
                                       BlockMask writable) {
   std::array<std::byte, kBlockBytes> dropped;
   while (unread_ != 0) {
     bool keep = (unread_ & -unread_ & writable) != 0;
     BlockRun run = first_run(keep ? unread_ & writable : unread_);
-    std::span into = keep ? std::span(memory + run.offset(), run.bytes()) : std::span(dropped);
+    std::span into = keep ? memory.subspan(run.offset(), run.bytes()) : std::span(dropped);
     size_t count = PF_TRY(connection.read_payload(into.subspan(filled_)));
     if (count == 0) return false;
 
@@ -206,7 +203,7 @@ Result<int64_t> ReceiveLane::finish() {
     PF_TRY(core->finish_frame(lane_, frame, sealed_, now()));
     settled_bytes = missing - core->missing_bytes();
   }
-  context_.host.intake.with([&](Intake& intake) {
+  context_.host.with_intake([&](Intake& intake) {
     intake.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
   });
   for (PageRange pages : sealed_) context_.place(pages);
@@ -214,4 +211,4 @@ Result<int64_t> ReceiveLane::finish() {
   return settled_bytes / kBlockBytes;
 }
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

@@ -4,14 +4,14 @@
 #include <optional>
 #include <vector>
 
-#include "agent/host/host.h"
-#include "agent/migration/connection.h"
-#include "agent/migration/lender.h"
-#include "agent/migration/shared_core.h"
-#include "agent/observing/notes.h"
+#include "base/synchronized.h"
 #include "core/handover/destination.h"
+#include "driver/host.h"
+#include "driver/lender.h"
+#include "driver/seam/connection.h"
+#include "driver/shared_core.h"
 
-namespace pageferry {
+namespace pageferry::driver {
 
 // A connection whose peer has authenticated and said hello.
 struct Greeted {
@@ -26,12 +26,12 @@ class ReceiveLane {
   // What the lanes of a migration share.
   struct Context {
     Host& host;
+    Environment& environment;
     const AttemptId attempt;
     SharedCore<Destination>& core;
     const Layout& layout;
     // Set before the core lets a lane write or place anything.
-    const Vm& vm;
-    Notes& notes;
+    const std::shared_ptr<ArrivingVm>& vm;
     Synchronized<std::vector<std::byte>> state;
     std::optional<Lender> lender;  // Only if the migration lends pages.
 
@@ -40,7 +40,10 @@ class ReceiveLane {
   };
 
   ReceiveLane(Context& context, LaneId lane)
-      : context_(context), core_(context.core), lane_(lane) {}
+      : context_(context),
+        runtime_(context.environment.runtime()),
+        core_(context.core),
+        lane_(lane) {}
 
   // Replaces the lane's connection. Any thread may call it.
   void adopt(Greeted greeted);
@@ -55,12 +58,14 @@ class ReceiveLane {
   Result<> begin(const wire::Frame& frame, Instant arrival);
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
   Result<bool> write_chunk(Connection& connection, const wire::Chunk& chunk, BlockMask writable);
-  Result<bool> read_blocks(Connection& connection, std::byte* memory, BlockMask writable);
+  Result<bool> read_blocks(Connection& connection, std::span<std::byte> memory, BlockMask writable);
   Result<bool> read_state(Connection& connection);
   void store_state();
   Result<int64_t> finish();
+  Instant now() const { return runtime_.now(); }
 
   Context& context_;
+  Runtime& runtime_;
   SharedCore<Destination>& core_;
   const LaneId lane_;
 
@@ -78,4 +83,4 @@ class ReceiveLane {
   std::vector<PageRange> sealed_;
 };
 
-}  // namespace pageferry
+}  // namespace pageferry::driver

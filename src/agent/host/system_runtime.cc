@@ -1,0 +1,56 @@
+#include "agent/host/system_runtime.h"
+
+#include <thread>
+
+#include "os/thread.h"
+
+namespace pageferry {
+namespace {
+
+struct SystemEvent final : driver::Event {
+  void notify() override { fd.ring(); }
+  void wait(Instant until) override { fd.wait(until); }
+
+  EventFd fd;
+};
+
+struct SystemMutex final : driver::Mutex {
+  void lock() override { lock_eagerly(mutex).release(); }
+  void unlock() override { mutex.unlock(); }
+
+  std::mutex mutex;
+};
+
+struct SystemThreads final : driver::Threads {
+  void spawn(std::move_only_function<void()> work) override { group.spawn(std::move(work)); }
+  size_t size() override { return group.size(); }
+  void wait() override { group.wait(); }
+
+  ThreadGroup group;
+};
+
+}  // namespace
+
+void SystemRuntime::sleep(Duration time) { std::this_thread::sleep_for(time); }
+
+std::unique_ptr<driver::Event> SystemRuntime::make_event() {
+  return std::make_unique<SystemEvent>();
+}
+
+std::unique_ptr<driver::Mutex> SystemRuntime::make_mutex() {
+  return std::make_unique<SystemMutex>();
+}
+
+std::unique_ptr<driver::Threads> SystemRuntime::make_threads() {
+  return std::make_unique<SystemThreads>();
+}
+
+void SystemRuntime::make_punctual(const std::string& name) {
+  pageferry::make_punctual(name, realtime_);
+}
+
+const EventFd& SystemRuntime::descriptor_of(const driver::Event& event) {
+  return static_cast<const SystemEvent&>(event).fd;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "driver/seam/runtime.h"
+#include "os/wait.h"
+
+namespace pageferry {
+
+// The driver's clock, threads and waiting, as Linux gives them.
+class SystemRuntime final : public driver::Runtime {
+ public:
+  explicit SystemRuntime(bool realtime) : realtime_(realtime) {}
+
+  Instant now() const override { return pageferry::now(); }
+  void sleep(Duration time) override;
+  std::unique_ptr<driver::Event> make_event() override;
+  std::unique_ptr<driver::Mutex> make_mutex() override;
+  std::unique_ptr<driver::Threads> make_threads() override;
+  void make_punctual(const std::string& name) override;
+
+  // For a thread that waits on descriptors too. `event` was made by a SystemRuntime.
+  static const EventFd& descriptor_of(const driver::Event& event);
+
+ private:
+  const bool realtime_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,174 @@
+#include <thread>
+
+#include "agent/host/host_facts.h"
+#include "agent/migration/session_vm.h"
+#include "vmm/socket.h"
+#include "vmm/stripes.h"
+
+namespace pageferry {
+namespace {
+
+constexpr size_t kFaultsPerRead = 64;
+
+// Reads the faults of one or more userfaultfds.
+class QueueReader final : public driver::FaultReader {
+ public:
+  QueueReader(std::span<const FaultQueue> queues, const EventFd& stop, Watchdog& watchdog,
+              std::string name)
+      : queues_(queues),
+        member_(watchdog, std::move(name)),
+        faults_(kFaultsPerRead * queues.size()) {
+    for (const FaultQueue& queue : queues) {
+      queue.wake_all();
+      events_.push_back({queue.fd(), POLLIN});
+    }
+    events_.push_back(member_.poll_request());
+    events_.push_back({stop.fd(), POLLIN});
+  }
+
+  std::optional<std::span<const Fault>> read() override {
+    wait_for(events_);
+    if (events_.back().revents != 0) return {};
+    member_.answer(events_[queues_.size()]);
+    size_t count = 0;
+    for (size_t i = 0; i < queues_.size(); ++i) {
+      if (events_[i].revents == 0) continue;
+      Result<size_t> more = queues_[i].read(std::span(faults_).subspan(count));
+      // Only a VMM that tampers with its userfaultfd gets here. Bulk still brings every page.
+      if (!more || (events_[i].revents & POLLERR) != 0) std::this_thread::sleep_for(1ms);
+      count += more.value_or(0);
+    }
+    return std::span(faults_).first(count);
+  }
+
+ private:
+  const std::span<const FaultQueue> queues_;
+  Watchdog::Member member_;
+  std::vector<pollfd> events_;
+  std::vector<Fault> faults_;
+};
+
+class LendingSocket final : public driver::LendingChannel {
+ public:
+  LendingSocket(Host& host, const VmmSession& vm, Fd socket, const EventFd& stop)
+      : host_(host), vm_(vm), socket_(std::move(socket)), stop_(stop) {}
+
+  Result<> await_queues() {
+    vmm::Received received;
+    while ((received = vmm::receive(socket_)).status == vmm::Received::Status::kNothing) {
+      pollfd events[] = {{stop_.fd(), POLLIN}, {socket_.get(), POLLIN}};
+      wait_for(events);
+      if (events[0].revents != 0) return fail("the migration has ended");
+    }
+    if (!std::holds_alternative<vmm::Queues>(PF_TRY(std::move(received.message)))) {
+      return fail("the VMM has refused");
+    }
+    for (const Fd& fd : received.fds) {
+      queues_.push_back(PF_TRY(FaultQueue::open(fd, vm_.memory().layout())));
+    }
+    return {};
+  }
+
+  std::unique_ptr<driver::FaultReader> read_faults() override {
+    return std::make_unique<QueueReader>(queues_, stop_, host_.watchdog,
+                                         "the thread for the loans to " + vm_.name());
+  }
+
+  void lend(Extent blocks) override {
+    const GuestMemory& memory = vm_.memory();
+    const FaultQueue& queue = queues_[vmm::queue_at(memory.shapes()[blocks.region], blocks.offset)];
+    queue.lend(blocks, memory.at(blocks.region, blocks.offset));
+  }
+
+  bool recall(Extent pages, std::optional<uint64_t> wanted) override {
+    return vmm::send(socket_, vmm::TakeBack{pages, wanted}).has_value();
+  }
+
+  // After a message that makes no sense, the next wait() ends at once if more has come.
+  Result<std::optional<Extent>> read_answer() override {
+    vmm::Received received = vmm::receive(socket_);
+    if (received.status == vmm::Received::Status::kClosed) return fail("the VMM has hung up");
+    if (received.status == vmm::Received::Status::kNothing || !received.message) return {};
+    const auto* answer = std::get_if<vmm::TakenBack>(&*received.message);
+    if (answer == nullptr || !vm_.memory().layout().has_pages(answer->pages)) return {};
+    return answer->pages;
+  }
+
+  bool wait(driver::Event& event, Instant until, bool for_room) override {
+    const EventFd& notified = SystemRuntime::descriptor_of(event);
+    pollfd events[] = {{stop_.fd(), POLLIN},
+                       {notified.fd(), POLLIN},
+                       {socket_.get(), static_cast<short>(POLLIN | (for_room ? POLLOUT : 0))}};
+    wait_for(events, until);
+    if (events[1].revents != 0) notified.clear();
+    return events[0].revents == 0;
+  }
+
+ private:
+  Host& host_;
+  const VmmSession& vm_;
+  const Fd socket_;
+  const EventFd& stop_;
+  std::vector<FaultQueue> queues_;
+};
+
+class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
+ public:
+  ArrivingSessionVm(Host& host, LedgerFile& file, Vm vm, const EventFd& stop)
+      : SessionVm(host, file, std::move(vm)), stop_(stop) {
+    memory_.allow_writes();
+  }
+
+  void begin(Done done) override {
+    vm_->begin(file_.fd(), file_.ledger().seals_offset(), std::move(done));
+  }
+  void load(std::span<const std::byte> state, Done done) override {
+    vm_->load(state, std::move(done));
+  }
+
+  Result<> prepare_memory(uint64_t hole_bytes) override {
+    PF_TRY(memory_.prepare_for_arrival());
+    return memory_.check_room(hole_bytes, PF_TRY(available_small_pages()));
+  }
+  Result<> allocate(Extent extent) override { return memory_.allocate(extent); }
+  std::span<std::byte> memory(Extent extent) override {
+    return {memory_.at(extent.region, extent.offset), extent.bytes};
+  }
+  void zero(Extent extent) override { memory_.zero(extent); }
+  bool intact() const override { return memory_.intact(); }
+  void forbid_writes() override { memory_.forbid_writes(); }
+  void discard_memory() override { memory_.discard(); }
+
+  std::unique_ptr<driver::FaultReader> read_faults() override {
+    return std::make_unique<QueueReader>(std::span(&vm_->faults(), 1), stop_, host_.watchdog,
+                                         "the thread for the faults of " + vm_->name());
+  }
+  Result<uint64_t> place(Extent pages) override {
+    return vm_->faults().place(pages, memory_.files()[pages.region]);
+  }
+  void fill_hole(Extent page) override { vm_->faults().fill_hole(page); }
+  Result<> stop_trapping() override { return vm_->faults().release(); }
+
+  Result<std::unique_ptr<driver::LendingChannel>> start_lending(Done done) override {
+    Result<Fd> socket = vm_->lend(host_.realtime(), done);
+    if (!socket) done(std::unexpected(socket.error()));
+    auto channel = std::make_unique<LendingSocket>(host_, *vm_, PF_TRY(std::move(socket)), stop_);
+    PF_TRY(channel->await_queues());
+    return channel;
+  }
+
+  void stop_waiting() override { stop_.ring(); }
+
+ private:
+  const GuestMemory& memory_ = vm_->memory();
+  const EventFd& stop_;
+};
+
+}  // namespace
+
+std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& file, Vm vm,
+                                                     const EventFd& stop) {
+  return std::make_unique<ArrivingSessionVm>(host, file, std::move(vm), stop);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,154 @@
+#include "agent/migration/differ.h"
+#include "agent/migration/session_vm.h"
+#include "memory/hole_detector.h"
+#include "os/memfd.h"
+
+namespace pageferry {
+namespace {
+
+using Done = driver::Vmm::Done;
+
+class MemoryReader final : public driver::BatchReader {
+ public:
+  MemoryReader(const GuestMemory& memory, const Ledger& ledger, const FingerprintKey& key)
+      : memory_(memory), ledger_(ledger), differ_(key) {}
+
+  Result<> diff(Batch& batch) override {
+    differ_.begin_batch();
+    used_mapping_ = false;
+    for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
+    return check_data();
+  }
+
+  std::span<const std::byte> take_data(size_t blocks) override { return differ_.take_data(blocks); }
+
+  // A mapping that has broken reads as zeros, which must not pass for the guest's.
+  Result<> check_data() const override {
+    if (!used_mapping_ || memory_.intact()) return {};
+    return fail("the mapping of the VM's memory broke while it was read");
+  }
+
+ private:
+  // The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page
+  // to fill with. Reading the file is slower, but fills no hole, and fails only in the first case.
+  Result<Changes> diff(const Piece& piece) {
+    Extent chunk = ledger_.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
+    std::span fingerprints = ledger_.fingerprints(piece.chunk);
+    if (!memory_.has_small_pages(chunk.region) && memory_.intact()) {
+      used_mapping_ = true;
+      return differ_.diff(piece, memory_.at(chunk.region, chunk.offset), fingerprints);
+    }
+
+    std::span space = differ_.space();
+    PF_CHECK(bytes_of(piece.doubtful()) <= space.size());
+    for (BlockRun run : BlockRuns(piece.doubtful())) {
+      PF_TRY(memory_.peek(chunk.region, chunk.offset + run.offset(), space.first(run.bytes())));
+      space = space.subspan(run.bytes());
+    }
+    return differ_.diff_copy(piece, fingerprints);
+  }
+
+  const GuestMemory& memory_;
+  const Ledger& ledger_;  // Only its layout and fingerprints, which need no lock.
+  Differ differ_;
+  bool used_mapping_ = false;  // For the batch at hand.
+};
+
+class KernelTracker final : public driver::PageTracker {
+ public:
+  KernelTracker(const VmmSession& vm, std::optional<HoleDetector> holes)
+      : vm_(vm), holes_(std::move(holes)) {}
+
+  void watch_for_punches(const std::stop_token& stop) override {
+    if (!holes_) return;
+    std::span files = vm_.memory().files();
+    for (size_t region = 0; region < files.size(); ++region) {
+      uint64_t page_bytes = vm_.memory().shapes()[region].page_bytes;
+      uint64_t step = std::max(kWindowChunks * kChunkBytes, page_bytes);
+      for_each_data(files[region], step, [&](uint64_t offset, uint64_t bytes) {
+        holes_->watch({region, offset, bytes});
+        return !stop.stop_requested();
+      });
+    }
+  }
+
+  Result<> protect(Extent pages, const Report& report) override {
+    return vm_.writes().protect(pages, report);
+  }
+
+  Result<> unwritten(Extent pages, const Report& report) override {
+    Result<> scanned;
+    PF_TRY(holes_->unpunched(pages, [&](Extent run) {
+      if (scanned) scanned = vm_.writes().unwritten(run, report);
+    }));
+    return scanned;
+  }
+
+ private:
+  const VmmSession& vm_;
+  const std::optional<HoleDetector> holes_;  // Only if the last scan can vouch for anything.
+};
+
+class SharedLog final : public driver::DirtyLog {
+ public:
+  SharedLog(VmmSession& vm, Fd file, GuardedMapping mapping)
+      : vm_(vm), file_(std::move(file)), mapping_(std::move(mapping)) {}
+
+  std::span<BlockMask> masks() override {
+    std::span bytes = mapping_.bytes();
+    return {reinterpret_cast<BlockMask*>(bytes.data()), bytes.size() / sizeof(BlockMask)};
+  }
+  void start(Done done) override { vm_.start_log(file_, std::move(done)); }
+  void collect(ChunkRange chunks, Done done) override { vm_.collect_log(chunks, std::move(done)); }
+
+ private:
+  VmmSession& vm_;
+  const Fd file_;
+  const GuardedMapping mapping_;
+};
+
+class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
+ public:
+  using SessionVm::SessionVm;
+
+  bool has_dirty_log() const override { return vm_->has_dirty_log(); }
+  bool untracked_writes() const override { return vm_->untracked_writes(); }
+
+  void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
+  void pause(Saved saved) override { vm_->pause(std::move(saved)); }
+
+  Result<> prefault(Extent pages) override { return vm_->memory().prefault(pages); }
+  uint64_t hole_bytes() const override { return vm_->memory().hole_bytes(); }
+  uint64_t next_data(size_t region, uint64_t offset) const override {
+    return pageferry::next_data(vm_->memory().files()[region], offset);
+  }
+  std::unique_ptr<driver::BatchReader> make_reader() override {
+    return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_);
+  }
+
+  Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool vouches) override {
+    std::optional<HoleDetector> holes;
+    if (vouches) holes = PF_TRY(HoleDetector::open(host_.pagemap, vm_->memory().files()));
+    PF_TRY(vm_->writes().start());
+    return std::make_unique<KernelTracker>(*vm_, std::move(holes));
+  }
+  Result<> stop_tracking() override { return vm_->writes().stop(); }
+
+  Result<std::unique_ptr<driver::DirtyLog>> make_log() override {
+    uint64_t bytes = file_.layout().chunk_limit().value * sizeof(BlockMask);
+    Fd masks = PF_TRY(create_memfd("pageferry-dirty-log", bytes));
+    GuardedMapping mapping = PF_TRY(GuardedMapping::map(masks, 0, bytes));
+    return std::make_unique<SharedLog>(*vm_, std::move(masks), std::move(mapping));
+  }
+
+ private:
+  const FingerprintKey key_ = file_.ledger().record().key;
+};
+
+}  // namespace
+
+std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm) {
+  return std::make_shared<LeavingSessionVm>(host, file, std::move(vm));
+}
+
+}  // namespace pageferry

@@ -1,0 +1,114 @@
+#include "agent/migration/migration.h"
+
+#include <thread>
+
+#include "agent/host/launcher.h"
+#include "agent/migration/dial.h"
+#include "agent/migration/farewells.h"
+#include "agent/migration/session_vm.h"
+#include "daemon/log.h"
+
+namespace pageferry {
+
+Migration::Migration(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name)
+    : host_(host),
+      file_(std::move(file)),
+      vm_name_(std::move(vm_name)),
+      observer_(host, file_->layout(), [this](Observation& into) { driver().observe(into); }),
+      status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
+
+void Migration::run() {
+  log_status("migration under way", status());
+  std::jthread observing(&Observer::run, &observer_);
+  driver().run();
+  observer_.stop();
+}
+
+void Migration::remember(bool ended) {
+  v1::Migration status = write_status(ended);
+  // A restarted agent knows less of an ending than the one that saw it.
+  std::optional<v1::Migration> known = host_.history->find(status.id());
+  // An attempt that the source never chose must not erase the word that the VM has arrived.
+  if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
+  bool is_known = known && known->berth() == status.berth() && known->phase() == v1::PHASE_ENDED &&
+                  known->outcome() == status.outcome();
+  if (is_known) return;
+  if (ended) host_.metrics.count_ending(status);
+  if (ended) Farewells::note_if_owed(record(), status);
+  if (ended) observer_.flush();
+  if (Result<> saved = host_.history->save(status); !saved) {
+    log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
+    host_.metrics.count_disk_error();
+  }
+  if (ended) log_status("migration ended", status);
+}
+
+// Without the permission, faults are only slower. `pageferry check` says so.
+void Migration::expect_faults(bool expected) {
+  if (!expected) return cpu_latency_.reset();
+  if (cpu_latency_ || !host_.realtime()) return;
+  cpu_latency_ = CpuLatencyRequest::begin(host_.config.threads.wake_latency);
+}
+
+void Migration::log(Severity severity, std::string_view event, std::string_view error,
+                    std::optional<LaneId> lane) {
+  auto* write = severity == Severity::kDebug  ? log::debug
+                : severity == Severity::kInfo ? log::info
+                                              : log::warn;
+  write(event, {{"id", to_string(first_record_.id)},
+                lane ? log::Field("lane", lane->value) : log::Field("vm", vm_name_),
+                {"error", error}});
+}
+
+v1::Migration Migration::write_status(bool ended) {
+  std::scoped_lock lock(status_mutex_);
+  Summary summary = driver().summary();
+  summary.wound_up |= ended;
+  return status_writer_.write(summary, now());
+}
+
+Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
+    : Migration(host, std::move(file), vm->name()),
+      driver_(host.driver, *this, vm_name_, make_leaving_vm(host, *file_, vm)) {}
+
+Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
+  return [this, channel = lane.channel(),
+          endpoint =
+              std::optional<Endpoint>()]() mutable -> Result<std::unique_ptr<driver::Connection>> {
+    if (!endpoint) endpoint = PF_TRY(locate_destination(first_record_, channel));
+    auto connection = std::make_unique<Connection>(
+        PF_TRY(dial_destination(host_, first_record_, channel, *endpoint)));
+    connection->carry(observer_.notes());
+    return connection;
+  };
+}
+
+Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
+    : Migration(host, std::move(file), std::move(vm_name)),
+      driver_(host.driver, *this, vm ? take(std::move(vm)) : nullptr) {}
+
+void Incoming::adopt(Greeted greeted) {
+  greeted.connection->carry(observer_.notes());
+  driver_.adopt({std::move(greeted.connection), std::move(greeted.hello)});
+}
+
+Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
+  std::string_view source = first_record_.peer.view();
+  return take(PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes())));
+}
+
+std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {
+  observer_.set_vmm(vm->pid());
+  return make_arriving_vm(host_, *file_, std::move(vm), stop_waiting_);
+}
+
+Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
+  const Config::Launcher& launcher = host_.config.launcher;
+  if (launcher.command.empty()) return {};
+  host_.vms.expect(vm_name_, now() + launcher.timeout);
+  Child child = PF_TRY(launch(launcher.command, vm_name_, first_record_.peer.view(),
+                              host_.config.local.vmm_socket, file_->layout().shapes()));
+  return Launch{launcher.timeout, [child] { return child.failure(); }};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "agent/host/host.h"
+#include "agent/migration/ledger_file.h"
+#include "driver/seam/arriving_vm.h"
+#include "driver/seam/leaving_vm.h"
+
+// The driver's view of a real VMM and its memory. `host`, `file` and `stop` outlive the result.
+namespace pageferry {
+
+std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm);
+
+// It allows writes to the VM's memory. ArrivingVm::stop_waiting() rings `stop`.
+std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& file, Vm vm,
+                                                     const EventFd& stop);
+
+// What the two have in common.
+template <std::derived_from<driver::Vmm> Interface>
+class SessionVm : public Interface {
+ public:
+  SessionVm(Host& host, LedgerFile& file, Vm vm) : host_(host), file_(file), vm_(std::move(vm)) {}
+
+  bool alive() const override { return vm_->alive(); }
+  void resume(driver::Vmm::Done done) override { vm_->resume(std::move(done)); }
+  void end(pageferry_ending ending) override { vm_->end(ending); }
+  void release_claim(bool runs_here) override {
+    host_.vms.set_state(vm_, runs_here ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
+  }
+
+ protected:
+  Host& host_;
+  LedgerFile& file_;
+  const Vm vm_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "core/link/intake.h"
+#include "core/link/link_scheduler.h"
+#include "core/settings.h"
+#include "driver/seam/runtime.h"
+
+namespace pageferry::driver {
+
+// What the migrations of one agent share. It outlives them.
+class Host {
+ public:
+  // docs/configuration.md explains each.
+  struct Options {
+    Settings settings;
+    Rate rate;
+    uint64_t bulk_ahead = 0;
+    unsigned urgent_lanes = 0;
+    unsigned bulk_lanes = 0;
+    Duration long_first_pass{};
+    Instant reattached_by;  // Until then, the VMMs of an earlier agent may yet come back.
+  };
+
+  Host(Runtime& runtime, const Options& its_options)
+      : options(its_options),
+        link_mutex(runtime.make_mutex()),
+        link(options.rate, options.bulk_ahead),
+        intake_mutex_(runtime.make_mutex()) {}
+
+  // `vm` says how the writes of a VM that is to leave can be tracked.
+  Settings settings_for(const auto& vm) const {
+    Settings settings = options.settings;
+    // All of such a VM has to be compared after the pause, which no short blackout has time for.
+    if (vm.untracked_writes() && !vm.has_dirty_log()) settings.max_blackout = {};
+    return settings;
+  }
+
+  // Returns `use(Intake&)`. The intake calls Destinations, so hold none of their locks.
+  auto with_intake(auto use) {
+    std::scoped_lock lock(*intake_mutex_);
+    return use(intake_);
+  }
+
+  const Options options;
+  const std::unique_ptr<Mutex> link_mutex;  // Covers the link and every Source.
+  LinkScheduler link;
+
+ private:
+  const std::unique_ptr<Mutex> intake_mutex_;
+  Intake intake_;
+};
+
+}  // namespace pageferry::driver

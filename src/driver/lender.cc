@@ -1,0 +1,106 @@
+#include "driver/lender.h"
+
+namespace pageferry::driver {
+namespace {
+
+// Waking a thread costs more than what it then does for one fault. So the first is passed on at
+// once, and those that follow within this time go together.
+constexpr Duration kGatherFaults = 150us;
+
+constexpr Duration kLendRetry = 20ms;
+
+}  // namespace
+
+void Lender::run(const Vmm::Done& done) {
+  runtime_.make_punctual("recalls");
+  Result<std::unique_ptr<LendingChannel>> channel = vm_->start_lending(done);
+  if (!channel) {
+    environment_.log(Environment::Severity::kWarning, "cannot lend pages", channel.error().message,
+                     {});
+  }
+  // Either end may be short of descriptors, and a VM on small pages cannot arrive without us.
+  while (!channel) {
+    runtime_.sleep(kLendRetry);
+    if (core_.stopped() || has_ended(core_.lock()->stage())) return;
+    channel = vm_->start_lending([](const Result<>&) {});
+  }
+  channel_ = *std::move(channel);
+  std::unique_ptr<Threads> reader = runtime_.make_threads();
+  reader->spawn([this] { serve_faults(); });
+  serve_recalls();
+}
+
+void Lender::serve_faults() {
+  runtime_.make_punctual("loans");
+  std::unique_ptr<FaultReader> reader = channel_->read_faults();
+  while (std::optional<std::span<const Fault>> faults = reader->read()) {
+    Instant next = now() + kGatherFaults;
+    hand_in(*faults);
+    lend();
+    // This also keeps a VMM that tampers with its userfaultfds from having us spin.
+    runtime_.sleep(next - now());
+  }
+}
+
+void Lender::hand_in(std::span<const Fault> faults) {
+  auto core = core_.lock();
+  Instant time = now();
+  for (auto [region, offset, thread] : faults) {
+    uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
+    core->handle_block_fault(layout_.page_at(region, offset), in_page, time, thread);
+  }
+}
+
+void Lender::lend() {
+  std::optional<Loan> loan;
+  do {
+    bool recall = false;
+    {
+      auto core = core_.lock();
+      if (loan) core->handle_lent(*loan, now());
+      loan = core->poll_loan();
+      recall = core->has_recall();
+    }
+    if (loan) copy(*loan);
+    if (recall) recall_event_->notify();
+  } while (loan);
+}
+
+// If this fails, the vCPU waits for the whole page.
+void Lender::copy(const Loan& loan) const {
+  Extent chunk = layout_.extent(ChunkRange{loan.chunk, loan.chunk + 1});
+  for (BlockRun run : BlockRuns(loan.blocks)) {
+    channel_->lend({chunk.region, chunk.offset + run.offset(), run.bytes()});
+  }
+}
+
+void Lender::serve_recalls() {
+  for (std::optional<Recall> unsent; read_answers();) {
+    Instant next = core_.lock()->plan_recalls(now());
+    unsent = send_recalls(unsent);
+    lend();
+    if (!channel_->wait(*recall_event_, next, unsent.has_value())) return;
+  }
+}
+
+// Returns the recall that the channel had no room for, if any.
+std::optional<Recall> Lender::send_recalls(std::optional<Recall> unsent) {
+  while (unsent || (unsent = core_.lock()->poll_recall())) {
+    if (!channel_->recall(layout_.extent(unsent->pages), unsent->wanted)) break;
+    unsent.reset();
+  }
+  return unsent;
+}
+
+Result<> Lender::read_answers() {
+  for (size_t count = 0; count < kMaxRequests; ++count) {
+    std::optional<Extent> pages = PF_TRY(channel_->read_answer());
+    if (!pages) break;
+    auto [region, offset, bytes] = *pages;
+    core_.lock()->handle_taken_back(
+        {layout_.page_at(region, offset), layout_.page_at(region, offset + bytes)}, now());
+  }
+  return {};
+}
+
+}  // namespace pageferry::driver

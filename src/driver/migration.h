@@ -1,0 +1,146 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "core/handover/observation.h"
+#include "driver/host.h"
+#include "driver/seam/environment.h"
+#include "driver/shared_core.h"
+
+namespace pageferry::driver {
+
+// One side of a migration that is under way. Any thread may use it.
+class Migration {
+ public:
+  virtual ~Migration() = default;
+
+  // Carries the migration to its end on the calling thread, or until stop().
+  virtual void run() = 0;
+  virtual void stop() = 0;
+  // Makes it look whether its VMM is still there.
+  virtual void nudge() = 0;
+
+  virtual Summary summary() = 0;
+  virtual void observe(Observation& into) = 0;
+
+  // At the destination, it waits this long for the source's decision before it fails with kPending.
+  virtual Result<> cancel(Duration patience) = 0;
+  virtual Result<> abandon() = 0;
+  virtual Result<> switch_over() = 0;
+  virtual Result<> take_over() = 0;
+};
+
+// What the two sides have in common: a core, a VM, and a thread that does the core's tasks.
+template <typename Core, typename Vm>
+class Side : public Migration {
+ public:
+  void stop() override { core_.stop(); }
+  void nudge() override { core_.task_event()->notify(); }
+
+  Summary summary() override {
+    Summary summary = core_.lock()->summary(now());
+    // To the core, preparing or scanning is one task, of which the VMM's part is only a step.
+    Instant late = now() - host_.options.settings.notable_wait();
+    if (vmm_collecting_since_.load() < late) {
+      summary.waiting_for = "the VMM here to hand in its dirty log";
+    } else if (vmm_preparing_since_.load() < late && summary.waiting_for.empty()) {
+      summary.waiting_for = "the VMM here to prepare";
+    }
+    return summary;
+  }
+  void observe(Observation& into) override { core_.lock()->observe(into, now()); }
+  Result<> abandon() override { return core_.lock()->abandon(now()); }
+
+ protected:
+  // The core is made from the ledger and `args`, and is guarded by `mutex` or else one of our own.
+  template <typename... Args>
+  Side(Host& host, Environment& environment, std::shared_ptr<Vm> vm, Mutex* mutex, Args&&... args)
+      : host_(host),
+        runtime_(environment.runtime()),
+        layout_(environment.ledger().layout()),
+        vm_(std::move(vm)),
+        own_mutex_(mutex == nullptr ? runtime_.make_mutex() : nullptr),
+        core_(runtime_, mutex != nullptr ? *mutex : *own_mutex_, environment.ledger(),
+              std::forward<Args>(args)..., now()),
+        shared_environment_(environment) {}
+
+  Instant now() const { return runtime_.now(); }
+  Record record() { return core_.lock()->summary(now()).record; }
+  void warn(std::string_view event, std::string_view error) {
+    shared_environment_.log(Environment::Severity::kWarning, event, error, {});
+  }
+
+  // Does the task and hands in its result, or returns early if await() says so.
+  virtual void perform(Task task) = 0;
+
+  void do_tasks() {
+    runtime_.make_punctual("tasks");
+    while (!await(Task::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
+      perform(look().task);
+    }
+    if (core_.lock()->is_finished()) shared_environment_.ledger().mark_spent();
+    core_.stop();
+    shared_environment_.expect_faults(false);
+  }
+
+  // Waits for `done()`, asking at least every `interval`. Returns false if `task` has been
+  // overtaken by events.
+  bool await(Task task, auto done, Duration interval = 1h) {
+    for (;;) {
+      Outlook outlook = look();
+      shared_environment_.expect_faults(outlook.expects_faults);
+      if (outlook.task != task || core_.stopped()) return false;
+      if (done()) return true;
+      core_.task_event()->wait(std::min(outlook.deadline, now() + interval));
+    }
+  }
+
+  // Calls `command(callback)`, and waits for the VMM's answer in the same way. It also gives
+  // up at the deadline, and when the VMM has gone.
+  template <typename T = void>
+  std::optional<Result<T>> ask_vmm(Task task, auto command, Instant deadline = kNever) {
+    auto answer = std::make_shared<std::promise<Result<T>>>();
+    std::future<Result<T>> future = answer->get_future();
+    command([answer, event = core_.task_event()](Result<T> result) {
+      answer->set_value(std::move(result));
+      event->notify();
+    });
+    if (task == Task::kPrepare) vmm_preparing_since_ = now();
+    if (task == Task::kScan) vmm_collecting_since_ = now();
+    auto answered = [&] { return future.wait_for(0s) == std::future_status::ready; };
+    auto is_over = [&] { return answered() || !vm_->alive() || now() >= deadline; };
+    bool ready = await(task, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
+    vmm_preparing_since_ = vmm_collecting_since_ = kNever;
+    if (!ready) return {};
+    return future.get();
+  }
+
+  Host& host_;
+  Runtime& runtime_;
+  const Layout& layout_;
+  std::shared_ptr<Vm> vm_;  // Only the task thread changes it.
+  const std::unique_ptr<Mutex> own_mutex_;
+  SharedCore<Core> core_;
+
+ private:
+  struct Outlook {
+    Task task;
+    Instant deadline;
+    bool expects_faults;
+  };
+
+  Outlook look() {
+    auto core = core_.lock();
+    if (vm_ && !vm_->alive() && !core_.stopped()) core->handle_vmm_gone(now());
+    Instant deadline = core->handle_time(now());
+    return {core->next_task(), deadline, core->expects_faults()};
+  }
+
+  Environment& shared_environment_;
+  std::atomic<Instant> vmm_preparing_since_ = kNever;
+  std::atomic<Instant> vmm_collecting_since_ = kNever;
+};
+
+}  // namespace pageferry::driver

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/fault.h"
+#include "base/vm_spec.h"
+#include "driver/seam/runtime.h"
+#include "driver/seam/vmm.h"
+
+namespace pageferry::driver {
+
+// One thread's way to the faults of a VM. Making it has every waiting vCPU fault again, which
+// recovers the faults that a dead agent had read.
+class FaultReader {
+ public:
+  virtual ~FaultReader() = default;
+
+  // Sleeps until there may be faults, and returns those that it has taken, which are valid until
+  // the next call. Returns nothing once ArrivingVm::stop_waiting() has been called.
+  virtual std::optional<std::span<const Fault>> read() = 0;
+};
+
+// The VMM's part in page lending: see docs/lending.md.
+class LendingChannel {
+ public:
+  virtual ~LendingChannel() = default;
+
+  // For faults on the small pages that stand in for huge ones.
+  virtual std::unique_ptr<FaultReader> read_faults() = 0;
+  // Copies blocks into those small pages, and wakes who waits for them. It may fail unnoticed.
+  virtual void lend(Extent blocks) = 0;
+
+  // Has the VMM take pages back, first the one at the offset that a vCPU has `wanted`. Returns
+  // false if the channel has no room.
+  virtual bool recall(Extent pages, std::optional<uint64_t> wanted) = 0;
+  // The next run of pages that the VMM has taken back, if any. It fails if the VMM has hung up.
+  virtual Result<std::optional<Extent>> read_answer() = 0;
+  // Sleeps until there is an answer, `event` is notified, it is `until` or, if that is asked for,
+  // there is room. Returns false once ArrivingVm::stop_waiting() has been called.
+  virtual bool wait(Event& event, Instant until, bool for_room) = 0;
+};
+
+// The VM at the destination. The calls on its memory are those of memory/guest_memory.h and
+// memory/fault_queue.h. What it makes must not outlive it.
+class ArrivingVm : public Vmm {
+ public:
+  virtual void load(std::span<const std::byte> state, Done done) = 0;
+
+  // Fails unless there is room for all small pages but `hole_bytes` of them.
+  virtual Result<> prepare_memory(uint64_t hole_bytes) = 0;
+  virtual Result<> allocate(Extent extent) = 0;
+  // It is only for Connection::read_payload(): the driver never looks at guest memory.
+  virtual std::span<std::byte> memory(Extent extent) = 0;
+  virtual void zero(Extent extent) = 0;
+  // False once writes may have been lost, as when the VMM has shrunk its file.
+  virtual bool intact() const = 0;
+  virtual void forbid_writes() = 0;
+  virtual void discard_memory() = 0;
+
+  virtual std::unique_ptr<FaultReader> read_faults() = 0;
+  // Maps pages into the VM and wakes who waits for them. Returns the bytes newly mapped.
+  virtual Result<uint64_t> place(Extent pages) = 0;
+  virtual void fill_hole(Extent page) = 0;
+  virtual Result<> stop_trapping() = 0;
+
+  // Asks the VMM to be lent pages, and waits for it. `done` gets its answer.
+  virtual Result<std::unique_ptr<LendingChannel>> start_lending(Done done) = 0;
+
+  // Ends all present and future waits for faults and for the VMM's part in lending.
+  virtual void stop_waiting() = 0;
+};
+
+}  // namespace pageferry::driver

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "core/handover/ledger.h"
+#include "driver/seam/arriving_vm.h"
+#include "driver/seam/connection.h"
+
+namespace pageferry::driver {
+
+// What one side of one migration gets from its host, apart from its VM. It outlives the driver.
+class Environment {
+ public:
+  enum class Severity : uint8_t { kDebug, kInfo, kWarning };
+
+  virtual ~Environment() = default;
+
+  virtual Runtime& runtime() = 0;
+
+  virtual Ledger& ledger() = 0;
+  // Has the memory of the ledger's bitmaps now, so that the core does not trap on them later.
+  virtual void populate_ledger() = 0;
+
+  // Writes the migration into the host's history on disk. The ledger is the truth, so a disk that
+  // fails stops nothing.
+  virtual void remember(bool ended) = 0;
+
+  // While faults are expected, idle cores should wake fast.
+  virtual void expect_faults(bool expected) = 0;
+
+  // Any thread may log, but not on the fault path.
+  virtual void log(Severity severity, std::string_view event, std::string_view error,
+                   std::optional<LaneId> lane) = 0;
+};
+
+class SourceEnvironment : public virtual Environment {
+ public:
+  // Each call begins a connection to the destination, and leaves the handshake to the caller. The
+  // first may block in the resolver.
+  using Dialer = std::move_only_function<Result<std::unique_ptr<Connection>>()>;
+
+  virtual Dialer make_dialer(LaneId lane) = 0;
+  // Gives back the memory of the fingerprints, which the VMM would hold until it next moves.
+  virtual void drop_fingerprints() = 0;
+};
+
+class DestinationEnvironment : public virtual Environment {
+ public:
+  // A VMM that is being started.
+  struct Launch {
+    Duration timeout;
+    std::move_only_function<std::optional<Error>()> failure;
+  };
+
+  // Takes the VMM that waits for the VM. kNotFound means that none does yet.
+  virtual Result<std::unique_ptr<ArrivingVm>> claim_vm() = 0;
+  // Whether another migration has claimed a VMM for this VM.
+  virtual bool is_vm_claimed() = 0;
+  // Returns nothing if the host has no launcher.
+  virtual Result<std::optional<Launch>> launch_vmm() = 0;
+};
+
+}  // namespace pageferry::driver

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "core/transfer/in_flight.h"
+#include "core/transfer/scan.h"
+#include "driver/seam/vmm.h"
+
+namespace pageferry::driver {
+
+// Reads a VM's memory for one thread, a batch at a time. It does not keep the VM, so use it only
+// while holding the LeavingVm.
+class BatchReader {
+ public:
+  virtual ~BatchReader() = default;
+
+  // Hashes the batch's doubtful blocks, and fills in which of them have changed. In precopy it
+  // copies those, and brings their fingerprints in the ledger up to date. kInvalid means that the
+  // memory has been cut short.
+  virtual Result<> diff(Batch& batch) = 0;
+  // The next of the batch's blocks of data, or several that lie side by side, but at most `blocks`.
+  // They are only for Connection::send_payload(): the driver never looks at guest memory.
+  virtual std::span<const std::byte> take_data(size_t blocks) = 0;
+  // Fails if what has been taken may not be the guest's, in which case it must not be flushed.
+  virtual Result<> check_data() const = 0;
+};
+
+// The kernel's tracking of writes to whole pages, as in memory/write_tracker.h.
+class PageTracker {
+ public:
+  using Report = std::function<void(Extent)>;
+
+  virtual ~PageTracker() = default;
+
+  // Call this before any page is copied. It takes long on small pages, unless it is stopped.
+  virtual void watch_for_punches(const std::stop_token& stop) = 0;
+  // Reports the pages that were written or never protected, and protects them in the same step.
+  virtual Result<> protect(Extent pages, const Report& report) = 0;
+  // Reports the pages that are proven to be as they were when they were protected.
+  virtual Result<> unwritten(Extent pages, const Report& report) = 0;
+};
+
+// The VMM's log of written blocks. It must not outlive its LeavingVm.
+class DirtyLog {
+ public:
+  virtual ~DirtyLog() = default;
+
+  // A mask for each chunk, in memory that the VMM shares.
+  virtual std::span<BlockMask> masks() = 0;
+  virtual void start(Vmm::Done done) = 0;
+  // Has the VMM add to the masks what it has logged of these chunks. After an error, which is also
+  // how the VMM admits to a missed write, the log proves nothing.
+  virtual void collect(ChunkRange chunks, Vmm::Done done) = 0;
+};
+
+// The VM at the source.
+class LeavingVm : public Vmm {
+ public:
+  using Saved = std::function<void(Result<std::vector<std::byte>>)>;
+
+  virtual bool has_dirty_log() const = 0;
+  // Whether some writes bypass the page tables that a PageTracker watches.
+  virtual bool untracked_writes() const = 0;
+
+  virtual void pause(Saved saved) = 0;
+
+  // Maps huge pages for reading, so that sending them takes no page faults.
+  virtual Result<> prefault(Extent pages) = 0;
+  // How much of the regions of small pages is not allocated.
+  virtual uint64_t hole_bytes() const = 0;
+  // Where the first allocated page from `offset` on lies, or an offset beyond the region.
+  virtual uint64_t next_data(size_t region, uint64_t offset) const = 0;
+  virtual std::unique_ptr<BatchReader> make_reader() = 0;
+
+  // Unless the tracker `vouches`, it is never asked for unwritten pages.
+  virtual Result<std::unique_ptr<PageTracker>> start_tracking(bool vouches) = 0;
+  // Also ends the tracking that a dead agent had started.
+  virtual Result<> stop_tracking() = 0;
+  virtual Result<std::unique_ptr<DirtyLog>> make_log() = 0;
+};
+
+}  // namespace pageferry::driver

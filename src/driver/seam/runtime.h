@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/units.h"
+
+namespace pageferry::driver {
+
+// Lets any thread end another thread's sleep. A notification is remembered until a wait has seen
+// it.
+class Event {
+ public:
+  virtual ~Event() = default;
+
+  virtual void notify() = 0;
+  // Sleeps until it is notified or it is `until`. It may return early.
+  virtual void wait(Instant until) = 0;
+};
+
+// A lock that is held for microseconds, and never while its holder sleeps. The simulator may run
+// other threads whenever one is about to be taken, so take none while holding a std::mutex.
+class Mutex {
+ public:
+  virtual ~Mutex() = default;
+
+  virtual void lock() = 0;
+  virtual void unlock() = 0;
+};
+
+// Threads that clean up after themselves. The destructor waits for all of them.
+class Threads {
+ public:
+  virtual ~Threads() = default;
+
+  virtual void spawn(std::move_only_function<void()> work) = 0;
+  // How many have yet to end.
+  virtual size_t size() = 0;
+  virtual void wait() = 0;
+};
+
+// The clock, threads and waiting. Any thread may use it. A call that lacks a thread, a descriptor
+// or memory waits until there is one, so none fails.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual Instant now() const = 0;
+  virtual void sleep(Duration time) = 0;
+
+  virtual std::unique_ptr<Event> make_event() = 0;
+  virtual std::unique_ptr<Mutex> make_mutex() = 0;
+  virtual std::unique_ptr<Threads> make_threads() = 0;
+
+  // Names the calling thread, and has it run ahead of ordinary threads where that is allowed.
+  virtual void make_punctual(const std::string& name) = 0;
+};
+
+}  // namespace pageferry::driver

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+#include "pageferry.h"
+
+namespace pageferry::driver {
+
+// One migration's hold on a VMM. Any thread may use it, and no call waits for the VMM. The VMM
+// carries commands out in order and each may be repeated: see docs/vmm.md. A callback runs on
+// another thread, or never if the VMM has gone. The VM's memory stays usable even then.
+class Vmm {
+ public:
+  using Done = std::function<void(Result<>)>;
+
+  virtual ~Vmm() = default;
+
+  // True until there is proof that the VMM has gone.
+  virtual bool alive() const = 0;
+
+  // Hands the VMM the migration's ledger to keep.
+  virtual void begin(Done done) = 0;
+  virtual void resume(Done done) = 0;
+  virtual void end(pageferry_ending ending) = 0;
+
+  // Tells the host that the migration no longer claims the VM, and whether that runs here.
+  virtual void release_claim(bool runs_here) = 0;
+};
+
+}  // namespace pageferry::driver

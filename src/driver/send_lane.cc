@@ -1,0 +1,126 @@
+#include "driver/send_lane.h"
+
+#include "driver/breaks.h"
+
+namespace pageferry::driver {
+
+SendLane::SendLane(Context& context, LaneId lane)
+    : context_(context),
+      runtime_(context.environment.runtime()),
+      core_(context.core),
+      lane_(lane),
+      reconnector_(context.reconnector, lane, context.host.options.settings,
+                   context.record.attempt == AttemptId{}, now()),
+      dial_(context.environment.make_dialer(lane)) {
+  if (std::shared_ptr<LeavingVm> vm = context.vm.load()) reader_ = vm->make_reader();
+}
+
+void SendLane::run() {
+  runtime_.make_punctual(fmt::format("send-{}", lane_.value));
+  while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
+    Reconnector::Need need = core_.lock()->need_for(lane_);
+    if (reconnector_.take_turn(need, now())) call();
+    core_.event(lane_).wait(now() + reconnector_.pause(now()));
+  }
+}
+
+void SendLane::call() {
+  Result<> served = connect_and_serve();
+  vm_.reset();
+  Error why = served ? Error{} : served.error();
+  core_.lock(lane_)->handle_lane_down(lane_, why, now());
+  if (reconnector_.handle_down(now()) && !served) {
+    context_.environment.log(Environment::Severity::kInfo, "lane down", why.message, lane_);
+  }
+}
+
+Result<> SendLane::connect_and_serve() {
+  std::unique_ptr<Connection> connection = PF_TRY(connect());
+  vm_ = context_.vm.load();
+  wire::Hello hello = core_.lock(lane_)->hello(lane_, context_.vm_name, now());
+  if (vm_) hello.hole_bytes = vm_->hole_bytes();
+  PF_TRY(connection->send(hello));
+  return serve(*connection);
+}
+
+Result<std::unique_ptr<Connection>> SendLane::connect() {
+  std::unique_ptr<Connection> connection = PF_TRY(dial_());
+  while (!PF_TRY(connection->handshake())) {
+    if (core_.stopped()) return fail("stopped");
+    PF_TRY(sleep(*connection, kNever));
+  }
+  return connection;
+}
+
+Result<> SendLane::serve(Connection& connection) {
+  for (Breaks breaks(runtime_); !core_.stopped(); breaks.take_if_due()) {
+    PF_TRY(receive(connection));
+    SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
+
+    if (const auto* wait = std::get_if<Wait>(&step)) {
+      PF_TRY(sleep(connection, wait->until));
+      breaks.note_rest();
+    } else if (auto* batch = std::get_if<Batch>(&step)) {
+      PF_TRY(diff(*batch));
+    } else if (const auto* frames = std::get_if<ChunkFrames>(&step)) {
+      PF_TRY(send(connection, *frames));
+    } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
+      PF_TRY(send(connection, *frame));
+    } else {
+      break;
+    }
+  }
+  return {};
+}
+
+Result<> SendLane::sleep(Connection& connection, Instant until) {
+  Instant time = now();
+  until = std::min(until, reconnector_.next_look(time));
+  return connection.wait(core_.event(lane_), until, reconnector_.patience(time));
+}
+
+Result<> SendLane::receive(Connection& connection) {
+  while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
+    reconnector_.handle_frame(now());
+    if (core_.stopped()) break;
+  }
+  return {};
+}
+
+Result<> SendLane::diff(Batch& batch) {
+  Result<> read = reader_->diff(batch);
+  auto core = core_.lock(lane_);
+  if (read) core->handle_diffed(lane_, batch);
+  if (!read && read.error().kind == Error::Kind::kInvalid) core->handle_memory_lost(now());
+  return read;
+}
+
+Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
+  for (const wire::Chunk& chunk : frames) {
+    PF_TRY(connection.send(chunk));
+    for (size_t left = std::popcount(chunk.data); left > 0;) {
+      std::span data = reader_->take_data(left);
+      PF_TRY(connection.send_payload(data));
+      left -= data.size() / kBlockBytes;
+    }
+    if (chunk.data != 0) PF_TRY(connection.end_payload());
+    PF_TRY(reader_->check_data());
+  }
+  PF_TRY(connection.flush());
+  return {};
+}
+
+Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
+  PF_TRY(connection.send(frame));
+  if (uint64_t bytes = wire::payload_bytes(frame); bytes > 0) {
+    uint64_t offset = std::get<wire::StatePart>(frame).offset;
+    std::span state = std::span(context_.state).subspan(offset, bytes);
+    PF_TRY(connection.send_payload(state));
+    PF_TRY(connection.end_payload());
+  }
+  PF_TRY(connection.flush());
+  return {};
+}
+
+}  // namespace pageferry::driver
