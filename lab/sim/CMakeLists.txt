@@ -1,8 +1,8 @@
 add_library(sim OBJECT
-  guest.cc host.cc incoming.cc lender.cc main.cc migration.cc mishaps.cc network.cc outgoing.cc pace.cc
-  plan.cc run.cc threads.cc timeline.cc vmm.cc vmm_lending.cc vmm_memory.cc
+  arriving_vm.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc migration.cc mishaps.cc
+  network.cc pace.cc plan.cc run.cc threads.cc timeline.cc vmm.cc vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
-target_link_libraries(sim PUBLIC pf_core CLI11::CLI11)
+target_link_libraries(sim PUBLIC pf_driver pf_guest CLI11::CLI11)
 
 add_executable(pageferry-sim)
 target_link_libraries(pageferry-sim PRIVATE sim)

@@ -11,10 +11,24 @@ Guest::Guest(World& world, size_t number)
       number_(number),
       plan_(world.plan.vms[number]),
       layout_(plan_.shapes),
-      truth_(layout_.chunk_limit().value * kChunkBlocks) {
+      truth_(layout_.chunk_limit().value * kChunkBlocks),
+      allocated_at_first_(layout_.chunk_limit().value, true),
+      state_(plan_.state_bytes) {
   for (auto block = truth_.begin(); block != truth_.end();) {
     auto count = std::min<ptrdiff_t>(world.dice.between(1, 100), truth_.end() - block);
     block = std::fill_n(block, count, draw_content());
+  }
+  for (size_t at = 0; at < state_.size(); at += 1000) state_[at] = std::byte(world.dice.next());
+  if (plan_.hole_share > 0) punch_holes();
+}
+
+void Guest::punch_holes() {
+  bool hole = false;
+  for (ChunkIndex chunk; chunk < layout_.chunk_limit(); ++chunk) {
+    if (world_.dice.one_in(3)) hole = world_.dice.fraction() < plan_.hole_share;
+    if (!hole || layout_.page_bytes(chunk) != kBlockBytes) continue;
+    allocated_at_first_[chunk.value] = false;
+    std::fill_n(&truth_[chunk.value * kChunkBlocks], kChunkBlocks, kZeros);
   }
 }
 
@@ -41,18 +55,36 @@ uint64_t Guest::draw_block() {
   size_t region = dice.below(plan_.shapes.size());
   double share = dice.one_in(10) ? 1 : plan_.hot_share;
   auto blocks = static_cast<uint64_t>(share * plan_.shapes[region].bytes / kBlockBytes);
+  return block_at(region, dice.below(blocks) * kBlockBytes);
+}
+
+uint64_t Guest::block_at(size_t region, uint64_t offset) const {
   uint64_t block = 0;
-  layout_.for_each_chunk({region, dice.below(blocks) * kBlockBytes, kBlockBytes},
-                         [&](ChunkIndex chunk, BlockMask mask) {
-                           block = chunk.value * kChunkBlocks + std::countr_zero(mask);
-                         });
+  layout_.for_each_chunk({region, offset, kBlockBytes}, [&](ChunkIndex chunk, BlockMask mask) {
+    block = chunk.value * kChunkBlocks + std::countr_zero(mask);
+  });
   return block;
 }
 
-PageIndex Guest::page_of(uint64_t block) const {
+uint64_t Guest::first_block_of(PageIndex page) const {
+  Footprint footprint = layout_.footprint(page);
+  return footprint.chunks.first.value * kChunkBlocks + std::countr_zero(footprint.mask);
+}
+
+Extent Guest::extent_of(uint64_t block) const {
   ChunkIndex chunk{block / kChunkBlocks};
   Extent bytes = layout_.extent(ChunkRange{chunk, chunk + 1});
-  return layout_.page_at(bytes.region, bytes.offset + block % kChunkBlocks * kBlockBytes);
+  return {bytes.region, bytes.offset + block % kChunkBlocks * kBlockBytes, kBlockBytes};
+}
+
+PageRange Guest::pages_of(Extent pages) const {
+  PageIndex first = layout_.page_at(pages.region, pages.offset);
+  return {first, first + pages.bytes / plan_.shapes[pages.region].page_bytes};
+}
+
+PageIndex Guest::page_of(uint64_t block) const {
+  Extent extent = extent_of(block);
+  return layout_.page_at(extent.region, extent.offset);
 }
 
 void Guest::read(const Vmm& vmm, uint64_t block) const {
@@ -65,9 +97,8 @@ void Guest::read(const Vmm& vmm, uint64_t block) const {
 }
 
 void Guest::check_page(const Vmm& vmm, PageIndex page) const {
-  Footprint footprint = layout_.footprint(page);
-  uint64_t first = footprint.chunks.first.value * kChunkBlocks + std::countr_zero(footprint.mask);
-  uint64_t count = footprint.bytes() / kBlockBytes;
+  uint64_t first = first_block_of(page);
+  uint64_t count = layout_.footprint(page).bytes() / kBlockBytes;
   if (std::memcmp(&vmm.memory()[first], &truth_[first], count) == 0) return;
   for (uint64_t block = first; block < first + count; ++block) read(vmm, block);
 }
@@ -85,6 +116,7 @@ void Guest::operate(uint64_t block, uint64_t run) {
   if (!runner_->can_touch(block))
     return runner_->trap_at(block, [=, this] { operate(block, run); });
 
+  runner_->note_touch(block);
   read(*runner_, block);
   if (world_.dice.fraction() < plan_.write_share) {
     truth_[block] = draw_content();

@@ -22,19 +22,32 @@ class Guest {
   const VmPlan& plan() const { return plan_; }
   const Layout& layout() const { return layout_; }
   const Memory& truth() const { return truth_; }
+  const std::vector<bool>& allocated_at_first() const { return allocated_at_first_; }
+  // What its VMM saves when it is paused.
+  const std::vector<std::byte>& state() const { return state_; }
   Vmm* runner() const { return runner_; }
   // It has run on at the source since it was paused, so what was sent is out of date.
   bool has_stayed() const { return has_stayed_; }
 
+  // A destination had no room for it before the pause, which is a reason to stay.
+  void note_lack_of_room() { has_lacked_room_ = true; }
+  bool has_lacked_room() const { return has_lacked_room_; }
+
   void run_on(Vmm& vmm);
   void stop_on(const Vmm& vmm);
 
+  // Blocks are numbered as they lie in a Memory.
   uint64_t draw_block();
+  uint64_t block_at(size_t region, uint64_t offset) const;
+  uint64_t first_block_of(PageIndex page) const;
+  Extent extent_of(uint64_t block) const;
+  PageRange pages_of(Extent pages) const;
   PageIndex page_of(uint64_t block) const;
   void read(const Vmm& vmm, uint64_t block) const;
   void check_page(const Vmm& vmm, PageIndex page) const;
 
  private:
+  void punch_holes();
   void think();
   void operate(uint64_t block, uint64_t run);
   Content draw_content();
@@ -44,6 +57,9 @@ class Guest {
   const VmPlan& plan_;
   const Layout layout_;
   Memory truth_;
+  std::vector<bool> allocated_at_first_;  // By chunk.
+  std::vector<std::byte> state_;
+  bool has_lacked_room_ = false;
   Vmm* runner_ = nullptr;
   uint64_t run_ = 0;  // Counts its stops, each of which cancels the operations that were due.
   bool has_moved_ = false;

@@ -1,8 +1,5 @@
 #include "sim/host.h"
 
-#include "sim/incoming.h"
-#include "sim/outgoing.h"
-
 namespace pageferry::sim {
 namespace {
 
@@ -13,18 +10,41 @@ MigrationId id_of(const Guest& guest) { return {guest.number() + 1}; }
 
 }  // namespace
 
-Host::Agent::Agent(Host& host)
-    : link(host.world_.plan.rate, Plan::kBulkBound),
-      history(host.disk_.back()),
-      threads(host.process_) {}
+Host::Agent::Agent(Host& host, Duration reattach_time)
+    : driver(host.runtime_, {.settings = host.world_.plan.settings,
+                             .rate = host.world_.plan.rate,
+                             .bulk_ahead = Plan::kBulkBound,
+                             .urgent_lanes = host.world_.plan.urgent_lanes,
+                             .bulk_lanes = host.world_.plan.bulk_lanes,
+                             .long_first_pass = host.world_.plan.long_first_pass,
+                             .reattached_by = host.now() + reattach_time}),
+      history(host.disk_.back()) {}
 
 Host::Host(World& world, std::deque<Host>& hosts, std::deque<Guest>& guests)
     : world_(world),
       hosts_(hosts),
       guests_(guests),
-      clock_{world.dice.spread(1s, 1000h), (2 * world.dice.fraction() - 1) * kMostDrift},
-      process_{world.timeline, world.dice, world.plan.punctual} {
-  agent_.emplace(*this);
+      process_(world.scheduler,
+               {world.dice.spread(1s, 1000h), (2 * world.dice.fraction() - 1) * kMostDrift}) {
+  agent_.emplace(*this, 0s);
+}
+
+Vmm& Host::launch(Guest& guest, Role role) {
+  return vmms_.emplace_back(world_, guest, role, [this, &guest] {
+    for (Migration* migration : migrations_of(guest)) migration->driver().nudge();
+  });
+}
+
+// The agent cannot be killed while a migration is half made.
+template <typename Side>
+Side& Host::run(auto&&... args) {
+  Thread* thread = std::exchange(world_.scheduler.running, nullptr);
+  auto migration = std::make_unique<Side>(*this, args...);
+  world_.scheduler.running = thread;
+  Side& side = *migration;
+  agent_->migrations.push_back(std::move(migration));
+  side.start();
+  return side;
 }
 
 bool Host::migrate(Vmm& vmm) {
@@ -36,7 +56,7 @@ bool Host::migrate(Vmm& vmm) {
                                    .lend_pages = guest.plan().lend_pages,
                                    .fixed_passes = guest.plan().passes});
   vmm.begin(file, [](const Result<>&) {});
-  agent_->migrations.push_back(std::make_unique<Outgoing>(*this, agent_->link, file, vmm));
+  run<Outgoing>(file, vmm);
   return true;
 }
 
@@ -59,19 +79,34 @@ std::vector<Migration*> Host::migrations_of(const Guest& guest) const {
 
 bool Host::is_whole() const { return takes_orders() && agent_->unattached == 0; }
 
-std::unique_ptr<Socket> Host::connect(size_t host, Channel channel) {
+std::unique_ptr<Connection> Host::connect(size_t host, Channel channel) {
   Network::Ends ends = world_.network.connect(host, channel);
   Host& peer = hosts_[host];
   if (peer.destroyed_) world_.network.cut_off(host);
-  if (peer.agent_) peer.agent_->threads.spawn(peer.greet(std::move(ends.destination)));
-  return std::move(ends.source);
+  auto accepted = std::make_unique<Connection>(world_, peer.process_, ends.destination);
+  if (peer.agent_) {
+    peer.process_.spawn(
+        [&peer, accepted = std::move(accepted)]() mutable { peer.greet(std::move(accepted)); });
+  }
+  return std::make_unique<Connection>(world_, process_, ends.source);
 }
 
-void Host::remember(const Summary& summary) {
+Result<> Host::check_resources() const {
+  if (world_.timeline.now() < short_until_) return fail("out of descriptors and memory");
+  return {};
+}
+
+void Host::remember(const Summary& summary, bool ended) {
   Summary& known = agent_->history[summary.record.id];
-  if (known.record.stage == Stage::kCompleted) return;
+  if (known.wound_up && known.record.stage == Stage::kCompleted) return;
   known = summary;
+  known.wound_up = ended;
   if (!disk_full_) disk_.push_back(agent_->history);
+}
+
+const Summary* Host::recall(const Guest& guest) const {
+  auto past = agent_->history.find(id_of(guest));
+  return past != agent_->history.end() ? &past->second : nullptr;
 }
 
 void Host::remove_later(Migration& migration) {
@@ -82,8 +117,7 @@ void Host::remove_later(Migration& migration) {
 }
 
 void Host::kill_agent(Mishap::Disk disk, Duration outage, Duration attach_time) {
-  agent_.reset();
-  process_.stopped_until = {};
+  end_agent();
   if (disk == Mishap::Disk::kOld) disk_.resize(world_.dice.between(1, disk_.size()));
   if (disk == Mishap::Disk::kEmpty) disk_.resize(1);
   disk_full_ = disk == Mishap::Disk::kFull;
@@ -95,55 +129,69 @@ void Host::kill_agent(Mishap::Disk disk, Duration outage, Duration attach_time) 
 void Host::destroy() {
   destroyed_ = true;
   ++kills_;
-  agent_.reset();
+  end_agent();
   for (Vmm& vmm : vmms_) vmm.exit();
 }
 
-void Host::start_agent(Duration attach_time) {
-  world_.timeline.trace("an agent starts");
-  agent_.emplace(*this);
-  agent_->unattached = vmms_.size();
-  for (Vmm& vmm : vmms_) agent_->threads.spawn(attach(vmm, world_.dice.up_to(attach_time)));
+void Host::end_agent() {
+  process_.kill();
+  if (!agent_) return;
+  agent_.reset();
+  for (Vmm& vmm : vmms_) vmm.handle_agent_gone();
 }
 
-Coroutine<> Host::attach(Vmm& vmm, Duration delay) {
-  co_await agent_->threads.sleep(delay);
+// Some VMMs take longer to attach than the agent expects them to.
+void Host::start_agent(Duration attach_time) {
+  world_.timeline.trace("an agent starts");
+  agent_.emplace(*this, world_.dice.up_to(std::min<Duration>(2 * attach_time, 1s)));
+  agent_->unattached = vmms_.size();
+  for (Vmm& vmm : vmms_) {
+    process_.spawn([this, &vmm, delay = world_.dice.up_to(attach_time)] {
+      process_.sleep(delay);
+      attach(vmm);
+    });
+  }
+}
+
+void Host::attach(Vmm& vmm) {
   --agent_->unattached;
-  if (!vmm.alive() || !vmm.ledger()) co_return;
+  if (!vmm.alive() || !vmm.ledger()) return;
   world_.timeline.trace("the VMM at the {} of VM {} attaches", name_of(vmm.role()),
                         vmm.guest().number());
   if (world_.stopwatch != nullptr) world_.stopwatch->start();
   if (vmm.role() == Role::kSource) {
-    agent_->migrations.push_back(
-        std::make_unique<Outgoing>(*this, agent_->link, *vmm.ledger(), vmm));
+    run<Outgoing>(*vmm.ledger(), vmm);
   } else {
-    agent_->migrations.push_back(
-        std::make_unique<Incoming>(*this, vmm.guest(), *vmm.ledger(), &vmm));
+    run<Incoming>(vmm.guest(), *vmm.ledger(), &vmm);
   }
-  if (world_.stopwatch != nullptr) world_.stopwatch->stop(__FILE__, __LINE__);
+  if (world_.stopwatch != nullptr) world_.stopwatch->stop("attach");
 }
 
-Coroutine<> Host::greet(std::unique_ptr<Socket> socket) {
-  Bell bell;
-  socket->watch(bell);
-  Instant deadline = world_.timeline.now() + kHandshakeTime;
-  if (!socket->has_news()) co_await agent_->threads.wait(bell, deadline);
-  if (!socket->read()) co_return;
-  socket->send_handshake();
-  co_await agent_->threads.wait(bell, deadline);
-  const wire::Frame* frame = socket->read_frame();
-  if (frame == nullptr) co_return;
-
-  wire::Hello hello = std::get<wire::Hello>(*frame);
-  if (std::optional<wire::Frame> answer = route(socket, hello)) socket->send(*answer);
+void Host::greet(std::unique_ptr<Connection> connection) {
+  Event never(process_);
+  auto await_hello = [&]() -> Result<wire::Hello> {
+    PF_TRY(check_resources());
+    while (!PF_TRY(connection->handshake()))
+      PF_TRY(connection->wait(never, kNever, kHandshakeTime));
+    for (;;) {
+      if (const wire::Frame* frame = PF_TRY(connection->receive()))
+        return std::get<wire::Hello>(*frame);
+      PF_TRY(connection->wait(never, kNever, kHandshakeTime));
+    }
+  };
+  Result<wire::Hello> hello = await_hello();
+  if (!hello) return;
+  if (std::optional<wire::Frame> answer = route(connection, *hello))
+    std::ignore = connection->send(*answer);
 }
 
-std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wire::Hello& hello) {
+std::optional<wire::Frame> Host::route(std::unique_ptr<Connection>& connection,
+                                       const wire::Hello& hello) {
   auto is_meant = [&](AttemptId attempt) {
     return hello.attempt == AttemptId{} || hello.attempt == attempt;
   };
   auto hand_to = [&](Migration& migration) {
-    static_cast<Incoming&>(migration).adopt(std::move(socket), hello);
+    static_cast<Incoming&>(migration).adopt(std::move(connection), hello);
     return std::nullopt;
   };
   Guest& guest = guests_[hello.id.value - 1];
@@ -155,7 +203,7 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
   }
   if (auto past = agent_->history.find(hello.id); past != agent_->history.end()) {
     const Record& record = past->second.record;
-    if (is_meant(record.attempt) && has_ended(record.stage)) {
+    if (is_meant(record.attempt) && past->second.wound_up) {
       return wire::Status{
           .stage = record.stage, .attempt = record.attempt, .reason = record.reason};
     }
@@ -170,8 +218,7 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Socket>& socket, const wi
                    .peer = std::string_view(fmt::format("source{}", guest.plan().from)),
                    .started = now(),
                    .lend_pages = hello.lend_pages});
-  agent_->migrations.push_back(std::make_unique<Incoming>(*this, guest, file, nullptr));
-  return hand_to(*agent_->migrations.back());
+  return hand_to(run<Incoming>(guest, file, nullptr));
 }
 
 }  // namespace pageferry::sim

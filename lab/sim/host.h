@@ -4,24 +4,21 @@
 #include <list>
 #include <map>
 
-#include "core/link/intake.h"
-#include "core/link/link_scheduler.h"
 #include "sim/migration.h"
 
 namespace pageferry::sim {
 
-// A machine with its clock, its disk, its VMMs and an agent that comes and goes. The agent follows
-// agent/agent_peers.cc and agent/agent_vmms.cc.
+// A machine with its clock, its disk, its VMMs and an agent that comes and goes. The agent runs
+// the shipped driver, and stands in for agent/agent_peers.cc and agent/agent_vmms.cc.
 class Host {
  public:
   Host(World& world, std::deque<Host>& hosts, std::deque<Guest>& guests);
 
   World& world() const { return world_; }
   Process& process() { return process_; }
-  const Clock& clock() const { return clock_; }
-  Instant now() const { return clock_.read(world_.timeline.now()); }
+  Instant now() const { return runtime_.now(); }
 
-  Vmm& launch(Guest& guest, Role role) { return vmms_.emplace_back(world_, guest, role); }
+  Vmm& launch(Guest& guest, Role role);
   // Returns false if there is no agent to take the order.
   bool migrate(Vmm& vmm);
 
@@ -29,49 +26,54 @@ class Host {
   std::vector<Migration*> migrations_of(const Guest& guest) const;
   // The agent runs, is not stopped, and holds all VMMs.
   bool is_whole() const;
-  bool takes_orders() const { return agent_ && world_.timeline.now() >= process_.stopped_until; }
+  bool takes_orders() const { return agent_ && !process_.is_stopped(); }
   bool destroyed() const { return destroyed_; }
 
   // For its migrations.
-  std::unique_ptr<Socket> connect(size_t host, Channel channel);
-  Intake& intake() { return agent_->intake; }
-  void remember(const Summary& summary);
+  std::unique_ptr<Connection> connect(size_t host, Channel channel);
+  driver::Host& driver() { return agent_->driver; }
+  // Fails while the agent can have no more descriptors or memory.
+  Result<> check_resources() const;
+  void remember(const Summary& summary, bool ended);
+  const Summary* recall(const Guest& guest) const;
   void remove_later(Migration& migration);
 
   // Mishaps. A restarted agent's VMMs attach within `attach_time`.
   void kill_agent(Mishap::Disk disk, Duration outage, Duration attach_time);
-  void stop_agent(Instant until) {
-    process_.stopped_until = std::max(process_.stopped_until, until);
-  }
+  void stop_agent(Instant until) { process_.stop_until(until); }
+  void exhaust_resources(Instant until) { short_until_ = std::max(short_until_, until); }
   void destroy();
 
  private:
   using History = std::map<MigrationId, Summary>;
 
   struct Agent {
-    explicit Agent(Host& host);
+    Agent(Host& host, Duration reattach_time);
 
-    LinkScheduler link;
-    Intake intake;
+    driver::Host driver;
     History history;
     std::list<std::unique_ptr<Migration>> migrations;
     size_t unattached = 0;
-    Threads threads;
   };
 
   void start_agent(Duration attach_time);
-  Coroutine<> attach(Vmm& vmm, Duration delay);
-  Coroutine<> greet(std::unique_ptr<Socket> socket);
-  std::optional<wire::Frame> route(std::unique_ptr<Socket>& socket, const wire::Hello& hello);
+  void end_agent();
+  template <typename Side>
+  Side& run(auto&&... args);
+  void attach(Vmm& vmm);
+  void greet(std::unique_ptr<Connection> connection);
+  std::optional<wire::Frame> route(std::unique_ptr<Connection>& connection,
+                                   const wire::Hello& hello);
 
   World& world_;
   std::deque<Host>& hosts_;
   std::deque<Guest>& guests_;
-  const Clock clock_;
   Process process_;
+  Runtime runtime_{process_, nullptr};
   std::deque<Vmm> vmms_;
   std::vector<History> disk_{1};  // All that it has held. The last is what it holds now.
   bool disk_full_ = false;
+  Instant short_until_;
   bool destroyed_ = false;
   uint64_t kills_ = 0;
   std::optional<Agent> agent_;

@@ -135,8 +135,8 @@ int run_full_size() {
              format_size(heap_bytes<Destination>(layout, Role::kDestination)),
              format_size(Ledger::bytes_for(Role::kDestination, layout)));
   fmt::print("the longest of {} calls of the core:\n", stopwatch.calls());
-  for (const auto& [place, time] : stopwatch.longest()) {
-    fmt::print("  {:>9} at {}\n", format_duration(time), place);
+  for (const auto& [thread, time] : stopwatch.longest()) {
+    fmt::print("  {:>9} by {}\n", format_duration(time), thread);
   }
   return tally.completed == 1 && tally.mishaps == plan.mishaps.size() ? 0 : 1;
 }

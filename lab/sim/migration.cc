@@ -1,6 +1,7 @@
 #include "sim/migration.h"
 
 #include "sim/host.h"
+#include "sim/simulated_vm.h"
 
 namespace pageferry::sim {
 namespace {
@@ -41,40 +42,59 @@ Migration::Migration(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
     : host_(host),
       world_(host.world()),
       guest_(guest),
+      vmm_(vmm),
       file_(file),
       ledger_(file.open()),
-      vmm_(vmm),
-      threads_(std::in_place, host.process()) {
-  if (vmm != nullptr) vmm->ring_on_exit(task_event_);
+      runtime_(host.process(), this) {}
+
+Process& Migration::process() const { return host_.process(); }
+
+void Migration::start() {
+  auto run = [this] {
+    driver().run();
+    process().yield();
+    host_.remove_later(*this);
+  };
+  process().spawn(run, this);
 }
 
-Instant Migration::now() const { return host_.now(); }
-Instant Migration::when(Instant local) const { return host_.clock().when(local); }
-
-Coroutine<bool> Migration::wait(Socket& socket, LaneId lane, Instant until, Duration patience) {
-  if (socket.has_news()) {
-    co_await threads_->yield();
-    co_return true;
-  }
-  Instant silent = socket.last_heard() + patience;
-  if (world_.timeline.now() >= silent) co_return false;
-  note_wait();
-  co_await threads_->wait(bells_[lane.value], std::min(when(until), silent));
-  co_return true;
+void Migration::remember(bool ended) {
+  Summary summary = driver().summary();
+  world_.timeline.require(summary.placed_twice == 0, "placed once", "the core counts a second");
+  process().yield();
+  host_.remember(summary, ended);
 }
+
+void Migration::log(Severity /*severity*/, std::string_view event, std::string_view error,
+                    std::optional<LaneId> lane) {
+  world_.timeline.trace("  VM {} {}{}: {}: {}", guest_.number(), name_of(record().role),
+                        lane ? fmt::format(" lane {}", lane->value) : "", event, error);
+}
+
+bool Migration::note_sent(LaneId lane, const wire::Frame& frame) {
+  trace(lane, "sends", frame);
+  note_work();
+  return false;
+}
+
+void Migration::note_received(LaneId lane, const wire::Frame& frame) {
+  trace(lane, "gets", frame);
+  note_work();
+}
+
+void Migration::note_closed(LaneId /*lane*/) { note_work(); }
 
 void Migration::before_call() {
   if (world_.stopwatch != nullptr) world_.stopwatch->start();
 }
 
-void Migration::after_call(Stage stage, Wakeups wakeups, std::source_location where) {
-  if (world_.stopwatch != nullptr) world_.stopwatch->stop(where.file_name(), where.line());
-  for (LaneId lane : wakeups.lanes& asleep_) {
-    asleep_.remove(lane);
-    bells_[lane.value].ring();
-  }
-  if (wakeups.tasks) task_event_.ring();
+void Migration::after_call(const std::string& thread) {
+  if (world_.stopwatch != nullptr) world_.stopwatch->stop(thread);
+  note_stage();
+}
 
+void Migration::note_stage() {
+  Stage stage = record().stage;
   if (std::exchange(traced_, stage) != stage) {
     world_.timeline.trace("VM {} {} is {} (attempt {}) {}", guest_.number(), name_of(record().role),
                           name_of(stage), record().attempt.value, record().reason.view());
@@ -94,8 +114,90 @@ void Migration::trace(LaneId lane, std::string_view verb, const wire::Frame& fra
                         lane.value, verb, describe(frame));
 }
 
-void Migration::remember() { host_.remember(summary()); }
+Outgoing::Outgoing(Host& host, const LedgerFile& file, Vmm& vmm)
+    : Migration(host, vmm.guest(), file, &vmm),
+      requested_(guest_.layout().chunk_limit().value),
+      driver_(host.driver(), *this, "vm", make_leaving_vm(*this, vmm)) {}
 
-void Migration::leave() { host_.remove_later(*this); }
+// A lane keeps its dialer for as long as it tries to be up.
+Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
+  set_missing(lane, true);
+  auto give_up = [lane](Outgoing* self) { self->set_missing(lane, false); };
+  return [lane, self = std::unique_ptr<Outgoing, decltype(give_up)>(
+                    this, give_up)]() -> Result<std::unique_ptr<driver::Connection>> {
+    self->note_work();
+    PF_TRY(self->host_.check_resources());
+    auto connection = self->host_.connect(self->guest_.plan().host, lane.channel());
+    connection->attach(*self, lane);
+    return connection;
+  };
+}
+
+bool Outgoing::note_sent(LaneId lane, const wire::Frame& frame) {
+  Migration::note_sent(lane, frame);
+  if (std::holds_alternative<wire::StatePart>(frame)) {
+    world_.pace.handle_payload(true, wire::payload_bytes(frame));
+  }
+  const auto* chunk = std::get_if<wire::Chunk>(&frame);
+  if (chunk == nullptr) return false;
+  // Urgent data takes a bulk lane when no urgent one is fit.
+  bool bulk =
+      lane.channel() == Channel::kBulk && (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
+  world_.pace.handle_payload(!bulk, bytes_of(chunk->blocks));
+  return bulk;
+}
+
+void Outgoing::note_received(LaneId lane, const wire::Frame& frame) {
+  Migration::note_received(lane, frame);
+  if (!std::holds_alternative<wire::Reject>(frame)) set_missing(lane, false);
+  if (const auto* borrow = std::get_if<wire::Borrow>(&frame)) {
+    requested_[borrow->chunk.value] |= borrow->blocks;
+  }
+  const auto* request = std::get_if<wire::Request>(&frame);
+  if (request == nullptr) return;
+  auto [chunks, mask] = guest_.layout().footprint(request->page);
+  if ((requested_[chunks.first.value] & mask) == mask) return;
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk)
+    requested_[chunk.value] |= mask;
+}
+
+void Outgoing::note_closed(LaneId lane) {
+  Migration::note_closed(lane);
+  set_missing(lane, !has_ended(record().stage));
+}
+
+void Outgoing::set_missing(LaneId lane, bool missing) {
+  if (missing_.contains(lane) == missing) return;
+  missing ? missing_.add(lane) : missing_.remove(lane);
+  world_.pace.count_missing_lanes(missing ? 1 : -1);
+}
+
+// A VMM may be waiting for the VM already, or has to be launched.
+Incoming::Incoming(Host& host, Guest& guest, const LedgerFile& file, Vmm* vmm)
+    : Migration(host, guest, file, vmm),
+      vmm_waits_from_(world_.dice.one_in(2) ? Instant() : kNever),
+      driver_(host.driver(), *this, vmm != nullptr ? make_arriving_vm(*this, *vmm) : nullptr) {}
+
+void Incoming::adopt(std::unique_ptr<Connection> connection, const wire::Hello& hello) {
+  connection->attach(*this, hello.lane);
+  driver_.adopt({std::move(connection), hello});
+}
+
+Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
+  if (world_.timeline.now() < vmm_waits_from_) return fail(Error::Kind::kNotFound, "no VMM waits");
+  vmm_ = &host_.launch(guest_, Role::kDestination);
+  return make_arriving_vm(*this, *vmm_);
+}
+
+bool Incoming::is_vm_claimed() {
+  return std::ranges::any_of(host_.migrations_of(guest_), [](const Migration* migration) {
+    return migration->has_claim() && migration->vmm()->alive();
+  });
+}
+
+Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
+  vmm_waits_from_ = world_.timeline.now() + world_.dice.spread(1us, 2ms);
+  return Launch{30s, [] { return std::optional<Error>(); }};
+}
 
 }  // namespace pageferry::sim

@@ -1,7 +1,5 @@
 // How a Run lets the mishaps of its plan strike.
 
-#include "sim/incoming.h"
-#include "sim/outgoing.h"
 #include "sim/run.h"
 
 namespace pageferry::sim {
@@ -19,7 +17,7 @@ void Run::count_call(size_t vm, Role side, Stage stage) {
     bool counting = over == kNever && mishap.vm == vm && (!mishap.follows || last_over <= now) &&
                     fate.furthest[std::to_underlying(mishap.watched)] >= mishap.stage;
     if (counting && mishap.calls-- == 0) {
-      over = now + (mishap.kind < kSwitchOver ? mishap.length : 0s);
+      over = now + (mishap.passes() ? mishap.length : 0s);
       healed_ = std::max(healed_, over);
       world_.timeline.after({}, [this, &due = mishap] { strike(due); });
     }
@@ -37,7 +35,7 @@ void Run::strike(const Mishap& mishap) {
   Guest& guest = guests_[mishap.vm];
   // A connection that has gone silent stays so, until it is noticed and opened again.
   Duration silence = world_.plan.settings.silence;
-  if (mishap.kind < kSwitchOver) outages_ += mishap.length + silence;
+  if (mishap.passes()) outages_ += mishap.length + silence;
   if (mishap.kind != kThrottle)
     world_.pace.disturb(until + (mishap.kind == kBlackhole ? silence : 0s));
 
@@ -46,6 +44,7 @@ void Run::strike(const Mishap& mishap) {
     case kBlackhole:
     case kStall:
     case kCorrupt:
+    case kTruncate:
       return world_.network.strike(mishap, guest.plan().host);
     case kThrottle:
       world_.pace.set_rate(world_.plan.rate * mishap.rate_share);
@@ -67,8 +66,8 @@ void Run::strike(const Mishap& mishap) {
       return;
     case kSwitchOver:
       for (Migration* migration : hosts_[0].migrations_of(guest)) {
-        if (hosts_[0].takes_orders())
-          std::ignore = static_cast<Outgoing*>(migration)->switch_over();
+        if (hosts_[0].takes_orders()) std::ignore = migration->driver().switch_over();
+        migration->note_stage();
       }
       return;
     case kCancel:
@@ -83,6 +82,10 @@ void Run::strike(const Mishap& mishap) {
       return;
     case kDestroyHost:
       return destroy(host);
+    case kMissWrites:
+      return fates_[mishap.vm].source->miss_writes(until);
+    case kExhaustResources:
+      return host.exhaust_resources(until);
   }
 }
 
@@ -97,7 +100,7 @@ void Run::hiccup() {
     host.stop_agent(until);
     world_.pace.excuse_idling(until);
   } else {
-    host.process().next_delay = length;
+    host.process().hold_up_next_thread(length);
   }
   world_.timeline.after(dice.up_to(2 * *world_.plan.hiccup_gap), [this] { hiccup(); });
 }
@@ -147,7 +150,8 @@ void Run::cancel(size_t vm, Role side) {
   Fate& fate = fates_[vm];
   for (Migration* migration : host.migrations_of(guests_[vm])) {
     Stage stage = migration->record().stage;
-    Result<> result = migration->cancel();
+    Result<> result = migration->driver().cancel(0s);
+    migration->note_stage();
     world_.timeline.trace("cancel at the {}: {}", name_of(side),
                           result ? "accepted" : result.error().message);
     bool too_late = stage >= Stage::kHandedOver && stage != Stage::kCancelled;
@@ -171,7 +175,8 @@ void Run::abandon(size_t vm, Role side) {
   Host& host = host_of(vm, side);
   if (!host.takes_orders()) return;
   for (Migration* migration : host.migrations_of(guests_[vm])) {
-    Result<> result = migration->abandon();
+    Result<> result = migration->driver().abandon();
+    migration->note_stage();
     world_.timeline.trace("abandon at the {}: {}", name_of(side),
                           result ? "accepted" : result.error().message);
     bool never_ran = migration->record().stage == Stage::kFailed;
@@ -186,7 +191,8 @@ bool Run::take_over(size_t vm) {
   if (!host.takes_orders() || !host_of(vm, Role::kSource).destroyed()) return false;
   if (stays_at_source(fates_[vm].furthest[std::to_underlying(Role::kSource)])) return false;
   for (Migration* migration : host.migrations_of(guests_[vm])) {
-    Result<> result = static_cast<Incoming*>(migration)->take_over();
+    Result<> result = migration->driver().take_over();
+    migration->note_stage();
     world_.timeline.trace("take-over: {}", result ? "accepted" : result.error().message);
     if (result || result.error().message.contains("try again")) return true;
   }

@@ -200,6 +200,19 @@ void add_orphaned_handover(Dice dice, Plan& plan) {
   add(kCancel, kDestination, kSource, Stage::kPaused, dice.spread(1, 100));
 }
 
+// Dirty logs and holes for some VMs, and the mishaps that come with a real kernel and VMM.
+void add_logs_and_shortages(Dice dice, Plan& plan) {
+  if (dice.one_in(2)) plan.long_first_pass = {};
+  for (VmPlan& vm : plan.vms) {
+    vm.dirty_log = dice.one_in(3);
+    vm.hole_share = dice.pick({0.0, 0.0, 0.5, 0.99});
+  }
+  while (dice.one_in(3)) {
+    Mishap::Kind kind = dice.pick({kTruncate, kMissWrites, kExhaustResources});
+    plan.mishaps.push_back(draw_mishap(dice, kind, plan.vms.size()));
+  }
+}
+
 }  // namespace
 
 Plan draw_plan(Family family, uint64_t seed) {
@@ -212,6 +225,7 @@ Plan draw_plan(Family family, uint64_t seed) {
 
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
+  if (!plan.saturating) add_logs_and_shortages(Dice(guest::derive(seed, 80)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   if (!plan.saturating) add_orphaned_handover(Dice(guest::derive(seed, 79)), plan);
   return plan;
@@ -231,20 +245,20 @@ std::string describe(const Plan& plan) {
                                  plan.punctual ? "punctual" : "tardy");
   if (plan.hiccup_gap) text += fmt::format(", a hiccup in {}", format_duration(*plan.hiccup_gap));
   for (const VmPlan& vm : plan.vms) {
-    text += fmt::format("\n  from host {} to {}: {}, {} vCPUs, {} passes{}{}", vm.from, vm.host,
+    text += fmt::format("\n  from host {} to {}: {}, {} vCPUs, {} passes{}{}{}", vm.from, vm.host,
                         pageferry::describe(vm.shapes), vm.vcpus, vm.passes,
                         vm.untracked_writes ? ", untracked writes" : "",
-                        vm.lend_pages ? ", lent pages" : "");
+                        vm.lend_pages ? ", lent pages" : "", vm.dirty_log ? ", a dirty log" : "");
   }
   return text;
 }
 
 std::string describe(const Mishap& mishap) {
   constexpr std::array kKinds = {
-      "reset",       "blackhole",        "stall",      "corrupt",          "throttle",
-      "kill agent",  "kill both agents", "stop agent", "stop both agents", "hang VMM",
-      "switch over", "cancel",           "abandon",    "kill VMM",         "fail a VMM's step",
-      "destroy host"};
+      "reset",        "blackhole",        "stall",       "corrupt",          "throttle",
+      "kill agent",   "kill both agents", "stop agent",  "stop both agents", "hang VMM",
+      "switch over",  "cancel",           "abandon",     "kill VMM",         "fail a VMM's step",
+      "destroy host", "truncate",         "miss writes", "exhaust resources"};
   constexpr std::array kDisks = {"kept", "old", "empty", "full"};
   return fmt::format("{}: {} of VM {}, for {},{}{} disk {}",
                      kKinds[std::to_underlying(mishap.kind)], name_of(mishap.side), mishap.vm,

@@ -6,6 +6,8 @@
 
 #include "core/handover/ledger.h"
 #include "core/settings.h"
+#include "guest/workload.h"
+#include "sim/costs.h"
 
 namespace pageferry::sim {
 
@@ -23,6 +25,10 @@ struct VmPlan {
   bool untracked_writes = false;
   bool lend_pages = false;
   uint64_t state_bytes = 4 * kKiB;
+  bool dirty_log = false;
+  double hole_share = 0;  // Of its small pages, at the start.
+  // Of a scenario. Its vCPUs replace those above.
+  std::optional<guest::Workload> workload;
 };
 
 struct Mishap {
@@ -45,6 +51,10 @@ struct Mishap {
     kKillVmm,
     kFailVmmStep,
     kDestroyHost,
+    // These pass like the first, but a lack of memory may end precopy.
+    kTruncate,
+    kMissWrites,
+    kExhaustResources,
   };
   enum class Disk : uint8_t { kKept, kOld, kEmpty, kFull };
 
@@ -64,6 +74,9 @@ struct Mishap {
   bool bulk = true;
   double rate_share = 1;
   Disk disk = Disk::kKept;
+
+  // Whether it lasts for its length, and then passes.
+  bool passes() const { return kind < Kind::kSwitchOver || kind > Kind::kDestroyHost; }
 };
 
 // All that is decided before a run starts.
@@ -77,11 +90,13 @@ struct Plan {
   Duration delay = 200us;
   unsigned urgent_lanes = 4;
   unsigned bulk_lanes = 3;
+  Duration long_first_pass = 1s;
   bool tls = true;
   bool punctual = true;     // No thread is ever held up, so promises about time apply.
   bool saturating = false;  // There is always data to send, so the link has to be busy.
   // On average this often, the link, an agent or one thread is held up for 0.1 to 5 ms.
   std::optional<Duration> hiccup_gap;
+  std::optional<Costs> costs;  // Of a scenario, whose timing is reported and not checked.
   std::vector<VmPlan> vms;
   std::vector<Mishap> mishaps;
 };

@@ -29,7 +29,7 @@ Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
   if (plan.hiccup_gap) hiccup();
 }
 
-// Threads hold sockets, and sockets ring the bells of other hosts' threads.
+// Threads refer to much that is destroyed before their processes would be.
 Run::~Run() {
   for (Host& host : hosts_) host.destroy();
 }
@@ -80,7 +80,8 @@ bool Run::has_settled(size_t vm) {
     Host& host = host_of(vm, side);
     if (!host.is_whole() && !host.destroyed()) return false;
     for (Migration* migration : host.migrations_of(guests_[vm])) {
-      if (!has_ended(migration->record().stage) || !migration->summary().wound_up) return false;
+      if (!has_ended(migration->record().stage) || !migration->driver().summary().wound_up)
+        return false;
       Vmm* vmm = migration->vmm();
       if (vmm != nullptr && vmm->alive() && !vmm->ending() && !has_lost_a_ledger(vm)) return false;
     }
@@ -109,7 +110,7 @@ void Run::call_operator(size_t vm) {
   for (Role side : {Role::kSource, Role::kDestination}) {
     bool waiting = false;
     for (Migration* migration : host_of(vm, side).migrations_of(guests_[vm])) {
-      waiting |= !migration->summary().waiting_for.empty();
+      waiting |= !migration->driver().summary().waiting_for.empty();
     }
     // An operator acts only on a status that says that something is amiss.
     if (!waiting || (side == Role::kDestination && take_over(vm))) continue;
@@ -131,7 +132,8 @@ void Run::judge(size_t vm, Tally& tally) {
         "memory is freed", "the destination of VM {} still holds a copy", vm);
   }
   // Short outages must not even end the migration. Long ones may, before the handover.
-  bool may_stay = fate.may_stay || outages_ > world_.plan.settings.pause_timeout / 4;
+  bool may_stay =
+      fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
   may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
 
   if (runner == nullptr || runner->ending() == PAGEFERRY_DISCARDED) {

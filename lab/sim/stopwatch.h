@@ -16,16 +16,15 @@ class Stopwatch {
     if (++calls_ % 256 == 0) was_preempted();
     started_ = std::chrono::steady_clock::now();
   }
-  void stop(const char* file, unsigned line) {
+  void stop(std::string_view thread) {
     Duration took = std::chrono::steady_clock::now() - started_;
     if (took < 50us || was_preempted()) return;
-    std::string_view path = file;
-    Duration& longest = longest_[fmt::format("{}:{}", path.substr(path.rfind('/') + 1), line)];
+    Duration& longest = longest_[std::string(thread.substr(0, thread.find('-')))];
     longest = std::max(longest, took);
   }
 
   uint64_t calls() const { return calls_; }
-  // By the place of the call.
+  // By the kind of thread.
   const std::map<std::string, Duration>& longest() const { return longest_; }
 
  private:

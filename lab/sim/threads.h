@@ -1,76 +1,157 @@
 #pragma once
 
-#include <list>
+#include <deque>
 #include <memory>
+#include <string>
+#include <vector>
 
-#include "sim/coroutine.h"
+#include "driver/seam/runtime.h"
 #include "sim/dice.h"
+#include "sim/fiber.h"
+#include "sim/plan.h"
 #include "sim/timeline.h"
 
+// Threads on virtual time. One runs at a time, until it sleeps, waits or is about to take a lock.
+// Anything may happen before it goes on.
 namespace pageferry::sim {
 
-// What the threads of one program have in common. It outlives them.
-struct Process {
+class Process;
+
+// Hears what the threads of one migration do.
+class Monitor {
+ public:
+  virtual ~Monitor() = default;
+
+  // Around each call of the core, by the thread of that name.
+  virtual void before_call() = 0;
+  virtual void after_call(const std::string& thread) = 0;
+  virtual void note_wait() = 0;
+};
+
+struct Thread {
+  Fiber fiber;
+  Process* process = nullptr;  // Null once it has ended.
+  Monitor* monitor = nullptr;
+  std::string name;
+  unsigned locks_held = 0;
+  Duration unpaid{};  // Work that it has done, and that time has yet to pass for.
+
+  uint64_t turn = 0;  // An event that is for an earlier turn does not resume it.
+  bool waiting = false;
+  Instant waits_until;
+  std::vector<Instant> alarms;  // That are posted, the earliest last.
+};
+
+// All threads of a run.
+struct Scheduler {
   Timeline& timeline;
   Dice& dice;
-  bool punctual;  // Otherwise a thread is now and then held up for milliseconds.
-  Instant stopped_until;
-  Duration next_delay{};  // For whichever thread comes next.
+  const Plan& plan;
 
-  // How long a thread takes to get from one step to the next, or to wake.
+  Thread* running = nullptr;  // Null while an event of the timeline runs by itself.
+  std::deque<Thread> threads;
+  std::vector<Thread*> ended;
+};
+
+// Wakes the thread that waits for it, if one does.
+class Signal {
+ public:
+  void raise() const;
+
+ private:
+  friend Process;
+
+  Thread* waiter_ = nullptr;
+};
+
+// The threads of one program, and its clock. All times are true ones, apart from the clock's.
+class Process {
+ public:
+  Process(Scheduler& scheduler, Clock clock = {});
+  Process(const Process&) = delete;
+  ~Process() { kill(); }
+
+  Scheduler& scheduler() const { return scheduler_; }
+  const Clock& clock() const { return clock_; }
+  Instant now() const { return scheduler_.timeline.now(); }
+
+  void spawn(std::move_only_function<void()> work, Monitor* monitor = nullptr);
+  // Ends all threads where they stand, as SIGKILL would, and may be followed by new ones. Their
+  // stacks are unwound only to free memory: each throws from the call in which it slept.
+  void kill();
+  bool is_dying() const { return dying_; }
+  void stop_until(Instant until) { stopped_until_ = std::max(stopped_until_, until); }
+  bool is_stopped() const { return now() < stopped_until_; }
+  void hold_up_next_thread(Duration time) { next_delay_ = time; }
+
+  // These are for the running thread. Outside a thread, yield() does nothing.
+  void yield();
+  void sleep(Duration time);
+  void wait(Instant until, std::initializer_list<Signal*> signals);
+  // With costs, the thread needs a core for `cost(costs)`. Without, it sleeps for `otherwise`.
+  void work(auto cost, Duration otherwise = {}) {
+    if (scheduler_.plan.costs) return occupy_core(cost(*scheduler_.plan.costs));
+    if (otherwise > 0s) sleep(otherwise);
+  }
+  // How long it takes to read this much memory, behind the reading of the other threads.
+  Duration queue_for_memory(uint64_t bytes);
+  Duration cpu_time() const { return cpu_time_; }
+
+ private:
+  friend Signal;
+
   Duration delay();
+  void occupy_core(Duration time);
+  void pause_until(Instant time);
+  void suspend(Thread& thread);
+  void wake(Thread& thread);
+  void set_alarm(Thread& thread);
+  void schedule(Thread& thread, Instant time);
+  void resume(Thread& thread);
+
+  Scheduler& scheduler_;
+  const Clock clock_;
+  std::vector<Thread*> threads_;  // Oldest first.
+  bool dying_ = false;
+  Instant stopped_until_;
+  Duration next_delay_{};
+
+  std::vector<Instant> cores_busy_until_;
+  Instant memory_busy_until_;
+  Duration cpu_time_{};
 };
 
-// Wakes the one thread that waits on it. Copies are the same bell.
-class Bell {
+class Event final : public driver::Event {
  public:
-  // If nobody waits, the next wait ends at once.
-  void ring() const;
-  // Has no effect unless somebody waits.
-  void nudge() const;
+  explicit Event(Process& process) : process_(process) {}
+
+  void notify() override;
+  // `until` is by the process's clock.
+  void wait(Instant until) override { wait_in(process_, process_.clock().when(until)); }
+  // For a thread of any process. `until` is a true time, and `other` ends the wait too.
+  void wait_in(Process& process, Instant until, Signal* other = nullptr);
 
  private:
-  friend class Threads;
-  struct Life;
-  struct State {
-    bool rung = false;
-    uint64_t waits = 0;
-    std::coroutine_handle<> waiter;
-    std::shared_ptr<Life> life;
-  };
-
-  std::shared_ptr<State> state_ = std::make_shared<State>();
-};
-
-// Threads that end together, when this is destroyed.
-class Threads {
- public:
-  // Await it at once: the bell has to outlive it.
-  struct Sleep : std::suspend_always {
-    void await_suspend(std::coroutine_handle<> thread) const { threads.park(thread, bell, until); }
-
-    Threads& threads;
-    const Bell* bell;
-    Instant until;
-  };
-
-  explicit Threads(Process& process);
-  Threads(const Threads&) = delete;
-  ~Threads();
-
-  void spawn(Coroutine<> coroutine);
-
-  // Lets anything else happen first.
-  Sleep yield() { return sleep({}); }
-  Sleep sleep(Duration time) { return {{}, *this, nullptr, process_.timeline.now() + time}; }
-  Sleep wait(const Bell& bell, Instant until = kNever) { return {{}, *this, &bell, until}; }
-
- private:
-  void park(std::coroutine_handle<> thread, const Bell* bell, Instant until);
-
   Process& process_;
-  const std::shared_ptr<Bell::Life> life_;
-  std::list<Coroutine<>> coroutines_;
+  Signal signal_;
+  bool notified_ = false;
+};
+
+// What the driver sees of a process. Its threads report to `monitor`.
+class Runtime final : public driver::Runtime {
+ public:
+  Runtime(Process& process, Monitor* monitor) : process_(process), monitor_(monitor) {}
+
+  Instant now() const override { return process_.clock().read(process_.now()); }
+  void sleep(Duration time) override { process_.sleep(time); }
+  std::unique_ptr<driver::Event> make_event() override;
+  std::unique_ptr<driver::Mutex> make_mutex() override;
+  std::unique_ptr<driver::Threads> make_threads() override;
+  void make_punctual(const std::string& name) override;
+
+ private:
+  Process& process_;
+  Monitor* const monitor_;
 };
 
 }  // namespace pageferry::sim

@@ -24,6 +24,12 @@ class Timeline {
   void after(Duration delay, Event event) { at(now_ + delay, std::move(event)); }
   // Moves on to the next event, of which there is one, and runs it.
   void advance();
+  // Moves on to `time` at once, unless an event comes first.
+  bool skip_to(Instant time) {
+    if (queue_.top().time <= time) return false;
+    now_ = time;
+    return true;
+  }
   uint64_t events() const { return posted_; }
 
   bool tracing() const { return tracing_; }

@@ -4,105 +4,170 @@
 
 namespace pageferry::sim {
 
-Vmm::Vmm(World& world, Guest& guest, Role role)
+Vmm::Vmm(World& world, Guest& guest, Role role, std::function<void()> on_exit)
     : world_(world),
       guest_(guest),
       role_(role),
+      on_exit_(std::move(on_exit)),
       memory_(role == Role::kSource ? guest.truth() : Memory(guest.truth().size())),
+      allocated_(guest.allocated_at_first()),
       vm_state_(role == Role::kDestination),
       protected_(guest.layout().page_limit().value),
       sealed_(protected_.size()),
       mapped_(protected_.size()),
       trapping_(role == Role::kDestination),
-      process_{world.timeline, world.dice, world.plan.punctual},
-      threads_(std::in_place, process_) {
-  threads_->spawn(obey());
+      process_(world.scheduler) {
+  process_.spawn([this] { obey(); });
   if (role == Role::kSource) guest.run_on(*this);
 }
 
 void Vmm::begin(const LedgerFile& ledger, Done done) {
-  Result<> allowed = ledger_ == ledger ? Result<>() : vm_state_.may_begin();
-  if (allowed && ledger_ != ledger && alive()) {
+  Result<> allowed = ledger_file_ == ledger ? Result<>() : vm_state_.may_begin();
+  if (allowed && ledger_file_ != ledger && alive()) {
     vm_state_.begin();
-    ledger_ = ledger;
+    ledger_file_ = ledger;
+    ledger_ = ledger.open();
   }
-  post(Step::kBegin, allowed, std::move(done));
+  post(allowed, [this] { return unless_failing(); }, std::move(done));
 }
 
-void Vmm::pause(Done done) { post(Step::kPause, vm_state_.pause(), std::move(done)); }
-void Vmm::load(Done done) { post(Step::kLoad, vm_state_.load(), std::move(done)); }
-void Vmm::resume(Done done) { post(Step::kResume, vm_state_.resume(), std::move(done)); }
+void Vmm::pause(driver::LeavingVm::Saved saved) {
+  auto save = [this] {
+    guest_.stop_on(*this);
+    if (!saved_) saved_ = unless_failing();
+    return *saved_;
+  };
+  post(vm_state_.pause(), save, [this, saved = std::move(saved)](const Result<>& result) {
+    result ? saved(guest_.state()) : saved(std::unexpected(result.error()));
+  });
+}
+
+void Vmm::load(std::span<const std::byte> state, Done done) {
+  std::vector copy(state.begin(), state.end());
+  post(
+      vm_state_.load(), [this, copy = std::move(copy)] { return load_once(copy); },
+      std::move(done));
+}
+
+void Vmm::resume(Done done) {
+  post(vm_state_.resume(), [this] { return run_guest(); }, std::move(done));
+}
 
 void Vmm::end(pageferry_ending ending) {
   world_.timeline.require(ending_.value_or(ending) == ending, "one ending",
                           "the VMM at the {} was told of two", name_of(role_));
   ending_ = ending;
+  log_.reset();
   if (vm_state_.end(ending) != true || !vm_state_.gone()) return;
   // One that has no more use for its VM exits, and takes the ledger with it. It may take a while.
   if (ending == PAGEFERRY_DISCARDED) commands_.clear();
   world_.timeline.after(world_.dice.spread(1us, 100ms), [this] { exit(); });
 }
 
+void Vmm::start_log(std::shared_ptr<Masks> masks, Done done) {
+  auto start = [this, masks = std::move(masks)]() -> Result<> {
+    log_.reset();
+    PF_TRY(unless_failing());
+    if (!ending_) log_ = masks;
+    logged_.assign(masks->size(), 0);
+    log_has_missed_ = false;
+    return {};
+  };
+  post({}, start, std::move(done));
+}
+
+void Vmm::collect_log(ChunkRange chunks, Done done) {
+  post({}, [this, chunks] { return collect(chunks); }, std::move(done));
+}
+
+void Vmm::handle_agent_gone() {
+  auto stop_log = [this] {
+    log_.reset();
+    return Result<>();
+  };
+  if (guest_.plan().dirty_log) post({}, stop_log, [](const Result<>&) {});
+}
+
 void Vmm::exit() {
-  if (!alive()) return;
+  if (!std::exchange(alive_, false)) return;
   world_.timeline.trace("the VMM at the {} of VM {} exits", name_of(role_), guest_.number());
   guest_.stop_on(*this);
-  threads_.reset();
+  process_.kill();
   waiters_.clear();
   block_waiters_.clear();
-  exit_bell_.ring();
+  on_exit_();
 }
 
-void Vmm::post(Step step, Result<> allowed, Done done) {
-  commands_.push_back({step, std::move(allowed), std::move(done)});
-  command_bell_.ring();
+void Vmm::post(Result<> allowed, Step step, Done done) {
+  commands_.push_back({std::move(allowed), std::move(step), std::move(done)});
+  command_event_.notify();
 }
 
-Coroutine<> Vmm::obey() {
+void Vmm::obey() {
   for (;;) {
-    while (commands_.empty()) co_await threads_->wait(command_bell_);
+    while (commands_.empty()) command_event_.wait(kNever);
     Command command = std::move(commands_.front());
     commands_.pop_front();
-    co_await threads_->sleep(world_.dice.spread(5us, 1ms));
-    if (command.result) command.result = co_await carry_out(command.step);
-    co_await threads_->yield();
-    command.done(command.result);
+    process_.work([](const Costs& costs) { return costs.vmm_command; },
+                  world_.dice.spread(5us, 1ms));
+    Result<> result = command.allowed ? command.step() : command.allowed;
+    process_.yield();
+    command.done(result);
   }
 }
 
-Coroutine<Result<>> Vmm::carry_out(Step step) {
-  if (step == Step::kPause) {
-    guest_.stop_on(*this);
-    if (!saved_) saved_ = unless_failing();
-    co_return *saved_;
-  }
-  if (step == Step::kLoad) {
-    while (!loaded_ && world_.dice.one_in(3)) co_await touch_memory();
-    if (!loaded_) loaded_ = unless_failing();
-    co_return *loaded_;
-  }
-  if (step == Step::kBegin) co_return unless_failing();
+Result<> Vmm::load_once(std::span<const std::byte> state) {
+  if (loaded_) return *loaded_;
+  world_.timeline.require(std::ranges::equal(state, guest_.state()), "right state",
+                          "VM {} is loaded from other bytes than it was saved as", guest_.number());
+  while (!world_.plan.costs && world_.dice.one_in(3)) touch_memory();
+  loaded_ = unless_failing();
+  return *loaded_;
+}
 
-  if (guest_.runner() == this || ending_ == PAGEFERRY_DISCARDED) co_return Result<>();
+Result<> Vmm::run_guest() {
+  if (guest_.runner() == this || ending_ == PAGEFERRY_DISCARDED) return {};
   world_.timeline.require(role_ == Role::kSource || (loaded_ && *loaded_), "one runner",
                           "the destination resumes a VM that it has not loaded");
   saved_.reset();
   Result<> resumed = unless_failing();
   failed_to_resume_ |= !resumed;
   if (resumed) guest_.run_on(*this);
-  co_return resumed;
+  return resumed;
+}
+
+// Outside scenarios it takes every liberty of the C API: it reports too much, and while the VM
+// runs, too late. A log that fails may have lost bits first.
+Result<> Vmm::collect(ChunkRange chunks) {
+  process_.work(
+      [&](const Costs& costs) { return costs.collect.time_for(chunks.size() * kChunkBytes); });
+  if (!log_) return fail("the dirty log is off");
+  Dice& dice = world_.dice;
+  bool running = guest_.runner() == this;
+  Result<> sound = unless_failing();
+  if (log_has_missed_ && (!running || dice.one_in(3))) sound = fail("the dirty log missed a write");
+
+  bool sloppy = !world_.plan.costs && dice.one_in(4);
+  BlockMask in_time = sloppy && running ? dice.next() : kAllBlocks;
+  BlockMask too_much = sloppy && dice.one_in(4) ? dice.next() & dice.next() & dice.next() : 0;
+  for (uint64_t chunk = chunks.first.value; chunk < chunks.limit.value; ++chunk) {
+    if (sound) (*log_)[chunk] |= (logged_[chunk] & in_time) | too_much;
+    logged_[chunk] &= ~in_time;
+  }
+  if (!sound) log_.reset();
+  return sound;
 }
 
 // Loading devices reads guest memory, before the VM has been handed over.
-Coroutine<> Vmm::touch_memory() {
+void Vmm::touch_memory() {
   uint64_t block = guest_.draw_block();
   PageIndex page = guest_.page_of(block);
   // A VMM that waits for a page this long makes the handover time out, and rightly so.
-  if (world_.plan.rate.time_for(guest_.layout().footprint(page).bytes()) > 500ms) co_return;
+  if (world_.plan.rate.time_for(guest_.layout().footprint(page).bytes()) > 500ms) return;
   while (!can_touch(block)) {
     if (!block_waiters_.contains(block) && !waiters_.contains(page))
-      trap_at(block, [this] { command_bell_.ring(); });
-    co_await threads_->wait(command_bell_);
+      trap_at(block, [this] { command_event_.notify(); });
+    command_event_.wait(kNever);
   }
   guest_.read(*this, block);
 }

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "core/lending/lending.h"
+#include "driver/seam/leaving_vm.h"
 #include "sim/guest.h"
 #include "sim/ledger_file.h"
 #include "vmm/library/vm_state.h"
@@ -14,68 +14,84 @@ namespace pageferry::sim {
 // A VMM with libpageferry, and the kernel's part in its memory. It follows docs/vmm.md.
 class Vmm {
  public:
-  using Done = std::function<void(Result<>)>;
+  using Done = driver::Vmm::Done;
+  using Report = driver::PageTracker::Report;
+  using Masks = std::vector<BlockMask>;
 
-  Vmm(World& world, Guest& guest, Role role);
+  Vmm(World& world, Guest& guest, Role role, std::function<void()> on_exit);
 
   Guest& guest() const { return guest_; }
   Role role() const { return role_; }
+  Memory& memory() { return memory_; }
   const Memory& memory() const { return memory_; }
-  const std::optional<LedgerFile>& ledger() const { return ledger_; }
+  const std::optional<LedgerFile>& ledger() const { return ledger_file_; }
   std::optional<pageferry_ending> ending() const { return ending_; }
-  bool alive() const { return threads_.has_value(); }
+  bool alive() const { return alive_; }
 
   // The agent's commands.
   void begin(const LedgerFile& ledger, Done done);
-  void pause(Done done);
-  void load(Done done);
+  void pause(driver::LeavingVm::Saved saved);
+  void load(std::span<const std::byte> state, Done done);
   void resume(Done done);
   void end(pageferry_ending ending);
-  void ring_on_exit(const Bell& bell) { exit_bell_ = bell; }
+  void start_log(std::shared_ptr<Masks> masks, Done done);
+  void collect_log(ChunkRange chunks, Done done);
+  void handle_agent_gone();
 
   // Mishaps.
   void exit();
-  void hang(Instant until) { process_.stopped_until = std::max(process_.stopped_until, until); }
+  void hang(Instant until) { process_.stop_until(until); }
   void fail_a_step() { failing_ = true; }
+  // Until then the dirty log misses writes, and it admits to that no later than it must.
+  void miss_writes(Instant until) { log_misses_until_ = until; }
   bool has_failed_to_load() const { return loaded_ && !*loaded_; }
   bool has_failed_to_resume() const { return failed_to_resume_; }
 
   // The guest's accesses. After a trap, `retry` is called once the block is mapped or lent.
   bool is_mapped(PageIndex page) const { return !trapping_ || mapped_[page.value]; }
+  bool is_sealed(PageIndex page) const { return trapping_ && ledger_ && ledger_->is_sealed(page); }
   bool can_touch(uint64_t block) const;
   void trap_at(uint64_t block, std::function<void()> retry);
   Content view(uint64_t block) const;
-  void store(PageIndex page, uint64_t block, Content content);
+  void note_touch(uint64_t block) { allocated_[block / kChunkBlocks] = true; }
+  // Returns true if the dirty log takes note of it.
+  bool store(PageIndex page, uint64_t block, Content content);
 
   // Write tracking at the source, as in memory/write_tracker.h. protect() forgets what it reports.
-  Result<std::vector<Extent>> protect(ChunkRange chunks);
-  Result<std::vector<Extent>> unwritten(ChunkRange chunks);
+  Result<> protect(Extent pages, const Report& report);
+  Result<> unwritten(Extent pages, const Report& report);
   void stop_tracking() { protected_.assign(protected_.size(), false); }
-  bool is_tracked() const { return std::ranges::count(protected_, true) > 0; }
+  bool is_tracked() const { return log_ || std::ranges::count(protected_, true) > 0; }
+  bool is_allocated(ChunkIndex chunk) const { return allocated_[chunk.value]; }
 
   // The agent's hold on the destination, as in memory/fault_queue.h.
-  void write(ChunkIndex chunk, unsigned block, Content content);
+  void check_writable(std::span<const Content> blocks) const;
+  // A lane places only what a frame has just sealed.
   void note_sealed(PageRange pages);
-  void note_kept(PageRange pages, const Ledger& ledger);
-  // Returns true if all of them were mapped anew.
-  bool place(PageRange pages);
-  // Reports every waiting vCPU anew, and rings the bell for each fault from now on.
-  void wake_all(const Bell& bell);
-  std::optional<PageIndex> read_fault();
+  // Returns how many were mapped anew. Small pages of zeros are holes, which only fill_hole() maps.
+  uint64_t place(PageRange pages);
+  void fill_hole(PageIndex page);
+  // Reports every waiting vCPU anew.
+  void wake_all();
+  Event& fault_event() { return fault_event_; }
+  std::optional<uint64_t> read_fault();
   void release();
 
   // The same for lending. Each agent starts it anew, and is then told of every waiting vCPU.
-  void start_lending(const Bell& fault_bell, const Bell& answer_bell);
+  void start_lending();
+  Event& block_fault_event() { return block_fault_event_; }
   std::optional<uint64_t> read_block_fault();
-  void lend(const Loan& loan);
+  void lend(uint64_t first, uint64_t limit);
   void recall(PageRange pages);
+  Signal& answer_signal() { return answer_signal_; }
+  bool has_answer() const { return !answers_.empty(); }
   std::optional<PageRange> read_answer();
 
  private:
-  enum class Step : uint8_t { kBegin, kPause, kLoad, kResume };
+  using Step = std::function<Result<>()>;
   struct Command {
+    Result<> allowed;
     Step step;
-    Result<> result;
     Done done;
   };
   struct Waiter {
@@ -83,22 +99,28 @@ class Vmm {
     std::function<void()> retry;
   };
 
-  void post(Step step, Result<> allowed, Done done);
-  Coroutine<> obey();
-  Coroutine<Result<>> carry_out(Step step);
-  Coroutine<> touch_memory();
+  void post(Result<> allowed, Step step, Done done);
+  void obey();
+  Result<> load_once(std::span<const std::byte> state);
+  Result<> run_guest();
+  Result<> collect(ChunkRange chunks);
+  void touch_memory();
   Result<> unless_failing();
-  std::vector<Extent> scan(ChunkRange chunks, bool wanted);
+  void scan(Extent pages, bool wanted, const Report& report) const;
   void trap(PageIndex page, std::function<void()> retry);
   void wake(PageRange pages);
-  Coroutine<> take_back();
+  void take_back();
   void wake_blocks(uint64_t first, uint64_t limit);
 
   World& world_;
   Guest& guest_;
   const Role role_;
+  const std::function<void()> on_exit_;
+  bool alive_ = true;
   Memory memory_;
-  std::optional<LedgerFile> ledger_;
+  std::vector<bool> allocated_;  // By chunk.
+  std::optional<LedgerFile> ledger_file_;
+  std::optional<Ledger> ledger_;  // For its bitmaps.
 
   vmm::VmState vm_state_;
   std::deque<Command> commands_;
@@ -107,6 +129,11 @@ class Vmm {
   std::optional<pageferry_ending> ending_;
   bool failing_ = false;
   bool failed_to_resume_ = false;
+
+  std::shared_ptr<Masks> log_;  // The agent's masks, while the log is on.
+  Masks logged_;
+  Instant log_misses_until_;
+  bool log_has_missed_ = false;
 
   // By page.
   std::vector<bool> protected_;
@@ -122,15 +149,13 @@ class Vmm {
   std::deque<uint64_t> block_faults_;
   std::deque<PageRange> recalls_;
   std::deque<PageRange> answers_;
-  Bell block_fault_bell_;
-  Bell recall_bell_;
-  Bell answer_bell_;
 
-  Bell command_bell_;
-  Bell fault_bell_;
-  Bell exit_bell_;
   Process process_;
-  std::optional<Threads> threads_;
+  Event command_event_{process_};
+  Event recall_event_{process_};
+  Event fault_event_{process_};
+  Event block_fault_event_{process_};
+  Signal answer_signal_;
 };
 
 }  // namespace pageferry::sim

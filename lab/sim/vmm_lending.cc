@@ -4,10 +4,8 @@
 
 namespace pageferry::sim {
 
-void Vmm::start_lending(const Bell& fault_bell, const Bell& answer_bell) {
-  if (!std::exchange(lending_, true) && alive()) threads_->spawn(take_back());
-  block_fault_bell_ = fault_bell;
-  answer_bell_ = answer_bell;
+void Vmm::start_lending() {
+  if (!std::exchange(lending_, true) && alive()) process_.spawn([this] { take_back(); });
   answers_.clear();
   block_faults_.clear();
   for (const auto& [block, retry] : block_waiters_) block_faults_.push_back(block);
@@ -29,7 +27,7 @@ void Vmm::trap_at(uint64_t block, std::function<void()> retry) {
   }
   block_waiters_.emplace(block, std::move(retry));
   block_faults_.push_back(block);
-  block_fault_bell_.ring();
+  block_fault_event_.notify();
 }
 
 std::optional<uint64_t> Vmm::read_block_fault() {
@@ -41,9 +39,8 @@ std::optional<uint64_t> Vmm::read_block_fault() {
   return {};
 }
 
-void Vmm::lend(const Loan& loan) {
-  for (BlockMask left = loan.blocks; left != 0; left &= left - 1) {
-    uint64_t block = loan.chunk.value * kChunkBlocks + std::countr_zero(left);
+void Vmm::lend(uint64_t first, uint64_t limit) {
+  for (uint64_t block = first; block < limit; ++block) {
     PageIndex page = guest_.page_of(block);
     bool recalled = std::ranges::any_of(recalls_, [&](PageRange r) { return r.contains(page); });
     world_.timeline.require(!recalled && !is_mapped(page), "no loan after recall",
@@ -59,7 +56,7 @@ void Vmm::lend(const Loan& loan) {
 
 void Vmm::recall(PageRange pages) {
   recalls_.push_back(pages);
-  recall_bell_.ring();
+  recall_event_.notify();
 }
 
 std::optional<PageRange> Vmm::read_answer() {
@@ -69,9 +66,9 @@ std::optional<PageRange> Vmm::read_answer() {
   return pages;
 }
 
-Coroutine<> Vmm::take_back() {
+void Vmm::take_back() {
   for (;;) {
-    while (recalls_.empty()) co_await threads_->wait(recall_bell_);
+    while (recalls_.empty()) recall_event_.wait(kNever);
     PageRange pages = recalls_.front();
     const Layout& layout = guest_.layout();
     uint64_t first = layout.footprint(pages.first).chunks.first.value * kChunkBlocks;
@@ -79,14 +76,14 @@ Coroutine<> Vmm::take_back() {
 
     std::map<uint64_t, Content> tray(lent_.lower_bound(first), lent_.lower_bound(limit));
     lent_.erase(lent_.lower_bound(first), lent_.lower_bound(limit));
-    if (!tray.empty()) co_await threads_->sleep(world_.dice.spread(1us, 2ms));
+    if (!tray.empty()) process_.sleep(world_.dice.spread(1us, 2ms));
     for (auto [block, content] : tray) memory_[block] = content;
-    co_await threads_->yield();
+    process_.yield();
     recalls_.pop_front();
     place(pages);
     wake_blocks(first, limit);
     answers_.push_back(pages);
-    answer_bell_.ring();
+    answer_signal_.raise();
   }
 }
 

@@ -7,46 +7,58 @@ namespace pageferry::sim {
 void Vmm::trap(PageIndex page, std::function<void()> retry) {
   waiters_.emplace(page, Waiter{world_.pace.mark(), std::move(retry)});
   faults_.push_back(page);
-  fault_bell_.ring();
+  fault_event_.notify();
 }
 
-void Vmm::store(PageIndex page, uint64_t block, Content content) {
+bool Vmm::store(PageIndex page, uint64_t block, Content content) {
   auto lent = lent_.find(block);
   (lent != lent_.end() ? lent->second : memory_[block]) = content;
   if (!guest_.plan().untracked_writes) protected_[page.value] = false;
-}
-
-Result<std::vector<Extent>> Vmm::protect(ChunkRange chunks) {
-  if (!alive()) return std::vector<Extent>();
-  std::vector<Extent> written = scan(chunks, false);
-  PageRange pages = guest_.layout().pages(chunks);
-  std::fill_n(protected_.begin() + pages.first.value, pages.size(), true);
-  PF_TRY(unless_failing());
-  return written;
-}
-
-Result<std::vector<Extent>> Vmm::unwritten(ChunkRange chunks) {
-  PF_TRY(unless_failing());
-  return alive() ? scan(chunks, true) : std::vector<Extent>();
-}
-
-std::vector<Extent> Vmm::scan(ChunkRange chunks, bool wanted) {
-  std::vector<Extent> runs;
-  PageRange pages = guest_.layout().pages(chunks);
-  for (PageIndex page = pages.first; page < pages.limit; ++page) {
-    PageIndex first = page;
-    while (page < pages.limit && protected_[page.value] == wanted) ++page;
-    if (page > first) runs.push_back(guest_.layout().extent(PageRange{first, page}));
+  if (!log_) return false;
+  if (world_.timeline.now() < log_misses_until_) {
+    log_has_missed_ = true;
+    return false;
   }
-  return runs;
+  BlockMask& logged = logged_[block / kChunkBlocks];
+  BlockMask before = std::exchange(logged, logged | BlockMask{1} << block % kChunkBlocks);
+  return logged != before;
 }
 
-void Vmm::write(ChunkIndex chunk, unsigned block, Content content) {
-  uint64_t index = chunk.value * kChunkBlocks + block;
-  PageIndex page = guest_.page_of(index);
-  world_.timeline.require(!sealed_[page.value] && !can_touch(index), "no write after sealing",
-                          "block {} of chunk {} is written", block, chunk.value);
-  memory_[index] = content;
+Result<> Vmm::protect(Extent pages, const Report& report) {
+  if (!alive()) return {};
+  scan(pages, false, report);
+  PageRange range = guest_.pages_of(pages);
+  std::fill_n(protected_.begin() + range.first.value, range.size(), true);
+  return unless_failing();
+}
+
+Result<> Vmm::unwritten(Extent pages, const Report& report) {
+  PF_TRY(unless_failing());
+  if (alive()) scan(pages, true, report);
+  return {};
+}
+
+void Vmm::scan(Extent pages, bool wanted, const Report& report) const {
+  PageRange range = guest_.pages_of(pages);
+  for (PageIndex page = range.first; page < range.limit; ++page) {
+    PageIndex first = page;
+    while (page < range.limit && protected_[page.value] == wanted) ++page;
+    if (page > first) report(guest_.layout().extent(PageRange{first, page}));
+  }
+}
+
+// The blocks lie in one chunk.
+void Vmm::check_writable(std::span<const Content> blocks) const {
+  uint64_t first = blocks.data() - memory_.data();
+  uint64_t limit = first + blocks.size();
+  auto lent = lent_.lower_bound(first);
+  bool writable = lent == lent_.end() || lent->first >= limit;
+  for (PageIndex page = guest_.page_of(first), last = guest_.page_of(limit - 1); page <= last;
+       ++page) {
+    writable &= !is_sealed(page) && !is_mapped(page);
+  }
+  world_.timeline.require(writable, "no write after sealing", "block {} of chunk {} is written",
+                          first % kChunkBlocks, first / kChunkBlocks);
 }
 
 void Vmm::note_sealed(PageRange pages) {
@@ -57,46 +69,58 @@ void Vmm::note_sealed(PageRange pages) {
   }
 }
 
-// Small pages that are kept are sealed without a word to the lane.
-void Vmm::note_kept(PageRange pages, const Ledger& ledger) {
+uint64_t Vmm::place(PageRange pages) {
+  bool small = guest_.layout().footprint(pages.first).bytes() == kBlockBytes;
+  uint64_t first_block = guest_.first_block_of(pages.first);
+  uint64_t count = 0;
   for (PageIndex page = pages.first; page < pages.limit; ++page) {
-    if (ledger.is_sealed(page)) sealed_[page.value] = true;
-  }
-}
-
-bool Vmm::place(PageRange pages) {
-  bool all_new = true;
-  for (PageIndex page = pages.first; page < pages.limit; ++page) {
-    all_new &= !is_mapped(page);
-    if (!is_mapped(page)) guest_.check_page(*this, page);
+    if (is_mapped(page)) continue;
+    guest_.check_page(*this, page);
+    if (small && memory_[first_block + (page - pages.first)] == kZeros) continue;
     mapped_[page.value] = true;
+    ++count;
   }
   wake(pages);
-  return all_new;
+  return count;
 }
 
+void Vmm::fill_hole(PageIndex page) {
+  if (is_mapped(page) || memory_[guest_.first_block_of(page)] != kZeros) return;
+  guest_.check_page(*this, page);
+  mapped_[page.value] = true;
+  wake({page, page + 1});
+}
+
+// A vCPU whose page is still not mapped faults again, and its wait goes on.
 void Vmm::wake(PageRange pages) {
-  auto first = waiters_.lower_bound(pages.first);
-  auto limit = waiters_.lower_bound(pages.limit);
-  for (auto& [page, waiter] : std::ranges::subrange(first, limit)) {
+  Duration delay{};
+  for (auto at = waiters_.lower_bound(pages.first);
+       at != waiters_.end() && at->first < pages.limit;) {
+    auto& [page, waiter] = *at;
+    if (!is_mapped(page)) {
+      faults_.push_back(page);
+      fault_event_.notify();
+      ++at;
+      continue;
+    }
     world_.pace.check_wait(waiter.since, guest_.layout().footprint(page).bytes());
-    world_.timeline.after({}, std::move(waiter.retry));
+    if (world_.plan.costs) delay += world_.plan.costs->wake;
+    world_.timeline.after(delay, std::move(waiter.retry));
+    at = waiters_.erase(at);
   }
-  waiters_.erase(first, limit);
 }
 
-void Vmm::wake_all(const Bell& bell) {
-  fault_bell_ = bell;
+void Vmm::wake_all() {
   faults_.clear();
   for (const auto& [page, waiter] : waiters_) faults_.push_back(page);
 }
 
-std::optional<PageIndex> Vmm::read_fault() {
+std::optional<uint64_t> Vmm::read_fault() {
   // The kernel drops a fault whose thread has been woken.
   while (!faults_.empty()) {
     PageIndex page = faults_.front();
     faults_.pop_front();
-    if (!is_mapped(page)) return page;
+    if (!is_mapped(page)) return guest_.first_block_of(page);
   }
   return {};
 }

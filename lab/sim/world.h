@@ -14,6 +14,7 @@ struct World {
   const Plan& plan;
   Timeline timeline;
   Dice dice{guest::derive(plan.seed, 1)};
+  Scheduler scheduler{timeline, dice, plan};
   Pace pace{timeline, plan};
   Network network{timeline, dice, pace, plan};
 

@@ -1,0 +1,178 @@
+#include "sim/host.h"
+#include "sim/simulated_vm.h"
+
+namespace pageferry::sim {
+namespace {
+
+constexpr size_t kFaultsPerRead = 64;
+
+class Reader final : public driver::FaultReader {
+ public:
+  using Take = std::optional<uint64_t> (Vmm::*)();
+
+  Reader(Migration& migration, Vmm& vmm, Take take, Event& event, const bool& stopped)
+      : migration_(migration), vmm_(vmm), take_(take), event_(event), stopped_(stopped) {}
+
+  std::optional<std::span<const Fault>> read() override {
+    for (faults_.clear(); !stopped_; event_.wait_in(migration_.process(), kNever)) {
+      for (std::optional<uint64_t> block;
+           faults_.size() < kFaultsPerRead && (block = (vmm_.*take_)());) {
+        Extent extent = vmm_.guest().extent_of(*block);
+        faults_.push_back({extent.region, extent.offset});
+      }
+      if (faults_.empty()) continue;
+      migration_.note_work();
+      migration_.process().work([](const Costs& costs) { return costs.frame; });
+      return faults_;
+    }
+    return {};
+  }
+
+ private:
+  Migration& migration_;
+  Vmm& vmm_;
+  const Take take_;
+  Event& event_;
+  const bool& stopped_;
+  std::vector<Fault> faults_;
+};
+
+class Channel final : public driver::LendingChannel {
+ public:
+  Channel(Migration& migration, Vmm& vmm, const bool& stopped)
+      : migration_(migration), vmm_(vmm), stopped_(stopped) {}
+
+  std::unique_ptr<driver::FaultReader> read_faults() override {
+    return std::make_unique<Reader>(migration_, vmm_, &Vmm::read_block_fault,
+                                    vmm_.block_fault_event(), stopped_);
+  }
+
+  void lend(Extent blocks) override {
+    migration_.process().yield();
+    migration_.process().work([](const Costs& costs) { return costs.map_call; });
+    uint64_t first = vmm_.guest().block_at(blocks.region, blocks.offset);
+    vmm_.lend(first, first + blocks.bytes / kBlockBytes);
+  }
+
+  bool recall(Extent pages, std::optional<uint64_t> /*wanted*/) override {
+    migration_.process().yield();
+    vmm_.recall(vmm_.guest().pages_of(pages));
+    return true;
+  }
+
+  Result<std::optional<Extent>> read_answer() override {
+    std::optional<PageRange> pages = vmm_.read_answer();
+    if (!pages) return {};
+    migration_.note_work();
+    return vmm_.guest().layout().extent(*pages);
+  }
+
+  bool wait(driver::Event& event, Instant until, bool /*for_room*/) override {
+    Process& process = migration_.process();
+    if (!stopped_ && !vmm_.has_answer()) {
+      static_cast<Event&>(event).wait_in(process, process.clock().when(until),
+                                         &vmm_.answer_signal());
+    }
+    return !stopped_;
+  }
+
+ private:
+  Migration& migration_;
+  Vmm& vmm_;
+  const bool& stopped_;
+};
+
+class Arriving final : public SimulatedVm<driver::ArrivingVm> {
+ public:
+  using SimulatedVm::SimulatedVm;
+
+  void load(std::span<const std::byte> state, Done done) override {
+    vmm_.load(state, std::move(done));
+  }
+
+  Result<> prepare_memory(uint64_t /*hole_bytes*/) override {
+    process_.sleep(migration_.world().dice.spread(1us, 2ms));
+    return {};
+  }
+
+  Result<> allocate(Extent extent) override {
+    process_.work([&](const Costs& costs) { return costs.allocate.time_for(extent.bytes); });
+    migration_.note_work();
+    return check_resources();
+  }
+
+  std::span<std::byte> memory(Extent extent) override {
+    process_.yield();
+    return magnify(blocks_of(extent));
+  }
+
+  void zero(Extent extent) override {
+    vmm_.check_writable(blocks_of(extent));
+    std::ranges::fill(blocks_of(extent), kZeros);
+  }
+
+  bool intact() const override { return true; }
+  void forbid_writes() override {}
+  void discard_memory() override {}
+
+  std::unique_ptr<driver::FaultReader> read_faults() override {
+    vmm_.wake_all();
+    return std::make_unique<Reader>(migration_, vmm_, &sim::Vmm::read_fault, vmm_.fault_event(),
+                                    stopped_);
+  }
+
+  Result<uint64_t> place(Extent extent) override {
+    PageRange pages = vmm_.guest().pages_of(extent);
+    if (process_.scheduler().running->name.starts_with("receive")) vmm_.note_sealed(pages);
+    process_.yield();
+    process_.work([&](const Costs& costs) -> Duration {
+      return costs.map_call + pages.size() * costs.map_page;
+    });
+    return vmm_.place(pages) * layout_.shapes()[extent.region].page_bytes;
+  }
+
+  void fill_hole(Extent page) override { vmm_.fill_hole(vmm_.guest().pages_of(page).first); }
+
+  Result<> stop_trapping() override {
+    vmm_.release();
+    return {};
+  }
+
+  Result<std::unique_ptr<driver::LendingChannel>> start_lending(Done done) override {
+    Result<> possible = check_resources();
+    if (possible) vmm_.start_lending();
+    done(possible);
+    PF_TRY(possible);
+    return std::make_unique<Channel>(migration_, vmm_, stopped_);
+  }
+
+  void stop_waiting() override {
+    stopped_ = true;
+    vmm_.fault_event().notify();
+    vmm_.block_fault_event().notify();
+    vmm_.answer_signal().raise();
+  }
+
+ private:
+  std::span<Content> blocks_of(Extent extent) {
+    uint64_t first = vmm_.guest().block_at(extent.region, extent.offset);
+    return std::span(vmm_.memory()).subspan(first, extent.bytes / kBlockBytes);
+  }
+
+  // Until the source has paused, a lack of these ends the migration.
+  Result<> check_resources() {
+    Result<> had = migration_.host().check_resources();
+    if (!had && !migration_.record().source_has_paused) vmm_.guest().note_lack_of_room();
+    return had;
+  }
+
+  bool stopped_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Migration& migration, Vmm& vmm) {
+  return std::make_unique<Arriving>(migration, vmm);
+}
+
+}  // namespace pageferry::sim

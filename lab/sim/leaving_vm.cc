@@ -1,0 +1,176 @@
+#include "sim/host.h"
+#include "sim/simulated_vm.h"
+
+namespace pageferry::sim {
+namespace {
+
+// As agent/migration/differ.cc, with each content for its own fingerprint.
+class Reader final : public driver::BatchReader {
+ public:
+  Reader(Migration& migration, const Vmm& vmm) : migration_(migration), vmm_(vmm) {}
+
+  Result<> diff(Batch& batch) override {
+    Process& process = migration_.process();
+    if (!migration_.world().plan.costs) process.sleep(migration_.world().dice.up_to(10us));
+    found_ = given_ = 0;
+    Effort effort;
+    for (Piece& piece : batch) diff(piece, effort);
+    process.work([&](const Costs& costs) { return time_for(effort, costs); });
+    migration_.note_work();
+    return {};
+  }
+
+  std::span<const std::byte> take_data(size_t blocks) override {
+    PF_CHECK(given_ + blocks <= found_);
+    return magnify(std::span(data_).subspan(std::exchange(given_, given_ + blocks), blocks));
+  }
+
+  Result<> check_data() const override { return {}; }
+
+ private:
+  struct Effort {
+    uint64_t hashed_bytes = 0;
+    uint64_t copied_bytes = 0;
+    uint64_t runs = 0;
+  };
+
+  void diff(Piece& piece, Effort& effort) {
+    std::span fingerprints = migration_.ledger().fingerprints(piece.chunk);
+    const Content* memory = &vmm_.memory()[piece.chunk.value * kChunkBlocks];
+    for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
+      unsigned index = std::countr_zero(left);
+      BlockMask bit = BlockMask{1} << index;
+      Content content = memory[index];
+      if ((piece.comparable & bit) != 0 && fingerprints[index] == Fingerprint{content, 1}) continue;
+      if (!piece.final) fingerprints[index] = {content, 1};
+      if (content != kZeros) data_.at(found_++) = content;
+      (content == kZeros ? piece.changes.zeros : piece.changes.data) |= bit;
+    }
+    BlockMask hashed = piece.doubtful() & piece.comparable;
+    effort.hashed_bytes += bytes_of(hashed);
+    effort.runs += std::popcount(hashed & ~(hashed << 1));
+    if (!piece.final) effort.copied_bytes += bytes_of(piece.changes.data | piece.changes.zeros);
+  }
+
+  Duration time_for(const Effort& effort, const Costs& costs) const {
+    Duration hashing = costs.hash.time_for(effort.hashed_bytes) + effort.runs * costs.hash_run;
+    return std::max(hashing, migration_.process().queue_for_memory(effort.hashed_bytes)) +
+           costs.copy.time_for(effort.copied_bytes);
+  }
+
+  Migration& migration_;
+  const Vmm& vmm_;
+  std::array<Content, kChunkBlocks> data_;
+  size_t found_ = 0;
+  size_t given_ = 0;
+};
+
+class Tracker final : public driver::PageTracker {
+ public:
+  Tracker(Migration& migration, Vmm& vmm) : migration_(migration), vmm_(vmm) {}
+
+  void watch_for_punches(const std::stop_token& /*stop*/) override {}
+
+  Result<> protect(Extent pages, const Report& report) override {
+    take_time(pages, &Costs::protect_page);
+    Result<> result = vmm_.protect(pages, report);
+    take_time({}, &Costs::protect_page);
+    return result;
+  }
+
+  Result<> unwritten(Extent pages, const Report& report) override {
+    take_time(pages, &Costs::scan_page);
+    Result<> result = vmm_.unwritten(pages, report);
+    take_time({}, &Costs::scan_page);
+    return result;
+  }
+
+ private:
+  void take_time(Extent pages, Duration Costs::* for_huge_page) {
+    uint64_t page_bytes = vmm_.guest().layout().shapes()[pages.region].page_bytes;
+    auto cost = [&](const Costs& costs) -> Duration {
+      return pages.bytes / page_bytes *
+             (page_bytes > kBlockBytes ? costs.*for_huge_page : costs.scan_page);
+    };
+    migration_.process().work(cost, migration_.world().dice.spread(1us, 200us));
+    migration_.note_work();
+  }
+
+  Migration& migration_;
+  Vmm& vmm_;
+};
+
+class Log final : public driver::DirtyLog {
+ public:
+  Log(Migration& migration, Vmm& vmm)
+      : migration_(migration),
+        vmm_(vmm),
+        masks_(std::make_shared<Vmm::Masks>(vmm.guest().layout().chunk_limit().value)) {}
+
+  std::span<BlockMask> masks() override { return *masks_; }
+  void start(Vmm::Done done) override { vmm_.start_log(masks_, std::move(done)); }
+  void collect(ChunkRange chunks, Vmm::Done done) override {
+    migration_.note_work();
+    vmm_.collect_log(chunks, std::move(done));
+  }
+
+ private:
+  Migration& migration_;
+  Vmm& vmm_;
+  const std::shared_ptr<Vmm::Masks> masks_;
+};
+
+class Leaving final : public SimulatedVm<driver::LeavingVm> {
+ public:
+  using SimulatedVm::SimulatedVm;
+
+  bool has_dirty_log() const override { return vmm_.guest().plan().dirty_log; }
+  bool untracked_writes() const override { return vmm_.guest().plan().untracked_writes; }
+
+  void pause(Saved saved) override {
+    process_.yield();
+    vmm_.pause(std::move(saved));
+  }
+
+  Result<> prefault(Extent pages) override {
+    uint64_t count = pages.bytes / layout_.shapes()[pages.region].page_bytes;
+    process_.work([&](const Costs& costs) -> Duration { return count * costs.map_page; });
+    return {};
+  }
+
+  uint64_t hole_bytes() const override { return 0; }
+
+  uint64_t next_data(size_t region, uint64_t offset) const override {
+    ChunkIndex chunk{vmm_.guest().block_at(region, offset) / kChunkBlocks};
+    for (; offset < layout_.shapes()[region].bytes && !vmm_.is_allocated(chunk); ++chunk) {
+      offset += kChunkBytes;
+    }
+    return offset;
+  }
+
+  std::unique_ptr<driver::BatchReader> make_reader() override {
+    return std::make_unique<Reader>(migration_, vmm_);
+  }
+
+  Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool /*vouches*/) override {
+    return std::make_unique<Tracker>(migration_, vmm_);
+  }
+
+  Result<> stop_tracking() override {
+    vmm_.stop_tracking();
+    return {};
+  }
+
+  Result<std::unique_ptr<driver::DirtyLog>> make_log() override {
+    PF_TRY(migration_.host().check_resources());
+    return std::make_unique<Log>(migration_, vmm_);
+  }
+};
+
+}  // namespace
+
+std::shared_ptr<driver::LeavingVm> make_leaving_vm(Migration& migration, Vmm& vmm) {
+  return std::make_shared<Leaving>(migration, vmm);
+}
+
+}  // namespace pageferry::sim
