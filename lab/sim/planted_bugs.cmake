@@ -1,9 +1,12 @@
-# plant(NAME PROMISE FILE RIGHT WRONG [SEED [FAILURES]]) builds a simulator whose copy of src/core/FILE has a
-# bug, and a test that passes only if that simulator finds PROMISE broken. The texts hold no
-# semicolon. A bug that shows in few seeds names one of them, and the search goes on from there if
-# that one no longer does. It stops at the first failure, unless the bug also breaks other promises.
+# plant(NAME PROMISE FILE RIGHT WRONG [SEED [FAILURES [OPTIONS...]]]) builds a simulator whose copy
+# of FILE, of the core or the driver, has a bug, and a test that passes only if that simulator finds
+# PROMISE broken. The texts hold no semicolon. A bug that shows in few seeds names one of them, and
+# the search goes on from there if that one no longer does, until so many seeds have failed.
 function(plant name promise file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/core/${file})
+  if(file MATCHES "^driver/")
+    set(original ${PROJECT_SOURCE_DIR}/src/${file})
+  endif()
   set(script ${CMAKE_CURRENT_LIST_DIR}/plant.cmake)
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
   add_custom_command(OUTPUT ${copy} DEPENDS ${original} ${script} VERBATIM
@@ -16,9 +19,11 @@ function(plant name promise file right wrong)
   set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   set(search --seed 1 --failures 3)
   if(ARGN)
-    list(APPEND ARGN 1)
+    if(ARGC EQUAL 6)
+      list(APPEND ARGN 1)
+    endif()
     list(POP_FRONT ARGN seed failures)
-    set(search --seed ${seed} --failures ${failures})
+    set(search --seed ${seed} --failures ${failures} ${ARGN})
   endif()
   add_test(NAME sim_catches_${name} COMMAND sim_${name} ${search} --seeds 100000)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "breaks \"(${promise})\"")
@@ -32,7 +37,7 @@ plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
 plant(dead_agent_heard "right memory" handover/destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 8047 3)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 11908 3)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" handover/destination.cc
@@ -78,8 +83,22 @@ plant(held_loan_after_recall "no loan after recall" lending/lending.cc
 plant(seals_forgotten_by_a_new_agent "it ends" lending/lending.cc
       "note_seals(account, {})" "")
 plant(endless_window "bulk ahead" link/bulk_window.cc
-      "taken < 1 && own * senders < 1" "true" 1 --family hiccups)
+      "taken < 1 && own * senders < 1" "true" 1 1 --family hiccups)
 plant(rivals_not_told "bulk ahead" link/intake.cc
-      "other.destination.tell(*news)" "(void)news" 1 --family sources)
+      "other.destination.tell(*news)" "(void)news" 1 1 --family sources)
 plant(hidden_queue "bulk ahead" transfer/sender.cc
-      "clock_.poll_doubt(now)" "false" 1 --family latecomers)
+      "clock_.poll_doubt(now)" "false" 1 1 --family latecomers)
+plant(writes_before_the_log "right memory" driver/scanner.cc
+      "fill(log_->masks(), kAllBlocks)" "fill(log_->masks(), 0)")
+plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc
+      "return collected_last_ ?" "return true ?")
+plant(failed_log_believed "right memory" driver/outgoing.cc
+      "track_pages(false, ready->error().message)" "Result<>()")
+plant(data_taken_for_a_hole "right memory" driver/scanner.cc
+      "(data - whole.offset) / kChunkBytes" "(data - whole.offset) / kChunkBytes + 1")
+plant(truncated_chunk_believed "right memory" driver/receive_lane.cc
+      "PF_TRY(connection.read_payload(into.subspan(filled_)))"
+      "connection.read_payload(into.subspan(filled_)).value_or(into.size() - filled_)")
+plant(damaged_state_believed "right state" driver/receive_lane.cc
+      "if (wire::payload_bytes(*frame_) > 0 &&"
+      "if (std::holds_alternative<wire::Chunk>(*frame_) &&")
