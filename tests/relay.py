@@ -38,10 +38,17 @@ class Connection:
     def __init__(self, channel, to_source):
         self.channel, self.to_source, self.to_destination = channel, to_source, None
         self.open = True
+        self.task = None
         self.source_status = self.destination_status = None
         self.delivered, self.answers = [], []
         # Acknowledgements count all that came before, so cargo never overtakes cargo.
         self.held = collections.deque()
+
+    def abort(self):
+        self.to_source.transport.abort()
+        # Nothing reads from the source yet, and the destination may never finish its handshake.
+        if self.open and not self.to_destination:
+            self.task.cancel()
 
 
 class Relay:
@@ -107,7 +114,7 @@ class Relay:
         """Closes connections, and drops the cargo that they hold."""
         struck = [c for c in self.connections if channel in ("all", c.channel)]
         for connection in struck:
-            self._loop.call_soon_threadsafe(connection.to_source.transport.abort)
+            self._loop.call_soon_threadsafe(connection.abort)
         wait_until(lambda: not any(c.open for c in struck), "connections to close")
 
     def lanes(self, channel="all"):
@@ -155,7 +162,9 @@ class Relay:
         def accept(reader, writer):
             if not server.is_serving() or channel in self.closed_channels:
                 return writer.transport.abort()
-            self._tasks.add(asyncio.create_task(self._serve(Connection(channel, writer), reader)))
+            connection = Connection(channel, writer)
+            connection.task = asyncio.create_task(self._serve(connection, reader))
+            self._tasks.add(connection.task)
 
         server = await asyncio.start_server(
             accept, self._address, 0, family=socket.AF_INET, ssl=self._as_destination, limit=1 << 20
