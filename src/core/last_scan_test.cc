@@ -59,5 +59,32 @@ TEST_F(WithHugePages, TheNewsOfCleanPagesGoesBeforeAFault) {
   EXPECT_TRUE(news_goes_before_a_fault());
 }
 
+TEST_F(OnSmallPages, AFaultDoesNotWaitForBulkThatHasItsPage) {
+  ASSERT_TRUE(run_until([&] { return runs_at_destination_; }));
+  bulk_.delivers = false;
+  find_holes_in_all_but_the_first_chunk();
+  ASSERT_TRUE(run_until([&] { return !bulk_.sent.empty(); }));
+  Instant asked = now_;
+  destination_->handle_fault({0}, now_);
+  ASSERT_TRUE(run_until([&] { return !placed_.empty(); }));
+  EXPECT_LT(now_ - asked, 100us);
+  ASSERT_EQ(urgent_.sent.size(), 1);
+  EXPECT_EQ(urgent_.sent[0].blocks, 1);
+
+  bulk_.delivers = true;
+  EXPECT_TRUE(run_to_end());
+  EXPECT_EQ(std::ranges::count(placed_, 0), 1);
+}
+
+TEST_F(OnSmallPages, HolesAreNotPlaced) {
+  ASSERT_TRUE(run_until([&] { return runs_at_destination_; }));
+  bulk_.delivers = false;
+  find_holes_in_all_but_the_first_chunk();
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kPlace; }));
+  std::vector<PageRange> runs;
+  destination_->take_unplaced(runs);
+  EXPECT_TRUE(runs.empty());
+}
+
 }  // namespace
 }  // namespace pageferry

@@ -5,8 +5,8 @@ namespace {
 
 using enum Stage;
 
-// A more pressing task waits for this many to be placed.
-constexpr uint64_t kPagesPerTask = 512;
+// A more pressing task waits for the small pages of this many to be placed.
+constexpr uint64_t kChunksPerTask = 8;
 
 constexpr Duration kVmmRetry = 1s;
 
@@ -133,7 +133,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
     ChunkRange chunks{bitmap->first, bitmap->first + bitmap->masks.size()};
     if (lending_) lending_->handle_settled(chunks, sealed, now);
     if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
-      leave_unplaced(ledger_.layout().pages(chunks), sealed);
+      leave_unplaced(chunks, sealed);
   } else if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
     sequence = part->sequence;
     if (wants_state() && state_parts_.add(*part)) finish_state(now);
@@ -154,20 +154,24 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
 // One CleanBitmap seals tens of thousands of small pages, and placing them would stop its lane for
 // tens of milliseconds. So the lane places only those that vCPUs wait for, and the rest are a task.
 // Those that are left at the end need no placing, since nothing traps any more.
-void Destination::leave_unplaced(PageRange pages, std::vector<PageRange>& sealed) {
+void Destination::leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed) {
   sealed = faults_.awaited_among(sealed);
-  unplaced_.push_back(pages);
+  unplaced_.push_back(chunks);
   wakeups_.tasks = true;
 }
 
 void Destination::take_unplaced(std::vector<PageRange>& runs) {
   runs.clear();
   if (next_task() != Task::kPlace) return;
-  PageRange& rest = unplaced_.back();
-  for (PageIndex limit = std::min(rest.limit, rest.first + kPagesPerTask); rest.first < limit;
-       ++rest.first) {
-    PageIndex page = rest.first;
-    if (ledger_.is_sealed(page) && !mapped_[page.value]) append(runs, {page, page + 1});
+  ChunkRange& rest = unplaced_.back();
+  for (uint64_t taken = 0; taken < kChunksPerTask && rest.size() > 0; ++rest.first) {
+    // A hole cannot be placed, and a thin VM is mostly holes.
+    if (!receiver_.may_hold_data(rest.first)) continue;
+    ++taken;
+    PageRange pages = ledger_.layout().pages({rest.first, rest.first + 1});
+    for (PageIndex page = pages.first; page < pages.limit; ++page) {
+      if (ledger_.is_sealed(page) && !mapped_[page.value]) append(runs, {page, page + 1});
+    }
   }
   if (rest.size() == 0) unplaced_.pop_back();
   placing_ += runs.size();

@@ -117,7 +117,7 @@ class Destination {
   Result<> handle_status(const wire::Status& status, Instant now);
   wire::Status status_for(LaneId lane, Stage told);
   void finish_state(Instant now);
-  void leave_unplaced(PageRange pages, std::vector<PageRange>& sealed);
+  void leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
   void retry_later(const Error& failure, Instant now);
   void step(Instant now);
@@ -162,9 +162,9 @@ class Destination {
   bool wound_up_ = false;
 
   uint64_t placing_ = 0;
-  std::vector<PageRange> unplaced_;  // Each has sealed pages that nobody is placing.
-  std::vector<bool> mapped_;         // By page. It may lack some that are.
-  uint64_t placed_twice_ = 0;        // Pages that a frame sealed after they had been mapped.
+  std::vector<ChunkRange> unplaced_;  // Each has sealed pages that nobody is placing.
+  std::vector<bool> mapped_;          // By page. It may lack some that are.
+  uint64_t placed_twice_ = 0;         // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   wire::Progress progress_;
   std::optional<wire::Reason> source_lost_;

@@ -151,6 +151,13 @@ void BlockTable::release(const Piece& piece) {
   sweep_ = std::min(sweep_, piece.chunk);
 }
 
+void BlockTable::release_part(Piece& piece, BlockMask blocks) {
+  PF_CHECK(piece.final);
+  ++pieces_taken_;
+  release({piece.chunk, piece.blocks & blocks});
+  piece.blocks &= ~blocks;
+}
+
 std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
   while (has_clean_bitmap()) {
     ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));

@@ -101,6 +101,8 @@ class BlockTable {
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
   void release(const Piece& piece);
+  // Releases some blocks of a final piece that is in flight, and takes them out of it.
+  void release_part(Piece& piece, BlockMask blocks);
 
   // The next chunks that the last scan has clean blocks in, and the same two ends for them.
   std::optional<ChunkRange> take_clean_bitmap();

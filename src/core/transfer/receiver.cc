@@ -9,7 +9,10 @@ void append(std::vector<PageRange>& runs, PageRange pages) {
   runs.back().limit = pages.limit;
 }
 
-Receiver::Receiver(Ledger& ledger) : ledger_(ledger), layout_(ledger.layout()) {
+Receiver::Receiver(Ledger& ledger)
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      may_hold_data_(layout_.chunk_limit().value, ledger.stage() != Stage::kPreparing) {
   if (ledger.stage() == Stage::kPreparing) return;
   settled_bytes_ = ledger.settled().bytes();
   frozen_ = settled_bytes_ > 0 || ledger.stage() >= Stage::kPaused;
@@ -30,6 +33,7 @@ void Receiver::freeze() {
 Result<> Receiver::begin_chunk(LaneId lane, const wire::Chunk& frame) {
   if (!layout_.contains(frame.chunk, frame.blocks)) return fail("a chunk is out of range");
   if (frame.final) freeze();
+  if (frame.data != 0) may_hold_data_[frame.chunk.value] = true;
 
   Claim claim{frame.sequence, frame.chunk, frame.final ? frame.blocks : 0,
               frame.data | frame.zeros};

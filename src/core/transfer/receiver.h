@@ -40,6 +40,8 @@ class Receiver {
   Result<> handle_clean_bitmap(const wire::CleanBitmap& bitmap, std::vector<PageRange>& sealed);
 
   uint64_t missing_bytes() const;
+  // False if this agent knows that no data of the chunk has arrived.
+  bool may_hold_data(ChunkIndex chunk) const { return may_hold_data_[chunk.value]; }
 
  private:
   struct Claim {
@@ -64,6 +66,7 @@ class Receiver {
   const Layout& layout_;
   std::array<Claim, LaneId::kCount> claims_;
   LaneSet claiming_;
+  std::vector<bool> may_hold_data_;  // By chunk.
   uint64_t settled_bytes_ = 0;
   bool frozen_ = false;
 };

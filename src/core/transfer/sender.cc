@@ -93,6 +93,21 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
   if (!fault_scheduler_.handle_request(page, waiters, link_.rate(), now)) return;
   bulk_order_.handle_fault(page);
   release_bulk(page);
+  if (page.bytes() == kBlockBytes) overtake_bulk(page);
+}
+
+// Bulk on small pages can queue at the destination for tens of milliseconds, since each is
+// allocated and mapped by itself. Sending one again costs next to nothing.
+void Sender::overtake_bulk(const Footprint& page) {
+  for (LaneLoad& lane : lanes_) {
+    for (InFlight& flight : lane.flights) {
+      auto* batch = std::get_if<Batch>(&flight.payload);
+      if (batch == nullptr || flight.priority != Priority::kPostcopy) continue;
+      for (Piece& piece : *batch) {
+        if (page.overlaps(piece.chunk, piece.blocks)) table_.release_part(piece, page.mask);
+      }
+    }
+  }
 }
 
 void Sender::handle_borrow(const Footprint& blocks, Instant now) {

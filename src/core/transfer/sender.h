@@ -69,6 +69,7 @@ class Sender {
   void release(Payload& payload);
   void release_lane(LaneId lane);
   void release_bulk(const Footprint& page);
+  void overtake_bulk(const Footprint& page);
   void release_next(LaneId lane);
   void retransmit_timed_out(Instant now);
 
