@@ -19,6 +19,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed.
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block, which stays at the source.
 - [thin-vms](thin-vms.md): holes stay holes, and pages arrive on their NUMA nodes.
+- [huge-thin-vm](huge-thin-vm.md): at 768 GiB, neither the handover nor a fault waits for news of clean small pages.
 - [read-ahead-and-heat](read-ahead-and-heat.md): bulk follows faults, and when precopy stops.
 - [page-lending](page-lending.md): a vCPU may run on 4 KiB while its huge page is on its way.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): why preparing 1 GiB pages can stall another VM.

@@ -61,8 +61,9 @@ TEST_F(WithHugePages, TheNewsOfCleanPagesGoesBeforeAFault) {
 
 TEST_F(OnSmallPages, AFaultDoesNotWaitForBulkThatHasItsPage) {
   ASSERT_TRUE(run_until([&] { return runs_at_destination_; }));
-  bulk_.delivers = false;
   find_holes_in_all_but_the_first_chunk();
+  ASSERT_TRUE(run_until([&] { return destination_->missing_bytes() == kChunkBytes; }));
+  bulk_.delivers = false;
   ASSERT_TRUE(run_until([&] { return !bulk_.sent.empty(); }));
   Instant asked = now_;
   destination_->handle_fault({0}, now_);
@@ -78,7 +79,6 @@ TEST_F(OnSmallPages, AFaultDoesNotWaitForBulkThatHasItsPage) {
 
 TEST_F(OnSmallPages, HolesAreNotPlaced) {
   ASSERT_TRUE(run_until([&] { return runs_at_destination_; }));
-  bulk_.delivers = false;
   find_holes_in_all_but_the_first_chunk();
   ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kPlace; }));
   std::vector<PageRange> runs;

@@ -79,8 +79,8 @@ void Sender::offer_state(uint64_t bytes) {
 }
 
 void Sender::handle_scanned(Instant now) {
-  if (table_.has_clean_bitmap()) crew_.staff(crew_.urgent_carriers(now));
-  if (table_.can_sweep()) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+  if (has_urgent_bitmap()) crew_.staff(crew_.urgent_carriers(now));
+  if (has_bulk()) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
 }
 
 void Sender::stop() {
@@ -192,7 +192,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
     if (!crew_.is_fit(lane, now)) return Wait{};
     if (more_bulk) return Wait{now};
     bool wants_room =
-        lane.channel() == Channel::kBulk && table_.can_sweep() && !crew_.is_crowded(Channel::kBulk);
+        lane.channel() == Channel::kBulk && has_bulk() && !crew_.is_crowded(Channel::kBulk);
     return Wait{wants_room || !fault_scheduler_.empty() ? crew_.next_timeout(now) : kNever};
   }
   if (const auto* batch = std::get_if<Batch>(&next->payload); batch != nullptr && fresh)
@@ -207,7 +207,7 @@ void Sender::make_way(LaneId lane, Instant now) {
   if (!next || next->priority == Priority::kUrgent) return;
   if (crew_.urgent_carriers(now).contains(lane)) {
     retransmit_timed_out(now);
-    if (state_.is_due() || table_.has_clean_bitmap() || fault_scheduler_.is_open())
+    if (state_.is_due() || has_urgent_bitmap() || fault_scheduler_.is_open())
       return release_next(lane);
   }
   if (next->held && next->payload_bytes > bulk_blocks() * kBlockBytes) {
@@ -220,17 +220,15 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
     retransmit_timed_out(now);
     if (auto part = state_.take()) return InFlight{*part, Priority::kUrgent};
     if (crew_.is_crowded(Channel::kUrgent)) return {};
-    // For a few KiB, a CleanBitmap frees more memory than any page does. But a small page is less
-    // to send than a CleanBitmap, and its vCPU would wait for all those of a large VM.
-    if (!table_.layout().has_huge_pages()) {
-      if (Batch batch = take_urgent(); !batch.empty()) return InFlight{batch, Priority::kUrgent};
-    }
-    if (auto chunks = table_.take_clean_bitmap()) return InFlight{*chunks, Priority::kUrgent};
+    if (auto chunks = has_urgent_bitmap() ? table_.take_clean_bitmap() : std::nullopt)
+      return InFlight{*chunks, Priority::kUrgent};
     if (Batch batch = take_urgent(); !batch.empty()) return InFlight{batch, Priority::kUrgent};
   }
   if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = table_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
+  if (auto chunks = has_urgent_bitmap() ? std::nullopt : table_.take_clean_bitmap())
+    return InFlight{*chunks, priority};
   if (Batch batch = take_bulk(); !batch.empty()) return InFlight{batch, priority};
   return {};
 }
@@ -383,13 +381,24 @@ void Sender::retransmit_timed_out(Instant now) {
   }
 }
 
+// For a few KiB, a CleanBitmap frees more memory than any page does. But a small page is less to
+// send than a CleanBitmap, and its vCPU would wait behind all those of a large VM. So a VM that has
+// only small pages sends them as bulk.
+bool Sender::has_urgent_bitmap() const {
+  return table_.has_clean_bitmap() && table_.layout().has_huge_pages();
+}
+
+bool Sender::has_bulk() const {
+  return table_.can_sweep() || (table_.has_clean_bitmap() && !has_urgent_bitmap());
+}
+
 bool Sender::has_urgent_work() const {
-  bool has_more = table_.has_clean_bitmap() || fault_scheduler_.wants_help();
+  bool has_more = has_urgent_bitmap() || fault_scheduler_.wants_help();
   return state_.is_due() || (has_more && !crew_.is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {
-  return table_.can_sweep() && crew_.may_take_bulk(lane, now);
+  return has_bulk() && crew_.may_take_bulk(lane, now);
 }
 
 uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }

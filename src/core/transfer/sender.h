@@ -73,6 +73,8 @@ class Sender {
   void release_next(LaneId lane);
   void retransmit_timed_out(Instant now);
 
+  bool has_urgent_bitmap() const;
+  bool has_bulk() const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
   uint64_t bulk_blocks() const;
