@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from rig import PROGRAMS, Rig, RigError, run_tool
-from rig.tool import setting
+from rig.tool import add_settings_option
 
 from . import display, limits
 from .run import Run
@@ -22,14 +22,7 @@ def _parse_arguments():
     add("--report", type=Path, metavar="OUT.json", help="write the report; a list, with --runs")
     add("--seed", type=int, help="in place of the file's seed, or a new one")
     add("--no-tls", action="store_true", help="turn TLS off; no limit then counts as met")
-    add(
-        "--set",
-        type=setting,
-        action="append",
-        default=[],
-        metavar="KEY=VALUE",
-        help="a setting for both agents, such as link.bulk_lanes=2; may be repeated",
-    )
+    add_settings_option(parser)
     add("--runs", type=int, default=1, metavar="N", help="run N times, and sum up each limit")
     add("--brief", action="store_true", help="print one line for each run")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")

@@ -12,7 +12,7 @@ from pathlib import Path
 from bench.clock import set_link_cores_aside
 from rig import PROGRAMS, RigError, hugepages, run_tool
 from rig.janitor import Janitor
-from rig.tool import setting
+from rig.tool import add_settings_option
 from rig.units import GiB, MiB, SMALL_PAGE, format_size, parse_size
 
 from . import Shape, plot, report, why_no_kvm
@@ -46,14 +46,7 @@ def _parse_arguments():
     add("--vcpus", type=int, metavar="N", help="[12]")
     add("--rate", type=float, metavar="N", help="transactions a second [flat out; thin: 100000]")
     add("--passes", type=int, metavar="N", help="of pageferry's precopy [the agent decides]")
-    add(
-        "--set",
-        type=setting,
-        action="append",
-        default=[],
-        metavar="KEY=VALUE",
-        help="a setting for both agents, such as link.bulk_lanes=2; may be repeated",
-    )
+    add_settings_option(parser)
     add("--give-up", type=float, default=90, metavar="S", help="on a move after so long [90]")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")

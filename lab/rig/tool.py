@@ -7,13 +7,20 @@ import sys
 from .process import RigError
 
 
-def setting(text):
-    """Parses an argument such as link.bulk_lanes=2 into an agent's key and its value."""
+def _setting(text):
     key, _, value = text.partition("=")
     try:
         return key, json.loads(value)
     except ValueError:
         return key, value
+
+
+def add_settings_option(parser):
+    """Adds --set, which collects pairs of an agent's key and its value."""
+    about = "a setting for both agents, such as link.bulk_lanes=2; may be repeated"
+    parser.add_argument(
+        "--set", type=_setting, action="append", default=[], metavar="KEY=VALUE", help=about
+    )
 
 
 def run_tool(main):
