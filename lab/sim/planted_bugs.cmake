@@ -69,7 +69,7 @@ plant(idle_link "busy link" link/pacer.cc
 plant(loan_after_recall "no loan after recall" lending/lending.cc
       "if (!waiter.account->lends()) {"
       "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push({chunk, 1ULL << waiter.block}), false)")
-plant(recall_during_a_loan "no loan after recall" lending/lending_recalls.cc
+plant(recall_during_a_loan "no loan after recall" lending/lending.cc
       "if (closed_loans_ > 0)" "if (false)")
 plant(loan_of_an_unsettled_block "right memory" lending/lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")

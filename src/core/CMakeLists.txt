@@ -1,6 +1,7 @@
 # The core links no system layer: it has no sockets, threads, clock or system calls.
 pageferry_library(core
   SOURCES
+    block_ledger.cc
     handover/destination.cc
     handover/destination_operator.cc
     handover/ledger.cc
@@ -8,7 +9,6 @@ pageferry_library(core
     handover/source.cc
     handover/source_operator.cc
     lending/lending.cc
-    lending/lending_recalls.cc
     lending/spans.cc
     link/bulk_share.cc
     link/bulk_window.cc

@@ -14,8 +14,11 @@ constexpr Duration kVmmRetry = 1s;
 
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
     : ledger_(ledger), settings_(settings), lane_status_(settings, now), receiver_(ledger) {
-  if (stage() != kPreparing) mapped_.resize(ledger.layout().page_limit().value);
   if (ledger.record().lend_pages != 0) lending_.emplace(ledger, settings.lending, faults_);
+  if (stage() == kPreparing) return;
+  receiver_.recover();
+  if (stage() >= kPaused) receiver_.freeze();
+  mapped_.resize(ledger.layout().page_limit().value);
 }
 
 Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {

@@ -8,7 +8,6 @@ namespace {
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
 constexpr uint64_t kMagic = 0x33'52'45'47'44'45'4c'50;  // "PLEDGER3"
 static_assert(sizeof(Record) == 1064, "Record has changed: raise kMagic's version, then this size");
-constexpr uint64_t kHeaderBytes = 4 * kKiB;
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
@@ -24,14 +23,6 @@ bool is_sound(const Record& record) {
          is_time(record.ended);
 }
 
-uint64_t seal_bytes(const Layout& layout) {
-  return divide_up(layout.page_limit().value, 64) * sizeof(uint64_t);
-}
-
-uint64_t sent_bytes(const Layout& layout) {
-  return divide_up(layout.chunk_limit().value, 64) * sizeof(uint64_t);
-}
-
 }  // namespace
 
 // A record is written to the spare slot, which then becomes the current one.
@@ -44,16 +35,8 @@ struct Ledger::Header {
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
   static_assert(sizeof(Header) <= kSpentOffset && std::is_trivially_copyable_v<Header>);
-  uint64_t map_bytes = layout.chunk_limit().value * sizeof(BlockMask);
-  if (role == Role::kDestination) {
-    return kHeaderBytes + 2 * map_bytes + seal_bytes(layout);
-  }
-  return kHeaderBytes + 2 * map_bytes + sent_bytes(layout) +
-         layout.chunk_limit().value * kChunkBlocks * sizeof(Fingerprint);
+  return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
-
-Ledger::Ledger(std::span<std::byte> memory, const Layout& layout)
-    : memory_(memory), layout_(&layout), settled_(words(kHeaderBytes, chunk_count())) {}
 
 Ledger Ledger::create(std::span<std::byte> memory, const Layout& layout, const Record& record) {
   PF_CHECK(memory.size() >= bytes_for(record.role, layout));
@@ -83,7 +66,7 @@ Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
 
 int Ledger::version() { return version_in(kMagic); }
 
-void Ledger::mark_spent() const { spent_word(memory_) = 1; }
+void Ledger::mark_spent() const { spent_word(memory()) = 1; }
 
 bool Ledger::is_spent(std::span<std::byte> memory) {
   return memory.size() >= kSpentOffset + sizeof(uint64_t) && spent_word(memory) == 1;
@@ -104,68 +87,12 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
 
 Shown& Ledger::shown() const { return header().shown; }
 
-bool Ledger::is_settled(const Footprint& page) const {
-  for (ChunkIndex chunk = page.chunks.first; chunk < page.chunks.limit; ++chunk) {
-    if ((page.mask & ~settled_[chunk]) != 0) return false;
-  }
-  return true;
-}
-
-std::span<Fingerprint, kChunkBlocks> Ledger::fingerprints(ChunkIndex chunk) const {
-  constexpr uint64_t kBytes = kChunkBlocks * sizeof(Fingerprint);
-  std::span table = words(fingerprints_offset() + chunk.value * kBytes, kBytes / sizeof(uint64_t));
-  return std::span<Fingerprint, kChunkBlocks>(reinterpret_cast<Fingerprint*>(table.data()),
-                                              kChunkBlocks);
-}
-
-uint64_t Ledger::fingerprints_offset() const {
-  return second_map_offset() + chunk_count() * sizeof(BlockMask) + sent_bytes(*layout_);
-}
-
-bool Ledger::may_have_sent(ChunkIndex chunk) const {
-  return (sent_word(chunk) >> chunk.value % 64 & 1) != 0;
-}
-
-void Ledger::note_sending(ChunkIndex chunk) { sent_word(chunk) |= uint64_t{1} << chunk.value % 64; }
-
-bool Ledger::is_sealed(PageIndex page) const { return (seal_word(page) >> page.value % 64) & 1; }
-
-void Ledger::seal(PageIndex page) { seal(page, uint64_t{1} << page.value % 64); }
-
-BlockMask Ledger::seal(PageIndex first, BlockMask pages) {
-  uint64_t& word = seal_word(first);
-  BlockMask before = word;
-  std::atomic_ref(word).store(before | pages, std::memory_order_release);
-  return pages & ~before;
-}
-
-BlockMap Ledger::lent() const {
-  return BlockMap(words(seals_offset() + seal_bytes(*layout_), chunk_count()));
-}
-
 void Ledger::store() {
   uint64_t spare = header().current + 1;
   header().slots[spare % 2] = record_;
   std::atomic_ref(header().current).store(spare, std::memory_order_release);
 }
 
-Ledger::Header& Ledger::header() const { return *reinterpret_cast<Header*>(memory_.data()); }
-
-uint64_t Ledger::second_map_offset() const {
-  return kHeaderBytes + chunk_count() * sizeof(BlockMask);
-}
-
-std::span<uint64_t> Ledger::words(uint64_t offset, uint64_t count) const {
-  PF_CHECK(offset + count * sizeof(uint64_t) <= memory_.size());
-  return {reinterpret_cast<uint64_t*>(memory_.data() + offset), count};
-}
-
-uint64_t& Ledger::sent_word(ChunkIndex chunk) const {
-  return words(second_map_offset() + (chunk_count() + chunk.value / 64) * sizeof(uint64_t), 1)[0];
-}
-
-uint64_t& Ledger::seal_word(PageIndex page) const {
-  return words(seals_offset() + page.value / 64 * sizeof(uint64_t), 1)[0];
-}
+Ledger::Header& Ledger::header() const { return *reinterpret_cast<Header*>(memory().data()); }
 
 }  // namespace pageferry

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <array>
-#include <optional>
 #include <span>
 
-#include "base/block_map.h"
-#include "base/layout.h"
+#include "core/block_ledger.h"
 #include "wire/frames.h"
 
 namespace pageferry {
@@ -13,10 +10,6 @@ namespace pageferry {
 using wire::Stage;
 
 enum class Role : uint8_t { kSource, kDestination };
-
-// A keyed hash of one block. It is kept at the source, and never leaves it.
-using Fingerprint = std::array<uint64_t, 2>;
-using FingerprintKey = std::array<uint64_t, 2>;
 
 // What one side knows of a migration as a whole.
 struct Record {
@@ -63,7 +56,7 @@ struct Shown {
 // agent may be killed between any two stores.
 //
 // A VMM could scribble on it. That can ruin its own VM, but must never harm the agent.
-class Ledger {
+class Ledger : public BlockLedger {
  public:
   static uint64_t bytes_for(Role role, const Layout& layout);
 
@@ -78,7 +71,6 @@ class Ledger {
   void mark_spent() const;
   static bool is_spent(std::span<std::byte> memory);
 
-  const Layout& layout() const { return *layout_; }
   const Record& record() const { return record_; }
   Stage stage() const { return record_.stage; }
 
@@ -92,46 +84,14 @@ class Ledger {
 
   Shown& shown() const;
 
-  // The blocks that are final at the destination. Nothing is ever written to them again. The source
-  // sets a bit only after the destination has.
-  BlockMap settled() const { return settled_; }
-  bool is_settled(const Footprint& page) const;
-
-  // Source: the blocks whose fingerprint describes what the destination holds now.
-  BlockMap fingerprinted() const { return BlockMap(words(second_map_offset(), chunk_count())); }
-  // Source: the destination holds only zeros of a chunk until some of it has been sent.
-  bool may_have_sent(ChunkIndex chunk) const;
-  void note_sending(ChunkIndex chunk);
-  std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
-  // Source: nothing from here on is needed once the migration has ended.
-  uint64_t fingerprints_offset() const;
-
-  // Destination: the pages whose blocks are all settled. The VMM reads this bitmap too.
-  bool is_sealed(PageIndex page) const;
-  void seal(PageIndex page);
-  // Seals small pages, given as blocks of the chunk that begins with `first`. Returns those that
-  // were not sealed before.
-  BlockMask seal(PageIndex first, BlockMask pages);
-  uint64_t seals_offset() const { return second_map_offset(); }
-  // Destination: the blocks that count against the budget for lending.
-  BlockMap lent() const;
-
  private:
   struct Header;
 
-  Ledger(std::span<std::byte> memory, const Layout& layout);
+  Ledger(std::span<std::byte> memory, const Layout& layout) : BlockLedger(memory, layout) {}
 
   void store();
   Header& header() const;
-  uint64_t chunk_count() const { return layout_->chunk_limit().value; }
-  uint64_t second_map_offset() const;
-  std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
-  uint64_t& sent_word(ChunkIndex chunk) const;
-  uint64_t& seal_word(PageIndex page) const;
 
-  std::span<std::byte> memory_;
-  const Layout* layout_;
-  BlockMap settled_;
   Record record_;
 };
 

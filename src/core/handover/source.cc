@@ -19,9 +19,9 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       settings_(settings),
       last_answers_(link.last_answers()),
       lane_status_(settings, now),
-      table_(ledger),
+      table_(ledger, ledger.record().verify != 0),
       sender_(ledger.record().id, table_, link, wakeups_),
-      passes_(ledger, table_, sender_, settings.max_blackout),
+      passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
       owes_farewell_(stage() != kCompleted) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
@@ -322,8 +322,8 @@ Instant Source::handover_due() const {
 }
 
 void Source::step_precopy(Instant now) {
-  passes_.end_if_done(now);
-  if (passes_.are_enough()) {
+  if (passes_.end_if_done(now)) ledger_.update([](Record& record) { ++record.passes; });
+  if (passes_.are_enough(ledger_.record().passes)) {
     // Postcopy is not begun over a link that is already half down.
     if (lane_status_.degraded_since() == kNever) advance(kPausing, now);
   } else if (!passes_.under_way()) {

@@ -110,7 +110,6 @@ class Lending {
   void prefetch(Account& account, ChunkIndex chunk, bool scanning);
   void lend(Loan loan, Instant now);
 
-  // lending_recalls.cc has these.
   void note_seals(Account& account, Instant now);
   Instant watch_round(Instant now);
   Account* oldest_sealed();

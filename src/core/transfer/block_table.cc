@@ -11,7 +11,7 @@ constexpr uint64_t kLeastBytesAhead = 8 * kMiB;
 
 }  // namespace
 
-BlockTable::BlockTable(Ledger& ledger)
+BlockTable::BlockTable(BlockLedger& ledger, bool verify)
     : ledger_(ledger),
       layout_(ledger.layout()),
       clean_masks_(layout_.chunk_limit().value),
@@ -19,7 +19,7 @@ BlockTable::BlockTable(Ledger& ledger)
       clean_(clean_masks_),
       taken_(taken_masks_),
       rewritten_(divide_up(layout_.chunk_limit().value, 8)),
-      verified_(ledger.record().verify != 0 ? layout_.chunk_limit().value : 0),
+      verified_(verify ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
 void BlockTable::begin_pass(bool without_rewritten) {

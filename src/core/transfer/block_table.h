@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "core/handover/ledger.h"
+#include "core/block_ledger.h"
 #include "core/transfer/scan.h"
 
 namespace pageferry {
@@ -53,7 +53,8 @@ class BlockTable {
   // of its aligned 2 MiB do too. A hot chunk among cold ones would keep many vCPUs waiting.
   static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
 
-  explicit BlockTable(Ledger& ledger);
+  // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
+  explicit BlockTable(BlockLedger& ledger, bool verify = false);
 
   // Rewritten chunks, which had changed all over when they were last sent, may be left out.
   void begin_pass(bool without_rewritten = false);
@@ -132,7 +133,7 @@ class BlockTable {
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);
 
-  Ledger& ledger_;
+  BlockLedger& ledger_;
   const Layout& layout_;
   std::vector<BlockMask> clean_masks_;
   std::vector<BlockMask> taken_masks_;

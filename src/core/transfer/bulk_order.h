@@ -6,6 +6,7 @@
 #include "core/transfer/block_table.h"
 #include "core/transfer/fault_scheduler.h"
 #include "core/transfer/read_ahead.h"
+#include "wire/frames.h"
 
 namespace pageferry {
 

@@ -2,11 +2,8 @@
 
 namespace pageferry {
 
-Passes::Passes(Ledger& ledger, BlockTable& table, const Sender& sender, Duration max_blackout)
-    : ledger_(ledger),
-      table_(table),
-      sender_(sender),
-      switchover_(ledger.record().fixed_passes, max_blackout) {}
+Passes::Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Duration max_blackout)
+    : table_(table), sender_(sender), switchover_(fixed_passes, max_blackout) {}
 
 void Passes::begin(Instant now) {
   began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), table_.rewritten_bytes(),
@@ -14,8 +11,8 @@ void Passes::begin(Instant now) {
   table_.begin_pass(switchover_.sets_rewritten_aside());
 }
 
-void Passes::end_if_done(Instant now) {
-  if (!began_ || !table_.pass_is_done()) return;
+bool Passes::end_if_done(Instant now) {
+  if (!began_ || !table_.pass_is_done()) return false;
   Mark began = *std::exchange(began_, {});
   Switchover::Pass pass{.length = now - began.time,
                         .examined_bytes = sender_.examined_bytes() - began.examined_bytes,
@@ -25,7 +22,7 @@ void Passes::end_if_done(Instant now) {
   uint64_t left_out = switchover_.sets_rewritten_aside() ? pass.rewritten_bytes : 0;
   dirty_rate_.handle_pass(pass.length, pass.sent_bytes + left_out);
   switchover_.handle_pass(pass);
-  ledger_.update([](Record& record) { ++record.passes; });
+  return true;
 }
 
 }  // namespace pageferry

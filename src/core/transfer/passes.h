@@ -11,15 +11,16 @@ namespace pageferry {
 // Takes precopy from one pass to the next, and measures each for Switchover and DirtyRate.
 class Passes {
  public:
-  Passes(Ledger& ledger, BlockTable& table, const Sender& sender, Duration max_blackout);
+  // If `fixed_passes` is negative, precopy goes on for as long as it pays.
+  Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Duration max_blackout);
 
   bool under_way() const { return began_.has_value(); }
   void begin(Instant now);
-  // Ends the pass that is under way, if all of it has been delivered.
-  void end_if_done(Instant now);
+  // Ends the pass that is under way, if all of it has been delivered, and says if it did.
+  bool end_if_done(Instant now);
 
-  // Whether precopy should end, because it no longer pays or an operator has said so.
-  bool are_enough() const { return switchover_.is_due(ledger_.record().passes); }
+  // Whether precopy should end after so many, because it no longer pays or an operator has said so.
+  bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
   void handle_order() { switchover_.handle_order(); }
 
@@ -36,7 +37,6 @@ class Passes {
     Duration link_time;
   };
 
-  Ledger& ledger_;
   BlockTable& table_;
   const Sender& sender_;
   Switchover switchover_;

@@ -9,13 +9,13 @@ void append(std::vector<PageRange>& runs, PageRange pages) {
   runs.back().limit = pages.limit;
 }
 
-Receiver::Receiver(Ledger& ledger)
-    : ledger_(ledger),
-      layout_(ledger.layout()),
-      may_hold_data_(layout_.chunk_limit().value, ledger.stage() != Stage::kPreparing) {
-  if (ledger.stage() == Stage::kPreparing) return;
-  settled_bytes_ = ledger.settled().bytes();
-  frozen_ = settled_bytes_ > 0 || ledger.stage() >= Stage::kPaused;
+Receiver::Receiver(BlockLedger& ledger)
+    : ledger_(ledger), layout_(ledger.layout()), may_hold_data_(layout_.chunk_limit().value) {}
+
+void Receiver::recover() {
+  may_hold_data_.assign(may_hold_data_.size(), true);
+  settled_bytes_ = ledger_.settled().bytes();
+  frozen_ = settled_bytes_ > 0;
 
   std::vector<PageRange> sealed;
   for (ChunkIndex chunk; frozen_ && chunk < layout_.chunk_limit(); sealed.clear()) {

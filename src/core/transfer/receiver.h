@@ -4,8 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "core/block_ledger.h"
 #include "core/driving.h"
-#include "core/handover/ledger.h"
+#include "wire/frames.h"
 
 namespace pageferry {
 
@@ -19,8 +20,11 @@ void append(std::vector<PageRange>& runs, PageRange pages);
 // right to write only while it is copying bytes that have arrived, never while it waits for more.
 class Receiver {
  public:
-  // Seals the pages that a dead agent had settled without sealing them.
-  explicit Receiver(Ledger& ledger);
+  explicit Receiver(BlockLedger& ledger);
+
+  // Carries on from a ledger that an earlier agent has filled, and seals the pages that it had
+  // settled without sealing them. This walks all of the ledger, and is the first call if any.
+  void recover();
 
   // The source has paused. Frames of precopy that are still under way write nothing more.
   void freeze();
@@ -62,7 +66,7 @@ class Receiver {
   void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
   void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
 
-  Ledger& ledger_;
+  BlockLedger& ledger_;
   const Layout& layout_;
   std::array<Claim, LaneId::kCount> claims_;
   LaneSet claiming_;

@@ -93,7 +93,8 @@ TEST_F(ReceiverTest, RefusesWhatIsOutOfRange) {
 
 TEST_F(ReceiverTest, SealsWhatADeadAgentHadOnlySettled) {
   test_.ledger.settled()[{8}] = 0b010;
-  EXPECT_TRUE(Receiver(test_.ledger).frozen());
+  receiver_.recover();
+  EXPECT_TRUE(receiver_.frozen());
   EXPECT_FALSE(test_.ledger.is_sealed({64}));
   EXPECT_TRUE(test_.ledger.is_sealed({65}));
 }

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "base/block_map.h"
+#include "base/layout.h"
+
+namespace pageferry {
+
+// A keyed hash of one block. It is kept at the source, and never leaves it.
+using Fingerprint = std::array<uint64_t, 2>;
+using FingerprintKey = std::array<uint64_t, 2>;
+
+// The part of a ledger that speaks of blocks and pages, which is all that transfer sees
+// of it. It is a view of memory that outlives the agent, who may be killed between any two stores.
+// handover/ledger.h adds who owns the VM.
+class BlockLedger {
+ public:
+  const Layout& layout() const { return *layout_; }
+
+  // The blocks that are final at the destination. Nothing is ever written to them again. The source
+  // sets a bit only after the destination has.
+  BlockMap settled() const { return settled_; }
+  bool is_settled(const Footprint& page) const;
+
+  // Source: the blocks whose fingerprint describes what the destination holds now.
+  BlockMap fingerprinted() const { return BlockMap(words(second_map_offset(), chunk_count())); }
+  // Source: the destination holds only zeros of a chunk until some of it has been sent.
+  bool may_have_sent(ChunkIndex chunk) const;
+  void note_sending(ChunkIndex chunk);
+  std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
+  // Source: nothing from here on is needed once the migration has ended.
+  uint64_t fingerprints_offset() const;
+
+  // Destination: the pages whose blocks are all settled. The VMM reads this bitmap too.
+  bool is_sealed(PageIndex page) const;
+  void seal(PageIndex page);
+  // Seals small pages, given as blocks of the chunk that begins with `first`. Returns those that
+  // were not sealed before.
+  BlockMask seal(PageIndex first, BlockMask pages);
+  uint64_t seals_offset() const { return second_map_offset(); }
+  // Destination: the blocks that count against the budget for lending.
+  BlockMap lent() const;
+
+ protected:
+  // The maps come after this much, which is left to the derived class.
+  static constexpr uint64_t kHeaderBytes = 4 * kKiB;
+
+  // Both include the header.
+  static uint64_t source_bytes(const Layout& layout);
+  static uint64_t destination_bytes(const Layout& layout);
+
+  BlockLedger(std::span<std::byte> memory, const Layout& layout);
+
+  std::span<std::byte> memory() const { return memory_; }
+
+ private:
+  uint64_t chunk_count() const { return layout_->chunk_limit().value; }
+  uint64_t second_map_offset() const;
+  std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
+  uint64_t& sent_word(ChunkIndex chunk) const;
+  uint64_t& seal_word(PageIndex page) const;
+
+  std::span<std::byte> memory_;
+  const Layout* layout_;
+  BlockMap settled_;
+};
+
+}  // namespace pageferry
