@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "core/lending/lending.h"
 #include "fuzz/hostile.h"
 
 namespace pageferry::fuzz {
@@ -174,15 +175,16 @@ class DestinationFuzzer {
     if (input_.flag()) {
       PageIndex page = any_page(input_, layout_);
       uint64_t offset = input_.number() * kBlockBytes % layout_.footprint(page).bytes();
-      destination_->handle_block_fault(page, offset, now_);
-    } else if (std::optional<Loan> loan =
-                   input_.flag() ? destination_->poll_loan() : std::nullopt) {
+      Lending::of(destination_->placement()).handle_fault(page, offset, now_);
+    } else if (std::optional<Loan> loan = input_.flag()
+                                              ? Lending::of(destination_->placement()).poll_loan()
+                                              : std::nullopt) {
       PF_CHECK(layout_.contains(loan->chunk, loan->blocks | 1) && !is_recalled(*loan));
       PF_CHECK((loan->blocks & ~ledger_.get().settled()[loan->chunk]) == 0 || ledger_.scribbled());
       loans_.push_back(*loan);
     } else if (!loans_.empty()) {
       PF_CHECK(!is_recalled(loans_.back()));
-      destination_->handle_lent(loans_.back(), now_);
+      Lending::of(destination_->placement()).handle_lent(loans_.back(), now_);
       loans_.pop_back();
     }
   }
@@ -196,10 +198,10 @@ class DestinationFuzzer {
   void recall() {
     if (input_.flag()) {
       PageIndex page = any_page(input_, layout_);
-      destination_->handle_taken_back({page, page + 1}, now_);
+      Lending::of(destination_->placement()).handle_taken_back({page, page + 1}, now_);
     }
-    if (input_.flag()) PF_CHECK(destination_->plan_recalls(now_) > now_);
-    std::optional<Recall> recall = destination_->poll_recall();
+    if (input_.flag()) PF_CHECK(Lending::of(destination_->placement()).plan_recalls(now_) > now_);
+    std::optional<Recall> recall = Lending::of(destination_->placement()).poll_recall();
     if (!recall) return;
     Extent extent = layout_.extent(recall->pages);
     PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
@@ -208,7 +210,8 @@ class DestinationFuzzer {
       PF_CHECK(ledger_.get().is_sealed(page) || ledger_.scribbled());
       recalled_[page.value] = true;
     }
-    if (input_.flag()) destination_->handle_taken_back(recall->pages, now_);
+    if (input_.flag())
+      Lending::of(destination_->placement()).handle_taken_back(recall->pages, now_);
   }
 
   // Anything may happen between asking for a task and handing in its result.
@@ -219,7 +222,7 @@ class DestinationFuzzer {
     if (task == Task::kLoad) destination_->handle_loaded(any_result(input_), now_);
     if (task == Task::kResume) destination_->handle_resumed(any_result(input_), now_);
     if (task == Task::kPlace) take_unplaced();
-    if (task == Task::kCleanUp) destination_->handle_wound_up();
+    if (task >= Task::kRelease) destination_->handle_done(task);
   }
 
   void upset() {
@@ -272,7 +275,7 @@ class DestinationFuzzer {
     const wire::Chunk& chunk = *lane.chunk();
     BlockMask blocks = *lane.writing;
     PF_CHECK(layout_.contains(chunk.chunk, blocks) && (blocks & ~(chunk.data | chunk.zeros)) == 0);
-    PF_CHECK(destination_->next_task() != Task::kCleanUp);
+    PF_CHECK(destination_->next_task() < Task::kRelease);
     for (const auto& other : lanes_) {
       if (!other || other.get() == &lane || !other->writing) continue;
       PF_CHECK(other->chunk()->chunk != chunk.chunk || (*other->writing & blocks) == 0);

@@ -165,7 +165,7 @@ class SourceFuzzer {
     }
     if (task == Task::kPrepare) source_->handle_prepared(result, now_);
     if (task == Task::kResume) source_->handle_resumed(result);
-    if (task == Task::kCleanUp) source_->handle_wound_up();
+    if (task >= Task::kRelease) source_->handle_done(task);
     if (task == Task::kPause) {
       uint64_t bytes = input_.number() % (kMaxStateBytes + 1);
       source_->handle_paused(result ? Result<uint64_t>(bytes) : fail("no"), now_);

@@ -1,5 +1,7 @@
 #include "sim/host.h"
 
+#include "core/handover/admission.h"
+
 namespace pageferry::sim {
 namespace {
 
@@ -7,6 +9,19 @@ constexpr double kMostDrift = 50e-6;
 constexpr Duration kHandshakeTime = 2s;
 
 MigrationId id_of(const Guest& guest) { return {guest.number() + 1}; }
+
+std::vector<Record> records_of(const std::vector<Migration*>& migrations) {
+  std::vector<Record> records;
+  for (const Migration* migration : migrations) records.push_back(migration->record());
+  return records;
+}
+
+std::optional<Past> to_past(const Summary* stored) {
+  if (stored == nullptr) return {};
+  const Record& record = stored->record;
+  return Past{record.role, record.attempt, std::string(record.peer.view()),
+              stored->wound_up ? std::optional(record.stage) : std::nullopt};
+}
 
 }  // namespace
 
@@ -97,10 +112,12 @@ Result<> Host::check_resources() const {
 }
 
 void Host::remember(const Summary& summary, bool ended) {
-  Summary& known = agent_->history[summary.record.id];
-  if (known.wound_up && known.record.stage == Stage::kCompleted) return;
-  known = summary;
-  known.wound_up = ended;
+  Summary news = summary;
+  news.wound_up = ended;
+  auto known = agent_->history.find(news.record.id);
+  if (known != agent_->history.end() && !may_overwrite(to_past(&known->second), *to_past(&news)))
+    return;
+  agent_->history[news.record.id] = news;
   if (!disk_full_) disk_.push_back(agent_->history);
 }
 
@@ -158,6 +175,13 @@ void Host::attach(Vmm& vmm) {
   if (!vmm.alive() || !vmm.ledger()) return;
   world_.timeline.trace("the VMM at the {} of VM {} attaches", name_of(vmm.role()),
                         vmm.guest().number());
+  Ledger ledger = vmm.ledger()->open();
+  const Summary* past = recall(vmm.guest());
+  Result<std::optional<Stage>> ending =
+      reattach(ledger.record(), records_of(migrations_of(vmm.guest())), to_past(past));
+  world_.timeline.require(ending.has_value(), "it ends", "an honest VMM is turned away");
+  if (*ending) ledger.advance(**ending, now(), past->record.reason.view());
+
   if (world_.stopwatch != nullptr) world_.stopwatch->start();
   if (vmm.role() == Role::kSource) {
     run<Outgoing>(*vmm.ledger(), vmm);
@@ -187,37 +211,28 @@ void Host::greet(std::unique_ptr<Connection> connection) {
 
 std::optional<wire::Frame> Host::route(std::unique_ptr<Connection>& connection,
                                        const wire::Hello& hello) {
-  auto is_meant = [&](AttemptId attempt) {
-    return hello.attempt == AttemptId{} || hello.attempt == attempt;
-  };
   auto hand_to = [&](Migration& migration) {
     static_cast<Incoming&>(migration).adopt(std::move(connection), hello);
     return std::nullopt;
   };
   Guest& guest = guests_[hello.id.value - 1];
+  std::string peer = fmt::format("source{}", guest.plan().from);
 
-  bool id_is_taken = false;
-  for (Migration* migration : migrations_of(guest)) {
-    if (is_meant(migration->record().attempt)) return hand_to(*migration);
-    id_is_taken = true;
+  std::vector<Migration*> running = migrations_of(guest);
+  const Summary* past = recall(guest);
+  Route route = route_hello(hello, peer, records_of(running), to_past(past));
+  if (const auto* rejection = std::get_if<wire::Reject>(&route)) return *rejection;
+  if (const auto* join = std::get_if<JoinMigration>(&route)) return hand_to(*running[join->index]);
+  if (std::holds_alternative<TellEnding>(route)) {
+    return wire::Status{past->record.stage, past->record.attempt, past->record.reason};
   }
-  if (auto past = agent_->history.find(hello.id); past != agent_->history.end()) {
-    const Record& record = past->second.record;
-    if (is_meant(record.attempt) && past->second.wound_up) {
-      return wire::Status{
-          .stage = record.stage, .attempt = record.attempt, .reason = record.reason};
-    }
-    id_is_taken = true;
-  }
-  if (id_is_taken || !hello.may_begin) return wire::Reject{false, std::string_view("no record")};
 
-  LedgerFile file(guest.layout(),
-                  {.role = Role::kDestination,
-                   .id = hello.id,
-                   .attempt = {world_.dice.between(1, 999'999'999)},
-                   .peer = std::string_view(fmt::format("source{}", guest.plan().from)),
-                   .started = now(),
-                   .lend_pages = hello.lend_pages});
+  LedgerFile file(guest.layout(), {.role = Role::kDestination,
+                                   .id = hello.id,
+                                   .attempt = {world_.dice.between(1, 999'999'999)},
+                                   .peer = std::string_view(peer),
+                                   .started = now(),
+                                   .lend_pages = hello.lend_pages});
   return hand_to(run<Incoming>(guest, file, nullptr));
 }
 

@@ -9,5 +9,7 @@ if(first EQUAL -1 OR NOT first EQUAL last)
          "static int stale = (PF_CHECK(!\"this bug no longer applies: see planted_bugs.cmake\"), 0);\n")
 else()
   string(REPLACE "${RIGHT}" "${WRONG}" code "${code}")
+  # It is the simulator that has to find the bug, so the assertions next to it are off.
+  string(PREPEND code "#include \"base/check.h\"\n#undef PF_CHECK\n#define PF_CHECK(c) void(c)\n")
 endif()
 file(WRITE ${OUT} "${code}")

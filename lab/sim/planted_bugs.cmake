@@ -48,13 +48,13 @@ plant(forgotten_scan "right memory" transfer/block_table.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
 plant(stale_fingerprint "right memory" transfer/block_table.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
-plant(resume_after_handover "one runner" handover/source.cc
+plant(resume_after_handover "one runner" handover/source_handover.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
-plant(cancel_after_handover "cancel holds" handover/source_operator.cc
+plant(cancel_after_handover "cancel holds" handover/source_handover.cc
       "if (stage() == kHandedOver) {" "if (false) {")
-plant(cancel_without_a_vmm "one runner" handover/source.cc
-      "if (agrees_to_keep()) keep" "if (asked_to_keep_ && stage() < kHandedOver) keep")
-plant(run_before_handover "one runner" handover/destination.cc
+plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
+      "if (!agrees_to_keep()) return" "if (!asked_to_keep_ || stage() >= kHandedOver) return")
+plant(run_before_handover "one runner" handover/destination_handover.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" handover/source.cc
       "state_witnesses_.remove(lane);" "" 6241)
@@ -76,7 +76,7 @@ plant(loan_of_an_unsettled_block "right memory" lending/lending.cc
 plant(budget_forgotten_by_a_new_agent "lending budget" lending/lending.cc
       "figures_.lent_bytes += account.lent_bytes" "" 424)
 plant(done_before_taking_back "right memory" handover/destination.cc
-      "lending_->all_taken_back())) {" "true)) {")
+      "!placement_->unfinished_work()" "true")
 plant(held_loan_after_recall "no loan after recall" lending/lending.cc
       "if (!account.lends()) return"
       "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 23420)

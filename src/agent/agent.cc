@@ -109,6 +109,12 @@ Result<v1::Prediction> Agent::dry_run(const v1::DryRunRequest& request,
 }
 
 // The disk is behind the ledgers, so answers wait for the VMMs that it leads us to expect.
+std::vector<Record> Agent::records_of(const Migrations& migrations) {
+  std::vector<Record> records;
+  for (const auto& migration : migrations) records.push_back(migration->record());
+  return records;
+}
+
 void Agent::await_reattachment() {
   auto is_expected = [&](const v1::Migration& past) {
     return !has_ended(past) && std::ranges::none_of(under_way(), [&](const auto& migration) {

@@ -65,6 +65,7 @@ class Agent : public Control {
   // agent.cc
   void run(std::shared_ptr<Migration> migration);
   Migrations under_way();
+  static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
   Result<> check_room(Role role);
   Result<v1::Migration> order(std::string_view id_or_vm, Command command);

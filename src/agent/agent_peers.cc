@@ -18,42 +18,20 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 
 std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   const wire::Hello& hello = greeted.hello;
-  if (!hello.has_common_version()) {
-    return reject(true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
-                                    "the source {} to {}; upgrade the older",
-                                    wire::kOldestVersion, wire::kVersion, hello.oldest_version,
-                                    hello.version));
-  }
   std::string peer = greeted.connection->peer();
-  if (hello.only_asks) return answer_dry_run(hello, peer);
-
-  // To any other peer, a migration looks just like one that we have never heard of.
-  auto is_meant = [&](std::string_view its_peer, AttemptId attempt) {
-    return its_peer == peer && (hello.attempt == AttemptId{} || hello.attempt == attempt);
-  };
   auto hand_to = [&](Migration& migration) {
     static_cast<Incoming&>(migration).adopt(std::move(greeted));
     return std::nullopt;
   };
 
-  bool id_is_taken = false;
-  for (const auto& migration : under_way()) {
-    Record record = migration->record();
-    if (record.id != hello.id) continue;
-    if (record.role == Role::kSource) return reject(true, "that is this very host; name another");
-    if (is_meant(record.peer.view(), record.attempt)) return hand_to(*migration);
-    id_is_taken = true;
-  }
-
-  // An ending stays true however old the disk is. Anything else on it may be out of date.
-  if (std::optional<v1::Migration> past = host_.history->find(to_string(hello.id))) {
-    bool ours = past->role() == v1::ROLE_DESTINATION && is_meant(past->peer(), {past->berth()});
-    if (ours && past->phase() == v1::PHASE_ENDED) return last_word(*past);
-    id_is_taken = true;
-  }
-  if (id_is_taken || !hello.may_begin) {
-    return reject(false, "its agent has no record of this migration's VMM");
-  }
+  Migrations running = under_way();
+  std::vector<Record> records = records_of(running);
+  std::optional<v1::Migration> past = host_.history->find(to_string(hello.id));
+  Route route = route_hello(hello, peer, records, to_past(past));
+  if (const auto* rejection = std::get_if<wire::Reject>(&route)) return *rejection;
+  if (const auto* join = std::get_if<JoinMigration>(&route)) return hand_to(*running[join->index]);
+  if (std::holds_alternative<TellEnding>(route)) return last_word(*past);
+  if (std::holds_alternative<AnswerDryRun>(route)) return answer_dry_run(hello, peer);
 
   // Once set_closed() has returned, every migration that got in is listed.
   return door_.with([&](Door door) -> std::optional<wire::Frame> {

@@ -9,12 +9,6 @@ namespace {
 
 constexpr Duration kAttachTime = 2s;
 
-// An ending is in the ledger before it is on the disk.
-bool has_stayed(const std::optional<v1::Migration>& past, v1::Role role) {
-  return past && past->role() == role &&
-         (past->outcome() == v1::OUTCOME_CANCELLED || past->outcome() == v1::OUTCOME_FAILED);
-}
-
 VmRegistry::State state_at_rest(const Vm& vm) {
   if (vm->gone()) return v1::Vm::STATE_GONE;
   return vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING;
@@ -87,25 +81,15 @@ Result<> Agent::attach(const Vm& vm) {
   if (!file || file->is_spent()) PF_TRY(check_room_for_idle(vm));
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
-  for (const auto& migration : under_way()) {
-    Record other = migration->record();
-    if (other.id == record.id && other.attempt == record.attempt) {
-      return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
-    }
-  }
+  std::vector<Record> records = records_of(under_way());
   std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
+  if (std::optional<Stage> ending = PF_TRY(reattach(record, records, to_past(past)))) {
+    file->ledger().advance(*ending, now(), past->reason());
+  }
   if (record.role == Role::kSource) {
-    if (!has_ended(record.stage) && has_stayed(past, v1::ROLE_SOURCE)) {
-      return fail(Error::Kind::kRefused, "its ledger revives a migration that has ended");
-    }
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {
-    // While its VMM was stalled, the migration may have begun anew and failed, as both hosts now
-    // say.
-    if (record.stage < Stage::kPaused && has_stayed(past, v1::ROLE_DESTINATION)) {
-      file->ledger().advance(last_word(*past).stage, now(), past->reason());
-    }
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));
     run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
   }

@@ -2,12 +2,13 @@
 pageferry_library(core
   SOURCES
     block_ledger.cc
+    handover/admission.cc
     handover/destination.cc
-    handover/destination_operator.cc
+    handover/destination_handover.cc
     handover/ledger.cc
     handover/observation.cc
     handover/source.cc
-    handover/source_operator.cc
+    handover/source_handover.cc
     lending/lending.cc
     lending/spans.cc
     link/bulk_share.cc
@@ -35,7 +36,9 @@ pageferry_library(core
 
 pageferry_test(core
   SOURCES
+    handover/admission_test.cc
     handover/handover_test.cc
+    handover/stages_test.cc
     handover/ledger_test.cc
     handover/placing_test.cc
     handover/postcopy_test.cc

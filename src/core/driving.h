@@ -20,7 +20,19 @@ struct HangUp {};
 
 // Work with the VMM or the kernel. A task is asked for until its result is handed in, and may be
 // dropped halfway when another is asked for instead. All are safe to repeat after a restart.
-enum class Task : uint8_t { kNone, kPrepare, kScan, kPause, kLoad, kResume, kPlace, kCleanUp };
+enum class Task : uint8_t {
+  kNone,
+  kPrepare,
+  kScan,
+  kPause,
+  kLoad,
+  kResume,
+  kPlace,
+  // These three follow an ending. They cannot fail, and each is reported to handle_done().
+  kRelease,       // Stop tracking writes to a VM that stays, or trapping one that has arrived.
+  kRecordEnding,  // On the host's disk.
+  kTellVmm,       // What has become of its VM.
+};
 
 class LaneSet {
  public:

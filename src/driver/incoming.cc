@@ -1,5 +1,8 @@
 #include "driver/incoming.h"
 
+#include "core/handover/admission.h"
+#include "driver/lender.h"
+
 namespace pageferry::driver {
 namespace {
 
@@ -13,7 +16,8 @@ Incoming::Incoming(Host& host, DestinationEnvironment& environment, std::shared_
       environment_(environment),
       lane_context_{host, environment, environment.ledger().record().attempt, core_, layout_, vm_} {
   const Record& record = environment.ledger().record();
-  if (record.lend_pages != 0) lane_context_.lender.emplace(environment, core_, vm_);
+  if (record.lend_pages != 0)
+    lane_context_.placement = std::make_unique<Lender>(environment, core_, vm_);
   host.with_intake([&](Intake& intake) {
     intake.join(lane_context_.attempt, record.peer.view(),
                 {[this] { return core_.lock()->waiting_pages(); },
@@ -28,7 +32,7 @@ Incoming::~Incoming() {
 void Incoming::run() {
   Stage stage = core_.lock()->stage();
   if (stage != Stage::kPreparing && !has_ended(stage)) {
-    if (lane_context_.lender) start_lending([](const Result<>&) {});
+    lane_context_.placement->start(*threads_, [](const Result<>&) {});
     threads_->spawn([this] { serve_faults(); });
   }
   do_tasks();
@@ -68,7 +72,9 @@ void Incoming::perform(Task task) {
   if (task == Task::kLoad) load();
   if (task == Task::kResume) resume();
   if (task == Task::kPlace) place();
-  if (task == Task::kCleanUp) clean_up();
+  if (task == Task::kRelease) release();
+  if (task == Task::kRecordEnding) record_ending();
+  if (task == Task::kTellVmm) tell_vmm();
 }
 
 void Incoming::prepare() {
@@ -76,8 +82,9 @@ void Incoming::prepare() {
   if (result && *result) {
     result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
-  if (result && *result && lane_context_.lender) {
-    result = ask_vmm(Task::kPrepare, [&](auto done) { start_lending(done); });
+  if (result && *result) {
+    result = ask_vmm(Task::kPrepare,
+                     [&](auto done) { lane_context_.placement->start(*threads_, done); });
   }
   if (result && *result) {
     environment_.remember(false);
@@ -99,10 +106,8 @@ std::optional<Result<>> Incoming::find_vmm() {
     return await(Task::kPrepare, settled, 5ms);
   };
 
-  // Without its disk, a restarted agent may begin anew a migration whose VMM has yet to return.
-  // Then this one makes way, unrecorded, and the source connects again to the one with the ledger.
   auto is_a_twin = [&] {
-    return now() < host_.options.reattached_by && environment_.is_vm_claimed();
+    return makes_way_for_twin(environment_.is_vm_claimed(), host_.options.reattached_by, now());
   };
   if (!await_vmm(host_.options.reattached_by, is_a_twin)) return {};
   if (!vm && is_a_twin()) {
@@ -178,29 +183,25 @@ void Incoming::place() {
   breaks_.take_if_due();
 }
 
-void Incoming::clean_up() {
-  bool arrived = core_.lock()->stage() == Stage::kCompleted;
+void Incoming::release() {
   if (vm_) vm_->stop_waiting();
-  if (Result<> released = arrived ? vm_->stop_trapping() : Result<>(); !released) {
+  if (Result<> released = fate() == Fate::kArrived ? vm_->stop_trapping() : Result<>(); !released) {
     warn("cannot stop trapping", released.error().message);
   }
-  // The VMM may exit when it is told, and the ledger goes with it. So the disk comes first.
-  environment_.remember(true);
+  core_.lock()->handle_done(Task::kRelease);
+}
+
+void Incoming::tell_vmm() {
+  bool arrived = fate() == Fate::kArrived;
   if (arrived) vm_->end(PAGEFERRY_ARRIVED);
   if (vm_) vm_->release_claim(arrived);
-  core_.lock()->handle_wound_up();
-  if (arrived) vm_->forbid_writes();
-  if (vm_ && !arrived) discard();
-}
-
-void Incoming::discard() {
+  // The source need not wait for the rest, which may take long.
+  core_.lock()->handle_done(Task::kTellVmm);
+  if (arrived) return vm_->forbid_writes();
+  if (!vm_) return;
   vm_->end(PAGEFERRY_DISCARDED);
-  // Pages that were taken back no longer trap, so a VM that may have run would read zeros.
-  if (!lane_context_.lender || record().paused == kNever) vm_->discard_memory();
-}
-
-void Incoming::start_lending(const Vmm::Done& done) {
-  threads_->spawn([this, done] { lane_context_.lender->run(done); });
+  // A VM that may have run must never read zeros.
+  if (lane_context_.placement->keeps_trapping() || record().paused == kNever) vm_->discard_memory();
 }
 
 void Incoming::serve_faults() {

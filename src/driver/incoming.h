@@ -32,9 +32,8 @@ class Incoming : public Side<Destination, ArrivingVm> {
   void load();
   void resume();
   void place();
-  void clean_up();
-  void discard();
-  void start_lending(const Vmm::Done& done);
+  void release();
+  void tell_vmm();
   void serve_faults();
   void serve_fault(PageIndex page, ThreadId thread);
 

@@ -47,19 +47,22 @@ void Lender::hand_in(std::span<const Fault> faults) {
   Instant time = now();
   for (auto [region, offset, thread] : faults) {
     uint64_t in_page = offset % layout_.shapes()[region].page_bytes;
-    core->handle_block_fault(layout_.page_at(region, offset), in_page, time, thread);
+    Lending::of(core->placement())
+        .handle_fault(layout_.page_at(region, offset), in_page, time, thread);
   }
 }
 
+// Makes the loans that are due. It follows each frame, and each batch of faults.
 void Lender::lend() {
   std::optional<Loan> loan;
   do {
     bool recall = false;
     {
       auto core = core_.lock();
-      if (loan) core->handle_lent(*loan, now());
-      loan = core->poll_loan();
-      recall = core->has_recall();
+      Lending& lending = Lending::of(core->placement());
+      if (loan) lending.handle_lent(*loan, now());
+      loan = lending.poll_loan();
+      recall = lending.has_recall();
     }
     if (loan) copy(*loan);
     if (recall) recall_event_->notify();
@@ -76,7 +79,7 @@ void Lender::copy(const Loan& loan) const {
 
 void Lender::serve_recalls() {
   for (std::optional<Recall> unsent; read_answers();) {
-    Instant next = core_.lock()->plan_recalls(now());
+    Instant next = Lending::of(core_.lock()->placement()).plan_recalls(now());
     unsent = send_recalls(unsent);
     lend();
     if (!channel_->wait(*recall_event_, next, unsent.has_value())) return;
@@ -85,7 +88,7 @@ void Lender::serve_recalls() {
 
 // Returns the recall that the channel had no room for, if any.
 std::optional<Recall> Lender::send_recalls(std::optional<Recall> unsent) {
-  while (unsent || (unsent = core_.lock()->poll_recall())) {
+  while (unsent || (unsent = Lending::of(core_.lock()->placement()).poll_recall())) {
     if (!channel_->recall(layout_.extent(unsent->pages), unsent->wanted)) break;
     unsent.reset();
   }
@@ -97,8 +100,9 @@ Result<> Lender::read_answers() {
     std::optional<Extent> pages = PF_TRY(channel_->read_answer());
     if (!pages) break;
     auto [region, offset, bytes] = *pages;
-    core_.lock()->handle_taken_back(
-        {layout_.page_at(region, offset), layout_.page_at(region, offset + bytes)}, now());
+    Lending::of(core_.lock()->placement())
+        .handle_taken_back(
+            {layout_.page_at(region, offset), layout_.page_at(region, offset + bytes)}, now());
   }
   return {};
 }

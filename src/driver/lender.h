@@ -3,6 +3,8 @@
 #include <memory>
 
 #include "core/handover/destination.h"
+#include "core/lending/lending.h"
+#include "driver/placement_driver.h"
 #include "driver/seam/environment.h"
 #include "driver/shared_core.h"
 
@@ -10,9 +12,9 @@ namespace pageferry::driver {
 
 // Does what core/lending/lending.h decides for an arriving VM: it reads the faults on the VM's
 // small pages, copies blocks into them, and passes recalls to the VMM.
-class Lender {
+class Lender final : public PlacementDriver {
  public:
-  // `vm` is set before run() is called.
+  // `vm` is set before start() is called.
   Lender(Environment& environment, SharedCore<Destination>& core,
          const std::shared_ptr<ArrivingVm>& vm)
       : environment_(environment),
@@ -21,14 +23,19 @@ class Lender {
         layout_(environment.ledger().layout()),
         vm_(vm) {}
 
-  // Asks the VMM to be lent pages, and works with it until ArrivingVm::stop_waiting(). `done` gets
-  // its first answer. Call it once.
-  void run(const Vmm::Done& done);
-
-  // Makes the loans that are due. Any thread calls it after it has handed in faults or a frame.
-  void lend();
+  // Asks the VMM to be lent pages, and works with it until ArrivingVm::stop_waiting().
+  void start(Threads& threads, const Vmm::Done& done) override {
+    threads.spawn([this, done] { run(done); });
+  }
+  void handle_frame() override { lend(); }
+  // Acknowledging a loan costs as much as making it.
+  int frames_per_ack(Channel channel) const override { return channel == Channel::kUrgent ? 4 : 1; }
+  // Pages that were taken back no longer trap.
+  bool keeps_trapping() const override { return false; }
 
  private:
+  void run(const Vmm::Done& done);
+  void lend();
   void serve_faults();
   void hand_in(std::span<const Fault> faults);
   void copy(const Loan& loan) const;
@@ -42,8 +49,8 @@ class Lender {
   SharedCore<Destination>& core_;
   const Layout& layout_;
   const std::shared_ptr<ArrivingVm>& vm_;
-  std::unique_ptr<LendingChannel>
-      channel_;  // Set before any fault is read, and so before any loan.
+  // It is set before any fault is read, and so before any loan.
+  std::unique_ptr<LendingChannel> channel_;
   const std::unique_ptr<Event> recall_event_ = runtime_.make_event();
 };
 

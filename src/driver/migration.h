@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/handover/ending.h"
 #include "core/handover/observation.h"
 #include "driver/host.h"
 #include "driver/seam/environment.h"
@@ -68,6 +69,14 @@ class Side : public Migration {
 
   Instant now() const { return runtime_.now(); }
   Record record() { return core_.lock()->summary(now()).record; }
+  Fate fate() {
+    Record ended = record();
+    return fate_of(ended.role, ended.stage);
+  }
+  void record_ending() {
+    shared_environment_.remember(true);
+    core_.lock()->handle_done(Task::kRecordEnding);
+  }
   void warn(std::string_view event, std::string_view error) {
     shared_environment_.log(Environment::Severity::kWarning, event, error, {});
   }

@@ -47,7 +47,9 @@ void Outgoing::perform(Task task) {
   if (task == Task::kScan) scan();
   if (task == Task::kPause) pause();
   if (task == Task::kResume) resume();
-  if (task == Task::kCleanUp) clean_up();
+  if (task == Task::kRelease) release();
+  if (task == Task::kRecordEnding) record_ending();
+  if (task == Task::kTellVmm) tell_vmm();
 }
 
 void Outgoing::prepare() {
@@ -183,19 +185,19 @@ void Outgoing::resume() {
   if (result) core_.lock()->handle_resumed(*result);
 }
 
-void Outgoing::clean_up() {
-  Stage ending = core_.lock()->stage();
-  bool stays = stays_at_source(ending);
-  if (Result<> stopped = stays ? vm_->stop_tracking() : Result<>(); !stopped && vm_->alive()) {
-    warn("cannot stop tracking writes", stopped.error().message);
-  }
-  // A VMM that is told to exit takes the ledger with it. So the disk comes first.
-  environment_.remember(true);
-  vm_->end(stays                         ? PAGEFERRY_STAYED
-           : ending == Stage::kCompleted ? PAGEFERRY_MOVED
-                                         : PAGEFERRY_DISCARDED);
-  vm_->release_claim(stays);
-  core_.lock()->handle_wound_up();
+void Outgoing::release() {
+  Result<> stopped = fate() == Fate::kStayed ? vm_->stop_tracking() : Result<>();
+  if (!stopped && vm_->alive()) warn("cannot stop tracking writes", stopped.error().message);
+  core_.lock()->handle_done(Task::kRelease);
+}
+
+void Outgoing::tell_vmm() {
+  Fate ending = fate();
+  vm_->end(ending == Fate::kStayed  ? PAGEFERRY_STAYED
+           : ending == Fate::kMoved ? PAGEFERRY_MOVED
+                                    : PAGEFERRY_DISCARDED);
+  vm_->release_claim(ending == Fate::kStayed);
+  core_.lock()->handle_done(Task::kTellVmm);
 
   // Telling the destination may take long, and must not keep the VM's memory alive.
   lane_context_.vm.store(nullptr);

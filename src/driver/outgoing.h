@@ -31,7 +31,8 @@ class Outgoing : public Side<Source, LeavingVm> {
   Result<Findings> find_written(const Scan& scan);
   void pause();
   void resume();
-  void clean_up();
+  void release();
+  void tell_vmm();
 
   SourceEnvironment& environment_;
   SendLane::Context lane_context_;

@@ -51,8 +51,7 @@ void ReceiveLane::run() {
 }
 
 Result<> ReceiveLane::serve(Connection& connection) {
-  // Acknowledging a loan costs as much as making it.
-  const int frames_per_ack = context_.lender && lane_.channel() == Channel::kUrgent ? 4 : 1;
+  const int frames_per_ack = context_.placement->frames_per_ack(lane_.channel());
   const Settings& settings = context_.host.options.settings;
   const uint64_t greeting_bytes = connection.bytes_received();
   bool more = true;
@@ -207,7 +206,7 @@ Result<int64_t> ReceiveLane::finish() {
     intake.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
   });
   for (PageRange pages : sealed_) context_.place(pages);
-  if (context_.lender) context_.lender->lend();
+  context_.placement->handle_frame();
   return settled_bytes / kBlockBytes;
 }
 

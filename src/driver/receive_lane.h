@@ -7,8 +7,9 @@
 #include "base/synchronized.h"
 #include "core/handover/destination.h"
 #include "driver/host.h"
-#include "driver/lender.h"
+#include "driver/placement_driver.h"
 #include "driver/seam/connection.h"
+#include "driver/seam/environment.h"
 #include "driver/shared_core.h"
 
 namespace pageferry::driver {
@@ -33,7 +34,7 @@ class ReceiveLane {
     // Set before the core lets a lane write or place anything.
     const std::shared_ptr<ArrivingVm>& vm;
     Synchronized<std::vector<std::byte>> state;
-    std::optional<Lender> lender;  // Only if the migration lends pages.
+    std::unique_ptr<PlacementDriver> placement = std::make_unique<PlacementDriver>();
 
     // Maps sealed pages into the VM, and wakes the vCPUs that wait for them.
     void place(PageRange pages) const;

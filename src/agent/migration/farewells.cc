@@ -5,6 +5,7 @@
 
 #include "agent/migration/dial.h"
 #include "agent/observing/status.h"
+#include "core/handover/ending.h"
 #include "daemon/log.h"
 
 namespace pageferry {
@@ -35,8 +36,7 @@ Result<Connection> dial(const Host& host, const v1::Migration& ended) {
 }  // namespace
 
 void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
-  if (record.role != Role::kSource || record.paused == kNever) return;
-  if (record.stage == Stage::kCompleted) return;
+  if (!owes_farewell(record)) return;
   std::string_view address = record.address.view();
   ended.set_untold_destination(address.contains(':')
                                    ? fmt::format("[{}]:{}", address, record.urgent_port)
@@ -79,7 +79,7 @@ void Farewells::run(const std::stop_token& stop) {
 
 Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
   Stage there = PF_TRY(tell(ended, stop));
-  if (there == Stage::kCompleted && stays_at_source(last_word(ended).stage)) {
+  if (runs_twice(last_word(ended).stage, there)) {
     // Either copy may have the writes that matter, so neither is given up for the other.
     ended.set_runs_twice(true);
     host_.metrics.count_double_run();

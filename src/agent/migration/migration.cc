@@ -26,13 +26,7 @@ void Migration::run() {
 
 void Migration::remember(bool ended) {
   v1::Migration status = write_status(ended);
-  // A restarted agent knows less of an ending than the one that saw it.
-  std::optional<v1::Migration> known = host_.history->find(status.id());
-  // An attempt that the source never chose must not erase the word that the VM has arrived.
-  if (known && known->outcome() == v1::OUTCOME_COMPLETED) return;
-  bool is_known = known && known->berth() == status.berth() && known->phase() == v1::PHASE_ENDED &&
-                  known->outcome() == status.outcome();
-  if (is_known) return;
+  if (!may_overwrite(to_past(host_.history->find(status.id())), *to_past(status))) return;
   if (ended) host_.metrics.count_ending(status);
   if (ended) Farewells::note_if_owed(record(), status);
   if (ended) observer_.flush();

@@ -129,6 +129,15 @@ void log_status(std::string_view event, const v1::Migration& status) {
                     {"fault_p99_ms", status.faults().p99_ms()}});
 }
 
+std::optional<Past> to_past(const std::optional<v1::Migration>& stored) {
+  if (!stored) return {};
+  bool ended = stored->phase() == v1::PHASE_ENDED;
+  return Past{stored->role() == v1::ROLE_DESTINATION ? Role::kDestination : Role::kSource,
+              {stored->berth()},
+              stored->peer(),
+              ended ? std::optional(last_word(*stored).stage) : std::nullopt};
+}
+
 wire::Status last_word(const v1::Migration& ended) {
   // An unknown outcome is no promise that the VM never ran here, so it must not send the VM back.
   wire::Status status{.stage = Stage::kLost,

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/handover/admission.h"
 #include "core/handover/summary.h"
 #include "pageferry/v1/agent.pb.h"
 
@@ -33,5 +34,8 @@ void log_status(std::string_view event, const v1::Migration& status);
 
 // What a host says of a migration that has ended and is only in its history.
 wire::Status last_word(const v1::Migration& ended);
+
+// What the handover needs to know of an entry in the history.
+std::optional<Past> to_past(const std::optional<v1::Migration>& stored);
 
 }  // namespace pageferry

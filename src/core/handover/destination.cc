@@ -1,5 +1,7 @@
 #include "core/handover/destination.h"
 
+#include "core/lending/lending.h"
+
 namespace pageferry {
 namespace {
 
@@ -8,13 +10,24 @@ using enum Stage;
 // A more pressing task waits for the small pages of this many to be placed.
 constexpr uint64_t kChunksPerTask = 8;
 
-constexpr Duration kVmmRetry = 1s;
+std::unique_ptr<Placement> choose_placement(Ledger& ledger, const Settings& settings,
+                                            PendingFaults& faults, Stalls& stalls) {
+  if (ledger.record().lend_pages == 0) return std::make_unique<WholePages>();
+  return std::make_unique<Lending>(ledger, settings.lending, faults, stalls);
+}
 
 }  // namespace
 
 Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
-    : ledger_(ledger), settings_(settings), lane_status_(settings, now), receiver_(ledger) {
-  if (ledger.record().lend_pages != 0) lending_.emplace(ledger, settings.lending, faults_);
+    : ledger_(ledger),
+      settings_(settings),
+      handover_(ledger, settings_, wakeups_,
+                [this] {
+                  for (LaneId lane : lane_status_.up()) receiver_.revoke(lane);
+                }),
+      lane_status_(settings, now),
+      receiver_(ledger),
+      placement_(choose_placement(ledger, settings, faults_, stalls_)) {
   if (stage() == kPreparing) return;
   receiver_.recover();
   if (stage() >= kPaused) receiver_.freeze();
@@ -29,7 +42,7 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   wakeups_.tasks |= lane_status_.up().empty();
   lane_status_.handle_up(hello.lane, now);
   faults_.handle_lane_up(hello.lane);
-  if (lending_) lending_->handle_lane_up(hello.lane);
+  placement_->handle_lane_up(hello.lane);
   lanes_[hello.lane.value] = {.greeted = now};
   return {};
 }
@@ -49,32 +62,24 @@ void Destination::drop(LaneId lane, Instant now) {
 
 DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (!lane_status_.up().contains(lane)) return HangUp{};
-  // An ending is told only once this host has dealt with it, and has it on disk.
-  Stage told = has_ended(stage()) && !wound_up_ ? kPreparing : stage();
-  if (lane_status_.take_status_turn(lane, told, now)) return status_for(lane, told);
-  if (wound_up_) return HangUp{};
+  Stage told = handover_.stage_to_tell();
+  if (lane_status_.take_status_turn(lane, told, now)) return status_for(lane);
+  if (handover_.is_cleaned_up()) return HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
-    if (auto frame = lending_ ? lending_->poll_lane(lane, lane_status_.up(), now) : std::nullopt)
-      return *frame;
+    if (auto frame = placement_->poll_lane(lane, lane_status_.up(), now)) return *frame;
   }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
   return Wait{lane_status_.next_heartbeat(lane)};
 }
 
-wire::Status Destination::status_for(LaneId lane, Stage told) {
-  const Record& record = ledger_.record();
-  if (asks_to_keep() && record.has_asked_to_keep == 0) {
-    ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
-  }
-  return {.stage = told,
-          .attempt = record.attempt,
-          .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
-          .faults = faults_.times(),
-          .asks_to_keep = asks_to_keep(),
-          .greeted = lanes_[lane.value].greeted,
-          .lending = lending_figures()};
+wire::Status Destination::status_for(LaneId lane) {
+  wire::Status status = handover_.take_status();
+  status.faults = faults_.times();
+  status.greeted = lanes_[lane.value].greeted;
+  status.lending = placement_->figures();
+  return status;
 }
 
 Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
@@ -116,7 +121,7 @@ void Destination::handle_allocated(const Result<>& result, Instant now) {
   if (result) return;
   if (result.error().kind == Error::Kind::kInvalid) return handle_memory_lost(now);
   shortage_ = std::string_view(result.error().message);
-  if (!knows_of_pause()) give_up(result.error().message, now);
+  if (!handover_.knows_of_pause(arrival())) handover_.give_up(result.error().message, now);
 }
 
 Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
@@ -129,12 +134,12 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     sequence = chunk->sequence;
     receiver_.finish_chunk(lane, sealed);
-    if (lending_) lending_->handle_settled({chunk->chunk, chunk->chunk + 1}, sealed, now);
+    placement_->handle_settled({chunk->chunk, chunk->chunk + 1}, sealed, now);
   } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
     sequence = bitmap->sequence;
     PF_TRY(receiver_.handle_clean_bitmap(*bitmap, sealed));
     ChunkRange chunks{bitmap->first, bitmap->first + bitmap->masks.size()};
-    if (lending_) lending_->handle_settled(chunks, sealed, now);
+    placement_->handle_settled(chunks, sealed, now);
     if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
       leave_unplaced(chunks, sealed);
   } else if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
@@ -182,25 +187,7 @@ void Destination::take_unplaced(std::vector<PageRange>& runs) {
 
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
-  if (has_ended(stage())) return {};
-
-  bool owner = stage() == kHandedOver;
-  if (status.stage == kCompleted || (status.stage == kHandedOver && stage() < kPaused) ||
-      (stays_at_source(status.stage) && owner)) {
-    return fail("the source is in a stage that is out of place");
-  }
-  if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
-    ledger_.update([](Record& record) { record.source_has_paused = 1; });
-  }
-  if (status.stage == kHandedOver && !owner) {
-    take_ownership(now);
-  } else if (status.stage == kLost && (owner || holds_whole_vm())) {
-    // What is here may be all that is left of the VM, so an operator decides.
-    source_lost_ = status.reason;
-  } else if (has_ended(status.stage)) {
-    advance(status.stage, now, fmt::format("{}: {}", peer(), status.reason.view()));
-  }
-  return {};
+  return handover_.handle_status(status, arrival(), now);
 }
 
 void Destination::handle_rivals(const wire::Rivals& rivals) {
@@ -233,119 +220,130 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   step(now);
 }
 
-void Destination::handle_block_fault(PageIndex page, uint64_t offset, Instant now,
-                                     ThreadId thread) {
-  if (!is_lending() || !lending_->covers(page)) return;
-  lending_->handle_fault(page, offset, now);
-  // A sealed page may be back already. Lending counts the waits for those that are not.
-  if (ledger_.is_sealed(page)) return;
-  ChunkIndex chunk = ledger_.layout().footprint(page).chunks.first + offset / kChunkBytes;
-  BlockMask block = BlockMask{1} << offset % kChunkBytes / kBlockBytes;
-  stalls_.handle_fault(thread, {page, chunk, block}, now);
-}
-
-void Destination::handle_lent(const Loan& loan, Instant now) {
-  lending_->handle_lent(loan);
-  stalls_.handle_lent(loan.chunk, loan.blocks, now);
-}
-
 Wakeups Destination::poll_wakeups() {
-  LaneSet up = lane_status_.up();
-  if (lending_ && lending_->poll_news() && !up.empty()) wakeups_.lanes.add(*up);
+  Wakeups more = placement_->poll_wakeups(lane_status_.up());
+  wakeups_.add(more.lanes);
+  wakeups_.tasks |= more.tasks;
   return std::exchange(wakeups_, {});
 }
 
-void Destination::handle_taken_back(PageRange pages, Instant now) {
-  lending_->handle_taken_back(pages, now);
-  stalls_.handle_placed(pages, now);
-  step(now);
-}
-
 Task Destination::next_task() const {
-  if (has_ended(stage())) {
-    bool quiet = !receiver_.is_writing() && placing_ == 0;
-    return quiet && !wound_up_ ? Task::kCleanUp : Task::kNone;
-  }
-  if (stage() == kPreparing) return Task::kPrepare;
-  if (retry_at_ != kNever) return Task::kNone;
-  if (stage() == kCopying && has_state_) return Task::kLoad;
-  if (stage() == kHandedOver && resumed_ == kNever) return Task::kResume;
+  // Memory is not let go of under a lane that is still writing or placing it.
+  if (has_ended(stage()) && (receiver_.is_writing() || placing_ > 0)) return Task::kNone;
+  if (Task task = handover_.next_task(arrival()); task != Task::kNone) return task;
   // Not in the blackout, which it could make longer, and not once it only puts off the end.
-  bool pays = resumed_ != kNever && receiver_.missing_bytes() > 0;
+  bool pays = handover_.runs_vm() && receiver_.missing_bytes() > 0;
   return pays && !unplaced_.empty() ? Task::kPlace : Task::kNone;
 }
 
 void Destination::handle_prepared(const Result<>& result, Instant now) {
-  if (stage() != kPreparing) return;
-  if (!result) return give_up(result.error().message, now);
-  mapped_.resize(ledger_.layout().page_limit().value);
-  advance(kCopying, now);
+  handover_.handle_prepared(result, now);
+  if (stage() == kCopying) mapped_.resize(ledger_.layout().page_limit().value);
 }
 
 void Destination::handle_loaded(const Result<>& result, Instant now) {
-  if (stage() != kCopying) return;
-  if (!result) return retry_later(result.error(), now);
-  vmm_failure_.reset();
-  advance(kPaused, now);
+  handover_.handle_loaded(result, now);
+  if (!result) lane_status_.tell_again();
 }
 
-// A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
-// it is still there, and the cause may pass.
 void Destination::handle_resumed(const Result<>& result, Instant now) {
-  if (!result) return retry_later(result.error(), now);
-  vmm_failure_.reset();
-  resumed_ = now;
+  handover_.handle_resumed(result, now);
   step(now);
 }
 
-void Destination::retry_later(const Error& failure, Instant now) {
-  vmm_failure_ = std::string_view(failure.message);
-  retry_at_ = now + kVmmRetry;
-  lane_status_.tell_again();
-  wakeups_.everyone();
+void Destination::handle_vmm_gone(Instant now) { handover_.give_up("the VMM has exited", now); }
+
+void Destination::handle_memory_lost(Instant now) {
+  handover_.give_up("the VM's memory was cut short", now);
 }
-
-void Destination::handle_wound_up() {
-  wound_up_ = true;
-  wakeups_.everyone();
-}
-
-void Destination::handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
-
-void Destination::handle_memory_lost(Instant now) { give_up("the VM's memory was cut short", now); }
 
 Instant Destination::handle_time(Instant now) {
-  if (now >= retry_at_) retry_at_ = kNever;
-  if (stage() >= kPaused || knows_of_pause() || !lane_status_.up().empty()) return retry_at_;
+  step(now);
+  Instant retry_at = handover_.handle_time(now);
+  if (stage() >= kPaused || handover_.knows_of_pause(arrival()) || !lane_status_.up().empty())
+    return retry_at;
   // The source gives up first, so that it is the one to say why.
   Instant deadline = lane_status_.degraded_since() + 2 * settings_.peer_timeout;
   if (now < deadline) return deadline;
-  give_up(fmt::format("gave up waiting for {}", waiting_for(now)), now);
+  handover_.give_up(fmt::format("gave up waiting for {}", waiting_for(now)), now);
   return kNever;
 }
 
 void Destination::step(Instant now) {
-  if (stage() == kHandedOver && resumed_ != kNever && receiver_.missing_bytes() == 0 &&
-      placing_ == 0 && (!lending_ || lending_->all_taken_back())) {
-    advance(kCompleted, now, wire::Reason(ledger_.record().reason).view());
+  if (handover_.runs_vm() && receiver_.missing_bytes() == 0 && placing_ == 0 &&
+      !placement_->unfinished_work()) {
+    handover_.complete(now);
   }
 }
 
-void Destination::take_ownership(Instant now, std::string_view reason) {
-  ledger_.update([&](Record& r) { r.needed_postcopy = receiver_.missing_bytes() > 0 ? 1 : 0; });
-  advance(kHandedOver, now, reason);
+Result<> Destination::cancel(Instant now) {
+  bool has_asked = handover_.asks_to_keep();
+  Result<> answer = handover_.cancel(now);
+  if (!has_asked && handover_.asks_to_keep()) lane_status_.tell_again();
+  return answer;
 }
 
-void Destination::advance(Stage stage, Instant now, std::string_view reason) {
-  ledger_.advance(stage, now, reason);
-  if (has_ended(stage)) {
-    for (LaneId lane : lane_status_.up()) receiver_.revoke(lane);
+Summary Destination::summary(Instant now) const {
+  wire::Progress progress = progress_;
+  if (receiver_.frozen()) progress.remaining_bytes = receiver_.missing_bytes();
+  if (stage() == kCompleted) progress.millionths = 1'000'000;
+  return {.record = ledger_.record(),
+          .wound_up = handover_.is_cleaned_up(),
+          .waiting_for = waiting_for(now),
+          .progress = progress,
+          .faults = faults_.times(),
+          .lending = placement_->figures(),
+          .resumed = began_after_handover_ ? kNever : handover_.resumed(),
+          .transferred_bytes = received_bytes_,
+          .reconnects = lane_status_.reconnects(),
+          .placed_twice = placed_twice_,
+          .waiting_vcpus = has_ended(stage()) ? 0 : stalls_.waiting(),
+          .longest_wait = has_ended(stage()) ? 0s : stalls_.longest_wait(now)};
+}
+
+void Destination::observe(Observation& into, Instant now) const {
+  into.time = std::min(now, ledger_.record().ended);
+  into.summary = summary(now);
+  into.cuts = lane_status_.cuts();
+  into.fault_times = faults_.histogram();
+  into.stalls.assign(stalls_.accounts().begin(), stalls_.accounts().end());
+  into.most_waiting = stalls_.most_waiting();
+}
+
+std::string Destination::waiting_for(Instant now) const {
+  if (has_ended(stage())) return {};
+  if (const auto& vmm_failure = handover_.vmm_failure()) {
+    return fmt::format("the VMM here to {} the VM, which keeps failing ({})",
+                       stage() == kHandedOver ? "resume" : "load", vmm_failure->view());
   }
-  wakeups_.everyone();
-}
-
-void Destination::give_up(std::string_view reason, Instant now) {
-  if (!has_ended(stage())) advance(stage() == kHandedOver ? kLost : kFailed, now, reason);
+  if (stage() == kHandedOver && receiver_.missing_bytes() == 0) {
+    if (auto work = placement_->unfinished_work()) return std::string(*work);
+  }
+  if (shortage_) return fmt::format("memory on this host ({})", shortage_->view());
+  const auto& source_lost = handover_.source_lost();
+  std::string missing = format_size(receiver_.missing_bytes());
+  if (source_lost && stage() == kPaused) {
+    return fmt::format("take-over or abandon: all of the VM is here, and {} has lost it ({})",
+                       peer(), source_lost->view());
+  }
+  if (source_lost && stage() == kHandedOver && !handover_.holds_whole_vm(arrival())) {
+    return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,
+                       peer(), source_lost->view());
+  }
+  std::string outage = lane_status_.describe_outage(peer(), now);
+  if (outage.empty() && next_task() == Task::kResume &&
+      ledger_.record().handed_over <= now - settings_.silence) {
+    return "the VMM here to resume the VM";
+  }
+  if (handover_.asks_to_keep()) {
+    return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
+  }
+  if (outage.empty() || (stage() < kPaused && !handover_.knows_of_pause(arrival()))) return outage;
+  if (stage() < kHandedOver) {
+    return fmt::format("{}, to say which host runs the VM{}", outage,
+                       handover_.holds_whole_vm(arrival()) ? "; all of it is here" : "");
+  }
+  return fmt::format("{}, which has {} of the VM's memory", outage, missing);
 }
 
 }  // namespace pageferry

@@ -1,5 +1,7 @@
 #include "core/handover/source.h"
 
+#include <cmath>
+
 namespace pageferry {
 namespace {
 
@@ -9,20 +11,20 @@ using Error::Kind::kRefused;
 // A damaged handshake can look like a refusal, but not this many times.
 constexpr unsigned kRefusalsToBelieve = 8;
 
-// A destination that has loaded the VM keeps its memory until it hears that the VM stays here.
-constexpr Duration kLongFarewell = 1h;
+// A destination may have to launch a VMM, and has to allocate all memory.
+constexpr Duration kUsualPreparation = 2s;
 
 }  // namespace
 
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
     : ledger_(ledger),
       settings_(settings),
+      handover_(ledger, settings_, wakeups_, [this] { sender_.stop(); }),
       last_answers_(link.last_answers()),
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
       sender_(ledger.record().id, table_, link, wakeups_),
-      passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
-      owes_farewell_(stage() != kCompleted) {
+      passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
 }
@@ -35,7 +37,7 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .attempt = record.attempt,
           .epoch = record.epoch,
           .lane = lane,
-          .may_begin = record.attempt == AttemptId{} && !has_ended(stage()),
+          .may_begin = handover_.may_begin(),
           .vm = vm,
           .shapes = {shapes.begin(), shapes.end()},
           .lend_pages = record.lend_pages != 0};
@@ -80,16 +82,7 @@ Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
 }
 
 Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant now) {
-  // A destination that forgot a migration may begin it again. Only the attempt that we began to
-  // fill has our memory, and only its word counts.
-  bool ready = status.stage >= kCopying && !has_ended(status.stage);
-  if (ledger_.record().attempt == AttemptId{} && ready) {
-    ledger_.update([&](Record& record) { record.attempt = status.attempt; });
-  }
-  AttemptId attempt = ledger_.record().attempt;
-  if (attempt != AttemptId{} && status.attempt != attempt) return fail("another attempt answered");
-
-  if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
+  PF_TRY(handover_.admit_status(status));
 
   Lane& state = lanes_[lane.value];
   if (!lane_status_.up().contains(lane)) {
@@ -98,11 +91,14 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
     last_answers_.handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }
+  bool ready = status.stage >= kCopying && !has_ended(status.stage);
   if (ready && !state.carrying && !has_ended(stage())) {
     state.carrying = true;
     sender_.handle_lane_up(lane);
   }
-  follow_peer(status, now);
+  if (status.faults.count >= faults_.count) faults_ = status.faults;
+  if (status.lending && !has_ended(handover_.peer_stage())) lending_ = status.lending;
+  handover_.handle_status(status, now);
   offer_state();
   return {};
 }
@@ -110,49 +106,15 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 // A restarted destination may have acknowledged the state without having loaded it. But a restart
 // breaks every lane, so while one lasts, there is no need to begin again.
 void Source::offer_state() {
-  if (!state_bytes_ || peer_stage_ >= kPaused || !state_witnesses_.empty()) return;
+  std::optional<uint64_t> state_bytes = handover_.state_bytes();
+  if (!state_bytes || handover_.peer_stage() >= kPaused || !state_witnesses_.empty()) return;
   // Loading it touches memory, and a log is read much sooner than a page of 1 GiB is compared.
   if (tracking_ == Tracking::kLog && table_.next_scan() && ledger_.layout().has_pages_of(kGiB))
     return;
   for (LaneId lane : LaneSet::all()) {
     if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
   }
-  sender_.offer_state(*state_bytes_);
-}
-
-// A destination gets nowhere without the VM's state, and never refuses a VM that it owns.
-bool Source::is_possible(Stage peer_stage) const {
-  if (peer_stage >= kPaused && peer_stage <= kCompleted) return stage() >= kPaused;
-  if (stays_at_source(peer_stage)) return peer_resumed_ == kNever;
-  return peer_stage != kPausing;
-}
-
-void Source::follow_peer(const wire::Status& status, Instant now) {
-  if (status.faults.count >= faults_.count) faults_ = status.faults;
-  bool lends = ledger_.record().lend_pages != 0;
-  if (lends && status.lending && !has_ended(peer_stage_)) lending_ = status.lending;
-  if (has_ended(status.stage) && std::exchange(owes_farewell_, false)) wakeups_.everyone();
-  if (status.asks_to_keep && !asked_to_keep_) {
-    asked_to_keep_ = status.reason;
-    wakeups_.tasks = true;
-  }
-  if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
-  peer_stage_ = status.stage;
-  if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
-    peer_resumed_ = std::min(peer_resumed_, now);
-    // An operator there took us for powered off. Our copy is still paused, and must stay so.
-    if (stage() == kPaused) advance(kHandedOver, now);
-  }
-  if (!has_ended(peer_stage_) || has_ended(stage())) return;
-
-  std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
-  if (peer_stage_ == kCompleted) {
-    advance(kCompleted, now, status.reason.view().empty() ? "" : reason);
-  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
-    advance(kLost, now, reason);
-  } else {
-    advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
-  }
+  sender_.offer_state(*state_bytes);
 }
 
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
@@ -165,7 +127,7 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
 
   if (why.kind == Error::Kind::kInvalid && stage() == kPreparing &&
       ++refusals_ == kRefusalsToBelieve) {
-    give_up(fmt::format("cannot connect to {}: {}", peer(), why.message), now);
+    handover_.give_up(fmt::format("cannot connect to {}: {}", peer(), why.message), now);
   }
 }
 
@@ -175,7 +137,7 @@ Reconnector::Need Source::need_for(LaneId lane) const {
 }
 
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
-  if (!owes_farewell_) return HangUp{};
+  if (!handover_.needs_lanes()) return HangUp{};
   if (!lane_status_.up().contains(lane)) return Wait{};
   if (lane_status_.take_status_turn(lane, stage(), now)) {
     const Record& record = ledger_.record();
@@ -193,19 +155,12 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
 }
 
 Task Source::next_task() const {
-  if (has_ended(stage())) {
-    bool paused = stays_at_source(stage()) && ledger_.record().paused != kNever;
-    if (paused && !resumed_here_ && !vmm_gone_) return Task::kResume;
-    return wound_up_ ? Task::kNone : Task::kCleanUp;
-  }
-  if (stage() < kPausing && !prepared_) return Task::kPrepare;
-  if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Task::kPause;
-  return table_.next_scan() ? Task::kScan : Task::kNone;
+  Task task = handover_.next_task();
+  return task == Task::kNone && !has_ended(stage()) && table_.next_scan() ? Task::kScan : task;
 }
 
 void Source::handle_prepared(const Result<>& result, Instant now) {
-  prepared_ = result.has_value();
-  if (!result) give_up(result.error().message, now);
+  handover_.handle_prepared(result, now);
   step(now);
 }
 
@@ -216,7 +171,7 @@ void Source::handle_tracking(Tracking tracking, std::string_view why) {
 }
 
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
-  if (!found && !scan.last) return give_up(found.error().message, now);
+  if (!found && !scan.last) return handover_.give_up(found.error().message, now);
   if (found) table_.handle_scanned(scan, *found);
   if (!found) table_.handle_scanned(scan, Findings(scan));
   last_scanned_ = now;
@@ -226,12 +181,12 @@ void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Ins
 }
 
 void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
-  if (stage() != kPausing && stage() != kPaused) return;
-  if (!state_bytes) return give_up(state_bytes.error().message, now);
-  state_bytes_ = *state_bytes;
-  if (stage() == kPausing) {
+  if (stage() == kPausing && state_bytes) {
     ledger_.update([&](Record& record) { record.progress_at_pause = progress().millionths; });
-    advance(kPaused, now);
+  }
+  handover_.handle_paused(state_bytes, now);
+  if (stage() != kPaused) return;
+  if (!table_.frozen()) {
     sender_.freeze(table_.leaves_out_rewritten() && passes_.allowance() > 0s);
     awaits_only_rest_ = table_.leaves_out_rewritten();
   }
@@ -239,73 +194,35 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   step(now);
 }
 
-void Source::handle_resumed(const Result<>& result) {
-  resumed_here_ = true;
-  if (result) return;
-  ledger_.update([&](Record& record) {
-    record.reason = std::string_view(fmt::format("the VM is still paused here, because {}; {}",
-                                                 result.error().message, record.reason.view()));
-  });
-}
-
-void Source::handle_wound_up() {
-  wound_up_ = true;
-  wakeups_.everyone();
-}
-
-void Source::handle_vmm_gone(Instant now) {
-  if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
-  // With its state and its memory in our hands, the VM can still live on at the destination.
-  if (!state_bytes_ && peer_stage_ != kPaused) {
-    advance(kLost, now, "the VMM at the source has exited");
-  }
-}
-
-void Source::handle_memory_lost(Instant now) {
-  if (!has_ended(stage())) advance(kLost, now, "the VM's memory at the source was cut short");
-}
-
 Instant Source::handle_time(Instant now) {
   // It is decided here and not on the lane, because this thread has just looked at the VMM.
-  if (agrees_to_keep()) keep_as_asked(now);
-  if (now >= give_up_at()) {
-    give_up(stage() >= kPausing
-                ? fmt::format("the handover took over {}, waiting for {}",
-                              format_duration(settings_.pause_timeout), waiting_for(now))
-                : fmt::format("gave up waiting for {}; check that its agent runs, and that both "
-                              "its ports can be reached",
-                              waiting_for(now)),
-            now);
+  handover_.keep_if_asked(now);
+  if (now >= handover_.give_up_at(unreachable_at())) {
+    handover_.give_up(
+        stage() >= kPausing
+            ? fmt::format("the handover took over {}, waiting for {}",
+                          format_duration(settings_.pause_timeout), waiting_for(now))
+            : fmt::format("gave up waiting for {}; check that its agent runs, and that both "
+                          "its ports can be reached",
+                          waiting_for(now)),
+        now);
   }
   step(now);
-  if (owes_farewell_ && now >= farewell_until()) {
-    owes_farewell_ = false;
-    wakeups_.everyone();
-  }
 
-  Instant next = std::min(give_up_at(), owes_farewell_ ? farewell_until() : kNever);
+  Instant next = std::min(handover_.give_up_at(unreachable_at()), handover_.expire_lanes(now));
   Instant commit = stage() == kPaused ? handover_due() : now;
   return commit > now ? std::min(next, commit) : next;
 }
 
-void Source::keep_as_asked(Instant now) {
-  std::string_view failure = asked_to_keep_->view();
-  if (failure.empty())
-    return advance(kCancelled, now, "cancelled by an operator at the destination");
-  advance(kFailed, now, fmt::format("{}: {}", peer(), failure));
-}
-
 // Takes every step forward that has become possible.
 void Source::step(Instant now) {
-  if (agrees_to_keep()) return;
-  if (stage() == kPreparing && prepared_ && peer_stage_ == kCopying) advance(kCopying, now);
-  if (stage() == kCopying && prepared_) step_precopy(now);
-  if (stage() == kPaused && peer_stage_ == kPaused) {
-    if (now < handover_due()) return;
+  if (handover_.may_start_copying()) handover_.start_copying(now);
+  if (handover_.may_pause()) step_precopy(now);
+  if (handover_.may_hand_over() && now >= handover_due()) {
     bool whole = table_.pass_is_done();
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
     table_.include_rewritten();
-    advance(kHandedOver, now);
+    handover_.hand_over(now);
   }
 }
 
@@ -325,27 +242,15 @@ void Source::step_precopy(Instant now) {
   if (passes_.end_if_done(now)) ledger_.update([](Record& record) { ++record.passes; });
   if (passes_.are_enough(ledger_.record().passes)) {
     // Postcopy is not begun over a link that is already half down.
-    if (lane_status_.degraded_since() == kNever) advance(kPausing, now);
+    if (lane_status_.degraded_since() == kNever) handover_.pause(now);
   } else if (!passes_.under_way()) {
     passes_.begin(now);
     wakeups_.tasks = true;
   }
 }
 
-void Source::advance(Stage stage, Instant now, std::string_view reason) {
-  ledger_.advance(stage, now, reason);
-  if (has_ended(stage)) sender_.stop();
-  wakeups_.everyone();
-}
-
-void Source::give_up(std::string_view reason, Instant now) {
-  if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
-}
-
-Instant Source::give_up_at() const {
-  if (stage() >= kHandedOver || vmm_gone_) return kNever;
-  Instant paused = ledger_.record().paused;
-  if (stage() >= kPausing) return paused == kNever ? kNever : paused + settings_.pause_timeout;
+// When a channel will have been without a lane for too long.
+Instant Source::unreachable_at() const {
   Instant deadline = kNever;
   for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
     if (lane_status_.has(channel)) continue;
@@ -356,10 +261,69 @@ Instant Source::give_up_at() const {
   return deadline;
 }
 
-Instant Source::farewell_until() const {
+Result<> Source::switch_over(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  passes_.handle_order();
+  step(now);
+  return {};
+}
+
+Summary Source::summary(Instant now) const {
+  return {.record = ledger_.record(),
+          .wound_up = handover_.is_cleaned_up(),
+          .waiting_for = waiting_for(now),
+          .progress = progress(),
+          .faults = faults_,
+          .lending = lending_,
+          .resumed = began_after_handover_ ? kNever : handover_.peer_resumed(),
+          .transferred_bytes = sender_.sent_bytes(),
+          .reconnects = lane_status_.reconnects(),
+          .dirty_rate = passes_.dirty_rate(),
+          .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
+          .tracking_note = tracking_note_,
+          .missed_blocks =
+              ledger_.record().verify != 0 ? std::optional(table_.missed_blocks()) : std::nullopt};
+}
+
+void Source::observe(Observation& into, Instant now) const {
+  into.time = std::min(now, ledger_.record().ended);
+  into.summary = summary(now);
+  into.cuts = lane_status_.cuts();
+  into.examined_bytes = sender_.examined_bytes();
+  into.round_trip = sender_.round_trip();
+}
+
+// The first pass counts for 70%, each later one for half of what is left to 85%, and the last for
+// the rest.
+wire::Progress Source::progress() const {
   const Record& record = ledger_.record();
-  if (record.ended == kNever) return kNever;
-  return record.ended + (record.paused == kNever ? settings_.peer_timeout : kLongFarewell);
+  uint64_t remaining = stage() == kCompleted ? 0 : table_.remaining_bytes();
+  double swept = 1 - static_cast<double>(remaining) / static_cast<double>(ledger_.layout().bytes());
+  double share = 0;
+  if (table_.frozen()) {
+    share = std::lerp(std::min(record.progress_at_pause / 1e6, 1.0), 1.0, swept);
+  } else {
+    double passes = record.passes + (passes_.under_way() ? swept : 0);
+    share = passes < 1 ? 0.7 * passes : 0.85 - 0.15 * std::exp2(1 - passes);
+  }
+  return {static_cast<uint32_t>(share * 1e6), record.passes, remaining};
+}
+
+std::string Source::waiting_for(Instant now) const {
+  Task task = next_task();
+  if (task == Task::kResume) return "the VMM here to resume the VM";
+  if (has_ended(stage())) return {};
+  if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
+    return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
+  }
+  if (stage() == kPreparing && task != Task::kPrepare &&
+      ledger_.record().started < now - kUsualPreparation - settings_.notable_wait()) {
+    return fmt::format("{} to prepare a VMM and its memory", peer());
+  }
+  if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
+  if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
+  return task == Task::kPause ? "the VMM here to pause the VM"
+                              : fmt::format("the VMM on {} to load the VM", peer());
 }
 
 }  // namespace pageferry

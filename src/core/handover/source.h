@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/handover/observation.h"
+#include "core/handover/source_handover.h"
 #include "core/handover/summary.h"
 #include "core/link/lane_status.h"
 #include "core/link/reconnector.h"
@@ -12,12 +13,11 @@
 
 namespace pageferry {
 
-// The source's side of one migration: its stages, from precopy through the handover to the end.
+// The source's side of one migration. It joins the handover, which says who owns the VM, to the
+// transfer of its memory, and chooses when to pause and when to hand over.
+//
 // core/driving.h says how to drive it. It shares `link` with the host's other sources, so one lock
 // covers them all.
-//
-// Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
-// takes the VM back only if the destination promises never to run it, and no timeout does so.
 class Source {
  public:
   // Carries on from wherever the ledger stands.
@@ -41,17 +41,17 @@ class Source {
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
-  void handle_resumed(const Result<>& result);
-  void handle_wound_up();
-  void handle_vmm_gone(Instant now);
-  void handle_memory_lost(Instant now);
+  void handle_resumed(const Result<>& result) { handover_.handle_resumed(result); }
+  void handle_done(Task task) { handover_.handle_done(task); }
+  void handle_vmm_gone(Instant now) { handover_.handle_vmm_gone(now); }
+  void handle_memory_lost(Instant now) { handover_.handle_memory_lost(now); }
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
-  // The operator. These are in source_operator.cc.
-  Result<> cancel(Instant now);
+  // The operator.
+  Result<> cancel(Instant now) { return handover_.cancel(now); }
   Result<> switch_over(Instant now);
-  Result<> abandon(Instant now);
+  Result<> abandon(Instant now) { return handover_.abandon(!lane_status_.up().empty(), now); }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
 
@@ -62,7 +62,7 @@ class Source {
     return stage() >= Stage::kPausing && !has_ended(stage()) && !lane_status_.up().empty();
   }
   // Nothing is left to do, or to tell the destination.
-  bool is_finished() const { return wound_up_ && !owes_farewell_; }
+  bool is_finished() const { return handover_.is_cleaned_up() && !handover_.needs_lanes(); }
 
  private:
   struct Lane {
@@ -73,19 +73,10 @@ class Source {
   void offer_state();
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
-  bool is_possible(Stage peer_stage) const;
-  void follow_peer(const wire::Status& status, Instant now);
-  bool agrees_to_keep() const {
-    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_;
-  }
-  void keep_as_asked(Instant now);
   void step(Instant now);
   Instant handover_due() const;
   void step_precopy(Instant now);
-  void advance(Stage stage, Instant now, std::string_view reason = {});
-  void give_up(std::string_view reason, Instant now);
-  Instant give_up_at() const;
-  Instant farewell_until() const;
+  Instant unreachable_at() const;
   wire::Progress progress() const;
   std::string waiting_for(Instant now) const;
   std::string_view peer() const { return ledger_.record().peer.view(); }
@@ -93,6 +84,7 @@ class Source {
   Ledger& ledger_;
   const Settings settings_;
   Wakeups wakeups_;
+  SourceHandover handover_;
   LastAnswers& last_answers_;
   LaneStatus lane_status_;
   BlockTable table_;
@@ -104,17 +96,8 @@ class Source {
   std::string tracking_note_;
   Instant last_scanned_;
   bool awaits_only_rest_ = false;  // In the pause. What was set aside is left for postcopy.
-  bool prepared_ = false;
-  std::optional<uint64_t> state_bytes_;
-  bool vmm_gone_ = false;
-  bool resumed_here_ = false;
-  bool wound_up_ = false;
-  bool owes_farewell_ = false;
+  LaneSet state_witnesses_;        // Up ever since the state was last offered.
 
-  Stage peer_stage_ = Stage::kPreparing;
-  std::optional<wire::Reason> asked_to_keep_;
-  LaneSet state_witnesses_;  // Up ever since the state was last offered.
-  Instant peer_resumed_ = kNever;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;
   std::optional<wire::LendingFigures> lending_;

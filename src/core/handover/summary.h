@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "base/result.h"
 #include "core/handover/ledger.h"
 #include "core/transfer/scan.h"
 
@@ -28,12 +27,5 @@ struct Summary {
   size_t waiting_vcpus = 0;
   Duration longest_wait{};  // Among those.
 };
-
-// Cancelling what is cancelled does no harm, and any other ending is not what was asked for.
-inline Result<> answer_to_late_cancel(Stage ending) {
-  if (ending == Stage::kCancelled) return {};
-  return fail(Error::Kind::kRefused, "the migration has already {}",
-              ending == Stage::kFailed ? "failed" : "ended");
-}
 
 }  // namespace pageferry

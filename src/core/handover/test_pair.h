@@ -105,7 +105,7 @@ class TestPair : public testing::Test {
     if (task == Task::kPrepare) source_->handle_prepared({}, now_);
     if (task == Task::kPause) source_->handle_paused(state_bytes_, now_);
     if (task == Task::kResume) source_->handle_resumed({});
-    if (task == Task::kCleanUp) source_->handle_wound_up();
+    if (task >= Task::kRelease) source_->handle_done(task);
     runs_at_source_ = task == Task::kResume || (runs_at_source_ && task != Task::kPause);
 
     destination_->handle_time(now_);
@@ -113,7 +113,7 @@ class TestPair : public testing::Test {
     if (task == Task::kPrepare) destination_->handle_prepared({}, now_);
     if (task == Task::kLoad) destination_->handle_loaded({}, now_);
     if (task == Task::kResume) destination_->handle_resumed({}, now_);
-    if (task == Task::kCleanUp) destination_->handle_wound_up();
+    if (task >= Task::kRelease) destination_->handle_done(task);
     runs_at_destination_ |= task == Task::kResume;
     EXPECT_FALSE(runs_at_source_ && runs_at_destination_);
   }

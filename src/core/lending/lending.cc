@@ -33,10 +33,12 @@ constexpr Duration kLongestRound = 500ms;
 
 }  // namespace
 
-Lending::Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults)
+Lending::Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults,
+                 Stalls& stalls)
     : ledger_(ledger),
       layout_(ledger.layout()),
       faults_(faults),
+      stalls_(stalls),
       budget_bytes_(settings.budget_for(layout_.bytes())),
       accounts_(open_accounts(ledger, settings)) {
   if (ledger.stage() == Stage::kPreparing) return;
@@ -66,7 +68,8 @@ auto Lending::open_accounts(Ledger& ledger, const Settings::Lending& settings)
 
 bool Lending::covers(PageIndex page) const { return layout_.footprint(page).mask == kAllBlocks; }
 
-void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
+void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now, ThreadId thread) {
+  if (!is_active() || !covers(page)) return;
   ChunkIndex chunk = layout_.footprint(page).chunks.first + offset / kChunkBytes;
   Waiter waiter{&account_of(chunk), chunk,
                 static_cast<unsigned>(offset % kChunkBytes / kBlockBytes), now};
@@ -77,6 +80,9 @@ void Lending::handle_fault(PageIndex page, uint64_t offset, Instant now) {
   } else if (!borrow(waiter, starved_.empty(), now)) {
     starve(waiter);
   }
+  // A sealed page may be back already. The waits for those that are not go into the figures.
+  if (!ledger_.is_sealed(page))
+    stalls_.handle_fault(thread, {page, chunk, BlockMask{1} << waiter.block}, now);
 }
 
 // Returns false if the budget has no room for it, or others come first.
@@ -187,6 +193,17 @@ std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant n
   return {};
 }
 
+Wakeups Lending::poll_wakeups(LaneSet up) {
+  Wakeups wakeups{.tasks = std::exchange(just_finished_, false)};
+  if (std::exchange(news_, false) && !up.empty()) wakeups.lanes.add(*up);
+  return wakeups;
+}
+
+std::optional<std::string_view> Lending::unfinished_work() const {
+  if (taken_back_ == accounts_.size()) return {};
+  return "the VMM to take back lent pages, which it cannot while they are pinned for I/O";
+}
+
 void Lending::lend(Loan loan, Instant now) {
   Account& account = account_of(loan.chunk);
   if (!account.lends()) return;
@@ -199,11 +216,12 @@ void Lending::lend(Loan loan, Instant now) {
 }
 
 std::optional<Loan> Lending::poll_loan() {
-  if (loans_.empty()) return {};
+  if (!is_active() || loans_.empty()) return {};
   return loans_.pop();
 }
 
-void Lending::handle_lent(const Loan& loan) {
+void Lending::handle_lent(const Loan& loan, Instant now) {
+  stalls_.handle_lent(loan.chunk, loan.blocks, now);
   Account& account = account_of(loan.chunk);
   PF_CHECK(account.loans > 0);
   --account.loans;
@@ -235,6 +253,7 @@ void Lending::note_seals(Account& account, Instant now) {
 }
 
 Instant Lending::plan_recalls(Instant now) {
+  if (!is_active()) return kNever;
   planning_ = true;
   if (Instant next = watch_round(now); next > now) return next;
   Account* oldest = oldest_sealed();
@@ -319,11 +338,13 @@ void Lending::await_vmm(const Waiter& waiter) {
 }
 
 bool Lending::has_recall() const {
+  if (!is_active()) return false;
   return (closed_loans_ == 0 && (!recalls_.empty() || !wanted_.empty())) ||
          (!planning_ && !sealed_.empty());
 }
 
 std::optional<Recall> Lending::poll_recall() {
+  if (!is_active()) return {};
   if (closed_loans_ > 0) return {};
   if (!wanted_.empty()) {
     auto [account, chunk, block, since] = wanted_.pop();
@@ -339,7 +360,7 @@ void Lending::handle_taken_back(PageRange pages, Instant now) {
   for (; account != accounts_.end() && account->span.pages.limit <= pages.limit; ++account) {
     if (account->state != State::kClosed || account->span.pages.first < pages.first) continue;
     account->state = State::kTakenBack;
-    ++taken_back_;
+    just_finished_ = ++taken_back_ == accounts_.size();
     count_stall(*account, now);
     faults_.handle_placed(account->span.pages, now);
     if (account->lent_bytes == 0) continue;
@@ -348,6 +369,7 @@ void Lending::handle_taken_back(PageRange pages, Instant now) {
     for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) ledger_.lent()[chunk] = 0;
   }
   feed_starved(now);
+  stalls_.handle_placed(pages, now);
 }
 
 void Lending::count_stall(Account& account, Instant now) {

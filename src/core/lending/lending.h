@@ -8,7 +8,9 @@
 #include "core/lending/borrowers.h"
 #include "core/lending/spans.h"
 #include "core/settings.h"
+#include "core/stats/stalls.h"
 #include "core/transfer/pending_faults.h"
+#include "core/transfer/placement.h"
 
 namespace pageferry {
 
@@ -33,27 +35,32 @@ struct Recall {
 //
 // Taking back is ten times cheaper while no vCPU runs, and needs a new mapping for each run of
 // spans. So runs are left to grow, and are closed in rounds, during which no loan wakes a vCPU.
-class Lending {
+//
+// After each frame, and each call below, there may be loans and recalls to see to. There are none
+// before the VM's memory is ready, or once the migration has ended.
+class Lending final : public Placement {
  public:
   // Carries on from the ledger, and recalls again every span that is sealed. When the budget is
   // spent, it asks for whole pages through `faults`.
-  Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults);
+  Lending(Ledger& ledger, const Settings::Lending& settings, PendingFaults& faults, Stalls& stalls);
 
-  // False in a region of small pages, which are placed as ever.
-  bool covers(PageIndex page) const;
-  // A thread waits at this offset in a page that is covered.
-  void handle_fault(PageIndex page, uint64_t offset, Instant now);
-  // A frame may have settled blocks of `chunks`. Takes the pages that are covered out of `sealed`.
-  void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now);
+  // `placement` has to be of a migration that lends.
+  static Lending& of(Placement& placement) { return dynamic_cast<Lending&>(placement); }
 
-  void handle_lane_up(LaneId lane) { borrowers_.handle_lane_up(lane); }
-  // Whether there has been anything new to ask the source for since the last call.
-  bool poll_news() { return std::exchange(news_, false); }
-  std::optional<wire::Frame> poll_lane(LaneId lane, LaneSet up, Instant now);
+  // A thread waits at this offset in a page.
+  void handle_fault(PageIndex page, uint64_t offset, Instant now, ThreadId thread = {});
+
+  // It takes huge pages out of `sealed`, and leaves small ones to be placed as ever.
+  void handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now) override;
+  std::optional<wire::Frame> poll_lane(LaneId lane, LaneSet up, Instant now) override;
+  void handle_lane_up(LaneId lane) override { borrowers_.handle_lane_up(lane); }
+  Wakeups poll_wakeups(LaneSet up) override;
+  std::optional<std::string_view> unfinished_work() const override;
+  std::optional<wire::LendingFigures> figures() const override { return figures_; }
 
   // Each loan is reported when it is over, however it went.
   std::optional<Loan> poll_loan();
-  void handle_lent(const Loan& loan);
+  void handle_lent(const Loan& loan, Instant now);
 
   // Begins and ends rounds, after which there may be loans and recalls. Call it after the VMM's
   // answers, when has_recall() says so, and at the time that it returns.
@@ -62,9 +69,6 @@ class Lending {
   std::optional<Recall> poll_recall();
   // The VMM's word, which may be repeated or false.
   void handle_taken_back(PageRange pages, Instant now);
-
-  bool all_taken_back() const { return taken_back_ == accounts_.size(); }
-  wire::LendingFigures figures() const { return figures_; }
 
  private:
   enum class State : uint8_t { kOpen, kSealed, kClosed, kTakenBack };
@@ -99,6 +103,10 @@ class Lending {
   };
 
   static std::vector<Account> open_accounts(Ledger& ledger, const Settings::Lending& settings);
+  bool is_active() const {
+    return ledger_.stage() != Stage::kPreparing && !has_ended(ledger_.stage());
+  }
+  bool covers(PageIndex page) const;
   std::vector<Account>::iterator first_from(PageIndex page);
   Account& account_of(ChunkIndex chunk);
   bool borrow(const Waiter& waiter, bool its_turn, Instant now);
@@ -120,14 +128,16 @@ class Lending {
   Ledger& ledger_;
   const Layout& layout_;
   PendingFaults& faults_;
+  Stalls& stalls_;
   const uint64_t budget_bytes_;
   std::vector<Account> accounts_;
   size_t open_ = accounts_.size();
   size_t taken_back_ = 0;
+  bool just_finished_ = false;
+  bool news_ = false;  // There is something to ask the source for, and no lane knows.
 
   // A fault that finds a queue full is not lost: bulk brings every page, and taking it back wakes
   // all who wait for it.
-  bool news_ = false;
   Borrowers borrowers_;
   Ring<wire::Prefetch> prefetches_{kMaxRequests};
   Ring<Loan> loans_{kMaxRequests};

@@ -11,7 +11,7 @@ class LendingTest : public testing::Test {
  protected:
   LendingTest() { restart(); }
 
-  void restart() { lending_.emplace(test_.ledger, settings_, faults_); }
+  void restart() { lending_.emplace(test_.ledger, settings_, faults_, stalls_); }
   void fault(uint64_t page, uint64_t block) {
     lending_->handle_fault({page}, block * kBlockBytes, kStart);
   }
@@ -32,7 +32,7 @@ class LendingTest : public testing::Test {
   }
   bool makes_a_loan() {
     std::optional<Loan> loan = lending_->poll_loan();
-    if (loan) lending_->handle_lent(*loan);
+    if (loan) lending_->handle_lent(*loan, kStart);
     return loan.has_value();
   }
   PageRange recalled() { return lending_->poll_recall().value_or(Recall{}).pages; }
@@ -44,6 +44,7 @@ class LendingTest : public testing::Test {
   TestLedger test_{{.role = Role::kDestination, .stage = Stage::kHandedOver},
                    {{8 * kMiB, 2 * kMiB}}};
   PendingFaults faults_;
+  Stalls stalls_;
   std::optional<Lending> lending_;
 };
 
@@ -71,7 +72,7 @@ TEST_F(LendingTest, ARecallWaitsForTheLastLoanAndNoneFollowsIt) {
   lending_->plan_recalls(kLater);
   fault(0, 0);
   EXPECT_FALSE(lending_->poll_recall());
-  lending_->handle_lent(loan);
+  lending_->handle_lent(loan, kStart);
   EXPECT_EQ(lending_->poll_recall().value().wanted, 0);
   lending_->plan_recalls(kLater + 1s);  // The round holds back no loan any more.
   EXPECT_FALSE(lending_->poll_loan());
@@ -83,7 +84,7 @@ TEST_F(LendingTest, ARecallWaitsForTheLastLoanAndNoneFollowsIt) {
 TEST_F(LendingTest, BeyondTheBudgetAFaultAsksForItsPageAndTakesRoomThatComesFree) {
   settle({{0}, {16}}, 0b11);
   fault(0, 0);
-  lending_->handle_lent(lending_->poll_loan().value());
+  lending_->handle_lent(lending_->poll_loan().value(), kStart);
   fault(1, 0);
   EXPECT_FALSE(lending_->poll_loan());
   EXPECT_EQ(faults_.poll(kUrgentLane, kStart), wire::Request{{1}});
@@ -128,7 +129,7 @@ TEST_F(LendingTest, ARoundHoldsLoansUntilItIsOver) {
   lending_->handle_taken_back(recalled(), kLater);
   lending_->plan_recalls(kLater);
   EXPECT_TRUE(makes_a_loan());
-  EXPECT_EQ(lending_->figures().take_back_stall, kLater - kStart);
+  EXPECT_EQ(lending_->figures()->take_back_stall, kLater - kStart);
 }
 
 TEST_F(LendingTest, AHeldLoanIsDroppedIfItsPageIsRecalledMeanwhile) {
@@ -164,7 +165,7 @@ TEST_F(LendingTest, OnceAllHasArrivedTheRestIsRecalledAsOne) {
   lending_->plan_recalls(lending_->plan_recalls(kLater));
   EXPECT_EQ(recalled(), (PageRange{{0}, {4}}));
   lending_->handle_taken_back({{0}, {4}}, kLater);
-  EXPECT_TRUE(lending_->all_taken_back());
+  EXPECT_FALSE(lending_->unfinished_work());
 }
 
 TEST_F(LendingTest, BeyondTheBudgetASealedPageIsRecalledAtOnce) {

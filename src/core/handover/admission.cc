@@ -1,0 +1,70 @@
+#include "core/handover/admission.h"
+
+namespace pageferry {
+namespace {
+
+wire::Reject reject(bool for_good, std::string_view reason) { return {for_good, reason}; }
+
+bool has_stayed(const std::optional<Past>& past, Role role) {
+  return past && past->role == role && past->ending && stays_at_source(*past->ending);
+}
+
+}  // namespace
+
+Route route_hello(const wire::Hello& hello, std::string_view peer,
+                  std::span<const Record> under_way, const std::optional<Past>& past) {
+  if (!hello.has_common_version()) {
+    return reject(true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
+                                    "the source {} to {}; upgrade the older",
+                                    wire::kOldestVersion, wire::kVersion, hello.oldest_version,
+                                    hello.version));
+  }
+  if (hello.only_asks) return AnswerDryRun{};
+
+  // To any other peer, a migration looks just like one that we have never heard of.
+  auto is_meant = [&](std::string_view its_peer, AttemptId attempt) {
+    return its_peer == peer && (hello.attempt == AttemptId{} || hello.attempt == attempt);
+  };
+  bool id_is_taken = past.has_value();
+  for (size_t index = 0; index < under_way.size(); ++index) {
+    const Record& record = under_way[index];
+    if (record.id != hello.id) continue;
+    if (record.role == Role::kSource) return reject(true, "that is this very host; name another");
+    if (is_meant(record.peer.view(), record.attempt)) return JoinMigration{index};
+    id_is_taken = true;
+  }
+  if (past && past->ending && past->role == Role::kDestination &&
+      is_meant(past->peer, past->attempt)) {
+    return TellEnding{};
+  }
+  if (id_is_taken || !hello.may_begin) {
+    return reject(false, "its agent has no record of this migration's VMM");
+  }
+  return BeginMigration{};
+}
+
+Result<std::optional<Stage>> reattach(const Record& record, std::span<const Record> under_way,
+                                      const std::optional<Past>& past) {
+  for (const Record& other : under_way) {
+    if (other.id == record.id && other.attempt == record.attempt) {
+      return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
+    }
+  }
+  if (has_ended(record.stage) || !has_stayed(past, record.role)) return std::nullopt;
+  // A source's ending is in its ledger before it is on the disk.
+  if (record.role == Role::kSource) {
+    return fail(Error::Kind::kRefused, "its ledger revives a migration that has ended");
+  }
+  // While its VMM was stalled, the migration may have begun anew and failed, as both hosts now say.
+  return record.stage < Stage::kPaused ? past->ending : std::nullopt;
+}
+
+bool may_overwrite(const std::optional<Past>& past, const Past& news) {
+  if (!past || !past->ending) return true;
+  // An attempt that the source never chose must not erase the word that the VM has arrived.
+  if (past->ending == Stage::kCompleted) return false;
+  // A restarted agent knows less of an ending than the one that saw it.
+  return past->attempt != news.attempt || past->ending != news.ending;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,185 @@
+#include "core/handover/destination_handover.h"
+
+namespace pageferry {
+namespace {
+
+using enum Stage;
+using Error::Kind::kPending;
+using Error::Kind::kRefused;
+
+constexpr Duration kVmmRetry = 1s;
+
+}  // namespace
+
+DestinationHandover::DestinationHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
+                                         std::function<void()> on_ending)
+    : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
+
+wire::Status DestinationHandover::take_status() {
+  const Record& record = ledger_.record();
+  if (asks_to_keep() && record.has_asked_to_keep == 0) {
+    ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
+  }
+  return {.stage = stage_to_tell(),
+          .attempt = record.attempt,
+          .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
+          .asks_to_keep = asks_to_keep()};
+}
+
+Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
+                                            Instant now) {
+  if (has_ended(stage())) return {};
+
+  bool owner = stage() == kHandedOver;
+  if (status.stage == kCompleted || (status.stage == kHandedOver && stage() < kPaused) ||
+      (stays_at_source(status.stage) && owner)) {
+    return fail("the source is in a stage that is out of place");
+  }
+  if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
+    ledger_.update([](Record& record) { record.source_has_paused = 1; });
+  }
+  if (status.stage == kHandedOver && !owner) {
+    take_ownership(arrival, now);
+  } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
+    // What is here may be all that is left of the VM, so an operator decides.
+    source_lost_ = status.reason;
+  } else if (has_ended(status.stage)) {
+    advance(status.stage, now, fmt::format("{}: {}", peer(), status.reason.view()));
+  }
+  return {};
+}
+
+Task DestinationHandover::next_task(const Arrival& arrival) const {
+  if (has_ended(stage())) return clean_up_.next_task();
+  if (stage() == kPreparing) return Task::kPrepare;
+  if (retry_at_ != kNever) return Task::kNone;
+  if (stage() == kCopying && arrival.has_state) return Task::kLoad;
+  return stage() == kHandedOver && resumed_ == kNever ? Task::kResume : Task::kNone;
+}
+
+void DestinationHandover::handle_prepared(const Result<>& result, Instant now) {
+  if (stage() != kPreparing) return;
+  if (!result) return give_up(result.error().message, now);
+  advance(kCopying, now);
+}
+
+void DestinationHandover::handle_loaded(const Result<>& result, Instant now) {
+  if (stage() != kCopying) return;
+  if (!result) return retry_later(result.error(), now);
+  vmm_failure_.reset();
+  advance(kPaused, now);
+}
+
+// A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
+// it is still there, and the cause may pass.
+void DestinationHandover::handle_resumed(const Result<>& result, Instant now) {
+  if (!result) return retry_later(result.error(), now);
+  vmm_failure_.reset();
+  resumed_ = now;
+}
+
+void DestinationHandover::retry_later(const Error& failure, Instant now) {
+  vmm_failure_ = std::string_view(failure.message);
+  retry_at_ = now + kVmmRetry;
+  wakeups_.everyone();
+}
+
+void DestinationHandover::handle_done(Task task) {
+  PF_CHECK(has_ended(stage()));
+  clean_up_.handle_done(task);
+  if (is_cleaned_up()) wakeups_.everyone();
+}
+
+Instant DestinationHandover::handle_time(Instant now) {
+  if (now >= retry_at_) retry_at_ = kNever;
+  return retry_at_;
+}
+
+void DestinationHandover::complete(Instant now) {
+  PF_CHECK(runs_vm());
+  advance(kCompleted, now, wire::Reason(ledger_.record().reason).view());
+}
+
+void DestinationHandover::give_up(std::string_view reason, Instant now) {
+  if (!has_ended(stage())) advance(stage() == kHandedOver ? kLost : kFailed, now, reason);
+}
+
+Result<> DestinationHandover::cancel(Instant now) {
+  if (has_ended(stage())) return answer_to_late_cancel(stage());
+  if (stage() == kHandedOver) {
+    return fail(kRefused, "too late: the VM has been handed over, and its latest writes are here");
+  }
+  if (source_lost_)
+    return fail(kRefused, "{} no longer has the VM, so it cannot stay there", peer());
+  if (stage() == kPreparing) {
+    // The source does not pause until it has heard that the memory here is ready.
+    advance(kCancelled, now, "cancelled by an operator at the destination");
+    return {};
+  }
+  if (ledger_.record().wants_cancel == 0) {
+    ledger_.update([](Record& record) { record.wants_cancel = 1; });
+    wakeups_.everyone();
+  }
+  return fail(kPending,
+              "only {} can tell whether the VM can stay there, and it has not answered yet. The "
+              "request stands; see `pageferry status`",
+              peer());
+}
+
+Result<> DestinationHandover::abandon(Instant silent_since, Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (silent_since == kNever && !source_lost_ && !vmm_failure_) {
+    return fail(
+        kRefused, "{} can be reached, so {}", peer(),
+        stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
+  }
+  // A source that comes back after all can still run a VM that has never run here.
+  advance(stage() == kHandedOver || source_lost_ ? kLost : kFailed, now,
+          "abandoned by an operator at the destination");
+  return {};
+}
+
+Result<> DestinationHandover::take_over(const Arrival& arrival, Instant silent_since, Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() == kHandedOver) return fail(kRefused, "this host owns the VM already");
+  if (stage() < kPaused) return fail(kRefused, "the VM's state has not been loaded here");
+  if (!holds_whole_vm(arrival)) {
+    return fail(kRefused, "{} of the VM's memory is missing here",
+                format_size(arrival.missing_bytes));
+  }
+  // A source that has said that it lost the VM never runs it again, whether it answers or not.
+  if (!source_lost_) PF_TRY(check_source_may_be_off(silent_since, now));
+  take_ownership(arrival, now,
+                 "taken over by an operator, who stated that the source was powered off");
+  return {};
+}
+
+Result<> DestinationHandover::check_source_may_be_off(Instant silent_since, Instant now) const {
+  if (silent_since == kNever) return fail(kRefused, "{} answers, so it is not powered off", peer());
+  if (ledger_.record().has_asked_to_keep != 0) {
+    return fail(kRefused, "{} was asked to cancel the move, and so may have run the VM again",
+                peer());
+  }
+  // Lanes are also down for a moment whenever they reconnect, or an agent restarts.
+  if (Duration silent = now - silent_since; silent < settings_.peer_timeout) {
+    return fail(kRefused, "{} has been out of reach for only {}; try again in {}", peer(),
+                format_duration(silent), format_duration(settings_.peer_timeout - silent));
+  }
+  return {};
+}
+
+void DestinationHandover::take_ownership(const Arrival& arrival, Instant now,
+                                         std::string_view reason) {
+  ledger_.update([&](Record& r) { r.needed_postcopy = arrival.missing_bytes > 0 ? 1 : 0; });
+  advance(kHandedOver, now, reason);
+}
+
+void DestinationHandover::advance(Stage stage, Instant now, std::string_view reason) {
+  // These endings are a promise that the VM has never run here, on which the source runs it again.
+  PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver);
+  ledger_.advance(stage, now, reason);
+  if (has_ended(stage)) on_ending_();
+  wakeups_.everyone();
+}
+
+}  // namespace pageferry

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/handover/ending.h"
+#include "core/settings.h"
+
+namespace pageferry {
+
+// How much of the VM has reached the destination.
+struct Arrival {
+  bool source_has_paused = false;  // A frame has shown it.
+  bool has_state = false;
+  uint64_t missing_bytes = 0;
+};
+
+// The destination's stages, which say whether it may run the VM. lab/model checks them against the
+// source's. Its owner moves memory, and tells it what has arrived.
+//
+// It runs the VM only after the source has said that it gave the VM up, or an operator that the
+// source is powered off. Until then it may refuse the VM, for good, which lets the source run it
+// on. But a source whose VMM has died cannot do that. So once the source has paused, no timeout
+// ends the destination, and after a cancel or a failed load it only asks the source to keep the VM.
+//
+// Where a method takes `silent_since`, that is when the last lane went down, or kNever if one is
+// up.
+class DestinationHandover {
+ public:
+  // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
+  DestinationHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
+                      std::function<void()> on_ending);
+
+  Stage stage() const { return ledger_.stage(); }
+  // An ending is told only once this host has dealt with it, and has it on disk.
+  Stage stage_to_tell() const {
+    return has_ended(stage()) && !is_cleaned_up() ? Stage::kPreparing : stage();
+  }
+  // The handover's fields of a Status, which then counts as sent.
+  wire::Status take_status();
+  // Fails if the status cannot be true.
+  Result<> handle_status(const wire::Status& status, const Arrival& arrival, Instant now);
+
+  // The VMM's tasks, and their results. A load or a resume that fails is tried again.
+  Task next_task(const Arrival& arrival) const;
+  void handle_prepared(const Result<>& result, Instant now);
+  void handle_loaded(const Result<>& result, Instant now);
+  void handle_resumed(const Result<>& result, Instant now);
+  void handle_done(Task task);
+  // Returns when to call it again.
+  Instant handle_time(Instant now);
+  // When this agent saw the VM resume, or kNever.
+  Instant resumed() const { return resumed_; }
+  // Whether the VM runs here on this agent's word, and is not yet complete.
+  bool runs_vm() const { return stage() == Stage::kHandedOver && resumed_ != kNever; }
+  // The VM runs here, and needs nothing more of the source.
+  void complete(Instant now);
+
+  // Ends the migration, and with it the VM if this host owns it.
+  void give_up(std::string_view reason, Instant now);
+  // While this is false, the source can surely run the VM on, so giving up costs nothing.
+  bool knows_of_pause(const Arrival& arrival) const {
+    return ledger_.record().source_has_paused != 0 || arrival.source_has_paused;
+  }
+
+  // The operator. cancel() fails with kPending until the source has decided, and may be repeated
+  // to learn what it did.
+  Result<> cancel(Instant now);
+  Result<> abandon(Instant silent_since, Instant now);
+  // Runs a VM that is all here, on the operator's word that the source is powered off.
+  Result<> take_over(const Arrival& arrival, Instant silent_since, Instant now);
+
+  bool holds_whole_vm(const Arrival& arrival) const {
+    return (arrival.has_state || stage() >= Stage::kPaused) && arrival.missing_bytes == 0;
+  }
+  bool asks_to_keep() const {
+    return (ledger_.record().wants_cancel != 0 || vmm_failure_) && stage() < Stage::kHandedOver;
+  }
+  // Why the last load or resume failed, if it did.
+  const std::optional<wire::Reason>& vmm_failure() const { return vmm_failure_; }
+  // Why the source no longer has the VM, if it has said so.
+  const std::optional<wire::Reason>& source_lost() const { return source_lost_; }
+  bool is_cleaned_up() const { return clean_up_.is_done(); }
+
+ private:
+  Result<> check_source_may_be_off(Instant silent_since, Instant now) const;
+  void retry_later(const Error& failure, Instant now);
+  void take_ownership(const Arrival& arrival, Instant now, std::string_view reason = {});
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+  std::string_view peer() const { return ledger_.record().peer.view(); }
+
+  Ledger& ledger_;
+  const Settings& settings_;
+  Wakeups& wakeups_;
+  const std::function<void()> on_ending_;
+
+  Instant resumed_ = kNever;
+  std::optional<wire::Reason> vmm_failure_;
+  Instant retry_at_ = kNever;
+  std::optional<wire::Reason> source_lost_;
+  CleanUp clean_up_;
+};
+
+}  // namespace pageferry

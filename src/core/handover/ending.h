@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/check.h"
+#include "base/result.h"
+#include "core/driving.h"
+#include "core/handover/ledger.h"
+
+// What either host does once a migration has ended.
+namespace pageferry {
+
+// The tasks that follow an ending, in their order. A VMM may exit when it is told of the ending,
+// and the ledger goes with it. So the disk comes first, and can tell a peer that asks later.
+class CleanUp {
+ public:
+  Task next_task() const { return next_; }
+  bool is_done() const { return next_ == Task::kNone; }
+
+  void handle_done(Task task) {
+    PF_CHECK(task == next_ && !is_done());
+    next_ = task == Task::kRelease        ? Task::kRecordEnding
+            : task == Task::kRecordEnding ? Task::kTellVmm
+                                          : Task::kNone;
+  }
+
+ private:
+  Task next_ = Task::kRelease;
+};
+
+// What an ending means for one host's copy of the VM.
+enum class Fate : uint8_t { kStayed, kMoved, kArrived, kDiscarded };
+
+constexpr Fate fate_of(Role role, Stage ending) {
+  if (ending == Stage::kCompleted) return role == Role::kSource ? Fate::kMoved : Fate::kArrived;
+  return role == Role::kSource && stays_at_source(ending) ? Fate::kStayed : Fate::kDiscarded;
+}
+
+// Whether the other host may wait for this ending for ever, so that it has to be told even after
+// the ledger has gone. A destination does once the source has paused.
+inline bool owes_farewell(const Record& ended) {
+  return ended.role == Role::kSource && ended.paused != kNever && ended.stage != Stage::kCompleted;
+}
+
+// Only an operator's false word that the source was powered off leads to this.
+constexpr bool runs_twice(Stage at_source, Stage at_destination) {
+  return stays_at_source(at_source) && at_destination == Stage::kCompleted;
+}
+
+// Cancelling what is cancelled does no harm, and any other ending is not what was asked for.
+inline Result<> answer_to_late_cancel(Stage ending) {
+  if (ending == Stage::kCancelled) return {};
+  return fail(Error::Kind::kRefused, "the migration has already {}",
+              ending == Stage::kFailed ? "failed" : "ended");
+}
+
+}  // namespace pageferry

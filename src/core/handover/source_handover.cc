@@ -1,0 +1,190 @@
+#include "core/handover/source_handover.h"
+
+namespace pageferry {
+namespace {
+
+using enum Stage;
+using Error::Kind::kRefused;
+
+// A destination that has loaded the VM keeps its memory until it hears that the VM stays here.
+constexpr Duration kLongFarewell = 1h;
+
+}  // namespace
+
+SourceHandover::SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
+                               std::function<void()> on_ending)
+    : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
+
+Result<> SourceHandover::admit_status(const wire::Status& status) {
+  // A destination that forgot a migration may begin it again. Only the attempt that we began to
+  // fill has our memory, and only its word counts.
+  bool ready = status.stage >= kCopying && !has_ended(status.stage);
+  if (ledger_.record().attempt == AttemptId{} && ready) {
+    ledger_.update([&](Record& record) { record.attempt = status.attempt; });
+  }
+  AttemptId attempt = ledger_.record().attempt;
+  if (attempt != AttemptId{} && status.attempt != attempt) return fail("another attempt answered");
+
+  if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
+  return {};
+}
+
+// A destination gets nowhere without the VM's state, and never refuses a VM that it owns.
+bool SourceHandover::is_possible(Stage peer_stage) const {
+  if (peer_stage >= kPaused && peer_stage <= kCompleted) return stage() >= kPaused;
+  if (stays_at_source(peer_stage)) return peer_resumed_ == kNever;
+  return peer_stage != kPausing;
+}
+
+void SourceHandover::handle_status(const wire::Status& status, Instant now) {
+  if (has_ended(status.stage) && std::exchange(needs_lanes_, false)) wakeups_.everyone();
+  if (status.asks_to_keep && !asked_to_keep_) {
+    asked_to_keep_ = status.reason;
+    wakeups_.tasks = true;
+  }
+  if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
+  peer_stage_ = status.stage;
+  if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
+    peer_resumed_ = std::min(peer_resumed_, now);
+    // An operator there took us for powered off. Our copy is still paused, and must stay so.
+    if (stage() == kPaused) advance(kHandedOver, now);
+  }
+  if (!has_ended(peer_stage_) || has_ended(stage())) return;
+
+  std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
+  if (peer_stage_ == kCompleted) {
+    advance(kCompleted, now, status.reason.view().empty() ? "" : reason);
+  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
+    advance(kLost, now, reason);
+  } else {
+    advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
+  }
+}
+
+void SourceHandover::start_copying(Instant now) {
+  PF_CHECK(may_start_copying());
+  advance(kCopying, now);
+}
+
+void SourceHandover::pause(Instant now) {
+  PF_CHECK(may_pause());
+  advance(kPausing, now);
+}
+
+void SourceHandover::hand_over(Instant now) {
+  PF_CHECK(may_hand_over());
+  advance(kHandedOver, now);
+}
+
+Task SourceHandover::next_task() const {
+  if (has_ended(stage())) {
+    bool paused = stays_at_source(stage()) && ledger_.record().paused != kNever;
+    if (paused && !resumed_here_ && !vmm_gone_) return Task::kResume;
+    return clean_up_.next_task();
+  }
+  if (stage() < kPausing && !prepared_) return Task::kPrepare;
+  if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Task::kPause;
+  return Task::kNone;
+}
+
+void SourceHandover::handle_prepared(const Result<>& result, Instant now) {
+  prepared_ = result.has_value();
+  if (!result) give_up(result.error().message, now);
+}
+
+void SourceHandover::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
+  if (stage() != kPausing && stage() != kPaused) return;
+  if (!state_bytes) return give_up(state_bytes.error().message, now);
+  state_bytes_ = *state_bytes;
+  if (stage() == kPausing) advance(kPaused, now);
+}
+
+void SourceHandover::handle_resumed(const Result<>& result) {
+  resumed_here_ = true;
+  if (result) return;
+  ledger_.update([&](Record& record) {
+    record.reason = std::string_view(fmt::format("the VM is still paused here, because {}; {}",
+                                                 result.error().message, record.reason.view()));
+  });
+}
+
+void SourceHandover::handle_done(Task task) {
+  PF_CHECK(has_ended(stage()));
+  clean_up_.handle_done(task);
+  if (is_cleaned_up()) wakeups_.everyone();
+}
+
+void SourceHandover::handle_vmm_gone(Instant now) {
+  if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
+  // With its state and its memory in our hands, the VM can still live on at the destination.
+  if (!state_bytes_ && peer_stage_ != kPaused) {
+    advance(kLost, now, "the VMM at the source has exited");
+  }
+}
+
+void SourceHandover::handle_memory_lost(Instant now) {
+  if (!has_ended(stage())) advance(kLost, now, "the VM's memory at the source was cut short");
+}
+
+void SourceHandover::keep_if_asked(Instant now) {
+  if (!agrees_to_keep()) return;
+  std::string_view failure = asked_to_keep_->view();
+  if (failure.empty())
+    return advance(kCancelled, now, "cancelled by an operator at the destination");
+  advance(kFailed, now, fmt::format("{}: {}", peer(), failure));
+}
+
+void SourceHandover::give_up(std::string_view reason, Instant now) {
+  if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
+}
+
+Instant SourceHandover::give_up_at(Instant unreachable_at) const {
+  if (stage() >= kHandedOver || vmm_gone_) return kNever;
+  if (stage() < kPausing) return unreachable_at;
+  Instant paused = ledger_.record().paused;
+  return paused == kNever ? kNever : paused + settings_.pause_timeout;
+}
+
+Result<> SourceHandover::cancel(Instant now) {
+  if (has_ended(stage())) return answer_to_late_cancel(stage());
+  if (stage() == kHandedOver) {
+    return fail(kRefused, "too late: the VM has been handed over, and its latest writes are on {}",
+                peer());
+  }
+  if (vmm_gone_) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  advance(kCancelled, now, "cancelled by an operator");
+  return {};
+}
+
+Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (stage() < kHandedOver && !vmm_gone_) {
+    return fail(kRefused, "the VM can still run on here; use cancel instead");
+  }
+  if (peer_is_reachable) {
+    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
+  }
+  advance(kLost, now, "abandoned by an operator at the source");
+  return {};
+}
+
+Instant SourceHandover::expire_lanes(Instant now) {
+  const Record& record = ledger_.record();
+  if (!needs_lanes_ || record.ended == kNever) return kNever;
+  Instant until = record.ended + (record.paused == kNever ? settings_.peer_timeout : kLongFarewell);
+  if (now < until) return until;
+  needs_lanes_ = false;
+  wakeups_.everyone();
+  return kNever;
+}
+
+void SourceHandover::advance(Stage stage, Instant now, std::string_view reason) {
+  // Only the destination's promise lets the VM run here again once it has been handed over.
+  PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver ||
+           stays_at_source(peer_stage_));
+  ledger_.advance(stage, now, reason);
+  if (has_ended(stage)) on_ending_();
+  wakeups_.everyone();
+}
+
+}  // namespace pageferry

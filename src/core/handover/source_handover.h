@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/handover/ending.h"
+#include "core/settings.h"
+
+namespace pageferry {
+
+// The source's stages, which say whether it may run the VM. lab/model checks them against the
+// destination's. Its owner moves memory, and says when it would like to pause and to hand over.
+//
+// Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
+// takes the VM back only if the destination promises never to run it, and no timeout does so.
+class SourceHandover {
+ public:
+  // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
+  SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
+                 std::function<void()> on_ending);
+
+  Stage stage() const { return ledger_.stage(); }
+  Stage peer_stage() const { return peer_stage_; }
+  // When it first heard that the destination owns the VM, or kNever.
+  Instant peer_resumed() const { return peer_resumed_; }
+
+  // Whether a destination that does not know the migration may begin it.
+  bool may_begin() const { return ledger_.record().attempt == AttemptId{} && !has_ended(stage()); }
+  // Fails if the status is from another attempt than the one that has our memory, or cannot be
+  // true. Only one that has passed goes to handle_status().
+  Result<> admit_status(const wire::Status& status);
+  void handle_status(const wire::Status& status, Instant now);
+
+  // The steps forward. Each may be taken only while its condition holds.
+  bool may_start_copying() const {
+    return is_ready_in(Stage::kPreparing) && prepared_ && peer_stage_ == Stage::kCopying;
+  }
+  void start_copying(Instant now);
+  bool may_pause() const { return is_ready_in(Stage::kCopying) && prepared_; }
+  void pause(Instant now);
+  bool may_hand_over() const {
+    return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused;
+  }
+  void hand_over(Instant now);
+
+  // The VMM's tasks, and their results. Each result may come late, and is then ignored.
+  Task next_task() const;
+  void handle_prepared(const Result<>& result, Instant now);
+  void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
+  void handle_resumed(const Result<>& result);
+  void handle_done(Task task);
+  void handle_vmm_gone(Instant now);
+  void handle_memory_lost(Instant now);
+  // The size of the VM's state, once this agent has it.
+  std::optional<uint64_t> state_bytes() const { return state_bytes_; }
+
+  // Ends the migration if the destination has asked for that, and the VM can still run here. The
+  // caller has just looked whether the VMM is alive.
+  void keep_if_asked(Instant now);
+  // Ends the migration, unless the VM has been handed over.
+  void give_up(std::string_view reason, Instant now);
+  // When to give up, if the destination's silence will be too long at `unreachable_at`.
+  Instant give_up_at(Instant unreachable_at) const;
+
+  // The operator.
+  Result<> cancel(Instant now);
+  Result<> abandon(bool peer_is_reachable, Instant now);
+
+  // The lanes stay up until the destination has said an ending too, or has been waited for enough.
+  bool needs_lanes() const { return needs_lanes_; }
+  // Returns when to call it again.
+  Instant expire_lanes(Instant now);
+  bool is_cleaned_up() const { return clean_up_.is_done(); }
+
+ private:
+  bool agrees_to_keep() const {
+    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_;
+  }
+  bool is_ready_in(Stage wanted) const { return stage() == wanted && !agrees_to_keep(); }
+  bool is_possible(Stage peer_stage) const;
+  void advance(Stage stage, Instant now, std::string_view reason = {});
+  std::string_view peer() const { return ledger_.record().peer.view(); }
+
+  Ledger& ledger_;
+  const Settings& settings_;
+  Wakeups& wakeups_;
+  const std::function<void()> on_ending_;
+
+  bool prepared_ = false;
+  std::optional<uint64_t> state_bytes_;
+  bool vmm_gone_ = false;
+  bool resumed_here_ = false;
+  CleanUp clean_up_;
+  bool needs_lanes_ = stage() != Stage::kCompleted;
+
+  Stage peer_stage_ = Stage::kPreparing;
+  std::optional<wire::Reason> asked_to_keep_;
+  Instant peer_resumed_ = kNever;
+};
+
+}  // namespace pageferry
