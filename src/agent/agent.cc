@@ -56,7 +56,7 @@ Agent::~Agent() {
   stop_.ring();
   vmm_acceptor_ = {};
   {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     stopping_ = true;
     for (const auto& migration : migrations_) migration->driver().stop();
   }
@@ -229,19 +229,19 @@ Result<> Agent::check_pulse() {
 }
 
 void Agent::run(std::shared_ptr<Migration> migration) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (stopping_) return;
   migrations_.push_back(migration);
   migration_threads_.spawn([this, migration = std::move(migration)] {
     migration->run();
     farewells_.add(to_string(migration->record().id));
-    std::scoped_lock end_lock(mutex_);
+    ScopedLock end_lock(mutex_);
     std::erase(migrations_, migration);
   });
 }
 
 Agent::Migrations Agent::under_way() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return migrations_;
 }
 

@@ -3,7 +3,6 @@
 #include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -12,6 +11,7 @@
 #include "agent/migration/acceptor.h"
 #include "agent/migration/farewells.h"
 #include "agent/migration/migration.h"
+#include "base/mutex.h"
 #include "os/unix_listener.h"
 
 namespace pageferry {
@@ -74,9 +74,9 @@ class Agent : public Control {
   Farewells farewells_{host_};
   const UnixListener vmm_listener_;
 
-  std::mutex mutex_;
-  Migrations migrations_;
-  bool stopping_ = false;
+  CheckedMutex mutex_;
+  Migrations migrations_ PF_GUARDED_BY(mutex_);
+  bool stopping_ PF_GUARDED_BY(mutex_) = false;
   Synchronized<Door> door_;                    // Taken before `mutex_`.
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.

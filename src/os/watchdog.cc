@@ -4,12 +4,12 @@ namespace pageferry {
 
 Watchdog::Member::Member(Watchdog& watchdog, std::string name)
     : watchdog_(watchdog), name_(std::move(name)) {
-  std::scoped_lock lock(watchdog_.mutex_);
+  ScopedLock lock(watchdog_.mutex_);
   watchdog_.members_.push_back(this);
 }
 
 Watchdog::Member::~Member() {
-  std::scoped_lock lock(watchdog_.mutex_);
+  ScopedLock lock(watchdog_.mutex_);
   watchdog_.members_.remove(this);
 }
 
@@ -20,7 +20,7 @@ void Watchdog::Member::answer(const pollfd& polled) {
 }
 
 Result<> Watchdog::call() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   Result<> result;
   for (Member* member : members_) {
     if (member->called_.exchange(true)) result = fail("{} does not answer", member->name_);

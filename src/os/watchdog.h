@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "os/wait.h"
 
@@ -37,8 +37,8 @@ class Watchdog {
   Result<> call();
 
  private:
-  std::mutex mutex_;
-  std::list<Member*> members_;
+  CheckedMutex mutex_;
+  std::list<Member*> members_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

@@ -97,7 +97,7 @@ bool VmmSession::is_same_vmm(const VmmSession& other) const {
 }
 
 Result<> VmmSession::reconnect(VmmSession& other) {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   if (socket_ && !vmm::hung_up(socket_)) return fail(kRefused, "this VM is attached already");
   PF_TRY(other.admit());
   next_socket_ = std::move(other.socket_);
@@ -107,7 +107,7 @@ Result<> VmmSession::reconnect(VmmSession& other) {
 
 void VmmSession::serve() {
   while (alive_ && !closed_) {
-    std::unique_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     Instant retry = socket_ && !unsent_.empty() ? now() + kSendRetry : kNever;
     lock.unlock();
     pollfd events[] = {{process_.get(), POLLIN}, {socket_.get(), POLLIN}, {event_.fd(), POLLIN}};
@@ -124,14 +124,14 @@ void VmmSession::serve() {
   }
   close();
   // They hold the caller's state, so they are destroyed outside the lock.
-  std::unique_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto dropped = std::tuple(std::move(unsent_), std::move(unanswered_), std::move(failed_));
   next_socket_ = Fd();
   lock.unlock();
 }
 
 void VmmSession::close() {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   closed_ = true;
   ::shutdown(socket_.get(), SHUT_RDWR);
   event_.ring();
@@ -192,7 +192,7 @@ void VmmSession::send(const vmm::Message& message, std::span<const int> fds, Ans
     if (!copy) return fail_later(copy.error(), std::move(answered));
     copies.push_back(*std::move(copy));
   }
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   if (closed_) return;
   unsent_.push_back({message, std::move(copies), std::move(answered)});
   send_unsent();
@@ -212,14 +212,14 @@ void VmmSession::send_unsent() {
 }
 
 void VmmSession::fail_later(Error error, Answered answered) {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   if (closed_) return;
   failed_.emplace_back(std::move(answered), std::move(error));
   event_.ring();
 }
 
 void VmmSession::report_failures() {
-  std::unique_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto failed = std::exchange(failed_, {});
   lock.unlock();
   for (auto& [answered, error] : failed) {
@@ -250,7 +250,7 @@ bool VmmSession::read_message() {
     return true;
   }
 
-  std::unique_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (closed_) return false;
   if (unanswered_.empty() ||
       (received.message && !std::holds_alternative<vmm::Reply>(*received.message))) {
@@ -276,14 +276,14 @@ bool VmmSession::read_message() {
 }
 
 void VmmSession::hang_up() {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   ::shutdown(socket_.get(), SHUT_RDWR);  // A launcher that is being started may hold a copy.
   socket_ = Fd();
 }
 
 // Unanswered commands fail only now, because until now the VMM might have been exiting.
 void VmmSession::take_next_socket() {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   if (socket_ || !next_socket_) return;
   for (; !unanswered_.empty(); unanswered_.pop_back()) {
     lose_reply(std::move(unanswered_.back()), fail("the VMM's connection broke").error());

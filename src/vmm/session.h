@@ -6,12 +6,12 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "memory/fault_queue.h"
 #include "memory/guest_memory.h"
 #include "memory/write_tracker.h"
@@ -112,9 +112,8 @@ class VmmSession {
   void hang_up();
   void take_next_socket();
 
-  // These two need `mutex_`.
-  void send_unsent();
-  void lose_reply(Command command, const Error& why);
+  void send_unsent() PF_REQUIRES(mutex_);
+  void lose_reply(Command command, const Error& why) PF_REQUIRES(mutex_);
 
   const vmm::Attach attach_;
   const GuestMemory memory_;
@@ -129,12 +128,12 @@ class VmmSession {
   std::atomic<bool> closed_ = false;
   EventFd event_;
 
-  std::mutex mutex_;  // Covers the rest.
-  Fd socket_;         // Empty while the connection is broken. Only serve() changes it.
-  Fd next_socket_;
-  std::deque<Command> unsent_;
-  std::deque<Command> unanswered_;  // In the order of the socket.
-  std::vector<std::pair<Answered, Error>> failed_;
+  CheckedMutex mutex_;  // Covers the rest.
+  Fd socket_;           // Empty while the connection is broken. Only serve() changes it.
+  Fd next_socket_ PF_GUARDED_BY(mutex_);
+  std::deque<Command> unsent_ PF_GUARDED_BY(mutex_);
+  std::deque<Command> unanswered_ PF_GUARDED_BY(mutex_);  // In the order of the socket.
+  std::vector<std::pair<Answered, Error>> failed_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

@@ -47,10 +47,10 @@ Result<> History::save(const v1::Migration& migration) {
   }
   v1::Migration record = printable(migration);
   {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     records_[record.id()] = record;
   }
-  std::scoped_lock disk_lock(disk_mutex_);
+  ScopedLock disk_lock(disk_mutex_);
   // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
   Result<> written =
       state_file::write(file_of(record.id(), kExtension), find(record.id()).value_or(record));
@@ -66,7 +66,7 @@ Result<> History::save_recording(std::string_view id, const v1::Recording& recor
   if (!find(id)) return fail(Error::Kind::kNotFound, "its migration is not in the history");
   std::string content = state_file::content_for(recording);
   fs::path file = file_of(id, kRecordingExtension);
-  std::scoped_lock lock(recordings_mutex_);
+  ScopedLock lock(recordings_mutex_);
   Fd fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
   if (fd) errno = ENOSPC;
   if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
@@ -78,14 +78,14 @@ Result<> History::save_recording(std::string_view id, const v1::Recording& recor
 
 v1::Recording History::recording(std::string_view id) const {
   if (!find(id)) return {};
-  std::scoped_lock lock(recordings_mutex_);
+  ScopedLock lock(recordings_mutex_);
   v1::Recording recording;
   if (!state_file::read(file_of(id, kRecordingExtension), recording)) return {};
   return recording;
 }
 
 std::optional<v1::Migration> History::find(std::string_view id) const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto found = records_.find(id);
   if (found == records_.end()) return std::nullopt;
   return found->second;
@@ -94,7 +94,7 @@ std::optional<v1::Migration> History::find(std::string_view id) const {
 std::vector<v1::Migration> History::all() const {
   std::vector<v1::Migration> records;
   {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     for (const auto& [id, record] : records_) records.push_back(record);
   }
   std::ranges::stable_sort(records, {}, &v1::Migration::started_unix_ms);
@@ -102,6 +102,7 @@ std::vector<v1::Migration> History::all() const {
 }
 
 void History::load() {
+  ScopedLock lock(mutex_);
   std::error_code error;
   for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
     const fs::path& file = entry->path();
@@ -116,7 +117,7 @@ void History::load() {
 
 // A source may still need to hear an ending, so a peer with many pushes out only its own.
 std::optional<std::string> History::take_surplus() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (records_.size() <= kept_ended_) return {};
   std::vector<const v1::Migration*> ended;
   std::map<std::string_view, size_t> by_peer;

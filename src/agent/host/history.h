@@ -3,12 +3,12 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "pageferry/v1/agent.pb.h"
 
@@ -51,10 +51,10 @@ class History {
   const std::filesystem::path dir_;
   const size_t kept_ended_;
 
-  std::mutex disk_mutex_;  // Taken before mutex_.
-  mutable std::mutex recordings_mutex_;
-  mutable std::mutex mutex_;
-  std::map<std::string, v1::Migration, std::less<>> records_;
+  CheckedMutex disk_mutex_;  // Taken before mutex_.
+  mutable CheckedMutex recordings_mutex_;
+  mutable CheckedMutex mutex_;
+  std::map<std::string, v1::Migration, std::less<>> records_ PF_GUARDED_BY(mutex_);
 };
 
 double ended_unix_s(const v1::Migration& record);

@@ -15,7 +15,7 @@ constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
 }  // namespace
 
 Result<> VmRegistry::admit(Vm vm, State state) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (closed_) return fail(kRefused, "the agent is stopping");
   auto expected = expected_.find(vm->name());
   if (state == kRunning && expected != expected_.end() && now() < expected->second) {
@@ -37,24 +37,24 @@ Result<> VmRegistry::admit(Vm vm, State state) {
 }
 
 void VmRegistry::expect(const std::string& name, Instant until) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   std::erase_if(expected_, [](const auto& entry) { return entry.second <= now(); });
   expected_[name] = until;
 }
 
 void VmRegistry::set_state(const Vm& vm, State state) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto entry = std::ranges::find(entries_, vm, &Entry::vm);
   if (entry != entries_.end()) entry->state = state;
 }
 
 void VmRegistry::remove(const Vm& vm) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   std::erase_if(entries_, [&](const Entry& entry) { return entry.vm == vm; });
 }
 
 Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   Entry* entry = PF_TRY(running(name));
   entry->state = kLeaving;
   return entry->vm;
@@ -62,7 +62,7 @@ Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
 
 Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
                                       std::span<const RegionShape> shapes) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   Entry* entry = PF_TRY(waiting(name, source, shapes));
   entry->state = kArriving;
   expected_.erase(entry->vm->name());
@@ -70,13 +70,13 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view so
 }
 
 Result<Vm> VmRegistry::find_running(std::string_view name) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return PF_TRY(running(name))->vm;
 }
 
 Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
                                     std::span<const RegionShape> shapes) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return PF_TRY(waiting(name, source, shapes))->vm;
 }
 
@@ -119,24 +119,24 @@ Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::strin
 }
 
 Vm VmRegistry::find_same(const VmmSession& vmm) const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& e) { return e.vm->alive() && e.vm->is_same_vmm(vmm); });
   return entry == entries_.end() ? nullptr : entry->vm;
 }
 
 bool VmRegistry::is_arriving(std::string_view name) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return find(name, {kArriving}) != nullptr;
 }
 
 size_t VmRegistry::size() const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return entries_.size();
 }
 
 std::vector<v1::Vm> VmRegistry::list() const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   std::vector<v1::Vm> vms;
   for (const Entry& entry : entries_) {
     v1::Vm& vm = vms.emplace_back();
@@ -154,7 +154,7 @@ std::vector<v1::Vm> VmRegistry::list() const {
 }
 
 void VmRegistry::close_all() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   closed_ = true;
   for (const Entry& entry : entries_) entry.vm->close();
 }

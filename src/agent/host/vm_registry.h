@@ -2,9 +2,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "pageferry/v1/agent.pb.h"
 #include "vmm/session.h"
 
@@ -49,15 +49,15 @@ class VmRegistry {
     State state;
   };
 
-  Entry* find(std::string_view name, std::initializer_list<State> states);
-  Result<Entry*> running(std::string_view name);
+  Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
+  Result<Entry*> running(std::string_view name) PF_REQUIRES(mutex_);
   Result<Entry*> waiting(std::string_view name, std::string_view source,
-                         std::span<const RegionShape> shapes);
+                         std::span<const RegionShape> shapes) PF_REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  std::vector<Entry> entries_;
-  std::map<std::string, Instant, std::less<>> expected_;
-  bool closed_ = false;
+  mutable CheckedMutex mutex_;
+  std::vector<Entry> entries_ PF_GUARDED_BY(mutex_);
+  std::map<std::string, Instant, std::less<>> expected_ PF_GUARDED_BY(mutex_);
+  bool closed_ PF_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pageferry

@@ -33,22 +33,22 @@ DiskStore::DiskStore(const fs::path& dir, std::string boot_id, std::function<voi
       writer_(std::bind_front(&DiskStore::write_copies, this)) {}
 
 v1::SealedIntent DiskStore::copy() const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return copy_;
 }
 
 uint64_t DiskStore::copy_version() const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return copy_.version();
 }
 
 std::string DiskStore::problem() const {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return problem_;
 }
 
 void DiskStore::keep_copy(v1::SealedIntent copy) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   unwritten_ = std::move(copy);
   offered_.notify_one();
 }
@@ -61,8 +61,8 @@ void DiskStore::set_granted(bool granted) {
 }
 
 void DiskStore::write_copies(std::stop_token stop) {
-  std::unique_lock lock(mutex_);
-  while (offered_.wait(lock, stop, [&] { return unwritten_.has_value(); }) &&
+  ScopedLock lock(mutex_);
+  while (offered_.wait(lock, stop, [&]() PF_REQUIRES(mutex_) { return unwritten_.has_value(); }) &&
          !stop.stop_requested()) {
     v1::SealedIntent copy = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
@@ -80,7 +80,7 @@ void DiskStore::write_copies(std::stop_token stop) {
 
 bool DiskStore::write(const fs::path& file, const google::protobuf::Message& message) {
   Result<> written = state_file::write(file, message);
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!written && problem_.empty()) {
     log::warn("cannot keep the fleet's state", {{"error", written.error().message}});
   }

@@ -3,11 +3,11 @@
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "agent/membership/store.h"
+#include "base/mutex.h"
 
 namespace pageferry {
 
@@ -38,11 +38,11 @@ class DiskStore final : public Store {
   const std::function<void()> wake_;
   bool granted_ = false;
 
-  mutable std::mutex mutex_;
+  mutable CheckedMutex mutex_;
   std::condition_variable_any offered_;
-  v1::SealedIntent copy_;
-  std::optional<v1::SealedIntent> unwritten_;
-  std::string problem_;
+  v1::SealedIntent copy_ PF_GUARDED_BY(mutex_);
+  std::optional<v1::SealedIntent> unwritten_ PF_GUARDED_BY(mutex_);
+  std::string problem_ PF_GUARDED_BY(mutex_);
   std::jthread writer_;
 };
 

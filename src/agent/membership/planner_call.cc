@@ -2,8 +2,9 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <utility>
+
+#include "base/mutex.h"
 
 namespace pageferry {
 
@@ -21,30 +22,30 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
   // Waiting keeps the channel from being destroyed on one of gRPC's own threads, which aborts.
   ~Reactor() override {
     context_.TryCancel();
-    std::unique_lock lock(mutex_);
-    ended_.wait(lock, [&] { return ending_.has_value(); });
+    ScopedLock lock(mutex_);
+    ended_.wait(lock, [&]() PF_REQUIRES(mutex_) { return ending_.has_value(); });
   }
 
   void send(v1::Report report) {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     if (!open_) return;
     outbox_.push_back(std::move(report));
     if (outbox_.size() == 1) StartWrite(&outbox_.front());
   }
 
   std::vector<v1::Orders> take() {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     return std::exchange(inbox_, {});
   }
 
   std::optional<std::string> ending() {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     return ending_;
   }
 
  private:
   void OnWriteDone(bool ok) override {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     if (!ok || !open_) return;
     outbox_.pop_front();
     if (!outbox_.empty()) StartWrite(&outbox_.front());
@@ -52,7 +53,7 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
 
   void OnReadDone(bool ok) override {
     {
-      std::scoped_lock lock(mutex_);
+      ScopedLock lock(mutex_);
       open_ = ok;
       if (ok) inbox_.push_back(std::move(arriving_));
       if (ok) wake_();
@@ -61,7 +62,7 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
   }
 
   void OnDone(const grpc::Status& status) override {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     ending_ = status.error_message();
     ended_.notify_all();
     wake_();
@@ -71,13 +72,13 @@ class PlannerCall::Reactor final : public grpc::ClientBidiReactor<v1::Report, v1
   grpc::ClientContext context_;
   v1::Orders arriving_;
 
-  std::mutex mutex_;
+  CheckedMutex mutex_;
   std::condition_variable ended_;
   const std::function<void()> wake_;
-  bool open_ = true;
-  std::deque<v1::Report> outbox_;
-  std::vector<v1::Orders> inbox_;
-  std::optional<std::string> ending_;
+  bool open_ PF_GUARDED_BY(mutex_) = true;
+  std::deque<v1::Report> outbox_ PF_GUARDED_BY(mutex_);
+  std::vector<v1::Orders> inbox_ PF_GUARDED_BY(mutex_);
+  std::optional<std::string> ending_ PF_GUARDED_BY(mutex_);
 };
 
 PlannerCall::PlannerCall(std::shared_ptr<grpc::Channel> planner, std::function<void()> wake)

@@ -8,7 +8,7 @@ namespace pageferry {
 void Notes::publish(const v1::Facts& facts) {
   auto notes = std::make_shared<const std::string>(facts.SerializeAsString());
   if (notes->size() > kMaxNotesBytes) return;
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   own_.swap(notes);
   unsent_ = true;
 }
@@ -16,7 +16,7 @@ void Notes::publish(const v1::Facts& facts) {
 v1::Facts Notes::heard() const {
   std::string notes;
   {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     notes = heard_;
   }
   v1::Facts facts;
@@ -32,7 +32,7 @@ v1::Facts Notes::heard() const {
 std::shared_ptr<const std::string> Notes::attach_to(wire::Frame& frame) {
   auto* status = std::get_if<wire::Status>(&frame);
   if (status == nullptr) return {};
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!own_ || !(std::exchange(unsent_, false) || has_ended(status->stage))) return {};
   status->notes = *own_;
   return own_;
@@ -41,7 +41,7 @@ std::shared_ptr<const std::string> Notes::attach_to(wire::Frame& frame) {
 void Notes::take_from(const wire::Frame& frame) {
   const auto* status = std::get_if<wire::Status>(&frame);
   if (status == nullptr || status->notes.empty()) return;
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   // A slow lane may bring older notes after the last.
   if (heard_last_ && !has_ended(status->stage)) return;
   heard_ = status->notes;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "pageferry/v1/recording.pb.h"
 #include "wire/frames.h"
 
@@ -25,11 +25,11 @@ class Notes {
   void take_from(const wire::Frame& frame);
 
  private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const std::string> own_;
-  bool unsent_ = false;
-  std::string heard_;
-  bool heard_last_ = false;
+  mutable CheckedMutex mutex_;
+  std::shared_ptr<const std::string> own_ PF_GUARDED_BY(mutex_);
+  bool unsent_ PF_GUARDED_BY(mutex_) = false;
+  std::string heard_ PF_GUARDED_BY(mutex_);
+  bool heard_last_ PF_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pageferry

@@ -29,7 +29,7 @@ void Observer::run() {
   Instant began = now();
   Instant next_save = began + kLookInterval;
   for (pollfd stop{stop_.fd(), POLLIN}; stop.revents == 0;) {
-    std::unique_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     look();
     if (now() >= next_save) {
       save();
@@ -43,13 +43,13 @@ void Observer::run() {
 }
 
 void Observer::flush() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   look();
   save();
 }
 
 v1::Recording Observer::recording() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   look();
   return recorder_->recording();
 }
@@ -66,10 +66,11 @@ void Observer::add_up(const v1::Facts& heard) {
   host_.metrics.count_progress(before_, latest_, page_bytes_);
   if (!recorder_) {
     std::string id = to_string(latest_.summary.record.id);
-    recorder_.emplace(
-        Recorder::Setting{page_bytes_, host_.config.link.rate,
-                          [this](ThreadId thread) { return thread_names_.find(vmm_, thread); }},
-        host_.history->recording(id));
+    recorder_.emplace(Recorder::Setting{page_bytes_, host_.config.link.rate,
+                                        [this](ThreadId thread) PF_REQUIRES(mutex_) {
+                                          return thread_names_.find(vmm_, thread);
+                                        }},
+                      host_.history->recording(id));
   }
   recorder_->add(latest_, heard);
 }

@@ -2,13 +2,13 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 #include <optional>
 
 #include "agent/host/host.h"
 #include "agent/observing/notes.h"
 #include "agent/observing/recorder.h"
 #include "agent/observing/thread_names.h"
+#include "base/mutex.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -32,9 +32,9 @@ class Observer {
   void set_vmm(pid_t pid) { vmm_ = pid; }
 
  private:
-  void look();
-  void add_up(const v1::Facts& heard);
-  void save();
+  void look() PF_REQUIRES(mutex_);
+  void add_up(const v1::Facts& heard) PF_REQUIRES(mutex_);
+  void save() PF_REQUIRES(mutex_);
 
   Host& host_;
   const uint64_t page_bytes_;
@@ -43,11 +43,11 @@ class Observer {
   Notes notes_;
   EventFd stop_;
 
-  std::mutex mutex_;
-  Observation before_;
-  Observation latest_;
-  ThreadNames thread_names_;
-  std::optional<Recorder> recorder_;
+  CheckedMutex mutex_;
+  Observation before_ PF_GUARDED_BY(mutex_);
+  Observation latest_ PF_GUARDED_BY(mutex_);
+  ThreadNames thread_names_ PF_GUARDED_BY(mutex_);
+  std::optional<Recorder> recorder_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

@@ -35,7 +35,7 @@ Leader::Leader(PlannerConfig config, Etcd store, const SealKey& key)
 void Leader::resign() { keeper_ = {}; }
 
 void Leader::replace_keys(Etcd store, const SealKey& key) {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (std::optional<v1::Intent> intent = unseal(stored_, key_.load())) {
     stored_ = seal(*intent, key);
   }
@@ -44,7 +44,7 @@ void Leader::replace_keys(Etcd store, const SealKey& key) {
 }
 
 Result<> Leader::check_pulse() {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!std::exchange(keeper_has_run_, false)) return fail("the thread for etcd is stuck");
   if (!std::exchange(dispatcher_has_run_, false)) return fail("the thread for orders is stuck");
   return {};
@@ -52,7 +52,7 @@ Result<> Leader::check_pulse() {
 
 // Only the keeper uses the store, so it is the one to change it.
 void Leader::begin_round() {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   keeper_has_run_ = true;
   if (fresh_store_) store_ = *std::exchange(fresh_store_, std::nullopt);
 }
@@ -74,7 +74,7 @@ void Leader::stand_for_election(std::stop_token stop) {
 
 void Leader::serve_term(LeaderLease& lease, std::stop_token stop) {
   v1::Intent intent = lease.found();
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   ++terms_;
   cell_.emplace(config_.cell, config_.limits, now(), unix_ms());
   cell_->recall(intent);
@@ -93,13 +93,14 @@ void Leader::serve_term(LeaderLease& lease, std::stop_token stop) {
       stored_ = seal(intent, key_.load());
       cell_->handle_stored(intent.version());
     }
-    polled_.wait_for(lock, kPollInterval,
-                     [&] { return cell_->intent().version() != intent.version(); });
+    polled_.wait_for(lock, kPollInterval, [&]() PF_REQUIRES(mutex_) {
+      return cell_->intent().version() != intent.version();
+    });
   }
 }
 
 void Leader::end_term() {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   cell_.reset();
   for (auto [host, stream] : std::exchange(streams_, {})) stream->hang_up(kStandingBy);
 }
@@ -117,7 +118,7 @@ bool Leader::holds_lease() const { return cell_ && now() + kOrderLife <= lease_e
 void Leader::give_orders(std::stop_token stop) {
   std::string last_doubt;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
-    Lock lock(mutex_);
+    ScopedLock lock(mutex_);
     dispatcher_has_run_ = true;
     if (!holds_lease()) continue;
     bool was_in_roll_call = cell_->in_roll_call();
@@ -142,7 +143,7 @@ void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& repo
     copy = unseal(report.copy(), key_.load());
     if (!copy) report.clear_copy();
   }
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!cell_) return stream.hang_up(kStandingBy);
   if (report.number() == 1) {
     AgentStream* older = std::exchange(streams_[host], &stream);
@@ -164,7 +165,7 @@ void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& repo
 }
 
 void Leader::forget(const std::string& host, const AgentStream& stream) {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   auto known = streams_.find(host);
   if (known == streams_.end() || known->second != &stream) return;
   streams_.erase(known);
@@ -178,7 +179,7 @@ Result<> Leader::check_active() const {
   return {};
 }
 
-Result<> Leader::await(Lock& lock, std::string_view what,
+Result<> Leader::await(ScopedLock& lock, std::string_view what,
                        const std::function<Result<bool>()>& settled) {
   uint64_t term = terms_;
   Instant deadline = now() + kCallerPatience;
@@ -191,26 +192,27 @@ Result<> Leader::await(Lock& lock, std::string_view what,
 }
 
 Result<> Leader::look(const std::function<Result<>(Cell&)>& action) {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   PF_TRY(check_active());
   return action(*cell_);
 }
 
 Result<> Leader::change(const std::function<Result<>(Cell&)>& action, Doubt doubt) {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   PF_TRY(check_active());
   if (doubt == Doubt::kHeed && !cell_->trusts_intent()) return fail("{}", cell_->doubt());
   PF_TRY(action(*cell_));
   uint64_t version = cell_->intent().version();
   return await(lock, "etcd and the witnesses to store the change; see `pageferry hosts`",
-               [&] { return cell_->safe_version() >= version; });
+               [&]() PF_REQUIRES(mutex_) { return cell_->safe_version() >= version; });
 }
 
 Result<> Leader::grant_reboot(const std::string& host) {
-  Lock lock(mutex_);
+  ScopedLock lock(mutex_);
   PF_TRY(check_active());
   uint64_t ticket = PF_TRY(cell_->ask_to_reboot(host));
-  return await(lock, "the host's agent", [&] { return cell_->grant_reboot(host, ticket); });
+  return await(lock, "the host's agent",
+               [&]() PF_REQUIRES(mutex_) { return cell_->grant_reboot(host, ticket); });
 }
 
 }  // namespace pageferry::fleet

@@ -3,10 +3,10 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "base/mutex.h"
 #include "fleet/cell.h"
 #include "fleet/planner/config.h"
 #include "fleet/planner/leader_lease.h"
@@ -51,34 +51,33 @@ class Leader {
   Result<> grant_reboot(const std::string& host);
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
-
   void stand_for_election(std::stop_token stop);
   void serve_term(LeaderLease& lease, std::stop_token stop);
   void end_term();
   void begin_round();
   void complain(const Error& error);
   void give_orders(std::stop_token stop);
-  bool holds_lease() const;
-  Result<> check_active() const;
+  bool holds_lease() const PF_REQUIRES(mutex_);
+  Result<> check_active() const PF_REQUIRES(mutex_);
   // Waits a moment for `settled` to return true or fail, all within the present term.
-  Result<> await(Lock& lock, std::string_view what, const std::function<Result<bool>()>& settled);
+  Result<> await(ScopedLock& lock, std::string_view what,
+                 const std::function<Result<bool>()>& settled) PF_REQUIRES(mutex_);
 
   const PlannerConfig config_;
   Synchronized<SealKey> key_;
   Etcd store_;
   Instant next_complaint_;
 
-  std::mutex mutex_;
+  CheckedMutex mutex_;
   std::condition_variable_any polled_;
-  uint64_t terms_ = 0;
-  std::optional<Etcd> fresh_store_;
-  bool keeper_has_run_ = true;
-  bool dispatcher_has_run_ = true;
-  std::optional<Cell> cell_;
-  Instant lease_expiry_;
-  v1::SealedIntent stored_;
-  std::map<std::string, AgentStream*> streams_;
+  uint64_t terms_ PF_GUARDED_BY(mutex_) = 0;
+  std::optional<Etcd> fresh_store_ PF_GUARDED_BY(mutex_);
+  bool keeper_has_run_ PF_GUARDED_BY(mutex_) = true;
+  bool dispatcher_has_run_ PF_GUARDED_BY(mutex_) = true;
+  std::optional<Cell> cell_ PF_GUARDED_BY(mutex_);
+  Instant lease_expiry_ PF_GUARDED_BY(mutex_);
+  v1::SealedIntent stored_ PF_GUARDED_BY(mutex_);
+  std::map<std::string, AgentStream*> streams_ PF_GUARDED_BY(mutex_);
 
   std::jthread keeper_;
   std::jthread dispatcher_;

@@ -17,7 +17,7 @@ Session::Session(grpc::CallbackServerContext& context, Leader& leader, std::stri
 }
 
 void Session::send(v1::Orders orders) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (ending_) return;
   if (outbox_.size() == kMostUnsent) return end({grpc::UNAVAILABLE, "the agent does not read"});
   outbox_.push_back(std::move(orders));
@@ -25,7 +25,7 @@ void Session::send(v1::Orders orders) {
 }
 
 void Session::hang_up(std::string_view why) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   end({grpc::UNAVAILABLE, std::string(why)});
 }
 
@@ -39,12 +39,12 @@ void Session::end(grpc::Status status) {
 void Session::OnReadDone(bool ok) {
   if (!ok) return hang_up("the agent has hung up");
   leader_.hear(host_, *this, arriving_);
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!ending_) StartRead(&arriving_);
 }
 
 void Session::OnWriteDone(bool ok) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!ok && !ending_) ending_ = grpc::Status::CANCELLED;
   if (ending_) return Finish(*ending_);
   outbox_.pop_front();

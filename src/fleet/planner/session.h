@@ -3,9 +3,9 @@
 #include <grpcpp/grpcpp.h>
 
 #include <deque>
-#include <mutex>
 #include <optional>
 
+#include "base/mutex.h"
 #include "fleet/planner/leader.h"
 
 namespace pageferry::fleet {
@@ -23,16 +23,16 @@ class Session final : public grpc::ServerBidiReactor<v1::Report, v1::Orders>, pu
   void OnReadDone(bool ok) override;
   void OnWriteDone(bool ok) override;
   void OnDone() override;
-  void end(grpc::Status status);
+  void end(grpc::Status status) PF_REQUIRES(mutex_);
 
   grpc::CallbackServerContext& context_;
   Leader& leader_;
   const std::string host_;
   v1::Report arriving_;
 
-  std::mutex mutex_;  // Never held while calling the leader.
-  std::deque<v1::Orders> outbox_;
-  std::optional<grpc::Status> ending_;
+  CheckedMutex mutex_;  // Never held while calling the leader.
+  std::deque<v1::Orders> outbox_ PF_GUARDED_BY(mutex_);
+  std::optional<grpc::Status> ending_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry::fleet

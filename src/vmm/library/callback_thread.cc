@@ -32,15 +32,15 @@ CallbackThread::~CallbackThread() {
 }
 
 void CallbackThread::stop() {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   stopped_ = true;
   changed_.notify_one();
 }
 
 void CallbackThread::run() {
   for (;;) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return stopped_ || !jobs_.empty(); });
+    ScopedLock lock(mutex_);
+    changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return stopped_ || !jobs_.empty(); });
     if (stopped_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();

@@ -3,9 +3,9 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "vmm/library/shortage.h"
 
 namespace pageferry::vmm {
@@ -24,7 +24,7 @@ class CallbackThread {
   // Waits for memory rather than lose the job.
   void post(auto job) {
     retry_if_short([&] {
-      std::lock_guard lock(mutex_);
+      ScopedLock lock(mutex_);
       jobs_.emplace_back(std::move(job));
     });
     changed_.notify_one();
@@ -36,10 +36,10 @@ class CallbackThread {
  private:
   void run();
 
-  std::mutex mutex_;
+  CheckedMutex mutex_;
   std::condition_variable changed_;
-  std::deque<Job> jobs_;
-  bool stopped_ = false;
+  std::deque<Job> jobs_ PF_GUARDED_BY(mutex_);
+  bool stopped_ PF_GUARDED_BY(mutex_) = false;
   std::thread thread_;
 };
 

@@ -6,7 +6,7 @@
 namespace pageferry::vmm {
 
 Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callback) {
-  std::unique_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
   may_be_waiting_ = may_wait;
   lock.unlock();
@@ -18,7 +18,7 @@ Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callb
 }
 
 bool Steps::forbid() {
-  std::lock_guard lock(mutex_);
+  ScopedLock lock(mutex_);
   forbidden_ = true;
   return may_be_waiting_;
 }

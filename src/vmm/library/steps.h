@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "os/fd.h"
 #include "pageferry.h"
 
@@ -45,9 +45,9 @@ class Steps {
   std::optional<Result<Fd>> saved_;
   std::optional<Result<>> loaded_;
 
-  std::mutex mutex_;
-  bool forbidden_ = false;
-  bool may_be_waiting_ = false;
+  CheckedMutex mutex_;
+  bool forbidden_ PF_GUARDED_BY(mutex_) = false;
+  bool may_be_waiting_ PF_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pageferry::vmm

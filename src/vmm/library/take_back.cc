@@ -40,7 +40,7 @@ TakeBackThread::~TakeBackThread() {
 }
 
 void TakeBackThread::listen_to(Fd channel) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   next_channel_ = std::move(channel);
   bell_.ring();
 }
@@ -65,7 +65,7 @@ void TakeBackThread::read_recalls() {
     const auto* recall = received.message ? std::get_if<TakeBack>(&*received.message) : nullptr;
     if (recall != nullptr) retry_if_short([&] { accept(*recall); });
   }
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (!next_channel_) return;
   channel_ = std::exchange(next_channel_, {});
   done_.clear();

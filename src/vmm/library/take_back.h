@@ -2,10 +2,10 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "os/wait.h"
 #include "vmm/library/lent_region.h"
 #include "vmm/library/own_memory.h"
@@ -54,8 +54,8 @@ class TakeBackThread {
   std::list<Job> jobs_;  // Those that threads wait for come first.
   std::list<Job> done_;  // Which the agent has yet to be told of.
 
-  std::mutex mutex_;
-  Fd next_channel_;
+  CheckedMutex mutex_;
+  Fd next_channel_ PF_GUARDED_BY(mutex_);
   std::atomic<bool> stopped_ = false;
   EventFd bell_;
   std::thread thread_;

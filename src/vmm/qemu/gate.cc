@@ -50,20 +50,20 @@ Result<> Gate::install() {
 }
 
 Result<> Gate::shut() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (state_ == State::kSpoiled) return fail("the VM was started or reset while it was saved");
   state_ = State::kShut;
   return {};
 }
 
 void Gate::enter(State state) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   state_ = state;
   changed_.notify_all();
 }
 
 void Gate::pass(std::string_view what) {
-  std::unique_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   if (state_ == State::kSaving) state_ = State::kSpoiled;
   if (state_ == State::kLoading) {
     fmt::print(stderr, "pageferry: QEMU was told to {} a VM that it was still loading\n", what);
@@ -72,7 +72,7 @@ void Gate::pass(std::string_view what) {
   if (state_ == State::kShut) {
     fmt::print(stderr, "pageferry: the {} waits until this host owns the VM\n", what);
   }
-  changed_.wait(lock, [&] { return state_ != State::kShut; });
+  changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return state_ != State::kShut; });
   if (state_ == State::kMoved) ::_exit(EXIT_SUCCESS);
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "vmm/qemu/exports.h"
 
 namespace pageferry::qemu {
@@ -36,9 +36,9 @@ class Gate {
   void enter(State state);
 
   Notifier machine_built_;
-  std::mutex mutex_;
+  CheckedMutex mutex_;
   std::condition_variable changed_;
-  State state_ = State::kOpen;
+  State state_ PF_GUARDED_BY(mutex_) = State::kOpen;
 };
 
 }  // namespace pageferry::qemu
