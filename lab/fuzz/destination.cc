@@ -1,7 +1,7 @@
 // Sets a hostile source and a hostile VMM on a Destination, with events in any order that the
 // agent's threads could produce.
 
-#include "core/handover/destination.h"
+#include "core/migration/destination.h"
 
 #include <memory>
 

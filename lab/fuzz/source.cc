@@ -1,7 +1,7 @@
 // Sets a hostile destination and a hostile VMM on a Source, with events in any order that the
 // agent's threads could produce.
 
-#include "core/handover/source.h"
+#include "core/migration/source.h"
 
 #include "fuzz/hostile.h"
 #include "fuzz/logged_guest.h"

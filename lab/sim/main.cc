@@ -8,8 +8,8 @@
 #include <random>
 #include <thread>
 
-#include "core/handover/destination.h"
-#include "core/handover/source.h"
+#include "core/migration/destination.h"
+#include "core/migration/source.h"
 #include "sim/run.h"
 
 namespace pageferry::sim {

@@ -36,11 +36,11 @@ plant(write_to_a_placed_page "no write after sealing" transfer/receiver.cc
 plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
       "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
-plant(dead_agent_heard "right memory" handover/destination.cc
+plant(dead_agent_heard "right memory" migration/destination.cc
       "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 11908 3)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
-plant(lost_wakeup "fault service" handover/destination.cc
+plant(lost_wakeup "fault service" migration/destination.cc
       "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ =" "scanned_ =")
@@ -56,7 +56,7 @@ plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
       "if (!agrees_to_keep()) return" "if (!asked_to_keep_ || stage() >= kHandedOver) return")
 plant(run_before_handover "one runner" handover/destination_handover.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
-plant(state_sent_once "it completes" handover/source.cc
+plant(state_sent_once "it completes" migration/source.cc
       "state_witnesses_.remove(lane);" "" 6241)
 plant(frames_lost_with_their_lane "it ends" transfer/block_table.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
@@ -75,7 +75,7 @@ plant(loan_of_an_unsettled_block "right memory" lending/lending.cc
       "(settled & touched) != 0) {" "(settled |= touched) != 0) {")
 plant(budget_forgotten_by_a_new_agent "lending budget" lending/lending.cc
       "figures_.lent_bytes += account.lent_bytes" "" 424)
-plant(done_before_taking_back "right memory" handover/destination.cc
+plant(done_before_taking_back "right memory" migration/destination.cc
       "!placement_->unfinished_work()" "true")
 plant(held_loan_after_recall "no loan after recall" lending/lending.cc
       "if (!account.lends()) return"

@@ -3,11 +3,8 @@ pageferry_library(core
   SOURCES
     block_ledger.cc
     handover/admission.cc
-    handover/destination.cc
     handover/destination_handover.cc
     handover/ledger.cc
-    handover/observation.cc
-    handover/source.cc
     handover/source_handover.cc
     lending/lending.cc
     lending/spans.cc
@@ -19,6 +16,9 @@ pageferry_library(core
     link/link_scheduler.cc
     link/pacer.cc
     link/reconnector.cc
+    migration/destination.cc
+    migration/observation.cc
+    migration/source.cc
     stats/change_curve.cc
     stats/forecast.cc
     stats/stalls.cc
@@ -37,11 +37,8 @@ pageferry_library(core
 pageferry_test(core
   SOURCES
     handover/admission_test.cc
-    handover/handover_test.cc
-    handover/stages_test.cc
     handover/ledger_test.cc
-    handover/placing_test.cc
-    handover/postcopy_test.cc
+    handover/stages_test.cc
     last_scan_test.cc
     lending/lending_test.cc
     link/bulk_share_test.cc
@@ -51,6 +48,9 @@ pageferry_test(core
     link/link_scheduler_test.cc
     link/pacer_test.cc
     link/reconnector_test.cc
+    migration/handover_test.cc
+    migration/placing_test.cc
+    migration/postcopy_test.cc
     stats/change_curve_test.cc
     stats/forecast_test.cc
     stats/stalls_test.cc

@@ -1,4 +1,4 @@
-#include "core/handover/test_pair.h"
+#include "core/migration/test_pair.h"
 
 namespace pageferry {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "core/handover/destination.h"
+#include "core/migration/destination.h"
 #include "driver/breaks.h"
 #include "driver/migration.h"
 #include "driver/receive_lane.h"

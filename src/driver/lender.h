@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "core/handover/destination.h"
 #include "core/lending/lending.h"
+#include "core/migration/destination.h"
 #include "driver/placement_driver.h"
 #include "driver/seam/environment.h"
 #include "driver/shared_core.h"

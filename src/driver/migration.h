@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/handover/ending.h"
-#include "core/handover/observation.h"
+#include "core/migration/observation.h"
 #include "driver/host.h"
 #include "driver/seam/environment.h"
 #include "driver/shared_core.h"

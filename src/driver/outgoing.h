@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/handover/source.h"
+#include "core/migration/source.h"
 #include "driver/migration.h"
 #include "driver/scanner.h"
 #include "driver/send_lane.h"

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/synchronized.h"
-#include "core/handover/destination.h"
+#include "core/migration/destination.h"
 #include "driver/host.h"
 #include "driver/placement_driver.h"
 #include "driver/seam/connection.h"

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/synchronized.h"
-#include "core/handover/source.h"
 #include "core/link/reconnector.h"
+#include "core/migration/source.h"
 #include "driver/host.h"
 #include "driver/seam/environment.h"
 #include "driver/seam/leaving_vm.h"

@@ -6,7 +6,7 @@
 
 #include <string_view>
 
-#include "core/handover/observation.h"
+#include "core/migration/observation.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {

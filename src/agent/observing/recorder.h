@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "core/handover/observation.h"
+#include "core/migration/observation.h"
 #include "pageferry/v1/recording.pb.h"
 
 namespace pageferry {

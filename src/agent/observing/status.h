@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "core/handover/admission.h"
-#include "core/handover/summary.h"
+#include "core/migration/summary.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {

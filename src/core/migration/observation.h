@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/histogram.h"
-#include "core/handover/summary.h"
 #include "core/link/cuts.h"
+#include "core/migration/summary.h"
 #include "core/stats/stalls.h"
 
 namespace pageferry {

@@ -3,11 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "core/handover/observation.h"
 #include "core/handover/source_handover.h"
-#include "core/handover/summary.h"
 #include "core/link/lane_status.h"
 #include "core/link/reconnector.h"
+#include "core/migration/observation.h"
+#include "core/migration/summary.h"
 #include "core/transfer/passes.h"
 #include "core/transfer/sender.h"
 

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "core/handover/destination_handover.h"
-#include "core/handover/observation.h"
-#include "core/handover/summary.h"
 #include "core/link/lane_status.h"
+#include "core/migration/observation.h"
+#include "core/migration/summary.h"
 #include "core/transfer/pending_faults.h"
 #include "core/transfer/placement.h"
 #include "core/transfer/receiver.h"

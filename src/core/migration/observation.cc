@@ -1,4 +1,4 @@
-#include "core/handover/observation.h"
+#include "core/migration/observation.h"
 
 namespace pageferry {
 

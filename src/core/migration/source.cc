@@ -1,4 +1,4 @@
-#include "core/handover/source.h"
+#include "core/migration/source.h"
 
 #include <cmath>
 

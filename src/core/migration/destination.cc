@@ -1,4 +1,4 @@
-#include "core/handover/destination.h"
+#include "core/migration/destination.h"
 
 #include "core/lending/lending.h"
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "core/handover/destination.h"
-#include "core/handover/source.h"
+#include "core/migration/destination.h"
+#include "core/migration/source.h"
 #include "core/testing.h"
 
 namespace pageferry {
