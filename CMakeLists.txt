@@ -5,7 +5,14 @@ include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)
 include(cmake/Targets.cmake)
 
-# Each folder depends only on those above it.
+# Each folder depends only on those above it. cmake/Layers.cmake has the exact rules.
+file(GLOB_RECURSE layered CONFIGURE_DEPENDS src/*.h src/*.cc)
+add_custom_command(OUTPUT layers.checked DEPENDS cmake/Layers.cmake ${layered}
+  COMMAND ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/Layers.cmake
+  COMMAND ${CMAKE_COMMAND} -E touch layers.checked
+  COMMENT "Checking who includes whom")
+add_custom_target(layers ALL DEPENDS layers.checked)
+
 add_subdirectory(src/base)
 add_subdirectory(src/wire)
 add_subdirectory(src/core)
