@@ -29,8 +29,8 @@ struct Costs {
   Rate collect{768.0 * kGiB / 0.04};  // Of memory, whose dirty log the VMM hands in.
   Duration vmm_command = 50us;
 
-  Duration trap = 15us;  // A vCPU's own way into the kernel and back, apart from being woken.
-  Duration touch = 2us;  // Checking or rewriting one record.
+  Duration trap = 15us;        // A vCPU's own way into the kernel and back, apart from being woken.
+  Duration touch_block = 1us;  // Checking or rewriting it.
   Duration logged_write = 2us;  // The first to a block since the log last reported it.
 };
 

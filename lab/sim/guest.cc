@@ -20,6 +20,7 @@ Guest::Guest(World& world, size_t number)
   }
   for (size_t at = 0; at < state_.size(); at += 1000) state_[at] = std::byte(world.dice.next());
   if (plan_.hole_share > 0) punch_holes();
+  if (plan_.workload) vcpus_.emplace(world, *this);
 }
 
 void Guest::punch_holes() {
@@ -41,6 +42,7 @@ void Guest::run_on(Vmm& vmm) {
   has_moved_ = !at_source;
   has_stayed_ = at_source && run_ > 0;
   runner_ = &vmm;
+  if (vcpus_) return vcpus_->resume(!at_source);
   for (unsigned vcpu = 0; vcpu < plan_.vcpus; ++vcpu) think();
 }
 
@@ -48,6 +50,7 @@ void Guest::stop_on(const Vmm& vmm) {
   if (runner_ != &vmm) return;
   runner_ = nullptr;
   ++run_;
+  if (vcpus_) vcpus_->pause();
 }
 
 uint64_t Guest::draw_block() {
@@ -112,17 +115,20 @@ void Guest::think() {
 
 void Guest::operate(uint64_t block, uint64_t run) {
   if (run != run_) return;
-  PageIndex page = page_of(block);
   if (!runner_->can_touch(block))
     return runner_->trap_at(block, [=, this] { operate(block, run); });
 
+  touch(block, world_.dice.fraction() < plan_.write_share);
+  think();
+}
+
+bool Guest::touch(uint64_t block, bool writes) {
   runner_->note_touch(block);
   read(*runner_, block);
-  if (world_.dice.fraction() < plan_.write_share) {
-    truth_[block] = draw_content();
-    runner_->store(page, block, truth_[block]);
-  }
-  think();
+  if (!writes) return false;
+  // A scenario's guest writes only new data.
+  truth_[block] = vcpus_ ? truth_[block] % (kGarbage - 1) + 1 : draw_content();
+  return runner_->store(page_of(block), block, truth_[block]);
 }
 
 // Some contents are common, so that a block often returns to what it held before.

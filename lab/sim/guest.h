@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/layout.h"
-#include "sim/world.h"
+#include "sim/vcpus.h"
 
 namespace pageferry::sim {
 
@@ -25,6 +25,7 @@ class Guest {
   const std::vector<bool>& allocated_at_first() const { return allocated_at_first_; }
   // What its VMM saves when it is paused.
   const std::vector<std::byte>& state() const { return state_; }
+  const std::optional<Vcpus>& vcpus() const { return vcpus_; }  // Only in a scenario.
   Vmm* runner() const { return runner_; }
   // It has run on at the source since it was paused, so what was sent is out of date.
   bool has_stayed() const { return has_stayed_; }
@@ -43,6 +44,8 @@ class Guest {
   Extent extent_of(uint64_t block) const;
   PageRange pages_of(Extent pages) const;
   PageIndex page_of(uint64_t block) const;
+  // Reads or rewrites a block that the runner has. Returns true if its dirty log takes note.
+  bool touch(uint64_t block, bool writes);
   void read(const Vmm& vmm, uint64_t block) const;
   void check_page(const Vmm& vmm, PageIndex page) const;
 
@@ -60,6 +63,7 @@ class Guest {
   std::vector<bool> allocated_at_first_;  // By chunk.
   std::vector<std::byte> state_;
   bool has_lacked_room_ = false;
+  std::optional<Vcpus> vcpus_;
   Vmm* runner_ = nullptr;
   uint64_t run_ = 0;  // Counts its stops, each of which cancels the operations that were due.
   bool has_moved_ = false;

@@ -11,6 +11,7 @@
 #include "core/migration/destination.h"
 #include "core/migration/source.h"
 #include "sim/run.h"
+#include "sim/scenario.h"
 
 namespace pageferry::sim {
 namespace {
@@ -28,6 +29,8 @@ struct Options {
   bool figures = false;
   bool trace = false;
   bool full_size = false;
+  std::string scenario;
+  std::string memory;
 };
 
 // Workers are processes, so that a failed assertion in the core ends only one seed.
@@ -141,6 +144,14 @@ int run_full_size() {
   return tally.completed == 1 && tally.mishaps == plan.mishaps.size() ? 0 : 1;
 }
 
+Result<> run_scenario(const Options& options) {
+  std::optional<uint64_t> memory;
+  if (!options.memory.empty()) memory = PF_TRY(parse_size(options.memory));
+  Plan plan = PF_TRY(read_scenario(options.scenario, memory, options.first));
+  fmt::print("{}\n", play_scenario(plan, options.trace));
+  return {};
+}
+
 }  // namespace
 }  // namespace pageferry::sim
 
@@ -148,7 +159,8 @@ int main(int argc, char** argv) {
   using namespace pageferry::sim;
   Options options;
   CLI::App app(
-      "Drives pageferry's core on virtual time, through mishaps, and checks its promises.");
+      "Drives pageferry's core and driver on virtual time, through mishaps, and checks its "
+      "promises.");
   auto* seeds = app.add_option("--seeds", options.seeds, "How many seeds: 5000, or 1 with --seed");
   auto* seed = app.add_option("--seed", options.first, "The first seed; otherwise a fresh one");
   app.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1U, kMostJobs));
@@ -163,7 +175,16 @@ int main(int argc, char** argv) {
   app.add_flag("--figures", options.figures, "Print how each run used the link");
   app.add_flag("--trace", options.trace, "Print all that happens");
   app.add_flag("--full-size", options.full_size, "Move one VM of 768 GiB and 300 vCPUs instead");
+  auto* scenario = app.add_option("--scenario", options.scenario,
+                                  "Play this scenario file instead, and print its report");
+  app.add_option("--memory", options.memory, "Give each of its VMs this much, such as 768GiB")
+      ->needs(scenario);
   CLI11_PARSE(app, argc, argv);
+  if (*scenario) {
+    pageferry::Result<> played = run_scenario(options);
+    if (!played) fmt::print(stderr, "{}\n", played.error().message);
+    return played ? 0 : 1;
+  }
   if (*seed && !*seeds) options.seeds = 1;
   options.jobs = std::min<uint64_t>(options.jobs, options.seeds);
   return options.full_size ? run_full_size() : run_seeds(options);

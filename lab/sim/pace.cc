@@ -94,7 +94,7 @@ void Pace::count_missing_lanes(int change) {
 }
 
 bool Pace::steady_since(Instant time) const {
-  return plan_.punctual && missing_lanes_ == 0 && time >= steady_from_;
+  return plan_.punctual && !plan_.costs && missing_lanes_ == 0 && time >= steady_from_;
 }
 
 uint64_t Pace::queued(bool bulk) const {

@@ -91,8 +91,6 @@ void draw_saturation(Dice& dice, Plan& plan) {
   plan.mishaps.push_back(mishap);
 }
 
-size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }
-
 // Busy postcopies with the agent's usual lanes. They go to host 1, from `sources` hosts.
 void draw_crowd(Dice& dice, Plan& plan, size_t sources, size_t count) {
   plan.saturating = true;

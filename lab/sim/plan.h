@@ -105,6 +105,9 @@ struct Plan {
 // machine, and migrations that first see their path through a queue.
 enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers };
 
+// The number of a source host. Host 1 is a destination.
+inline size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }
+
 Plan draw_plan(Family family, uint64_t seed);
 // 768 GiB and 300 vCPUs, with a cut and a crash of both agents in postcopy.
 Plan full_size_plan();

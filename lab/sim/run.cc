@@ -47,6 +47,11 @@ void Run::play(Tally& tally) {
   tally.time += world_.timeline.now().time_since_epoch();
 }
 
+void Run::linger(Duration time) {
+  for (Instant end = world_.timeline.now() + time; world_.timeline.now() < end;)
+    world_.timeline.advance();
+}
+
 void Run::start(size_t vm) {
   Fate& fate = fates_[vm];
   // Hosts cannot know of each other before their first frames have arrived.

@@ -23,6 +23,11 @@ class Run {
   // Adds to the tally. A broken promise ends the process.
   void play(Tally& tally);
   std::string figures() const { return world_.pace.figures(); }
+  // Lets the guests run on.
+  void linger(Duration time);
+
+  const Guest& guest(size_t vm) const { return guests_[vm]; }
+  Host& host_of(size_t vm, Role side);
 
  private:
   // What has befallen one VM, and so what may become of it.
@@ -47,7 +52,6 @@ class Run {
   };
 
   void start(size_t vm);
-  Host& host_of(size_t vm, Role side);
 
   // In mishaps.cc.
   void count_call(size_t vm, Role side, Stage stage);

@@ -17,7 +17,7 @@ Content Vmm::view(uint64_t block) const {
 }
 
 bool Vmm::can_touch(uint64_t block) const {
-  return is_mapped(guest_.page_of(block)) || lent_.contains(block);
+  return !trapping_ || is_mapped(guest_.page_of(block)) || lent_.contains(block);
 }
 
 void Vmm::trap_at(uint64_t block, std::function<void()> retry) {

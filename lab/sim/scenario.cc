@@ -1,0 +1,113 @@
+#include "sim/scenario.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "sim/run.h"
+
+namespace pageferry::sim {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The guests run for this long before and after, as in the benchmark.
+constexpr Duration kMargin = 1s;
+
+Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
+  if (memory) vm["memory"] = *memory;
+  guest::Workload workload = PF_TRY(guest::parse_workload(vm.dump(), "", seed));
+  return VmPlan{.shapes = workload.regions,
+                .start = kMargin + from_seconds(vm.value("start_after_ms", 0.0) / 1e3),
+                .passes = vm["precopy_passes"].is_null() ? -1 : vm["precopy_passes"].get<int64_t>(),
+                .vcpus = static_cast<unsigned>(workload.vcpus()),
+                .zero_share = workload.zero_fraction,
+                .lend_pages = workload.lend_pages,
+                .dirty_log = workload.dirty_log,
+                .workload = workload};
+}
+
+Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uint64_t seed) {
+  Json link = scenario.value("link", Json::object());
+  if (link.contains("packets") || !scenario.value("events", Json::array()).empty()) {
+    return fail(Error::Kind::kInvalid,
+                "events and links of packets are not simulated; use ./dev bench");
+  }
+  Plan plan{.seed = seed,
+            .rate = Rate::gbit(link.value("gbit", 25.0)),
+            .delay = from_seconds(link.value("delay_us", 200.0) / 1e6),
+            .urgent_lanes = 8,
+            .bulk_lanes = 6,
+            .costs = Costs()};
+  size_t sources = std::max<size_t>(scenario.value("sources", 1), 1);
+  for (const Json& vm : scenario.at("vms")) {
+    size_t number = plan.vms.size();
+    plan.vms.push_back(PF_TRY(read_vm(vm, memory, guest::derive(seed, number))));
+    plan.vms.back().from = source_host(number % sources);
+  }
+  if (plan.vms.empty()) return fail(Error::Kind::kInvalid, "the scenario has no VM");
+  return plan;
+}
+
+double rounded(double value) { return std::round(value * 1e3) / 1e3; }
+double in_s(Duration time) { return rounded(to_seconds(time)); }
+double in_ms(Duration time) { return rounded(to_seconds(time) * 1e3); }
+
+Json report_on(const Histogram& faults) {
+  return {{"count", faults.count()},
+          {"p50_ms", in_ms(faults.quantile(0.5))},
+          {"p99_ms", in_ms(faults.quantile(0.99))},
+          {"max_ms", in_ms(faults.max())}};
+}
+
+Json report_on(const Guest& guest, const Summary& source) {
+  const Record& record = source.record;
+  const Vcpus& vcpus = *guest.vcpus();
+  Instant resumed = std::min(source.resumed, record.ended);
+  return {{"memory", format_size(guest.layout().bytes())},
+          {"outcome", name_of(record.stage)},
+          {"passes", record.passes},
+          {"bytes", source.transferred_bytes},
+          {"precopy_s", in_s(std::min(record.paused, record.ended) - record.started)},
+          {"blackout_ms", in_ms(vcpus.blackout())},
+          {"postcopy_s", record.needed_postcopy != 0 ? in_s(record.ended - resumed) : 0},
+          {"total_s", in_s(record.ended - record.started)},
+          {"stall_s", in_s(vcpus.stall())},
+          {"late_s", rounded(vcpus.late_s())},
+          {"faults", report_on(vcpus.faults())},
+          {"local_faults", report_on(vcpus.local_faults())}};
+}
+
+}  // namespace
+
+Result<Plan> read_scenario(const std::filesystem::path& file, std::optional<uint64_t> memory,
+                           uint64_t seed) {
+  std::ifstream text(file);
+  if (!text) return fail(Error::Kind::kInvalid, "cannot read {}", file.string());
+  try {
+    return read_plan(Json::parse(text), memory, seed);
+  } catch (const Json::exception& error) {
+    return fail(Error::Kind::kInvalid, "reading {}: {}", file.string(), error.what());
+  }
+}
+
+std::string play_scenario(const Plan& plan, bool tracing) {
+  Run run(plan, tracing);
+  Run::Tally tally;
+  run.play(tally);
+  auto cores = [&](Role side) {
+    Duration busy = run.host_of(0, side).process().cpu_time();
+    return rounded(to_seconds(busy) / to_seconds(tally.time - kMargin));
+  };
+  Json report{
+      {"seed", plan.seed},
+      {"agents",
+       {{"source_cores", cores(Role::kSource)}, {"destination_cores", cores(Role::kDestination)}}}};
+  run.linger(kMargin);
+  for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
+    const Guest& guest = run.guest(vm);
+    report["vms"].push_back(report_on(guest, *run.host_of(vm, Role::kSource).recall(guest)));
+  }
+  return report.dump(2);
+}
+
+}  // namespace pageferry::sim
