@@ -21,6 +21,7 @@ else()
   add_test(NAME sim_hiccups COMMAND pageferry-sim --family hiccups --seeds 200)
   add_test(NAME sim_hidden_queue COMMAND pageferry-sim --seed 95426)
   add_test(NAME sim_lost_queue COMMAND pageferry-sim --seed 4283928585)
+  add_test(NAME sim_full_socket_after_a_long_stop COMMAND pageferry-sim --seed 126962)
   add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
   set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.

@@ -81,6 +81,11 @@ Duration Reconnector::patience(Instant now) const {
   return overtaken ? std::min(call_patience_, kSlowAnswer * settings_.silence) : call_patience_;
 }
 
+Instant Reconnector::next_look(Instant now) const {
+  if (!up_) return now + settings_.silence;
+  return now < slow_until_ ? slow_until_ : kNever;
+}
+
 // An outage is made longer by a sixteenth at most.
 Duration Reconnector::pause(Instant now) const {
   return std::clamp<Duration>((now - down_since_) / 16, 1ms, settings_.silence);

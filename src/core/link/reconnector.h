@@ -42,8 +42,8 @@ class Reconnector {
 
   // The connection is given up after this long without a byte.
   Duration patience(Instant now) const;
-  // When to ask for that again, since other lanes may shorten it.
-  Instant next_look(Instant now) const { return up_ ? kNever : now + settings_.silence; }
+  // When to ask for that again, since other lanes may shorten it, and allowances run out.
+  Instant next_look(Instant now) const;
   // How long to wait before the next turn.
   Duration pause(Instant now) const;
 

@@ -98,6 +98,16 @@ TEST_F(ReconnectorTest, OneLongStopOfTheDestinationIsSoonForgotten) {
   EXPECT_EQ(callers(kNone, kStart + 18s).size(), lanes_.size());
 }
 
+// A lane whose socket is full sends no heartbeats, so nothing else would wake it.
+TEST_F(ReconnectorTest, ALaneLooksAgainWhenItsAllowanceForALongStopEnds) {
+  Instant now = kStart + 50s;
+  come_up(lanes_[2], now, 40s);
+  Instant look = lanes_[2].next_look(now);
+  ASSERT_LE(look, now + 8s);
+  EXPECT_EQ(lanes_[2].patience(look), 200ms);
+  EXPECT_EQ(lanes_[2].next_look(look), kNever);
+}
+
 TEST_F(ReconnectorTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
   come_up(lanes_[0], kStart + 1s, 900ms);
   EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
