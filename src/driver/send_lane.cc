@@ -76,7 +76,9 @@ Result<> SendLane::serve(Connection& connection) {
 Result<> SendLane::sleep(Connection& connection, Instant until) {
   Instant time = now();
   until = std::min(until, reconnector_.next_look(time));
-  return connection.wait(core_.event(lane_), until, reconnector_.patience(time));
+  Duration patience = reconnector_.patience(time);
+  reconnector_.handle_sleep(std::min(until, time + patience));
+  return connection.wait(core_.event(lane_), until, patience);
 }
 
 Result<> SendLane::receive(Connection& connection) {

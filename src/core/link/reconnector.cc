@@ -52,7 +52,8 @@ bool Reconnector::take_turn(Need need, Instant now) {
 
 void Reconnector::handle_frame(Instant now) {
   Instant silent_since = std::exchange(heard_, now);
-  if (now - silent_since > settings_.patience()) note_slowness(now - silent_since, now);
+  Duration silence = std::min(now, listening_until_) - silent_since;
+  if (silence > settings_.patience()) note_slowness(silence, now);
   if (std::exchange(up_, true)) return;
   is_new_ = false;
   calls_ = 0;

@@ -36,6 +36,9 @@ class Reconnector {
 
   // True if the lane is to call now, and false if it stands by for another pause.
   bool take_turn(Need need, Instant now);
+  // The lane waits for frames until then at most. If it is any later in reading one, this host was
+  // held up, and the destination is not to blame.
+  void handle_sleep(Instant until) { listening_until_ = until; }
   void handle_frame(Instant now);
   // Returns true if the lane had been up.
   bool handle_down(Instant now);
@@ -64,6 +67,7 @@ class Reconnector {
   Instant heard_;        // Or called.
   Duration slowness_{};  // The longest recent silence that ended in a frame.
   Instant slow_until_;
+  Instant listening_until_ = kNever;
 };
 
 }  // namespace pageferry

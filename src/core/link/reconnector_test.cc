@@ -108,6 +108,15 @@ TEST_F(ReconnectorTest, ALaneLooksAgainWhenItsAllowanceForALongStopEnds) {
   EXPECT_EQ(lanes_[2].next_look(look), kNever);
 }
 
+TEST_F(ReconnectorTest, AStopOfTheSourceIsNotTakenForASlowDestination) {
+  Instant now = kStart + 4s;
+  come_up(lanes_[2], now, 0s);
+  lanes_[2].handle_sleep(now + 50ms);
+  lanes_[2].handle_frame(now + 1s);
+  EXPECT_EQ(lanes_[2].patience(now + 1s), 200ms);
+  EXPECT_TRUE(lanes_[3].take_turn(kNone, now + 1s));
+}
+
 TEST_F(ReconnectorTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
   come_up(lanes_[0], kStart + 1s, 900ms);
   EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
