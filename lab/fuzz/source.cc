@@ -53,7 +53,7 @@ class SourceFuzzer {
       case 3:
         return task_ == Task::kNone ? begin_task() : finish_task();
       case 4:
-        return upset();
+        return input_.flag() ? upset() : step_pool();
       case 5:
         if (guest_ && source_->stage() < Stage::kPaused) return guest_->write(input_);
         [[fallthrough]];
@@ -91,6 +91,33 @@ class SourceFuzzer {
     }
   }
 
+  // Up to four threads of the hash pool are at work, and finish in any order.
+  void step_pool() {
+    std::optional<Comparison>& job = comparisons_[input_.below(comparisons_.size())];
+    if (!job) {
+      job = source_->poll_comparison(input_.flag() ? Channel::kUrgent : Channel::kBulk);
+      if (job) check_batch(job->batch, 4 * kChunkBytes);
+      return;
+    }
+    BlockMask unchanged = input_.mask();
+    for (Piece& piece : job->batch) {
+      piece.unchanged |= piece.to_compare() & unchanged;
+      piece.compared = true;
+    }
+    source_->handle_compared(*std::exchange(job, {}), now_);
+  }
+
+  void check_batch(const Batch& batch, uint64_t most_bytes) {
+    uint64_t doubtful_bytes = 0;
+    for (const Piece& piece : batch) {
+      PF_CHECK(layout_.contains(piece.chunk, piece.blocks) && !has_ended(source_->stage()));
+      doubtful_bytes += bytes_of(piece.doubtful());
+      if (piece.final && !piece.compared) check_is_clean(piece.chunk, piece.unchanged);
+      if (guest_) guest_->handle_read(piece);
+    }
+    PF_CHECK(doubtful_bytes <= most_bytes);
+  }
+
   // A destination that keeps in step lets the fuzzer reach the late stages.
   wire::Status echo() const { return {std::max(source_->stage(), Stage::kCopying), kAttempt}; }
 
@@ -120,14 +147,7 @@ class SourceFuzzer {
       std::visit([&](const auto& sent) { note_sent(lanes_[id.value], sent); }, frame);
     };
     if (const auto* batch = std::get_if<Batch>(&next)) {
-      uint64_t doubtful_bytes = 0;
-      for (const Piece& piece : *batch) {
-        PF_CHECK(layout_.contains(piece.chunk, piece.blocks) && !has_ended(source_->stage()));
-        doubtful_bytes += bytes_of(piece.doubtful());
-        if (piece.final) check_is_clean(piece.chunk, piece.unchanged);
-        if (guest_) guest_->handle_read(piece);
-      }
-      PF_CHECK(doubtful_bytes <= kChunkBytes);
+      check_batch(*batch, kChunkBytes);
       lanes_[id.value].examining = *batch;
     } else if (const auto* frames = std::get_if<ChunkFrames>(&next)) {
       std::ranges::for_each(*frames, send);
@@ -229,6 +249,7 @@ class SourceFuzzer {
     source_.reset();
     if (guest_) guest_->stop_log();
     lanes_ = {};
+    comparisons_ = {};
     task_ = Task::kNone;
     if (ledger_.reopen()) source_.emplace(ledger_.get(), link_, Settings{}, now_);
   }
@@ -266,6 +287,7 @@ class SourceFuzzer {
   std::optional<Source> source_;
   wire::Decoder decoder_;
   std::array<Lane, LaneId::kCount> lanes_;
+  std::array<std::optional<Comparison>, 4> comparisons_;
   Task task_ = Task::kNone;
   Scan scan_;
 

@@ -4,6 +4,35 @@
 namespace pageferry::sim {
 namespace {
 
+// Reads one block, with its content for its fingerprint.
+bool is_unchanged(Migration& migration, const Vmm& vmm, const Piece& piece, unsigned index) {
+  if ((piece.to_compare() >> index & 1) == 0) return false;
+  Content content = vmm.memory()[piece.chunk.value * kChunkBlocks + index];
+  return migration.ledger().fingerprints(piece.chunk)[index] == Fingerprint{content, 1};
+}
+
+struct Effort {
+  void add_comparing(const Piece& piece) {
+    BlockMask hashed = piece.to_compare();
+    hashed_bytes += bytes_of(hashed);
+    runs += std::popcount(hashed & ~(hashed << 1));
+  }
+
+  void spend(Migration& migration) const {
+    Process& process = migration.process();
+    process.work([&](const Costs& costs) {
+      Duration hashing = costs.hash.time_for(hashed_bytes) + runs * costs.hash_run;
+      Duration reading = hashed_bytes > 0 ? process.queue_for_memory(hashed_bytes) : 0s;
+      return std::max(hashing, reading) + costs.copy.time_for(copied_bytes);
+    });
+    migration.note_work();
+  }
+
+  uint64_t hashed_bytes = 0;
+  uint64_t copied_bytes = 0;
+  uint64_t runs = 0;
+};
+
 // As agent/migration/differ.cc, with each content for its own fingerprint.
 class Reader final : public driver::BatchReader {
  public:
@@ -15,8 +44,7 @@ class Reader final : public driver::BatchReader {
     found_ = given_ = 0;
     Effort effort;
     for (Piece& piece : batch) diff(piece, effort);
-    process.work([&](const Costs& costs) { return time_for(effort, costs); });
-    migration_.note_work();
+    effort.spend(migration_);
     return {};
   }
 
@@ -28,12 +56,6 @@ class Reader final : public driver::BatchReader {
   Result<> check_data() const override { return {}; }
 
  private:
-  struct Effort {
-    uint64_t hashed_bytes = 0;
-    uint64_t copied_bytes = 0;
-    uint64_t runs = 0;
-  };
-
   void diff(Piece& piece, Effort& effort) {
     std::span fingerprints = migration_.ledger().fingerprints(piece.chunk);
     const Content* memory = &vmm_.memory()[piece.chunk.value * kChunkBlocks];
@@ -41,21 +63,13 @@ class Reader final : public driver::BatchReader {
       unsigned index = std::countr_zero(left);
       BlockMask bit = BlockMask{1} << index;
       Content content = memory[index];
-      if ((piece.comparable & bit) != 0 && fingerprints[index] == Fingerprint{content, 1}) continue;
+      if (is_unchanged(migration_, vmm_, piece, index)) continue;
       if (!piece.final) fingerprints[index] = {content, 1};
       if (content != kZeros) data_.at(found_++) = content;
       (content == kZeros ? piece.changes.zeros : piece.changes.data) |= bit;
     }
-    BlockMask hashed = piece.doubtful() & piece.comparable;
-    effort.hashed_bytes += bytes_of(hashed);
-    effort.runs += std::popcount(hashed & ~(hashed << 1));
+    effort.add_comparing(piece);
     if (!piece.final) effort.copied_bytes += bytes_of(piece.changes.data | piece.changes.zeros);
-  }
-
-  Duration time_for(const Effort& effort, const Costs& costs) const {
-    Duration hashing = costs.hash.time_for(effort.hashed_bytes) + effort.runs * costs.hash_run;
-    return std::max(hashing, migration_.process().queue_for_memory(effort.hashed_bytes)) +
-           costs.copy.time_for(effort.copied_bytes);
   }
 
   Migration& migration_;
@@ -150,6 +164,20 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
 
   std::unique_ptr<driver::BatchReader> make_reader() override {
     return std::make_unique<Reader>(migration_, vmm_);
+  }
+
+  // As agent/migration/comparer.cc.
+  void compare(Batch& batch) const override {
+    if (!migration_.world().plan.costs) process_.sleep(migration_.world().dice.up_to(40us));
+    Effort effort;
+    for (Piece& piece : batch) {
+      effort.add_comparing(piece);
+      for (unsigned index = 0; index < kChunkBlocks; ++index) {
+        if (is_unchanged(migration_, vmm_, piece, index)) piece.unchanged |= BlockMask{1} << index;
+      }
+      piece.compared = true;
+    }
+    effort.spend(migration_);
   }
 
   Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool /*vouches*/) override {

@@ -59,6 +59,7 @@ void draw_storm(Dice& dice, Plan& plan) {
   plan.delay = dice.pick<Duration>({10us, 200us, 200us, 1ms});
   plan.urgent_lanes = dice.spread(1, kMaxLanesPerChannel);
   plan.bulk_lanes = dice.spread(1, kMaxLanesPerChannel);
+  plan.hash_threads = plan.bulk_lanes;
   plan.punctual = dice.one_in(3);
   plan.settings.max_blackout = dice.pick<Duration>({0ms, 2ms, 20ms, 20ms});
   for (int left = dice.pick({1, 1, 1, 1, 2, 3}); left > 0; --left)

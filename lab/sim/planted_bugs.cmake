@@ -102,3 +102,7 @@ plant(truncated_chunk_believed "right memory" driver/receive_lane.cc
 plant(damaged_state_believed "right state" driver/receive_lane.cc
       "if (wire::payload_bytes(*frame_) > 0 &&"
       "if (std::holds_alternative<wire::Chunk>(*frame_) &&")
+plant(compared_and_never_sent "right memory" driver/outgoing.cc
+      "vm_->compare(comparison->batch)" "comparison->batch.begin()->unchanged = kAllBlocks")
+plant(hash_pool_woken_once "it ends|fault service" transfer/sender.cc
+      "pool_is_woken_[std::to_underlying(channel)] = false" "")

@@ -20,6 +20,7 @@ pageferry_library(agent
     observing/thread_names.cc
     observing/timeline.cc
     migration/arriving_vm.cc
+    migration/comparer.cc
     migration/connection.cc
     migration/dial.cc
     migration/differ.cc
@@ -53,12 +54,14 @@ install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 pageferry_test(agent
   SOURCES
     config/config_test.cc
+    host/hash_pool_test.cc
     host/history_test.cc
     host/launcher_test.cc
     host/vm_registry_test.cc
     observing/notes_test.cc
     observing/recorder_test.cc
     observing/thread_names_test.cc
+    migration/comparer_test.cc
     migration/differ_test.cc
     migration/fingerprinter_test.cc
     dry_run/inquiry_test.cc

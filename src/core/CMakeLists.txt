@@ -24,6 +24,7 @@ pageferry_library(core
     stats/stalls.cc
     transfer/block_table.cc
     transfer/bulk_order.cc
+    transfer/compare_queue.cc
     transfer/crew.cc
     transfer/fault_scheduler.cc
     transfer/passes.cc
@@ -60,4 +61,5 @@ pageferry_test(core
     transfer/pending_faults_test.cc
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
+    transfer/sender_test.cc
     transfer/switchover_test.cc)

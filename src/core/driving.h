@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -67,8 +68,10 @@ class LaneSet {
 struct Wakeups {
   LaneSet lanes;
   bool tasks = false;
+  // By channel: one thread of the host's hash pool is to call Source::poll_comparison().
+  std::array<bool, 2> hash_pool{};
 
-  void everyone() { *this = {LaneSet::all(), true}; }
+  void everyone() { *this = {LaneSet::all(), true, hash_pool}; }
   void add(LaneSet more) { lanes = lanes | more; }
 };
 

@@ -6,6 +6,7 @@
 #include "core/link/intake.h"
 #include "core/link/link_scheduler.h"
 #include "core/settings.h"
+#include "driver/hash_pool.h"
 #include "driver/seam/runtime.h"
 
 namespace pageferry::driver {
@@ -20,6 +21,7 @@ class Host {
     uint64_t bulk_ahead = 0;
     unsigned urgent_lanes = 0;
     unsigned bulk_lanes = 0;
+    unsigned hash_threads = 0;
     Duration long_first_pass{};
     Instant reattached_by;  // Until then, the VMMs of an earlier agent may yet come back.
   };
@@ -28,6 +30,7 @@ class Host {
       : options(its_options),
         link_mutex(runtime.make_mutex()),
         link(options.rate, options.bulk_ahead),
+        hash_pool(runtime, options.hash_threads),
         intake_mutex_(runtime.make_mutex()) {}
 
   // `vm` says how the writes of a VM that is to leave can be tracked.
@@ -47,6 +50,7 @@ class Host {
   const Options options;
   const std::unique_ptr<Mutex> link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
+  HashPool hash_pool;
 
  private:
   const std::unique_ptr<Mutex> intake_mutex_;

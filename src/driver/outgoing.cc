@@ -13,7 +13,9 @@ Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_na
     : Side(host, environment, vm, host.link_mutex.get(), host.link, host.settings_for(*vm)),
       environment_(environment),
       lane_context_{host, core_, environment, environment.ledger().record(), std::move(vm_name),
-                    vm} {}
+                    vm} {
+  core_.set_hash_pool([this](Channel channel) { hashing_.request(channel); });
+}
 
 void Outgoing::run() {
   std::unique_ptr<Threads> lanes = runtime_.make_threads();
@@ -171,6 +173,14 @@ Result<Findings> Outgoing::find_written(const Scan& scan) {
   return found;
 }
 
+// This runs on the threads of the hash pool, which release() waits for before the VM is let go.
+void Outgoing::compare(Channel channel) {
+  std::optional<Comparison> comparison = core_.lock()->poll_comparison(channel);
+  if (!comparison) return;
+  vm_->compare(comparison->batch);
+  core_.lock()->handle_compared(*comparison, now());
+}
+
 void Outgoing::pause() {
   auto state =
       ask_vmm<std::vector<std::byte>>(Task::kPause, [&](auto saved) { vm_->pause(saved); });
@@ -186,6 +196,7 @@ void Outgoing::resume() {
 }
 
 void Outgoing::release() {
+  hashing_.close();
   Result<> stopped = fate() == Fate::kStayed ? vm_->stop_tracking() : Result<>();
   if (!stopped && vm_->alive()) warn("cannot stop tracking writes", stopped.error().message);
   core_.lock()->handle_done(Task::kRelease);

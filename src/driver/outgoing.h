@@ -29,6 +29,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan);
   Result<Findings> find_written(const Scan& scan);
+  void compare(Channel channel);
   void pause();
   void resume();
   void release();
@@ -40,6 +41,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
   bool log_is_put_off_ = false;  // Until the second pass.
+  HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
 };
 
 }  // namespace pageferry::driver

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -27,15 +28,18 @@ class SharedCore {
     }
     Access(const Access&) = delete;
     ~Access() {
-      Wakeups wakeups = shared_.core_->poll_wakeups();
+      Wakeups wakeups = shared_.core_.poll_wakeups();
       LaneSet lanes = wakeups.lanes & shared_.asleep_;
       for (LaneId lane : lanes) shared_.asleep_.remove(lane);
       lock_.unlock();
       for (LaneId lane : lanes) shared_.event(lane).notify();
       if (wakeups.tasks) shared_.task_event_->notify();
+      for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
+        if (wakeups.hash_pool[std::to_underlying(channel)]) shared_.wake_pool_(channel);
+      }
     }
 
-    Core* operator->() const { return &*shared_.core_; }
+    Core* operator->() const { return &shared_.core_; }
 
    private:
     SharedCore& shared_;
@@ -44,13 +48,17 @@ class SharedCore {
 
   template <typename... Args>
   SharedCore(Runtime& runtime, Mutex& mutex, Args&&... args)
-      : runtime_(runtime), mutex_(mutex), core_(std::in_place, std::forward<Args>(args)...) {
+      : runtime_(runtime), mutex_(mutex), core_(std::forward<Args>(args)...) {
     for (std::unique_ptr<Event>& event : lane_events_) event = runtime.make_event();
   }
+  // Freeing a large core takes milliseconds, for which other migrations' faults must not wait.
   ~SharedCore() {
     std::scoped_lock lock(mutex_);
-    core_.reset();
+    if constexpr (requires { core_.leave_link(); }) core_.leave_link();
   }
+
+  // A source needs this before any thread uses it.
+  void set_hash_pool(std::function<void(Channel)> wake) { wake_pool_ = std::move(wake); }
 
   // A lane's own thread names its lane, and is then spared being woken by its own call.
   Access lock(std::optional<LaneId> awake = {}) { return Access(*this, awake); }
@@ -78,7 +86,8 @@ class SharedCore {
  private:
   Runtime& runtime_;
   Mutex& mutex_;
-  std::optional<Core> core_;
+  Core core_;
+  std::function<void(Channel)> wake_pool_;
   LaneSet asleep_;
   std::array<std::unique_ptr<Event>, LaneId::kCount> lane_events_;
   const std::shared_ptr<Event> task_event_ = runtime_.make_event();

@@ -46,6 +46,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.time("launcher.timeout", config.launcher.timeout, 10ms, 1h);
 
   in.cpus("threads.cpus", config.threads.cpus);
+  in.number("threads.hashing", config.threads.hashing, 1, 64);
   in.flag("threads.realtime", config.threads.realtime);
   in.time("threads.wake_latency", config.threads.wake_latency, 0s, 1s);
 

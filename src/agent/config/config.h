@@ -74,6 +74,8 @@ struct Config {
   struct Threads {
     // The cores that the agent may use, as in "0-3,8". Empty: any.
     std::vector<unsigned> cpus;
+    // The threads that compare memory for all migrations. Up to three quarters of the cores.
+    unsigned hashing = 8;
     // Whether threads that move memory run ahead of all ordinary threads, where that is permitted.
     bool realtime = true;
     // With `realtime`: while faults are served, idle cores sleep so lightly as to wake this fast.

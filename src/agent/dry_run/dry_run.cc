@@ -10,8 +10,8 @@
 namespace pageferry {
 namespace {
 
-// Lanes that compare at once share the memory's bandwidth, and also frame what they find.
-constexpr double kLaneEfficiency = 0.3;
+// Threads that compare at once share the memory's bandwidth, and wait for lanes and scans.
+constexpr double kThreadEfficiency = 0.3;
 
 std::string shortage_of(const wire::Prospect::Pool& pool) {
   if (pool.page_bytes == kBlockBytes) {
@@ -71,8 +71,7 @@ void write_forecast(const Forecast& course, v1::Prediction& out) {
 }
 
 Circumstances circumstances_of(Host& host, const Record& record, const VmmSession& vm) {
-  unsigned lanes = std::min(host.config.link.bulk_lanes, usable_cores());
-  Rate comparing = measure_fingerprinting() * (lanes * kLaneEfficiency);
+  Rate comparing = measure_fingerprinting() * (host.hash_threads() * kThreadEfficiency);
   Tracking tracking = vm.untracked_writes() ? Tracking::kComparing : Tracking::kPages;
   if (vm.has_dirty_log()) tracking = Tracking::kLog;
   if (record.verify != 0) tracking = Tracking::kComparing;

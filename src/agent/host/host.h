@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -29,6 +30,10 @@ struct Host {
 
   // With few cores, realtime lanes could take all of them.
   bool realtime() const { return config.threads.realtime && usable_cores() >= 8; }
+  // Some cores are left to the lanes, which the pool's realtime threads would otherwise hold up.
+  unsigned hash_threads() const {
+    return std::min(config.threads.hashing, usable_cores() - usable_cores() / 4);
+  }
 
   const Config config;
   const std::optional<TlsContext> tls;
@@ -46,6 +51,7 @@ struct Host {
                        .bulk_ahead = config.link.bulk_ahead,
                        .urgent_lanes = config.link.urgent_lanes,
                        .bulk_lanes = config.link.bulk_lanes,
+                       .hash_threads = hash_threads(),
                        .long_first_pass = config.migration.long_first_pass,
                        .reattached_by = reattached_by}};
 };

@@ -22,7 +22,7 @@ Changes Differ::diff(const Piece& piece, const std::byte* chunk,
     unsigned index = std::countr_zero(left);
     const std::byte* block = chunk + index * kBlockBytes;
     // If the guest is writing the block right now, the next scan says so.
-    if ((piece.comparable >> index & 1) != 0 && hash_(block) == fingerprints[index]) continue;
+    if ((piece.to_compare() >> index & 1) != 0 && hash_(block) == fingerprints[index]) continue;
     if (!piece.final) {
       PF_CHECK(used_ < kChunkBlocks);
       block = static_cast<std::byte*>(std::memcpy(space().data(), block, kBlockBytes));
@@ -39,7 +39,7 @@ Changes Differ::diff_copy(const Piece& piece, std::span<Fingerprint, kChunkBlock
   for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1, ++used_) {
     unsigned index = std::countr_zero(left);
     const std::byte* block = space().data();
-    bool comparable = (piece.comparable >> index & 1) != 0;
+    bool comparable = (piece.to_compare() >> index & 1) != 0;
     if (comparable || !piece.final) {
       Fingerprint fingerprint = hash_(block);
       if (comparable && fingerprint == fingerprints[index]) continue;

@@ -1,3 +1,4 @@
+#include "agent/migration/comparer.h"
 #include "agent/migration/differ.h"
 #include "agent/migration/session_vm.h"
 #include "memory/hole_detector.h"
@@ -125,6 +126,9 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   std::unique_ptr<driver::BatchReader> make_reader() override {
     return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_);
   }
+  void compare(Batch& batch) const override {
+    for (Piece& piece : batch) comparer_.compare(piece, vm_->memory());
+  }
 
   Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool vouches) override {
     std::optional<HoleDetector> holes;
@@ -143,6 +147,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
  private:
   const FingerprintKey key_ = file_.ledger().record().key;
+  const Comparer comparer_{file_.ledger()};
 };
 
 }  // namespace

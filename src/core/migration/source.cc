@@ -154,6 +154,14 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
   return next;
 }
 
+std::optional<Comparison> Source::poll_comparison(Channel channel) {
+  bool had_scan = table_.next_scan().has_value();
+  std::optional<Comparison> comparison = sender_.poll_comparison(channel);
+  // A sweep that ends with nothing to send leaves no frame to end the pass.
+  wakeups_.tasks |= (!had_scan && table_.next_scan()) || (!comparison && table_.pass_is_done());
+  return comparison;
+}
+
 Task Source::next_task() const {
   Task task = handover_.next_task();
   return task == Task::kNone && !has_ended(stage()) && table_.next_scan() ? Task::kScan : task;

@@ -32,6 +32,10 @@ class Source {
   SourceStep poll_lane(LaneId lane, Instant now);
   void handle_diffed(LaneId lane, const Batch& batch) { sender_.handle_diffed(lane, batch); }
 
+  // The host's hash pool. Each comparison has to be handed back, even if it could not be made.
+  std::optional<Comparison> poll_comparison(Channel channel);
+  void handle_compared(const Comparison& done, Instant now) { sender_.handle_compared(done, now); }
+
   // Tasks.
   Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
@@ -54,6 +58,9 @@ class Source {
   Result<> abandon(Instant now) { return handover_.abandon(!lane_status_.up().empty(), now); }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
+
+  // This is the last call. After it, the source may be destroyed without the lock.
+  void leave_link() { sender_.stop(); }
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }

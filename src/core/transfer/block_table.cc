@@ -33,8 +33,6 @@ void BlockTable::begin_pass(bool without_rewritten) {
 void BlockTable::begin_last_pass(bool rewritten_last) {
   begin_pass(rewritten_last);
   frozen_ = true;
-  for (size_t i = 0; i < verified_.size(); ++i)
-    verified_[i].vouched = std::exchange(clean_masks_[i], 0);
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
   if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
 }
@@ -67,6 +65,7 @@ void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
   for (size_t i = 0; i < scan.chunks.size(); ++i) {
     ChunkIndex chunk = scan.chunks.first + i;
     clean_[chunk] &= ~found.written[i];
+    if (!verified_.empty() && scan.last) doubt(chunk, kAllBlocks);
     if (!verified_.empty()) verified_[chunk.value].vouched &= ~found.written[i];
     if (!verified_.empty() && scan.last) count_missed(chunk);
     if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
@@ -102,7 +101,7 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
   if (blocks == 0) return {};
 
   // Out of turn, before the last scan has come by, nothing vouches for a clean block.
-  if (chunk >= scanned_) clean_[chunk] &= ~blocks;
+  if (chunk >= scanned_) doubt(chunk, blocks);
   BlockMask& fingerprinted = ledger_.fingerprinted()[chunk];
   Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
   // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
@@ -127,6 +126,12 @@ void BlockTable::handle_sent(const Piece& piece) {
   uint8_t bit = 1 << piece.chunk.value % 8;
   bits = rewritten ? bits | bit : bits & ~bit;
   if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
+}
+
+// The blocks have to be compared though they may be clean.
+void BlockTable::doubt(ChunkIndex chunk, BlockMask blocks) {
+  if (!verified_.empty()) verified_[chunk.value].vouched |= clean_[chunk] & blocks;
+  clean_[chunk] &= ~blocks;
 }
 
 // A fault may have a chunk compared before the last scan has come by, so either can be first.
@@ -159,14 +164,12 @@ void BlockTable::release_part(Piece& piece, BlockMask blocks) {
 }
 
 std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
-  while (has_clean_bitmap()) {
-    ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));
-    kept_ = chunks.limit;
-    if (std::ranges::none_of(clean_masks(chunks), std::identity())) continue;
-    ++clean_bitmaps_taken_;
-    return chunks;
-  }
-  return {};
+  if (!has_clean_bitmap()) return {};
+  ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));
+  kept_ = chunks.limit;
+  if (std::ranges::none_of(clean_masks(chunks), std::identity())) return {};
+  ++clean_bitmaps_taken_;
+  return chunks;
 }
 
 std::span<const BlockMask> BlockTable::clean_masks(ChunkRange chunks) const {
@@ -206,7 +209,7 @@ ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
 }
 
 void BlockTable::skip_idle_chunks() {
-  sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kGiB / kChunkBytes));
+  sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kLongestWalk));
   if (frozen_ && sweep_ == layout_.chunk_limit()) include_rewritten();
 }
 

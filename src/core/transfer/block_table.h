@@ -22,13 +22,15 @@ struct Piece {
   BlockMask blocks = 0;
   // Of those, the ones whose fingerprint tells what the destination holds,
   BlockMask comparable = 0;
-  // and the ones that the last scan has shown to be right there already.
+  // and the ones that the last scan, or the hash pool, has shown to be right there already.
   BlockMask unchanged = 0;
   bool final = false;
-  Changes changes;  // Once it has been examined.
+  bool compared = false;  // By the hash pool, so the doubtful blocks are known to have changed.
+  Changes changes;        // Once it has been examined.
 
   // The blocks that have to be examined.
   BlockMask doubtful() const { return blocks & ~unchanged; }
+  BlockMask to_compare() const { return compared ? 0 : comparable & doubtful(); }
 };
 
 // How large a piece may be. A chunk is split only for the first piece of a batch, since it would
@@ -52,6 +54,8 @@ class BlockTable {
   // A chunk counts as rewritten if this much of it has changed, and is left out only if the others
   // of its aligned 2 MiB do too. A hot chunk among cold ones would keep many vCPUs waiting.
   static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
+  // Faults wait for the lock while the sweep passes over chunks, so one call passes over no more.
+  static constexpr uint64_t kLongestWalk = kGiB / kChunkBytes;
 
   // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
   explicit BlockTable(BlockLedger& ledger, bool verify = false);
@@ -105,7 +109,8 @@ class BlockTable {
   // Releases some blocks of a final piece that is in flight, and takes them out of it.
   void release_part(Piece& piece, BlockMask blocks);
 
-  // The next chunks that the last scan has clean blocks in, and the same two ends for them.
+  // The next chunks that the last scan has clean blocks in, and the same two ends for them. It may
+  // give none although has_clean_bitmap(), to keep each call short.
   std::optional<ChunkRange> take_clean_bitmap();
   std::span<const BlockMask> clean_masks(ChunkRange chunks) const;
   void handle_clean_bitmap_delivered(ChunkRange chunks);
@@ -129,6 +134,7 @@ class BlockTable {
   bool is_left_out(ChunkIndex chunk) const {
     return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;
   }
+  void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);

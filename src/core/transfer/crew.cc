@@ -6,6 +6,9 @@ namespace pageferry {
 namespace {
 
 constexpr size_t kUsualLanes = 3;
+// The link does not hold back frames without a payload, so they could queue at the destination, and
+// a fault on their pages would wait for that queue. It reads this many in about a millisecond.
+constexpr size_t kMostEmptyFrames = 256;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ void Crew::handle_ack(LaneId lane, Sequence sequence) {
 bool Crew::is_fit(LaneId lane, Instant now) const {
   const std::vector<InFlight>& flights = lanes_[lane.value].flights;
   return up_.contains(lane) && flights.size() < kMaxFlights &&
+         lanes_[lane.value].empty_frames < kMostEmptyFrames &&
          (flights.empty() || now < flights.front().overdue);
 }
 
@@ -85,15 +89,7 @@ bool Crew::is_crowded(Channel channel) const {
 bool Crew::is_spare(LaneId lane, Instant now) const {
   LaneSet others = fit_lanes(lane.channel(), now);
   others.remove(lane);
-  if (lane.channel() == Channel::kBulk && bulk_yields(now)) return (others & idle_) != others;
   return idle_.contains(lane) && is_staffed(others);
-}
-
-// Faults that need every urgent lane are held up by comparing, and not by the link. Bulk then makes
-// do with one lane, or it would take half of the memory's bandwidth from them.
-bool Crew::bulk_yields(Instant now) const {
-  LaneSet urgent = fit_lanes(Channel::kUrgent, now);
-  return urgent.size() > kUsualLanes && (urgent & idle_).empty() && fault_scheduler_.is_open();
 }
 
 void Crew::staff(LaneSet lanes) {

@@ -1,19 +1,17 @@
 #pragma once
 
-#include "core/transfer/fault_scheduler.h"
 #include "core/transfer/in_flight.h"
 
 namespace pageferry {
 
 // Chooses which of a Sender's lanes work, and on what.
 //
-// Lanes are many so that comparing can use many cores. But a few fill the link, and each one more
-// is a thread at either end that a fault has to wait for. So the others stay idle until a frame
-// leaves the link short of work.
+// Lanes are many so that a fast link can have many cores to encrypt for it. But a few fill most
+// links, and each one more is a thread at either end that a fault has to wait for. So the others
+// stay idle until a frame leaves the link short of work.
 class Crew {
  public:
-  Crew(const LaneLoads& lanes, const FaultScheduler& fault_scheduler, Wakeups& wakeups)
-      : lanes_(lanes), fault_scheduler_(fault_scheduler), wakeups_(wakeups) {}
+  Crew(const LaneLoads& lanes, Wakeups& wakeups) : lanes_(lanes), wakeups_(wakeups) {}
 
   void handle_up(LaneId lane) { up_.add(lane); }
   void handle_down(LaneId lane);
@@ -39,7 +37,6 @@ class Crew {
 
   // The others can do without this lane.
   bool is_spare(LaneId lane, Instant now) const;
-  bool bulk_yields(Instant now) const;
 
   // Both wake one of `lanes` that is idle, but staff() only if too few of them are at work.
   void staff(LaneSet lanes);
@@ -50,7 +47,6 @@ class Crew {
   bool urgent_is_stuck(Instant now) const;
 
   const LaneLoads& lanes_;
-  const FaultScheduler& fault_scheduler_;
   Wakeups& wakeups_;
   LaneSet up_;
   LaneSet idle_;                     // Waiting with nothing to send.

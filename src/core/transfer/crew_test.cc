@@ -19,12 +19,9 @@ class CrewTest : public testing::Test {
   }
   LaneId first_carrier() const { return *crew_.urgent_carriers(kStart); }
 
-  TestLedger test_{{}, {{2 * kMiB, 2 * kMiB}}};
-  BlockTable table_{test_.ledger};
-  FaultScheduler fault_scheduler_{table_};
   LaneLoads lanes_;
   Wakeups wakeups_;
-  Crew crew_{lanes_, fault_scheduler_, wakeups_};
+  Crew crew_{lanes_, wakeups_};
 };
 
 TEST_F(CrewTest, AnotherUrgentLaneStandsInForOneThatIsStuck) {

@@ -25,6 +25,7 @@ struct InFlight {
   Payload payload;
   Priority priority;
   uint64_t payload_bytes = 0;  // Of a batch that has been examined.
+  size_t empty_frames = 0;     // Those of its frames that have no payload.
   bool held = false;           // By the link scheduler.
   Sequence first;              // Of its frames,
   Sequence sequence;           // and the last.
@@ -37,6 +38,7 @@ struct InFlight {
 struct LaneLoad {
   std::optional<InFlight> next;  // Taken, and yet to be sent.
   std::vector<InFlight> flights;
+  size_t empty_frames = 0;  // In those.
 };
 using LaneLoads = std::array<LaneLoad, LaneId::kCount>;
 

@@ -1,6 +1,7 @@
 #include "core/transfer/sender.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pageferry {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kLongPageBacklog = 2ms;
 constexpr Duration kWindowSlack = 100us;
 // A link that was last used longer ago than this has no queue of ours.
 constexpr Duration kLongestHiddenQueue = 100ms;
+// The hash pool takes this many lanes' batches at a time. With one, it mostly waited for the lock.
+constexpr uint64_t kComparisonBatches = 4;
 
 bool holds(const Payload& payload, auto is_meant) {
   const auto* batch = std::get_if<Batch>(&payload);
@@ -37,11 +40,11 @@ Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& 
       wakeups_(wakeups),
       fault_scheduler_(table),
       bulk_order_(table, fault_scheduler_),
-      crew_(lanes_, fault_scheduler_, wakeups) {
+      crew_(lanes_, wakeups) {
   for (LaneLoad& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
-Sender::~Sender() { link_.forget(id_); }
+Sender::~Sender() { stop(); }
 
 // The path is measured before it is loaded, or a queue that is already there would pass for delay.
 void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
@@ -70,6 +73,9 @@ void Sender::freeze(bool rewritten_last) {
     release_next(lane);
     for (InFlight& flight : lanes_[lane.value].flights) release(flight.payload);
   }
+  for (CompareQueue& queue : queues_) {
+    queue.take_back([&](const Piece& piece) { return release(piece), true; });
+  }
   table_.begin_last_pass(rewritten_last);
 }
 
@@ -79,11 +85,12 @@ void Sender::offer_state(uint64_t bytes) {
 }
 
 void Sender::handle_scanned(Instant now) {
-  if (has_urgent_bitmap()) crew_.staff(crew_.urgent_carriers(now));
-  if (has_bulk()) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+  wake_lanes(now);
+  wake_pool();
 }
 
 void Sender::stop() {
+  if (std::exchange(stopped_, true)) return;
   for (LaneLoad& lane : lanes_) lane.next.reset();
   crew_.dismiss();
   link_.forget(id_);
@@ -117,10 +124,14 @@ void Sender::handle_borrow(const Footprint& blocks, Instant now) {
 
 // Bulk that has yet to be sent would wait behind the very fault that needs it.
 void Sender::release_bulk(const Footprint& page) {
+  auto is_in_page = [&](const Piece& piece) { return page.overlaps(piece.chunk, piece.blocks); };
+  queue(Channel::kBulk).take_back([&](const Piece& piece) {
+    if (is_in_page(piece)) release(piece);
+    return is_in_page(piece);
+  });
   for (LaneId lane : crew_.up()) {
     const std::optional<InFlight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
-    auto is_in_page = [&](const Piece& piece) { return page.overlaps(piece.chunk, piece.blocks); };
     if (holds(next->payload, is_in_page)) release_next(lane);
   }
 }
@@ -140,6 +151,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   crew_.handle_ack(lane, ack.sequence);
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
     link_.window().handle_delivered(flight.slot);
+    lanes_[lane.value].empty_frames -= flight.empty_frames;
     deliver(flight.payload);
   }
   flights.erase(flights.begin(), last + 1);
@@ -170,7 +182,11 @@ void Sender::handle_diffed(LaneId lane, const Batch& batch) {
   std::optional<InFlight>& next = lanes_[lane.value].next;
   if (!next) return;
   next->payload = batch;
-  for (const Piece& piece : batch) next->payload_bytes += bytes_of(piece.changes.data);
+  queue(channel_of(next->priority)).handle_diffed(batch);
+  for (const Piece& piece : batch) {
+    next->payload_bytes += bytes_of(piece.changes.data);
+    next->empty_frames += piece.changes.data == 0 ? 1 : 0;
+  }
 }
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
@@ -184,20 +200,51 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   if (!next) crew_.handle_idle(lane);
   if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
   bool more_bulk = !spare && has_bulk_work(lane, now);
-  if (more_bulk && fresh && next && !crew_.bulk_yields(now))
-    crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+  if (more_bulk && fresh && next) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+  wake_pool();
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
     if (!crew_.is_fit(lane, now)) return Wait{};
     if (more_bulk) return Wait{now};
-    bool wants_room =
-        lane.channel() == Channel::kBulk && has_bulk() && !crew_.is_crowded(Channel::kBulk);
+    bool wants_room = lane.channel() == Channel::kBulk && has_lane_work(Channel::kBulk) &&
+                      !crew_.is_crowded(Channel::kBulk);
     return Wait{wants_room || !fault_scheduler_.empty() ? crew_.next_timeout(now) : kNever};
   }
   if (const auto* batch = std::get_if<Batch>(&next->payload); batch != nullptr && fresh)
     return *batch;
   return launch(lane, now);
+}
+
+std::optional<Comparison> Sender::poll_comparison(Channel channel) {
+  pool_is_woken_[std::to_underlying(channel)] = false;
+  if (!has_pool_work(channel)) return {};
+  Batch batch = channel == Channel::kUrgent ? take_urgent(kComparisonBatches * kChunkBlocks)
+                                            : take_bulk(kComparisonBatches * bulk_blocks());
+  std::optional<Comparison> comparison;
+  if (!batch.empty()) comparison = queue(channel).begin(batch);
+  wake_pool();
+  return comparison;
+}
+
+void Sender::handle_compared(const Comparison& comparison, Instant now) {
+  queue(comparison.channel).finish(comparison);
+  wake_lanes(now);
+  wake_pool();
+}
+
+void Sender::wake_lanes(Instant now) {
+  if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
+  if (has_lane_work(Channel::kBulk)) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+}
+
+// One thread is asked for at a time. If it leaves work behind, it asks for the next.
+void Sender::wake_pool() {
+  for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
+    size_t index = std::to_underlying(channel);
+    if (pool_is_woken_[index] || !has_pool_work(channel)) continue;
+    pool_is_woken_[index] = wakeups_.hash_pool[index] = true;
+  }
 }
 
 // Puts back the bulk that a lane holds if no urgent lane can carry a fault, or if it has become too
@@ -207,8 +254,7 @@ void Sender::make_way(LaneId lane, Instant now) {
   if (!next || next->priority == Priority::kUrgent) return;
   if (crew_.urgent_carriers(now).contains(lane)) {
     retransmit_timed_out(now);
-    if (state_.is_due() || has_urgent_bitmap() || fault_scheduler_.is_open())
-      return release_next(lane);
+    if (state_.is_due() || has_lane_work(Channel::kUrgent)) return release_next(lane);
   }
   if (next->held && next->payload_bytes > bulk_blocks() * kBlockBytes) {
     release_next(lane);
@@ -222,21 +268,38 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
     if (crew_.is_crowded(Channel::kUrgent)) return {};
     if (auto chunks = has_urgent_bitmap() ? table_.take_clean_bitmap() : std::nullopt)
       return InFlight{*chunks, Priority::kUrgent};
-    if (Batch batch = take_urgent(); !batch.empty()) return InFlight{batch, Priority::kUrgent};
+    if (Batch batch = take_for_lane(Channel::kUrgent); !batch.empty())
+      return InFlight{batch, Priority::kUrgent};
   }
   if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = table_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
   if (auto chunks = has_urgent_bitmap() ? std::nullopt : table_.take_clean_bitmap())
     return InFlight{*chunks, priority};
-  if (Batch batch = take_bulk(); !batch.empty()) return InFlight{batch, priority};
+  if (Batch batch = take_for_lane(Channel::kBulk); !batch.empty()) return InFlight{batch, priority};
   return {};
 }
 
+Batch Sender::take_for_lane(Channel channel) {
+  CompareQueue& compared = queue(channel);
+  if (channel == Channel::kUrgent) {
+    return compared.has_ready() || compared.uses_pool() ? compared.take(kChunkBlocks)
+                                                        : take_urgent(kChunkBlocks);
+  }
+  // The link may have turned out slower since a piece was cut to size.
+  uint64_t room = bulk_blocks();
+  compared.take_back([&](const Piece& piece) {
+    bool too_large = piece.compared && std::cmp_greater(std::popcount(piece.doubtful()), room);
+    if (too_large) release(piece);
+    return too_large;
+  });
+  return compared.has_ready() || compared.uses_pool() ? compared.take(room) : take_bulk(room);
+}
+
 // Only the pieces of huge pages wait for each other: a small page or a loan frees a vCPU by itself.
-Batch Sender::take_urgent() {
+Batch Sender::take_urgent(uint64_t room) {
   Batch batch;
-  for (uint64_t room = kChunkBlocks; !batch.full();) {
+  while (!batch.full()) {
     std::optional<Piece> piece =
         batch.empty() ? fault_scheduler_.take() : fault_scheduler_.take_more(room);
     if (!piece) break;
@@ -246,10 +309,13 @@ Batch Sender::take_urgent() {
   return batch;
 }
 
-Batch Sender::take_bulk() {
+Batch Sender::take_bulk(uint64_t room) {
   Batch batch;
-  for (uint64_t room = bulk_blocks(); room > 0 && !batch.full();) {
-    std::optional<Piece> piece = bulk_order_.take({room, batch.empty()});
+  uint64_t most = bulk_blocks();
+  ChunkIndex far = table_.sweep() + BlockTable::kLongestWalk;
+  while (room > 0 && !batch.full() && table_.sweep() < far) {
+    std::optional<Piece> piece =
+        bulk_order_.take({std::min(room, most), batch.empty() || room >= most});
     if (!piece) break;
     batch.push_back(*piece);
     room -= std::popcount(piece->blocks);
@@ -291,13 +357,15 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   if (channel == Channel::kBulk)
     link_.window().handle_sent(id_, *slot, bulk_round_trip(), flight.overdue);
   state.flights.push_back(flight);
+  state.empty_frames += flight.empty_frames;
   state.next.reset();
 
   Duration backlog = slot->ends - now;
+  if (!needs_more_lanes(channel)) return frames;
   if (channel == Channel::kUrgent) {
     if (backlog < (long_page ? kLongPageBacklog : kUrgentBacklog) && has_urgent_work())
       crew_.call_for_help(crew_.urgent_carriers(now));
-  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now) && !crew_.bulk_yields(now)) {
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now)) {
     crew_.call_for_help(crew_.fit_lanes(Channel::kBulk, now));
   }
   return frames;
@@ -336,10 +404,7 @@ void Sender::deliver(const Payload& payload) {
 
 void Sender::release(Payload& payload) {
   if (const auto* batch = std::get_if<Batch>(&payload)) {
-    for (const Piece& piece : *batch) {
-      table_.release(piece);
-      fault_scheduler_.handle_released(piece);
-    }
+    for (const Piece& piece : *batch) release(piece);
   } else if (const auto* chunks = std::get_if<ChunkRange>(&payload)) {
     table_.release_clean_bitmap(*chunks);
   } else if (const auto* part = std::get_if<UnsentState::Part>(&payload)) {
@@ -349,12 +414,18 @@ void Sender::release(Payload& payload) {
   wakeups_.add(crew_.idle());
 }
 
+void Sender::release(const Piece& piece) {
+  table_.release(piece);
+  fault_scheduler_.handle_released(piece);
+}
+
 void Sender::release_lane(LaneId lane) {
   for (InFlight& flight : lanes_[lane.value].flights) {
     link_.window().handle_lost(flight.slot);
     release(flight.payload);
   }
   lanes_[lane.value].flights.clear();
+  lanes_[lane.value].empty_frames = 0;
 }
 
 void Sender::release_next(LaneId lane) {
@@ -388,17 +459,37 @@ bool Sender::has_urgent_bitmap() const {
   return table_.has_clean_bitmap() && table_.layout().has_huge_pages();
 }
 
-bool Sender::has_bulk() const {
-  return table_.can_sweep() || (table_.has_clean_bitmap() && !has_urgent_bitmap());
+bool Sender::has_untaken(Channel channel) const {
+  return channel == Channel::kUrgent ? fault_scheduler_.is_open() : table_.can_sweep();
+}
+
+// Comparing bulk would take the memory's bandwidth from the faults.
+bool Sender::has_pool_work(Channel channel) const {
+  if (channel == Channel::kBulk && has_pool_work(Channel::kUrgent)) return false;
+  return !stopped_ && queue(channel).uses_pool() && queue(channel).has_room() &&
+         has_untaken(channel);
+}
+
+bool Sender::has_lane_work(Channel channel) const {
+  if (table_.has_clean_bitmap() && has_urgent_bitmap() == (channel == Channel::kUrgent))
+    return true;
+  return queue(channel).has_ready() || (!queue(channel).uses_pool() && has_untaken(channel));
+}
+
+// If the link is short of work because of the pool, another lane would not help.
+bool Sender::needs_more_lanes(Channel channel) const {
+  return !queue(channel).uses_pool() || queue(channel).fills_a_batch();
 }
 
 bool Sender::has_urgent_work() const {
-  bool has_more = has_urgent_bitmap() || fault_scheduler_.wants_help();
+  const CompareQueue& compared = queue(Channel::kUrgent);
+  bool has_more = has_urgent_bitmap() || compared.has_ready() ||
+                  (!compared.uses_pool() && fault_scheduler_.wants_help());
   return state_.is_due() || (has_more && !crew_.is_crowded(Channel::kUrgent));
 }
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {
-  return has_bulk() && crew_.may_take_bulk(lane, now);
+  return has_lane_work(Channel::kBulk) && crew_.may_take_bulk(lane, now);
 }
 
 uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }

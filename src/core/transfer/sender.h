@@ -8,6 +8,7 @@
 #include "core/link/retransmit_timer.h"
 #include "core/transfer/block_table.h"
 #include "core/transfer/bulk_order.h"
+#include "core/transfer/compare_queue.h"
 #include "core/transfer/crew.h"
 #include "core/transfer/fault_scheduler.h"
 #include "core/transfer/state_parts.h"
@@ -24,7 +25,8 @@ using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
 //
 // A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
 // Until it is acknowledged the batch is in flight. It goes back into the block table if its lane
-// goes down, or if a vCPU waits for it while it is held up.
+// goes down, or if a vCPU waits for it while it is held up. Where few blocks have changed,
+// pieces go through the host's hash pool first, which leaves the lanes only those blocks.
 class Sender {
  public:
   Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups);
@@ -40,7 +42,7 @@ class Sender {
   void offer_state(uint64_t bytes);
   // A scan may have brought work.
   void handle_scanned(Instant now);
-  // Sends nothing more.
+  // Sends nothing more, and leaves the link.
   void stop();
 
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
@@ -49,6 +51,8 @@ class Sender {
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
   void handle_diffed(LaneId lane, const Batch& batch);
   SourceStep poll(LaneId lane, Instant now);
+  std::optional<Comparison> poll_comparison(Channel channel);
+  void handle_compared(const Comparison& comparison, Instant now);
 
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
@@ -62,19 +66,29 @@ class Sender {
   void make_way(LaneId lane, Instant now);
   std::optional<InFlight> take(LaneId lane, Instant now);
   SourceStep launch(LaneId lane, Instant now);
-  Batch take_urgent();
-  Batch take_bulk();
+  Batch take_for_lane(Channel channel);
+  Batch take_urgent(uint64_t room);
+  Batch take_bulk(uint64_t room);
   SourceStep frames_of(InFlight& flight) const;
   void deliver(const Payload& payload);
   void release(Payload& payload);
+  void release(const Piece& piece);
   void release_lane(LaneId lane);
   void release_bulk(const Footprint& page);
   void overtake_bulk(const Footprint& page);
   void release_next(LaneId lane);
   void retransmit_timed_out(Instant now);
 
+  void wake_lanes(Instant now);
+  void wake_pool();
+
+  CompareQueue& queue(Channel channel) { return queues_[std::to_underlying(channel)]; }
+  const CompareQueue& queue(Channel channel) const { return queues_[std::to_underlying(channel)]; }
+  bool has_untaken(Channel channel) const;
+  bool has_pool_work(Channel channel) const;
+  bool has_lane_work(Channel channel) const;
+  bool needs_more_lanes(Channel channel) const;
   bool has_urgent_bitmap() const;
-  bool has_bulk() const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
   uint64_t bulk_blocks() const;
@@ -92,6 +106,9 @@ class Sender {
 
   LaneLoads lanes_;
   Crew crew_;
+  std::array<CompareQueue, 2> queues_{CompareQueue(Channel::kUrgent), CompareQueue(Channel::kBulk)};
+  std::array<bool, 2> pool_is_woken_{};  // By channel.
+  bool stopped_ = false;
   UnsentState state_;
   Sequence sequence_;
   uint64_t examined_bytes_ = 0;

@@ -1,0 +1,152 @@
+#include "core/transfer/sender.h"
+
+#include "core/testing.h"
+
+namespace pageferry {
+namespace {
+
+using enum Channel;
+
+// One pass has delivered all of 4 GiB, and the next doubts all of it. Lanes find that only the
+// first block of each chunk has changed.
+class SenderTest : public testing::Test {
+ protected:
+  SenderTest() {
+    for (ChunkIndex chunk; chunk < test_.layout.chunk_limit(); ++chunk)
+      test_.ledger.fingerprinted()[chunk] = kAllBlocks;
+    for (LaneId lane : {kUrgentLane, kBulkLane}) sender_.handle_lane_up(lane);
+    table_.begin_pass();
+    scan();
+  }
+
+  void scan() {
+    Scan next = table_.next_scan().value();
+    table_.handle_scanned(next, Findings(next));
+    sender_.handle_scanned(now_);
+  }
+
+  // The lane's next batch, which is also sent and acknowledged. Empty if it has none.
+  Batch send(LaneId lane, BlockMask changed = 1) {
+    now_ += 1ms;
+    SourceStep step = sender_.poll(lane, now_);
+    auto* batch = std::get_if<Batch>(&step);
+    if (batch == nullptr) return {};
+    for (Piece& piece : *batch) piece.changes.data = piece.doubtful() & changed;
+    sender_.handle_diffed(lane, *batch);
+    ChunkFrames frames = std::get<ChunkFrames>(sender_.poll(lane, now_));
+    Sequence last = std::prev(frames.end())->sequence;
+    EXPECT_TRUE(sender_.handle_ack(lane, {last}, now_));
+    return *batch;
+  }
+
+  // Lanes compare until they leave that to the pool.
+  Comparison first_comparison() {
+    wakeups_ = {};
+    for (int batches = 0; batches < 8 && !send(kBulkLane).empty();) ++batches;
+    EXPECT_TRUE(wakeups_.hash_pool[std::to_underlying(kBulk)]);
+    return sender_.poll_comparison(kBulk).value();
+  }
+
+  void finish(Comparison comparison, BlockMask changed = 1) {
+    for (Piece& piece : comparison.batch) {
+      piece.unchanged |= piece.to_compare() & ~changed;
+      piece.compared = true;
+    }
+    sender_.handle_compared(comparison, now_);
+  }
+
+  static ChunkIndex chunk_of(const Comparison& job) { return job.batch.begin()->chunk; }
+
+  Instant now_ = kStart;
+  TestLedger test_{{}, {{4 * kGiB, 2 * kMiB}}};
+  BlockTable table_{test_.ledger};
+  LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
+  Wakeups wakeups_;
+  Sender sender_{{1}, table_, link_, wakeups_};
+};
+
+TEST_F(SenderTest, LanesCompareByThemselvesWhileMostBlocksHaveChanged) {
+  for (int batches = 0; batches < 20; ++batches) ASSERT_FALSE(send(kBulkLane, kAllBlocks).empty());
+  EXPECT_FALSE(sender_.poll_comparison(kBulk));
+}
+
+TEST_F(SenderTest, ALaneGetsOnlyTheChangedBlocksOfManyChunksFromThePool) {
+  finish(first_comparison());
+  for (int jobs = 1; jobs < 5; ++jobs) finish(sender_.poll_comparison(kBulk).value());
+  Batch batch = send(kBulkLane);
+  ASSERT_EQ(batch.size(), 20);
+  for (const Piece& piece : batch) {
+    EXPECT_EQ(piece.doubtful(), 1);
+    EXPECT_EQ(piece.to_compare(), 0);
+  }
+  EXPECT_TRUE(send(kBulkLane).empty());
+}
+
+TEST_F(SenderTest, LanesTakeOverAgainWhereMostBlocksHaveChanged) {
+  finish(first_comparison(), kAllBlocks);
+  EXPECT_FALSE(sender_.poll_comparison(kBulk));
+  for (int left = 4; left > 0; --left) EXPECT_TRUE(send(kBulkLane, kAllBlocks).begin()->compared);
+  EXPECT_EQ(send(kBulkLane, kAllBlocks).begin()->to_compare(), kAllBlocks);
+}
+
+TEST_F(SenderTest, ThePoolWaitsForTheLanesAndIsThenWokenAgain) {
+  finish(first_comparison(), 0xffff);
+  int jobs = 1;
+  for (; auto job = sender_.poll_comparison(kBulk); ++jobs) finish(*job, 0xffff);
+  EXPECT_LE(jobs, 16);
+  wakeups_ = {};
+  send(kBulkLane);
+  EXPECT_TRUE(wakeups_.hash_pool[std::to_underlying(kBulk)]);
+}
+
+TEST_F(SenderTest, FramesWithoutPayloadDoNotPileUpUnacknowledged) {
+  finish(first_comparison(), 0);
+  size_t sent = 0;
+  for (int round = 0; round < 200; ++round, now_ += 1us) {
+    if (auto job = sender_.poll_comparison(kBulk)) finish(*job, 0);
+    if (table_.next_scan()) scan();
+    SourceStep step = sender_.poll(kBulkLane, now_);
+    if (auto* batch = std::get_if<Batch>(&step)) sender_.handle_diffed(kBulkLane, *batch);
+    if (auto* frames = std::get_if<ChunkFrames>(&step)) sent += frames->size();
+  }
+  EXPECT_THAT(sent, testing::AllOf(testing::Ge(256), testing::Le(256 + kMaxBatchChunks)));
+}
+
+TEST_F(SenderTest, WhatThePoolFoundBeforeThePauseDoesNotCountAfterIt) {
+  finish(first_comparison(), 0);
+  Comparison late = sender_.poll_comparison(kBulk).value();
+  sender_.freeze();
+  scan();
+  finish(late, 0);
+  EXPECT_TRUE(send(kBulkLane).empty());
+  for (ChunkIndex chunk : {ChunkIndex{chunk_of(late).value - 1}, chunk_of(late)})
+    EXPECT_EQ(table_.take(chunk, kAllBlocks).value().doubtful(), kAllBlocks);
+}
+
+TEST_F(SenderTest, AFaultDoesNotWaitForBulkThatIsInThePool) {
+  sender_.freeze();
+  Comparison held = first_comparison();
+  Footprint page = test_.layout.footprint(PageIndex{chunk_of(held).value / 8});
+  sender_.handle_request(page, 1, now_);
+  EXPECT_EQ(send(kUrgentLane).begin()->chunk, chunk_of(held));
+  finish(held);
+  EXPECT_TRUE(send(kBulkLane).empty());
+}
+
+TEST_F(SenderTest, NothingIsComparedOnceTheMigrationHasEnded) {
+  Comparison late = first_comparison();
+  sender_.stop();
+  finish(late);
+  EXPECT_FALSE(sender_.poll_comparison(kBulk));
+  EXPECT_TRUE(send(kBulkLane).empty());
+}
+
+TEST_F(SenderTest, OneBatchPassesOverLittleCleanMemory) {
+  sender_.freeze();
+  for (ChunkIndex chunk; chunk < test_.layout.chunk_limit(); ++chunk)
+    test_.ledger.settled()[chunk] = chunk.value % 2048 == 0 ? ~BlockMask{1} : kAllBlocks;
+  EXPECT_EQ(send(kBulkLane).size(), 2);
+}
+
+}  // namespace
+}  // namespace pageferry

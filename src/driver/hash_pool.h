@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/ids.h"
+#include "driver/seam/runtime.h"
+
+namespace pageferry::driver {
+
+// The threads that compare guest memory for all of a host's migrations. A free thread serves the
+// client that has waited longest with urgent work, and turns to bulk only if there is none.
+class HashPool {
+ public:
+  // One migration's place in the pool, which must outlive it. Any thread may use it.
+  class Client {
+   public:
+    // `work` does one short job of the channel. Several threads may be in it at once.
+    Client(HashPool& pool, std::function<void(Channel)> work);
+    Client(const Client&) = delete;
+    ~Client() { close(); }
+
+    // Has `work` called once more, unless a call is waiting already. It does not allocate.
+    void request(Channel channel);
+    // Waits for the calls of `work` that are under way. There will be no others.
+    void close();
+
+   private:
+    friend HashPool;
+
+    HashPool& pool_;
+    const std::function<void(Channel)> work_;
+    std::atomic<unsigned> running_ = 0;
+    bool closed_ = false;  // The pool's mutex covers it.
+  };
+
+  HashPool(Runtime& runtime, unsigned threads);
+  ~HashPool();
+
+ private:
+  void run(Event& event);
+
+  Runtime& runtime_;
+  // It is taken as the core's lock is let go, in a destructor, so it cannot be a driver::Mutex.
+  std::mutex mutex_;
+  std::array<std::vector<Client*>, 2> waiting_;  // By channel, and oldest first.
+  std::vector<std::unique_ptr<Event>> events_;   // One for each thread.
+  // The thread that slept last is woken first, since its core is the likeliest to be awake.
+  std::vector<Event*> asleep_;
+  size_t clients_ = 0;
+  bool stopping_ = false;
+  const std::unique_ptr<Threads> threads_ = runtime_.make_threads();
+};
+
+}  // namespace pageferry::driver
