@@ -10,6 +10,6 @@ if(first EQUAL -1 OR NOT first EQUAL last)
 else()
   string(REPLACE "${RIGHT}" "${WRONG}" code "${code}")
   # It is the simulator that has to find the bug, so the assertions next to it are off.
-  string(PREPEND code "#include \"base/check.h\"\n#undef PF_CHECK\n#define PF_CHECK(c) void(c)\n")
+  string(PREPEND code "#include \"base/check.h\"\n#undef PF_CHECK\n#define PF_CHECK(c) static_cast<void>(c)\n")
 endif()
 file(WRITE ${OUT} "${code}")

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <utility>
+
+#include "base/mutex.h"
 
 namespace pageferry {
 
@@ -12,22 +13,22 @@ class Synchronized {
   Synchronized(T value = {}) : value_(std::move(value)) {}
 
   T load() const {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     return value_;
   }
   void store(T value) {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     std::swap(value_, value);
   }
   // Returns `use(value)`, during which no other thread has the value.
   auto with(auto use) {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     return use(value_);
   }
 
  private:
-  mutable std::mutex mutex_;
-  T value_;
+  mutable CheckedMutex mutex_;
+  T value_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

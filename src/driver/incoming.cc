@@ -38,7 +38,7 @@ void Incoming::run() {
   do_tasks();
   if (vm_) vm_->stop_waiting();
   // No lane is started once the core is stopped.
-  std::scoped_lock lock(lanes_mutex_);
+  ScopedLock lock(lanes_mutex_);
   threads_->wait();
 }
 
@@ -57,7 +57,7 @@ Result<> Incoming::switch_over() {
 
 void Incoming::adopt(Greeted greeted) {
   if (core_.stopped()) return;
-  std::scoped_lock lock(lanes_mutex_);
+  ScopedLock lock(lanes_mutex_);
   if (core_.stopped()) return;
   std::unique_ptr<ReceiveLane>& lane = lanes_[greeted.hello.lane.value];
   if (!lane) {
@@ -93,7 +93,8 @@ void Incoming::prepare() {
   if (!result) return;
   if (*result) environment_.populate_ledger();
   if (*result) threads_->spawn([this] { serve_faults(); });
-  core_.lock()->handle_prepared(*result, now());
+  std::vector<bool> page_bits(*result ? layout_.page_limit().value : 0);
+  core_.lock()->handle_prepared(*result, now(), std::move(page_bits));
 }
 
 std::optional<Result<>> Incoming::find_vmm() {

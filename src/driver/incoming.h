@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/mutex.h"
 #include "core/migration/destination.h"
 #include "driver/breaks.h"
 #include "driver/migration.h"
@@ -39,8 +40,8 @@ class Incoming : public Side<Destination, ArrivingVm> {
 
   DestinationEnvironment& environment_;
   ReceiveLane::Context lane_context_;
-  std::mutex lanes_mutex_;
-  std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_;
+  CheckedMutex lanes_mutex_;
+  std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_ PF_GUARDED_BY(lanes_mutex_);
   Breaks breaks_{runtime_};  // Of the task thread.
   const std::unique_ptr<Threads> threads_ = runtime_.make_threads();
 };

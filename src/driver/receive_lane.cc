@@ -19,14 +19,14 @@ void ReceiveLane::Context::place(PageRange pages) const {
 }
 
 void ReceiveLane::adopt(Greeted greeted) {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   successor_ = std::move(greeted);
   has_successor_ = true;
   core_.event(lane_).notify();
 }
 
 std::optional<Greeted> ReceiveLane::take_successor() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   has_successor_ = false;
   return std::exchange(successor_, {});
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/synchronized.h"
 #include "core/migration/destination.h"
 #include "driver/host.h"
@@ -70,8 +70,8 @@ class ReceiveLane {
   SharedCore<Destination>& core_;
   const LaneId lane_;
 
-  std::mutex mutex_;
-  std::optional<Greeted> successor_;
+  CheckedMutex mutex_;
+  std::optional<Greeted> successor_ PF_GUARDED_BY(mutex_);
   std::atomic<bool> has_successor_ = false;
 
   // The frame whose payload is being read.

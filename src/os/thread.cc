@@ -39,26 +39,26 @@ std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex) {
 
 void ThreadGroup::spawn(std::move_only_function<void()> work) {
   {
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     ++running_;
   }
   // The lock is free meanwhile, because this may have to wait for another thread to end.
   std::thread([this, work = std::move(work)]() mutable {
     std::exchange(work, nullptr)();
-    std::scoped_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     --running_;
     ended_.notify_all();
   }).detach();
 }
 
 size_t ThreadGroup::size() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   return running_;
 }
 
 void ThreadGroup::wait() {
-  std::unique_lock lock(mutex_);
-  ended_.wait(lock, [&] { return running_ == 0; });
+  ScopedLock lock(mutex_);
+  ended_.wait(lock, [&]() PF_REQUIRES(mutex_) { return running_ == 0; });
 }
 
 }  // namespace pageferry

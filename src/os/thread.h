@@ -7,6 +7,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/synchronized.h"
 #include "base/units.h"
 
@@ -46,9 +47,9 @@ class ThreadGroup {
   void wait();
 
  private:
-  std::mutex mutex_;
+  CheckedMutex mutex_;
   std::condition_variable ended_;
-  size_t running_ = 0;
+  size_t running_ PF_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pageferry

@@ -55,7 +55,7 @@ void Migration::log(Severity severity, std::string_view event, std::string_view 
 }
 
 v1::Migration Migration::write_status(bool ended) {
-  std::scoped_lock lock(status_mutex_);
+  ScopedLock lock(status_mutex_);
   Summary summary = driver().summary();
   summary.wound_up |= ended;
   return status_writer_.write(summary, now());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "agent/host/host.h"
@@ -9,6 +8,7 @@
 #include "agent/migration/ledger_file.h"
 #include "agent/observing/observer.h"
 #include "agent/observing/status.h"
+#include "base/mutex.h"
 #include "driver/incoming.h"
 #include "driver/outgoing.h"
 #include "os/cpu_latency_request.h"
@@ -50,8 +50,8 @@ class Migration : protected virtual driver::Environment {
   v1::Migration write_status(bool ended);
 
   std::optional<Result<CpuLatencyRequest>> cpu_latency_;
-  std::mutex status_mutex_;
-  StatusWriter status_writer_;
+  CheckedMutex status_mutex_;
+  StatusWriter status_writer_ PF_GUARDED_BY(status_mutex_);
 };
 
 // A VM that is leaving this host.

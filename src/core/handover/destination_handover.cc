@@ -73,6 +73,7 @@ void DestinationHandover::handle_loaded(const Result<>& result, Instant now) {
 // A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
 // it is still there, and the cause may pass.
 void DestinationHandover::handle_resumed(const Result<>& result, Instant now) {
+  PF_CHECK(stage() >= kHandedOver);
   if (!result) return retry_later(result.error(), now);
   vmm_failure_.reset();
   resumed_ = now;
@@ -170,6 +171,7 @@ Result<> DestinationHandover::check_source_may_be_off(Instant silent_since, Inst
 
 void DestinationHandover::take_ownership(const Arrival& arrival, Instant now,
                                          std::string_view reason) {
+  PF_CHECK(stage() == kPaused);
   ledger_.update([&](Record& r) { r.needed_postcopy = arrival.missing_bytes > 0 ? 1 : 0; });
   advance(kHandedOver, now, reason);
 }

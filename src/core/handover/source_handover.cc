@@ -100,6 +100,7 @@ void SourceHandover::handle_paused(const Result<uint64_t>& state_bytes, Instant 
 }
 
 void SourceHandover::handle_resumed(const Result<>& result) {
+  PF_CHECK(stays_at_source(stage()));
   resumed_here_ = true;
   if (result) return;
   ledger_.update([&](Record& record) {

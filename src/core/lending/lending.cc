@@ -148,6 +148,7 @@ unsigned Lending::streak_before(const Account& account, ChunkIndex chunk, unsign
 
 // Blocks count against the budget from now on, so that it holds however many are on their way.
 bool Lending::promise(Account& account, ChunkIndex chunk, BlockMask blocks) {
+  PF_CHECK(account.lends());
   BlockMask& lent = ledger_.lent()[chunk];
   uint64_t bytes = bytes_of(blocks & ~lent);
   if (bytes > 0 && figures_.lent_bytes + bytes > budget_bytes_) return false;
@@ -330,6 +331,7 @@ void Lending::close_around(Account& account, uint64_t most_lent_bytes) {
 }
 
 void Lending::await_vmm(const Waiter& waiter) {
+  PF_CHECK(!waiter.account->lends());
   // A fault that is read after its span came back has been woken already.
   if (waiter.account->state == State::kTakenBack) return;
   count_stall(*waiter.account, waiter.since);

@@ -210,6 +210,7 @@ bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {
 }
 
 void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
+  PF_CHECK(placing_ > 0);
   faults_.handle_placed(pages, now);
   stalls_.handle_placed(pages, now);
   for (PageIndex page = pages.first; mapped && page < pages.limit; ++page) {
@@ -236,9 +237,12 @@ Task Destination::next_task() const {
   return pays && !unplaced_.empty() ? Task::kPlace : Task::kNone;
 }
 
-void Destination::handle_prepared(const Result<>& result, Instant now) {
+void Destination::handle_prepared(const Result<>& result, Instant now,
+                                  std::vector<bool> page_bits) {
+  if (stage() != kPreparing) return;
   handover_.handle_prepared(result, now);
-  if (stage() == kCopying) mapped_.resize(ledger_.layout().page_limit().value);
+  mapped_ = std::move(page_bits);
+  if (result) mapped_.resize(ledger_.layout().page_limit().value);
 }
 
 void Destination::handle_loaded(const Result<>& result, Instant now) {

@@ -66,7 +66,9 @@ class Destination {
 
   // Tasks.
   Task next_task() const;
-  void handle_prepared(const Result<>& result, Instant now);
+  // The destination needs a bit for each page. Clearing those takes milliseconds for a large VM, so
+  // a caller that holds a lock brings them along.
+  void handle_prepared(const Result<>& result, Instant now, std::vector<bool> page_bits = {});
   void handle_loaded(const Result<>& result, Instant now);
   void handle_resumed(const Result<>& result, Instant now);
   void handle_done(Task task) { handover_.handle_done(task); }

@@ -114,6 +114,7 @@ void Source::offer_state() {
   for (LaneId lane : LaneSet::all()) {
     if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
   }
+  PF_CHECK(table_.frozen());
   sender_.offer_state(*state_bytes);
 }
 
@@ -227,6 +228,7 @@ void Source::step(Instant now) {
   if (handover_.may_start_copying()) handover_.start_copying(now);
   if (handover_.may_pause()) step_precopy(now);
   if (handover_.may_hand_over() && now >= handover_due()) {
+    PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
     ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
     table_.include_rewritten();

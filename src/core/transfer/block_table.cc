@@ -114,6 +114,8 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
 }
 
 void BlockTable::handle_sent(const Piece& piece) {
+  PF_CHECK(is_taken(piece) && (piece.changes.data & piece.changes.zeros) == 0 &&
+           ((piece.changes.data | piece.changes.zeros) & ~piece.blocks) == 0);
   Changes changes = piece.changes;
   if (piece.final && !verified_.empty()) {
     // A clean block that has no fingerprint was a hole, so zeros are no change.
@@ -142,6 +144,8 @@ void BlockTable::count_missed(ChunkIndex chunk) {
 }
 
 void BlockTable::handle_delivered(const Piece& piece) {
+  // What was read before the pause never counts after it.
+  PF_CHECK(is_taken(piece) && piece.final == frozen_);
   taken_[piece.chunk] &= ~piece.blocks;
   --pieces_taken_;
   if (piece.final) return settle(piece.chunk, piece.blocks);
@@ -151,6 +155,7 @@ void BlockTable::handle_delivered(const Piece& piece) {
 }
 
 void BlockTable::release(const Piece& piece) {
+  PF_CHECK(is_taken(piece));
   taken_[piece.chunk] &= ~piece.blocks;
   --pieces_taken_;
   sweep_ = std::min(sweep_, piece.chunk);
@@ -177,11 +182,14 @@ std::span<const BlockMask> BlockTable::clean_masks(ChunkRange chunks) const {
 }
 
 void BlockTable::handle_clean_bitmap_delivered(ChunkRange chunks) {
+  // Only the last scan's word makes a clean block final.
+  PF_CHECK(clean_bitmaps_taken_ > 0 && frozen_ && chunks.limit <= scanned_);
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean_[chunk]);
   --clean_bitmaps_taken_;
 }
 
 void BlockTable::release_clean_bitmap(ChunkRange chunks) {
+  PF_CHECK(clean_bitmaps_taken_ > 0);
   kept_ = std::min(kept_, chunks.first);
   --clean_bitmaps_taken_;
 }

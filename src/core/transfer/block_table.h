@@ -130,6 +130,9 @@ class BlockTable {
     BlockMask changed = 0;
   };
 
+  bool is_taken(const Piece& piece) const {
+    return pieces_taken_ > 0 && (piece.blocks & ~taken_[piece.chunk]) == 0;
+  }
   BlockMask available(ChunkIndex chunk) const;
   bool is_left_out(ChunkIndex chunk) const {
     return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;

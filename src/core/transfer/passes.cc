@@ -6,6 +6,7 @@ Passes::Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Du
     : table_(table), sender_(sender), switchover_(fixed_passes, max_blackout) {}
 
 void Passes::begin(Instant now) {
+  PF_CHECK(!under_way());
   began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), table_.rewritten_bytes(),
             sender_.link_time()};
   table_.begin_pass(switchover_.sets_rewritten_aside());

@@ -31,6 +31,7 @@ void Receiver::freeze() {
 }
 
 Result<> Receiver::begin_chunk(LaneId lane, const wire::Chunk& frame) {
+  PF_CHECK(claims_[lane.value].writing == 0);
   if (!layout_.contains(frame.chunk, frame.blocks)) return fail("a chunk is out of range");
   if (frame.final) freeze();
   if (frame.data != 0) may_hold_data_[frame.chunk.value] = true;
@@ -64,6 +65,7 @@ void Receiver::revoke(LaneId lane) {
 }
 
 void Receiver::finish_chunk(LaneId lane, std::vector<PageRange>& sealed) {
+  PF_CHECK(claims_[lane.value].writing == 0);
   Claim claim = claims_[lane.value];
   revoke(lane);
   if (claim.settles == 0) return;
@@ -90,6 +92,8 @@ uint64_t Receiver::missing_bytes() const {
 
 // A sound source never calls a block unchanged while it is also sending it.
 void Receiver::settle(ChunkIndex first, std::span<const BlockMask> masks) {
+  // No frame of precopy can write any more.
+  PF_CHECK(frozen_);
   ChunkRange chunks{first, first + masks.size()};
   bool contested = std::ranges::any_of(claims_, [&](const Claim& claim) {
     return chunks.contains(claim.chunk) && (claim.writes | claim.writing) != 0;

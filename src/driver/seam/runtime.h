@@ -20,7 +20,7 @@ class Event {
 };
 
 // A lock that is held for microseconds, and never while its holder sleeps. The simulator may run
-// other threads whenever one is about to be taken, so take none while holding a std::mutex.
+// other threads whenever one is about to be taken, so take none while holding any other kind.
 class Mutex {
  public:
   virtual ~Mutex() = default;
