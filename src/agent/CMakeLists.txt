@@ -40,8 +40,6 @@ pageferry_library(agent
     membership/uplink.cc
     agent.cc
     agent_metrics.cc
-    agent_peers.cc
-    agent_vmms.cc
     descriptor_store.cc
     sockets.cc
   LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})

@@ -1,10 +1,14 @@
 #include "agent/agent.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <map>
 
 #include "agent/dry_run/dry_run.h"
+#include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
+#include "daemon/log.h"
 #include "os/random.h"
 
 namespace pageferry {
@@ -37,6 +41,17 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
 }
 
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }
+
+constexpr Duration kAttachTime = 2s;
+
+VmRegistry::State state_at_rest(const Vm& vm) {
+  if (vm->gone()) return v1::Vm::STATE_GONE;
+  return vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING;
+}
+
+wire::Frame reject(bool for_good, std::string_view reason) {
+  return wire::Reject{for_good, reason};
+}
 
 }  // namespace
 
@@ -252,6 +267,172 @@ Result<> Agent::check_room(Role role) {
   });
   if (count < kMaxMigrations) return {};
   return fail(kRefused, "{} migrations are under way already; try again later", count);
+}
+
+void Agent::accept_vmms() {
+  Watchdog::Member member(host_.watchdog, "the thread that accepts VMMs");
+  for (;;) {
+    pollfd events[] = {{stop_.fd(), POLLIN}, {vmm_listener_.fd(), POLLIN}, member.poll_request()};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+    member.answer(events[2]);
+
+    // Any of them may be one that a migration waits for, so with little room they come in singly.
+    if (silent_vmms_ > 0 && !check_headroom_for_connection(under_way().size())) {
+      std::this_thread::sleep_for(1ms);
+      continue;
+    }
+    Result<Fd> socket = vmm_listener_.accept();
+    if (!socket) {
+      log::warn("turned a VMM away", {{"error", socket.error().message}});
+      std::this_thread::sleep_for(10ms);
+    } else if (*socket && vmm_threads_.size() < kMaxVms + 2 * kMaxMigrations) {
+      ++silent_vmms_;
+      vmm_threads_.spawn([this, fd = *std::move(socket)]() mutable { serve_vmm(std::move(fd)); });
+    }
+  }
+}
+
+void Agent::serve_vmm(Fd socket) {
+  auto session = VmmSession::accept(std::move(socket), now() + kAttachTime);
+  --silent_vmms_;
+  if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
+  Vm vm = *std::move(session);
+  // A VMM whose connection broke may call again before its first call is dealt with.
+  std::unique_lock turn(attach_mutexes_[vm->pid() % attach_mutexes_.size()]);
+  Vm known = host_.vms.find_same(*vm);
+  Result<> attached = known ? known->reconnect(*vm) : attach(vm);
+  turn.unlock();
+  if (!attached) {
+    log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", attached.error().message}});
+    return vm->refuse(attached.error().message);
+  }
+  if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
+
+  log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
+  vm->serve();
+  log::info("VMM detached", {{"vm", vm->name()}, {"pid", vm->pid()}});
+  host_.vms.remove(vm);
+  for (const auto& migration : under_way()) migration->driver().nudge();
+}
+
+// A VMM that a migration depends on is never turned away for want of room.
+Result<> Agent::check_room_for_idle(const Vm& vm) {
+  Migrations running = under_way();
+  auto awaits_it = [&](const auto& migration) { return migration->status().vm() == vm->name(); };
+  if (vm->incoming() && std::ranges::any_of(running, awaits_it)) return {};
+  if (host_.vms.size() >= kMaxVms) return fail(Error::Kind::kRefused, "this host has too many VMs");
+  return check_headroom_for_vm(running.size());
+}
+
+Result<> Agent::attach(const Vm& vm) {
+  vm->memory().forbid_writes();  // Only an arriving migration allows them again.
+  Fd memfd = vm->take_ledger();
+  std::unique_ptr<LedgerFile> file;
+  // A VMM whose ledger cannot be read is left just as it is, running or paused.
+  if (memfd) file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
+  if (!file || file->is_spent()) PF_TRY(check_room_for_idle(vm));
+  if (!file) return host_.vms.admit(vm, state_at_rest(vm));
+  Record record = file->ledger().record();
+  std::vector<Record> records = records_of(under_way());
+  std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
+  if (std::optional<Stage> ending = PF_TRY(reattach(record, records, to_past(past)))) {
+    file->ledger().advance(*ending, now(), past->reason());
+  }
+  if (record.role == Role::kSource) {
+    PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
+    run(std::make_shared<Outgoing>(host_, std::move(file), vm));
+  } else {
+    PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));
+    run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
+  }
+  return {};
+}
+
+std::optional<wire::Frame> Agent::route(Greeted& greeted) {
+  const wire::Hello& hello = greeted.hello;
+  std::string peer = greeted.connection->peer();
+  auto hand_to = [&](Migration& migration) {
+    static_cast<Incoming&>(migration).adopt(std::move(greeted));
+    return std::nullopt;
+  };
+
+  Migrations running = under_way();
+  std::vector<Record> records = records_of(running);
+  std::optional<v1::Migration> past = host_.history->find(to_string(hello.id));
+  Route route = route_hello(hello, peer, records, to_past(past));
+  if (const auto* rejection = std::get_if<wire::Reject>(&route)) return *rejection;
+  if (const auto* join = std::get_if<JoinMigration>(&route)) return hand_to(*running[join->index]);
+  if (std::holds_alternative<TellEnding>(route)) return last_word(*past);
+  if (std::holds_alternative<AnswerDryRun>(route)) return answer_dry_run(hello, peer);
+
+  // Once set_closed() has returned, every migration that got in is listed.
+  return door_.with([&](Door door) -> std::optional<wire::Frame> {
+    if (Result<> open = check_open_to(peer, door); !open) {
+      return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
+    }
+    if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
+    if (Result<> room = check_headroom_for_migration(under_way().size()); !room) {
+      return reject(true, room.error().message);
+    }
+    Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
+    if (!migration) return reject(false, migration.error().message);
+    return hand_to(**migration);
+  });
+}
+
+wire::Prospect Agent::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
+  wire::Prospect prospect = prospect_for(host_, hello, peer);
+  Result<> welcome = check_open_to(peer, door_.load());
+  if (welcome) welcome = check_room_for(peer);
+  if (welcome) welcome = check_headroom_for_migration(under_way().size());
+  if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
+  return prospect;
+}
+
+// An error of kind kRefused is final.
+Result<> Agent::check_open_to(const std::string& peer, Door door) const {
+  auto matches = [&](const std::string& pattern) {
+    return ::fnmatch(pattern.c_str(), peer.c_str(), FNM_CASEFOLD) == 0;
+  };
+  if (std::ranges::none_of(host_.config.migration.sources, matches)) {
+    return fail(Error::Kind::kRefused,
+                "that host takes no VMs from {}; add it to migration.sources there", peer);
+  }
+  if (door == Door::kClosed) {
+    return fail(Error::Kind::kRefused, "that host is being drained; uncordon it, or name another");
+  }
+  if (door == Door::kAwaitingPlanner) {
+    return fail("that host has yet to hear from its planner whether it may take VMs");
+  }
+  return {};
+}
+
+Result<> Agent::check_room_for(std::string_view peer) {
+  PF_TRY(check_room(Role::kDestination));
+  size_t from_peer = std::ranges::count_if(under_way(), [&](const auto& migration) {
+    Record other = migration->record();
+    return other.role == Role::kDestination && other.peer.view() == peer;
+  });
+  if (from_peer >= kMaxMigrationsFromPeer) {
+    return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
+  }
+  return {};
+}
+
+Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,
+                                                         std::string_view peer) {
+  Record record{.role = Role::kDestination,
+                .id = hello.id,
+                .attempt = {draw_random<uint64_t>() | 1},
+                .peer = peer,
+                .lend_pages = hello.lend_pages,
+                .hole_bytes = hello.hole_bytes};
+  auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
+  auto migration =
+      std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);
+  run(migration);
+  return migration;
 }
 
 }  // namespace pageferry

@@ -48,13 +48,13 @@ class Agent : public Control {
   enum class Door { kOpen, kClosed, kAwaitingPlanner };
   enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver };
 
-  // agent_vmms.cc
+  // VMMs.
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
   Result<> check_room_for_idle(const Vm& vm);
 
-  // agent_peers.cc
+  // Peers.
   std::optional<wire::Frame> route(Greeted& greeted);
   Result<> check_open_to(const std::string& peer, Door door) const;
   Result<> check_room_for(std::string_view peer);
@@ -62,7 +62,6 @@ class Agent : public Control {
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);
 
-  // agent.cc
   void run(std::shared_ptr<Migration> migration);
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);
