@@ -1,5 +1,5 @@
 /*
- * The handover, as core/migration/source.cc, core/migration/destination.cc and Agent::route do it, and with their names.
+ * The handover, as src/core/handover does it, and with its names.
  * README.md says what is checked. Each BUG_ macro plants one mistake, which the checks must find.
  */
 

@@ -9,7 +9,7 @@
 namespace pageferry::sim {
 
 // A machine with its clock, its disk, its VMMs and an agent that comes and goes. The agent runs
-// the shipped driver, and stands in for agent/agent_peers.cc and agent/agent_vmms.cc.
+// the shipped driver, and the same core/handover/admission.h as agent/agent.cc.
 class Host {
  public:
   Host(World& world, std::deque<Host>& hosts, std::deque<Guest>& guests);

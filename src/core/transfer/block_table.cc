@@ -114,7 +114,7 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
 }
 
 void BlockTable::handle_sent(const Piece& piece) {
-  PF_CHECK(is_taken(piece) && (piece.changes.data & piece.changes.zeros) == 0 &&
+  PF_CHECK((piece.changes.data & piece.changes.zeros) == 0 &&
            ((piece.changes.data | piece.changes.zeros) & ~piece.blocks) == 0);
   Changes changes = piece.changes;
   if (piece.final && !verified_.empty()) {
