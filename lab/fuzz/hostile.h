@@ -80,7 +80,7 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       case 1:
         return wire::Reject{input.flag()};
       case 2:
-        masks.resize(input.rarely() ? kKeepChunks : input.below(17), input.mask());
+        masks.resize(input.rarely() ? kBitmapChunks : input.below(17), input.mask());
         if (!masks.empty()) masks.back() = input.mask();
         return wire::CleanBitmap{{input.number()}, {input.number()}, masks};
       case 3:

@@ -20,7 +20,7 @@ std::optional<Past> to_past(const Summary* stored) {
   if (stored == nullptr) return {};
   const Record& record = stored->record;
   return Past{record.role, record.attempt, std::string(record.peer.view()),
-              stored->wound_up ? std::optional(record.stage) : std::nullopt};
+              stored->cleaned_up ? std::optional(record.stage) : std::nullopt};
 }
 
 }  // namespace
@@ -114,7 +114,7 @@ Result<> Host::check_resources() const {
 
 void Host::remember(const Summary& summary, bool ended) {
   Summary news = summary;
-  news.wound_up = ended;
+  news.cleaned_up = ended;
   auto known = agent_->history.find(news.record.id);
   if (known != agent_->history.end() && !may_overwrite(to_past(&known->second), *to_past(&news)))
     return;

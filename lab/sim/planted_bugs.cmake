@@ -43,7 +43,7 @@ plant(dropped_request "fault service" transfer/pending_faults.cc
 plant(lost_wakeup "fault service" migration/destination.cc
       "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" transfer/block_table.cc
-      "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ =" "scanned_ =")
+      "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = announced_ =" "scanned_ =")
 plant(forgotten_scan "right memory" transfer/block_table.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
 plant(stale_fingerprint "right memory" transfer/block_table.cc
@@ -57,7 +57,7 @@ plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
 plant(run_before_handover "one runner" handover/destination_handover.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" migration/source.cc
-      "state_witnesses_.remove(lane);" "" 6241)
+      "state_offered_on_.remove(lane);" "" 6241)
 plant(frames_lost_with_their_lane "it ends" transfer/block_table.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" transfer/sender.cc

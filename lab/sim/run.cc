@@ -85,7 +85,7 @@ bool Run::has_settled(size_t vm) {
     Host& host = host_of(vm, side);
     if (!host.is_whole() && !host.destroyed()) return false;
     for (Migration* migration : host.migrations_of(guests_[vm])) {
-      if (!has_ended(migration->record().stage) || !migration->driver().summary().wound_up)
+      if (!has_ended(migration->record().stage) || !migration->driver().summary().cleaned_up)
         return false;
       Vmm* vmm = migration->vmm();
       if (vmm != nullptr && vmm->alive() && !vmm->ending() && !has_lost_a_ledger(vm)) return false;

@@ -21,7 +21,7 @@ inline constexpr size_t kMaxBatchChunks = 32;
 inline constexpr uint64_t kWindowChunks = 512;
 // A scan of the paused VM, and a CleanBitmap with its findings, cover at most this many. Each costs
 // tens of microseconds whatever its size, and a large VM waits for all of them.
-inline constexpr uint64_t kKeepChunks = kGiB / kChunkBytes;
+inline constexpr uint64_t kBitmapChunks = kGiB / kChunkBytes;
 
 inline constexpr size_t kMaxRegions = 32;
 inline constexpr uint64_t kMaxVmBytes = 16 * 1024 * kGiB;

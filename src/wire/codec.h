@@ -36,7 +36,7 @@ class Decoder {
   FrameBuffer buffer_;
   size_t filled_ = 0;
   size_t wanted_ = kPrefixBytes;
-  std::array<BlockMask, kKeepChunks> masks_;
+  std::array<BlockMask, kBitmapChunks> masks_;
   Frame frame_;
 };
 

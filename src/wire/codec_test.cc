@@ -51,7 +51,7 @@ bool is_refused(const Bytes& bytes) {
 }
 
 TEST(Codec, EveryFrameComesBackAsItWas) {
-  std::vector<BlockMask> masks(kKeepChunks, 0x123456789);
+  std::vector<BlockMask> masks(kBitmapChunks, 0x123456789);
   const Frame frames[] = {
       Hello{kVersion + 1,
             kVersion,
@@ -91,7 +91,7 @@ TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
 }
 
 TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
-  std::vector<BlockMask> too_many(kKeepChunks + 1);
+  std::vector<BlockMask> too_many(kBitmapChunks + 1);
   const Frame frames[] = {
       Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
       Hello{.vm = "vm"sv},

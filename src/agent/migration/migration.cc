@@ -57,7 +57,7 @@ void Migration::log(Severity severity, std::string_view event, std::string_view 
 v1::Migration Migration::write_status(bool ended) {
   ScopedLock lock(status_mutex_);
   Summary summary = driver().summary();
-  summary.wound_up |= ended;
+  summary.cleaned_up |= ended;
   return status_writer_.write(summary, now());
 }
 

@@ -65,7 +65,7 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_peer(std::string(record.peer.view()));
   status.set_started_unix_ms(record.started_unix_ms);
 
-  bool over = summary.wound_up || was_over_;
+  bool over = summary.cleaned_up || was_over_;
   status.set_phase(over ? v1::PHASE_ENDED : phase_of(record));
   for (auto [stage, outcome] : kEndings) {
     if (over && record.stage == stage) status.set_outcome(outcome);

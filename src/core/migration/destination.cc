@@ -292,7 +292,7 @@ Summary Destination::summary(Instant now) const {
   if (receiver_.frozen()) progress.remaining_bytes = receiver_.missing_bytes();
   if (stage() == kCompleted) progress.millionths = 1'000'000;
   return {.record = ledger_.record(),
-          .wound_up = handover_.is_cleaned_up(),
+          .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .progress = progress,
           .faults = faults_.times(),

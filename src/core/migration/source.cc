@@ -107,12 +107,12 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
 // breaks every lane, so while one lasts, there is no need to begin again.
 void Source::offer_state() {
   std::optional<uint64_t> state_bytes = handover_.state_bytes();
-  if (!state_bytes || handover_.peer_stage() >= kPaused || !state_witnesses_.empty()) return;
+  if (!state_bytes || handover_.peer_stage() >= kPaused || !state_offered_on_.empty()) return;
   // Loading it touches memory, and a log is read much sooner than a page of 1 GiB is compared.
   if (tracking_ == Tracking::kLog && table_.next_scan() && ledger_.layout().has_pages_of(kGiB))
     return;
   for (LaneId lane : LaneSet::all()) {
-    if (lanes_[lane.value].carrying) state_witnesses_.add(lane);
+    if (lanes_[lane.value].carrying) state_offered_on_.add(lane);
   }
   PF_CHECK(table_.frozen());
   sender_.offer_state(*state_bytes);
@@ -121,7 +121,7 @@ void Source::offer_state() {
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   if (std::exchange(lanes_[lane.value].carrying, false)) sender_.handle_lane_down(lane);
   lane_status_.handle_down(lane, now);
-  state_witnesses_.remove(lane);
+  state_offered_on_.remove(lane);
   offer_state();
   last_trouble_ = why.message;
   wakeups_.tasks = true;
@@ -243,7 +243,8 @@ Instant Source::handover_due() const {
   if (table_.pass_is_done()) return {};
   bool rest_is_sent = awaits_only_rest_ && !table_.leaves_out_rewritten();
   Instant due = ledger_.record().paused + (rest_is_sent ? 0s : passes_.allowance());
-  if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() || table_.all_kept())
+  if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() ||
+      table_.all_clean_announced())
     return due;
   return table_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
 }
@@ -280,7 +281,7 @@ Result<> Source::switch_over(Instant now) {
 
 Summary Source::summary(Instant now) const {
   return {.record = ledger_.record(),
-          .wound_up = handover_.is_cleaned_up(),
+          .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .progress = progress(),
           .faults = faults_,

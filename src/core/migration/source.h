@@ -103,7 +103,7 @@ class Source {
   std::string tracking_note_;
   Instant last_scanned_;
   bool awaits_only_rest_ = false;  // In the pause. What was set aside is left for postcopy.
-  LaneSet state_witnesses_;        // Up ever since the state was last offered.
+  LaneSet state_offered_on_;       // Up ever since the state was last offered.
 
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;

@@ -10,7 +10,7 @@ namespace pageferry {
 // What one side can tell an operator about a migration.
 struct Summary {
   Record record;
-  bool wound_up = false;  // It has ended, and this host has dealt with the ending.
+  bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
   std::string waiting_for;
   wire::Progress progress;
   wire::FaultTimes faults;

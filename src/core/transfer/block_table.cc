@@ -34,7 +34,8 @@ void BlockTable::begin_last_pass(bool rewritten_last) {
   begin_pass(rewritten_last);
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
-  if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = kept_ = layout_.chunk_limit();
+  if (!any_clean_ && !layout_.has_pages_of(kBlockBytes))
+    scanned_ = announced_ = layout_.chunk_limit();
 }
 
 void BlockTable::include_rewritten() {
@@ -47,7 +48,7 @@ bool BlockTable::pass_is_done() const {
 
 std::optional<Scan> BlockTable::next_scan() const {
   if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
-  if (frozen_) return Scan{layout_.clip(scanned_, kKeepChunks), true};
+  if (frozen_) return Scan{layout_.clip(scanned_, kBitmapChunks), true};
   // A page that is protected early only has more time to be written again.
   if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
   return Scan{layout_.window(scanned_), false};
@@ -170,8 +171,8 @@ void BlockTable::release_part(Piece& piece, BlockMask blocks) {
 
 std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
   if (!has_clean_bitmap()) return {};
-  ChunkRange chunks = layout_.clip(kept_, std::min(kKeepChunks, scanned_ - kept_));
-  kept_ = chunks.limit;
+  ChunkRange chunks = layout_.clip(announced_, std::min(kBitmapChunks, scanned_ - announced_));
+  announced_ = chunks.limit;
   if (std::ranges::none_of(clean_masks(chunks), std::identity())) return {};
   ++clean_bitmaps_taken_;
   return chunks;
@@ -190,7 +191,7 @@ void BlockTable::handle_clean_bitmap_delivered(ChunkRange chunks) {
 
 void BlockTable::release_clean_bitmap(ChunkRange chunks) {
   PF_CHECK(clean_bitmaps_taken_ > 0);
-  kept_ = std::min(kept_, chunks.first);
+  announced_ = std::min(announced_, chunks.first);
   --clean_bitmaps_taken_;
 }
 

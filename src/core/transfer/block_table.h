@@ -115,9 +115,11 @@ class BlockTable {
   std::span<const BlockMask> clean_masks(ChunkRange chunks) const;
   void handle_clean_bitmap_delivered(ChunkRange chunks);
   void release_clean_bitmap(ChunkRange chunks);
-  bool has_clean_bitmap() const { return frozen_ && kept_ < scanned_; }
+  bool has_clean_bitmap() const { return frozen_ && announced_ < scanned_; }
   // The last scan is over, and the destination has heard of every block that it found clean.
-  bool all_kept() const { return kept_ == layout_.chunk_limit() && clean_bitmaps_taken_ == 0; }
+  bool all_clean_announced() const {
+    return announced_ == layout_.chunk_limit() && clean_bitmaps_taken_ == 0;
+  }
 
   const Layout& layout() const { return layout_; }
   bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
@@ -161,9 +163,9 @@ class BlockTable {
   bool without_rewritten_ = false;
   bool frozen_ = false;
   bool any_clean_ = false;
-  ChunkIndex scanned_;  // Everything before this has been scanned in this pass,
-  ChunkIndex sweep_;    // taken or skipped,
-  ChunkIndex kept_;     // and announced if it is clean.
+  ChunkIndex scanned_;    // Everything before this has been scanned in this pass,
+  ChunkIndex sweep_;      // taken or skipped,
+  ChunkIndex announced_;  // and announced if it is clean.
 };
 
 }  // namespace pageferry
