@@ -11,13 +11,13 @@ namespace pageferry::driver {
 
 HashPool::Client::Client(HashPool& pool, std::function<void(Channel)> work)
     : pool_(pool), work_(std::move(work)) {
-  std::scoped_lock lock(pool_.mutex_);
+  ScopedLock lock(pool_.mutex_);
   ++pool_.clients_;
   for (std::vector<Client*>& waiting : pool_.waiting_) waiting.reserve(pool_.clients_);
 }
 
 void HashPool::Client::request(Channel channel) {
-  std::unique_lock lock(pool_.mutex_);
+  ScopedLock lock(pool_.mutex_);
   std::vector<Client*>& waiting = pool_.waiting_[std::to_underlying(channel)];
   if (closed_ || std::ranges::count(waiting, this) > 0) return;
   waiting.push_back(this);
@@ -30,7 +30,7 @@ void HashPool::Client::request(Channel channel) {
 
 void HashPool::Client::close() {
   {
-    std::scoped_lock lock(pool_.mutex_);
+    ScopedLock lock(pool_.mutex_);
     if (!std::exchange(closed_, true)) --pool_.clients_;
     for (std::vector<Client*>& waiting : pool_.waiting_) std::erase(waiting, this);
   }
@@ -49,14 +49,14 @@ HashPool::HashPool(Runtime& runtime, unsigned threads) : runtime_(runtime) {
 }
 
 HashPool::~HashPool() {
-  std::scoped_lock lock(mutex_);
+  ScopedLock lock(mutex_);
   stopping_ = true;
   for (const std::unique_ptr<Event>& event : events_) event->notify();
 }
 
 void HashPool::run(Event& event) {
   for (Breaks breaks(runtime_);; breaks.take_if_due()) {
-    std::unique_lock lock(mutex_);
+    ScopedLock lock(mutex_);
     if (stopping_) return;
     std::erase(asleep_, &event);
     bool urgent = !waiting_[std::to_underlying(Channel::kUrgent)].empty();

@@ -4,10 +4,10 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "driver/seam/runtime.h"
 
 namespace pageferry::driver {
@@ -46,13 +46,14 @@ class HashPool {
 
   Runtime& runtime_;
   // It is taken as the core's lock is let go, in a destructor, so it cannot be a driver::Mutex.
-  std::mutex mutex_;
-  std::array<std::vector<Client*>, 2> waiting_;  // By channel, and oldest first.
-  std::vector<std::unique_ptr<Event>> events_;   // One for each thread.
+  CheckedMutex mutex_;
+  std::array<std::vector<Client*>, 2> waiting_
+      PF_GUARDED_BY(mutex_);                    // By channel, and oldest first.
+  std::vector<std::unique_ptr<Event>> events_;  // One for each thread.
   // The thread that slept last is woken first, since its core is the likeliest to be awake.
-  std::vector<Event*> asleep_;
-  size_t clients_ = 0;
-  bool stopping_ = false;
+  std::vector<Event*> asleep_ PF_GUARDED_BY(mutex_);
+  size_t clients_ PF_GUARDED_BY(mutex_) = 0;
+  bool stopping_ PF_GUARDED_BY(mutex_) = false;
   const std::unique_ptr<Threads> threads_ = runtime_.make_threads();
 };
 
