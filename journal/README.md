@@ -27,6 +27,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 
 ## The agent
 - [ledger](ledger.md): the truth of a migration is in memory that the VMM holds, and not on disk.
+- [recut](recut.md): a folder for each subject, a handover that stands alone, and the old names of things.
 - [asking-the-source](asking-the-source.md): a destination only asks to cancel, and only an operator takes a VM over.
 - [running-out](running-out.md): only an exit proves a VMM's death, and an agent that is short waits.
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority.

@@ -1,0 +1,70 @@
+# Recutting the core
+
+The core was 91 flat files on six subjects, in about 50 words of our own. The handover, which matters
+most, had no file: it was mixed into `Source` and `Destination`, and some of it lay in the agent, where
+the simulator had a copy that lacked two of its refusals. We could only move files into folders, or also
+take the handover out of the classes that move memory. We took it out, and have the build keep it so.
+
+## The handover
+Moving the files came first, and showed that it was not enough. `Source` in a folder called `handover`
+still included all of transfer, and transfer included the ledger, stages and all.
+
+So the stages became `SourceHandover` and `DestinationHandover`, which see no lane and no block.
+`Source` and `Destination` join them to transfer, from a folder above both. The ledger is still one
+piece of memory, but transfer sees only its base class, `BlockLedger`. Lending sees all of it, since it keeps
+its span size in the record, and must stop when the migration ends.
+
+That the disk is written before the VMM is told was a comment in two functions. It is now three tasks
+that the core hands out in order. Routing and reattaching are functions of what is under way and what
+the disk says, and the agent and the simulator call the same ones.
+
+**How we knew that nothing changed.** The simulator is deterministic, so a refactoring can be checked
+by its totals. 20,000 seeds gave 334,831,465 events before, and 334,835,523 after. The new code leaves
+out three repeats of a `Status` that said nothing new. With those put back for the trial, the totals were equal to the last
+event. A first comparison differed by far more, and the core was not to blame: mishaps strike
+after so many calls of the core, and the trial made two calls more than before. This check covers the stages and the ledger. Lending's
+interface and the routing came afterwards, and rest on the tests.
+
+## Who includes whom
+A library for each folder stops only calls, and most of the core's coupling is in headers. A tree of links
+for each library would stop includes, but would put other paths into errors and debuggers. We tried neither. A
+script reads every `#include` against one table, in 0.1 s.
+
+## Lending
+`Destination` had seven methods for lending, and asked in a dozen places whether it lends. It now has a
+`Placement`, and lanes have a `PlacementDriver`. For whole pages both do nothing. The source still knows
+`Borrow` and `Prefetch`, which to it are only a small request and a hint.
+
+## The wire
+Version 3 has no field that may be left out at the end, and no whole `State`. An older `Hello` would then be
+malformed, and its sender would learn nothing. So the decoder stops after the two versions if it has none of them,
+and the refusal names both ranges. A test passes each agent off as the next version, with more bytes on every frame.
+
+Frames grew by a few bytes, which moved the simulator's timing. One planted bug then broke another promise first, at seed 11216, and its own at 13445.
+Its search had stopped at the first failure of any kind, and now goes on to the third, as most do. That change was made carelessly: it broke the
+options of three other planted bugs, until the next change mended them.
+
+## Assertions and locks
+Assertions next to a planted bug are off in its copy, or they would catch it before the simulator had shown that it can.
+libstdc++'s mutex has no annotations, so `CheckedMutex` adds them and nothing else. The analysis found no race.
+It cannot see the core's own lock, which is safe in another way: the core can be reached only through it.
+
+One long walk was left under a lock. A destination cleared a bit for each page, 24 MiB for 768 GiB of small ones, and other VMs' faults
+can wait for that lock through `Intake`. This is from reading the code, and was not timed.
+
+## Names
+Older pages of this journal use the old ones.
+
+| then | now | then | now |
+| --- | --- | --- | --- |
+| Stock | BlockTable | Demand, Faults | FaultScheduler, PendingFaults |
+| Cargo, Flight | Payload, InFlight | Keep, Hurry | CleanBitmap, Prefetch |
+| Examiner | Differ | AckTimer, rescue | RetransmitTimer, retransmit |
+| chore, wind up | task, clean up | berth | attempt |
+| Links, Redial | LaneStatus, Reconnector | Reception, Switchboard | Acceptor, LastAnswers |
+| Vigil | CpuLatencyRequest | RollCall, Doorbell | Watchdog, EventFd |
+| Standing, HereMap | VmState, PresenceMap | HoleWitness | HoleDetector |
+| Office, Seat | Leader, LeaderLease | Board, Line | Placer, AgentStream |
+
+*Settled* stays, since *final* already says that a frame was read after the pause. The API keeps its field `berth`.
+`Crew`, `Intake` and the pacer's words stay until that code is replaced.
