@@ -43,7 +43,7 @@ plant(dropped_request "fault service" transfer/pending_faults.cc
 plant(lost_wakeup "fault service" migration/destination.cc
       "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
 plant(skipped_last_scan "right memory" transfer/block_table.cc
-      "if (!any_clean_ && !layout_.has_pages_of(kBlockBytes)) scanned_ = announced_ =" "scanned_ =")
+      "if (!can_vouch) scanned_ = announced_ =" "scanned_ =")
 plant(forgotten_scan "right memory" transfer/block_table.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
 plant(stale_fingerprint "right memory" transfer/block_table.cc

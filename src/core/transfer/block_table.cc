@@ -34,8 +34,8 @@ void BlockTable::begin_last_pass(bool rewritten_last) {
   begin_pass(rewritten_last);
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
-  if (!any_clean_ && !layout_.has_pages_of(kBlockBytes))
-    scanned_ = announced_ = layout_.chunk_limit();
+  bool can_vouch = any_clean_ || layout_.has_pages_of(kBlockBytes);
+  if (!can_vouch) scanned_ = announced_ = layout_.chunk_limit();
 }
 
 void BlockTable::include_rewritten() {
