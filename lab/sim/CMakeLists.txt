@@ -23,6 +23,12 @@ else()
   add_test(NAME sim_lost_queue COMMAND pageferry-sim --seed 4283928585)
   add_test(NAME sim_full_socket_after_a_long_stop COMMAND pageferry-sim --seed 126962)
   add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
+  foreach(name database-2m logged-database-2m)
+    add_test(NAME sim_scenario_${name} COMMAND pageferry-sim --memory 1GiB
+             --scenario ${PROJECT_SOURCE_DIR}/lab/scenarios/${name}.json)
+    set_tests_properties(sim_scenario_${name} PROPERTIES
+      PASS_REGULAR_EXPRESSION "1.00 GiB\",[\n ]*\"outcome\": \"completed")
+  endforeach()
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
   set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.
   include(planted_bugs.cmake)

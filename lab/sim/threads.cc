@@ -56,7 +56,7 @@ class Threads final : public driver::Threads {
     if (process_.scheduler().running == nullptr) return;
     try {
       while (running_ > 0 && !process_.is_dying()) process_.wait(kNever, {&ended_});
-    } catch (const Killed&) {
+    } catch (const Killed&) {  // NOLINT(bugprone-empty-catch)
     }
   }
 
@@ -88,7 +88,7 @@ void Process::spawn(std::move_only_function<void()> work, Monitor* monitor) {
   thread.fiber.prepare([this, &thread, work = std::move(work)]() mutable {
     try {
       if (!dying_) work();
-    } catch (const Killed&) {
+    } catch (const Killed&) {  // NOLINT(bugprone-empty-catch)
     }
     thread.process = nullptr;
   });
