@@ -104,23 +104,25 @@ void Pacer::speed_up(Duration frame_time) {
 // All recent frames met a queue, so they left as fast as the link can go. Stalls also make many
 // frames late, but leave some of them bunched together: hence the fastest stretch.
 void Pacer::slow_down(Duration lateness) {
+  // Lanes report out of turn, and a stretch would then be credited with another's bytes.
+  auto in_order = reports_;
+  std::ranges::sort(in_order, {}, [](const Report& report) { return report.passage.started; });
   Rate carried = kSlowest;
-  for (size_t age = 0; age + kWitnesses < reports_.size(); ++age) {
-    carried = std::max(carried, carried_rate(age, kWitnesses));
+  for (size_t first = 0; first + kWitnesses < in_order.size(); ++first) {
+    carried = std::max(carried, carried_rate(std::span(in_order).subspan(first, kWitnesses + 1)));
   }
   Rate explained = rate_ * (to_seconds(kHorizon) / to_seconds(kHorizon + lateness));
   rate_ = std::min(rate_, std::max(carried * kUndershoot, explained));
   late_streak_ = 0;
 }
 
-// Over `count` reports, going back from the one of that age.
-Rate Pacer::carried_rate(size_t age, size_t count) const {
+// From the start of the first of these frames to that of the last.
+Rate Pacer::carried_rate(std::span<const Report> stretch) const {
   double bytes = 0;
-  for (size_t step = 1; step <= count; ++step) {
-    const Slot& slot = report(age + step).slot;
-    bytes += static_cast<double>(slot.bytes) * slot.crowding;
+  for (const Report& report : stretch.first(stretch.size() - 1)) {
+    bytes += static_cast<double>(report.slot.bytes) * report.slot.crowding;
   }
-  Duration time = report(age).passage.started - report(age + count).passage.started;
+  Duration time = stretch.back().passage.started - stretch.front().passage.started;
   if (time <= 0s || bytes < kChunkBytes) return nominal_;
   return {bytes / to_seconds(time)};
 }

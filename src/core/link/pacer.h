@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/units.h"
 
@@ -63,7 +64,7 @@ class Pacer {
 
   void speed_up(Duration frame_time);
   void slow_down(Duration lateness);
-  Rate carried_rate(size_t age, size_t count) const;
+  Rate carried_rate(std::span<const Report> stretch) const;
   Rate proven_rate() const;
   Instant latest_idle_at(const Report& witness) const;
   const Report& report(size_t age) const;

@@ -53,6 +53,18 @@ TEST_F(PacerTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
   EXPECT_LT(longest_wait_, Rate::gbit(9).time_for(2 * kChunkBytes));
 }
 
+TEST_F(PacerTest, ReportsThatComeOutOfTurnDoNotHideASlowerLink) {
+  Instant starts = now_;
+  for (int i = 0; i < 100; ++i) {
+    Passage passage{starts, starts + Rate::gbit(9).time_for(kChunkBytes)};
+    flights_.emplace_back(pacer_.send(kChunkBytes, now_), passage);
+    starts = passage.ended;
+  }
+  for (size_t i = 0; i + 2 < flights_.size(); i += 7) std::swap(flights_[i], flights_[i + 2]);
+  for (const auto& [slot, passage] : flights_) pacer_.handle_report(slot, passage, starts);
+  EXPECT_LE(pacer_.rate().as_gbit(), 9);
+}
+
 TEST_F(PacerTest, ComesBackFromAVerySlowLink) {
   run(5s, Rate::gbit(0.05));
   EXPECT_LT(pacer_.rate().as_gbit(), 0.1);
