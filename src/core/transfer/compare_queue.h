@@ -35,6 +35,9 @@ class CompareQueue {
   void finish(const Comparison& comparison);
 
   bool has_ready() const { return ready_pieces_ > 0; }
+  bool fills_a_batch() const {
+    return ready_pieces_ >= kMaxBatchChunks || ready_blocks_ >= kChunkBlocks;
+  }
   // The oldest of the pieces that are ready, with at most `room` doubtful blocks among them. The
   // first may be larger by itself.
   Batch take(uint64_t room);

@@ -5,7 +5,7 @@
 namespace pageferry {
 namespace {
 
-constexpr int kMostWaitingFrames = 2;
+constexpr size_t kUsualLanes = 3;
 // The link does not hold back frames without a payload, so they could queue at the destination, and
 // a fault on their pages would wait for that queue. It reads this many in about a millisecond.
 constexpr size_t kMostEmptyFrames = 256;
@@ -83,14 +83,28 @@ bool Crew::is_crowded(Channel channel) const {
   auto waits = [&](const LaneLoad& lane) {
     return lane.next && lane.next->held && channel_of(lane.next->priority) == channel;
   };
-  return std::ranges::count_if(lanes_, waits) >= kMostWaitingFrames;
+  return std::ranges::count_if(lanes_, waits) + 1 >= static_cast<int>(kUsualLanes);
 }
 
-void Crew::wake_one(LaneSet lanes) {
+bool Crew::is_spare(LaneId lane, Instant now) const {
+  LaneSet others = fit_lanes(lane.channel(), now);
+  others.remove(lane);
+  return idle_.contains(lane) && is_staffed(others);
+}
+
+void Crew::staff(LaneSet lanes) {
+  if (!is_staffed(lanes)) call_for_help(lanes);
+}
+
+void Crew::call_for_help(LaneSet lanes) {
   LaneSet helpers = lanes & idle_;
   if (helpers.empty()) return;
   wakeups_.lanes.add(*helpers);
   idle_.remove(*helpers);
+}
+
+bool Crew::is_staffed(LaneSet lanes) const {
+  return lanes.size() - (lanes & idle_).size() >= kUsualLanes;
 }
 
 }  // namespace pageferry

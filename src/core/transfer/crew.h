@@ -5,6 +5,10 @@
 namespace pageferry {
 
 // Chooses which of a Sender's lanes work, and on what.
+//
+// Lanes are many so that a fast link can have many cores to encrypt for it. But a few fill most
+// links, and each one more is a thread at either end that a fault has to wait for. So the others
+// stay idle until a frame leaves the link short of work.
 class Crew {
  public:
   Crew(const LaneLoads& lanes, Wakeups& wakeups) : lanes_(lanes), wakeups_(wakeups) {}
@@ -31,10 +35,15 @@ class Crew {
   // Enough of the channel's frames wait for the link already.
   bool is_crowded(Channel channel) const;
 
-  // Wakes one of `lanes` that is idle.
-  void wake_one(LaneSet lanes);
+  // The others can do without this lane.
+  bool is_spare(LaneId lane, Instant now) const;
+
+  // Both wake one of `lanes` that is idle, but staff() only if too few of them are at work.
+  void staff(LaneSet lanes);
+  void call_for_help(LaneSet lanes);
 
  private:
+  bool is_staffed(LaneSet lanes) const;
   bool urgent_is_stuck(Instant now) const;
 
   const LaneLoads& lanes_;

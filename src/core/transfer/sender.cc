@@ -6,6 +6,12 @@
 namespace pageferry {
 namespace {
 
+// With this much queued, the lanes that are at work will be back before the link runs dry. Bulk
+// alone never queues as much as urgent frames need.
+constexpr Duration kBulkBacklog = 100us;
+constexpr Duration kUrgentBacklog = 200us;
+// A 1 GiB page takes far longer than any thread is late, so it loses whenever the link idles.
+constexpr Duration kLongPageBacklog = 2ms;
 // A frame is sent about this much before the link gets to it.
 constexpr Duration kWindowSlack = 100us;
 // A link that was last used longer ago than this has no queue of ours.
@@ -185,15 +191,16 @@ void Sender::handle_diffed(LaneId lane, const Batch& batch) {
 
 SourceStep Sender::poll(LaneId lane, Instant now) {
   std::optional<InFlight>& next = lanes_[lane.value].next;
+  bool spare = crew_.is_spare(lane, now);
   crew_.handle_busy(lane);
   make_way(lane, now);
 
   bool fresh = !next;
-  if (fresh && crew_.is_fit(lane, now)) next = take(lane, now);
+  if (fresh && !spare && crew_.is_fit(lane, now)) next = take(lane, now);
   if (!next) crew_.handle_idle(lane);
-  if (has_urgent_work()) crew_.wake_one(crew_.urgent_carriers(now));
-  bool more_bulk = has_bulk_work(lane, now);
-  if (more_bulk && fresh && next) crew_.wake_one(crew_.fit_lanes(Channel::kBulk, now));
+  if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
+  bool more_bulk = !spare && has_bulk_work(lane, now);
+  if (more_bulk && fresh && next) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
   wake_pool();
 
   if (!next) {
@@ -227,8 +234,8 @@ void Sender::handle_compared(const Comparison& comparison, Instant now) {
 }
 
 void Sender::wake_lanes(Instant now) {
-  if (has_urgent_work()) crew_.wake_one(crew_.urgent_carriers(now));
-  if (has_lane_work(Channel::kBulk)) crew_.wake_one(crew_.fit_lanes(Channel::kBulk, now));
+  if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
+  if (has_lane_work(Channel::kBulk)) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
 }
 
 // One thread is asked for at a time. If it leaves work behind, it asks for the next.
@@ -335,11 +342,13 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   if (channel == Channel::kBulk) flight.place = share_.handle_sent(bytes, link_.rate(), now);
   sequence_ = flight.sequence;
   sent_bytes_ += bytes;
+  bool long_page = false;
   if (const auto* batch = std::get_if<Batch>(&flight.payload)) {
     for (const Piece& piece : *batch) {
       examined_bytes_ += bytes_of(piece.blocks);
       table_.handle_sent(piece);
     }
+    long_page = table_.layout().page_bytes(batch->begin()->chunk) == kGiB;
   }
   flight.slot = *slot;
   // The faults of other hosts may be ahead of it. Sending it again would only add to them.
@@ -350,6 +359,15 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   state.flights.push_back(flight);
   state.empty_frames += flight.empty_frames;
   state.next.reset();
+
+  Duration backlog = slot->ends - now;
+  if (!needs_more_lanes(channel)) return frames;
+  if (channel == Channel::kUrgent) {
+    if (backlog < (long_page ? kLongPageBacklog : kUrgentBacklog) && has_urgent_work())
+      crew_.call_for_help(crew_.urgent_carriers(now));
+  } else if (backlog < kBulkBacklog && has_bulk_work(lane, now)) {
+    crew_.call_for_help(crew_.fit_lanes(Channel::kBulk, now));
+  }
   return frames;
 }
 
@@ -456,6 +474,11 @@ bool Sender::has_lane_work(Channel channel) const {
   if (table_.has_clean_bitmap() && has_urgent_bitmap() == (channel == Channel::kUrgent))
     return true;
   return queue(channel).has_ready() || (!queue(channel).uses_pool() && has_untaken(channel));
+}
+
+// If the link is short of work because of the pool, another lane would not help.
+bool Sender::needs_more_lanes(Channel channel) const {
+  return !queue(channel).uses_pool() || queue(channel).fills_a_batch();
 }
 
 bool Sender::has_urgent_work() const {

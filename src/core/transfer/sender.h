@@ -87,6 +87,7 @@ class Sender {
   bool has_untaken(Channel channel) const;
   bool has_pool_work(Channel channel) const;
   bool has_lane_work(Channel channel) const;
+  bool needs_more_lanes(Channel channel) const;
   bool has_urgent_bitmap() const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
