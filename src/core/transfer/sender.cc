@@ -16,7 +16,7 @@ constexpr Duration kLongPageBacklog = 2ms;
 constexpr Duration kWindowSlack = 100us;
 // A link that was last used longer ago than this has no queue of ours.
 constexpr Duration kLongestHiddenQueue = 100ms;
-// The hash pool takes this many lanes' batches at a time. With one, it mostly waited for the lock.
+// The hash pool takes this many lanes' batches at a time. A job costs two turns at the lock.
 constexpr uint64_t kComparisonBatches = 4;
 
 bool holds(const Payload& payload, auto is_meant) {
@@ -46,6 +46,14 @@ Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& 
 
 Sender::~Sender() { stop(); }
 
+void Sender::release_queued_bulk(auto is_meant) {
+  queue(Channel::kBulk).take_back([&](const Piece& piece) {
+    bool meant = is_meant(piece);
+    if (meant) release(piece);
+    return meant;
+  });
+}
+
 // The path is measured before it is loaded, or a queue that is already there would pass for delay.
 void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
   retransmit_timer_.handle_round_trip(now - sent);
@@ -73,9 +81,7 @@ void Sender::freeze(bool rewritten_last) {
     release_next(lane);
     for (InFlight& flight : lanes_[lane.value].flights) release(flight.payload);
   }
-  for (CompareQueue& queue : queues_) {
-    queue.take_back([&](const Piece& piece) { return release(piece), true; });
-  }
+  release_queued_bulk([](const Piece&) { return true; });
   table_.begin_last_pass(rewritten_last);
 }
 
@@ -125,10 +131,7 @@ void Sender::handle_borrow(const Footprint& blocks, Instant now) {
 // Bulk that has yet to be sent would wait behind the very fault that needs it.
 void Sender::release_bulk(const Footprint& page) {
   auto is_in_page = [&](const Piece& piece) { return page.overlaps(piece.chunk, piece.blocks); };
-  queue(Channel::kBulk).take_back([&](const Piece& piece) {
-    if (is_in_page(piece)) release(piece);
-    return is_in_page(piece);
-  });
+  release_queued_bulk(is_in_page);
   for (LaneId lane : crew_.up()) {
     const std::optional<InFlight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
@@ -288,10 +291,8 @@ Batch Sender::take_for_lane(Channel channel) {
   }
   // The link may have turned out slower since a piece was cut to size.
   uint64_t room = bulk_blocks();
-  compared.take_back([&](const Piece& piece) {
-    bool too_large = piece.compared && std::cmp_greater(std::popcount(piece.doubtful()), room);
-    if (too_large) release(piece);
-    return too_large;
+  release_queued_bulk([&](const Piece& piece) {
+    return piece.compared && std::cmp_greater(std::popcount(piece.doubtful()), room);
   });
   return compared.has_ready() || compared.uses_pool() ? compared.take(room) : take_bulk(room);
 }
@@ -471,8 +472,8 @@ bool Sender::has_pool_work(Channel channel) const {
 }
 
 bool Sender::has_lane_work(Channel channel) const {
-  if (table_.has_clean_bitmap() && has_urgent_bitmap() == (channel == Channel::kUrgent))
-    return true;
+  Channel of_bitmaps = has_urgent_bitmap() ? Channel::kUrgent : Channel::kBulk;
+  if (table_.has_clean_bitmap() && channel == of_bitmaps) return true;
   return queue(channel).has_ready() || (!queue(channel).uses_pool() && has_untaken(channel));
 }
 

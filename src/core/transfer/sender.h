@@ -74,6 +74,7 @@ class Sender {
   void release(Payload& payload);
   void release(const Piece& piece);
   void release_lane(LaneId lane);
+  void release_queued_bulk(auto is_meant);
   void release_bulk(const Footprint& page);
   void overtake_bulk(const Footprint& page);
   void release_next(LaneId lane);
