@@ -31,6 +31,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [asking-the-source](asking-the-source.md): a destination only asks to cancel, and only an operator takes a VM over.
 - [running-out](running-out.md): only an exit proves a VMM's death, and an agent that is short waits.
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority.
+- [hash-pool](hash-pool.md): a pool for the host strikes off unchanged blocks, and spare lanes stay.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
 - [slow-destination](slow-destination.md): one lane keeps its place in the queue, and the rest stand by.
 - [who-may-send](who-may-send.md): named sources, ledgers that cannot be forged, and revocation.
