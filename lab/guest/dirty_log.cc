@@ -43,7 +43,7 @@ void DirtyLog::mark(uint64_t offset, uint64_t bytes) {
 void DirtyLog::start() {
   PF_CHECK(!words_.empty() && !on_);
   admission_ = Admission::kNever;
-  for (std::atomic<uint64_t>& word : std::views::join(words_)) word = 0;
+  // As in KVM, every bit is set at first, so a block traps only once it has been collected.
   on_ = true;
   ++starts_;
 }

@@ -152,6 +152,7 @@ void Outgoing::scan() {
 std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
   std::optional<ChunkRange> chunks = log_->to_collect(scan);
   if (!chunks) return Result<>();
+  if (!scan.last) spare_rewritten(*chunks);
   Instant deadline =
       scan.last ? now() + std::min(kLastCollection, host_.options.settings.pause_timeout / 4)
                 : kNever;
@@ -160,6 +161,26 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");
+}
+
+// Each block that is collected traps at its next write. A writer that cycles through memory would
+// trap on every block, and fall behind, though that memory is left for postcopy in any case. So it
+// is not collected, and where the log cannot tell us that it is rewritten, a sample has to.
+void Outgoing::spare_rewritten(ChunkRange chunks) {
+  std::vector<ChunkIndex> stretches = core_.lock()->left_out(chunks);
+  bool unlogged = record().passes == 1 && first_pass_needs_no_log();
+  for (ChunkIndex at = chunks.first; unlogged && at < chunks.limit; at = at + kStretchChunks) {
+    stretches.push_back(at);
+  }
+  bool unsure = unlogged || core_.lock()->tries_setting_aside();
+  if (unsure && !reader_) reader_ = vm_->make_reader();
+  for (ChunkIndex stretch : stretches) {
+    if (!unsure || seems_rewritten(*reader_, layout_, stretch)) {
+      log_->spare(stretch);
+    } else if (!unlogged) {
+      core_.lock()->handle_not_rewritten(stretch);
+    }
+  }
 }
 
 Result<Findings> Outgoing::find_written(const Scan& scan) {
@@ -214,6 +235,7 @@ void Outgoing::tell_vmm() {
   lane_context_.vm.store(nullptr);
   pages_.reset();
   log_.reset();
+  reader_.reset();
   vm_.reset();
   environment_.drop_fingerprints();
 }

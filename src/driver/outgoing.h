@@ -28,6 +28,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   bool first_pass_needs_no_log() const;
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan);
+  void spare_rewritten(ChunkRange chunks);
   Result<Findings> find_written(const Scan& scan);
   void compare(Channel channel);
   void pause();
@@ -40,6 +41,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
+  std::unique_ptr<BatchReader> reader_;
   bool log_is_put_off_ = false;  // Until the second pass.
   HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
 };

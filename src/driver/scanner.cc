@@ -21,6 +21,21 @@ void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found) {
   }
 }
 
+bool seems_rewritten(BatchReader& reader, const Layout& layout, ChunkIndex stretch) {
+  // Most stretches are ruled out by the first and smaller sample.
+  for (BlockMask sample : {0x0000'0000'0000'0001ULL, 0x0101'0101'0101'0100ULL}) {
+    Batch batch;
+    for (ChunkIndex chunk = stretch; chunk < stretch + kStretchChunks; ++chunk) {
+      BlockMask blocks = sample & layout.blocks(chunk);
+      // A final piece is only compared, and leaves its fingerprints as they are.
+      batch.push_back({.chunk = chunk, .blocks = blocks, .comparable = blocks, .final = true});
+    }
+    auto has_changed = [](const Piece& piece) { return piece.changes.data == piece.blocks; };
+    if (!reader.diff(batch) || !std::ranges::all_of(batch, has_changed)) return false;
+  }
+  return true;
+}
+
 Result<PageScanner> PageScanner::start(LeavingVm& vm, const Layout& layout, bool vouches) {
   std::unique_ptr<PageTracker> tracker = PF_TRY(vm.start_tracking(vouches));
   return PageScanner(std::move(tracker), layout, vouches);
@@ -49,16 +64,16 @@ Result<> PageScanner::vouch(Extent pages, Findings& found) const {
   return tracker_->unwritten(pages, [&](Extent run) { found.mark(*layout_, run, false); });
 }
 
-LogScanner::LogScanner(std::unique_ptr<DirtyLog> log) : log_(std::move(log)) {
-  std::ranges::fill(log_->masks(), kAllBlocks);
-}
-
 std::optional<ChunkRange> LogScanner::to_collect(const Scan& scan) const {
   ChunkIndex end{log_->masks().size()};
   if (scan.last) return collected_last_ ? std::nullopt : std::optional(ChunkRange{{}, end});
   if (scan.chunks.first == collected_.first && scan.chunks.limit <= collected_.limit) return {};
   return ChunkRange{scan.chunks.first,
                     std::clamp(scan.chunks.first + reach_, scan.chunks.limit, end)};
+}
+
+void LogScanner::spare(ChunkIndex stretch) {
+  std::ranges::fill(log_->masks().subspan(stretch.value, kStretchChunks), kAllBlocks);
 }
 
 void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {
@@ -72,12 +87,13 @@ void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {
 void LogScanner::scan(Findings& found) {
   std::span masks = log_->masks().subspan(found.first.value, found.written.size());
   for (size_t i = 0; i < found.written.size(); ++i) {
-    found.written[i] = masks[i];
-    if (found.written[i] == 0) continue;
-    masks[i] = 0;
+    BlockMask logged = masks[i];
+    found.written[i] = found.first + i < unseen_ ? logged : kAllBlocks;
+    if (logged != 0) masks[i] = 0;
     found_bytes_ += bytes_of(found.written[i]);
   }
   collected_.first = found.first + found.written.size();
+  unseen_ = std::max(unseen_, collected_.first);
 }
 
 }  // namespace pageferry::driver

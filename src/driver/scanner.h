@@ -11,6 +11,9 @@ namespace pageferry::driver {
 // Marks the chunks of small pages that are holes throughout.
 void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found);
 
+// Whether every block of a sample of the stretch differs from its fingerprint. It is only a hint.
+bool seems_rewritten(BatchReader& reader, const Layout& layout, ChunkIndex stretch);
+
 // Finds written pages by the kernel's write tracking, which works under any VMM. It sees whole
 // pages only, and misses writes that bypass the VMM's page tables.
 class PageScanner {
@@ -45,13 +48,15 @@ class PageScanner {
 class LogScanner {
  public:
   // At first every block counts as written.
-  explicit LogScanner(std::unique_ptr<DirtyLog> log);
+  explicit LogScanner(std::unique_ptr<DirtyLog> log) : log_(std::move(log)) {}
 
   DirtyLog& log() const { return *log_; }
 
   // What the VMM has to collect before this scan, if anything. For the last scan that is all memory
   // at once: a log that fails anywhere vouches for nothing.
   std::optional<ChunkRange> to_collect(const Scan& scan) const;
+  // Before they are collected: the stretch counts as written, and the VMM does not trap it anew.
+  void spare(ChunkIndex stretch);
   void handle_collected(const Scan& scan, ChunkRange chunks);
 
   // Fills in the written blocks. Look for holes only afterwards.
@@ -60,6 +65,7 @@ class LogScanner {
  private:
   std::unique_ptr<DirtyLog> log_;
   ChunkRange collected_;  // And yet to be scanned.
+  ChunkIndex unseen_;     // From here on, nothing has been scanned since the log began.
   bool collected_last_ = false;
   uint64_t reach_ = kWindowChunks;
   uint64_t found_bytes_ = 0;  // Since the VMM was last asked.

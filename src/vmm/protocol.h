@@ -103,7 +103,8 @@ struct StartLog {
   bool operator==(const StartLog&) const = default;
 };
 
-// Adds what the log has of these chunks to that memfd. Only the agent clears bits there.
+// Adds what the log has of these chunks to that memfd. Only the agent clears bits there. A chunk
+// whose mask is full stays in the log, so that its writers take no new traps.
 struct CollectLog {
   ChunkRange chunks;
   bool operator==(const CollectLog&) const = default;

@@ -7,7 +7,7 @@
 #include "agent/migration/fingerprinter.h"
 #include "base/layout.h"
 #include "base/limits.h"
-#include "core/transfer/block_table.h"
+#include "core/transfer/scan.h"
 #include "os/random.h"
 #include "os/wait.h"
 
@@ -22,7 +22,7 @@ struct Kind {
 };
 
 constexpr Kind kBlocks = {32768, kBlockBytes, kBlockBytes};
-constexpr Kind kChunks = {256, kChunkBytes, BlockTable::kRewrittenBytes};
+constexpr Kind kChunks = {256, kChunkBytes, kChunkBytes};
 constexpr Kind kStretches = {64, kStretchBytes, kBlockBytes};
 constexpr uint64_t kMostParts = 16;
 constexpr Duration kShortestAge = 10ms;

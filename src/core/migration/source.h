@@ -42,6 +42,10 @@ class Source {
   // How scans find writes from now on, and why, if that is not as good as the VMM could do.
   void handle_tracking(Tracking tracking, std::string_view why = {});
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
+  // For sparing a writer the log's traps; see BlockTable and Switchover.
+  std::vector<ChunkIndex> left_out(ChunkRange chunks) const { return table_.left_out(chunks); }
+  bool tries_setting_aside() const { return passes_.tries_setting_aside(); }
+  void handle_not_rewritten(ChunkIndex stretch) { table_.handle_not_rewritten(stretch); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);

@@ -9,15 +9,11 @@
 
 namespace pageferry {
 
-// The kernel reports writes for each page, but 1 GiB is too much to watch. So huge pages of both
-// sizes are watched in stretches of this size.
-inline constexpr uint64_t kStretchBytes = 2 * kMiB;
-
 // What was seen of one part of a running VM's memory.
 struct Part {
   double zero_share = 0;
   ChangeCurve blocks;
-  ChangeCurve stretches;  // Changed anywhere.
+  ChangeCurve stretches;  // Changed anywhere. A page of 1 GiB would be too much to watch.
   ChangeCurve chunks;     // Rewritten, as BlockTable has it.
 };
 

@@ -18,7 +18,7 @@ BlockTable::BlockTable(BlockLedger& ledger, bool verify)
       taken_masks_(layout_.chunk_limit().value),
       clean_(clean_masks_),
       taken_(taken_masks_),
-      rewritten_(divide_up(layout_.chunk_limit().value, 8)),
+      rewritten_(divide_up(layout_.chunk_limit().value, kStretchChunks)),
       verified_(verify ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
@@ -42,6 +42,16 @@ void BlockTable::include_rewritten() {
   if (std::exchange(without_rewritten_, false)) sweep_ = {};
 }
 
+std::vector<ChunkIndex> BlockTable::left_out(ChunkRange chunks) const {
+  std::vector<ChunkIndex> stretches;
+  ChunkIndex chunk{divide_up(chunks.first.value, kStretchChunks) * kStretchChunks};
+  for (; without_rewritten_ && chunk + kStretchChunks <= chunks.limit;
+       chunk = chunk + kStretchChunks) {
+    if (is_left_out(chunk)) stretches.push_back(chunk);
+  }
+  return stretches;
+}
+
 bool BlockTable::pass_is_done() const {
   return frozen_ ? remaining_bytes() == 0 : sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
 }
@@ -51,7 +61,9 @@ std::optional<Scan> BlockTable::next_scan() const {
   if (frozen_) return Scan{layout_.clip(scanned_, kBitmapChunks), true};
   // A page that is protected early only has more time to be written again.
   if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
-  return Scan{layout_.window(scanned_), false};
+  static_assert(kKeepChunks * kChunkBytes % kGiB == 0, "a scan covers whole pages");
+  return Scan{found_little_ ? layout_.clip(scanned_, kKeepChunks) : layout_.window(scanned_),
+              false};
 }
 
 bool BlockTable::may_find_holes(ChunkRange chunks, Tracking tracking) const {
@@ -72,11 +84,13 @@ void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
     if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
   }
   if (scan.last != frozen_) return;
+  uint64_t ahead_before = bytes_ahead_;
   for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
     if (clean_[chunk] == kAllBlocks) continue;
     uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
     (is_left_out(chunk) ? rewritten_bytes_ : bytes_ahead_) += bytes;
   }
+  found_little_ = bytes_ahead_ - ahead_before < kLeastBytesAhead / 2;
   scanned_ = scan.chunks.limit;
   skip_idle_chunks();
 }
@@ -124,9 +138,9 @@ void BlockTable::handle_sent(const Piece& piece) {
     if (piece.chunk < scanned_) count_missed(piece.chunk);
   }
   if (piece.final) return;
-  bool rewritten = bytes_of(changes.data & piece.comparable) >= kRewrittenBytes;
-  uint8_t& bits = rewritten_[piece.chunk.value / 8];
-  uint8_t bit = 1 << piece.chunk.value % 8;
+  bool rewritten = (changes.data & piece.comparable) == kAllBlocks;
+  uint8_t& bits = rewritten_[piece.chunk.value / kStretchChunks];
+  uint8_t bit = 1 << piece.chunk.value % kStretchChunks;
   bits = rewritten ? bits | bit : bits & ~bit;
   if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
 }

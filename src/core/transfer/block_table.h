@@ -51,22 +51,23 @@ struct Room {
 // result, starts with none.
 class BlockTable {
  public:
-  // A chunk counts as rewritten if this much of it has changed, and is left out only if the others
-  // of its aligned 2 MiB do too. A hot chunk among cold ones would keep many vCPUs waiting.
-  static constexpr uint64_t kRewrittenBytes = kChunkBytes * 7 / 8;
   // Faults wait for the lock while the sweep passes over chunks, so one call passes over no more.
   static constexpr uint64_t kLongestWalk = kGiB / kChunkBytes;
 
   // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
   explicit BlockTable(BlockLedger& ledger, bool verify = false);
 
-  // Rewritten chunks, which had changed all over when they were last sent, may be left out.
+  // Rewritten stretches, in which every block had changed when they were last sent, may be left
+  // out.
   void begin_pass(bool without_rewritten = false);
   // Nothing is taken at this point: pieces of precopy have been released. Rewritten chunks may be
   // left out until the rest has been taken, or until include_rewritten().
   void begin_last_pass(bool rewritten_last = false);
   void include_rewritten();
   bool leaves_out_rewritten() const { return without_rewritten_; }
+  // The first chunks of the stretches that this pass leaves out.
+  std::vector<ChunkIndex> left_out(ChunkRange chunks) const;
+  void handle_not_rewritten(ChunkIndex stretch) { rewritten_[stretch.value / kStretchChunks] = 0; }
   bool frozen() const { return frozen_; }
   bool pass_is_done() const;
 
@@ -137,7 +138,7 @@ class BlockTable {
   }
   BlockMask available(ChunkIndex chunk) const;
   bool is_left_out(ChunkIndex chunk) const {
-    return without_rewritten_ && rewritten_[chunk.value / 8] == 0xff;
+    return without_rewritten_ && rewritten_[chunk.value / kStretchChunks] == 0xff;
   }
   void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
@@ -155,6 +156,7 @@ class BlockTable {
   uint64_t pieces_taken_ = 0;
   uint64_t clean_bitmaps_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
+  bool found_little_ = false;       // In the latest scan.
   std::vector<Verified> verified_;  // By chunk, and only when verifying.
   uint64_t missed_blocks_ = 0;
   uint64_t settled_bytes_;

@@ -3,8 +3,15 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "base/limits.h"
 
 namespace pageferry {
+
+// Memory that a writer keeps rewriting whole, as a log's buffer is, is told from the rest in
+// aligned stretches of 2 MiB. One hot chunk among cold ones, left for postcopy, would keep many
+// vCPUs waiting.
+inline constexpr uint64_t kStretchChunks = 8;
+inline constexpr uint64_t kStretchBytes = kStretchChunks * kChunkBytes;
 
 // How the source learns which blocks were written.
 enum class Tracking : uint8_t {

@@ -34,8 +34,15 @@ Result<> DirtyLog::start(const Fd& masks) {
 Result<> DirtyLog::collect(ChunkRange chunks) {
   if (shared_.empty()) return fail("the VMM's dirty log has been turned off");
   if (chunks.limit > layout_.chunk_limit()) return fail("the VM has no such chunks");
+  auto is_full = [&](ChunkIndex chunk) { return shared_[chunk.value] == kAllBlocks; };
   while (chunks.first < chunks.limit) {
-    ChunkRange step = layout_.clip(chunks.first, std::min(chunks.size(), kChunksPerCall));
+    if (is_full(chunks.first)) {
+      ++chunks.first;
+      continue;
+    }
+    ChunkRange most = layout_.clip(chunks.first, std::min(chunks.size(), kChunksPerCall));
+    ChunkRange step{most.first, most.first};
+    while (step.limit < most.limit && !is_full(step.limit)) ++step.limit;
     auto [region, offset, bytes] = layout_.extent(step);
     std::fill_n(collected_.begin(), step.size(), 0);
     if (functions_.collect(context_, region, offset, bytes, collected_.data()) != 0) {
