@@ -33,14 +33,6 @@ class Host {
         hash_pool(runtime, options.hash_threads),
         intake_mutex_(runtime.make_mutex()) {}
 
-  // `vm` says how the writes of a VM that is to leave can be tracked.
-  Settings settings_for(const auto& vm) const {
-    Settings settings = options.settings;
-    // All of such a VM has to be compared after the pause, which no short blackout has time for.
-    if (vm.untracked_writes() && !vm.has_dirty_log()) settings.max_blackout = {};
-    return settings;
-  }
-
   // Returns `use(Intake&)`. The intake calls Destinations, so hold none of their locks.
   auto with_intake(auto use) {
     std::scoped_lock lock(*intake_mutex_);

@@ -10,7 +10,7 @@ constexpr Duration kLastCollection = 1s;
 
 Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_name,
                    const std::shared_ptr<LeavingVm>& vm)
-    : Side(host, environment, vm, host.link_mutex.get(), host.link, host.settings_for(*vm)),
+    : Side(host, environment, vm, host.link_mutex.get(), host.link, host.options.settings),
       environment_(environment),
       lane_context_{host, core_, environment, environment.ledger().record(), std::move(vm_name),
                     vm} {
@@ -64,7 +64,9 @@ void Outgoing::prepare() {
     result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
   log_is_put_off_ = logs && first_pass_needs_no_log();
-  if (log_is_put_off_) core_.lock()->handle_tracking(Tracking::kLog);
+  if (log_is_put_off_)
+    core_.lock()->handle_tracking(Tracking::kComparing,
+                                  "the dirty log comes on with the second pass");
   if (result && *result && logs && !log_is_put_off_) {
     result = start_log(Task::kPrepare);
     if (result && !*result) result = track_pages(true, result->error().message);

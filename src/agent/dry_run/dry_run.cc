@@ -80,7 +80,7 @@ Circumstances circumstances_of(Host& host, const Record& record, const VmmSessio
           .hole_bytes = vm.memory().hole_bytes(),
           .tracking = tracking,
           .fixed_passes = record.fixed_passes,
-          .max_blackout = host.driver.settings_for(vm).max_blackout,
+          .max_blackout = host.driver.options.settings.max_blackout,
           .link = host.driver.link.rate(),
           .comparing = comparing};
 }

@@ -19,7 +19,11 @@ FaultScheduler::FaultScheduler(BlockTable& table) : table_(table) { pages_.reser
 
 bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters, Rate link,
                                     Instant now) {
-  return add(footprint, link.time_for(footprint.bytes()) * kLeeway / waiters, now);
+  uint64_t bytes = 0;
+  for (ChunkIndex chunk = footprint.chunks.first; chunk < footprint.chunks.limit; ++chunk) {
+    bytes += bytes_of(table_.doubtful(chunk) & footprint.mask);
+  }
+  return add(footprint, link.time_for(bytes) * kLeeway / waiters, now);
 }
 
 void FaultScheduler::handle_borrow(const Footprint& blocks, Instant now) {
@@ -45,14 +49,25 @@ std::optional<Piece> FaultScheduler::take() {
   if (std::optional<Piece> piece = take_borrowed()) return piece;
   while (Page* page = taken_from_ = choose()) {
     if (std::optional<Piece> piece = take_from(*page)) return piece;
-    if (table_.is_settled(page->footprint)) pages_.erase(pages_.begin() + (page - pages_.data()));
+    forget_if_settled(*page);
   }
   return {};
 }
 
 std::optional<Piece> FaultScheduler::take_more(uint64_t room) {
-  if (taken_from_ == nullptr || room == 0) return {};
-  return take_from(*taken_from_, room);
+  if (room == 0) return {};
+  // A small page or a loan frees a vCPU by itself, and waits for no other.
+  while (borrows_.empty() && taken_from_ != nullptr && taken_from_->footprint.mask == kAllBlocks) {
+    if (std::optional<Piece> piece = take_from(*taken_from_, room)) return piece;
+    if (taken_from_->is_open()) break;
+    forget_if_settled(*taken_from_);
+    taken_from_ = choose();
+  }
+  return {};
+}
+
+void FaultScheduler::forget_if_settled(const Page& page) {
+  if (table_.is_settled(page.footprint)) pages_.erase(pages_.begin() + (&page - pages_.data()));
 }
 
 std::optional<Piece> FaultScheduler::take_borrowed() {

@@ -11,8 +11,8 @@ namespace pageferry {
 // The pages that one VM's vCPUs wait for, and the order in which to send them.
 //
 // A page is finished before the next is begun. The next is the one that is due first, and a page is
-// due sooner the fewer bytes it has for each vCPU that it frees. Waiting brings every page to the
-// front in the end. Smaller pages overtake a larger one, which keeps a share.
+// due sooner the fewer bytes it may lack for each vCPU that it frees. Waiting brings every page to
+// the front in the end. Smaller pages overtake a larger one, which keeps a share.
 class FaultScheduler {
  public:
   explicit FaultScheduler(BlockTable& table);
@@ -30,8 +30,8 @@ class FaultScheduler {
   // The same, but for a few loans, which one lane sends sooner than it could wake another.
   bool wants_help() const { return borrows_.size() > kFewBorrows || has_open_page(); }
   std::optional<Piece> take();
-  // The next piece of the page that take() last gave a piece of, if it has no more than `room`
-  // doubtful blocks. No other call comes in between.
+  // The next piece for the same batch, if it is of a huge page and has no more than `room` doubtful
+  // blocks. No other call comes in between.
   std::optional<Piece> take_more(uint64_t room);
 
   // The blocks of `chunk` that are waited for, on to the end of their page if it is a huge one.
@@ -57,6 +57,7 @@ class FaultScheduler {
   bool add(const Footprint& footprint, Duration leeway, Instant now);
   std::optional<Piece> take_borrowed();
   Page* choose();
+  void forget_if_settled(const Page& page);
   std::optional<Piece> take_from(Page& page, uint64_t room = kChunkBlocks);
 
   BlockTable& table_;

@@ -41,10 +41,11 @@ void Switchover::handle_pass(const Pass& pass) {
   bool gains_much =
       !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
   shrinking_ = still_gains(pass, gains_much);
-  // A trial that was too short for a writer to come round has ruled it out wrongly.
+  // A pass that gained little needs no trial, whatever an earlier one said: there is nothing to
+  // lose.
   bool undecided = aside_ == Aside::kNotYet || (aside_ == Aside::kRuledOut && !gains_much);
   if (undecided && is_worth_setting_aside(pass)) {
-    aside_ = aside_ == Aside::kNotYet ? Aside::kOnTrial : Aside::kForGood;
+    aside_ = gains_much ? Aside::kOnTrial : Aside::kForGood;
     shrinking_ = true;
   }
   last_was_first_ = !std::exchange(last_, pass);
@@ -55,7 +56,7 @@ bool Switchover::still_gains(const Pass& pass, bool gains_much) {
   passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
   least_work_ = std::min(least_work_, work);
   if (gains_much) return true;
-  if (!has_log_ || work > budget_) return false;
+  if (tracking_ != Tracking::kLog || work > budget_) return false;
   budget_ -= work;
   return passes_since_least_ < kPatience;
 }

@@ -35,7 +35,7 @@ class Switchover {
       : fixed_passes_(fixed_passes), max_blackout_(max_blackout) {}
 
   void handle_pass(const Pass& pass);
-  void handle_tracking(Tracking tracking) { has_log_ = tracking == Tracking::kLog; }
+  void handle_tracking(Tracking tracking) { tracking_ = tracking; }
   void handle_order() { ordered_ = true; }
 
   bool is_due(uint32_t passes) const {
@@ -48,14 +48,16 @@ class Switchover {
 
   // How long the paused VM may wait for the rest of its memory, apart from what is set aside. It
   // would otherwise run only to trap on it.
-  Duration allowance() const {
-    return last_ && last_->length <= max_blackout_ ? max_blackout_ : 0s;
-  }
+  Duration allowance() const { return last_ && fits_pause(last_->length) ? max_blackout_ : 0s; }
 
  private:
   enum class Aside : uint8_t { kNotYet, kOnTrial, kForGood, kRuledOut };
 
-  bool is_short(Duration pass) const { return pass <= max_blackout_ / 2; }
+  // If all memory has to be compared after the pause, no pass tells how long that will take.
+  bool fits_pause(Duration pass) const {
+    return tracking_ != Tracking::kComparing && pass <= max_blackout_;
+  }
+  bool is_short(Duration pass) const { return fits_pause(2 * pass); }
   bool still_gains(const Pass& pass, bool gains_much);
   bool is_worth_setting_aside(const Pass& pass) const;
   bool is_bound_by_comparing(const Pass& pass) const;
@@ -69,7 +71,7 @@ class Switchover {
   Aside aside_ = Aside::kNotYet;
   bool ordered_ = false;
 
-  bool has_log_ = false;
+  Tracking tracking_ = Tracking::kPages;
   uint64_t budget_ = 0;  // The work that passes of little gain may still take.
   uint64_t least_work_ = UINT64_MAX;
   int passes_since_least_ = 0;
