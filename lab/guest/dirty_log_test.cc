@@ -29,9 +29,11 @@ class DirtyLogTest : public testing::Test {
   DirtyLog log_{memory_, true};
 };
 
-TEST_F(DirtyLogTest, ReportsEachWrittenBlockOnceAndNothingFromBeforeTheStart) {
-  log_.note_write(0, kBlock);
+TEST_F(DirtyLogTest, ReportsEverythingAtFirstAndThenEachWrittenBlockOnce) {
   log_.start();
+  EXPECT_GE(collect(0)->size(), 70);
+  EXPECT_EQ(collect(1)->size(), 256);
+  uint64_t at_first = log_.blocks_collected();
   log_.note_write(3 * kBlock + 64, 64);
   log_.note_write(69 * kBlock, 2 * kBlock);
   log_.note_write(135 * kBlock, kBlock);
@@ -41,14 +43,15 @@ TEST_F(DirtyLogTest, ReportsEachWrittenBlockOnceAndNothingFromBeforeTheStart) {
   EXPECT_EQ(collect(0), Blocks());
   log_.note_write(3 * kBlock, kBlock);
   EXPECT_EQ(collect(0), Blocks({3}));
-  EXPECT_EQ(log_.blocks_collected(), 5);
+  EXPECT_EQ(log_.blocks_collected() - at_first, 5);
   log_.stop();
   log_.start();
-  EXPECT_EQ(collect(0), Blocks());
+  EXPECT_EQ(collect(1)->size(), 256);
 }
 
 TEST_F(DirtyLogTest, AFirstWriteToABlockSpins) {
   log_.start();
+  ASSERT_TRUE(collect(0) && collect(1));
   Instant start = now();
   log_.note_write(0, 300 * kBlock);
   EXPECT_GE(now() - start, 300 * DirtyLog::kTrap);

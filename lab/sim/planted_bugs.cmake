@@ -89,7 +89,7 @@ plant(rivals_not_told "bulk ahead" link/intake.cc
 plant(hidden_queue "bulk ahead" transfer/sender.cc
       "clock_.poll_doubt(now)" "false" 1 1 --family latecomers)
 plant(writes_before_the_log "right memory" driver/scanner.cc
-      "fill(log_->masks(), kAllBlocks)" "fill(log_->masks(), 0)")
+      "? logged : kAllBlocks" "? logged : logged")
 plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc
       "return collected_last_ ?" "return true ?")
 plant(failed_log_believed "right memory" driver/outgoing.cc
