@@ -169,13 +169,13 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
 // trap on every block, and fall behind, though that memory is left for postcopy in any case. So it
 // is not collected, and where the log cannot tell us that it is rewritten, a sample has to.
 void Outgoing::spare_rewritten(ChunkRange chunks) {
-  std::vector<ChunkIndex> stretches = core_.lock()->left_out(chunks);
+  std::vector<ChunkIndex> stretches = core_.lock()->rewritten(chunks);
   bool unlogged = record().passes == 1 && first_pass_needs_no_log();
   for (ChunkIndex at = chunks.first; unlogged && at < chunks.limit; at = at + kStretchChunks) {
     stretches.push_back(at);
   }
-  bool unsure = unlogged || core_.lock()->tries_setting_aside();
-  if (unsure && !reader_) reader_ = vm_->make_reader();
+  bool unsure = !core_.lock()->has_set_aside();
+  if (unsure && !stretches.empty() && !reader_) reader_ = vm_->make_reader();
   for (ChunkIndex stretch : stretches) {
     if (!unsure || seems_rewritten(*reader_, layout_, stretch)) {
       log_->spare(stretch);

@@ -43,8 +43,8 @@ class Source {
   void handle_tracking(Tracking tracking, std::string_view why = {});
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
   // For sparing a writer the log's traps; see BlockTable and Switchover.
-  std::vector<ChunkIndex> left_out(ChunkRange chunks) const { return table_.left_out(chunks); }
-  bool tries_setting_aside() const { return passes_.tries_setting_aside(); }
+  std::vector<ChunkIndex> rewritten(ChunkRange chunks) const { return table_.rewritten(chunks); }
+  bool has_set_aside() const { return passes_.has_set_aside(); }
   void handle_not_rewritten(ChunkIndex stretch) { table_.handle_not_rewritten(stretch); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);

@@ -42,12 +42,11 @@ void BlockTable::include_rewritten() {
   if (std::exchange(without_rewritten_, false)) sweep_ = {};
 }
 
-std::vector<ChunkIndex> BlockTable::left_out(ChunkRange chunks) const {
+std::vector<ChunkIndex> BlockTable::rewritten(ChunkRange chunks) const {
   std::vector<ChunkIndex> stretches;
   ChunkIndex chunk{divide_up(chunks.first.value, kStretchChunks) * kStretchChunks};
-  for (; without_rewritten_ && chunk + kStretchChunks <= chunks.limit;
-       chunk = chunk + kStretchChunks) {
-    if (is_left_out(chunk)) stretches.push_back(chunk);
+  for (; chunk + kStretchChunks <= chunks.limit; chunk = chunk + kStretchChunks) {
+    if (is_rewritten(chunk)) stretches.push_back(chunk);
   }
   return stretches;
 }
@@ -61,8 +60,8 @@ std::optional<Scan> BlockTable::next_scan() const {
   if (frozen_) return Scan{layout_.clip(scanned_, kBitmapChunks), true};
   // A page that is protected early only has more time to be written again.
   if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
-  static_assert(kKeepChunks * kChunkBytes % kGiB == 0, "a scan covers whole pages");
-  return Scan{found_little_ ? layout_.clip(scanned_, kKeepChunks) : layout_.window(scanned_),
+  static_assert(kBitmapChunks * kChunkBytes % kGiB == 0, "a scan covers whole pages");
+  return Scan{found_little_ ? layout_.clip(scanned_, kBitmapChunks) : layout_.window(scanned_),
               false};
 }
 

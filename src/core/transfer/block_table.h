@@ -65,8 +65,8 @@ class BlockTable {
   void begin_last_pass(bool rewritten_last = false);
   void include_rewritten();
   bool leaves_out_rewritten() const { return without_rewritten_; }
-  // The first chunks of the stretches that this pass leaves out.
-  std::vector<ChunkIndex> left_out(ChunkRange chunks) const;
+  // The first chunks of the rewritten stretches.
+  std::vector<ChunkIndex> rewritten(ChunkRange chunks) const;
   void handle_not_rewritten(ChunkIndex stretch) { rewritten_[stretch.value / kStretchChunks] = 0; }
   bool frozen() const { return frozen_; }
   bool pass_is_done() const;
@@ -137,9 +137,10 @@ class BlockTable {
     return pieces_taken_ > 0 && (piece.blocks & ~taken_[piece.chunk]) == 0;
   }
   BlockMask available(ChunkIndex chunk) const;
-  bool is_left_out(ChunkIndex chunk) const {
-    return without_rewritten_ && rewritten_[chunk.value / kStretchChunks] == 0xff;
+  bool is_rewritten(ChunkIndex chunk) const {
+    return rewritten_[chunk.value / kStretchChunks] == 0xff;
   }
+  bool is_left_out(ChunkIndex chunk) const { return without_rewritten_ && is_rewritten(chunk); }
   void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
   void skip_idle_chunks();

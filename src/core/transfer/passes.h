@@ -22,7 +22,7 @@ class Passes {
   // Whether precopy should end after so many, because it no longer pays or an operator has said so.
   bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
-  bool tries_setting_aside() const { return switchover_.is_on_trial(); }
+  bool has_set_aside() const { return switchover_.has_set_aside(); }
   void handle_order() { switchover_.handle_order(); }
 
   Duration allowance() const { return switchover_.allowance(); }

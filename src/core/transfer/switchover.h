@@ -41,7 +41,7 @@ class Switchover {
   bool is_due(uint32_t passes) const {
     return ordered_ || (fixed_passes_ >= 0 ? passes >= fixed_passes_ : converged_ || !shrinking_);
   }
-  bool is_on_trial() const { return aside_ == Aside::kOnTrial; }
+  bool has_set_aside() const { return aside_ == Aside::kForGood; }
   bool sets_rewritten_aside() const {
     return aside_ == Aside::kOnTrial || aside_ == Aside::kForGood;
   }
