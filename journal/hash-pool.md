@@ -27,7 +27,7 @@ The three changes of the last row were not measured apart, and its first run had
 built, but ran only under a load average of 140, and we have no figure for it.
 
 ## Before and after
-One run each, in turn. Faults are p50, p99 and slowest, in ms.
+One run each, in turn. Faults are p50, p99 and slowest, in ms. A pair is before and after.
 
 | scenario | load average | faults before | after | stall s | postcopy s |
 | --- | --- | --- | --- | --- | --- |
@@ -71,6 +71,9 @@ in that queue. A lane may now have 256 of them unacknowledged.
 | Each of a batch's 32 pieces could pass over 1 GiB of clean chunks | The batch ends once it has passed over 1 GiB |
 | With `--verify`, the pause moved the masks of the whole VM | The last scan does so as it goes |
 | A source's tables, 48 MiB at 768 GiB, were freed under the lock | It leaves the link under the lock, and is freed outside it |
+
+In two runs of the simulator at 768 GiB, no call by a lane or a task took over 250 µs in both. Its
+stopwatch does not see the pool's own calls.
 
 ## Wrong guesses
 - That comparing was bound by memory, at 31 GB/s. The pool got through light-1g's 8 GiB in 0.16 s, which
