@@ -57,6 +57,7 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point.
 - [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
 - [simulator](simulator.md): the agent's threads as coroutines on virtual time, and what they found.
+- [one-driver](one-driver.md): the simulator runs the shipped loops on fibers, and foretells 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
 - [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real queue, slow links, large VMs and CPU.
 - [missed-limits](missed-limits.md): what stands in the way of the limits that are missed.

@@ -13,7 +13,7 @@ struct Costs {
   Duration core_call = 300ns;
 
   Rate hash{10e9};            // On one core,
-  Rate memory{31e9};          // and on all of a host's together.
+  Rate memory{60e9};          // and on all of a host's together.
   Duration hash_run = 200ns;  // More, for each run of blocks that starts on a cold cache line.
   Rate copy{5e9};             // Copying a block that has changed, and hashing the copy.
 

@@ -35,13 +35,13 @@ plant(write_to_a_placed_page "no write after sealing" transfer/receiver.cc
       "? ledger_.settled()[frame.chunk] :" "? 0 :")
 plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver.cc
       "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
-      "frame.final ? ledger_.settled()[frame.chunk] : 0" 1732)
+      "frame.final ? ledger_.settled()[frame.chunk] : 0" 3048)
 plant(dead_agent_heard "right memory" migration/destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 11908 3)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 190 3)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" migration/destination.cc
-      "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 6486)
+      "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 270)
 plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!can_vouch) scanned_ = announced_ =" "scanned_ =")
 plant(forgotten_scan "right memory" transfer/block_table.cc
@@ -49,7 +49,7 @@ plant(forgotten_scan "right memory" transfer/block_table.cc
 plant(stale_fingerprint "right memory" transfer/block_table.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" handover/source_handover.cc
-      "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 765)
+      "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 944)
 plant(cancel_after_handover "cancel holds" handover/source_handover.cc
       "if (stage() == kHandedOver) {" "if (false) {")
 plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
@@ -57,7 +57,7 @@ plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
 plant(run_before_handover "one runner" handover/destination_handover.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" migration/source.cc
-      "state_offered_on_.remove(lane);" "" 6241)
+      "state_offered_on_.remove(lane);" "" 3110 3)
 plant(frames_lost_with_their_lane "it ends" transfer/block_table.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" transfer/sender.cc
@@ -79,7 +79,7 @@ plant(done_before_taking_back "right memory" migration/destination.cc
       "!placement_->unfinished_work()" "true")
 plant(held_loan_after_recall "no loan after recall" lending/lending.cc
       "if (!account.lends()) return"
-      "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 23420)
+      "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 11439)
 plant(seals_forgotten_by_a_new_agent "it ends" lending/lending.cc
       "note_seals(account, {})" "")
 plant(endless_window "bulk ahead" link/bulk_window.cc

@@ -1,0 +1,51 @@
+# One driver for the agent and the simulator
+
+The simulator ran the shipped core under a hand copy of the agent's threads, which had drifted and took hashing to be free.
+The loops could be rewritten as coroutines or state machines for both, or stay blocking and run on fibers in the simulator.
+They stay blocking, in `src/driver`, over virtual interfaces that the agent and the simulator each implement. The other two were
+not built: they would have rewritten a data path that works, and put a scheduler of our own on the way of every fault.
+
+## What it took
+- **Guest memory.** A simulated block is one byte, and 768 GiB must fit. The driver only passes addresses between a VM and a connection,
+  so the simulator gives it addresses that are a byte's, multiplied by 4096. The seam is therefore at frames and payloads: TLS, checksums and the hash itself stay outside.
+- **Killing an agent** throws from wherever each of its threads sleeps, youngest first. Nothing but destructors runs, and they only free memory and close connections.
+- **Switching** is fifteen instructions of our own, since `swapcontext` makes a system call each time. AddressSanitizer is told of each switch.
+- **Speed.** On a busy machine `--full-size` took 1.02 min, against 1.04 min with the copy. All 28 planted bugs are still caught, and six new ones in the log, holes and payloads.
+  A seventh, to trust page tracking that starts after a log has failed, passed 100,000 seeds: a page that was never protected is never vouched for.
+
+## What it found
+| finding | how | cure |
+| --- | --- | --- |
+| A source that was stopped took its own stop for a slow destination. Its queuing lane then outlived a blackhole, and was given chunks that vCPUs needed | The old failure of seed 1081036486, a wait of 170 ms; and 1 of 600,000 new seeds, 231 ms | Silence counts only while the lane was listening |
+| That allowance lasts 8 s, but a lane with a full socket slept through its end. After a stop of 39 s it would have waited 78 s for a dead host, with nothing in the status | 1 of 600,000 | The lane looks again when the allowance ends |
+| Frames without data queued for 10 ms at the destination, ahead of a small page | 1 of 600,000 | Found on real small pages at the same time, and mended there |
+| Acknowledgements of several lanes come out of turn, so the pacer measured up to 28 Gbit on a link of 9, and crept up to 10.25 | 1 of 300,000: 543 KiB of bulk ahead | It sorts them first. With hiccups the link was 98.86% busy, before and after |
+
+## Foretelling
+The costs were taken from earlier measurements or estimated, and not fitted to these runs. The real runs are from a quiet machine.
+
+| scenario | postcopy s: real, simulated | stall s | total s |
+| --- | --- | --- | --- |
+| database-2m | 1.17 to 1.22, 1.03 | 39.6 to 42.0, 31.9 | 10.7 to 11.0, 10.0 |
+| logged-database-2m | 0.57 to 0.73, 0.69 | 0.3, **0.06** | 10.2 to 10.6, 9.6 |
+| big-database | 0.55 to 0.57, **0.37** | 7.8 to 11.4, **0.005** | 28.4 to 30.4, 27.3 |
+| big-database without its log | 2.23 to 2.46, 1.94 | 643 to 705, **453** | 29.1 to 29.7, 27.4 |
+
+The bold figures miss by more than 30%, and all are too good. With a log, the simulated passes shrink until the rest fits the pause, so hardly any vCPU faults.
+The real stall of big-database is about 30 ms for each vCPU, which a rest that only just does not fit would give. That is a guess. What the simulator leaves out is that
+300 vCPUs, both agents and the link share one machine's cores and memory. Trust it for totals and for postcopy that hashing or the link holds up, and not for small stalls.
+
+## At full size
+These are big-database with more memory. The eight VMs divide its vCPUs and its writes among them.
+
+| | passes | total s | blackout ms | postcopy s | stall s | late s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 768 GiB with the log | 22 | 425 | 67 | 5.1 | 5.3 | 0.06 |
+| 768 GiB without | 4 | 435 | 7 | 30.9 | 7,216 | 31.7 |
+| each of eight VMs of 96 GiB, with logs | 20 to 50 | 416 to 419 | 12 to 26 | 1.0 to 5.2 | up to 1.9 | up to 0.02 |
+
+None of these is mended here.
+- **Without a log the VM all but stops for 31 s.** Reading 768 GiB at 31 GB/s takes 27 s, so more threads cannot help. Only a log does.
+- **With a log the blackout grows with memory,** because the handover waits for the last collection and for the news of clean pages. Of the 67 ms, 40 are the collection,
+  at the speed of QEMU's, and 6 are waking vCPUs. Handing over sooner would trade that for faults that have to compare whole pages.
+- **Eight VMs share the link evenly,** so none leaves before 416 s, and seven are in postcopy together for about 5 s. The eighth, which came last, needed 1 s.
