@@ -22,7 +22,8 @@ not built: they would have rewritten a data path that works, and put a scheduler
 | Acknowledgements of several lanes come out of turn, so the pacer measured up to 28 Gbit on a link of 9, and crept up to 10.25 | 1 of 300,000: 543 KiB of bulk ahead | It sorts them first. With hiccups the link was 98.86% busy, before and after |
 
 ## Foretelling
-The costs were taken from earlier measurements or estimated, and not fitted to these runs. The real runs are from a quiet machine.
+The costs were taken from earlier measurements or estimated, and not fitted to these runs. The real runs are from a quiet machine, before the hash pool,
+when a host compared 31 GB/s.
 
 | scenario | postcopy s: real, simulated | stall s | total s |
 | --- | --- | --- | --- |
@@ -30,6 +31,9 @@ The costs were taken from earlier measurements or estimated, and not fitted to t
 | logged-database-2m | 0.57 to 0.73, 0.69 | 0.3, **0.06** | 10.2 to 10.6, 9.6 |
 | big-database | 0.55 to 0.57, **0.37** | 7.8 to 11.4, **0.005** | 28.4 to 30.4, 27.3 |
 | big-database without its log | 2.23 to 2.46, 1.94 | 643 to 705, **453** | 29.1 to 29.7, 27.4 |
+
+That rate was taken for the memory's limit, and turned out to be a lock's. With the pool a host compares 55 to 65 GB/s, so the simulator now takes 60. It then gives
+database-2m 0.82, 15.4 and 9.9 s, where one real run on a busy machine gave 0.93, 20.4 and 10.4. The figures with a log hardly move.
 
 The bold figures miss by more than 30%, and all are too good. With a log, the simulated passes shrink until the rest fits the pause, so hardly any vCPU faults.
 The real stall of big-database is about 30 ms for each vCPU, which a rest that only just does not fit would give. That is a guess. What the simulator leaves out is that
