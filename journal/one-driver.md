@@ -19,7 +19,7 @@ not built: they would have rewritten a data path that works, and put a scheduler
 | A source that was stopped took its own stop for a slow destination. Its queuing lane then outlived a blackhole, and was given chunks that vCPUs needed | The old failure of seed 1081036486, a wait of 170 ms; and 1 of 600,000 new seeds, 231 ms | Silence counts only while the lane was listening |
 | That allowance lasts 8 s, but a lane with a full socket slept through its end. After a stop of 39 s it would have waited 78 s for a dead host, with nothing in the status | 1 of 600,000 | The lane looks again when the allowance ends |
 | Frames without data queued for 10 ms at the destination, ahead of a small page | 1 of 600,000 | Found on real small pages at the same time, and mended there |
-| Acknowledgements of several lanes come out of turn, so the pacer measured up to 28 Gbit on a link of 9, and crept up to 10.25 | 1 of 300,000: 543 KiB of bulk ahead | It sorts them first. With hiccups the link was 98.86% busy, before and after |
+| Acknowledgements of several lanes come out of turn, so the pacer measured up to 28 Gbit on a link of 9, and crept up to 10.25 | 1 of 300,000: 543 KiB of bulk ahead | It sorts them into the order of sending. Sorting by arrival was a wrong guess: large and small frames have different clock offsets, and 1 of 500,000 seeds failed |
 
 ## Foretelling
 The costs were taken from earlier measurements or estimated, and not fitted to these runs. The real runs are from a quiet machine, before the hash pool,
@@ -35,6 +35,8 @@ when a host compared 31 GB/s.
 That rate was taken for the memory's limit, and turned out to be a lock's. With the pool a host compares 55 to 65 GB/s, so the simulator now takes 60. It then gives
 database-2m 0.82, 15.4 and 9.9 s, where one real run on a busy machine gave 0.93, 20.4 and 10.4. The figures with a log hardly move.
 
+All figures on this page are from before writers that cycle through memory were spared the log's traps.
+
 The bold figures miss by more than 30%, and all are too good. With a log, the simulated passes shrink until the rest fits the pause, so hardly any vCPU faults.
 The real stall of big-database is about 30 ms for each vCPU, which a rest that only just does not fit would give. That is a guess. What the simulator leaves out is that
 300 vCPUs, both agents and the link share one machine's cores and memory. Trust it for totals and for postcopy that hashing or the link holds up, and not for small stalls.
@@ -44,12 +46,12 @@ These are big-database with more memory. The eight VMs divide its vCPUs and its 
 
 | | passes | total s | blackout ms | postcopy s | stall s | late s |
 | --- | --- | --- | --- | --- | --- | --- |
-| 768 GiB with the log | 22 | 425 | 67 | 5.1 | 5.3 | 0.06 |
-| 768 GiB without | 4 | 435 | 7 | 30.9 | 7,216 | 31.7 |
-| each of eight VMs of 96 GiB, with logs | 20 to 50 | 416 to 419 | 12 to 26 | 1.0 to 5.2 | up to 1.9 | up to 0.02 |
+| 768 GiB with the log | 22 | 425 | 67 | 5.1 | 5.1 | 0.06 |
+| 768 GiB without | 6 | 437 | 7 | 17.0 | 3,431 | 11.5 |
+| each of eight VMs of 96 GiB, with logs | 19 to 44 | 416 to 418 | 13 to 26 | 0.9 to 5.3 | up to 2.1 | up to 0.02 |
 
 None of these is mended here.
-- **Without a log the VM all but stops for 31 s.** Reading 768 GiB at 31 GB/s takes 27 s, so more threads cannot help. Only a log does.
+- **Without a log the VM crawls for 17 s.** Reading 768 GiB at 60 GB/s takes 14 s of that. At 31 GB/s postcopy took 31 s, with a stall of 7,216 s. Only a log removes it.
 - **With a log the blackout grows with memory,** because the handover waits for the last collection and for the news of clean pages. Of the 67 ms, 40 are the collection,
   at the speed of QEMU's, and 6 are waking vCPUs. Handing over sooner would trade that for faults that have to compare whole pages.
 - **Eight VMs share the link evenly,** so none leaves before 416 s, and seven are in postcopy together for about 5 s. The eighth, which came last, needed 1 s.

@@ -23,6 +23,7 @@ else()
   add_test(NAME sim_lost_queue COMMAND pageferry-sim --seed 4283928585)
   add_test(NAME sim_full_socket_after_a_long_stop COMMAND pageferry-sim --seed 126962)
   add_test(NAME sim_reports_out_of_turn COMMAND pageferry-sim --seed 1219602)
+  add_test(NAME sim_small_frames_on_a_slow_link COMMAND pageferry-sim --seed 2253328)
   add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
   foreach(name database-2m logged-database-2m)
     add_test(NAME sim_scenario_${name} COMMAND pageferry-sim --memory 1GiB

@@ -106,7 +106,7 @@ void Pacer::speed_up(Duration frame_time) {
 void Pacer::slow_down(Duration lateness) {
   // Lanes report out of turn, and a stretch would then be credited with another's bytes.
   auto in_order = reports_;
-  std::ranges::sort(in_order, {}, [](const Report& report) { return report.passage.started; });
+  std::ranges::sort(in_order, {}, [](const Report& report) { return report.slot.position; });
   Rate carried = kSlowest;
   for (size_t first = 0; first + kWitnesses < in_order.size(); ++first) {
     carried = std::max(carried, carried_rate(std::span(in_order).subspan(first, kWitnesses + 1)));
