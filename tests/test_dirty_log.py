@@ -116,7 +116,8 @@ def test_pure_postcopy_leaves_the_log_off(rig, a, b):
     [("starts", "log"), ("fails", "comparing"), ("is overtaken", "comparing")],
 )
 def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking):
-    a = rig.host("a", {"migration.long_first_pass": "0s"})
+    # However quick the first pass is, it counts as long, and is too long for a blackout.
+    a = rig.host("a", {"migration.long_first_pass": "0s", "migration.max_blackout": "0s"})
     vm = rig.vm(logged("2MiB"))
     need_hugetlb(vm)
     leaving, arriving = vm.boot(a), vm.expect(b)
