@@ -97,6 +97,8 @@ def test_mappings_stay_within_their_limit_however_pages_arrive(rig, a):
     vm = huge(rig, BUSY)
     leaving, arriving = vm.boot(a), vm.expect(b)
     a.migrate(vm.name, link, 0, lend_pages=True)
+    # Before that, the VMM covers its first mapping stripe by stripe, and the rest has any size.
+    arriving.wait("resumed")
     sizes = set()
     wait_until(lambda: sizes.update(mappings(arriving)) or arriving.events("ended"), "the end")
     assert all(size % (vm.memory // 4) == 0 for size, _ in sizes)
