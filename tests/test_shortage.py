@@ -9,6 +9,7 @@ import time
 
 import fake_vmm
 import pytest
+import wire
 from fake_vmm import END, LOAD, PAUSE, RESUME, FakeVmm
 from rig import PROGRAMS, ApiError, procfs, shortage, wait_until
 from staging import HUGE_STORM, POINTS, SMALL, Staged, await_pick_up, restart
@@ -59,6 +60,18 @@ def test_a_move_that_a_host_has_no_room_for_is_refused_at_its_start(rig, hosts, 
     assert WHAT_TO_RAISE[what] in reason
     assert not leaving.events("paused") and not b.migrations()
     assert_runs_on(leaving)
+    assert a.wait(a.migrate(vm.name, b).id).outcome == "completed"
+
+
+@unsanitized
+def test_a_late_lane_of_a_refused_move_does_not_use_up_the_waiting_vmm(rig, hosts):
+    (a, b), vm = hosts.values(), rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+    hello = wire.hello_for(vm, id=7)
+    with shortage.threads(b.process, 8):
+        refusal = wire.Lane.dial(b, a.config, hello).receive()
+    assert refusal.for_good
+    assert wire.Lane.dial(b, a.config, hello._replace(lane=0)).receive() == refusal
     assert a.wait(a.migrate(vm.name, b).id).outcome == "completed"
 
 

@@ -18,6 +18,8 @@ using enum Error::Kind;
 
 // A source that can be reached decides within a round trip.
 constexpr Duration kCancelWait = 3s;
+// A refusal need only outlast the hellos that are on their way.
+constexpr size_t kMaxRefusals = 64;
 
 Result<Record> record_for(const v1::MigrateRequest& request) {
   auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
@@ -372,7 +374,7 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
       return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
     }
     if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
-    if (Result<> room = check_headroom_for_migration(under_way().size()); !room) {
+    if (Result<> room = check_headroom_for(hello.id, peer); !room) {
       return reject(true, room.error().message);
     }
     Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
@@ -418,6 +420,19 @@ Result<> Agent::check_room_for(std::string_view peer) {
     return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
   }
   return {};
+}
+
+// A refusal stands when the shortage has passed. The source may have given up while a lane's hello
+// was on its way, and a migration that began only to fail would use up the waiting VMM.
+Result<> Agent::check_headroom_for(MigrationId id, const std::string& peer) {
+  for (const Refusal& refusal : refusals_) {
+    if (refusal.id == id && refusal.peer == peer) return std::unexpected(refusal.why);
+  }
+  Result<> room = check_headroom_for_migration(under_way().size());
+  if (room) return {};
+  if (refusals_.size() == kMaxRefusals) refusals_.pop_front();
+  refusals_.push_back({id, peer, room.error()});
+  return room;
 }
 
 Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hello,

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -47,6 +48,11 @@ class Agent : public Control {
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Door { kOpen, kClosed, kAwaitingPlanner };
   enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver };
+  struct Refusal {
+    MigrationId id;
+    std::string peer;
+    Error why;
+  };
 
   // VMMs.
   void accept_vmms();
@@ -58,6 +64,7 @@ class Agent : public Control {
   std::optional<wire::Frame> route(Greeted& greeted);
   Result<> check_open_to(const std::string& peer, Door door) const;
   Result<> check_room_for(std::string_view peer);
+  Result<> check_headroom_for(MigrationId id, const std::string& peer);
   wire::Prospect answer_dry_run(const wire::Hello& hello, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);
@@ -79,6 +86,7 @@ class Agent : public Control {
   Synchronized<Door> door_;                    // Taken before `mutex_`.
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
+  std::deque<Refusal> refusals_;               // The latest. Only the acceptor's thread uses them.
 
   EventFd stop_;
   ThreadGroup migration_threads_;
