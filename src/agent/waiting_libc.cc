@@ -58,7 +58,7 @@ auto await(std::string_view lack, auto call, auto is_short) {
   }
 }
 
-int await_descriptor(auto open) {
+[[maybe_unused]] int await_descriptor(auto open) {
   return await(kShortOfDescriptors, open, [](int fd) {
     return fd < 0 && (errno == EMFILE || errno == ENFILE || errno == ENOMEM);
   });
@@ -92,6 +92,10 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
       [](int error) { return error == EAGAIN; });
 }
 
+// ThreadSanitizer ignores gRPC's calls by their return address. Through these it would see gRPC
+// open a descriptor, but not close it, and take the next one with that number for the same.
+#ifndef __SANITIZE_THREAD__
+
 int eventfd(unsigned count, int flags) noexcept {
   return await_descriptor([&] { return in_libc<decltype(eventfd)>("eventfd")(count, flags); });
 }
@@ -103,6 +107,8 @@ int signalfd(int fd, const sigset_t* mask, int flags) noexcept {
 int epoll_create1(int flags) noexcept {
   return await_descriptor([&] { return in_libc<decltype(epoll_create1)>("epoll_create1")(flags); });
 }
+
+#endif
 
 // A sanitizer brings an allocator of its own.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
