@@ -18,7 +18,5 @@ extern "C" const char* __tsan_default_suppressions() {
       // taken for the same one. This names where that thread began, which outlasts its own stacks.
       "race:pageferry::ApiServer::start_accepting\n"
       // Mapping the same bytes anew under a running guest is taken for a write to all of them.
-      "race:pageferry::vmm::LentRegion::map_over\n"
-      // With MSG_TRUNC, recv writes nothing, but it is taken to have filled its null buffer.
-      "race:pageferry::BufferedSocket::finish\n";
+      "race:pageferry::vmm::LentRegion::map_over\n";
 }

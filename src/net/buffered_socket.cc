@@ -1,6 +1,8 @@
 #include "net/buffered_socket.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -70,7 +72,9 @@ Result<bool> BufferedSocket::finish() {
   if (flushed) ::shutdown(fd(), SHUT_WR);
 
   // Closing with unread input would send a reset, which can overtake the last message.
-  ssize_t discarded = ::recv(fd(), nullptr, kGiB, MSG_TRUNC);
+  // ThreadSanitizer's recv() takes MSG_TRUNC to fill the null buffer, and can spend minutes on
+  // that.
+  ssize_t discarded = ::syscall(SYS_recvfrom, fd(), nullptr, kGiB, MSG_TRUNC, nullptr, nullptr);
   if (discarded > 0 || (discarded < 0 && errno == EAGAIN)) return false;
   if (!flushed) return fail("the peer closed the connection before the last message");
   return true;
