@@ -21,6 +21,10 @@ not built: they would have rewritten a data path that works, and put a scheduler
 | Frames without data queued for 10 ms at the destination, ahead of a small page | 1 of 600,000 | Found on real small pages at the same time, and mended there |
 | Acknowledgements of several lanes come out of turn, so the pacer measured up to 28 Gbit on a link of 9, and crept up to 10.25 | 1 of 300,000: 543 KiB of bulk ahead | It sorts them into the order of sending. Sorting by arrival was a wrong guess: large and small frames have different clock offsets, and 1 of 500,000 seeds failed |
 
+One is not mended. In 1 of 200,000 seeds, eight VMs on a link that had dropped to 9 Gbit had 514 KiB of bulk ahead of a fault, where 512 are allowed.
+The likely cause: the pacer takes a stretch of frames that together are smaller than a chunk to show the full rate, so frequent faults on small pages keep it from
+slowing down. Leaving such stretches out would also slow a real link more readily, and has to be timed on one first.
+
 ## Foretelling
 The costs were taken from earlier measurements or estimated, and not fitted to these runs. The real runs are from a quiet machine, before the hash pool,
 when a host compared 31 GB/s.
@@ -32,10 +36,11 @@ when a host compared 31 GB/s.
 | big-database | 0.55 to 0.57, **0.37** | 7.8 to 11.4, **0.005** | 28.4 to 30.4, 27.3 |
 | big-database without its log | 2.23 to 2.46, 1.94 | 643 to 705, **453** | 29.1 to 29.7, 27.4 |
 
-That rate was taken for the memory's limit, and turned out to be a lock's. With the pool a host compares 55 to 65 GB/s, so the simulator now takes 60. It then gives
+That rate was taken for the memory's limit, but with the pool a host compares 55 to 65 GB/s, so the simulator now takes 60. It then gives
 database-2m 0.82, 15.4 and 9.9 s, where one real run on a busy machine gave 0.93, 20.4 and 10.4. The figures with a log hardly move.
 
-All figures on this page are from before writers that cycle through memory were spared the log's traps.
+All figures on this page are from before writers that cycle through memory were spared the log's traps. That moved little:
+big-database then gave 0.38, 0.02 and 27.9 s, and at 768 GiB 4.6, 4.1 and 434 s.
 
 The bold figures miss by more than 30%, and all are too good. With a log, the simulated passes shrink until the rest fits the pause, so hardly any vCPU faults.
 The real stall of big-database is about 30 ms for each vCPU, which a rest that only just does not fit would give. That is a guess. What the simulator leaves out is that
