@@ -72,8 +72,7 @@ Result<bool> BufferedSocket::finish() {
   if (flushed) ::shutdown(fd(), SHUT_WR);
 
   // Closing with unread input would send a reset, which can overtake the last message.
-  // ThreadSanitizer's recv() takes MSG_TRUNC to fill the null buffer, and can spend minutes on
-  // that.
+  // ThreadSanitizer would take recv() to fill the null buffer, and spend minutes on the races.
   ssize_t discarded = ::syscall(SYS_recvfrom, fd(), nullptr, kGiB, MSG_TRUNC, nullptr, nullptr);
   if (discarded > 0 || (discarded < 0 && errno == EAGAIN)) return false;
   if (!flushed) return fail("the peer closed the connection before the last message");
