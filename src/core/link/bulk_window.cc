@@ -17,7 +17,8 @@ void BulkWindow::handle_sent(MigrationId migration, const Slot& slot, Duration r
   if (migration == drain_.migration) drain_ = {};
 }
 
-void BulkWindow::handle_delivered(const Slot& slot) {
+void BulkWindow::handle_delivered(const Slot& slot, Instant now) {
+  last_delivery_ = now;
   furthest_delivered_ = std::max(furthest_delivered_, slot.position);
   handle_lost(slot);
 }
@@ -47,9 +48,13 @@ std::optional<Wait> BulkWindow::poll(MigrationId migration, uint64_t senders, In
     taken += frame.share;
     if (frame.migration == migration) own += frame.share;
   }
-  if (taken < 1 && own * senders < 1) return {};
+  if (frames_.empty()) return {};
   const Frame& last = frames_.back();
-  if (now >= last.overdue + (last.sent - frames_.front().sent)) return {};
+  // If it is overdue while earlier frames still arrive, it is queued behind them.
+  bool is_queued = last.overdue <= now && now < last_delivery_ + (last.overdue - last.sent);
+  bool has_room = taken < 1 && own * senders < 1;
+  bool is_time_to_try = now >= last.overdue + (last.sent - frames_.front().sent);
+  if (!is_queued && (has_room || is_time_to_try)) return {};
   // A pause is made longer by an eighth at most.
   return Wait{now + std::max(kShortestWait, (now - last.sent) / 8)};
 }

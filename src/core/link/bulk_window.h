@@ -16,14 +16,14 @@ namespace pageferry {
 // Paths differ in length, so each frame takes the share of the window that its time on the link is
 // of its own round trip. An overdue frame may be queued on the link, or stuck beyond it. It counts
 // until a later frame has overtaken it, and while all are overdue, one at a time is sent to try,
-// ever more rarely.
+// ever more rarely, once earlier frames have stopped arriving.
 class BulkWindow {
  public:
   BulkWindow() { frames_.reserve(kMaxFlights); }
 
   void handle_sent(MigrationId migration, const Slot& slot, Duration round_trip, Instant overdue);
   // Urgent frames are reported too, since they can overtake.
-  void handle_delivered(const Slot& slot);
+  void handle_delivered(const Slot& slot, Instant now);
   void handle_lost(const Slot& slot);
   void forget(MigrationId migration);
 
@@ -56,6 +56,7 @@ class BulkWindow {
 
   std::vector<Frame> frames_;  // In the order in which they were sent.
   uint64_t furthest_delivered_ = 0;
+  Instant last_delivery_;
   Drain drain_;
 };
 

@@ -29,7 +29,7 @@ TEST_F(BulkWindowTest, HoldsAllMigrationsTogetherToOneRoundTrip) {
   EXPECT_EQ(fill(1, kRoundTrip, 5), 5);
   EXPECT_EQ(fill(2), 3);
   EXPECT_EQ(fill(3), 0);
-  window_.handle_delivered(sent_[0]);
+  window_.handle_delivered(sent_[0], now_);
   EXPECT_EQ(fill(3), 1);
 }
 
@@ -55,11 +55,20 @@ TEST_F(BulkWindowTest, TriesALinkThatHasStoppedWithOneFrameAtATime) {
   EXPECT_EQ(fill(3), 1);
 }
 
+TEST_F(BulkWindowTest, AddsNothingToOverdueFramesWhileThoseAheadOfThemArrive) {
+  fill(1);
+  now_ += kTimeout;
+  window_.handle_delivered(sent_[0], now_);
+  EXPECT_EQ(fill(2), 0);
+  now_ += kTimeout;
+  EXPECT_EQ(fill(2), 1);
+}
+
 TEST_F(BulkWindowTest, AStuckMigrationGivesWayOnceItHasBeenOvertaken) {
   fill(1);
   now_ += kTimeout;
   fill(2);
-  window_.handle_delivered(sent_.back());
+  window_.handle_delivered(sent_.back(), now_);
   EXPECT_EQ(fill(2), 8);
 }
 

@@ -153,7 +153,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
   learn(*last, ack, now);
   crew_.handle_ack(lane, ack.sequence);
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
-    link_.window().handle_delivered(flight.slot);
+    link_.window().handle_delivered(flight.slot, now);
     lanes_[lane.value].empty_frames -= flight.empty_frames;
     deliver(flight.payload);
   }
