@@ -55,7 +55,7 @@ struct Config {
     // The hosts that may send VMs here, as patterns of fnmatch(3).
     std::vector<std::string> sources = {"*"};
     // A VM that can be copied whole in a pause this long needs no postcopy.
-    Duration max_blackout = 20ms;
+    Duration max_blackout = 30ms;
     Duration long_first_pass = 1s;
     // Before the handover, a migration fails when the other host is out of reach for this long.
     Duration peer_timeout = 15s;

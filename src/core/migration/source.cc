@@ -196,8 +196,11 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   handover_.handle_paused(state_bytes, now);
   if (stage() != kPaused) return;
   if (!table_.frozen()) {
-    sender_.freeze(table_.leaves_out_rewritten() && passes_.allowance() > 0s);
-    awaits_only_rest_ = table_.leaves_out_rewritten();
+    bool waits = passes_.allowance() > 0s;
+    awaits_only_rest_ = waits && table_.leaves_out_rewritten();
+    sender_.freeze(awaits_only_rest_                       ? Later::kRewritten
+                   : !waits && tracking_ == Tracking::kLog ? Later::kHeavy
+                                                           : Later::kNothing);
   }
   offer_state();
   step(now);

@@ -8,6 +8,8 @@ namespace {
 
 // Where little is dirty, scans run this far ahead, so that the link never waits for one.
 constexpr uint64_t kLeastBytesAhead = 8 * kMiB;
+// A stretch with more than this to send is heavy.
+constexpr uint64_t kLightBytes = kStretchBytes / 4;
 
 }  // namespace
 
@@ -19,19 +21,22 @@ BlockTable::BlockTable(BlockLedger& ledger, bool verify)
       clean_(clean_masks_),
       taken_(taken_masks_),
       rewritten_(divide_up(layout_.chunk_limit().value, kStretchChunks)),
+      heat_(layout_.chunk_limit().value),
       verified_(verify ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
-void BlockTable::begin_pass(bool without_rewritten) {
+void BlockTable::begin_pass(bool without_rewritten, bool without_hot) {
   PF_CHECK(pieces_taken_ == 0 && !frozen_);
   sweeping_ = true;
   without_rewritten_ = without_rewritten;
+  without_hot_ = without_hot;
   scanned_ = sweep_ = {};
   bytes_ahead_ = 0;
 }
 
-void BlockTable::begin_last_pass(bool rewritten_last) {
-  begin_pass(rewritten_last);
+void BlockTable::begin_last_pass(Later later) {
+  begin_pass(later != Later::kNothing);
+  later_ = later;
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
   bool can_vouch = any_clean_ || layout_.has_pages_of(kBlockBytes);
@@ -83,15 +88,37 @@ void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
     if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
   }
   if (scan.last != frozen_) return;
+  if (without_hot_) note_heat(scan, found);
+  if (later_ == Later::kHeavy && without_rewritten_) mark_heavy(scan.chunks);
   uint64_t ahead_before = bytes_ahead_;
   for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
     if (clean_[chunk] == kAllBlocks) continue;
     uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
-    (is_left_out(chunk) ? rewritten_bytes_ : bytes_ahead_) += bytes;
+    uint64_t due_bytes = bytes_of(due(chunk));
+    bytes_ahead_ += due_bytes;
+    (is_left_out(chunk) ? rewritten_bytes_ : hot_bytes_) += bytes - due_bytes;
   }
   found_little_ = bytes_ahead_ - ahead_before < kLeastBytesAhead / 2;
   scanned_ = scan.chunks.limit;
   skip_idle_chunks();
+}
+
+void BlockTable::note_heat(const Scan& scan, const Findings& found) {
+  for (size_t i = 0; i < scan.chunks.size(); ++i) {
+    Heat& heat = heat_[scan.chunks.first.value + i];
+    heat = {found.written[i], found.written[i] & heat.written};
+  }
+}
+
+void BlockTable::mark_heavy(ChunkRange chunks) {
+  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit;) {
+    uint64_t stretch = chunk.value / kStretchChunks;
+    uint64_t bytes = 0;
+    for (; chunk < chunks.limit && chunk.value / kStretchChunks == stretch; ++chunk) {
+      if (clean_[chunk] != kAllBlocks) bytes += bytes_of(~clean_[chunk]);
+    }
+    rewritten_[stretch] = bytes > kLightBytes ? 0xff : 0;
+  }
 }
 
 std::optional<Piece> BlockTable::take_next(const Footprint& leave, Room room) {
@@ -222,7 +249,8 @@ BlockMask BlockTable::doubtful(ChunkIndex chunk) const {
 }
 
 BlockMask BlockTable::due(ChunkIndex chunk) const {
-  return clean_[chunk] == kAllBlocks || is_left_out(chunk) ? 0 : available(chunk) & ~clean_[chunk];
+  if (clean_[chunk] == kAllBlocks || is_left_out(chunk)) return 0;
+  return available(chunk) & ~clean_[chunk] & ~(without_hot_ ? heat_[chunk.value].hot : 0);
 }
 
 ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {

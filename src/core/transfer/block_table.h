@@ -40,6 +40,13 @@ struct Room {
   bool may_split = true;
 };
 
+// What the last pass leaves until it has taken all the rest, or the VM has been handed over.
+enum class Later : uint8_t {
+  kNothing,
+  kRewritten,
+  kHeavy,  // Stretches with much to send. The same bytes make many more of the others whole.
+};
+
 // The source's account of every block: what the destination holds of it, and what is on its way.
 //
 // A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
@@ -57,12 +64,11 @@ class BlockTable {
   // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
   explicit BlockTable(BlockLedger& ledger, bool verify = false);
 
-  // Rewritten stretches, in which every block had changed when they were last sent, may be left
-  // out.
-  void begin_pass(bool without_rewritten = false);
-  // Nothing is taken at this point: pieces of precopy have been released. Rewritten chunks may be
-  // left out until the rest has been taken, or until include_rewritten().
-  void begin_last_pass(bool rewritten_last = false);
+  // A pass may leave out rewritten stretches, in which every block had changed when they were last
+  // sent, and hot blocks, which two scans in a row have found written.
+  void begin_pass(bool without_rewritten = false, bool without_hot = false);
+  // Nothing is taken at this point: pieces of precopy have been released.
+  void begin_last_pass(Later later = Later::kNothing);
   void include_rewritten();
   bool leaves_out_rewritten() const { return without_rewritten_; }
   // The first chunks of the rewritten stretches.
@@ -103,6 +109,8 @@ class BlockTable {
   // A running total of the chunks that a pass found rewritten, or left out though they were
   // written.
   uint64_t rewritten_bytes() const { return rewritten_bytes_; }
+  // The same of hot blocks.
+  uint64_t hot_bytes() const { return hot_bytes_; }
 
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
@@ -128,6 +136,10 @@ class BlockTable {
   uint64_t remaining_bytes() const;
 
  private:
+  struct Heat {
+    BlockMask written = 0;  // By the latest scan,
+    BlockMask hot = 0;      // and by the one before too.
+  };
   struct Verified {
     BlockMask vouched = 0;  // They would have been kept, and have not been counted as missed.
     BlockMask changed = 0;
@@ -141,6 +153,8 @@ class BlockTable {
     return rewritten_[chunk.value / kStretchChunks] == 0xff;
   }
   bool is_left_out(ChunkIndex chunk) const { return without_rewritten_ && is_rewritten(chunk); }
+  void note_heat(const Scan& scan, const Findings& found);
+  void mark_heavy(ChunkRange chunks);
   void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
   void skip_idle_chunks();
@@ -154,6 +168,8 @@ class BlockTable {
   BlockMap taken_;
   std::vector<uint8_t> rewritten_;  // A bit for each chunk.
   uint64_t rewritten_bytes_ = 0;
+  std::vector<Heat> heat_;  // By chunk.
+  uint64_t hot_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
   uint64_t clean_bitmaps_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
@@ -164,6 +180,8 @@ class BlockTable {
 
   bool sweeping_ = false;
   bool without_rewritten_ = false;
+  bool without_hot_ = false;
+  Later later_ = Later::kNothing;
   bool frozen_ = false;
   bool any_clean_ = false;
   ChunkIndex scanned_;    // Everything before this has been scanned in this pass,

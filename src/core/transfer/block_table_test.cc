@@ -117,8 +117,34 @@ TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
   EXPECT_EQ(pieces.at(7).chunk, ChunkIndex{7});
 }
 
+TEST_F(RewrittenTest, TheLastPassCanSendWhatLacksLittleFirst) {
+  table_->begin_last_pass(Later::kHeavy);
+  scan({{0, 2 * kMiB, 2 * kMiB - kBlockBytes}});
+  std::vector<Piece> pieces = sweep();
+  ASSERT_EQ(pieces.size(), 9);
+  EXPECT_EQ(pieces[0].chunk, ChunkIndex{15});
+}
+
+TEST_F(BlockTableTest, AHotBlockIsLeftOutUntilItCoolsOrTheVmIsPaused) {
+  auto sent_after_writing = [&](uint64_t blocks) {
+    table_->begin_pass(false, true);
+    scan({{0, 0, blocks * kBlockBytes}});
+    std::vector<Piece> pieces = sweep();
+    EXPECT_TRUE(table_->pass_is_done());
+    return pieces.empty() ? 0 : pieces[0].blocks;
+  };
+  precopy({});
+  EXPECT_EQ(sent_after_writing(2), 0b11);
+  EXPECT_EQ(sent_after_writing(3), 0b100);
+  EXPECT_EQ(sent_after_writing(1), 0b10);
+  EXPECT_EQ(table_->hot_bytes(), 3 * kBlockBytes);
+  table_->begin_last_pass();
+  scan({kEverything});
+  EXPECT_EQ(sweep().at(0).blocks, 0b1);
+}
+
 TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
-  table_->begin_last_pass(true);
+  table_->begin_last_pass(Later::kRewritten);
   scan({});
   std::vector<Piece> pieces = sweep();
   ASSERT_EQ(pieces.size(), 16);

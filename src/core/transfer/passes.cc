@@ -7,9 +7,13 @@ Passes::Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Du
 
 void Passes::begin(Instant now) {
   PF_CHECK(!under_way());
-  began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), table_.rewritten_bytes(),
+  began_ = {now,
+            sender_.examined_bytes(),
+            sender_.sent_bytes(),
+            table_.rewritten_bytes(),
+            table_.hot_bytes(),
             sender_.link_time()};
-  table_.begin_pass(switchover_.sets_rewritten_aside());
+  table_.begin_pass(switchover_.sets_rewritten_aside(), switchover_.leaves_out_hot());
 }
 
 bool Passes::end_if_done(Instant now) {
@@ -20,8 +24,13 @@ bool Passes::end_if_done(Instant now) {
                         .sent_bytes = sender_.sent_bytes() - began.sent_bytes,
                         .rewritten_bytes = table_.rewritten_bytes() - began.rewritten_bytes};
   pass.link_idle = pass.length - (sender_.link_time() - began.link_time);
+  // The pause would have to send the hot blocks too, and a pass stands for what that would cost.
+  uint64_t hot_bytes = table_.hot_bytes() - began.hot_bytes;
   uint64_t left_out = switchover_.sets_rewritten_aside() ? pass.rewritten_bytes : 0;
-  dirty_rate_.handle_pass(pass.length, pass.sent_bytes + left_out);
+  dirty_rate_.handle_pass(pass.length, pass.sent_bytes + hot_bytes + left_out);
+  pass.length += sender_.link_rate().time_for(hot_bytes);
+  pass.sent_bytes += hot_bytes;
+  pass.examined_bytes += hot_bytes;
   switchover_.handle_pass(pass);
   return true;
 }

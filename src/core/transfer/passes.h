@@ -35,6 +35,7 @@ class Passes {
     uint64_t examined_bytes;
     uint64_t sent_bytes;
     uint64_t rewritten_bytes;
+    uint64_t hot_bytes;
     Duration link_time;
   };
 

@@ -76,13 +76,13 @@ void Sender::handle_lane_down(LaneId lane) {
   wakeups_.add(crew_.up());
 }
 
-void Sender::freeze(bool rewritten_last) {
+void Sender::freeze(Later later) {
   for (LaneId lane : LaneSet::all()) {
     release_next(lane);
     for (InFlight& flight : lanes_[lane.value].flights) release(flight.payload);
   }
   release_queued_bulk([](const Piece&) { return true; });
-  table_.begin_last_pass(rewritten_last);
+  table_.begin_last_pass(later);
 }
 
 void Sender::offer_state(uint64_t bytes) {

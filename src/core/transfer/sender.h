@@ -37,7 +37,7 @@ class Sender {
   void handle_lane_up(LaneId lane);
   void handle_lane_down(LaneId lane);
   // The VM is paused: what precopy still has in flight no longer counts.
-  void freeze(bool rewritten_last = false);
+  void freeze(Later later = Later::kNothing);
   // Sends the VM's state, once more if need be.
   void offer_state(uint64_t bytes);
   // A scan may have brought work.
@@ -57,6 +57,7 @@ class Sender {
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  Rate link_rate() const { return link_.rate(); }
   Duration link_time() const { return link_.busy_time(); }
   // The shortest, or zero until one is known.
   Duration round_trip() const { return retransmit_timer_.shortest_round_trip().value_or(0s); }

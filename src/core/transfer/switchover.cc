@@ -11,8 +11,9 @@ namespace {
 constexpr double kLeastGain = 0.75;
 // Comparing this many bytes takes about as long as sending one.
 constexpr uint64_t kExaminedPerSent = 8;
-// A smaller share of a pass is not worth leaving out.
-constexpr double kLeastToSetAside = 0.125;
+// A smaller share of a pass is not worth leaving out. It is tried early, while passes are still
+// long enough for a writer to come round.
+constexpr double kLeastToSetAside = 1.0 / 16;
 // Passes that gain less may together take this part of the first one's work,
 constexpr uint64_t kBudgetDivisor = 4;
 // until so many in a row have not been the smallest yet. Short passes vary by more than they gain.
@@ -58,6 +59,7 @@ bool Switchover::still_gains(const Pass& pass, bool gains_much) {
   if (gains_much) return true;
   if (tracking_ != Tracking::kLog || work > budget_) return false;
   budget_ -= work;
+  gains_little_ = fixed_passes_ < 0;
   return passes_since_least_ < kPatience;
 }
 

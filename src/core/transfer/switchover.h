@@ -41,6 +41,9 @@ class Switchover {
   bool is_due(uint32_t passes) const {
     return ordered_ || (fixed_passes_ >= 0 ? passes >= fixed_passes_ : converged_ || !shrinking_);
   }
+  // Once passes gain little, the dirty rate is close to the link's. What is saved by not sending
+  // the hottest blocks again and again then decides how short passes get.
+  bool leaves_out_hot() const { return gains_little_; }
   bool has_set_aside() const { return aside_ == Aside::kForGood; }
   bool sets_rewritten_aside() const {
     return aside_ == Aside::kOnTrial || aside_ == Aside::kForGood;
@@ -57,7 +60,10 @@ class Switchover {
   bool fits_pause(Duration pass) const {
     return tracking_ != Tracking::kComparing && pass <= max_blackout_;
   }
-  bool is_short(Duration pass) const { return fits_pause(2 * pass); }
+  // It leaves room to spare. With a log, more passes are cheap, and make the pause shorter still.
+  bool is_short(Duration pass) const {
+    return fits_pause((tracking_ == Tracking::kLog ? 4 : 3) * pass);
+  }
   bool still_gains(const Pass& pass, bool gains_much);
   bool is_worth_setting_aside(const Pass& pass) const;
   bool is_bound_by_comparing(const Pass& pass) const;
@@ -74,6 +80,7 @@ class Switchover {
   Tracking tracking_ = Tracking::kPages;
   uint64_t budget_ = 0;  // The work that passes of little gain may still take.
   uint64_t least_work_ = UINT64_MAX;
+  bool gains_little_ = false;
   int passes_since_least_ = 0;
 };
 
