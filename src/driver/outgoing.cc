@@ -143,23 +143,33 @@ void Outgoing::scan() {
   } else if (log_is_put_off_ && record().passes > 0) {
     ready = start_log(Task::kScan);
   }
-  if (ready && *ready && log_) ready = collect_log(*scan);
+  if (ready && *ready && log_) ready = collect_log(*scan, Task::kScan);
   if (!ready) return;
   if (!*ready) ready = track_pages(false, ready->error().message);
   Result<Findings> found = *ready ? find_written(*scan) : std::unexpected(ready->error());
   core_.lock()->handle_scanned(*scan, found, now());
+  if (log_ && !scan->last && scan->chunks.limit == layout_.chunk_limit()) collect_ahead();
+}
+
+// While a short pass drains, the log is collected for the start of the next, or the link would wait
+// for the VMM. A failure is met again there. Nothing can be sampled now, since lanes are at work.
+void Outgoing::collect_ahead() {
+  Scan next{layout_.window({})};
+  std::optional<ChunkRange> chunks = log_->to_collect(next);
+  if (!chunks || !core_.lock()->has_short_passes()) return;
+  if (!core_.lock()->has_set_aside() && !core_.lock()->rewritten(*chunks).empty()) return;
+  std::ignore = collect_log(next, Task::kNone);
 }
 
 // With the VM's state in hand we no longer need its VMM, so we do not wait long for it.
-std::optional<Result<>> Outgoing::collect_log(const Scan& scan) {
+std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
   std::optional<ChunkRange> chunks = log_->to_collect(scan);
   if (!chunks) return Result<>();
   if (!scan.last) spare_rewritten(*chunks);
   Instant deadline =
       scan.last ? now() + std::min(kLastCollection, host_.options.settings.pause_timeout / 4)
                 : kNever;
-  auto collected =
-      ask_vmm(Task::kScan, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
+  auto collected = ask_vmm(task, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");

@@ -27,7 +27,8 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<Result<>> start_log(Task task);
   bool first_pass_needs_no_log() const;
   void scan();
-  std::optional<Result<>> collect_log(const Scan& scan);
+  std::optional<Result<>> collect_log(const Scan& scan, Task task);
+  void collect_ahead();
   void spare_rewritten(ChunkRange chunks);
   Result<Findings> find_written(const Scan& scan);
   void compare(Channel channel);

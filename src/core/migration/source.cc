@@ -196,11 +196,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   handover_.handle_paused(state_bytes, now);
   if (stage() != kPaused) return;
   if (!table_.frozen()) {
-    bool waits = passes_.allowance() > 0s;
-    awaits_only_rest_ = waits && table_.leaves_out_rewritten();
-    sender_.freeze(awaits_only_rest_                       ? Later::kRewritten
-                   : !waits && tracking_ == Tracking::kLog ? Later::kHeavy
-                                                           : Later::kNothing);
+    sender_.freeze(what_can_wait());
   }
   offer_state();
   step(now);
@@ -239,13 +235,20 @@ void Source::step(Instant now) {
   }
 }
 
+// If the pause waits for the rest of memory, it does not wait for what was set aside. If not, the
+// link's time during it should still go to the pages that lack least.
+Later Source::what_can_wait() const {
+  if (passes_.allowance() > 0s)
+    return table_.leaves_out_rewritten() ? Later::kRewritten : Later::kNothing;
+  return tracking_ == Tracking::kLog ? Later::kHeavy : Later::kNothing;
+}
+
 // A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news
 // comes within milliseconds, so that is waited for, unless all pages are small: asking for one of
 // those takes only a round trip.
 Instant Source::handover_due() const {
   if (table_.pass_is_done()) return {};
-  bool rest_is_sent = awaits_only_rest_ && !table_.leaves_out_rewritten();
-  Instant due = ledger_.record().paused + (rest_is_sent ? 0s : passes_.allowance());
+  Instant due = ledger_.record().paused + (table_.rest_is_delivered() ? 0s : passes_.allowance());
   if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() ||
       table_.all_clean_announced())
     return due;

@@ -44,6 +44,7 @@ class Source {
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
   // For sparing a writer the log's traps; see BlockTable and Switchover.
   std::vector<ChunkIndex> rewritten(ChunkRange chunks) const { return table_.rewritten(chunks); }
+  bool has_short_passes() const { return passes_.leaves_out_hot(); }
   bool has_set_aside() const { return passes_.has_set_aside(); }
   void handle_not_rewritten(ChunkIndex stretch) { table_.handle_not_rewritten(stretch); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
@@ -85,6 +86,7 @@ class Source {
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   void step(Instant now);
+  Later what_can_wait() const;
   Instant handover_due() const;
   void step_precopy(Instant now);
   Instant unreachable_at() const;
@@ -106,8 +108,7 @@ class Source {
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;
   Instant last_scanned_;
-  bool awaits_only_rest_ = false;  // In the pause. What was set aside is left for postcopy.
-  LaneSet state_offered_on_;       // Up ever since the state was last offered.
+  LaneSet state_offered_on_;  // Up ever since the state was last offered.
 
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;

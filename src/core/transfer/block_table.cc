@@ -260,7 +260,7 @@ ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
 
 void BlockTable::skip_idle_chunks() {
   sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kLongestWalk));
-  if (frozen_ && sweep_ == layout_.chunk_limit()) include_rewritten();
+  if (later_ == Later::kHeavy && sweep_ == layout_.chunk_limit()) include_rewritten();
 }
 
 void BlockTable::settle(ChunkIndex chunk, BlockMask blocks) {

@@ -40,11 +40,12 @@ struct Room {
   bool may_split = true;
 };
 
-// What the last pass leaves until it has taken all the rest, or the VM has been handed over.
+// What the last pass leaves until the VM has been handed over.
 enum class Later : uint8_t {
   kNothing,
   kRewritten,
-  kHeavy,  // Stretches with much to send. The same bytes make many more of the others whole.
+  kHeavy,  // Stretches with much to send. The same bytes make many more of the others whole. These
+           // also follow once all the rest has been taken.
 };
 
 // The source's account of every block: what the destination holds of it, and what is on its way.
@@ -70,6 +71,10 @@ class BlockTable {
   // Nothing is taken at this point: pieces of precopy have been released.
   void begin_last_pass(Later later = Later::kNothing);
   void include_rewritten();
+  // The last pass has delivered all that it does not leave until later.
+  bool rest_is_delivered() const {
+    return frozen_ && without_rewritten_ && sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
+  }
   bool leaves_out_rewritten() const { return without_rewritten_; }
   // The first chunks of the rewritten stretches.
   std::vector<ChunkIndex> rewritten(ChunkRange chunks) const;

@@ -147,9 +147,11 @@ TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
   table_->begin_last_pass(Later::kRewritten);
   scan({});
   std::vector<Piece> pieces = sweep();
-  ASSERT_EQ(pieces.size(), 16);
+  ASSERT_EQ(pieces.size(), 8);
   EXPECT_EQ(pieces[0].chunk, ChunkIndex{8});
-  EXPECT_EQ(pieces[8].chunk, ChunkIndex{0});
+  EXPECT_TRUE(table_->rest_is_delivered() && !table_->pass_is_done());
+  table_->include_rewritten();
+  EXPECT_EQ(sweep().size(), 8);
   EXPECT_TRUE(table_->pass_is_done());
 }
 

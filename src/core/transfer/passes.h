@@ -22,6 +22,7 @@ class Passes {
   // Whether precopy should end after so many, because it no longer pays or an operator has said so.
   bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
+  bool leaves_out_hot() const { return switchover_.leaves_out_hot(); }
   bool has_set_aside() const { return switchover_.has_set_aside(); }
   void handle_order() { switchover_.handle_order(); }
 

@@ -16,8 +16,10 @@ constexpr uint64_t kExaminedPerSent = 8;
 constexpr double kLeastToSetAside = 1.0 / 16;
 // Passes that gain less may together take this part of the first one's work,
 constexpr uint64_t kBudgetDivisor = 4;
-// until so many in a row have not been the smallest yet. Short passes vary by more than they gain.
-constexpr int kPatience = 4;
+// until so many in a row have not been the smallest yet. Short passes vary by more than they gain,
+// so precopy then ends on one that is nearly as small, and is ever less choosy about that.
+constexpr int kPatience = 8;
+constexpr double kLeniencyPerPass = 0.01;
 
 bool shrinks(uint64_t from, uint64_t to) {
   return static_cast<double>(to) < static_cast<double>(from) * kLeastGain;
@@ -60,7 +62,9 @@ bool Switchover::still_gains(const Pass& pass, bool gains_much) {
   if (tracking_ != Tracking::kLog || work > budget_) return false;
   budget_ -= work;
   gains_little_ = fixed_passes_ < 0;
-  return passes_since_least_ < kPatience;
+  double good_enough =
+      static_cast<double>(least_work_) * (1 + kLeniencyPerPass * passes_since_least_);
+  return passes_since_least_ < kPatience || static_cast<double>(work) > good_enough;
 }
 
 // On huge pages, a pass may have to compare as much as the one before although it sends far less.

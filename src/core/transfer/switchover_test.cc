@@ -88,7 +88,7 @@ TEST(Switchover, WithALogPassesThatGainLittleGoOnWhileTheyAreCheap) {
   EXPECT_GT(last_of_passes(Tracking::kPages, 200ms, 0.9), 170ms);
   EXPECT_LE(last_of_passes(Tracking::kLog, 200ms, 0.9), 10ms);
   EXPECT_GT(last_of_passes(Tracking::kLog, 4s, 0.9), 3s);
-  EXPECT_LT(last_of_passes(Tracking::kLog, 50ms, 1.01), 53ms);
+  EXPECT_LT(last_of_passes(Tracking::kLog, 50ms, 1.005), 53ms);
 }
 
 TEST(Switchover, WhatIsRewrittenMoreSlowlyThanItIsSentMayStillConverge) {
