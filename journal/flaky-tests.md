@@ -25,11 +25,30 @@ the others of its kind, the suites ran over and over with 60 to 240 tasks ready 
 | A relay never saw its destination become ready | It had the port of an earlier relay, which a cancelled migration still called | Each relay and fake destination has an address of its own |
 | The simulator's seed 4283928585: a fault waited 928 ms on an idle link | The pacer had measured a very slow link, and still counted the frames of lanes that had broken. Nothing was sent, so no report set it right | A fault waits at most 50 ms and two chunks' time after the last frame |
 
+## After many changes at once
+Every step of CI was run again, side by side on a busy machine. Three of the failures were the system's.
+
+| symptom | cause | cure |
+| --- | --- | --- |
+| `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why is not known; this machine is itself a VM | The adapter keeps no log with a ring, so memory is compared |
+| A move failed with "no VMM is waiting", just after one that was refused for want of threads | A late hello of the refused move came when the shortage had passed. It began a migration that failed at once, and used up the VMM | The destination remembers its latest refusals |
+| The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had enough late reports | No bulk is sent while the last frame is overdue and earlier ones still arrive. This has not been timed on a real link |
+| ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | The agent's own `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |
+| Under ThreadSanitizer an agent took 40 s to stop, and once over 120 s | Lanes discard their last input into a null buffer. Each word of that was a race, suppressed after a search of all those before | The system call is made directly |
+| A VM was paused before its log had started | Its first pass took under half of `max_blackout`, so it needed no second | The test sets that to 0 |
+| A lending VMM had a mapping of an odd size | The test looked while the first mapping was being covered, stripe by stripe | It looks once the VM has resumed |
+| clang-tidy would lack a header on a new machine | Only the fuzzers' packages had it | Lint installs it |
+
+The first was found by one failure in two runs of the suite, and then by repeating that test. The slow stop was found by taking the
+stacks of every agent that was still there 7 s after "stopping". In a release build none was, so its slow teardowns are most likely the wait
+for the huge pages' lock. A stop of both agents at every point, which had hung once, passed 16 times of 16.
+
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a
 thousand operations through the relay once outlasted a silence of a minute. Episodes of chaos use the
 default timeouts, and draw new seeds in every run. Growing the pool of 1 GiB pages holds the lock
-that every rig needs, and tests once waited 135 s for huge pages.
+that every rig needs, and tests once waited 135 s for huge pages. The simulator draws 5,600 fresh seeds in a run of CI,
+and about [1 in 200,000 fails](one-driver.md).
 
 ## Wrong guesses
 - A QEMU that did not attach within 30 s seemed to hang. Most likely it had inherited the naps.

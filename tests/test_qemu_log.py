@@ -28,7 +28,7 @@ def accelerator(request):
     if request.param == "tcg":
         return []
     request.getfixturevalue("kvm")
-    return KVM if request.param == "kvm" else KVM_RING
+    return KVM
 
 
 class Move:
@@ -73,7 +73,6 @@ class Move:
         assert f"dirty log cannot be used: {reason}" in self.vm.log.read_text()
 
 
-@pytest.mark.parametrize("accelerator", ["tcg", "kvm", "ring"], indirect=True)
 def test_the_log_has_what_vcpus_and_devices_write_and_nothing_else(rig, a, b, qemu, accelerator):
     """The write that is planted here is the one that the tests below plant."""
     move = Move(rig, a, b, qemu, *accelerator, verify=True)
@@ -126,18 +125,13 @@ def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, distur
     move.finish_by_comparing(reason)
 
 
-def test_a_missed_write_arrives_after_the_log_was_off_for_a_moment(rig, a, b, qemu, kvm):
+def test_a_missed_write_arrives_with_kvms_dirty_ring_and_a_dirty_limit(rig, a, b, qemu, kvm):
     move = Move(rig, a, b, qemu, *KVM_RING)
-    limit = ("set-vcpu-dirty-limit", {"dirty-rate": 1000})
-    a.pause()
-    move.vm.monitor.execute(*limit)
-    move.vm.monitor.execute("cancel-vcpu-dirty-limit")
+    assert move.tracking() == "comparing"
+    move.vm.monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": 1000})
     move.write_unlogged(NEW)
-    move.vm.monitor.execute(*limit)
-    a.resume()
-    a.wait("db1", lambda migration: migration.tracking == "comparing")
-    move.vm.monitor.execute("cancel-vcpu-dirty-limit")  # QEMU aborts if we have cleared its flag.
-    move.finish_by_comparing("the log was turned off")
+    move.vm.monitor.execute("cancel-vcpu-dirty-limit")
+    move.finish_by_comparing("KVM's dirty ring")
 
 
 def test_a_hole_that_is_punched_in_the_file_arrives(rig, a, b, qemu):

@@ -12,7 +12,8 @@ namespace pageferry::qemu {
 namespace {
 
 // QEMU has three users of its log, each with a flag. The end of any migration clears one, and
-// calc-dirty-rate another. This one is set-vcpu-dirty-limit's, which needs KVM's dirty ring.
+// calc-dirty-rate another. This one is set-vcpu-dirty-limit's, which needs KVM's dirty ring, and
+// with that we keep no log.
 constexpr unsigned kOurFlag = 1 << 2;
 
 // QEMU has a bitmap for displays, one for TCG's code, and one for migration.
@@ -46,6 +47,8 @@ Result<> DirtyLog::start() {
   if (saved_) return fail("the VM has been saved already");
   PF_TRY(check_version());
   PF_TRY(link_.check());
+  if (*uses_kvm_ && uses_dirty_ring_())
+    return fail("KVM's dirty ring has been seen to miss writes");
   BigLock lock(qemu_);
   PF_TRY(find_bitmap());
   start_(kOurFlag, nullptr);
@@ -160,8 +163,8 @@ void DirtyLog::after_resume() {
 void DirtyLog::turn_off() {
   on_ = false;
   guard_.stop();
-  // QEMU aborts if a flag is cleared twice, whether by us or by a dirty limit that ends later.
-  if ((*qemu_.global_dirty_tracking & kOurFlag) != 0 && !dirty_limit_is_on_()) stop_(kOurFlag);
+  // QEMU aborts if a flag is cleared twice.
+  if ((*qemu_.global_dirty_tracking & kOurFlag) != 0) stop_(kOurFlag);
 }
 
 }  // namespace pageferry::qemu

@@ -57,7 +57,8 @@ class DirtyLog {
   int (*for_each_block_)(int (*)(RamBlock*, void* context),
                          void* context) = link_("qemu_ram_foreach_block");
   const void* ram_list_ = link_("ram_list");
-  bool (*dirty_limit_is_on_)() = link_("dirtylimit_in_service");
+  bool (*uses_dirty_ring_)() = link_("kvm_dirty_ring_enabled");
+  const bool* uses_kvm_ = link_("kvm_allowed");
   const bool* uses_tcg_ = link_("tcg_allowed");
 
   const Exports& qemu_;
