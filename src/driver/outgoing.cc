@@ -156,8 +156,12 @@ void Outgoing::scan() {
 void Outgoing::collect_ahead() {
   Scan next{layout_.window({})};
   std::optional<ChunkRange> chunks = log_->to_collect(next);
-  if (!chunks || !core_.lock()->has_short_passes()) return;
-  if (!core_.lock()->has_set_aside() && !core_.lock()->rewritten(*chunks).empty()) return;
+  if (!chunks) return;
+  {
+    auto core = core_.lock();
+    bool would_sample = !core->has_set_aside() && !core->rewritten(*chunks).empty();
+    if (!core->has_short_passes() || would_sample) return;
+  }
   std::ignore = collect_log(next, Task::kNone);
 }
 
