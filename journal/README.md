@@ -20,6 +20,8 @@ it was written. [The documents](../README.md#read-on) say what holds now.
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block, which stays at the source.
 - [thin-vms](thin-vms.md): holes stay holes, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): at 768 GiB, neither the handover nor a fault waits for news of clean small pages.
+- [dirty-log](dirty-log.md): the VMM says which blocks were written, from the second pass on.
+- [short-passes](short-passes.md): precopy goes on until the rest fits in the pause.
 - [read-ahead-and-heat](read-ahead-and-heat.md): bulk follows faults, and when precopy stops.
 - [page-lending](page-lending.md): a vCPU may run on 4 KiB while its huge page is on its way.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): why preparing 1 GiB pages can stall another VM.
