@@ -52,6 +52,21 @@ It cannot see the core's own lock, which is safe in another way: the core can be
 One long walk was left under a lock. A destination cleared a bit for each page, 24 MiB for 768 GiB of small ones, and other VMs' faults
 can wait for that lock through `Intake`. This is from reading the code, and was not timed.
 
+## A newcomer's review
+An independent reviewer, who had written none of this, was asked where three things would go, and followed a fault and a precopied
+block from the architecture into the code. This was by reading, and nothing was built. CONTRIBUTING.md named the right place for all three, but not all of the work.
+
+| | what was missing |
+| --- | --- |
+| A new frame | That one which is paced and acknowledged is also a `Payload` of `Sender`, and that the fuzzers draw frames from a list of their own |
+| A new VMM | The dirty log, which was in the header and not in the guide. An adapter also needs its line in the table of layers |
+| A new rule for switching over | What the present rules are, and that the part about the pause is in `Source` and not in `Switchover` |
+| The two paths | They skipped `Sender`, and named `Differ` and `FaultQueue` as if the driver called them, though they lie behind the seam |
+| Words | *Stretch*, *window*, *sweep*, *hot* and *set aside* were not in the glossary, and *rewritten* had its old meaning |
+
+The documents now say all this. Two things still mislead, and are in the code. *Last pass* means the pass over the paused VM, but in `Switchover`
+the latest of precopy. And `BlockTable` keeps its marks for *heavy* stretches in `rewritten_`.
+
 ## Names
 Older pages of this journal use the old ones.
 
