@@ -13,7 +13,7 @@ import wire
 from fake_vmm import END, LOAD, PAUSE, RESUME, FakeVmm
 from rig import PROGRAMS, ApiError, procfs, shortage, wait_until
 from staging import HUGE_STORM, POINTS, SMALL, Staged, await_pick_up, restart
-from support import assert_runs_on, is_stopped
+from support import assert_moved, assert_runs_on, is_stopped
 from test_hostile_vmm import CONTENT, fakes
 
 unsanitized = pytest.mark.skipif(
@@ -106,6 +106,31 @@ def test_an_agent_that_lacks_the_room_to_pick_a_move_up_waits_for_it(rig, hosts,
         wait_until(lambda: '"event":"waiting"' in host.log.read_text(), "the agent to wait")
         stack.close()
         staged.assert_moves()
+
+
+@unsanitized
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_cancel_that_could_not_be_saved_is_saved_after_the_shortage(rig, hosts, end):
+    (a, b), c = hosts.values(), rig.host("c")
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").cut_off()
+        record = a.config["state_dir"] / f"{move.id}.migration"
+        with shortage.limited(a.process, "nofile", 3):
+            a.cancel(move.id)
+            wait_until(lambda: "cannot save a migration" in a.log.read_text(), "saving to fail")
+        # The next move replaces the ledger, so only the disk can tell of the cancel.
+        elsewhere = move.vm.expect(c)
+        wait_until(lambda: a.vms()[move.vm.name].state == "running", "the VM to be free")
+        a.migrate(move.vm.name, c)
+        assert_moved(move.vm, a, c, move.leaving, elsewhere)
+        if end == "kill":
+            wait_until(lambda: b"cancelled" in record.read_bytes(), "the ending to be saved")
+        getattr(a, end)()
+        a.start()
+        assert a.status(move.id).outcome == "cancelled"
+        move.go_on()
+        assert b.wait(move.id).outcome == "cancelled"
+        assert move.arriving.ending() == "discarded"
 
 
 @unsanitized

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "agent/host/state_file.h"
 #include "base/vm_spec.h"
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".migration";
 constexpr std::string_view kRecordingExtension = ".recording";
+constexpr Duration kRetryPause = 1s;
 
 Result<v1::Migration> read_record(const fs::path& file) {
   v1::Migration record;
@@ -38,6 +40,7 @@ std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
     log::warn("state directory unusable", {{"error", made.error().message}});
   }
   history->load();
+  history->retrying_ = std::jthread(std::bind_front(&History::keep_retrying, history.get()));
   return history;
 }
 
@@ -51,14 +54,40 @@ Result<> History::save(const v1::Migration& migration) {
     records_[record.id()] = record;
   }
   ScopedLock disk_lock(disk_mutex_);
-  // Another save of this id may have overtaken us, and the disk must end up agreeing with memory.
-  Result<> written =
-      state_file::write(file_of(record.id(), kExtension), find(record.id()).value_or(record));
+  Result<> written = write(record.id());
+  if (!written) bell_.ring();
   while (std::optional<std::string> id = take_surplus()) {
+    unwritten_.erase(*id);
     ::unlink(file_of(*id, kRecordingExtension).c_str());
     ::unlink(file_of(*id, kExtension).c_str());
   }
   return written;
+}
+
+// It writes what memory holds now, since a later save of this id may have overtaken the caller's.
+Result<> History::write(const std::string& id) {
+  if (std::optional<v1::Migration> record = find(id)) {
+    unwritten_.insert(id);
+    PF_TRY(state_file::write(file_of(id, kExtension), *record));
+  }
+  unwritten_.erase(id);
+  return {};
+}
+
+// Returns false at the first failure, so that a bad disk is asked only once.
+bool History::write_unwritten() {
+  ScopedLock disk_lock(disk_mutex_);
+  while (!unwritten_.empty()) {
+    if (!write(std::string(*unwritten_.begin()))) return false;
+  }
+  return true;
+}
+
+// Once the VM's next migration has replaced the ledger, only the disk can tell of an ending.
+void History::keep_retrying(const std::stop_token& stop) {
+  std::stop_callback wake(stop, [this] { bell_.ring(); });
+  while (!stop.stop_requested()) bell_.wait(write_unwritten() ? kNever : now() + kRetryPause);
+  write_unwritten();
 }
 
 // It is written over in place, since ext4 starts writing out any file that replaces another.

@@ -4,12 +4,15 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "base/mutex.h"
 #include "base/result.h"
+#include "os/wait.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
@@ -25,8 +28,9 @@ class History {
   static std::unique_ptr<History> open(std::filesystem::path dir, size_t kept_ended = kKeptEnded);
 
   // Replaces the record of the same id, which must be a name that validate_vm_name() accepts.
-  // On success the record is durable. On failure find() and all() still see it, but a restart may
-  // find the one before it, or none. It re-creates the directory if that has vanished.
+  // On success the record is durable. On failure find() and all() still see it, and it is tried
+  // again each second and by the destructor. Until that succeeds, a restart may find the one before
+  // it, or none. It re-creates the directory if that has vanished.
   Result<> save(const v1::Migration& migration);
 
   // Replaces the recording of a migration that has been saved. It is not synced, so a loss of power
@@ -45,6 +49,9 @@ class History {
       : dir_(std::move(dir)), kept_ended_(kept_ended) {}
 
   void load();
+  Result<> write(const std::string& id) PF_REQUIRES(disk_mutex_);
+  bool write_unwritten();
+  void keep_retrying(const std::stop_token& stop);
   std::optional<std::string> take_surplus();
   std::filesystem::path file_of(std::string_view id, std::string_view extension) const;
 
@@ -55,6 +62,10 @@ class History {
   mutable CheckedMutex recordings_mutex_;
   mutable CheckedMutex mutex_;
   std::map<std::string, v1::Migration, std::less<>> records_ PF_GUARDED_BY(mutex_);
+  std::set<std::string> unwritten_ PF_GUARDED_BY(disk_mutex_);  // Ids whose last write failed.
+
+  EventFd bell_;
+  std::jthread retrying_;
 };
 
 double ended_unix_s(const v1::Migration& record);

@@ -87,7 +87,9 @@ TEST(History, RemembersWithoutADiskAndMakesItsDirectoryAgain) {
   EXPECT_TRUE(history->find("a"));
   std::filesystem::remove(dir / "state");
   EXPECT_TRUE(history->save(record("b", 2)));
-  EXPECT_THAT(ids(*History::open(dir / "state/migrations")), ElementsAre("b"));
+  EXPECT_TRUE(History::open(dir / "state/migrations")->find("b"));
+  history.reset();
+  EXPECT_THAT(ids(*History::open(dir / "state/migrations")), ElementsAre("a", "b"));
 }
 
 TEST(History, WithstandsAPeersStrings) {
