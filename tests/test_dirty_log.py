@@ -12,11 +12,13 @@ from wire import Chunk, CleanBitmap
 PAGE_SIZES = ["4KiB", "2MiB"]
 # No vCPU of logged() writes here, so nothing makes up for a write that the mover loses.
 QUIET = 12 * MiB
+# A log that starts with every bit set would make up for writes that the mover forgets.
+LOG = {"dirty_log": True, "log_starts_empty": True}
 
 
 def logged(page_size="4KiB", **more):
     groups = [{**QUERIES, "range": [0, 0.5]}, {**REWRITER, "range": [0, 0.5], "ops_per_s": 500}]
-    return spec("16MiB", page_size, **{"groups": groups, "dirty_log": True, **more})
+    return spec("16MiB", page_size, **{"groups": groups, **LOG, **more})
 
 
 def kept_blocks(relay):
@@ -76,7 +78,7 @@ class Precopy:
 def test_only_the_written_blocks_are_compared_after_the_pause(rig, a, b, relay, memory, page_size):
     # They write a 32nd of memory, and some of every huge page.
     writers = [{**QUERIES, "vcpus": 1, "range": [n / 8, n / 8 + 1 / 256]} for n in range(8)]
-    vm = rig.vm(spec(memory, page_size, writers, dirty_log=True))
+    vm = rig.vm(spec(memory, page_size, writers, **LOG))
     if page_size != "4KiB":
         need_hugetlb(vm)
     leaving, arriving = vm.boot(a), vm.expect(b)
@@ -92,7 +94,7 @@ def test_only_the_written_blocks_are_compared_after_the_pause(rig, a, b, relay, 
 def test_a_vm_that_writes_flat_out_moves_again_and_again(rig, a, b, flags):
     groups = [dict(vcpus=2, record="256B", write_fraction=0.9), REWRITER]
     regions = ["--regions", "134MiB:2MiB,12KiB:4KiB,2MiB:2MiB,8MiB:4KiB"]
-    vm = rig.vm(spec("144MiB", groups=groups, dirty_log=True), flags=regions + flags)
+    vm = rig.vm(spec("144MiB", groups=groups, **LOG), flags=regions + flags)
     leaving = vm.boot(a)
     for source, destination, passes, verify in [(a, b, 3, 0), (b, a, 3, 1), (a, b, None, 0)]:
         arriving = vm.expect(destination, "--load-touches", "16")
@@ -355,7 +357,7 @@ def test_a_vm_arrives_though_its_log_is_never_handed_in(rig, a, b, relay, point,
 def test_pages_are_lent_to_a_logged_vm(rig, a, b, verify):
     link = slow_link(rig, a, b, gbit=0.5)
     groups = [dict(vcpus=4, record="8KiB", write_fraction=0.5, ops_per_s=5000)]
-    vm = rig.vm(spec("32MiB", groups=groups, dirty_log=True, lend_pages=True))
+    vm = rig.vm(spec("32MiB", groups=groups, lend_pages=True, **LOG))
     need_hugetlb(vm)
     leaving, arriving = vm.boot(a), vm.expect(b)
     a.migrate(vm.name, link, precopy_passes=1, lend_pages=True, verify=verify)

@@ -80,6 +80,9 @@ def draw_episode(seed):
     lending = random.Random(f"lending {seed}")
     for spec, flags in vms:
         spec["lend_pages"] = "--untracked-writes" not in flags and lending.random() < 0.4
+    starts = random.Random(f"log start {seed}")
+    for spec, _ in vms:
+        spec["log_starts_empty"] = starts.random() < 0.5
     pass_s = _pass_s(vms, gbit)
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]

@@ -18,7 +18,7 @@ struct Board {
         memory(std::move(memory_in)),
         truth(std::move(truth_in)),
         checker(workload, memory, truth),
-        dirty_log(memory, workload.dirty_log),
+        dirty_log(memory, workload.dirty_log, workload.log_starts_empty),
         fault_timer(memory, std::move(page_is_here)),
         gate(workload.vcpus()) {}
 

@@ -18,7 +18,8 @@ void spin_for(Duration time) {
 
 }  // namespace
 
-DirtyLog::DirtyLog(const Memory& memory, bool offered) : memory_(memory) {
+DirtyLog::DirtyLog(const Memory& memory, bool offered, bool starts_empty)
+    : memory_(memory), starts_empty_(starts_empty) {
   if (!offered) return;
   for (const Memory::Region& region : memory.regions()) {
     words_.emplace_back((region.bytes + kWordBytes - 1) / kWordBytes);
@@ -43,7 +44,9 @@ void DirtyLog::mark(uint64_t offset, uint64_t bytes) {
 void DirtyLog::start() {
   PF_CHECK(!words_.empty() && !on_);
   admission_ = Admission::kNever;
-  // As in KVM, every bit is set at first, so a block traps only once it has been collected.
+  if (starts_empty_) {
+    for (std::atomic<uint64_t>& word : std::views::join(words_)) word = 0;
+  }
   on_ = true;
   ++starts_;
 }

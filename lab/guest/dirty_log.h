@@ -22,8 +22,9 @@ class DirtyLog {
   static constexpr uint64_t kBlockBytes = 4 * kKiB;
   static constexpr Duration kTrap = 2us;
 
-  // Unless the log is `offered`, it takes no memory and costs writers nothing.
-  DirtyLog(const Memory& memory, bool offered);
+  // Unless the log is `offered`, it takes no memory and costs writers nothing. It starts with every
+  // bit set, as KVM's does, or empty, which is all that the contract asks and so tests more.
+  DirtyLog(const Memory& memory, bool offered, bool starts_empty = false);
 
   // A writer calls this after it has written: a mark made before could be collected, and the block
   // copied, before the write. It spins for kTrap on each block that was clean.
@@ -49,6 +50,7 @@ class DirtyLog {
   void mark(uint64_t offset, uint64_t bytes);
 
   const Memory& memory_;
+  const bool starts_empty_;
   // For each region, a bit for each block. While the log is off all are set, so no write traps.
   std::vector<std::vector<std::atomic<uint64_t>>> words_;
   alignas(64) std::atomic<bool> on_ = false;

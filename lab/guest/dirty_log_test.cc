@@ -49,6 +49,19 @@ TEST_F(DirtyLogTest, ReportsEverythingAtFirstAndThenEachWrittenBlockOnce) {
   EXPECT_EQ(collect(1)->size(), 256);
 }
 
+TEST_F(DirtyLogTest, OneThatStartsEmptyReportsNothingFromBeforeTheStart) {
+  DirtyLog log(memory_, true, /*starts_empty=*/true);
+  for (int round = 0; round < 2; ++round) {
+    log.note_write(0, kBlock);
+    log.start();
+    log.note_write(3 * kBlock, kBlock);
+    uint64_t word = 0;
+    ASSERT_TRUE(log.collect(0, 0, 64 * kBlock, &word));
+    EXPECT_EQ(word, 1U << 3);
+    log.stop();
+  }
+}
+
 TEST_F(DirtyLogTest, AFirstWriteToABlockSpins) {
   log_.start();
   ASSERT_TRUE(collect(0) && collect(1));

@@ -48,6 +48,7 @@ struct Workload {
   double zero_fraction = 0;
   bool lend_pages = false;  // It only changes how traps are looked for.
   bool dirty_log = false;
+  bool log_starts_empty = false;
   std::vector<Group> groups;
 
   uint64_t seed_for(Draw draw) const { return derive(seed, static_cast<uint64_t>(draw)); }
