@@ -123,6 +123,19 @@ def test_a_paused_vm_moves_and_stays_paused(a, b, start, how):
     vm.await_counting()
 
 
+def test_a_vm_that_has_panicked_stays(a, b, start):
+    options = "-device pvpanic -action panic=pause".split()
+    vm, _ = start(a, *options), start(b, *options, incoming=True)
+    found = settings(vm)
+    vm.qtest("outb", 0x505, 1)
+    wait_until(lambda: vm.status() == "guest-panicked", "QEMU to see the panic")
+    a.migrate("db1", b)
+    assert a.wait("db1").outcome == "failed"
+    assert "guest-panicked; only a running or paused VM can move" in vm.log.read_text()
+    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back")
+    assert vm.status() == "guest-panicked"
+
+
 def test_qemus_own_migration_sees_writes_after_a_paused_move_was_cancelled(rig, a, b, start, kvm):
     """QEMU leaves its log on while a VM is stopped, as the adapter's migration had set it up."""
     vm, _ = start(a, *KVM), start(b, *KVM, incoming=True)
