@@ -43,6 +43,9 @@ The first was found by one failure in two runs of the suite, and then by repeati
 stacks of every agent that was still there 7 s after "stopping". In a release build none was, so its slow teardowns are most likely the wait
 for the huge pages' lock. A stop of both agents at every point, which had hung once, passed 16 times of 16.
 
+One is not mended. Under ThreadSanitizer, `test_beyond_the_budget_faults_wait_for_whole_pages_even_after_a_restart` once found 456 KiB lent, after a
+peak of the 512 that it expects. The likely cause is the test's: its relay holds only whole chunks, so a page with a loan in each chunk arrives and is taken back.
+
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a
 thousand operations through the relay once outlasted a silence of a minute. Episodes of chaos use the
