@@ -363,3 +363,30 @@ and the checker's excuse, which needs a cancel at the destination, its VMM's exi
 By someone who had written neither. 940 migrations of chaos from seed 118025637, none on 1 GiB pages, and 69,000 seeds
 of the simulator broke no promise. The relay's tests are as strict as they were. The scheduler's change caps
 the wait behind lost frames and does not remove it, so a rare seed may still break "fault service".
+
+# The audit of the dirty log, thin VMs and shortages
+An independent audit wrote its own guest, dirty log and checker, and moved VMs of up to 5 GiB under kills, stops, cuts, cancels, shortages, broken VMM
+connections and failing logs. It found no wrong byte, and no VM was lost whose VMMs lived. The machine was busy, so times were not judged.
+
+| build | moves | faults | moved | stayed | lost, or waiting for an operator, after a VMM was killed |
+| --- | --- | --- | --- | --- | --- |
+| several, from 9ad2c1c on | 4,712 | 4,385 | 4,383 | 255 | 74 |
+| a322c7e | 790 | 744 | 750 | 34 | 6 |
+| 82c2d5a | 620 | 554 | 587 | 25 | 8 |
+
+The checker caught a flipped bit, a log that drops writes, and four bugs planted in the agent. One more run, of 736 moves, is left out: the audit's guest punched
+holes at wrong offsets, and its checker waited 6 s for a timeout of 15 s. Both were corrected, and the same seeds passed.
+
+The earlier defects are gone: a lack of descriptors that destroyed a VM, a reboot granted to a host with a VM, a forgotten grant, a cancel that destroyed the only copy
+or never freed the destination, thin VMs that were filled, and snapshots without memory. On a322c7e a guest that checks its own memory also made 120 moves under QEMU 7.2.
+
+| found | now |
+| --- | --- |
+| An ending that could not be saved was never saved again. After a restart, a cancelled move's destination kept its memory for ever | Mended in 14bb4bf, and checked again |
+| The stand-in log had come to start with every bit set. All 54 tests of the log then passed with an agent that forgets writes from before the log | Mended in b1f5dc5: that agent fails a test |
+| No test reached the refusal of a QEMU that neither runs nor is paused | 360c901 adds one |
+| `WithALogPassesThatGainLittleGoOnWhileTheyAreCheap` kept its limit, but its passes grow by 0.5% in place of 1% | Open. It is less strict |
+
+The other tests that were replaced are as strict as before, or follow a promise that changed. Chaos excuses more, but only in a round that met the fault.
+
+Not tried: fault times, hostile peers, QEMU 10, disks and devices under QEMU, libvirt, NUMA, rollouts, and separate machines.
