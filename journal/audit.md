@@ -385,8 +385,16 @@ or never freed the destination, thin VMs that were filled, and snapshots without
 | An ending that could not be saved was never saved again. After a restart, a cancelled move's destination kept its memory for ever | Mended in 14bb4bf, and checked again |
 | The stand-in log had come to start with every bit set. All 54 tests of the log then passed with an agent that forgets writes from before the log | Mended in b1f5dc5: that agent fails a test |
 | No test reached the refusal of a QEMU that neither runs nor is paused | 360c901 adds one |
-| `WithALogPassesThatGainLittleGoOnWhileTheyAreCheap` kept its limit, but its passes grow by 0.5% in place of 1% | Open. It is less strict |
+| `WithALogPassesThatGainLittleGoOnWhileTheyAreCheap` kept its limit, but its passes grow by 0.5% in place of 1% | It is less strict, and hid a fault. See below |
 
 The other tests that were replaced are as strict as before, or follow a promise that changed. Chaos excuses more, but only in a round that met the fault.
 
 Not tried: fault times, hostile peers, QEMU 10, disks and devices under QEMU, libvirt, NUMA, rollouts, and separate machines.
+
+## What was mended
+| finding | the fix | how we know |
+| --- | --- | --- |
+| The unsaved ending | The history tries a record again each second, and as the agent stops. A kill before the next try still loses it | `test_a_cancel_that_could_not_be_saved_is_saved_after_the_shortage`: its stop failed before the fix, and its kill fails without the try each second |
+| The log with every bit set | With `log_starts_empty` it starts with none: in the log's tests, and for half of chaos's VMs. Benchmarks keep KVM's start | The forgetful agent fails `test_writes_of_a_first_pass_without_the_log_arrive`. The test with a killed agent still passes, since a new agent takes no block for clean |
+| The refusal that no test reached | `test_a_vm_that_has_panicked_stays` | It fails without the refusal, on QEMU 7.2 and 10 |
+| Passes that grew by 1% or more went on until their budget was spent | Eight in a row that grow end precopy. The old limit of 53 ms at 1% stays unmet: it stood for four passes of patience, and eight give 54.1 ms | `WithALogEightPassesInARowThatGrowEndPrecopy` failed first. No benchmark was run again for it |

@@ -18,6 +18,7 @@ constexpr double kLeastToSetAside = 1.0 / 16;
 constexpr uint64_t kBudgetDivisor = 4;
 // until so many in a row have not been the smallest yet. Short passes vary by more than they gain,
 // so precopy then ends on one that is nearly as small, and is ever less choosy about that.
+// It also ends once so many in a row have each been larger than the one before.
 constexpr int kPatience = 8;
 constexpr double kLeniencyPerPass = 0.01;
 
@@ -58,8 +59,9 @@ bool Switchover::still_gains(const Pass& pass, bool gains_much) {
   uint64_t work = work_of(pass);
   passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
   least_work_ = std::min(least_work_, work);
+  growing_passes_ = last_ && work > work_of(*last_) ? growing_passes_ + 1 : 0;
   if (gains_much) return true;
-  if (tracking_ != Tracking::kLog || work > budget_) return false;
+  if (tracking_ != Tracking::kLog || work > budget_ || growing_passes_ >= kPatience) return false;
   budget_ -= work;
   gains_little_ = fixed_passes_ < 0;
   double good_enough =

@@ -82,6 +82,7 @@ class Switchover {
   uint64_t least_work_ = UINT64_MAX;
   bool gains_little_ = false;
   int passes_since_least_ = 0;
+  int growing_passes_ = 0;  // In a row.
 };
 
 }  // namespace pageferry

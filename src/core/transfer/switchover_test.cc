@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace pageferry {
 namespace {
 
@@ -89,6 +91,13 @@ TEST(Switchover, WithALogPassesThatGainLittleGoOnWhileTheyAreCheap) {
   EXPECT_LE(last_of_passes(Tracking::kLog, 200ms, 0.9), 10ms);
   EXPECT_GT(last_of_passes(Tracking::kLog, 4s, 0.9), 3s);
   EXPECT_LT(last_of_passes(Tracking::kLog, 50ms, 1.005), 53ms);
+}
+
+TEST(Switchover, WithALogEightPassesInARowThatGrowEndPrecopy) {
+  for (double ratio : {1.01, 1.05, 1.2}) {
+    EXPECT_NEAR(to_seconds(last_of_passes(Tracking::kLog, 50ms, ratio)), 0.05 * std::pow(ratio, 8),
+                1e-4);
+  }
 }
 
 TEST(Switchover, WhatIsRewrittenMoreSlowlyThanItIsSentMayStillConverge) {
