@@ -20,3 +20,6 @@ extern "C" const char* __tsan_default_suppressions() {
       // Mapping the same bytes anew under a running guest is taken for a write to all of them.
       "race:pageferry::vmm::LentRegion::map_over\n";
 }
+
+// A suppression cannot match a stack that has been forgotten.
+extern "C" const char* __tsan_default_options() { return "history_size=7"; }
