@@ -47,6 +47,10 @@ This was meant for the Redis client of `./dev bench qemu`, whose p99 it did not 
 before, 7.2 and 9.4 after.
 
 ## What it cannot do
+On the final code and a fairly quiet host, logged-database-2m met its musts in 5 runs of 5, and big-database in 1 of 3.
+Its other two had a p99 of 44 and 77 ms, which is worse than the 38 to 40 ms before the log, though with a twelfth
+of the stall or less. Their passes were not traced. The 112 ms of blackout in one of them is unexplained.
+
 A host that holds the machine up makes the link idle, and passes then settle where the rest no longer fits. With the
 link a quarter idle they stayed at 45 to 100 ms, and the fault p99 was 12 to 58 ms. Keeping idle cores awake during
 these passes was tried, and showed nothing through the noise. Only fewer bytes will give this a margin.
