@@ -398,3 +398,9 @@ Not tried: fault times, hostile peers, QEMU 10, disks and devices under QEMU, li
 | The log with every bit set | With `log_starts_empty` it starts with none: in the log's tests, and for half of chaos's VMs. Benchmarks keep KVM's start | The forgetful agent fails `test_writes_of_a_first_pass_without_the_log_arrive`. The test with a killed agent still passes, since a new agent takes no block for clean |
 | The refusal that no test reached | `test_a_vm_that_has_panicked_stays` | It fails without the refusal, on QEMU 7.2 and 10 |
 | Passes that grew by 1% or more went on until their budget was spent | Eight in a row that grow end precopy. The old limit of 53 ms at 1% stays unmet: it stood for four passes of patience, and eight give 54.1 ms | `WithALogEightPassesInARowThatGrowEndPrecopy` failed first. No benchmark was run again for it |
+
+## The check repeated on be794f0
+1,244 moves under 1,230 faults gave no wrong byte, and lost no VM whose VMMs lived. The checker flagged one move, which is
+not mended. The source was out of descriptors when the move completed, could not save the ending, and was killed before it
+had. The VM runs at the destination, but the source lists the move as waiting for its VMM until an operator abandons it.
+That is the case left open above. The cure would be for the source to ask the destination.
