@@ -10,9 +10,9 @@ at once here: see the last section.
 
 ## Why not faster faults
 With 300 vCPUs and 220 MiB left, postcopy served about 20,000 faults a second and left the link 40 to 60% idle.
-Bulk alone would have needed 90 ms, and the vCPUs stalled for 127 s in all. A profile put the largest cost in the
-kernel, under the userfaultfd's lock, where each wake-up walks the list of all waiters. One descriptor cannot serve
-300 vCPUs in 5 ms. So for a database, a pause that sends the rest is better than a postcopy of the same bytes.
+Bulk alone would have needed 90 ms, and the vCPUs stalled for 127 s in all. A profile, on another and busy machine, put the
+destination's largest cost in a kernel spinlock. We take that for the userfaultfd's, under which each wake-up walks all waiters,
+but took no call stacks. So for a database, a pause that sends the rest is better than a postcopy of the same bytes.
 That is why the default of `migration.max_blackout` rose from 20 ms to 30. **It moves waiting from faults into the
 blackout**, which for logged-database-2m grew from 3 ms to between 13 and 22.
 
@@ -24,7 +24,7 @@ In big-database r is about 0.85, so a millisecond wasted costs seven.
 | --- | --- |
 | Pieces of up to 32 chunks travel as one batch | A record is 8 KiB. At one frame, turn and acknowledgement each, the link needs 380,000 a second |
 | Scans run ahead by bytes, and cover 1 GiB where little is dirty | A window of 128 MiB holds only 50 µs of sending |
-| The log is collected for the next pass while the last drains | The VMM's thread competes with its vCPUs, and the link waited for it |
+| The log is collected for the next pass while the last drains | The link idled 3 to 5 ms in each pass. That it waited for the VMM's thread is a guess, and this step was not timed by itself |
 | A block that two scans in a row found written is left out | It will be written again. Its bytes still count toward the pass |
 | Passes that gain little go on, for up to a quarter of the first pass's work | They end on a pass that is nearly the smallest yet, since they vary by more than they gain |
 
@@ -45,6 +45,11 @@ handover overtook it: with 5 MiB on its way, big-database had 278 faults and a p
 Pages that lack little go first, in the pause and among faults, and those of several faults share a batch.
 This was meant for the Redis client of `./dev bench qemu`, whose p99 it did not clearly change: 8.3 and 12.0 ms
 before, 7.2 and 9.4 after.
+
+## Two mistakes
+Collecting ahead first took the core's lock twice in one expression, and hung the agent. A test found it. And when the
+patience rose from four passes to eight, a unit test's growth per pass was lowered from 1% to 0.5% to keep its limit. That
+hid passes that grew without end, which [the audit](audit.md) found.
 
 ## What it cannot do
 On the final code and a fairly quiet host, logged-database-2m met its musts in 5 runs of 5, and big-database in 1 of 3.

@@ -37,7 +37,8 @@ The suspicion was right for huge pages, whose policy belongs to a mapping: a tes
 mapping with the default policy while the VMM's interleaves. On tmpfs an `mbind` reaches the file, but
 a policy of the VMM's thread or cpuset does not. The library now sends the policy that is in force, and
 the agent binds its own mapping. The test machine has one node, so the tests check the policy that the
-kernel reports and not where pages lie.
+kernel reports and not where pages lie. Only the unit test shows the fault: the system test failed at first
+for a mistake of its own, and was not run again on the old code.
 
 ## A trap in mapping read-only
 Mappings of huge pages share page tables when their flags are equal. The mapping that watches for
