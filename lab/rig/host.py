@@ -173,6 +173,9 @@ class Host:
     def switch_over(self, vm):
         return self.api.call("SwitchOver", id_or_vm=vm)
 
+    def set_max_rate(self, gbit, vm=""):
+        return self.api.call("SetMaxRate", id_or_vm=vm, gbit=gbit)
+
     def abandon(self, vm):
         return self.api.call("Abandon", id_or_vm=vm)
 

@@ -21,6 +21,13 @@ constexpr Duration kCancelWait = 3s;
 // A refusal need only outlast the hellos that are on their way.
 constexpr size_t kMaxRefusals = 64;
 
+Result<std::optional<Rate>> cap_for(double gbit) {
+  if (gbit == 0) return std::nullopt;
+  if (Rate rate = Rate::gbit(gbit); rate >= kSlowestRate && rate <= kFastestRate) return rate;
+  return fail(kInvalid, "a cap is from {} to {}", format_rate(kSlowestRate),
+              format_rate(kFastestRate));
+}
+
 Result<Record> record_for(const v1::MigrateRequest& request) {
   auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
   uint32_t bulk_port = request.bulk_port() != 0 ? request.bulk_port() : port + 1U;
@@ -29,6 +36,7 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
   if (std::max(address.size(), peer.size()) > kMaxHostBytes) {
     return fail(kInvalid, "a host's name has at most {} letters", kMaxHostBytes);
   }
+  std::optional<Rate> cap = PF_TRY(cap_for(request.max_rate_gbit()));
   return Record{
       .role = Role::kSource,
       .id = draw_random<MigrationId>(),
@@ -39,7 +47,8 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
       .bulk_port = static_cast<uint16_t>(bulk_port),
       .key = draw_random<FingerprintKey>(),
       .fixed_passes = request.has_precopy_passes() ? int64_t{request.precopy_passes()} : -1,
-      .verify = request.verify()};
+      .verify = request.verify(),
+      .max_rate = cap.value_or(Rate())};
 }
 
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }
@@ -198,6 +207,22 @@ Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
 
 Result<v1::Migration> Agent::switch_over(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kSwitchOver);
+}
+
+Result<v1::MaxRate> Agent::set_max_rate(const v1::MaxRate& request) {
+  std::optional<Rate> cap = PF_TRY(cap_for(request.gbit()));
+  if (request.id_or_vm().empty()) {
+    std::scoped_lock lock(*host_.driver.link_mutex);
+    host_.driver.link.limit().set(cap);
+    return request;
+  }
+  v1::Migration known = PF_TRY(status(request.id_or_vm()));
+  for (const auto& migration : under_way()) {
+    if (to_string(migration->record().id) != known.id()) continue;
+    PF_TRY(migration->driver().set_max_rate(cap));
+    return request;
+  }
+  return fail(kRefused, "the migration is not under way");
 }
 
 Result<v1::Migration> Agent::abandon(std::string_view id_or_vm) {

@@ -31,6 +31,7 @@ class Agent : public Control {
   Result<v1::Migration> status(std::string_view id_or_vm) override;
   Result<v1::Migration> cancel(std::string_view id_or_vm) override;
   Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
+  Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) override;
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
   Result<v1::Migration> take_over(std::string_view id_or_vm) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;

@@ -31,6 +31,10 @@ inline constexpr size_t kMaxHostBytes = 253;
 inline constexpr size_t kMaxReasonBytes = 400;
 inline constexpr size_t kMaxNotesBytes = 6 * kKiB;
 
+// An operator's cap on a rate lies between these.
+inline constexpr Rate kSlowestRate = Rate::gbit(0.001);
+inline constexpr Rate kFastestRate = Rate::gbit(1000);
+
 inline constexpr size_t kMaxVms = 512;
 inline constexpr size_t kMaxMigrations = 32;          // In each direction.
 inline constexpr size_t kMaxMigrationsFromPeer = 24;  // So that one leaves room for others.

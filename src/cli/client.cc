@@ -45,6 +45,10 @@ OrFailure<v1::Migration> Client::switch_over(const std::string& id_or_vm) {
   return call(&Stub::SwitchOver, ref_to(id_or_vm));
 }
 
+OrFailure<v1::MaxRate> Client::set_max_rate(const v1::MaxRate& request) {
+  return call(&Stub::SetMaxRate, request);
+}
+
 OrFailure<v1::Migration> Client::abandon(const std::string& id_or_vm) {
   return call(&Stub::Abandon, ref_to(id_or_vm));
 }

@@ -29,6 +29,7 @@ struct Options {
   std::optional<uint32_t> precopy_passes;
   bool lend_pages = false;
   bool verify = false;
+  Rate max_rate;  // Zero is none.
   bool detach = false;
   bool dry_run = false;
   Duration sample_time = 4s;
@@ -58,6 +59,7 @@ Exit list(const Options& options);
 Exit write_report(const Options& options);
 Exit cancel(const Options& options);
 Exit postcopy(const Options& options);
+Exit max_rate(const Options& options);
 Exit abandon(const Options& options);
 Exit take_over(const Options& options);
 Exit check(const Options& options);

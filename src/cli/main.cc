@@ -76,6 +76,15 @@ class CommandLine {
              "How long a watch waits for an absent agent [60s]");
   }
 
+  CLI::Option* add_max_rate(CLI::App& command, const char* name, const char* about) {
+    auto parse = [this, name](const std::string& text) {
+      Result<Rate> rate = text == "none" ? Rate() : parse_rate(text);
+      if (!rate) throw CLI::ValidationError(name, rate.error().message);
+      options_.max_rate = *rate;
+    };
+    return command.add_option_function<std::string>(name, parse, about)->type_name("RATE");
+  }
+
   void add_run() {
     CLI::App& command = add(app_, "run", cli::run, "Start a QEMU whose VM can be moved");
     command.add_option("--name", options_.target, "The VM's name, the same on every host")
@@ -112,6 +121,7 @@ class CommandLine {
                      "Compare all memory after the pause, and count what tracking missed");
     command.add_flag("--lend-pages", options_.lend_pages,
                      "Let vCPUs run on 4 KiB while a huge page is on its way");
+    add_max_rate(command, "--max-rate", "Send no faster than this, such as 5Gbit [none]");
     command.add_flag("-d,--detach", options_.detach, "Return at once instead of watching");
     CLI::Option* dry_run =
         command.add_flag("-n,--dry-run", options_.dry_run,
@@ -137,6 +147,10 @@ class CommandLine {
     with_target(
         add(app_, "cancel", cancel, "Leave the VM at the source; only before the handover"));
     with_target(add(app_, "postcopy", postcopy, "End precopy and switch over now"));
+    CLI::App& cap = add(app_, "max-rate", max_rate, "Cap the rate of a migration, or of this host");
+    add_max_rate(cap, "RATE", "Such as 5Gbit, or none")->required()->type_name("");
+    cap.add_option("ID_OR_VM", options_.target, "The migration [all of this host's together]")
+        ->type_name("");
     with_target(add(app_, "abandon", abandon, "Give up a VM whose other host is gone for good"))
         .add_flag("--yes", options_.yes, "Confirm that the VM is to be lost");
     with_target(add(app_, "take-over", take_over,

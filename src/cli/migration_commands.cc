@@ -49,6 +49,7 @@ v1::MigrateRequest request_for(const Options& options) {
   if (options.precopy_passes) request.set_precopy_passes(*options.precopy_passes);
   request.set_lend_pages(options.lend_pages);
   request.set_verify(options.verify);
+  request.set_max_rate_gbit(options.max_rate.as_gbit());
   return request;
 }
 
@@ -101,6 +102,17 @@ Exit postcopy(const Options& options) {
   return report(options, migration,
                 fmt::format("Switching {} over. Follow it with `pageferry status --watch {}`.\n",
                             migration.vm(), migration.id()));
+}
+
+Exit max_rate(const Options& options) {
+  v1::MaxRate request;
+  request.set_id_or_vm(options.target);
+  request.set_gbit(options.max_rate.as_gbit());
+  std::string cap = request.gbit() > 0 ? "at most " + format_rate(options.max_rate) : "uncapped";
+  return report(options, PF_TRY(client_for(options).set_max_rate(request)),
+                options.target.empty()
+                    ? fmt::format("This host's rate is {}, until its agent restarts.\n", cap)
+                    : fmt::format("The rate of {} is {}.\n", options.target, cap));
 }
 
 Exit abandon(const Options& options) {

@@ -156,6 +156,8 @@ std::string summary(const v1::Migration& m) {
   add("reason", m.reason());
   add("waiting for", m.waiting_for());
   add("pace", pace_of(m));
+  add("capped at", format_rate(Rate::gbit(m.max_rate_gbit())), m.max_rate_gbit() > 0);
+  add("host's cap", format_rate(Rate::gbit(m.host_max_rate_gbit())), m.host_max_rate_gbit() > 0);
   add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);
   add("transferred", transferred_of(m));
   add("tracking", tracking_of(m));

@@ -18,6 +18,7 @@ class Host {
   struct Options {
     Settings settings;
     Rate rate;
+    Rate max_rate;
     uint64_t bulk_ahead = 0;
     unsigned urgent_lanes = 0;
     unsigned bulk_lanes = 0;
@@ -31,7 +32,9 @@ class Host {
         link_mutex(runtime.make_mutex()),
         link(options.rate, options.bulk_ahead),
         hash_pool(runtime, options.hash_threads),
-        intake_mutex_(runtime.make_mutex()) {}
+        intake_mutex_(runtime.make_mutex()) {
+    if (options.max_rate > Rate()) link.limit().set(options.max_rate);
+  }
 
   // Returns `use(Intake&)`. The intake calls Destinations, so hold none of their locks.
   auto with_intake(auto use) {

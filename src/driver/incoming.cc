@@ -55,6 +55,11 @@ Result<> Incoming::switch_over() {
               record().peer.view());
 }
 
+Result<> Incoming::set_max_rate(std::optional<Rate>) {
+  return fail(Error::Kind::kRefused, "the source sets the rate; ask the agent on {}",
+              record().peer.view());
+}
+
 void Incoming::adopt(Greeted greeted) {
   if (core_.stopped()) return;
   ScopedLock lock(lanes_mutex_);

@@ -20,6 +20,7 @@ class Incoming : public Side<Destination, ArrivingVm> {
   void run() override;
   Result<> cancel(Duration patience) override;
   Result<> switch_over() override;
+  Result<> set_max_rate(std::optional<Rate> rate) override;
   Result<> take_over() override { return core_.lock()->take_over(now()); }
 
   // Takes a connection that the agent has found to belong to this migration.

@@ -30,6 +30,7 @@ class Migration {
   virtual Result<> cancel(Duration patience) = 0;
   virtual Result<> abandon() = 0;
   virtual Result<> switch_over() = 0;
+  virtual Result<> set_max_rate(std::optional<Rate> rate) = 0;
   virtual Result<> take_over() = 0;
 };
 

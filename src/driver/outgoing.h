@@ -17,6 +17,9 @@ class Outgoing : public Side<Source, LeavingVm> {
   Result<> cancel(Duration patience) override;
   Result<> take_over() override;
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
+  Result<> set_max_rate(std::optional<Rate> rate) override {
+    return core_.lock()->set_max_rate(rate);
+  }
 
  private:
   void perform(Task task) override;

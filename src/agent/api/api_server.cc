@@ -48,6 +48,12 @@ Status answer(Result<v1::Migration> result, v1::Migration* reply) {
   return Status::OK;
 }
 
+Status answer(Result<v1::MaxRate> result, v1::MaxRate* reply) {
+  if (!result) return status_of(result.error());
+  *reply = *std::move(result);
+  return Status::OK;
+}
+
 // gRPC names a connection that it was handed "fd:N", and keeps that open until its calls have
 // ended.
 Result<ucred> who_made(const ServerContext& call) {
@@ -58,7 +64,7 @@ Result<ucred> who_made(const ServerContext& call) {
 }
 
 // The log comes first, so that it also has the orders that are refused.
-Status obey(const ServerContext& call, std::string_view order, v1::Migration* reply, auto action) {
+Status obey(const ServerContext& call, std::string_view order, auto* reply, auto action) {
   Result<ucred> caller = who_made(call);
   if (!caller) return status_of(caller.error());
   log::info("order", {{"uid", caller->uid}, {"pid", caller->pid}, {"order", order}});
@@ -109,6 +115,11 @@ class Service final : public v1::Agent::Service {
                 [&] { return control_.switch_over(ref->id_or_vm()); });
   }
 
+  Status SetMaxRate(ServerContext* call, const v1::MaxRate* request, v1::MaxRate* reply) override {
+    return obey(*call, fmt::format("max-rate {}Gbit {}", request->gbit(), request->id_or_vm()),
+                reply, [&] { return control_.set_max_rate(*request); });
+  }
+
   Status Abandon(ServerContext* call, const v1::MigrationRef* ref, v1::Migration* reply) override {
     return obey(*call, "abandon " + ref->id_or_vm(), reply,
                 [&] { return control_.abandon(ref->id_or_vm()); });
@@ -133,7 +144,7 @@ class Service final : public v1::Agent::Service {
   Status GetReport(ServerContext*, const v1::MigrationRef* ref,
                    v1::MigrationReport* reply) override {
     Result<v1::MigrationReport> report = control_.report(ref->id_or_vm());
-    if (!report) return answer(std::unexpected(report.error()), nullptr);
+    if (!report) return status_of(report.error());
     *reply->mutable_recording() = report->recording();
     return answer(report->migration(), reply->mutable_migration());
   }

@@ -22,6 +22,7 @@ class Control {
   virtual Result<v1::Migration> status(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> cancel(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> switch_over(std::string_view id_or_vm) = 0;
+  virtual Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) = 0;
   virtual Result<v1::Migration> abandon(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> take_over(std::string_view id_or_vm) = 0;
   // By default, with no recording.

@@ -43,6 +43,10 @@ class FakeControl final : public Control {
   Result<v1::Migration> status(std::string_view id) override { return answer("status", id); }
   Result<v1::Migration> cancel(std::string_view id) override { return answer("cancel", id); }
   Result<v1::Migration> switch_over(std::string_view id) override { return answer("switch", id); }
+  Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) override {
+    PF_TRY(answer("max rate", request.ShortDebugString()));
+    return request;
+  }
   Result<v1::Migration> abandon(std::string_view id) override { return answer("abandon", id); }
   Result<v1::Migration> take_over(std::string_view id) override { return answer("take over", id); }
   std::vector<v1::Migration> migrations() override { return {*answer("list", "all")}; }

@@ -39,6 +39,8 @@ struct Config {
     uint8_t bulk_dscp = 8;
     // What the link can carry, in TCP payload.
     Rate rate = Rate::gbit(25);
+    // A cap on all that this host sends, until an operator sets another. Zero is none.
+    Rate max_rate;
     // The most bulk that may be queued on the link ahead of a fault.
     uint64_t bulk_ahead = 512 * kKiB;
     // Connections for each migration, from 1 to 8.

@@ -76,12 +76,13 @@ Circumstances circumstances_of(Host& host, const Record& record, const VmmSessio
   if (vm.has_dirty_log()) tracking = Tracking::kLog;
   if (record.verify != 0) tracking = Tracking::kComparing;
   std::scoped_lock lock(*host.driver.link_mutex);
+  Rate link = host.driver.link.limit().applied_to(host.driver.link.rate());
   return {.shapes = vm.memory().shapes(),
           .hole_bytes = vm.memory().hole_bytes(),
           .tracking = tracking,
           .fixed_passes = record.fixed_passes,
           .max_blackout = host.driver.options.settings.max_blackout,
-          .link = host.driver.link.rate(),
+          .link = record.max_rate > Rate() ? std::min(link, record.max_rate) : link,
           .comparing = comparing};
 }
 

@@ -48,6 +48,7 @@ struct Host {
   driver::Host driver{runtime,
                       {.settings = settings(),
                        .rate = config.link.rate,
+                       .max_rate = config.link.max_rate,
                        .bulk_ahead = config.link.bulk_ahead,
                        .urgent_lanes = config.link.urgent_lanes,
                        .bulk_lanes = config.link.bulk_lanes,

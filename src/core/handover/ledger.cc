@@ -6,8 +6,8 @@ namespace pageferry {
 namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
-constexpr uint64_t kMagic = 0x33'52'45'47'44'45'4c'50;  // "PLEDGER3"
-static_assert(sizeof(Record) == 1064, "Record has changed: raise kMagic's version, then this size");
+constexpr uint64_t kMagic = 0x34'52'45'47'44'45'4c'50;  // "PLEDGER4"
+static_assert(sizeof(Record) == 1072, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }

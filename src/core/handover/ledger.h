@@ -43,6 +43,7 @@ struct Record {
   uint32_t progress_at_pause = 0;
   uint8_t needed_postcopy = 1;
   uint8_t verify = 0;  // Compare all memory after the pause, and count what tracking missed.
+  Rate max_rate;       // An operator's cap, or zero.
 };
 
 // The furthest that operators have been shown. Nothing is decided by it.

@@ -48,6 +48,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   if (waiter->channel == Channel::kBulk) {
     std::optional<Wait> full = window_.poll(bid.migration, bid.senders, now);
     if (full) turn = std::max(turn, full->until + rate().time_for(ahead));
+    turn = std::max(turn, limit_.next_turn(ahead));
   } else {
     turn = std::min(turn, last_sent_ + kLongestLull + rate().time_for(ahead + 2 * kChunkBytes));
   }
@@ -57,8 +58,9 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
   turn_now = std::max(turn_now, waiter->turn);
   Slot slot = pacer_.send(bid.bytes, now);
-  busy_time_ += slot.ends - slot.starts;
+  busy_time_ += limit_.applied_to(rate()).time_for(bid.bytes);
   last_sent_ = now;
+  limit_.handle_sent(bid.bytes, now);
   if (waiter->channel == Channel::kBulk) {
     size_t own_senders = fairness_[std::to_underlying(Channel::kBulk)].next_turn.size();
     slot.crowding = std::max(1.0, 1.0 * bid.senders / own_senders);

@@ -9,6 +9,7 @@
 #include "core/link/bulk_window.h"
 #include "core/link/last_answers.h"
 #include "core/link/pacer.h"
+#include "core/link/rate_limit.h"
 
 namespace pageferry {
 
@@ -56,6 +57,8 @@ class LinkScheduler {
   Rate nominal() const { return pacer_.nominal(); }
   // No bulk wins while this is full. Senders tell it what becomes of their frames.
   BulkWindow& window() { return window_; }
+  // On all migrations together.
+  RateLimit& limit() { return limit_; }
   LastAnswers& last_answers() { return last_answers_; }
 
  private:
@@ -78,6 +81,7 @@ class LinkScheduler {
   const uint64_t bulk_bound_;
   Pacer pacer_;
   BulkWindow window_;
+  RateLimit limit_;
   Duration busy_time_{};
   Instant last_sent_;
   LastAnswers last_answers_;

@@ -20,13 +20,15 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
     : ledger_(ledger),
       settings_(settings),
       handover_(ledger, settings_, wakeups_, [this] { sender_.stop(); }),
-      last_answers_(link.last_answers()),
+      link_(link),
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
       sender_(ledger.record().id, table_, link, wakeups_),
       passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
+  Rate cap = ledger_.record().max_rate;
+  if (cap >= kSlowestRate) sender_.limit().set(cap);
 }
 
 wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
@@ -88,7 +90,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   if (!lane_status_.up().contains(lane)) {
     wakeups_.tasks |= lane_status_.up().empty();
     lane_status_.handle_up(lane, now);
-    last_answers_.handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
+    link_.last_answers().handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
     sender_.handle_greeting(state.greeted, status.greeted, now);
   }
   bool ready = status.stage >= kCopying && !has_ended(status.stage);
@@ -271,8 +273,8 @@ Instant Source::unreachable_at() const {
   Instant deadline = kNever;
   for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
     if (lane_status_.has(channel)) continue;
-    Instant since =
-        std::max(lane_status_.last_loss(channel), last_answers_.last_answer(peer(), channel));
+    Instant since = std::max(lane_status_.last_loss(channel),
+                             link_.last_answers().last_answer(peer(), channel));
     deadline = std::min(deadline, since + settings_.peer_timeout);
   }
   return deadline;
@@ -282,6 +284,14 @@ Result<> Source::switch_over(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   passes_.handle_order();
   step(now);
+  return {};
+}
+
+Result<> Source::set_max_rate(std::optional<Rate> rate) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  ledger_.update([&](Record& record) { record.max_rate = rate.value_or(Rate()); });
+  sender_.limit().set(rate);
+  wakeups_.everyone();
   return {};
 }
 
@@ -296,6 +306,7 @@ Summary Source::summary(Instant now) const {
           .transferred_bytes = sender_.sent_bytes(),
           .reconnects = lane_status_.reconnects(),
           .dirty_rate = passes_.dirty_rate(),
+          .host_max_rate = link_.limit().rate(),
           .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
           .tracking_note = tracking_note_,
           .missed_blocks =

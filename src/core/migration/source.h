@@ -60,6 +60,7 @@ class Source {
   // The operator.
   Result<> cancel(Instant now) { return handover_.cancel(now); }
   Result<> switch_over(Instant now);
+  Result<> set_max_rate(std::optional<Rate> rate);
   Result<> abandon(Instant now) { return handover_.abandon(!lane_status_.up().empty(), now); }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
@@ -98,7 +99,7 @@ class Source {
   const Settings settings_;
   Wakeups wakeups_;
   SourceHandover handover_;
-  LastAnswers& last_answers_;
+  LinkScheduler& link_;
   LaneStatus lane_status_;
   BlockTable table_;
   Sender sender_;

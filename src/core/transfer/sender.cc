@@ -330,10 +330,11 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   SourceStep frames = frames_of(flight);
   uint64_t bytes = link_bytes(frames);
   Channel channel = channel_of(flight.priority);
-  if (channel == Channel::kBulk && now < share_.next_turn()) {
+  Instant turn = std::max(share_.next_turn(), limit_.next_turn());
+  if (channel == Channel::kBulk && now < turn) {
     flight.held = true;
     link_.withdraw(id_, lane);
-    return Wait{share_.next_turn()};
+    return Wait{turn};
   }
   std::expected<Slot, Wait> slot =
       link_.bid({id_, lane, flight.priority, bytes, share_.senders()}, now);
@@ -343,6 +344,9 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   if (channel == Channel::kBulk) flight.place = share_.handle_sent(bytes, link_.rate(), now);
   sequence_ = flight.sequence;
   sent_bytes_ += bytes;
+  limit_.handle_sent(bytes, now);
+  limited_time_ +=
+      link_rate().time_for(bytes) - link_.limit().applied_to(link_.rate()).time_for(bytes);
   bool long_page = false;
   if (const auto* batch = std::get_if<Batch>(&flight.payload)) {
     for (const Piece& piece : *batch) {

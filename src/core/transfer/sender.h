@@ -57,8 +57,10 @@ class Sender {
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
-  Rate link_rate() const { return link_.rate(); }
-  Duration link_time() const { return link_.busy_time(); }
+  RateLimit& limit() { return limit_; }
+  // The most that bulk can get, and a running total of how long it could not have gone faster.
+  Rate link_rate() const { return limit_.applied_to(link_.limit().applied_to(link_.rate())); }
+  Duration link_time() const { return link_.busy_time() + limited_time_; }
   // The shortest, or zero until one is known.
   Duration round_trip() const { return retransmit_timer_.shortest_round_trip().value_or(0s); }
 
@@ -103,6 +105,8 @@ class Sender {
   FaultScheduler fault_scheduler_;
   BulkOrder bulk_order_;
   BulkShare share_;
+  RateLimit limit_;
+  Duration limited_time_{};
   PathClock clock_;
   RetransmitTimer retransmit_timer_;
 
