@@ -14,8 +14,9 @@ from rig.units import MiB, SMALL_PAGE, format_size, parse_size
 from .site import GUEST_ADDRESS, write_script
 from .versions import QEMU
 
-_AUDIT_PORT = 7000
-_DISK_BYTES = 32 * MiB
+AUDIT_PORT = 7000
+DISK_BYTES = 32 * MiB
+KERNEL_LINE = "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp"
 
 
 def best_accelerator(site):
@@ -77,8 +78,8 @@ class Guest(Machine):
         super().__init__(site)
         self.memory = [(parse_size(size), parse_size(page)) for size, page in memory]
         kernel_line = (
-            f"console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp "
-            f"address={GUEST_ADDRESS} threads={threads} load_mib={load_mib} disk_mib={disk_mib}"
+            f"{KERNEL_LINE} address={GUEST_ADDRESS} "
+            f"threads={threads} load_mib={load_mib} disk_mib={disk_mib}"
         )
         self.disk_options = self._make_disk() if disk_mib else []
         self.command = [
@@ -113,21 +114,21 @@ class Guest(Machine):
 
     def _make_disk(self):
         disk = self._rig.directory / "disk.img"
-        disk.write_bytes(array.array("Q", range(_DISK_BYTES // 8)))
+        disk.write_bytes(array.array("Q", range(DISK_BYTES // 8)))
         return ["-drive", f"file={disk},if=virtio,format=raw,cache=none,aio=native"]
 
     def await_boot(self, process):
         def answers():
             if not process.alive:
                 raise process.failure(f"exited with {process.wait()} as it booted")
-            with contextlib.suppress(OSError), self._site.connect(_AUDIT_PORT, timeout=0.2):
+            with contextlib.suppress(OSError), self._site.connect(AUDIT_PORT, timeout=0.2):
                 return True
 
         wait_until(answers, "the guest to boot", timeout=2 * PATIENCE_S, every=0.1)
 
     def audit(self):
         """Has the guest check all of its load. Returns its `writes` and `disk_reads` so far."""
-        with self._site.connect(_AUDIT_PORT) as connection:
+        with self._site.connect(AUDIT_PORT) as connection:
             counts = json.load(connection.makefile())
         if wrong := counts.pop("wrong"):
             raise RigError(f"the guest has read wrong data {wrong} times")

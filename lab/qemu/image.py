@@ -9,7 +9,7 @@ from pathlib import Path
 
 # In the order in which they need each other.
 _MODULES = """virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci failover
-    net_failover virtio_net virtio_blk""".split()
+    net_failover virtio_net virtio_blk virtio_balloon""".split()
 
 APT = ("apt-get", "-qq", "-oAPT::Sandbox::User=root")
 
@@ -58,7 +58,7 @@ def build(programs, directory):
     _copy(Path(__file__).parent / "guest/init", root / "init")
     _copy(debian / "bin/busybox", root / "bin/busybox")
     for order, module in enumerate(_MODULES):
-        _copy(next(debian.rglob(f"{module}.ko")), root / f"modules/{order}-{module}.ko")
+        _copy(next(debian.rglob(f"{module}.ko")), root / f"modules/{order:02}-{module}.ko")
     # Redis is one program with several names, and redis-tools has it without starting a service.
     for name, program in (
         ("redis-server", "/usr/bin/redis-check-rdb"),

@@ -5,6 +5,7 @@ import shlex
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from rig import network, procfs, wait_until
 from rig.process import PATIENCE_S, Process
@@ -39,10 +40,16 @@ def child_of(process):
     return child
 
 
-class _Namespaces(Process):
-    def __init__(self, log):
-        super().__init__("unshare --net --mount --pid --fork --kill-child sleep inf".split(), log)
+class PidNamespace(Process):
+    """A namespace for processes, and those others that unshare(1) makes for `flags`."""
+
+    def __init__(self, log, flags, wrapper=()):
+        # Ignoring SIGCHLD reaps the orphans.
+        command = f"unshare {flags} --pid --fork --kill-child env --ignore-signal=CHLD sleep inf"
+        super().__init__([*wrapper, *command.split()], log)
         self.init = child_of(self)
+        name = Path(f"/proc/{self.init}/comm")
+        wait_until(lambda: name.read_text() == "sleep\n", "the namespaces to be ready")
 
     def kill(self):
         """Returns once every process inside has gone, and its huge pages are free."""
@@ -60,7 +67,7 @@ class Site:
         self.rig, self.qemu = rig, qemu
         if linux:
             self.kernel, self.initramfs = image.build(rig.programs, rig.directory)
-        self._init = rig.adopt(_Namespaces(rig.directory / "site.log")).init
+        self._init = rig.adopt(PidNamespace(rig.directory / "site.log", "--net --mount")).init
 
         # What hosts and links run under, and what QEMUs do. A launcher would get all cores.
         self.in_network = ["nsenter", "--target", str(self._init), "--net"]
@@ -102,6 +109,6 @@ class Site:
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(enter_and_call).result()
 
-    def connect(self, port, timeout=PATIENCE_S):
+    def connect(self, port, timeout=PATIENCE_S, address=GUEST_ADDRESS):
         """Returns a connection to the guest."""
-        return self.call(lambda: socket.create_connection((GUEST_ADDRESS, port), timeout))
+        return self.call(lambda: socket.create_connection((address, port), timeout))

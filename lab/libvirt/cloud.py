@@ -1,0 +1,41 @@
+"""What the hosts share: a network for guests, a network for migrations, and storage."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from qemu import Site
+from rig import network
+
+from .host import QEMU_UID, LibvirtHost
+
+
+class Cloud(Site):
+    """A site whose hosts run libvirtd. Its bridge br0 joins the guests, and br1 the hosts.
+
+    `storage` is a folder that all hosts see at the same path, as they would over NFS.
+    QEMU 7.2's own postcopy needs `qemu_user` to be root, or a sysctl that the whole machine shares.
+    """
+
+    def __init__(self, rig, qemu_user="libvirt-qemu"):
+        super().__init__(rig)
+        self.qemu_user, self.domains, self.members = qemu_user, [], []
+        network.ip("link add br1 type bridge", "link set br1 up", wrapper=self.in_network)
+        rig.directory.chmod(0o755)
+        self.storage = rig.directory / "storage"
+        self.storage.mkdir()
+        self.kernel, self.initramfs = self.store(self.kernel), self.store(self.initramfs)
+
+    def store(self, file):
+        """Copies a file to the storage, for QEMU's user, and returns the copy."""
+        copy = self.storage / file.name
+        shutil.copy(file, copy)
+        shutil.chown(copy, QEMU_UID)
+        return copy
+
+    def hosts(self, *names, config=None):
+        """Adds and starts hosts, once. `config` holds settings for their agents."""
+        addresses = {name: f"10.1.0.{number}" for number, name in enumerate(names, 1)}
+        self.members = [LibvirtHost(self, name, addresses, config) for name in names]
+        with ThreadPoolExecutor(len(names)) as threads:
+            list(threads.map(LibvirtHost.start, self.members))
+        return self.members

@@ -1,0 +1,42 @@
+#!/bin/sh
+# Makes fresh namespaces look like a host with libvirt and pageferry installed, and holds them.
+# usage: host.sh NAME FOLDER BUILD QEMU_UID
+set -eu
+name=$1 folder=$2 build=$3 qemu=$4
+
+hostname "$name"
+umount --lazy /sys
+mount -t sysfs none /sys
+
+# Devices of its own, so that their permissions are too.
+mount -t tmpfs -o mode=755 none "$folder/dev"
+cd /dev
+for device in null zero full random urandom tty kvm userfaultfd net/tun fd stdin stdout stderr; do
+  [ ! -e $device ] || cp -a --parents $device "$folder/dev"
+done
+cd "$folder/dev"
+mkdir pts shm hugepages
+mount -t devpts -o ptmxmode=666 none pts
+ln -s pts/ptmx ptmx
+mount --bind /dev/shm shm
+mount -t hugetlbfs -o pagesize=2M none hugepages
+for device in kvm userfaultfd; do
+  [ ! -e $device ] || { chgrp "$qemu" $device && chmod 660 $device; }
+done
+cd /
+mount --move "$folder/dev" /dev
+
+mount -t overlay -o "lowerdir=$folder/etc:/etc" none /etc
+mount --bind "$folder/etc/libvirt" /etc/libvirt
+mount --bind "$folder/etc/pageferry" /etc/pageferry
+mount -t tmpfs -o mode=755 none /run
+mount --bind --mkdir "$folder" /run/pageferry
+# The build may lie in a folder that QEMU's user cannot enter.
+mount --bind --mkdir "$build" /run/build
+for part in lib log cache; do
+  mkdir -p "$folder/$part/qemu"
+  mount --bind --mkdir "$folder/$part" /var/$part/libvirt
+done
+
+touch "$folder/ready"
+exec sleep inf
