@@ -1,13 +1,17 @@
 # Chunk size
 
-A frame cannot be interrupted, so a fault may wait for one of bulk. Small frames shorten that wait,
+**Problem.** A frame cannot be interrupted, so a fault may have to wait for one frame of background data (*bulk*). Small frames shorten that wait,
 but each costs a turn in the scheduler, system calls and an acknowledgement.
 
-The rivals are in commit 9e88322, chosen with `--set trial.KEY=VALUE`. Commit 1dc28ae, "Remove the
-rival designs that lost", took them out.
-The machine was a 32-core AMD EPYC (family 25, no AVX-512; Linux 6.18) that ran nothing else.
+**Options.** Frames that carry at most 64, 128 or 256 KiB. That unit is a *chunk*.
 
-## The options (`chunk_blocks`)
+**Choice.** 256 KiB. It had the best fault p99 in both rounds and used the fewest cores, and its 64 blocks of 4 KiB fit one 64-bit mask.
+
+## Measurements (`chunk_blocks`)
+Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae,
+"Remove the rival designs that lost", took the losers out. The machine was a 32-core AMD EPYC (CPU family 25,
+no AVX-512; Linux 6.18) that ran nothing else.
+
 Two runs of short-busy each, on fresh seeds. In the first runs the link emulator was itself 1.9 to
 3.4 ms late at worst, and in the second runs 0.5 to 0.9 ms.
 
@@ -19,9 +23,7 @@ Two runs of short-busy each, on fresh seeds. In the first runs the link emulator
 
 Larger frames were not built: 512 KiB with its framing is already over the bound on bulk.
 
-## The choice
-256 KiB. It had the best p99 in both rounds and used the fewest cores, and its 64 blocks fit one
-64-bit mask. 64 KiB took 0.03 to 0.07 ms off the median, for over a core more at the source.
+64 KiB took 0.03 to 0.07 ms off the median, for over a core more at the source.
 Bulk frames do shrink on a slow or shared link, where each holds the queue for longer.
 
 ## What did not hold

@@ -1,8 +1,13 @@
 # The control API: idle cost, and watching through a restart
 
-## An idle agent should not run
+**Problem.** An agent runs on every host, so its gRPC server should cost nothing while idle. And a command that watches a migration must carry on while the agent is stopped or restarted.
 
-The API server alone, before a scripted agent, idle for 10 s on a busy 32-core machine. The figures
+**Options.** gRPC's own health service, or one of ours. For watching, a streaming call or polling.
+
+**Choice.** Our own health service, which wakes far less often. The CLI polls.
+
+## An idle agent should not run
+This is the API server alone, in front of a fake agent, idle for 10 s on a busy 32-core machine. The figures
 are sums over `/proc/PID/task/*/schedstat`, one run each.
 
 | health service | threads | wake-ups | CPU |
@@ -15,15 +20,15 @@ uses the callback API, which started 16 polling threads, and they made 292 of th
 answers `Check` in ten lines and leaves `Watch` out. gRPC's timers remain, so the cost is not zero, and
 32 of the 41 threads are its event engine's, asleep.
 
-In that second build, `ready` came 21 ms after the start. Printing the version took 19 ms in the
-first, so most of it is spent before `main`, presumably in loading shared libraries. A guest that is
+With our health service, the server was ready 21 ms after the start. Just printing the version took 19 ms in the
+other build, so most of it is spent before `main`, presumably in loading shared libraries. A guest that is
 stalled by a restart waits for that too. Linking statically was not tried.
 
 ## The CLI polls
 
 `WatchMigration` streams, but a stream from an agent under SIGSTOP only falls silent, and a blocking
 read would need a second thread for Ctrl-C. The CLI instead calls `GetMigration` every 100 ms with a
-deadline of 1 s, so a stopped, a dead and a restarted agent all take one path. Streaming was not built
+deadline of 1 s, so a stopped, a dead and a restarted agent are all handled by the same code. Streaming was not built
 for comparison.
 
 I expected a departing agent always to show as `UNAVAILABLE`. The restart test caught a call that

@@ -1,54 +1,59 @@
-# The limits that are still missed
+# The limits that were still missed
 
-[docs/performance.md](../docs/performance.md) has the latest figures. Those here are of commit 7e6a43a, with TLS on. This is what
-was tried, and what stands in the way.
+**Problem.** Each benchmark scenario sets limits: a *must* is a promise, and an *aim* is a goal. At commit 7e6a43a several aims were missed, and on a busy host
+some musts were too.
 
-## Fault p99: 3 ms on busy-2m and slow-link, 1.4 ms alone, 2.5 ms on shared-link
+**What this page is.** For each miss, what was tried and what stood in the way. None of the remedies in the first table was worth its price.
+
+> **Older figures.** These are of commit 7e6a43a, with TLS on, before [the hash pool](hash-pool.md) and [the dirty log](dirty-log.md).
+> [docs/performance.md](../docs/performance.md) has the latest.
+
+## Fault p99: 3 ms on busy-2m and slow-link, 1.4 ms on lone-fault-2m, 2.5 ms on shared-link
 The medians are 3.18, 3.18, 2.12 and 3.62 ms. Faults queue behind each other: a trace on the benchmark
 machine, with spinning cores, put the p99 of an ideal queue for busy-2m's own arrivals at 2.2 to 2.3 ms.
-On top of that, each fault took a near-constant 0.45 ms.
+On top of that, each fault took a near-constant 0.45 ms, made up as follows.
 
 | until the request is read | until the first chunk is begun | the bulk ahead, and encrypting the first 64 KiB | the last decryption |
 | --- | --- | --- | --- |
 | 0.06 | 0.05 | 0.2 | 0.14 |
 
-That alone puts a lone fault, whose floor is 1.07 ms, over 1.4. The other two scenarios were not traced.
+That alone puts a lone fault, whose wire time and round trip are 1.07 ms, over 1.4. The other two scenarios were not traced.
 
 | tried | gain | why it is not used |
 | --- | --- | --- |
 | [Polling](threads-and-polling.md) | 0.07 ms off the median, nothing clear off the p99 | 1.5 more cores |
 | [Spinning idle cores](sleeping-cores.md) | 0.2 ms off the median, and a p99 of 3.14 against 3.29 | It keeps all 32 cores busy, so it is only a setting |
-| [A shorter lead for bulk](bounding-bulk.md) | At most 0.05 ms | 6% of the link |
-| [Levelling pages](levelling.md) | 0.3 ms in a model, half of it by dilution | 28% more stall |
-| [Rescuing a stuck frame sooner](threads-and-polling.md#rescuing-a-stuck-frame-sooner) | None | Most slow faults are of moments when every lane is late |
+| [Queuing bulk less far ahead](bounding-bulk.md) | At most 0.05 ms | 6% of the link |
+| [Sending a part of every page first](levelling.md) | 0.3 ms in a model, half of it only because there are more, cheaper faults | 28% more stall |
+| [Retransmitting a stuck frame sooner](threads-and-polling.md#retransmitting-a-stuck-frame-sooner) | None | Most slow faults are of moments when every connection's thread is late |
 
 ## 512 KiB of bulk ahead at the most, and a link that is 97% busy
 These pull against each other. The bytes of a late thread join the queue in a clump, and a sender that
 wakes late cannot make up its turn without breaking the bound. [One window for the host](pacing-in-noise.md)
-made the clumps smaller: busy-2m's largest is 521 to 875 KiB, against 870 to 1,660 on 883b0cb. Pushing the
-pacer's estimate back whenever a frame was written late cut the bulk ahead at p99 from about 350 to
+made the clumps smaller: busy-2m's largest is 521 to 875 KiB, against 870 to 1,660 on 883b0cb. Delaying the
+pacer's schedule whenever a frame was written late cut the bulk ahead at p99 from about 350 to
 230 KiB. But it left the link 90 to 93% busy instead of 99%, and was dropped uncommitted.
 
 ## Three cores a side
-busy-2m takes 4.0 to 4.3 and 3.2 to 3.5. A lane on that machine needs 250 µs for a chunk, and AES-GCM is 28%
+busy-2m takes 4.0 to 4.3 and 3.2 to 3.5. One connection's thread (a *lane*) on that machine needs 250 µs for a chunk, and AES-GCM is 28%
 of the source's samples and 37% of the destination's, since the library has no 256-bit VAES code. The
-baseline stays under three cores with seven lanes against fourteen, but has 91% of the link, and
-misses the musts of light-storm-2m and database-2m. Spare lanes already join in only while the link is short.
+baseline commit (`lab/BASELINE`) stays under three cores with seven lanes against fourteen, but has 91% of the link, and
+misses the musts of light-storm-2m and database-2m. Spare lanes already work only while too little is queued for the link.
 
-## Comparing: 20 ms on light-storm-2m, 120 ms on light-1g, and the database's total
-[A faster hash](fingerprints.md#the-hash), and [bulk that yields its lanes](threads-and-polling.md#which-lanes-work),
+## Hashing: a slowest fault of 20 ms on light-storm-2m and 120 ms on light-1g, and database-2m's total time
+[A faster hash](fingerprints.md#the-hash), and [bulk that gives up its lanes to faults](threads-and-polling.md#which-lanes-work),
 took the medians from 38.7 and 204 ms on 883b0cb to 21.7 and 133. Fourteen lanes compare about 31 GB/s together, which looks
-like the limit of the memory. The database went from 15.1 to 12.1 s, and missed its 13.7 once. [Ending
+like the limit of the memory. ([It was not](hash-pool.md#wrong-guesses).) The database went from 15.1 to 12.1 s, and missed its limit of 13.7 once. [Ending
 precopy a pass sooner](other-workloads.md#the-last-pass-of-precopy) later made that 10.7 s.
 
-## Lending: 2 ms in a storm, and half of the database's operations
-The storms' p99 fell from 9 to 4 ms through [less work for each loan](page-lending.md#the-storm-there) at both
+## Page lending: a p99 of 2 ms in a storm, and half of the database's operations
+The storms' p99 fell from 9 to 4 ms through [less work for each loan](page-lending.md#the-storm-on-the-quiet-machine) at both
 ends. Their median fault is still 2.0 to 2.5 ms. The database does 45 to 62% of its operations, since a
 loan ends one fault where a whole page ends many, and the last lent pages are taken back in one long round.
 
 ## Musts on a busy host
-In those five rounds the machine's cores waited 132, 12, 21, 27 and 17 s for its host's.
-"Late" is the most by which the emulator itself delivered late in that run. Runs that met all their
+The machine is itself a VM. In those five rounds its cores waited 132, 12, 21, 27 and 17 s for its hypervisor to run them.
+"Late" is the most by which the link emulator itself delivered late in that run. Runs that met all their
 musts had 0.3 to 9.0 ms, so lateness alone excuses none of these.
 
 | scenario | round | figure | must | late, ms |
@@ -69,7 +74,7 @@ None of these was traced. None came back in five rounds on commit 85b3b1e, whose
 - In the first round the host held the machine's cores up for 132 s, and shared-link, noisy-neighbours
   and stuck-bulk missed their p99, and cut-1g its aim. The host is our guess. It may also be why
   shared-link missed in the third round, with the emulator 8.8 ms late.
-- lone-fault-1g has 4.6 ms to spare over its floor, so the link must be nearly 99% full throughout a
+- lone-fault-1g has 4.6 ms to spare over the page's wire time and a round trip, so the link must be nearly 99% full throughout a
   fault. Two runs were about 3 ms over. On 883b0cb all five were within it, so spare lanes were suspect: [they were a cause](threads-and-polling.md#which-lanes-work).
 - storm-2m took 219.9 ms once, in the quietest round, and cut-urgent 87.3 ms once.
 

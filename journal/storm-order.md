@@ -1,13 +1,17 @@
 # The order inside a storm
 
-When 300 vCPUs fault at once, the link needs up to 200 ms for their pages whatever we do. The order
-decides only who waits longest, and so the total stall.
+**Problem.** When 300 vCPUs fault at once (a *storm*), the link needs up to 200 ms for their pages whatever we do. The order
+in which we send them decides only who waits longest, and so the total stall.
 
-The rivals are in commit 9e88322, chosen with `--set trial.KEY=VALUE`. Commit 1dc28ae, "Remove the
-rival designs that lost", took them out.
-The machine was a 32-core AMD EPYC (family 25, no AVX-512; Linux 6.18) that ran nothing else.
+**Options.** Oldest page first; the page with most waiting vCPUs first; a deadline that weighs both; or a part of each page in turn.
+
+**Choice.** The deadline (`due` below). It did not win outright, but it counts waiters and no page can starve under it.
 
 ## The options (`order`)
+Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae,
+"Remove the rival designs that lost", took the losers out. The machine was a 32-core AMD EPYC (CPU family 25,
+no AVX-512; Linux 6.18) that ran nothing else.
+
 - `fifo`: whole pages, oldest first.
 - `waiters`: whole pages, the one with most waiters first. Age only breaks ties.
 - `due`: whole pages, the one due first. A page is due 32 of its wire times after it was asked for,
@@ -24,8 +28,8 @@ is stall over faults, compares better than the stall does. The link was 97.2 to 
 | fifo | 24.25, 25.22 | 98.54, 93.25 | 108.45, 102.51 | 51.3, 47.7 | 1740, 1544 | 29.5, 30.9 |
 | turns | 48.09, 43.47 | 111.51, 108.81 | 112.58, 109.81 | 75.1, 67.9 | 1585, 1546 | 47.4, 43.9 |
 
-## The choice
-`due`, though it did not win outright. Two things are clear: finish a page before starting the next,
+## Why `due`
+Two things are clear: finish a page before starting the next,
 which `turns` does not, and count waiters, which `fifo` does not.
 
 `waiters` beat `due` in both runs on p99 (by 7 to 8%), the slowest fault and total stall. It also had
@@ -34,5 +38,5 @@ separate the order from the seed. We keep `due` because under `waiters` nothing 
 page with one waiter while busier pages keep coming. These bursts end, so they do not test that.
 
 ## What did not hold
-One might expect that ageing would shorten the tail here. Both `waiters` and `fifo` had a lower p99 than `due`.
+One might expect that giving older pages priority (ageing) would shorten the tail here. Both `waiters` and `fifo` had a lower p99 than `due`.
 Ageing is insurance against a storm that lasts, and gains nothing in a burst.

@@ -1,11 +1,15 @@
 # TLS streams: how much one core can carry
 
-Every byte of a VM is encrypted once and decrypted once, and 25 Gbit is 3.1 GB/s. So the speed of
-one `Stream` decides how many lanes and cores an agent needs.
+**Problem.** Every byte of a VM is encrypted once and decrypted once, and 25 Gbit is 3.1 GB/s. So the speed of
+one TLS connection (a `Stream`) decides how many connections and cores an agent needs.
+
+**Options.** OpenSSL's own AES-GCM or a faster one, and several sizes of writes and reads.
+
+**Choice.** OpenSSL's record layer with intel-ipsec-mb's cipher, writes of 64 KiB, and 256 KiB of read-ahead. One core then sends 2.75 GB/s, or receives 2.86.
 
 ## How it was measured
 One connection on loopback, with a thread at each end. A frame is a 50-byte header and 256 KiB, read
-from and written to scattered places in 1 GiB of transparent huge pages, so both ends are cold.
+from and written to scattered places in 1 GiB of transparent huge pages, so neither end finds it in a cache.
 The variants took turns, 64 MiB at a time, 81 times. Figures are GB/s of each thread's CPU time: the
 median, and the quartiles. On loopback the sender also pays for much of the receiver's TCP.
 The machine was busy (load 17 on 32 cores), so compare rows and do not read them as records.
@@ -33,7 +37,7 @@ for both ends together. A handshake that a stranger leaves half done holds 77 Ki
   GB/s here (5.4 in an earlier probe), and intel-ipsec-mb, which uses VAES, gave 11.1 to 11.7.
   A small provider (`fast_gcm.cc`) joins the two, in a library context of its own. The price is that
   this glue is ours to get right, so a test compares it with OpenSSL's cipher at every record size,
-  and another flips every bit. It can go once the system's OpenSSL is as fast.
+  and another checks that every flipped bit is noticed. It can go once the system's OpenSSL is as fast.
 - **64 KiB sends.** 128 KiB saves the sender a tenth, but the first byte of an urgent chunk would
   wait twice as long for its encryption. Fault time matters more. That wait was not measured.
 - **`MSG_MORE` until the flush.** Four records are just over the largest packet, and the kernel
@@ -46,8 +50,8 @@ for both ends together. A handshake that a stranger leaves half done holds 77 Ki
 
 ## Wrong guesses
 - Prefetching cold memory gained nothing, at either end.
-- We expected five times the cipher's speed to give more than it did. The cipher is now under a fifth
+- We expected a cipher that is five times as fast to gain more than it did. The cipher is now under a fifth
   of the profile. The rest is the kernel, and four copies at user level: into and out of OpenSSL's
   record buffer at each end. Only a record layer of our own would avoid them all.
-- The first comparison ran each variant for 1 GiB in turn, and the neighbours' load drowned every
+- The first comparison ran each variant for 1 GiB in turn, and other work on the machine drowned every
   difference. Short turns made them visible.
