@@ -32,7 +32,7 @@ def test_all_our_scenarios_load_unless_they_have_a_key_that_is_not_yet_supported
     files = sorted(SCENARIOS.glob("*.json"))
     assert files
     for file in files:
-        if unsupported := re.search(r'"(packets|max_postcopy_ms)":', file.read_text()):
+        if unsupported := re.search(r'"(max_postcopy_ms)":', file.read_text()):
             with pytest.raises(ScenarioError, match=rf"\.{unsupported[1]}: not yet supported"):
                 load(file)
         else:

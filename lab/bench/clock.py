@@ -1,26 +1,25 @@
 """Acting on time, on a machine that the guests keep busy. Times are time.monotonic_ns()."""
 
 import contextlib
-import functools
 import os
 import sys
 import threading
 import time
 
+_CORES = sorted(os.sched_getaffinity(0))
 
-@functools.cache
-def set_link_cores_aside():
-    """Keeps this process and its later children off four cores, if the machine can spare them.
+
+def set_link_cores_aside(count=4):
+    """Keeps this process and its later children off `count` cores, if the machine can spare them.
 
     A real link takes no CPU from the hosts, and is not held up by them. Returns those cores, after
     one that is shared, or None.
     """
-    cores = sorted(os.sched_getaffinity(0))
-    if len(cores) < 16:
+    if len(_CORES) < 16:
         return None
     for thread in threading.enumerate():
-        os.sched_setaffinity(thread.native_id, cores[:-4])
-    return cores[-5:]
+        os.sched_setaffinity(thread.native_id, _CORES[:-count])
+    return _CORES[-count - 1 :]
 
 
 def hurry():

@@ -47,6 +47,13 @@ def report_lines(scenario, report):
         f"p99 {link['bulk_ahead_p99_kib']:.0f} max {link['bulk_ahead_max_kib']:.0f} KiB, "
         f"{link['bytes']} bytes at {link['mover_gbit']:.1f} Gbit"
     )
+    if "packets" in scenario["link"]:
+        yield (
+            f"  packets: {link['dropped']} dropped, {link['lost']} lost, "
+            f"{link['repeated_bytes']} bytes delivered twice; tenants {link['tenant_gbit']:.1f} "
+            f"Gbit; the link itself was late by p99 {link['late_p99_us']:.0f} "
+            f"max {link['late_max_us']:.0f} µs"
+        )
     yield (
         f"agents: {agents['source_cores']:.2f} and {agents['destination_cores']:.2f} cores, "
         f"{agents['extra_memory_mib']:.0f} MiB extra"
@@ -68,6 +75,7 @@ def brief_lines(scenario, report):
     """The first VM's faults (p50/p99/max), the link, the agents' cores, and each `must` missed."""
     vm, link, agents = report["vms"][0], report["link"], report["agents"]
     faults = "/".join(f"{vm['faults'][name + '_ms']:.2f}" for name in ("p50", "p99", "max"))
+    packets = f"gbit {link['mover_gbit']:.1f}+{link['tenant_gbit']:.1f} drop {link['dropped']}"
     missed = (v for v in report["limits"] if v["kind"] == "must" and not v["met"])
     yield " ".join(
         [
@@ -77,6 +85,7 @@ def brief_lines(scenario, report):
             f"busy {100 * link['postcopy_busy_share']:.1f}",
             f"ahead {link['bulk_ahead_p99_kib']:.0f}/{link['bulk_ahead_max_kib']:.0f}",
             f"late {link['late_max_us'] / 1000:.1f}",
+            *[packets] * ("packets" in scenario["link"]),
             f"cores {agents['source_cores']:.1f}/{agents['destination_cores']:.1f}",
             *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in missed),
             *(f"FAILED: {problem}" for problem in report["problems"]),

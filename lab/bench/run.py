@@ -1,5 +1,6 @@
 """One run of a scenario, from empty hosts to its report."""
 
+import functools
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -51,12 +52,14 @@ class Run:
             if vm.page_bytes > SMALL_PAGE and vm.backing != "hugetlb":
                 print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
         rig.warm()
-        link_cores = clock.set_link_cores_aside()
+        has_packets = "packets" in scenario["link"]
+        link_cores = clock.set_link_cores_aside(5 if has_packets else 4)
         names = ("destination", "source", *(f"source{n}" for n in range(1, scenario["sources"])))
-        self._hosts = {name: rig.host(name) for name in names}
+        self._hosts = {name: rig.host(name, own_network=has_packets) for name in names}
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
         destination, *sources = self._hosts.values()
-        self._link = rig.link(destination, cores=link_cores, **scenario["link"])
+        join = functools.partial(rig.packet_link, seed=self._seed) if has_packets else rig.link
+        self._link = join(destination, cores=link_cores, **scenario["link"])
         self._moves = [Move(vm, host, destination) for vm, host in zip(vms, cycle(sources))]
         for move in self._moves:
             move.wait_until_ready()
@@ -131,16 +134,14 @@ class Run:
         moved = (move for move in self._moves if move.resumed_ns)
         windows = [[move.resumed_ns, move.ended_ns or self._over_ns] for move in moved]
         whole, postcopy = self._link.stats(), self._link.stats(windows=windows)
-        del whole["busy_share"], whole["window_bytes"]
+        del whole["busy_share"], whole["window_bytes"], whole["window_tenant_bytes"]
         first, last = self._span_ns
-        bits = 8 * self._link.stats(windows=[self._span_ns])["window_bytes"]
+        moving = self._link.stats(windows=[self._span_ns])
         return {
             **whole,
             "postcopy_busy_share": postcopy["busy_share"],
-            "mover_gbit": bits / (last - first),
-            # Only a link of packets has tenants, or a buffer that overflows.
-            "tenant_gbit": 0.0,
-            "dropped": 0,
+            "mover_gbit": 8 * moving["window_bytes"] / (last - first),
+            "tenant_gbit": 8 * moving["window_tenant_bytes"] / (last - first),
         }
 
     def _vm_report(self, move):

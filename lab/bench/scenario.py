@@ -101,9 +101,14 @@ def _check_scenario(scenario, _):
     limits.check(scenario, "", limits.fields_of(scenario))
 
 
-_LINK = table(
-    gbit=(positive, 25), delay_us=(not_negative, 200), packets=(not_yet_supported, OPTIONAL)
+_PACKETS = table(
+    buffer=(size(lambda n: n >= 1500, 'a size that holds a packet, such as "4MiB"'), "4MiB"),
+    loss=(fraction, 0),
+    tenant_flows=(integer(0, 10_000), 0),
+    priority=(boolean, False),
 )
+
+_LINK = table(gbit=(positive, 25), delay_us=(not_negative, 200), packets=(_PACKETS, OPTIONAL))
 
 _SCENARIO = table(
     _check_scenario,

@@ -90,8 +90,15 @@ Result<Json> stats(Link& link, const Json& command) {
   Meter meter = link.meter();
   Meter::Summary summary = meter.summarise(windows);
   Errors errors = link.errors();
+  Link::Losses losses = link.losses();
   Json reply = {{"bytes", meter.total_bytes()},
+                {"urgent_bytes", meter.urgent_bytes()},
+                {"repeated_bytes", meter.repeated_bytes()},
+                {"dropped", losses.dropped},
+                {"lost", losses.lost},
+                {"tenant_dropped", losses.tenant_dropped},
                 {"window_bytes", summary.bytes},
+                {"window_tenant_bytes", summary.tenant_bytes},
                 {"busy_share", summary.busy_share},
                 {"bulk_ahead_samples", summary.bulk_ahead_samples},
                 {"bulk_ahead_p99_kib", to_kib(summary.bulk_ahead_p99)},

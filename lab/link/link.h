@@ -1,13 +1,13 @@
 #pragma once
 
-#include <deque>
-#include <vector>
-
-#include "link/worker.h"
+#include "link/fault.h"
+#include "link/lateness.h"
+#include "link/meter.h"
+#include "os/wait.h"
 
 namespace pageferry::link {
 
-// The whole emulator. The caller's thread accepts connections and deals them out to the workers.
+// Either kind of emulator, as its commands see it. One thread calls it.
 class Link {
  public:
   struct Options {
@@ -17,35 +17,29 @@ class Link {
     bool spin = false;
   };
 
-  explicit Link(const Options& options);
+  // In packets of at most 1500 bytes, over both directions.
+  struct Losses {
+    uint64_t dropped = 0;  // The mover's that did not fit in the buffer.
+    uint64_t lost = 0;     // The mover's that were lost at random.
+    uint64_t tenant_dropped = 0;
+  };
 
-  // Listens for a route, and returns the port.
-  Result<uint16_t> add_route(const Route& route);
+  virtual ~Link() = default;
 
-  // Accepts connections until `fd` can be read.
-  void accept_until_readable(int fd);
+  // Does what the link needs of the caller's thread, until `fd` can be read.
+  virtual void serve_until_readable(int fd) = 0;
 
-  void inject(const Fault& fault);
-  void throttle(Rate rate, Window during) { wires_.throttle(rate, during); }
+  virtual void inject(const Fault& fault) = 0;
+  virtual void throttle(Rate rate, Window during) = 0;
 
-  Meter meter() { return wires_.meter(); }
-  Errors errors();
+  // A copy of the forward direction's record. The link waits while it is made.
+  virtual Meter meter() = 0;
+  virtual Errors errors() = 0;
+  virtual Losses losses() = 0;
   Instant started() const { return started_; }
 
  private:
-  struct Listener {
-    Route route;
-    Fd socket;
-    size_t next_worker = 0;
-  };
-
-  void accept(Listener& listener);
-
   const Instant started_ = now();
-  Wires wires_;
-  std::deque<Worker> workers_;
-  std::vector<Listener> listeners_;
-  std::vector<Fault> lasting_faults_;
 };
 
 }  // namespace pageferry::link

@@ -48,15 +48,25 @@ Meter::Bucket& Meter::bucket_at(Instant at) {
   return *buckets_.insert(after, {.start = start});
 }
 
-void Meter::record_sent(Window busy, uint64_t bytes) {
-  total_bytes_ += bytes;
+void Meter::record_sent(Window busy, uint64_t bytes, Channel channel) {
+  if (channel != Channel::kTenant) total_bytes_ += bytes;
+  if (channel == Channel::kUrgent) urgent_bytes_ += bytes;
+  spread(busy, bytes, channel, 1);
+}
+
+void Meter::record_repeated(Window busy, uint64_t bytes, Channel channel) {
+  if (channel != Channel::kTenant) repeated_bytes_ += bytes;
+  spread(busy, bytes, channel, -1);
+}
+
+void Meter::spread(Window busy, uint64_t bytes, Channel channel, int sign) {
   do {
     Bucket& bucket = bucket_at(busy.from);
     Duration left = busy.to - busy.from;
     Duration here = std::min(left, bucket.start + kBucket - busy.from);
     uint64_t share = here == left ? bytes : bytes * here / left;
-    bucket.busy += here;
-    bucket.bytes += share;
+    bucket.busy += sign * here;
+    (channel == Channel::kTenant ? bucket.tenant_bytes : bucket.bytes) += sign * int64_t(share);
     busy.from += here;
     bytes -= share;
   } while (busy.from < busy.to);
@@ -81,6 +91,7 @@ Meter::Summary Meter::summarise(std::vector<Window> windows) const {
     if (inside == 0ns) continue;
     busy += bucket.busy * inside.count() / kBucket.count();
     summary.bytes += bucket.bytes * inside / kBucket;
+    summary.tenant_bytes += bucket.tenant_bytes * inside / kBucket;
     summary.queue_max = std::max(summary.queue_max, bucket.queue_max);
   }
   if (busy > 0ns) summary.busy_share = to_seconds(busy) / to_seconds(cover.length());

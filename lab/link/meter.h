@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "link/packet.h"
 
 namespace pageferry::link {
 
@@ -21,8 +22,10 @@ class Meter {
   static constexpr Duration kRow = 1ms;
   static constexpr size_t kMaxEntries = 4'000'000;
 
+  // Its bytes and its share leave out what crossed a second time.
   struct Summary {
-    uint64_t bytes = 0;
+    uint64_t bytes = 0;  // The mover's.
+    uint64_t tenant_bytes = 0;
     double busy_share = 0;
     uint64_t queue_max = 0;
     uint64_t bulk_ahead_samples = 0;
@@ -37,11 +40,16 @@ class Meter {
     uint64_t bulk_ahead_max = 0;
   };
 
-  void record_sent(Window busy, uint64_t bytes);
+  void record_sent(Window busy, uint64_t bytes, Channel channel = Channel::kBulk);
+  // Some of what was recorded as sent had crossed before.
+  void record_repeated(Window busy, uint64_t bytes, Channel channel);
   void record_queue(Instant at, uint64_t bytes);
   void record_bulk_ahead(Instant at, uint64_t bytes);
 
+  // The mover's bytes since the start: all of them, those that were repeats, and the urgent ones.
   uint64_t total_bytes() const { return total_bytes_; }
+  uint64_t repeated_bytes() const { return repeated_bytes_; }
+  uint64_t urgent_bytes() const { return urgent_bytes_; }
 
   // Windows count as their union. A bucket on the edge of one counts in proportion.
   Summary summarise(std::vector<Window> windows) const;
@@ -53,7 +61,8 @@ class Meter {
   struct Bucket {
     Instant start;
     Duration busy{};
-    uint64_t bytes = 0;
+    int64_t bytes = 0;
+    int64_t tenant_bytes = 0;
     uint64_t queue_max = 0;
   };
 
@@ -63,8 +72,11 @@ class Meter {
   };
 
   Bucket& bucket_at(Instant at);
+  void spread(Window busy, uint64_t bytes, Channel channel, int sign);
 
   uint64_t total_bytes_ = 0;
+  uint64_t repeated_bytes_ = 0;
+  uint64_t urgent_bytes_ = 0;
   std::deque<Bucket> buckets_;  // In order of time, with none for idle time.
   std::deque<Sample> bulk_ahead_;
 };

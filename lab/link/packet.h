@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/units.h"
 
 namespace pageferry::link {
 
 // The link measures and breaks connections by channel. It never orders them by it.
-enum class Channel { kUrgent, kBulk, kControl };
+enum class Channel { kUrgent, kBulk, kControl, kTenant };
 
 // A side names one of a connection's two sockets, and also the direction that starts there.
 enum Side { kClient, kTarget };
@@ -21,7 +22,9 @@ struct ConnectionId {
   auto operator<=>(const ConnectionId&) const = default;
 };
 
-// Stands for the next bytes of one direction of a connection, which stay in its Spool. A packet
+class Datagram;
+
+// Some bytes of one direction of a connection. In the proxy they stay in its Spool, and a packet
 // with no bytes opens the connection or, if `last`, ends that direction.
 struct Packet {
   ConnectionId connection;
@@ -29,6 +32,23 @@ struct Packet {
   uint64_t bytes = 0;
   bool last = false;
   Instant at;  // When it reached the link or, once it has crossed, when it did so.
+
+  // On a link of packets, the bytes are whole segments of a datagram's payload.
+  std::shared_ptr<Datagram> datagram;
+  uint32_t offset = 0;
+  uint32_t segment = 1;
+  bool goes_first = false;
+  bool dropped = false;  // It did not fit in the buffer, and so has not crossed.
+
+  // Splits the first `count` bytes off, and keeps the others.
+  Packet take_front(uint64_t count) {
+    Packet front = *this;
+    front.bytes = count;
+    offset += count;
+    bytes -= count;
+    front.last = last && bytes == 0;
+    return front;
+  }
 };
 
 }  // namespace pageferry::link

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace pageferry::link {
@@ -10,18 +11,24 @@ namespace {
 constexpr uint64_t kMinSliceBytes = 1500;
 constexpr Rate kFasterThanLoopback = Rate::gbit(400);
 
+uint64_t whole_segments(const Packet& packet, uint64_t bytes) {
+  return bytes - bytes % packet.segment;
+}
+
 }  // namespace
 
-Wire::Wire(Rate rate, Duration delay)
+Wire::Wire(Rate rate, Duration delay, uint64_t buffer)
     : full_rate_(rate),
       rate_(rate),
       delay_(delay),
+      buffer_(buffer),
       delay_bytes_(std::min(rate, kFasterThanLoopback).bytes_in(delay)) {}
 
 void Wire::push(Packet packet) {
   packet.at = std::max(packet.at + delay_, clock_);
-  delayed_.insert(std::ranges::upper_bound(delayed_, packet.at, {}, &Packet::at), packet);
   in_delay_ += packet.bytes;
+  auto place = std::ranges::upper_bound(delayed_, packet.at, {}, &Packet::at);
+  delayed_.insert(place, std::move(packet));
   update_full();
 }
 
@@ -36,29 +43,36 @@ void Wire::advance(Instant now) {
 
 std::optional<Packet> Wire::pop() {
   if (crossed_.empty()) return std::nullopt;
-  Packet packet = crossed_.front();
+  Packet packet = std::move(crossed_.front());
   crossed_.pop_front();
   return packet;
 }
 
+void Wire::discount(const Packet& slice, uint64_t bytes) {
+  meter_.record_repeated({slice.at - rate_.time_for(bytes), slice.at}, bytes, slice.channel);
+}
+
 Instant Wire::next_event() const {
-  if (!queue_.empty()) return std::min(time_to_send(slice_bytes()).to, throttle_ends_);
-  return delayed_.empty() ? kNever : delayed_.front().at;
+  Instant joins = delayed_.empty() ? kNever : delayed_.front().at;
+  if (idle()) return joins;
+  bool may_overtake = !delayed_.empty() && delayed_.front().goes_first;
+  return std::min({time_to_send(slice_bytes()).to, throttle_ends_, may_overtake ? joins : kNever});
 }
 
 std::vector<Packet> Wire::withdraw(ConnectionId connection, Instant now) {
   advance(now);
   // The time that the transmitter has spent on a withdrawn slice cannot be used again.
-  if (!queue_.empty() && queue_.front().connection == connection) free_at_ = clock_;
+  if (!idle() && head().connection == connection) free_at_ = clock_;
   std::vector<Packet> taken;
-  auto take = [&](const Packet& packet, uint64_t& count) {
-    if (packet.connection != connection) return false;
-    taken.push_back(packet);
-    count -= packet.bytes;
-    return true;
+  auto take = [&](const Packet& packet) {
+    if (packet.connection == connection) taken.push_back(packet);
+    return packet.connection == connection;
   };
-  std::erase_if(queue_, [&](const Packet& packet) { return take(packet, queued(packet.channel)); });
-  std::erase_if(delayed_, [&](const Packet& packet) { return take(packet, in_delay_); });
+  for (Queue& queue : queues_) std::erase_if(queue.packets, take);
+  for (const Packet& packet : taken) count_out(packet);
+  size_t were_queued = taken.size();
+  std::erase_if(delayed_, take);
+  for (const Packet& packet : std::span(taken).subspan(were_queued)) in_delay_ -= packet.bytes;
   update_full();
   return taken;
 }
@@ -69,13 +83,19 @@ void Wire::throttle(Rate rate, Window during) {
   throttle_ends_ = during.to;
 }
 
+void Wire::count_out(const Packet& packet) {
+  queues_[packet.goes_first].bytes -= packet.bytes;
+  queued(packet.channel) -= packet.bytes;
+}
+
 uint64_t Wire::slice_bytes() const {
-  if (rate_ == kUnshaped) return queue_.front().bytes;
-  return std::min(queue_.front().bytes, std::max(rate_.bytes_in(kSlice), kMinSliceBytes));
+  if (rate_ == kUnshaped) return head().bytes;
+  uint64_t most = std::max({rate_.bytes_in(kSlice), kMinSliceBytes, uint64_t{head().segment}});
+  return head().bytes <= most ? head().bytes : whole_segments(head(), most);
 }
 
 Window Wire::time_to_send(uint64_t bytes) const {
-  Instant start = std::max(free_at_, queue_.front().at);
+  Instant start = std::max(free_at_, head().at);
   // Rounded up, so that the link never runs fast.
   double nanoseconds = std::ceil(static_cast<double>(bytes) * 1e9 / rate_.bytes_per_second);
   return {start, start + Duration(static_cast<int64_t>(nanoseconds))};
@@ -90,47 +110,63 @@ void Wire::run_until(Instant now) {
   for (; !delayed_.empty() && delayed_.front().at <= now; delayed_.pop_front()) {
     send_until(delayed_.front().at);
     in_delay_ -= delayed_.front().bytes;
-    enqueue(delayed_.front());
+    enqueue(std::move(delayed_.front()));
   }
   send_until(now);
 }
 
-void Wire::enqueue(const Packet& packet) {
-  uint64_t leaving = queue_.empty() ? 0 : slice_progress();
+void Wire::enqueue(Packet packet) {
+  Queue& queue = queues_[packet.goes_first];
+  if (packet.goes_first && queue.packets.empty()) interrupt();
+  uint64_t leaving = idle() ? 0 : slice_progress();
   if (packet.channel == Channel::kUrgent && packet.bytes > 0 && queued(Channel::kUrgent) == 0) {
-    bool bulk_leaving = leaving > 0 && queue_.front().channel == Channel::kBulk;
-    meter_.record_bulk_ahead(clock_, queued(Channel::kBulk) - (bulk_leaving ? leaving : 0));
+    bool bulk_leaving = leaving > 0 && head().channel == Channel::kBulk;
+    uint64_t bulk = queued(Channel::kBulk) - (bulk_leaving ? leaving : 0);
+    meter_.record_bulk_ahead(clock_, packet.goes_first ? 0 : bulk);
   }
-  queue_.push_back(packet);
+
+  uint64_t held =
+      queue.bytes - (leaving > 0 && head().goes_first == packet.goes_first ? leaving : 0);
+  uint64_t room = buffer_ - std::min(held, buffer_);
+  if (packet.bytes > room) {
+    Packet fits = packet.take_front(whole_segments(packet, room));
+    packet.dropped = true;
+    crossed_.push_back(std::exchange(packet, std::move(fits)));
+    if (packet.bytes == 0) return;
+  }
+  queue.bytes += packet.bytes;
   queued(packet.channel) += packet.bytes;
+  queue.packets.push_back(std::move(packet));
   meter_.record_queue(clock_, depth() - leaving);
+}
+
+// Ends the present slice with the segments that have left so far.
+void Wire::interrupt() {
+  uint64_t gone = idle() ? 0 : whole_segments(head(), slice_progress());
+  if (gone > 0) send(gone);
+  free_at_ = std::max(free_at_, clock_);
 }
 
 void Wire::send(uint64_t bytes) {
   Window busy = time_to_send(bytes);
   meter_.record_queue(busy.from, depth());
-  meter_.record_sent(busy, bytes);
+  meter_.record_sent(busy, bytes, head().channel);
   free_at_ = busy.to;
 
-  Packet& head = queue_.front();
-  queued(head.channel) -= bytes;
-  head.bytes -= bytes;
-  crossed_.push_back({.connection = head.connection,
-                      .channel = head.channel,
-                      .bytes = bytes,
-                      .last = head.last && head.bytes == 0,
-                      .at = busy.to});
-  if (head.bytes == 0) queue_.pop_front();
+  std::deque<Packet>& packets = queues_[head().goes_first].packets;
+  Packet& slice = crossed_.emplace_back(packets.front().take_front(bytes));
+  slice.at = busy.to;
+  count_out(slice);
+  if (packets.front().bytes == 0) packets.pop_front();
 }
 
 void Wire::send_until(Instant now) {
   clock_ = std::max(clock_, now);
-  while (!queue_.empty() && time_to_send(slice_bytes()).to <= clock_) send(slice_bytes());
+  while (!idle() && time_to_send(slice_bytes()).to <= clock_) send(slice_bytes());
 }
 
 void Wire::change_rate(Rate rate) {
-  if (!queue_.empty() && slice_progress() > 0) send(slice_progress());
-  free_at_ = std::max(free_at_, clock_);
+  interrupt();
   rate_ = rate;
 }
 

@@ -73,6 +73,8 @@ class Host:
         self.config_file = self.directory / "agent.toml"
         # A command that the host's programs are run under.
         self.wrapper = []
+        # Its Namespace, if it has a network of its own.
+        self.network = None
         # The agent's program, and a command that it alone is run under.
         self.agent, self.agent_wrapper = programs / "pageferry-agent", []
         self.log = directory / f"{name}.log"
@@ -80,6 +82,11 @@ class Host:
         self.programs = programs
         self._cpu_of_the_dead = 0.0
         self._accounting = threading.RLock()
+
+    def move_to(self, network):
+        """Has its programs start in that Namespace, and listen on whatever is plugged in there."""
+        self.network, self.wrapper = network, list(network.wrapper)
+        self.config["link.listen"] = "0.0.0.0"
 
     # The agent's process.
 

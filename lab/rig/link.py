@@ -4,6 +4,9 @@ import threading
 
 from .host import Endpoint
 from .process import JsonProcess
+from .units import parse_size
+
+_URGENT_DSCP = 46
 
 
 class Link:
@@ -11,15 +14,18 @@ class Link:
 
     def __init__(self, program, log, to, gbit=25, delay_us=200, cores=None, wrapper=()):
         """Given `cores`, the link is precise, and spins on all but the first of them."""
-        target = to.endpoint
         command = [program, "--gbit", gbit, "--delay-us", delay_us]
         if cores:
             command = ["taskset", "-c", ",".join(map(str, cores)), *command]
             command += ["--precise", "--threads", len(cores) - 1]
+        self._asking = threading.Lock()
+        self._start([*wrapper, *command], log, to)
+
+    def _start(self, command, log, to):
+        target = to.endpoint
         for channel, port in (("urgent", target.urgent_port), ("bulk", target.bulk_port)):
             command += ["--route", f"{channel}:127.0.0.1:0:{target.address}:{port}"]
-        self.process = JsonProcess([*wrapper, *command], log)
-        self._asking = threading.Lock()
+        self.process = JsonProcess(command, log)
         self.endpoint = Endpoint(target.name, "127.0.0.1", *self._reply()["ports"])
 
     def fault(self, do, **details):
@@ -39,3 +45,25 @@ class Link:
         if reply is None or "error" in reply:
             raise self.process.failure(f"refused: {reply['error']}" if reply else "has exited")
         return reply
+
+
+class PacketLink(Link):
+    """A link of packets from `sources`. They and `to` must have networks of their own.
+
+    `packets` has the keys of a scenario file. Links that meet in a host differ in `subnet`.
+    """
+
+    def __init__(self, program, log, to, sources, packets, subnet=0, seed=1, **options):
+        self._flags = ["packets", "--subnet", subnet, "--seed", seed, "--target", to.network.file]
+        self._flags += ["--client", *(source.network.file for source in sources)]
+        self._flags += ["--buffer", parse_size(packets.get("buffer", "4MiB"))]
+        self._flags += ["--loss", packets.get("loss", 0)]
+        self._flags += ["--tenant-flows", packets.get("tenant_flows", 0)]
+        if packets.get("priority"):
+            self._flags += ["--priority", to.config.get("link.urgent_dscp", _URGENT_DSCP)]
+        super().__init__(program, log, to, **options)
+
+    def _start(self, command, log, to):
+        ports = ["--urgent-port", to.endpoint.urgent_port, "--bulk-port", to.endpoint.bulk_port]
+        self.process = JsonProcess([*command, *self._flags, *ports], log)
+        self.endpoint = to.endpoint._replace(address=self._reply()["address"])

@@ -43,9 +43,9 @@ class Namespace:
 
     def __init__(self, rig):
         self.pid = rig.adopt(Process(["unshare", "--net", "sleep", "inf"], os.devnull)).pid
-        file, ours = f"/proc/{self.pid}/ns/net", os.readlink("/proc/self/ns/net")
-        wait_until(lambda: os.readlink(file) != ours, "a network namespace")
-        self.wrapper = ("nsenter", f"--net={file}")
+        self.file, ours = f"/proc/{self.pid}/ns/net", os.readlink("/proc/thread-self/ns/net")
+        wait_until(lambda: os.readlink(self.file) != ours, "a network namespace")
+        self.wrapper = ("nsenter", f"--net={self.file}")
 
     def ip(self, *lines):
         ip(*lines, wrapper=self.wrapper)

@@ -11,7 +11,8 @@ from .certificates import Authority
 from .guest import Vm
 from .host import Host
 from .janitor import Janitor
-from .link import Link
+from .link import Link, PacketLink
+from .network import Namespace
 from .process import RigError
 from .units import SMALL_PAGE, format_size, parse_size
 
@@ -67,12 +68,17 @@ class Rig:
         """Makes a certificate for `name`, and returns the settings of an agent that uses it."""
         return self.authority(authority).issue("host", name)
 
-    def host(self, name, config=None, start=True, tls=True):
-        """Adds a host. `config` holds its own settings, by dotted key."""
+    def host(self, name, config=None, start=True, tls=True, own_network=False):
+        """Adds a host. `config` holds its own settings, by dotted key.
+
+        With `own_network`, only a link of packets reaches it.
+        """
         tls = tls and self.tls
         settings = {**(self.certificate(name) if tls else {}), **self.config, **(config or {})}
         host = Host(self.programs, self.directory, name, settings, tls)
         self.hosts.append(host)
+        if own_network:
+            host.move_to(Namespace(self))
         if start:
             host.start()
         return host
@@ -80,6 +86,14 @@ class Rig:
     def link(self, to, **options):
         """Adds a link that leads to the host `to`. Options are those of Link."""
         link = Link(self.programs / "pageferry-link", self.directory / "link.log", to, **options)
+        self.links.append(link)
+        return link
+
+    def packet_link(self, to, packets=None, **options):
+        """Adds a link of packets to `to`, from all other hosts that have their own network."""
+        sources = [host for host in self.hosts if host.network and host is not to]
+        program, log = self.programs / "pageferry-link", self.directory / "link.log"
+        link = PacketLink(program, log, to, sources, packets or {}, len(self.links), **options)
         self.links.append(link)
         return link
 

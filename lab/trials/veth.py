@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from rig import Endpoint, Rig
-from rig.network import Namespace, ip
+from rig.network import ip
 from rig.process import JsonProcess
 
 # tbf counts whole Ethernet frames, and link.rate only their TCP payload.
@@ -39,7 +39,7 @@ class TbfLink:
 
     def stats(self, windows=None):
         """A report's figures for the link are the emulator's. Use samples() instead."""
-        return dict(busy_share=None, window_bytes=None)
+        return dict(busy_share=None, window_bytes=0, window_tenant_bytes=0)
 
     def samples(self):
         """See qdisc.py."""
@@ -48,14 +48,12 @@ class TbfLink:
 
 
 class VethRig(Rig):
-    def host(self, name):
+    def host(self, name, own_network=True):
         """Adds the source, or then the destination. link() joins and starts them."""
-        namespace = Namespace(self)
-        host = super().host(name, {"link.listen": "0.0.0.0"}, start=False)
-        host.wrapper = list(namespace.wrapper)
+        host = super().host(name, start=False, own_network=True)
         host.endpoint = Endpoint(name, f"10.0.0.{len(self.hosts)}")
         if len(self.hosts) == 2:
-            pair = f"link add eth0 type veth peer name eth0 netns {namespace.pid}"
+            pair = f"link add eth0 type veth peer name eth0 netns {host.network.pid}"
             ip(pair, wrapper=self.hosts[0].wrapper)
         return host
 

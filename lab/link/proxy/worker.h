@@ -1,19 +1,17 @@
 #pragma once
 
 #include <array>
-#include <atomic>
-#include <functional>
 #include <map>
 #include <optional>
 #include <span>
 #include <thread>
 
-#include "link/connection.h"
 #include "link/fault.h"
 #include "link/lateness.h"
-#include "link/poller.h"
-#include "link/wires.h"
-#include "os/wait.h"
+#include "link/proxy/connection.h"
+#include "link/proxy/poller.h"
+#include "link/proxy/wires.h"
+#include "link/threads.h"
 
 namespace pageferry::link {
 
@@ -45,7 +43,6 @@ class Worker {
   };
   using Entries = std::map<ConnectionId, Entry>;
 
-  void call(std::function<void()> job);
   void run();
   void serve(uint64_t token);
   void exchange();
@@ -70,8 +67,7 @@ class Worker {
   Errors errors_;
   bool stopped_ = false;
 
-  EventFd bell_;
-  std::atomic<std::function<void()>*> job_ = nullptr;
+  Mailbox mailbox_;
   std::jthread thread_;
 };
 

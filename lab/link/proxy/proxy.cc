@@ -1,22 +1,22 @@
-#include "link/link.h"
+#include "link/proxy/proxy.h"
 
 #include <sys/socket.h>
 
 namespace pageferry::link {
 
-Link::Link(const Options& options) : wires_(options.rate, options.delay, options.threads) {
+Proxy::Proxy(const Options& options) : wires_(options.rate, options.delay, options.threads) {
   for (uint32_t index = 0; index < options.threads; ++index) {
     workers_.emplace_back(index, wires_, options.delay, options.spin);
   }
 }
 
-Result<uint16_t> Link::add_route(const Route& route) {
+Result<uint16_t> Proxy::add_route(const Route& route) {
   Fd socket = PF_TRY(listen_on(route.listen));
   listeners_.push_back({route, std::move(socket), listeners_.size()});
   return port_of(listeners_.back().socket);
 }
 
-void Link::accept_until_readable(int fd) {
+void Proxy::serve_until_readable(int fd) {
   std::vector<pollfd> fds;
   fds.reserve(listeners_.size() + 1);
   for (const Listener& listener : listeners_) fds.push_back({listener.socket.get(), POLLIN});
@@ -32,7 +32,7 @@ void Link::accept_until_readable(int fd) {
 // It takes all that wait, so that a fault also finds the connections made just before it. Each
 // worker gets its share at once: on a crowded machine, a turn for each connection would fall ever
 // further behind clients that give up and try again.
-void Link::accept(Listener& listener) {
+void Proxy::accept(Listener& listener) {
   constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
   std::vector<std::vector<Fd>> shares(workers_.size());
   while (Fd client{::accept4(listener.socket.get(), nullptr, nullptr, kFlags)}) {
@@ -44,12 +44,12 @@ void Link::accept(Listener& listener) {
   }
 }
 
-void Link::inject(const Fault& fault) {
+void Proxy::inject(const Fault& fault) {
   for (Worker& worker : workers_) worker.inject(fault);
   if (fault.until > now()) lasting_faults_.push_back(fault);
 }
 
-Errors Link::errors() {
+Errors Proxy::errors() {
   Errors sum;
   for (Worker& worker : workers_) worker.add_errors_to(sum);
   return sum;

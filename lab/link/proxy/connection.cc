@@ -1,4 +1,4 @@
-#include "link/connection.h"
+#include "link/proxy/connection.h"
 
 #include <sys/epoll.h>
 #include <sys/socket.h>

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "link/packet.h"
+#include "link/proxy/spool.h"
 #include "link/sockets.h"
-#include "link/spool.h"
 
 namespace pageferry::link {
 

@@ -1,4 +1,4 @@
-#include "link/wires.h"
+#include "link/proxy/wires.h"
 
 #include <algorithm>
 

@@ -1,6 +1,4 @@
-#include "link/worker.h"
-
-#include <sched.h>
+#include "link/proxy/worker.h"
 
 #include <algorithm>
 #include <iterator>
@@ -12,18 +10,7 @@ namespace pageferry::link {
 namespace {
 
 // Any other token is twice a connection's number, plus the side.
-constexpr uint64_t kBellToken = UINT64_MAX;
-
-// Ties the calling thread to one of its cores, counting from the last.
-void take_core(uint32_t from_last) {
-  cpu_set_t allowed, own;
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  CPU_ZERO(&own);
-  for (int core = CPU_SETSIZE - 1; core >= 0; --core) {
-    if (CPU_ISSET(core, &allowed) && from_last-- == 0) CPU_SET(core, &own);
-  }
-  ::sched_setaffinity(0, sizeof own, &own);
-}
+constexpr uint64_t kMailboxToken = UINT64_MAX;
 
 }  // namespace
 
@@ -31,7 +18,7 @@ Worker::Worker(uint32_t index, Wires& wires, Duration delay, bool spin)
     : index_(index), wires_(wires), delay_(delay), spin_(spin), thread_([this] { run(); }) {}
 
 Worker::~Worker() {
-  call([this] { stopped_ = true; });
+  mailbox_.call([this] { stopped_ = true; });
 }
 
 void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const Fault> faults) {
@@ -41,7 +28,7 @@ void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const 
     ConnectionId id{index_, adopted_++};
     fresh.emplace_back(id, Connection(id, route, std::move(client)));
   }
-  call([&] {
+  mailbox_.call([&] {
     for (auto& [id, connection] : fresh) {
       auto entry = entries_.emplace(id, Entry{std::move(connection)}).first;
       // As in TCP's handshake, the client may send after one round trip, and the target then hears.
@@ -54,33 +41,24 @@ void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const 
 }
 
 void Worker::inject(const Fault& fault) {
-  call([&] {
+  mailbox_.call([&] {
     for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) apply(fault, entry);
     settle_all();
   });
 }
 
 void Worker::add_errors_to(Errors& sum) {
-  call([&] { sum.add(errors_); });
-}
-
-void Worker::call(std::function<void()> job) {
-  job_ = &job;
-  bell_.ring();
-  job_.wait(&job);
+  mailbox_.call([&] { sum.add(errors_); });
 }
 
 void Worker::run() {
   if (spin_) take_core(index_);
-  PF_CHECK(poller_.watch(bell_.fd(), kBellToken, 0, EPOLLIN));
+  PF_CHECK(poller_.watch(mailbox_.fd(), kMailboxToken, 0, EPOLLIN));
   while (!stopped_) {
     Instant deadline = spin_ ? Instant() : std::min(outlook_.next_event, next_release_);
     for (const epoll_event& event : poller_.wait(deadline)) {
-      if (event.data.u64 == kBellToken) {
-        bell_.clear();
-        (*job_)();
-        job_ = nullptr;
-        job_.notify_one();
+      if (event.data.u64 == kMailboxToken) {
+        mailbox_.serve();
       } else {
         serve(event.data.u64);
       }

@@ -1,4 +1,4 @@
-#include "link/spool.h"
+#include "link/proxy/spool.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>

@@ -1,4 +1,4 @@
-#include "link/poller.h"
+#include "link/proxy/poller.h"
 
 #include <algorithm>
 

@@ -1,0 +1,96 @@
+#include "link/packets/datagram.h"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace pageferry::link {
+namespace {
+
+// The kernel trusts a packet whose checksum is left to the device, so TCP's is never computed.
+constexpr uint8_t kNeedsChecksum = 1;
+constexpr uint8_t kNotSegmented = 0;
+
+void set_length(iphdr& ip, size_t bytes) {
+  ip.tot_len = htons(bytes);
+  ip.check = 0;
+  auto words = std::bit_cast<std::array<uint16_t, sizeof(iphdr) / 2>>(ip);
+  uint32_t sum = std::accumulate(words.begin(), words.end(), 0U);
+  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16);
+  ip.check = ~sum;
+}
+
+}  // namespace
+
+bool Datagram::read_from(const Fd& tun) {
+  constexpr size_t kSkipped = offsetof(Headers, offload);
+  while (::read(tun.get(), reinterpret_cast<char*>(&frame_) + kSkipped, sizeof frame_ - kSkipped) >
+         0) {
+    if (ip().version == 4 && ip().ihl * 4 == sizeof(iphdr) && ip().protocol == IPPROTO_TCP) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Datagram::write_to(const Fd& tun, uint64_t offset, uint64_t bytes) const {
+  Headers headers = frame_.headers;
+  set_length(headers.ip, sizeof(iphdr) + sizeof(tcphdr) + options_bytes() + bytes);
+  headers.tcp.seq = htonl(ntohl(tcp().seq) + offset);
+  if (offset + bytes < payload_bytes()) headers.tcp.fin = headers.tcp.psh = 0;
+  if (bytes <= segment_bytes()) headers.offload.gso_type = kNotSegmented;
+  headers.offload.header_bytes = sizeof(iphdr) + sizeof(tcphdr) + options_bytes();
+
+  constexpr size_t kSkipped = offsetof(Headers, offload);
+  auto* options = const_cast<std::byte*>(frame_.rest.data());
+  iovec parts[] = {{reinterpret_cast<char*>(&headers) + kSkipped, sizeof headers - kSkipped},
+                   {options, options_bytes()},
+                   {options + options_bytes() + offset, bytes}};
+  // A host that will not take a packet has lost it.
+  std::ignore = ::writev(tun.get(), parts, std::size(parts));
+}
+
+void Datagram::make_reset(uint32_t from, uint16_t from_port, uint32_t to, uint16_t to_port,
+                          uint32_t sequence) {
+  auto& [padding, offload, ip, tcp] = frame_.headers = {};
+  offload = {.flags = kNeedsChecksum,
+             .checksum_start = sizeof ip,
+             .checksum_offset = offsetof(tcphdr, check)};
+  ip.version = 4;
+  ip.ihl = sizeof ip / 4;
+  ip.ttl = IPDEFTTL;
+  ip.protocol = IPPROTO_TCP;
+  ip.saddr = from;
+  ip.daddr = to;
+  set_length(ip, sizeof ip + sizeof tcp);
+  tcp.source = from_port;
+  tcp.dest = to_port;
+  tcp.seq = htonl(sequence);
+  tcp.doff = sizeof tcp / 4;
+  tcp.rst = 1;
+}
+
+uint32_t Datagram::payload_bytes() const {
+  return ntohs(ip().tot_len) - sizeof(iphdr) - sizeof(tcphdr) - options_bytes();
+}
+
+uint32_t Datagram::segment_bytes() const {
+  const Offload& offload = frame_.headers.offload;
+  return offload.gso_type == kNotSegmented ? std::max(payload_bytes(), 1U) : offload.gso_size;
+}
+
+DatagramPool::DatagramPool(size_t ready) {
+  while (free_.size() < ready) free_.push_back(std::make_unique<Datagram>());
+}
+
+std::shared_ptr<Datagram> DatagramPool::take() {
+  if (free_.empty()) free_.push_back(std::make_unique<Datagram>());
+  Datagram* datagram = free_.back().release();
+  free_.pop_back();
+  return {datagram, [this](Datagram* done) { free_.emplace_back(done); }};
+}
+
+}  // namespace pageferry::link

@@ -1,0 +1,31 @@
+#include "link/threads.h"
+
+#include <sched.h>
+
+namespace pageferry::link {
+
+void take_core(uint32_t from_last) {
+  cpu_set_t allowed, own;
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  CPU_ZERO(&own);
+  for (int core = CPU_SETSIZE - 1; core >= 0; --core) {
+    if (CPU_ISSET(core, &allowed) && from_last-- == 0) CPU_SET(core, &own);
+  }
+  ::sched_setaffinity(0, sizeof own, &own);
+}
+
+void Mailbox::call(std::function<void()> job) {
+  job_ = &job;
+  bell_.ring();
+  job_.wait(&job);
+}
+
+void Mailbox::serve() {
+  if (job_ == nullptr) return;
+  bell_.wait();  // The ring may be a moment behind the job.
+  (*job_)();
+  job_ = nullptr;
+  job_.notify_one();
+}
+
+}  // namespace pageferry::link

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+
+#include "os/wait.h"
+
+namespace pageferry::link {
+
+// Ties the calling thread to one of its cores, counting from the last.
+void take_core(uint32_t from_last);
+
+// Lets one thread have jobs done by another, which owns the data and so needs no lock.
+class Mailbox {
+ public:
+  // Returns once the job is done.
+  void call(std::function<void()> job);
+
+  // For the owner: fd() is readable while a job waits, and serve() does it, if there is one.
+  int fd() const { return bell_.fd(); }
+  void serve();
+
+ private:
+  EventFd bell_;
+  std::atomic<std::function<void()>*> job_ = nullptr;
+};
+
+}  // namespace pageferry::link
