@@ -1,28 +1,36 @@
 # Tests that failed now and then
 
-One run of CI failed because a test looked at a guest's events before the rig had read them. To find
-the others of its kind, the suites ran over and over with 60 to 240 tasks ready on 26 cores.
+**Problem.** One run of CI failed because a test looked at a guest's events before the test rig had read them. There
+were likely to be other such races, in the tests and in the system.
+
+**Method.** We read every test, ran the suites over and over with 60 to 240 runnable tasks on 26 cores, and injected
+random sleeps into threads.
+
+**Result.** The tables below list each failure with its cause and cure. Several were real bugs. One is not mended.
+
+A *lane* is one TCP connection of a migration, with its threads. The *pacer* estimates the link's queue, to keep
+background data (*bulk*) from filling it.
 
 ## What found them
 | way | what it found |
 | --- | --- |
 | Reading every test | Five places that looked without waiting. None had been seen to fail |
 | Load alone | Most of the table below |
-| A preloaded library that makes threads nap for up to 20 ms around locks, messages and their own start | The race in admitting a VMM, in its first run |
-| The same, with one thread in six napping far more often | The tests that had to be quicker than a second |
+| A preloaded library that makes threads sleep for up to 20 ms around locks, messages and their own start | The race in admitting a VMM, in its first run |
+| The same, with one thread in six sleeping far more often | The tests that had to be quicker than a second |
 
 ## The causes
 | symptom | cause | cure |
 | --- | --- | --- |
-| A launched QEMU gave up: "the agent sent a command before it had admitted the VM" | The VMM entered the registry before it was told so, and a waiting migration found it in between | The registry tells it, under its lock |
+| A launched QEMU gave up: "the agent sent a command before it had admitted the VM" | The agent listed the VMM as attached before it had told the VMM so, and a waiting migration found it in between | The list's own code tells the VMM, under its lock |
 | LeakSanitizer failed a fleet command, in 2 of 10 runs of one test | OpenSSL cleaned up at exit while gRPC's threads, which had state in it, lived on | No clean-up at exit: 0 of 39 |
 | A report never had the round trip | One of 100 ms or more counted as unknown | The shortest is kept as it is |
 | A restarted destination said that no VMM was waiting | The test had one second in which to let its VMM come back | `local.reattach_time`, which that test raises |
 | Dry runs missed the command's deadline under ThreadSanitizer | One took 18 s of CPU, and the deadline was 34 s | The fingerprint's inner loop is not instrumented |
-| A destination did not know a cancelled migration | The cancel had overtaken the first hello | The test waits until it knows |
-| An agent with a frozen thread stopped complaining of it | The test froze it anywhere, so perhaps with a lock in hand, as lanes were still connecting | It is frozen as it polls |
-| Two threads were named `reception` | A lane's thread had yet to take its own name | The test waits until there is one |
-| A relay never saw its destination become ready | It had the port of an earlier relay, which a cancelled migration still called | Each relay and fake destination has an address of its own |
+| A destination did not know a cancelled migration | The cancel came before the source's first `Hello` had reached it | The test waits until it knows |
+| An agent's watchdog stopped complaining of a frozen thread | The test froze that thread at any point, so perhaps with a lock in hand, as lanes were still connecting | It is frozen while it waits in `poll` |
+| Two threads were named `reception`, the name of the one that accepts connections | A new lane's thread had yet to take its own name | The test waits until there is one |
+| A test's [relay](fault-tests.md) never saw its destination become ready | It had the port of an earlier relay, which a cancelled migration still called | Each relay and fake destination has an address of its own |
 | The simulator's seed 4283928585: a fault waited 928 ms on an idle link | The pacer had measured a very slow link, and still counted the frames of lanes that had broken. Nothing was sent, so no report set it right | A fault waits at most 50 ms and two chunks' time after the last frame |
 
 ## After many changes at once
@@ -30,30 +38,32 @@ Every step of CI was run again, side by side on a busy machine. Three of the fai
 
 | symptom | cause | cure |
 | --- | --- | --- |
-| `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why is not known; this machine is itself a VM | The adapter keeps no log with a ring, so memory is compared |
-| A move failed with "no VMM is waiting", just after one that was refused for want of threads | A late hello of the refused move came when the shortage had passed. It began a migration that failed at once, and used up the VMM | The destination remembers its latest refusals |
-| The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had enough late reports | No bulk is sent while the last frame is overdue and earlier ones still arrive. This has not been timed on a real link |
-| ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | The agent's own `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |
+| `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why is not known; this machine is itself a VM | The adapter keeps no log with a ring, so all memory is hashed |
+| A move failed with "no VMM is waiting", just after one that was refused for want of threads | A late `Hello` of the refused move came when the shortage had passed. It began a migration that failed at once, and used up the waiting VMM | The destination remembers its latest refusals |
+| The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had seen enough late frames to slow down | No bulk is sent while the last frame is overdue and earlier ones still arrive. This has not been timed on a real link |
+| ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | [The agent's own wrapper](running-out.md) of `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |
 | Under ThreadSanitizer an agent took 40 s to stop, and once over 120 s | Lanes discard their last input into a null buffer. Each word of that was a race, suppressed after a search of all those before | The system call is made directly |
 | A VM was paused before its log had started | Its first pass took under half of `max_blackout`, so it needed no second | The test sets that to 0 |
-| A lending VMM had a mapping of an odd size | The test looked while the first mapping was being covered, stripe by stripe | It looks once the VM has resumed |
+| A lending VMM had a mapping of an odd size | The test looked while the VMM was still replacing its mapping, piece by piece | It looks once the VM has resumed |
 | clang-tidy would lack a header on a new machine | Only the fuzzers' packages had it | Lint installs it |
 
-The first was found by one failure in two runs of the suite, and then by repeating that test. The slow stop was found by taking the
-stacks of every agent that was still there 7 s after "stopping". In a release build none was, so its slow teardowns are most likely the wait
-for the huge pages' lock. A stop of both agents at every point, which had hung once, passed 16 times of 16.
+The first was found by one failure in two runs of the suite, and then by repeating that test. The slow stop was found by
+taking the stacks of every agent that was still there 7 s after "stopping". In a release build none was, so its slow
+teardowns are most likely the wait for the lab's lock on the pool of huge pages. A stop of both agents at every point,
+which had hung once, passed 16 times of 16.
 
-One is not mended. Under ThreadSanitizer, `test_beyond_the_budget_faults_wait_for_whole_pages_even_after_a_restart` once found 456 KiB lent, after a
-peak of the 512 that it expects. The likely cause is the test's: its relay holds only whole chunks, so a page with a loan in each chunk arrives and is taken back.
+One is not mended. Under ThreadSanitizer, `test_beyond_the_budget_faults_wait_for_whole_pages_even_after_a_restart` once
+found 456 KiB lent, after a peak of the 512 that it expects. The likely cause is the test's: its relay holds only whole
+chunks, so a page with a loan in each chunk arrives and is taken back.
 
 ## What still depends on speed
-With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a
-thousand operations through the relay once outlasted a silence of a minute. Episodes of chaos use the
-default timeouts, and draw new seeds in every run. Growing the pool of 1 GiB pages holds the lock
-that every rig needs, and tests once waited 135 s for huge pages. The simulator draws 5,600 fresh seeds in a run of CI,
-and about [1 in 200,000 fails](one-driver.md).
+With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a thousand operations
+through the relay once took longer than a timeout of a minute. The random fault tests (`./dev chaos`) use the default
+timeouts, and draw new seeds in every run. Growing the pool of 1 GiB pages holds the lock that every rig needs, and
+tests once waited 135 s for huge pages. The simulator draws 5,600 fresh seeds in a run of CI, and about
+[1 in 200,000 fails](one-driver.md).
 
 ## Wrong guesses
-- A QEMU that did not attach within 30 s seemed to hang. Most likely it had inherited the naps.
-- A small program whose thread uses OpenSSL and outlives `main` showed no leak, and nor did 56 commands
-  that waited for a planner. Only the test itself showed it.
+- A QEMU that did not attach within 30 s seemed to hang. Most likely it had inherited the library that injects sleeps.
+- A small program whose thread uses OpenSSL and outlives `main` showed no leak, and nor did 56 commands that waited for
+  a planner. Only the test itself showed it.

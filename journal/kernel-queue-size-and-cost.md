@@ -1,16 +1,26 @@
 # A kernel queue, slow links, size and cost
 
-These are the first runs of [`./dev trial`](../lab/trials/README.md), with TLS and on hugetlb. They
-had 20 cores of a shared 32-core machine, on which builds were running (a load of 96 to 182). The
-agent was a working copy just after e305321, with changes to the pacer. Every run that finished is
-here, and each was right in every byte. Two figures in a cell are two runs.
+**Problem.** Our benchmarks ran through a link emulator, on VMs of a few sizes. We did not know whether the bound of
+512 KiB on queued background data (*bulk*) holds in a real kernel queue or on a link that slows down, whether anything
+grows with a VM's size, or what an agent costs in CPU.
+
+**Method.** These are the first runs of [`./dev trial`](../lab/trials/README.md), which measures each of those.
+
+**Result.** The bound works on a kernel queue at 9 Gbit, and at 25 Gbit the trial could not tell. After a link slowed
+down, the bound often took longer than we want to hold again. Neither downtime nor fault time grew with size.
+
+> **Older figures.** The pacer [has been reworked since](pacing-in-noise.md).
+
+The runs had TLS and hugetlb. They had 20 cores of a shared 32-core machine, on which builds were running (a load of 96
+to 182). The agent was a working copy just after e305321, with changes to the pacer. Every run that finished is here,
+and each was right in every byte. Two figures in a cell are two runs.
 
 The machine's noise is in all of them: busy-2m itself had a p99 of 7.1 ms at the time.
 
 ## A real kernel queue
-short-busy through `tc tbf` on a veth pair, with no added delay. The backlog is sampled about 7,000
-times a second. Rates include headers, and `link.rate` is 23.91 Gbit unless the row says otherwise.
-"No bound" is `link.rate` 1000Gbit and `link.bulk_ahead` 64MiB.
+short-busy through `tc tbf` on a veth pair, with no added delay. The backlog is sampled about 7,000 times a second.
+Rates include headers, and `link.rate` is 23.91 Gbit unless the row says otherwise. "No bound" is `link.rate` 1000Gbit
+and `link.bulk_ahead` 64MiB.
 
 | tbf | case | Gbit | backlog p50, KiB | p99 | max | samples over 512 KiB |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -27,15 +37,15 @@ times a second. Rates include headers, and `link.rate` is 23.91 Gbit unless the 
 | 25 | 20.2, 16.5 | 2.6, 3.2 | 11.5, 15.3 | 14.6, 19.1 |
 | drops to 9 for 1.5 s | 8.7 | 6.4 | 77 | 104 |
 
-- **At 9 Gbit the bound works on a kernel queue**: 0.2% of samples are over it, against 41% without
-  it. It held again 10 ms and 2 ms after `tc` had returned.
-- **At 25 Gbit the check shows nothing.** Even with no bound, TCP did not fill this link, so no queue
-  stood. We guessed that three lanes lacked CPU, but six were no faster. The cause is not known.
-- The maximum was over 512 KiB in every run, and the fault p99 over 5 ms. At 9 Gbit the latter is to
-  be expected: 640 faults a second ask for up to 10.7 Gbit.
+- **At 9 Gbit the bound works on a kernel queue**: 0.2% of samples are over it, against 41% without it. It held again
+  10 ms and 2 ms after `tc` had returned.
+- **At 25 Gbit the check shows nothing.** Even with no bound, TCP did not fill this link, so no queue stood. We guessed
+  that three connections (*lanes*) lacked CPU, but six were no faster. The cause is not known.
+- The maximum was over 512 KiB in every run, and the fault p99 over 5 ms. At 9 Gbit the latter is to be expected: 640
+  faults a second ask for up to 10.7 Gbit.
 
 ## A link that slows down
-The emulator drops from 25 to 9 Gbit for 2 s (slow-link).
+The emulated link drops from 25 to 9 Gbit for 2 s (slow-link).
 
 | | bulk alone | with faults |
 | --- | --- | --- |
@@ -46,11 +56,11 @@ The emulator drops from 25 to 9 Gbit for 2 s (slow-link).
 | until 95% of the full rate is back, ms | 61, 37 | 238, 71 |
 | fault p99, ms | | 8.5, 6.5 |
 
-**Three of four runs miss the 50 ms that is wanted.** One late millisecond starts the count anew, and
-a held-up emulator makes such clumps too, so these runs cannot say whose fault it is.
+**Three of four runs miss the 50 ms that is wanted.** One late millisecond starts the count anew, and an emulator that
+is held up delivers in bursts too, so these runs cannot say whose fault it is.
 
-A link of 0.4 Gbit and 750 µs each way, where a page takes 42 ms. 256 MiB, and about 40 faults, so
-the p99 is the slowest. No lane reconnected.
+A link of 0.4 Gbit and 750 µs each way, where a page takes 42 ms. 256 MiB, and about 40 faults, so the p99 is the
+slowest. No lane reconnected.
 
 | `link.rate` | 25Gbit | 0.4Gbit |
 | --- | --- | --- |
@@ -73,13 +83,13 @@ busy-2m, one run each.
 | 32 | 4.76 | 1.91 | 5.89 | 94% | 2.7, 1.9 | 166 | 420 |
 | 48 | 3.39 | 1.74 | 3.33 | 96% | 2.7, 1.9 | 232 | 502 |
 
-Neither blackout nor fault time grows with memory. The p99 probably falls because the machine grew
-quieter: the load was 96 as the last run began. Extra memory grows by 4.1 MiB for each GiB, where
-5.1 is allowed. An earlier run at 48 GiB was cut off by our own time limit, and left no figures.
+Neither blackout nor fault time grows with memory. The p99 probably falls because the machine grew quieter: the load was
+96 as the last run began. Extra memory grows by 4.1 MiB for each GiB, where 5.1 is allowed. An earlier run at 48 GiB was
+cut off by our own time limit, and left no figures.
 
 ## Cost
-An idle agent took 3.2 to 4.4 ms of CPU in 10 s (0.04% of a core), in 45 to 51 wake-ups. It made no
-difference whether it was new, had sent a VM, or held one.
+An idle agent took 3.2 to 4.4 ms of CPU in 10 s (0.04% of a core), in 45 to 51 wake-ups. It made no difference whether
+it was new, had sent a VM, or held one.
 
 8 GiB of pure postcopy over bare loopback, with an idle guest and no bound; one run each:
 

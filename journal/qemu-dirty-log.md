@@ -1,19 +1,23 @@
 # Taking QEMU's dirty log
 
-**Problem.** Under QEMU all memory was hashed after the pause, since a disk read with `cache=none` escapes the
-kernel's tracking. QEMU knows every block that is written, but no monitor command hands that out. And the
-adapter's own migration, which ignores RAM, still took time in proportion to RAM with the guest stopped.
+**Problem.** Under QEMU all memory was hashed after the pause, since a disk read with `cache=none` escapes the kernel's
+write tracking. QEMU knows every block that is written, but no monitor command hands that out. Also, the migration by
+which our adapter gets the device state ignores RAM, and yet took time in proportion to RAM with the guest stopped.
 
-**Choice.** The adapter calls the functions that QEMU exports for its modules, on the two versions whose source we read.
-It watches for everything that could spoil the log, and then gives the log up for that move.
+**Options.** Go on hashing; read the dirty bitmap that QEMU keeps for its own migrations; or read the one that it keeps
+for displays.
+
+**Choice.** The migration bitmap. The adapter calls the functions that QEMU exports for its modules, on the two versions
+whose source we read. It watches for everything that could spoil the log, and if that happens it gives the log up for
+that move.
 
 ## Reading it
-A guest of 768 GiB that writes nothing, under KVM with shadow paging, on a busy machine. A stand-in for the agent
-drove the callbacks. These are the ranges of three runs, or six for the old adapter, in ms:
+A guest of 768 GiB that writes nothing, under KVM with shadow paging, on a busy machine. A stand-in for the agent drove
+the callbacks. These are the ranges of three runs, or six for the old adapter, in ms:
 
 | | QEMU 7.2 | QEMU 10 |
 | --- | --- | --- |
-| `STOP` to the stream's end, old adapter | 49 to 50 | it could not move a memfd |
+| `STOP` to the end of the device state, old adapter | 49 to 50 | it could not move a memfd |
 | the same, with the log on | 10 to 11 | 14 to 16 |
 | the same, with no log | 3 | 3 to 6 |
 | reading all of the log after that | 8 to 9 | 8 to 9 |
@@ -21,31 +25,37 @@ drove the callbacks. These are the ranges of three runs, or six for the old adap
 | a pass in which nothing is | 16 to 20 | 17 to 18 |
 | turning the log off after a cancel, under QEMU's big lock | 276 to 351 | 221 to 250 |
 
-- **The old 50 ms.** A migration turns KVM's log on for ignored memory too. That log starts with every bit set, nobody cleared
-  it, and QEMU merged it with the guest stopped. With our log on, precopy has cleared it. With none, the backends are marked as not
-  migratable, and KVM never logs them. That mark cannot serve for both, as devices' writes to such a block are not logged.
-- **The last read** takes no lock and clears nothing: it reads QEMU's bitmap where it lies, and relies on the sync that ends QEMU's
-  own migration. So it cannot wait behind a `cont` in the gate. An earlier trial through QEMU's function took 28 to 42 ms.
-- **The first read is not thrown away.** It says that all is dirty, which the agent assumes anyway. So memory is protected
-  just ahead of the copying, and not all at the start.
-- **A sync** comes at the start of each pass, and within one for at most a twentieth of the time.
-- **The display's bitmap** would have been ours alone, so that no migration could take its bits. But vhost leaves out memory
-  that is logged that way. This was read, and not tried.
+- **The old 50 ms.** A migration turns KVM's log on for ignored memory too. That log starts with every bit set, nobody
+  cleared it, and QEMU merged it with the guest stopped. With our log on, precopy has cleared it. With none, the
+  backends are marked as not migratable, and KVM never logs them. That mark cannot serve for both, as devices' writes to
+  such a block are not logged.
+- **The last read** takes no lock and clears nothing: it reads QEMU's bitmap where it lies, and relies on the sync that
+  ends QEMU's own migration. So it cannot wait for the big lock behind [a `cont` that we hold back](qemu-gate.md). An
+  earlier trial through QEMU's function took 28 to 42 ms.
+- **The first read is not thrown away.** It says that all is dirty, which the agent assumes anyway. So memory is
+  write-protected just ahead of the copying, and not all at the start.
+- **A sync** of KVM's log into QEMU's bitmap comes at the start of each pass. More come within a pass, but take at most
+  a twentieth of the time.
+- **The display's bitmap** would have been ours alone, so that no migration could take its bits. But vhost leaves out
+  memory that is logged that way. This was read, and not tried.
 
 ## What may spoil it
 | cause | how it is known |
 | --- | --- |
 | Another migration, or `savevm` | QEMU's precopy notifier |
 | `loadvm`, which writes memory with no mark | The reset that it begins with |
-| A slot is removed, or the log is turned off | A memory listener. Checking the flag alone would miss off and on again |
+| A slot is removed, or the log is turned off | A memory listener. Checking QEMU's flag alone would miss a log that was turned off and on again |
 | `write()` or a hole in a backend's file | inotify |
 | A balloon that is plugged in and out again | It leaves no sign, so QEMU is told to discard nothing while the log is on |
 
-The tests plant a store through a second mapping before each cause. With no cause, `--verify` counts that store as the one missed block.
+Before each cause, the tests write to memory through a second mapping, which the log cannot see. With no cause the log
+is believed, and `--verify` counts that write as the one missed block.
 
-Under TCG a vCPU marks a block, sees the mark, and then drops its trap. If we clear the mark in between, later writes would go
-unseen. We read that in the source and never saw it. The traps are set a second time, once every vCPU has left its translated code.
+Under TCG a vCPU marks a block dirty, sees the mark, and then stops trapping writes to it. If we clear the mark in
+between, later writes would go unseen. We read that in the source and never saw it. So the traps are set a second time,
+once every vCPU has left its translated code.
 
 ## KVM's clock pages
-KVM touches them as a vCPU's registers are loaded, one after another. The source asks each vCPU for their addresses while it
-still runs, and adds them to the hints. With all memory held back, the old adapter never asked for both of a guest's two pages.
+KVM touches them as each vCPU's registers are loaded, so they would fault one after another. The source asks each vCPU
+for their addresses while it still runs, and adds them to [the prefetch hints](qemu-adapter.md#the-decisions). In a test
+that holds all memory back, the old adapter never asked for both of a guest's two pages.
