@@ -1,72 +1,121 @@
 # The journal
 
-Why pageferry is built as it is, with the figures and the wrong turns. A page tells what was known when
-it was written. [The documents](../README.md#read-on) say what holds now.
+Why pageferry is built as it is, with the figures and the wrong turns. Each page opens with the problem, the options and
+the choice. It tells what was known when it was written, and says so if its design has been replaced since.
+[The documents](../README.md#read-on) say what holds now, and [the end of this page](#reading-the-figures) explains the
+words and the names of benchmarks.
 
-## The link
-- [preemption](preemption.md): two channels with bounded bulk, against one channel sent flat out.
-- [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window.
-- [pacing-in-noise](pacing-in-noise.md): one window for the host, several sources, and late threads.
-- [faults-still-due](faults-still-due.md): a destination tells its sources what faults still wait for.
-- [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
-- [levelling](levelling.md): bulk sends whole pages, and not a part of each.
+**To start**, read [preemption](preemption.md) for why faults are fast, [ledger](ledger.md) for why an agent may be
+killed at any moment, [dirty-log](dirty-log.md) for what a database needs, and [audit](audit.md) for what others found
+wrong.
+
+## Sharing the link between faults and background transfer
+- [preemption](preemption.md): two channels with a bound on queued bulk, against one channel sent flat out.
+- [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window. *Partly replaced.*
+- [pacing-in-noise](pacing-in-noise.md): pacing with several VMs, several sources and late threads. *Partly replaced.*
+- [faults-still-due](faults-still-due.md): a destination tells its sources how many urgent bytes it still waits for.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
-- [storm-order](storm-order.md): whole pages, the one that is due first, so that none starves.
-- [state-in-parts](state-in-parts.md): a large device state yields to other VMs' faults.
-- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and what one core can carry.
+- [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
+- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
 
-## Memory
-- [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed.
-- [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block, which stays at the source.
-- [thin-vms](thin-vms.md): holes stay holes, and pages arrive on their NUMA nodes.
-- [huge-thin-vm](huge-thin-vm.md): at 768 GiB, neither the handover nor a fault waits for news of clean small pages.
-- [dirty-log](dirty-log.md): the VMM says which blocks were written, from the second pass on.
-- [short-passes](short-passes.md): precopy goes on until the rest fits in the pause.
-- [read-ahead-and-heat](read-ahead-and-heat.md): bulk follows faults, and when precopy stops.
-- [page-lending](page-lending.md): a vCPU may run on 4 KiB while its huge page is on its way.
-- [zeroing-gigantic-pages](zeroing-gigantic-pages.md): why preparing 1 GiB pages can stall another VM.
-- [dry-run](dry-run.md): sample blocks, and play the real policy against them.
+## Finding what has changed
+- [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
+- [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
+- [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
+- [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
+- [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
+- [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults.
 
-## The agent
-- [ledger](ledger.md): the truth of a migration is in memory that the VMM holds, and not on disk.
-- [recut](recut.md): a folder for each subject, a handover that stands alone, and the old names of things.
-- [asking-the-source](asking-the-source.md): a destination only asks to cancel, and only an operator takes a VM over.
-- [running-out](running-out.md): only an exit proves a VMM's death, and an agent that is short waits.
-- [threads-and-polling](threads-and-polling.md): threads block, at real-time priority.
-- [hash-pool](hash-pool.md): a pool for the host strikes off unchanged blocks, and spare lanes stay.
+## Precopy, and when to switch over
+- [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
+- [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused.
+- [dry-run](dry-run.md): predicting a move from a sample of blocks.
+
+## Serving faults in postcopy
+- [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
+- [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
+- [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
+- [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
-- [slow-destination](slow-destination.md): one lane keeps its place in the queue, and the rest stand by.
-- [who-may-send](who-may-send.md): named sources, ledgers that cannot be forged, and revocation.
-- [control-api](control-api.md): an idle agent sleeps, and a watch polls.
-- [metrics-and-reports](metrics-and-reports.md): the core only counts, and an observer does the sums.
-- [packaging](packaging.md): no root, a polkit rule for the launcher, the watchdog and upgrades.
+- [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
+
+## Surviving failures
+- [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
+- [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
+- [running-out](running-out.md): an agent that lacks descriptors, threads or memory waits, and loses no VM.
+- [slow-destination](slow-destination.md): reconnecting to a destination that is short of CPU, without swamping it.
+
+## The agent as a service
+- [who-may-send](who-may-send.md): named sources, routes that a VMM cannot forge, and revoked certificates.
+- [control-api](control-api.md): what an idle gRPC server costs, and why the CLI polls.
+- [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
+- [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
+- [recut](recut.md): how the code was reorganised, with a table of old names and new.
 
 ## QEMU
-- [qemu-adapter](qemu-adapter.md): a preloaded library that asks QEMU's monitor, and replaces nothing.
-- [qemu-settings](qemu-settings.md): QEMU is left as it was found, and refuses snapshots meanwhile. Memfds and paused VMs move.
-- [qemu-dirty-log](qemu-dirty-log.md): QEMU's own log, what may spoil it, and 40 ms of blackout at 768 GiB.
-- [qemu-gate](qemu-gate.md): QEMU's own hooks hold back an operator's `cont`.
-- [blackout](blackout.md): each step from the pause to the resume, and why bulk goes on meanwhile.
-- [qemu-comparison](qemu-comparison.md): all figures against QEMU's postcopy, and where it wins.
+- [qemu-adapter](qemu-adapter.md): a preloaded library moves an unmodified QEMU. *Partly replaced.*
+- [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it.
+- [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
+- [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
+- [blackout](blackout.md): where the downtime goes, step by step.
 
 ## The fleet
-- [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only the intent, and orders expire.
-- [fleet-proof](fleet-proof.md): locks show every VMM, a host keeps its grant, and a planner in doubt stops.
-- [fleet-evidence](fleet-evidence.md): 8,000 simulated hosts, and real agents under faults.
+- [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
+- [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
+- [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
 
-## Evidence
-- [audit](audit.md): what those who had not written it found, and each change to a test.
+## How we know that it is right
+- [audit](audit.md): what independent audits found, and their verdict on each change to a test.
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point.
-- [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
-- [simulator](simulator.md): the agent's threads as coroutines on virtual time, and what they found.
-- [one-driver](one-driver.md): the simulator runs the shipped loops on fibers, and foretells 768 GiB.
+- [simulator](simulator.md): the first deterministic simulator, and the bugs that it found. *Replaced by the next.*
+- [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
-- [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real queue, slow links, large VMs and CPU.
-- [missed-limits](missed-limits.md): what stands in the way of the limits that are missed.
+- [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
 
-## The lab
-- [guest-check-and-timing](guest-check-and-timing.md): the kernel says whether a load trapped.
-- [guest-log-and-late-queries](guest-log-and-late-queries.md): a mark after the write, behind a fence, and what the tests of the log found.
-- [database-benchmark](database-benchmark.md): SQLite with no kernel on real vCPUs, its check, its clock and its noise.
-- [link-emulator](link-emulator.md): its threads, its clock and its accuracy.
-- [reserving-huge-pages](reserving-huge-pages.md): claims on a shared pool, and a janitor.
+## Earlier measurements
+[docs/performance.md](../docs/performance.md) has the current figures.
+- [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
+- [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
+- [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.
+- [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
+
+## The lab's instruments
+- [guest-check-and-timing](guest-check-and-timing.md): how the stand-in guest checks every read and times every fault.
+- [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
+- [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.
+- [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
+- [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
+
+## Reading the figures
+[The architecture](../docs/architecture.md#words) has the full glossary. These come up on most pages.
+
+| word | meaning |
+| --- | --- |
+| agent, VMM | pageferry's daemon on each host, and the process that runs a VM, such as QEMU |
+| block, chunk | 4 KiB, and 256 KiB. A *page* is 4 KiB, 2 MiB or 1 GiB |
+| urgent, bulk | Memory that a vCPU waits for, and memory that is sent in the background |
+| lane, channel | One TCP connection of a migration, and all of its urgent or all of its bulk lanes |
+| handover, blackout | The steps by which a VM changes hosts, and the downtime meanwhile |
+| p50, p99, slowest | Of the time from a vCPU's fault until it runs again, unless a page says otherwise |
+| stall | Those times, summed over all vCPUs |
+| bulk ahead | The bulk that a fault finds queued on the link |
+| busy | The share of the link's rate that is used |
+| storm | Hundreds of vCPUs that fault at once |
+| must, aim | A scenario's limit that is a promise, and one that is a goal |
+| load | The load average of the machine that measured. Those machines are VMs, so their own *host* can hold them up too |
+| stand-in guest | [A process](../lab/guest/README.md) whose threads pose as vCPUs |
+
+Names such as busy-2m are files in [lab/scenarios](../lab/scenarios/README.md) or [lab/trials](../lab/trials/README.md).
+The ending gives the page size, `logged-` adds a dirty log, and `lend-` adds page lending. Unless a page says otherwise,
+the link has 25 Gbit and 200 µs each way.
+
+| scenario | what happens |
+| --- | --- |
+| busy-2m, short-busy | About 600 faults a second while bulk fills the link. The second is its postcopy alone, on half the memory |
+| lone-fault-2m, lone-fault-1g | One fault at a time while bulk fills the link |
+| storm-2m | 300 vCPUs fault on different pages at once |
+| light-storm-2m, light-1g | Faults on pages that precopy brought, and that were then written in only a few places |
+| database-2m, big-database | A write-heavy database. The second has 300 vCPUs and a dirty log |
+| slow-link | The link silently drops to 9 Gbit for two seconds |
+| shared-link, noisy-neighbours | One VM faults while others fill the link with bulk, or with faults of their own |
+| three-sources | Three hosts send to one |
