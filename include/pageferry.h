@@ -81,6 +81,21 @@ typedef struct pageferry_dirty_log {
   void (*stop)(void* context);
 } pageferry_dirty_log;
 
+/* How a VMM slows its guest, which it is asked to do only if an operator has capped postcopy. Set
+ * `lift` and one of the limits, or nothing. They are called like the callbacks above, one at a time
+ * with them, and never while the VM is paused. A limit is called again about every 50 ms, and
+ * replaces the one before. */
+typedef struct pageferry_throttle {
+  /* The better way: keeps all vCPUs together from dirtying more than this, by holding back only
+   * those that dirty most. A block counts when it enters the dirty log. */
+  int (*limit_dirty_rate)(void* context, uint64_t bytes_per_second);
+  /* Lets every vCPU run for only this share of the time, from 1 to 99. */
+  int (*limit_cpu)(void* context, unsigned percent);
+  /* Follows a limit, even one that failed: when the migration ends or the VM is resumed here, when
+   * the agent has gone, and when it has not renewed the limit for a second. */
+  void (*lift)(void* context);
+} pageferry_throttle;
+
 enum {
   /* This VMM waits for a VM. Whatever its regions held is dropped, and nothing may touch them
    * before load. */
@@ -109,6 +124,7 @@ typedef struct pageferry_options {
    * certificate. NULL: $PAGEFERRY_SOURCE, or else any host that the agent trusts. */
   const char* source;
   pageferry_dirty_log dirty_log; /* Set all three, or none. */
+  pageferry_throttle throttle;
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().

@@ -36,7 +36,7 @@ def memfd(content, sealed=False, name="fake"):
 
 
 def message(kind, body):
-    return b"PFVM" + struct.pack("=HH", 2, kind) + body
+    return b"PFVM" + struct.pack("=HH", 3, kind) + body
 
 
 def connect(host):
@@ -77,7 +77,7 @@ class FakeVmm:
         """Returns whether the agent has admitted it."""
         body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
         body += b"".join(struct.pack("=QQQ16x", *region) for region in self.regions)
-        body += bytes([False, self.incoming, False, self.ledger is not None, False])
+        body += bytes([False, self.incoming, False, self.ledger is not None, False, 0])
         files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
         self.socket = connect(host)
         self._send(message(ATTACH, body), files)

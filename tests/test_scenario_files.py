@@ -2,7 +2,6 @@
 
 import copy
 import json
-import re
 from pathlib import Path
 
 import pytest
@@ -28,15 +27,11 @@ def load_with(tmp_path):
     return load_changed
 
 
-def test_all_our_scenarios_load_unless_they_have_a_key_that_is_not_yet_supported():
+def test_all_our_scenarios_load():
     files = sorted(SCENARIOS.glob("*.json"))
     assert files
     for file in files:
-        if unsupported := re.search(r'"(max_postcopy_ms)":', file.read_text()):
-            with pytest.raises(ScenarioError, match=rf"\.{unsupported[1]}: not yet supported"):
-                load(file)
-        else:
-            assert load(file)["name"] == file.stem
+        assert load(file)["name"] == file.stem
 
 
 @pytest.mark.parametrize(

@@ -35,12 +35,15 @@ class Move:
         self.leaving.ask("start")
         self.started_ns = time.monotonic_ns()
         self._started.set()
-        passes = self.vm.spec.get("precopy_passes")
+        spec = self.vm.spec
+        options = dict(precopy_passes=spec.get("precopy_passes"), lend_pages=spec["lend_pages"])
+        if "max_postcopy_ms" in spec:
+            options["cap"] = dict(max_postcopy_s=spec["max_postcopy_ms"] / 1e3)
 
         def migrate():
             # An event may have killed the agent, which then needs a moment to know its VMs again.
             try:
-                return self.source.migrate(self.vm.name, link, passes, self.vm.spec["lend_pages"])
+                return self.source.migrate(self.vm.name, link, **options)
             except ApiError as error:
                 if error.code not in (*_AGENT_IS_DOWN, "NOT_FOUND"):
                     self.poll()

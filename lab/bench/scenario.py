@@ -7,7 +7,7 @@ from rig.units import GiB, KiB, MiB, parse_size
 from . import limits
 from .schema import OPTIONAL, REQUIRED, ScenarioError
 from .schema import boolean, fraction, integer, list_of, mapping, not_negative, number, one_of
-from .schema import not_yet_supported, positive, require, size, table, text
+from .schema import positive, require, size, table, text
 
 CHANNEL_FAULTS = ("reset", "blackhole", "stall", "corrupt")
 AGENT_FAULTS = ("kill_agent", "pause_agent")
@@ -62,7 +62,7 @@ _VM = table(
     precopy_passes=(integer(0), OPTIONAL),
     lend_pages=(boolean, False),
     dirty_log=(boolean, False),
-    max_postcopy_ms=(not_yet_supported, OPTIONAL),
+    max_postcopy_ms=(not_negative, OPTIONAL),
     groups=(list_of(_GROUP), []),
     must=(mapping, {}),
     aim=(mapping, {}),

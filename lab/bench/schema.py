@@ -63,10 +63,6 @@ not_negative = number(lambda n: n >= 0, "of at least 0")
 fraction = number(lambda n: 0 <= n <= 1, "from 0 to 1")
 
 
-def not_yet_supported(_, path):
-    raise ScenarioError(f"{path}: not yet supported")
-
-
 def list_of(check):
     def check_all(values, path):
         require(isinstance(values, list), path, "must be a list")

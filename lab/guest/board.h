@@ -5,6 +5,7 @@
 #include "guest/fault_timer.h"
 #include "guest/gate.h"
 #include "guest/memory.h"
+#include "guest/throttle.h"
 #include "guest/truth.h"
 #include "guest/workload.h"
 #include "os/wait.h"
@@ -19,6 +20,7 @@ struct Board {
         truth(std::move(truth_in)),
         checker(workload, memory, truth),
         dirty_log(memory, workload.dirty_log, workload.log_starts_empty),
+        throttle(workload.vcpus()),
         fault_timer(memory, std::move(page_is_here)),
         gate(workload.vcpus()) {}
 
@@ -31,6 +33,7 @@ struct Board {
   Truth truth;
   Checker checker;
   DirtyLog dirty_log;
+  Throttle throttle;
   FaultTimer fault_timer;
   Gate gate;
   Duration clock_offset{};

@@ -27,9 +27,10 @@ DirtyLog::DirtyLog(const Memory& memory, bool offered, bool starts_empty)
   stop();
 }
 
-void DirtyLog::mark(uint64_t offset, uint64_t bytes) {
+uint64_t DirtyLog::mark(uint64_t offset, uint64_t bytes) {
   // A writer that finds its bit set leaves no mark, so whoever clears that bit must see the write.
   full_fence();
+  uint64_t marked = 0;
   for (uint64_t at = offset - offset % kBlockBytes; at < offset + bytes; at += kBlockBytes) {
     const Memory::Region& region = memory_.region_at(at);
     uint64_t block = (at - region.offset) / kBlockBytes;
@@ -38,7 +39,9 @@ void DirtyLog::mark(uint64_t offset, uint64_t bytes) {
     if (word.load() & bit) continue;
     word.fetch_or(bit);
     spin_for(kTrap);
+    marked += kBlockBytes;
   }
+  return marked;
 }
 
 void DirtyLog::start() {

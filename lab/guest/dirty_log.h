@@ -27,9 +27,11 @@ class DirtyLog {
   DirtyLog(const Memory& memory, bool offered, bool starts_empty = false);
 
   // A writer calls this after it has written: a mark made before could be collected, and the block
-  // copied, before the write. It spins for kTrap on each block that was clean.
-  void note_write(uint64_t offset, uint64_t bytes) {
-    if (!words_.empty()) mark(offset, bytes);
+  // copied, before the write. It spins for kTrap on each block that was clean, and returns the
+  // size of those. Without a log, it returns `bytes`.
+  uint64_t note_write(uint64_t offset, uint64_t bytes) {
+    uint64_t marked = words_.empty() ? 0 : mark(offset, bytes);
+    return is_on() ? marked : bytes;
   }
 
   void start();
@@ -47,7 +49,7 @@ class DirtyLog {
  private:
   static constexpr uint64_t kWordBytes = 64 * kBlockBytes;
 
-  void mark(uint64_t offset, uint64_t bytes);
+  uint64_t mark(uint64_t offset, uint64_t bytes);
 
   const Memory& memory_;
   const bool starts_empty_;

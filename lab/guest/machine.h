@@ -19,6 +19,7 @@ class Machine {
 
   const Memory& memory() const { return board_.memory; }
   DirtyLog& dirty_log() { return board_.dirty_log; }
+  Throttle& throttle() { return board_.throttle; }
 
   // Fills memory and runs the VM.
   void boot();

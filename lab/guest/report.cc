@@ -112,6 +112,7 @@ json make_report(const Board& board, const std::deque<Vcpu>& vcpus, Instant time
   report["dirty_log"] = {{"on", board.dirty_log.is_on()},
                          {"starts", board.dirty_log.starts()},
                          {"blocks_collected", board.dirty_log.blocks_collected()}};
+  report["throttled"] = board.throttle.is_on();
   // Counting what was due takes a while, so the phase that is still running goes first.
   for (Phase phase : {kAfter, kPostcopy, kPrecopy, kBefore}) {
     report["ops"][kPhaseNames[phase]] = describe_phase(board, vcpus, phase, time);

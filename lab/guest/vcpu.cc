@@ -45,7 +45,8 @@ Instant Vcpu::work() {
 
   while (board_.gate.is_open()) {
     if (time < state_.arrivals.due()) return state_.arrivals.due();
-    if (!touch(time - timeline.booted_at())) {
+    if (Instant turn = board_.throttle.next_turn(index_, time); turn > time) return turn;
+    if (!touch(time)) {
       tally_.retired_at = state_.arrivals.due();
       break;
     }
@@ -56,14 +57,15 @@ Instant Vcpu::work() {
 }
 
 // Returns false if the pattern has nothing left to touch.
-bool Vcpu::touch(Duration age) {
-  std::optional<uint64_t> offset = pattern_.next(state_.walk, age);
+bool Vcpu::touch(Instant time) {
+  std::optional<uint64_t> offset = pattern_.next(state_.walk, time - board_.timeline().booted_at());
   if (!offset) return false;
   auto access = [&] {
     bool writes = state_.walk.random.fraction() < group_.write_fraction;
     bool good = writes ? board_.checker.rewrite(*offset, group_.record_bytes)
                        : board_.checker.read(*offset, group_.record_bytes);
-    if (writes) board_.dirty_log.note_write(*offset, group_.record_bytes);
+    uint64_t dirtied = writes ? board_.dirty_log.note_write(*offset, group_.record_bytes) : 0;
+    board_.throttle.note_dirtied(index_, dirtied, time);
     if (!good) ++board_.truth.ledger().bad_reads;
   };
   if (std::optional<Fault> fault = board_.fault_timer.touch(*offset, group_.record_bytes, access)) {

@@ -46,7 +46,7 @@ class Vcpu {
   Arrivals first_arrivals(Instant start) const;
   void run();
   Instant work();
-  bool touch(Duration age);
+  bool touch(Instant time);
   void finish_operation(Instant time);
   void count_late(Instant due);
 

@@ -70,6 +70,22 @@ pageferry_dirty_log Vmm::dirty_log() {
   };
 }
 
+pageferry_throttle Vmm::throttle(Throttling throttling) {
+  auto limit_dirty_rate = [](void* context, uint64_t rate) {
+    return self(context).limit("dirty_bytes_per_s", rate, [&](Throttle& throttle) {
+      throttle.limit_dirty_rate({static_cast<double>(rate)}, now());
+    });
+  };
+  auto limit_cpu = [](void* context, unsigned percent) {
+    return self(context).limit("cpu_percent", percent,
+                               [&](Throttle& throttle) { throttle.limit_cpu(percent); });
+  };
+  auto lift = [](void* context) { self(context).lift_throttle(); };
+  if (throttling == Throttling::kWriters) return {limit_dirty_rate, nullptr, lift};
+  if (throttling == Throttling::kAllVcpus) return {nullptr, limit_cpu, lift};
+  return {};
+}
+
 Result<> Vmm::start() {
   for (const auto& [point, action] : options_.tripwires) PF_TRY(tripwires_.set(point, action));
   if (!options_.memory.incoming) machine_.boot();
@@ -91,7 +107,8 @@ Result<> Vmm::attach() {
                             .regions = regions.data(),
                             .region_count = regions.size(),
                             .callbacks = callbacks(),
-                            .context = this};
+                            .context = this,
+                            .throttle = throttle(options_.workload.throttling)};
   if (options_.workload.dirty_log) options.dirty_log = dirty_log();
   if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
   // A second mapping would write past the pages that are lent.
@@ -151,6 +168,18 @@ int Vmm::start_log() {
 void Vmm::stop_log() {
   machine_.dirty_log().stop();
   console_.send("log_stopped");
+}
+
+int Vmm::limit(const char* name, uint64_t value, const std::function<void(Throttle&)>& set) {
+  set(machine_.throttle());
+  if (std::exchange(limit_, value) != value) console_.send("throttled", {{name, value}});
+  return 0;
+}
+
+void Vmm::lift_throttle() {
+  machine_.throttle().lift();
+  limit_ = 0;
+  console_.send("throttle_lifted");
 }
 
 void Vmm::ended(pageferry_ending ending) {

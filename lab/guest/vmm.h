@@ -29,6 +29,7 @@ class Vmm {
  private:
   static pageferry_callbacks callbacks();
   static pageferry_dirty_log dirty_log();
+  static pageferry_throttle throttle(Throttling throttling);
 
   Result<> attach();
   void await_start() { std::lock_guard lock(starting_); }
@@ -37,6 +38,8 @@ class Vmm {
   Result<> load(std::span<const std::byte> state);
   int start_log();
   void stop_log();
+  int limit(const char* name, uint64_t value, const std::function<void(Throttle&)>& set);
+  void lift_throttle();
   void ended(pageferry_ending ending);
 
   const Options& options_;
@@ -47,6 +50,7 @@ class Vmm {
   std::atomic<bool> arriving_ = false;
   std::mutex starting_;  // Keeps callbacks back until vm_ is set and `ready` is sent.
   EventFd moved_;
+  uint64_t limit_ = 0;  // Of the throttle, as the console has last been told.
 };
 
 }  // namespace pageferry::guest

@@ -96,6 +96,9 @@ Result<Workload> parse_vm(const json& vm, std::string_view regions, uint64_t see
   workload.lend_pages = get(vm, "lend_pages", false);
   workload.dirty_log = get(vm, "dirty_log", false);
   workload.log_starts_empty = get(vm, "log_starts_empty", false);
+  constexpr std::array kThrottlingNames = {"none", "writers", "all_vcpus"};
+  workload.throttling =
+      PF_TRY(parse_name<Throttling>(get<std::string>(vm, "throttle", "writers"), kThrottlingNames));
   workload.zero_fraction = get(vm, "zero_fraction", 0.0);
   PF_TRY(require(workload.zero_fraction >= 0 && workload.zero_fraction <= 1,
                  "zero_fraction must be 0 to 1"));

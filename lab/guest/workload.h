@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/throttle.h"
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "guest/random.h"
@@ -49,6 +50,7 @@ struct Workload {
   bool lend_pages = false;  // It only changes how traps are looked for.
   bool dirty_log = false;
   bool log_starts_empty = false;
+  Throttling throttling = Throttling::kWriters;
   std::vector<Group> groups;
 
   uint64_t seed_for(Draw draw) const { return derive(seed, static_cast<uint64_t>(draw)); }

@@ -40,7 +40,7 @@ def write_toml(file, settings):
     file.write_text("".join(lines))
 
 
-def _request(vm, to, precopy_passes, lend_pages, verify=False):
+def _request(vm, to, precopy_passes, lend_pages, verify=False, cap=None):
     return dict(
         vm=vm,
         destination=f"{to.address}:{to.urgent_port}",
@@ -49,6 +49,7 @@ def _request(vm, to, precopy_passes, lend_pages, verify=False):
         precopy_passes=precopy_passes,
         lend_pages=lend_pages,
         verify=verify,
+        postcopy_cap=cap,
     )
 
 
@@ -147,9 +148,9 @@ class Host:
 
     # The agent's API. `vm` may also be a migration's id.
 
-    def migrate(self, vm, to, precopy_passes=None, lend_pages=False, verify=False):
-        """Starts moving a VM to a Host, a Link or an Endpoint."""
-        request = _request(vm, to.endpoint, precopy_passes, lend_pages, verify)
+    def migrate(self, vm, to, precopy_passes=None, lend_pages=False, verify=False, cap=None):
+        """Starts moving a VM to a Host, a Link or an Endpoint. `cap` is a PostcopyCap's fields."""
+        request = _request(vm, to.endpoint, precopy_passes, lend_pages, verify, cap)
         return self.api.call("Migrate", **request)
 
     def dry_run(self, vm, to, precopy_passes=None, lend_pages=False, sample_s=0.2):

@@ -70,7 +70,8 @@ bool Host::migrate(Vmm& vmm) {
                                    .peer = std::string_view("destination"),
                                    .started = now(),
                                    .lend_pages = guest.plan().lend_pages,
-                                   .fixed_passes = guest.plan().passes});
+                                   .fixed_passes = guest.plan().passes,
+                                   .cap = guest.plan().cap});
   vmm.begin(file, [](const Result<>&) {});
   run<Outgoing>(file, vmm);
   return true;

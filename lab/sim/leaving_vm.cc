@@ -146,6 +146,11 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
     vmm_.pause(std::move(saved));
   }
 
+  Throttling throttling() const override { return vmm_.guest().plan().throttling; }
+  void throttle(const Throttle& throttle, Done done) override {
+    vmm_.set_throttle(throttle, std::move(done));
+  }
+
   Result<> prefault(Extent pages) override {
     uint64_t count = pages.bytes / layout_.shapes()[pages.region].page_bytes;
     process_.work([&](const Costs& costs) -> Duration { return count * costs.map_page; });

@@ -29,6 +29,8 @@ struct VmPlan {
   double hole_share = 0;  // Of its small pages, at the start.
   // Of a scenario. Its vCPUs replace those above.
   std::optional<guest::Workload> workload;
+  Cap cap;
+  Throttling throttling = Throttling::kWriters;
 };
 
 struct Mishap {

@@ -16,14 +16,20 @@ constexpr Duration kMargin = 1s;
 Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
   if (memory) vm["memory"] = *memory;
   guest::Workload workload = PF_TRY(guest::parse_workload(vm.dump(), "", seed));
+  Cap cap;
+  if (vm.contains("max_postcopy_ms"))
+    cap.max_postcopy = from_seconds(vm["max_postcopy_ms"].get<double>() / 1e3);
+  int64_t passes = vm["precopy_passes"].is_null() ? -1 : vm["precopy_passes"].get<int64_t>();
   return VmPlan{.shapes = workload.regions,
                 .start = kMargin + from_seconds(vm.value("start_after_ms", 0.0) / 1e3),
-                .passes = vm["precopy_passes"].is_null() ? -1 : vm["precopy_passes"].get<int64_t>(),
+                .passes = passes == 0 && cap.is_set() ? 1 : passes,
                 .vcpus = static_cast<unsigned>(workload.vcpus()),
                 .zero_share = workload.zero_fraction,
                 .lend_pages = workload.lend_pages,
                 .dirty_log = workload.dirty_log,
-                .workload = workload};
+                .workload = workload,
+                .cap = cap,
+                .throttling = workload.throttling};
 }
 
 Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uint64_t seed) {
@@ -59,6 +65,15 @@ Json report_on(const Histogram& faults) {
           {"max_ms", in_ms(faults.max())}};
 }
 
+Json report_on_groups(const Guest& guest) {
+  Json report = Json::object();
+  const std::vector<guest::Group>& groups = guest.plan().workload->groups;
+  for (size_t i = 0; i < groups.size(); ++i) {
+    if (!groups[i].flat_out()) report[groups[i].name]["late_s"] = rounded(guest.vcpus()->late_s(i));
+  }
+  return report;
+}
+
 Json report_on(const Guest& guest, const Summary& source) {
   const Record& record = source.record;
   const Vcpus& vcpus = *guest.vcpus();
@@ -73,6 +88,8 @@ Json report_on(const Guest& guest, const Summary& source) {
           {"total_s", in_s(record.ended - record.started)},
           {"stall_s", in_s(vcpus.stall())},
           {"late_s", rounded(vcpus.late_s())},
+          {"groups", report_on_groups(guest)},
+          {"throttled_s", in_s(record.cap.throttled)},
           {"faults", report_on(vcpus.faults())},
           {"local_faults", report_on(vcpus.local_faults())}};
 }

@@ -23,7 +23,7 @@ Vcpus::Vcpus(World& world, Guest& guest)
     patterns_.emplace_back(workload_, group);
     for (size_t member = 0; member < workload_.groups[group].vcpus; ++member) {
       guest::Random random(derive(workload_.seed_for(Draw::kWalk), vcpus_.size()));
-      vcpus_.push_back({group, {random, member}});
+      vcpus_.push_back({vcpus_.size(), group, {random, member}});
     }
   }
 }
@@ -54,11 +54,14 @@ void Vcpus::pause() {
 double Vcpus::late_s() const {
   double worst = 0;
   for (size_t index = 0; index < workload_.groups.size(); ++index) {
-    const Group& group = workload_.groups[index];
-    if (group.flat_out()) continue;
-    worst = std::max(worst, late_operations_[index] / (group.due_per_s() * group.vcpus));
+    if (!workload_.groups[index].flat_out()) worst = std::max(worst, late_s(index));
   }
   return worst;
+}
+
+double Vcpus::late_s(size_t group) const {
+  const Group& its = workload_.groups[group];
+  return late_operations_[group] / (its.due_per_s() * its.vcpus);
 }
 
 void Vcpus::run_at(Instant time, Vcpu& vcpu) {
@@ -72,6 +75,8 @@ void Vcpus::operate(Vcpu& vcpu) {
   const Group& group = workload_.groups[vcpu.group];
   Instant time = world_.timeline.now();
   for (; vcpu.touches_done < group.touches; ++vcpu.touches_done, vcpu.offset.reset()) {
+    guest::Throttle& throttle = guest_.runner()->throttle();
+    if (Instant turn = throttle.next_turn(vcpu.index, time); turn > time) return run_at(turn, vcpu);
     if (!vcpu.offset) vcpu.offset = patterns_[vcpu.group].next(vcpu.walk, time.time_since_epoch());
     if (!vcpu.offset) return;
     uint64_t first = *vcpu.offset / kBlockBytes;
@@ -82,7 +87,10 @@ void Vcpus::operate(Vcpu& vcpu) {
     bool writes = vcpu.walk.random.fraction() < group.write_fraction;
     for (uint64_t block = first; block < limit; ++block) {
       time += costs_.touch_block;
-      if (guest_.touch(block, writes)) time += costs_.logged_write;
+      bool logged = guest_.touch(block, writes);
+      if (logged) time += costs_.logged_write;
+      if (logged || (writes && !guest_.runner()->has_log_on()))
+        throttle.note_dirtied(vcpu.index, kBlockBytes, time);
     }
   }
   vcpu.touches_done = 0;

@@ -26,9 +26,11 @@ class Vcpus {
   Duration blackout() const { return blackout_; }
   // Of the worst group, counting the operations that have finished.
   double late_s() const;
+  double late_s(size_t group) const;
 
  private:
   struct Vcpu {
+    size_t index;
     size_t group;
     guest::Walk walk;
     guest::Arrivals arrivals;

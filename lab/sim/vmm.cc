@@ -58,6 +58,7 @@ void Vmm::end(pageferry_ending ending) {
                           "the VMM at the {} was told of two", name_of(role_));
   ending_ = ending;
   log_.reset();
+  throttle_.lift();
   if (vm_state_.end(ending) != true || !vm_state_.gone()) return;
   // One that has no more use for its VM exits, and takes the ledger with it. It may take a while.
   if (ending == PAGEFERRY_DISCARDED) commands_.clear();
@@ -80,7 +81,30 @@ void Vmm::collect_log(ChunkRange chunks, Done done) {
   post({}, [this, chunks] { return collect(chunks); }, std::move(done));
 }
 
+void Vmm::set_throttle(const Throttle& throttle, Done done) {
+  const VmPlan& plan = guest_.plan();
+  world_.timeline.require(plan.cap.is_set() && plan.cap.may_throttle != 0, "no throttle unasked",
+                          "VM {} is slowed, which its operator has not allowed", guest_.number());
+  auto set = [this, throttle, &plan]() -> Result<> {
+    PF_TRY(unless_failing());
+    if (ending_) return {};
+    Instant now = world_.timeline.now();
+    if (plan.throttling == Throttling::kWriters) {
+      throttle_.limit_dirty_rate({static_cast<double>(throttle.dirty_bytes_per_s)}, now);
+    } else {
+      throttle_.limit_cpu(throttle.cpu_percent);
+    }
+    throttle_lapses_ = now + kThrottleLease;
+    world_.timeline.at(throttle_lapses_, [this] {
+      if (world_.timeline.now() >= throttle_lapses_) throttle_.lift();
+    });
+    return {};
+  };
+  post(vm_state_.precopying() ? Result<>() : fail("no precopy is under way"), set, std::move(done));
+}
+
 void Vmm::handle_agent_gone() {
+  throttle_.lift();
   auto stop_log = [this] {
     log_.reset();
     return Result<>();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "driver/seam/leaving_vm.h"
+#include "guest/throttle.h"
 #include "sim/guest.h"
 #include "sim/ledger_file.h"
 #include "vmm/library/vm_state.h"
@@ -27,6 +28,8 @@ class Vmm {
   const std::optional<LedgerFile>& ledger() const { return ledger_file_; }
   std::optional<pageferry_ending> ending() const { return ending_; }
   bool alive() const { return alive_; }
+  bool has_log_on() const { return log_ != nullptr; }
+  guest::Throttle& throttle() { return throttle_; }
 
   // The agent's commands.
   void begin(const LedgerFile& ledger, Done done);
@@ -36,6 +39,7 @@ class Vmm {
   void end(pageferry_ending ending);
   void start_log(std::shared_ptr<Masks> masks, Done done);
   void collect_log(ChunkRange chunks, Done done);
+  void set_throttle(const Throttle& throttle, Done done);
   void handle_agent_gone();
 
   // Mishaps.
@@ -134,6 +138,9 @@ class Vmm {
   Masks logged_;
   Instant log_misses_until_;
   bool log_has_missed_ = false;
+
+  guest::Throttle throttle_{guest_.plan().vcpus};
+  Instant throttle_lapses_;
 
   // By page.
   std::vector<bool> protected_;

@@ -20,6 +20,19 @@ using enum Error::Kind;
 constexpr Duration kCancelWait = 3s;
 // A refusal need only outlast the hellos that are on their way.
 constexpr size_t kMaxRefusals = 64;
+constexpr Duration kLongestCap = 366 * 24h;
+
+Result<Cap> postcopy_cap_for(const v1::MigrateRequest& request) {
+  if (!request.has_postcopy_cap()) return {};
+  const v1::PostcopyCap& cap = request.postcopy_cap();
+  auto is_sound = [](double seconds) { return seconds >= 0 && seconds <= to_seconds(kLongestCap); };
+  if (!is_sound(cap.max_postcopy_s()) || !is_sound(cap.deadline_s()))
+    return fail(kInvalid, "a cap on postcopy and its deadline lie between 0 and a year");
+  return Cap{.max_postcopy = from_seconds(cap.max_postcopy_s()),
+             .deadline = cap.has_deadline_s() ? from_seconds(cap.deadline_s()) : Cap::kNone,
+             .has_own_deadline = cap.has_deadline_s(),
+             .may_throttle = !cap.no_throttle()};
+}
 
 Result<std::optional<Rate>> cap_for(double gbit) {
   if (gbit == 0) return std::nullopt;
@@ -37,18 +50,21 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
     return fail(kInvalid, "a host's name has at most {} letters", kMaxHostBytes);
   }
   std::optional<Rate> cap = PF_TRY(cap_for(request.max_rate_gbit()));
-  return Record{
-      .role = Role::kSource,
-      .id = draw_random<MigrationId>(),
-      .peer = std::string_view(peer),
-      .lend_pages = request.lend_pages(),
-      .address = std::string_view(address),
-      .urgent_port = port,
-      .bulk_port = static_cast<uint16_t>(bulk_port),
-      .key = draw_random<FingerprintKey>(),
-      .fixed_passes = request.has_precopy_passes() ? int64_t{request.precopy_passes()} : -1,
-      .verify = request.verify(),
-      .max_rate = cap.value_or(Rate())};
+  Cap postcopy_cap = PF_TRY(postcopy_cap_for(request));
+  // There is no forecast without a pass.
+  int64_t passes = std::max<int64_t>(request.precopy_passes(), postcopy_cap.is_set() ? 1 : 0);
+  return Record{.role = Role::kSource,
+                .id = draw_random<MigrationId>(),
+                .peer = std::string_view(peer),
+                .lend_pages = request.lend_pages(),
+                .address = std::string_view(address),
+                .urgent_port = port,
+                .bulk_port = static_cast<uint16_t>(bulk_port),
+                .key = draw_random<FingerprintKey>(),
+                .fixed_passes = request.has_precopy_passes() ? passes : -1,
+                .verify = request.verify(),
+                .max_rate = cap.value_or(Rate()),
+                .cap = postcopy_cap};
 }
 
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }

@@ -29,6 +29,7 @@ pageferry_library(core
     transfer/fault_scheduler.cc
     transfer/passes.cc
     transfer/pending_faults.cc
+    transfer/postcopy_cap.cc
     transfer/read_ahead.cc
     transfer/receiver.cc
     transfer/sender.cc

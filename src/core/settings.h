@@ -23,6 +23,8 @@ struct Settings {
     }
   } lending;
 
+  Rate comparing{24e9};  // Of the whole hash pool, for forecasts.
+
   Duration heartbeat() const { return silence / 5; }
   // A wait this long is reported. It comes before any timeout, whose reason has to name the wait.
   Duration notable_wait() const { return std::min({silence, peer_timeout, pause_timeout}); }

@@ -28,6 +28,7 @@ void Outgoing::run() {
     }
   }
   do_tasks();
+  throttler_.reset();
 }
 
 // The task thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
@@ -57,6 +58,7 @@ void Outgoing::perform(Task task) {
 void Outgoing::prepare() {
   environment_.remember(false);
   environment_.populate_ledger();
+  if (lane_context_.record.cap.is_set() && !throttler_) throttler_.emplace(runtime_, core_, vm_);
   bool precopies = lane_context_.record.fixed_passes != 0;
   bool logs = precopies && vm_->has_dirty_log();
   std::optional<Result<>> result = logs ? Result<>() : track_pages(precopies);
@@ -183,6 +185,7 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
 // trap on every block, and fall behind, though that memory is left for postcopy in any case. So it
 // is not collected, and where the log cannot tell us that it is rewritten, a sample has to.
 void Outgoing::spare_rewritten(ChunkRange chunks) {
+  if (!core_.lock()->may_spare_writers()) return;
   std::vector<ChunkIndex> stretches = core_.lock()->rewritten(chunks);
   bool unlogged = record().passes == 1 && first_pass_needs_no_log();
   for (ChunkIndex at = chunks.first; unlogged && at < chunks.limit; at = at + kStretchChunks) {
@@ -233,6 +236,7 @@ void Outgoing::resume() {
 }
 
 void Outgoing::release() {
+  throttler_.reset();
   hashing_.close();
   Result<> stopped = fate() == Fate::kStayed ? vm_->stop_tracking() : Result<>();
   if (!stopped && vm_->alive()) warn("cannot stop tracking writes", stopped.error().message);

@@ -4,6 +4,7 @@
 #include "driver/migration.h"
 #include "driver/scanner.h"
 #include "driver/send_lane.h"
+#include "driver/throttler.h"
 
 namespace pageferry::driver {
 
@@ -46,6 +47,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
   std::unique_ptr<BatchReader> reader_;
+  std::optional<Throttler> throttler_;
   bool log_is_put_off_ = false;  // Until the second pass.
   HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
 };

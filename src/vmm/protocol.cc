@@ -5,6 +5,7 @@
 #include <cstring>
 #include <functional>
 #include <limits>
+#include <utility>
 
 #include "base/limits.h"
 #include "base/vm_spec.h"
@@ -24,6 +25,7 @@ class Writer {
  public:
   void operator()(std::unsigned_integral auto number) { append(&number, sizeof(number)); }
   void operator()(pageferry_ending ending) { (*this)(static_cast<uint8_t>(ending)); }
+  void operator()(Throttling throttling) { (*this)(std::to_underlying(throttling)); }
   void operator()(const std::string& text) {
     std::string plain = text.substr(0, kMaxReasonBytes);
     std::ranges::replace_if(plain, std::not_fn(printable), '?');
@@ -63,6 +65,9 @@ class Reader {
   void operator()(bool& flag) { flag = number<uint8_t>(0, 1) == 1; }
   void operator()(pageferry_ending& ending) {
     ending = static_cast<pageferry_ending>(number<uint8_t>(PAGEFERRY_MOVED, PAGEFERRY_DISCARDED));
+  }
+  void operator()(Throttling& throttling) {
+    throttling = Throttling{number<uint8_t>(0, std::to_underlying(Throttling::kAllVcpus))};
   }
   void operator()(std::string& text) {
     text.resize(number<uint16_t>(0, kMaxReasonBytes));
@@ -113,6 +118,7 @@ void fields(auto& io, Attach& attach) {
   io(attach.gone);
   io(attach.has_ledger);
   io(attach.has_dirty_log);
+  io(attach.throttling);
   io.trailing(attach.source);
 }
 void fields(auto& io, Reply& reply) {
@@ -141,6 +147,10 @@ void fields(auto&, StartLog&) {}
 void fields(auto& io, CollectLog& collect) {
   io(collect.chunks.first.value);
   io(collect.chunks.limit.value);
+}
+void fields(auto& io, Throttle& throttle) {
+  io(throttle.dirty_bytes_per_s);
+  io(throttle.cpu_percent);
 }
 
 // An empty message of the given type.

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/throttle.h"
 #include "base/vm_spec.h"
 #include "memory/numa.h"
 #include "pageferry.h"
@@ -17,7 +18,7 @@
 // The messages between libpageferry and the agent, one to a packet. docs/vmm.md has the format.
 namespace pageferry::vmm {
 
-inline constexpr uint16_t kVersion = 2;
+inline constexpr uint16_t kVersion = 3;
 inline constexpr size_t kMaxMessageBytes = 2048;
 
 // The library's first message. It carries the regions' files, the userfaultfd, the pagemap, and
@@ -38,6 +39,7 @@ struct Attach {
   bool gone = false;      // Its VM has moved or was discarded.
   bool has_ledger = false;
   bool has_dirty_log = false;
+  Throttling throttling = Throttling::kNone;
   std::string source;  // The only host that may send its VM. Empty: any.
   bool operator==(const Attach&) const = default;
 };
@@ -110,9 +112,11 @@ struct CollectLog {
   bool operator==(const CollectLog&) const = default;
 };
 
+// Throttle, of base/throttle.h, slows the guest for kThrottleLease at most.
+
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
-                             TakenBack, Queues, Detach, StartLog, CollectLog>;
+                             TakenBack, Queues, Detach, StartLog, CollectLog, Throttle>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -45,7 +45,7 @@ TEST(Protocol, TheLargestAttachNamesItsSource) {
 }
 
 TEST(Protocol, KeepsItsLayout) {
-  auto expected = std::to_array<uint8_t>({'P', 'F', 'V', 'M', 2, 0, 6, 0, 3});
+  auto expected = std::to_array<uint8_t>({'P', 'F', 'V', 'M', 3, 0, 6, 0, 3});
   EXPECT_TRUE(
       std::ranges::equal(encode(End{PAGEFERRY_ARRIVED}), std::as_bytes(std::span(expected))));
 }

@@ -175,6 +175,10 @@ void VmmSession::collect_log(ChunkRange chunks, Done done) {
   send(vmm::CollectLog{chunks}, {}, without_state(std::move(done)));
 }
 
+void VmmSession::throttle(const Throttle& throttle, Done done) {
+  send(throttle, {}, without_state(std::move(done)));
+}
+
 Result<Fd> VmmSession::lend(bool realtime, Done done) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {

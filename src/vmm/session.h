@@ -64,6 +64,7 @@ class VmmSession {
   bool gone() const { return attach_.gone; }
   bool untracked_writes() const { return attach_.untracked_writes; }
   bool has_dirty_log() const { return attach_.has_dirty_log; }
+  Throttling throttling() const { return attach_.throttling; }
 
   // The ledger of the VM's latest migration, ended or not, or an empty Fd. Its size is sealed, but
   // the VMM can write to it, so its contents need checking. Call this once.
@@ -88,6 +89,7 @@ class VmmSession {
   // These follow begin(). `masks` comes from create_memfd().
   void start_log(const Fd& masks, Done done);
   void collect_log(ChunkRange chunks, Done done);
+  void throttle(const Throttle& throttle, Done done);
   // Follows begin(). Returns our end of the channel for recalls, which the VMM closes if it
   // refuses.
   Result<Fd> lend(bool realtime, Done done);

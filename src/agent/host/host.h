@@ -22,9 +22,16 @@ struct Host {
   Host(const Config& configuration, std::optional<TlsContext> identity)
       : config(configuration), tls(std::move(identity)), history(History::open(config.state_dir)) {}
 
+  // Beside others that share the memory's bandwidth.
+  static constexpr Rate kComparingPerThread{3e9};
+
   Settings settings() const {
-    return {config.link.silence, config.migration.max_blackout, config.migration.peer_timeout,
-            config.migration.pause_timeout, config.lending};
+    return {config.link.silence,
+            config.migration.max_blackout,
+            config.migration.peer_timeout,
+            config.migration.pause_timeout,
+            config.lending,
+            kComparingPerThread * std::max(hash_threads(), 1U)};
   }
   const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }
 

@@ -118,6 +118,11 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
   void pause(Saved saved) override { vm_->pause(std::move(saved)); }
 
+  Throttling throttling() const override { return vm_->throttling(); }
+  void throttle(const Throttle& throttle, Done done) override {
+    vm_->throttle(throttle, std::move(done));
+  }
+
   Result<> prefault(Extent pages) override { return vm_->memory().prefault(pages); }
   uint64_t hole_bytes() const override { return vm_->memory().hole_bytes(); }
   uint64_t next_data(size_t region, uint64_t offset) const override {

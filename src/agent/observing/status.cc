@@ -38,6 +38,25 @@ void write_times(const Summary& summary, Instant now, v1::Migration& status) {
   status.set_total_s(to_seconds(end - record.started));
 }
 
+void write_cap(const Summary& summary, v1::Migration& status) {
+  const Cap& cap = summary.record.cap;
+  status.mutable_postcopy_cap()->set_max_postcopy_s(to_seconds(cap.max_postcopy));
+  status.mutable_postcopy_cap()->set_no_throttle(cap.may_throttle == 0);
+  if (cap.deadline != Cap::kNone)
+    status.mutable_postcopy_cap()->set_deadline_s(to_seconds(cap.deadline));
+  status.set_cap_overrun(status.postcopy_s() > to_seconds(cap.max_postcopy));
+  if (cap.throttling == Throttling::kNone) return;
+
+  v1::Throttle& throttle = *status.mutable_throttle();
+  throttle.set_active(summary.throttled);
+  throttle.set_throttled_s(to_seconds(cap.throttled));
+  if (cap.throttling == Throttling::kWriters) {
+    throttle.set_dirty_gbit(Rate{static_cast<double>(cap.throttle.dirty_bytes_per_s)}.as_gbit());
+  } else {
+    throttle.set_cpu_percent(cap.throttle.cpu_percent);
+  }
+}
+
 void write_lending(const wire::LendingFigures& figures, v1::Lending& lending) {
   lending.set_lent_bytes(figures.lent_bytes);
   lending.set_peak_bytes(figures.peak_bytes);
@@ -80,6 +99,9 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_transferred_bytes(summary.transferred_bytes);
   write_times(summary, now, status);
   write_rate(summary, now, status);
+  if (record.postcopy_forecast != Cap::kNone)
+    status.set_postcopy_forecast_s(to_seconds(record.postcopy_forecast));
+  if (record.cap.is_set()) write_cap(summary, status);
 
   v1::FaultTimes& faults = *status.mutable_faults();
   faults.set_count(summary.faults.count);

@@ -7,7 +7,7 @@ namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
 constexpr uint64_t kMagic = 0x34'52'45'47'44'45'4c'50;  // "PLEDGER4"
-static_assert(sizeof(Record) == 1072, "Record has changed: raise kMagic's version, then this size");
+static_assert(sizeof(Record) == 1128, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
@@ -18,9 +18,11 @@ std::atomic_ref<uint64_t> spent_word(std::span<std::byte> memory) {
 
 bool is_sound(const Record& record) {
   auto is_time = [](Instant time) { return time == kNever || is_plausible(time); };
+  auto is_length = [&](Duration length) { return is_time(Instant(length)); };
   return record.role <= Role::kDestination && record.stage <= Stage::kLost &&
          is_time(record.started) && is_time(record.paused) && is_time(record.handed_over) &&
-         is_time(record.ended);
+         is_time(record.ended) && is_length(record.cap.max_postcopy) &&
+         is_length(record.cap.deadline) && is_plausible(Instant(record.cap.throttled));
 }
 
 }  // namespace

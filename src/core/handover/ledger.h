@@ -3,6 +3,7 @@
 #include <span>
 
 #include "core/block_ledger.h"
+#include "core/cap.h"
 #include "wire/frames.h"
 
 namespace pageferry {
@@ -44,6 +45,8 @@ struct Record {
   uint8_t needed_postcopy = 1;
   uint8_t verify = 0;  // Compare all memory after the pause, and count what tracking missed.
   Rate max_rate;       // An operator's cap, or zero.
+  Cap cap;
+  Duration postcopy_forecast = Cap::kNone;  // After the latest pass.
 };
 
 // The furthest that operators have been shown. Nothing is decided by it.

@@ -24,7 +24,8 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
       sender_(ledger.record().id, table_, link, wakeups_),
-      passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout) {
+      passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
+      cap_(ledger.record().cap, ledger.record().started, settings.max_blackout) {
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
   Rate cap = ledger_.record().max_rate;
@@ -179,6 +180,8 @@ void Source::handle_tracking(Tracking tracking, std::string_view why) {
   tracking_ = tracking;
   tracking_note_ = why;
   passes_.handle_tracking(tracking);
+  bool compares_all = tracking == Tracking::kComparing || ledger_.record().verify != 0;
+  cap_.handle_comparing(compares_all ? settings_.comparing.time_for(ledger_.layout().bytes()) : 0s);
 }
 
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
@@ -218,8 +221,12 @@ Instant Source::handle_time(Instant now) {
         now);
   }
   step(now);
+  if (std::optional<std::string> reason =
+          stage() < kPausing ? cap_.reason_to_stay(now) : std::nullopt)
+    handover_.give_up(*reason, now);
 
-  Instant next = std::min(handover_.give_up_at(unreachable_at()), handover_.expire_lanes(now));
+  Instant next = std::min({handover_.give_up_at(unreachable_at()), handover_.expire_lanes(now),
+                           stage() < kPausing ? cap_.deadline() : kNever});
   Instant commit = stage() == kPaused ? handover_due() : now;
   return commit > now ? std::min(next, commit) : next;
 }
@@ -258,14 +265,41 @@ Instant Source::handover_due() const {
 }
 
 void Source::step_precopy(Instant now) {
-  if (passes_.end_if_done(now)) ledger_.update([](Record& record) { ++record.passes; });
-  if (passes_.are_enough(ledger_.record().passes)) {
+  if (passes_.end_if_done(now)) end_pass(now);
+  if (is_time_to_pause(now)) {
     // Postcopy is not begun over a link that is already half down.
     if (lane_status_.degraded_since() == kNever) handover_.pause(now);
   } else if (!passes_.under_way()) {
     passes_.begin(now);
     wakeups_.tasks = true;
   }
+}
+
+void Source::end_pass(Instant now) {
+  cap_.handle_pass(passes_.backlog(), now);
+  ledger_.update([&](Record& record) {
+    ++record.passes;
+    record.postcopy_forecast = *cap_.forecast();
+  });
+}
+
+bool Source::is_time_to_pause(Instant now) {
+  if (!passes_.are_enough(ledger_.record().passes) && !cap_.is_holding()) return false;
+  if (!cap_.applies()) return true;
+  if (passes_.under_way()) return false;
+  if (cap_.allows_pause(now)) return true;
+  passes_.leave_nothing_out();
+  ledger_.update([&](Record& record) { record.cap = cap_.record(); });
+  return false;
+}
+
+std::optional<Throttle> Source::throttle() const {
+  return stage() == kCopying ? cap_.throttle() : std::nullopt;
+}
+
+void Source::handle_throttled(const Throttle& throttle, const Result<>& answer, Instant now) {
+  cap_.handle_throttled(throttle, answer, now);
+  ledger_.update([&](Record& record) { record.cap = cap_.record(); });
 }
 
 // When a channel will have been without a lane for too long.
@@ -283,6 +317,7 @@ Instant Source::unreachable_at() const {
 Result<> Source::switch_over(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   passes_.handle_order();
+  cap_.waive();
   step(now);
   return {};
 }
@@ -310,7 +345,8 @@ Summary Source::summary(Instant now) const {
           .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
           .tracking_note = tracking_note_,
           .missed_blocks =
-              ledger_.record().verify != 0 ? std::optional(table_.missed_blocks()) : std::nullopt};
+              ledger_.record().verify != 0 ? std::optional(table_.missed_blocks()) : std::nullopt,
+          .throttled = stage() == kCopying && cap_.is_throttled(now)};
 }
 
 void Source::observe(Observation& into, Instant now) const {

@@ -9,6 +9,7 @@
 #include "core/migration/observation.h"
 #include "core/migration/summary.h"
 #include "core/transfer/passes.h"
+#include "core/transfer/postcopy_cap.h"
 #include "core/transfer/sender.h"
 
 namespace pageferry {
@@ -46,6 +47,7 @@ class Source {
   std::vector<ChunkIndex> rewritten(ChunkRange chunks) const { return table_.rewritten(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }
   bool has_set_aside() const { return passes_.has_set_aside(); }
+  bool may_spare_writers() const { return !passes_.takes_all(); }
   void handle_not_rewritten(ChunkIndex stretch) { table_.handle_not_rewritten(stretch); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
@@ -56,6 +58,11 @@ class Source {
   void handle_memory_lost(Instant now) { handover_.handle_memory_lost(now); }
   // Returns when to call it again.
   Instant handle_time(Instant now);
+
+  // The throttle, which only a migration with a cap on postcopy ever asks for.
+  void handle_throttling(Throttling throttling) { cap_.handle_throttling(throttling); }
+  std::optional<Throttle> throttle() const;
+  void handle_throttled(const Throttle& throttle, const Result<>& answer, Instant now);
 
   // The operator.
   Result<> cancel(Instant now) { return handover_.cancel(now); }
@@ -90,6 +97,8 @@ class Source {
   Later what_can_wait() const;
   Instant handover_due() const;
   void step_precopy(Instant now);
+  void end_pass(Instant now);
+  bool is_time_to_pause(Instant now);
   Instant unreachable_at() const;
   wire::Progress progress() const;
   std::string waiting_for(Instant now) const;
@@ -104,6 +113,7 @@ class Source {
   BlockTable table_;
   Sender sender_;
   Passes passes_;
+  PostcopyCap cap_;
   std::array<Lane, LaneId::kCount> lanes_;
 
   Tracking tracking_ = Tracking::kComparing;

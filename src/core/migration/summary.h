@@ -25,6 +25,7 @@ struct Summary {
   std::optional<Tracking> tracking;
   std::string tracking_note;
   std::optional<uint64_t> missed_blocks;
+  bool throttled = false;  // Now.
   size_t waiting_vcpus = 0;
   Duration longest_wait{};  // Among those.
 };

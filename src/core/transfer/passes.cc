@@ -13,7 +13,7 @@ void Passes::begin(Instant now) {
             table_.rewritten_bytes(),
             table_.hot_bytes(),
             sender_.link_time()};
-  table_.begin_pass(switchover_.sets_rewritten_aside(), switchover_.leaves_out_hot());
+  table_.begin_pass(!takes_all_ && switchover_.sets_rewritten_aside(), leaves_out_hot());
 }
 
 bool Passes::end_if_done(Instant now) {
@@ -26,8 +26,11 @@ bool Passes::end_if_done(Instant now) {
   pass.link_idle = pass.length - (sender_.link_time() - began.link_time);
   // The pause would have to send the hot blocks too, and a pass stands for what that would cost.
   uint64_t hot_bytes = table_.hot_bytes() - began.hot_bytes;
-  uint64_t left_out = switchover_.sets_rewritten_aside() ? pass.rewritten_bytes : 0;
+  uint64_t left_out = table_.leaves_out_rewritten() ? pass.rewritten_bytes : 0;
   dirty_rate_.handle_pass(pass.length, pass.sent_bytes + hot_bytes + left_out);
+  backlog_ = {.bytes = pass.examined_bytes + hot_bytes + left_out,
+              .time = pass.length + sender_.link_rate().time_for(hot_bytes + left_out),
+              .was_cleared = left_out == 0};
   pass.length += sender_.link_rate().time_for(hot_bytes);
   pass.sent_bytes += hot_bytes;
   pass.examined_bytes += hot_bytes;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/transfer/backlog.h"
 #include "core/transfer/dirty_rate.h"
 #include "core/transfer/sender.h"
 #include "core/transfer/switchover.h"
@@ -22,12 +23,17 @@ class Passes {
   // Whether precopy should end after so many, because it no longer pays or an operator has said so.
   bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
-  bool leaves_out_hot() const { return switchover_.leaves_out_hot(); }
+  bool leaves_out_hot() const { return !takes_all_ && switchover_.leaves_out_hot(); }
   bool has_set_aside() const { return switchover_.has_set_aside(); }
   void handle_order() { switchover_.handle_order(); }
+  // From now on each pass takes all that is dirty.
+  void leave_nothing_out() { takes_all_ = true; }
+  bool takes_all() const { return takes_all_; }
 
   Duration allowance() const { return switchover_.allowance(); }
   std::optional<Rate> dirty_rate() const { return dirty_rate_.get(); }
+  // As the latest pass found it.
+  const Backlog& backlog() const { return backlog_; }
 
  private:
   // The running totals at one time.
@@ -45,6 +51,8 @@ class Passes {
   Switchover switchover_;
   DirtyRate dirty_rate_;
   std::optional<Mark> began_;
+  Backlog backlog_;
+  bool takes_all_ = false;
 };
 
 }  // namespace pageferry

@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "base/throttle.h"
 #include "core/transfer/in_flight.h"
 #include "core/transfer/scan.h"
 #include "driver/seam/vmm.h"
@@ -66,6 +67,10 @@ class LeavingVm : public Vmm {
   virtual bool untracked_writes() const = 0;
 
   virtual void pause(Saved saved) = 0;
+
+  virtual Throttling throttling() const = 0;
+  // It lasts for kThrottleLease. The VMM lifts it sooner if the migration ends or this agent dies.
+  virtual void throttle(const Throttle& throttle, Done done) = 0;
 
   // Maps huge pages for reading, so that sending them takes no page faults.
   virtual Result<> prefault(Extent pages) = 0;

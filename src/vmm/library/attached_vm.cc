@@ -62,6 +62,7 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Event
       vm_state_((options.flags & PAGEFERRY_INCOMING) != 0),
       steps_(options.callbacks, options.context, vm_state_.incoming()),
       log_(options.dirty_log, options.context, memory_.layout().shapes()),
+      throttle_(options.throttle, options.context),
       detach_bell_(std::move(detach_bell)) {}
 
 Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& options) {
@@ -145,6 +146,7 @@ Result<Fd> AttachedVm::dial() const {
                 .gone = vm_state_.gone(),
                 .has_ledger = static_cast<bool>(ledger_),
                 .has_dirty_log = log_.is_offered(),
+                .throttling = throttle_.kind(),
                 .source = vm_state_.incoming() ? source_ : ""};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
@@ -163,6 +165,7 @@ void AttachedVm::stay_attached(Call first) {
     }
     // Nobody reads the log now, and it slows the guest.
     retry_if_short([&] { callback_thread_.post([this] { log_.stop(); }); });
+    lift_throttle();
     if (detaching_) take_leave(*shared);
     ::shutdown(shared->get(), SHUT_RDWR);
   }
@@ -190,7 +193,8 @@ Fd AttachedVm::reattach(Fd unanswered) const {
 
 void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
   while (!detaching_) {
-    detach_bell_.wait(kNever, {.fd = socket->get(), .events = POLLIN});
+    detach_bell_.wait(throttle_lapses_, {.fd = socket->get(), .events = POLLIN});
+    if (now() >= throttle_lapses_) lift_throttle();
     Received received = receive(*socket);
     if (received.status == Received::Status::kClosed) return;
     if (received.status == Received::Status::kNothing) continue;
@@ -203,6 +207,11 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
   }
 }
 
+void AttachedVm::lift_throttle() {
+  throttle_lapses_ = kNever;
+  retry_if_short([&] { callback_thread_.post([this] { throttle_.lift(); }); });
+}
+
 Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   Message message = PF_TRY(std::move(command.message));
   if (const auto* body = std::get_if<Begin>(&message)) {
@@ -210,7 +219,10 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (std::holds_alternative<Pause>(message)) {
     PF_TRY(vm_state_.pause());
-    return [this] { return steps_.pause(); };
+    return [this] {
+      throttle_.handle_pause();
+      return steps_.pause();
+    };
   }
   if (std::holds_alternative<Load>(message)) {
     PF_TRY(vm_state_.load());
@@ -218,7 +230,11 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (std::holds_alternative<Resume>(message)) {
     PF_TRY(vm_state_.resume());
-    return [this] { return without_state(steps_.resume()); };
+    return [this] {
+      Result<> resumed = steps_.resume();
+      throttle_.handle_resume();
+      return without_state(resumed);
+    };
   }
   if (std::holds_alternative<StartLog>(message)) {
     if (!vm_state_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
@@ -231,6 +247,11 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (const auto* body = std::get_if<CollectLog>(&message)) {
     return [this, chunks = body->chunks] { return without_state(log_.collect(chunks)); };
+  }
+  if (const auto* body = std::get_if<Throttle>(&message)) {
+    if (!vm_state_.precopying()) return fail(Error::Kind::kRefused, "no precopy is under way");
+    throttle_lapses_ = now() + kThrottleLease;
+    return [this, throttle = *body] { return without_state(throttle_.set(throttle)); };
   }
   if (const auto* body = std::get_if<End>(&message)) return end(body->ending);
   if (const auto* body = std::get_if<Lend>(&message)) {
@@ -293,6 +314,7 @@ Result<AttachedVm::Work> AttachedVm::end(pageferry_ending ending) {
     }
   }
   return [this, ending] {
+    throttle_.lift();
     log_.stop();
     steps_.ended(ending);
     return kNoState;

@@ -14,6 +14,7 @@
 #include "vmm/library/presence_map.h"
 #include "vmm/library/steps.h"
 #include "vmm/library/take_back.h"
+#include "vmm/library/throttle.h"
 #include "vmm/library/vm_state.h"
 #include "vmm/socket.h"
 
@@ -56,6 +57,7 @@ class AttachedVm : public pageferry_vm {
   Fd reattach(Fd unanswered) const;
   void obey(const std::shared_ptr<const Fd>& socket);
   Result<Work> take_note(Received command);
+  void lift_throttle();
   Result<Work> begin(Fd ledger, std::optional<uint64_t> bitmap_offset);
   Result<Work> end(pageferry_ending ending);
   Result<Work> lend(Fd channel, bool realtime);
@@ -73,6 +75,8 @@ class AttachedVm : public pageferry_vm {
   std::optional<FileId> ledger_id_;
   Steps steps_;
   DirtyLog log_;
+  GuestThrottle throttle_;
+  Instant throttle_lapses_ = kNever;
   std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   std::atomic<bool> detaching_ = false;

@@ -42,6 +42,9 @@ Result<> validate(const pageferry_options* options) {
   const auto& [start, collect, stop] = options->dirty_log;
   if ((start || collect || stop) && !(start && collect && stop))
     return fail(kInvalid, "set all three functions of dirty_log, or none");
+  const auto& [limit_dirty_rate, limit_cpu, lift] = options->throttle;
+  if ((limit_dirty_rate ? 1 : 0) + (limit_cpu ? 1 : 0) != (lift ? 1 : 0))
+    return fail(kInvalid, "set lift and one limit of throttle, or nothing");
   return validate_vm_name(options->name != nullptr ? options->name : "");
 }
 

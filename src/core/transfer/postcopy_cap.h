@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/cap.h"
+#include "core/transfer/backlog.h"
+
+namespace pageferry {
+
+// Forecasts postcopy, and keeps an operator's cap on it.
+//
+// It does nothing until precopy has gained what it can. If the forecast is then over the cap, it
+// holds up the switchover: passes go on and leave nothing out, and the guest may dirty memory only
+// half as fast as they clean it, so that each takes half as long as the last. Whenever the backlog
+// fails to shrink, the throttle is tightened. Once it can be tightened no more, or the deadline has
+// passed, the VM is to stay where it is.
+class PostcopyCap {
+ public:
+  // A backlog of up to `max_blackout` is sent during the pause, and so meets any cap.
+  PostcopyCap(const Cap& cap, Instant started, Duration max_blackout)
+      : cap_(cap), started_(started), max_blackout_(max_blackout) {}
+
+  // For the ledger.
+  const Cap& record() const { return cap_; }
+
+  void set_max_blackout(Duration max_blackout) { max_blackout_ = max_blackout; }
+  void handle_throttling(Throttling throttling) { throttling_ = throttling; }
+  // Work after the pause that no pass shows and no throttle shortens: comparing all memory.
+  void handle_comparing(Duration time) { comparing_ = time; }
+  void handle_pass(const Backlog& backlog, Instant now);
+
+  // How long postcopy would take after a pause at the end of the latest pass. It errs on the long
+  // side, since a pass finds what was written over a whole pass, and a pause about half of that.
+  std::optional<Duration> forecast() const;
+
+  bool applies() const { return cap_.is_set() && !waived_; }
+  // While it applies, call this between passes, once precopy has gained what it can. From the first
+  // "no" on, it is holding up the switchover.
+  bool allows_pause(Instant now);
+  bool is_holding() const { return holding_; }
+  // An operator has ordered the switchover.
+  void waive() { waived_ = true; }
+
+  // What the VMM should hold the guest to while precopy lasts, and its answer.
+  std::optional<Throttle> throttle() const;
+  void handle_throttled(const Throttle& throttle, const Result<>& answer, Instant now);
+  bool is_throttled(Instant now) const { return now < throttled_until_; }
+
+  // Why the VM has to stay, if it does, and when to ask again.
+  std::optional<std::string> reason_to_stay(Instant now) const;
+  Instant deadline() const;
+
+ private:
+  struct Measure {
+    Instant time;
+    uint64_t bytes;
+  };
+
+  Duration limit() const { return std::max(cap_.max_postcopy, max_blackout_); }
+  Duration work() const { return std::max(backlog_->time, comparing_); }
+  bool can_throttle() const;
+  void hold(Instant now);
+  void judge(Instant now);
+  void tighten();
+  std::string obstacle() const;
+
+  Cap cap_;
+  const Instant started_;
+  Duration max_blackout_;
+  Throttling throttling_ = Throttling::kNone;
+  Duration comparing_{};
+
+  std::optional<Backlog> backlog_;
+  Instant backlog_seen_;
+  bool stalled_ = false;  // The latest pass found about as much as the one before had cleared.
+
+  bool holding_ = false;
+  bool waived_ = false;
+  Rate dirty_limit_;
+  double cpu_share_ = 1;
+  std::optional<Measure> baseline_;  // What the backlog has to shrink from.
+  int futile_trials_ = 0;            // In a row, with no way left to tighten.
+
+  Instant throttled_until_;
+  std::string vmm_failure_;
+};
+
+}  // namespace pageferry
