@@ -23,7 +23,9 @@ def nothing(frame):
 
 def final_memory(frame):
     """What completes pages once the VM has paused."""
-    return isinstance(frame, wire.CleanBitmap) or (isinstance(frame, Chunk) and frame.final)
+    return isinstance(frame, wire.CleanBitmap) or (
+        isinstance(frame, (Chunk, wire.Patches)) and frame.final
+    )
 
 
 def all_but(count, cargo):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION = 3
+VERSION = 4
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE = 64 << 20
@@ -38,6 +38,7 @@ class Hello(NamedTuple):
     lend_pages: bool = False
     only_asks: bool = False
     hole_bytes: int = 0
+    key: bytes = bytes(16)
 
 
 class Reject(NamedTuple):
@@ -107,6 +108,19 @@ class Prospect(NamedTuple):
     pools: bytes = b""
 
 
+class Patches(NamedTuple):
+    sequence: int
+    final: bool
+    size: int
+    updates: bytes
+
+
+class Mismatch(NamedTuple):
+    sequence: int
+    chunk: int
+    blocks: int
+
+
 class _Items(NamedTuple):
     """A count, and that many items of `size` bytes. An optional field counts with a flag."""
 
@@ -118,7 +132,7 @@ _TEXT = _Items(1)
 
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
-    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ"),
+    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s"),
     Reject: ("B", _TEXT),
     Status: ("B", "Q", _TEXT, "56s", "B", _Items(32, "B"), "H", _TEXT),
     Chunk: "QQQQQBB",
@@ -129,9 +143,11 @@ _FIELDS = {
     Borrow: "QQ",
     Prefetch: "QQQ",
     Prospect: ("H", "B", _TEXT, _Items(24)),
+    Patches: (*"QBI", _Items(32)),
+    Mismatch: "QQQ",
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, CleanBitmap, StatePart)
+CARGO = (Chunk, CleanBitmap, StatePart, Patches)
 
 
 def checksum(data):
@@ -181,6 +197,8 @@ def decode(raw):
 def payload_bytes(frame):
     if isinstance(frame, Chunk):
         return frame.data.bit_count() * BLOCK
+    if isinstance(frame, Patches):
+        return frame.size
     if isinstance(frame, StatePart):
         return min(CHUNK, frame.state_bytes - frame.offset)
     return 0

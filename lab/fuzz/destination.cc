@@ -38,10 +38,22 @@ class DestinationFuzzer {
   struct Lane {
     wire::Decoder decoder;
     const wire::Frame* frame = nullptr;  // It has begun.
-    std::optional<BlockMask> writing;
+    std::optional<Writable> writing;
     bool written = false;
 
-    const wire::Chunk* chunk() const { return std::get_if<wire::Chunk>(frame); }
+    const wire::Patches* patches() const { return std::get_if<wire::Patches>(frame); }
+    std::vector<wire::Update> updates() const {
+      if (const auto* chunk = std::get_if<wire::Chunk>(frame)) return {chunk->update()};
+      if (patches() == nullptr) return {};
+      return {patches()->updates.begin(), patches()->updates.end()};
+    }
+    BlockMask writes(ChunkIndex chunk) const {
+      BlockMask blocks = 0;
+      for (size_t i = 0; writing && i < writing->size(); ++i) {
+        if (updates()[i].chunk == chunk) blocks |= (*writing)[i];
+      }
+      return blocks;
+    }
   };
 
   bool lends() { return ledger_.get().record().lend_pages != 0; }
@@ -78,6 +90,11 @@ class DestinationFuzzer {
   void step_lane(LaneId id) {
     std::unique_ptr<Lane>& lane = lanes_[id.value];
     if (lane && lane->writing) {
+      if (lane->patches() != nullptr && !lane->writing->empty()) {
+        size_t update = input_.below(lane->writing->size());
+        if (BlockMask wrong = (*lane->writing)[update] & input_.mask(); wrong != 0)
+          destination_->handle_mismatch(id, *lane->patches(), update, wrong);
+      }
       destination_->end_write(id);
       lane->writing.reset();
       lane->written = input_.flag();
@@ -110,7 +127,9 @@ class DestinationFuzzer {
     if (lane.frame == nullptr) return fail("malformed");
     const auto* status = std::get_if<wire::Status>(lane.frame);
     handed_over_ |= status != nullptr && status->stage == Stage::kHandedOver;
-    lane.written = lane.chunk() == nullptr || (lane.chunk()->data | lane.chunk()->zeros) == 0;
+    lane.written = std::ranges::none_of(lane.updates(), [](const wire::Update& update) {
+      return (update.data | update.zeros) != 0;
+    });
     return destination_->begin_frame(id, *lane.frame, now_);
   }
 
@@ -257,7 +276,9 @@ class DestinationFuzzer {
 
   void check() {
     for (const auto& lane : lanes_) {
-      if (lane && lane->writing.value_or(0) != 0) check_write(*lane);
+      for (size_t i = 0; lane && lane->writing && i < lane->writing->size(); ++i) {
+        if ((*lane->writing)[i] != 0) check_write(*lane, lane->updates()[i], (*lane->writing)[i]);
+      }
     }
     if (ledger_.scribbled()) return;
     PF_CHECK(!lends() || ledger_.get().lent().bytes() <= settings_.lending.least_budget);
@@ -271,14 +292,11 @@ class DestinationFuzzer {
   }
 
   // A write stays inside memory and its frame, is alone, and keeps off sealed pages.
-  void check_write(const Lane& lane) {
-    const wire::Chunk& chunk = *lane.chunk();
-    BlockMask blocks = *lane.writing;
+  void check_write(const Lane& lane, const wire::Update& chunk, BlockMask blocks) {
     PF_CHECK(layout_.contains(chunk.chunk, blocks) && (blocks & ~(chunk.data | chunk.zeros)) == 0);
     PF_CHECK(destination_->next_task() < Task::kRelease);
     for (const auto& other : lanes_) {
-      if (!other || other.get() == &lane || !other->writing) continue;
-      PF_CHECK(other->chunk()->chunk != chunk.chunk || (*other->writing & blocks) == 0);
+      PF_CHECK(!other || other.get() == &lane || (other->writes(chunk.chunk) & blocks) == 0);
     }
     PageRange pages = layout_.pages({chunk.chunk, chunk.chunk + 1});
     for (PageIndex page = pages.first; page < pages.limit && !ledger_.scribbled(); ++page) {

@@ -71,10 +71,20 @@ inline wire::Chunk any_chunk(Input& input) {
   return chunk;
 }
 
+inline wire::Patches any_patches(Input& input) {
+  wire::Patches patches{{input.number()}, input.flag(), static_cast<uint32_t>(input.number())};
+  for (size_t left = input.below(4); left > 0; --left) {
+    wire::Update update = any_chunk(input).update();
+    update.data &= 0xffff;
+    patches.updates.push_back(update);
+  }
+  return patches;
+}
+
 inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
   std::vector<BlockMask> masks;
   auto make = [&]() -> wire::Frame {
-    switch (input.below(12)) {
+    switch (input.below(14)) {
       case 0:
         return wire::Hello{.vm = std::string_view("vm"), .shapes = {{kGiB, kGiB}}};
       case 1:
@@ -96,6 +106,10 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
         return wire::Borrow{{input.number()}, input.mask()};
       case 11:
         return wire::Prefetch{{{input.number()}, {input.number()}}, input.number()};
+      case 12:
+        return any_patches(input);
+      case 13:
+        return wire::Mismatch{{input.number()}, {input.number()}, input.mask()};
       default:
         return any_chunk(input);
     }

@@ -111,6 +111,21 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
     std::ranges::fill(blocks_of(extent), kZeros);
   }
 
+  // A block that was neither the patch's base nor its result becomes garbage.
+  void apply(std::span<driver::BlockPatch> patches) override {
+    for (auto& [extent, patch, matches] : patches) {
+      process_.work(
+          [](const Costs& costs) { return costs.hash_run + costs.hash.time_for(kBlockBytes); });
+      vmm_.check_writable(blocks_of(extent));
+      Content& content = blocks_of(extent).front();
+      auto result = static_cast<Content>(patch.fingerprint[0]);
+      matches = patch.slices == wire::kAllSlices || content == result ||
+                (!patch.bytes.empty() && std::byte{content} == patch.bytes[0]);
+      content = matches ? result : kGarbage;
+    }
+    process_.yield();
+  }
+
   bool intact() const override { return true; }
   void forbid_writes() override {}
   void discard_memory() override {}

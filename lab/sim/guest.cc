@@ -1,5 +1,6 @@
 #include "sim/guest.h"
 
+#include <cmath>
 #include <cstring>
 
 #include "sim/vmm.h"
@@ -129,6 +130,25 @@ bool Guest::touch(uint64_t block, bool writes) {
   // A scenario's guest writes only new data.
   truth_[block] = vcpus_ ? truth_[block] % (kGarbage - 1) + 1 : draw_content();
   return runner_->store(page_of(block), block, truth_[block]);
+}
+
+// In a scenario, contents count the writes, each to a random record of the block.
+Guest::Difference Guest::draw_difference(uint64_t block, Content before, Content after) {
+  Dice& dice = world_.dice;
+  if (!vcpus_) {
+    if (plan_.patch_share == 0 || dice.fraction() >= plan_.patch_share) return {};
+    return {static_cast<unsigned>(dice.spread(1, kBlockSlices - 2)), dice.one_in(50)};
+  }
+  double place = static_cast<double>(block) / static_cast<double>(truth_.size());
+  uint64_t record = kSliceBytes;
+  for (const guest::Group& group : plan_.workload->groups) {
+    if (group.write_fraction > 0 && group.range_begin <= place && place < group.range_end)
+      record = std::max(record, std::min(group.record_bytes, kBlockBytes));
+  }
+  int writes = (after - before + kGarbage - 1) % (kGarbage - 1);
+  double kept = std::pow(1 - static_cast<double>(record) / kBlockBytes, writes);
+  auto slices = static_cast<unsigned>(std::round(kBlockSlices * (1 - kept)));
+  return {slices, dice.below(1 << 16) < slices};
 }
 
 // Some contents are common, so that a block often returns to what it held before.

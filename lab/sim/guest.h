@@ -46,6 +46,12 @@ class Guest {
   PageIndex page_of(uint64_t block) const;
   // Reads or rewrites a block that the runner has. Returns true if its dirty log takes note.
   bool touch(uint64_t block, bool writes);
+  // How many of a block's slices differ between two of its contents, and whether tags miss one.
+  struct Difference {
+    unsigned slices = kBlockSlices;
+    bool misleads = false;
+  };
+  Difference draw_difference(uint64_t block, Content before, Content after);
   void read(const Vmm& vmm, uint64_t block) const;
   void check_page(const Vmm& vmm, PageIndex page) const;
 

@@ -1,5 +1,6 @@
 #include "sim/host.h"
 #include "sim/simulated_vm.h"
+#include "wire/patch.h"
 
 namespace pageferry::sim {
 namespace {
@@ -44,9 +45,12 @@ class Reader final : public driver::BatchReader {
     found_ = given_ = 0;
     Effort effort;
     for (Piece& piece : batch) diff(piece, effort);
+    make_patches();
     effort.spend(migration_);
     return {};
   }
+
+  std::span<const std::byte> patches() const override { return patches_; }
 
   std::span<const std::byte> take_data(size_t blocks) override {
     PF_CHECK(given_ + blocks <= found_);
@@ -56,6 +60,32 @@ class Reader final : public driver::BatchReader {
   Result<> check_data() const override { return {}; }
 
  private:
+  struct PatchPlan {
+    wire::SliceMask slices = wire::kAllSlices;
+    Content base = kGarbage;  // The content that it turns into the new one.
+  };
+
+  PatchPlan plan_patch(const Piece& piece, unsigned index, Content content) const {
+    if ((piece.comparable >> index & 1) == 0) return {};
+    auto held = static_cast<Content>(migration_.ledger().fingerprints(piece.chunk)[index][0]);
+    uint64_t block = piece.chunk.value * kChunkBlocks + index;
+    auto [slices, misleads] = vmm_.guest().draw_difference(block, held, content);
+    return {static_cast<wire::SliceMask>(first_blocks(slices)), misleads ? content : held};
+  }
+
+  // The first byte of a patch's slices is its base.
+  void make_patches() {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < found_; ++i) bytes += wire::patch_bytes(patch_plans_[i].slices);
+    patches_.resize(wire::are_worth_patching(found_, bytes) ? bytes : 0);
+    std::array<std::byte, kBlockBytes> block{};
+    std::span space = patches_;
+    for (size_t i = 0; !space.empty(); ++i) {
+      block[0] = std::byte{patch_plans_[i].base};
+      space = wire::put_patch(space, patch_plans_[i].slices, {data_[i], 1}, block.data());
+    }
+  }
+
   void diff(Piece& piece, Effort& effort) {
     std::span fingerprints = migration_.ledger().fingerprints(piece.chunk);
     const Content* memory = &vmm_.memory()[piece.chunk.value * kChunkBlocks];
@@ -64,6 +94,7 @@ class Reader final : public driver::BatchReader {
       BlockMask bit = BlockMask{1} << index;
       Content content = memory[index];
       if (is_unchanged(migration_, vmm_, piece, index)) continue;
+      if (content != kZeros) patch_plans_.at(found_) = plan_patch(piece, index, content);
       if (!piece.final) fingerprints[index] = {content, 1};
       if (content != kZeros) data_.at(found_++) = content;
       (content == kZeros ? piece.changes.zeros : piece.changes.data) |= bit;
@@ -75,6 +106,8 @@ class Reader final : public driver::BatchReader {
   Migration& migration_;
   const Vmm& vmm_;
   std::array<Content, kChunkBlocks> data_;
+  std::array<PatchPlan, kChunkBlocks> patch_plans_;
+  std::vector<std::byte> patches_;
   size_t found_ = 0;
   size_t given_ = 0;
 };

@@ -17,6 +17,18 @@ std::string describe(const wire::Frame& frame) {
     return fmt::format("#{} chunk {}{}: blocks {:x}, data {:x}, zeros {:x}", c->sequence.value,
                        c->chunk.value, c->final ? " final" : "", c->blocks, c->data, c->zeros);
   }
+  if (const auto* patches = std::get_if<wire::Patches>(&frame)) {
+    std::string text =
+        fmt::format("#{} patches{}", patches->sequence.value, patches->final ? " final" : "");
+    for (const wire::Update& update : patches->updates) {
+      text += fmt::format(", chunk {}: blocks {:x}, data {:x}", update.chunk.value, update.blocks,
+                          update.data);
+    }
+    return text;
+  }
+  if (const auto* m = std::get_if<wire::Mismatch>(&frame)) {
+    return fmt::format("mismatch #{} chunk {}: {:x}", m->sequence.value, m->chunk.value, m->blocks);
+  }
   if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
     return fmt::format("#{} keep from chunk {}", bitmap->sequence.value, bitmap->first.value);
   }
@@ -138,12 +150,22 @@ bool Outgoing::note_sent(LaneId lane, const wire::Frame& frame) {
   if (std::holds_alternative<wire::StatePart>(frame)) {
     world_.pace.handle_payload(true, wire::payload_bytes(frame));
   }
-  const auto* chunk = std::get_if<wire::Chunk>(&frame);
-  if (chunk == nullptr) return false;
-  // Urgent data takes a bulk lane when no urgent one is fit.
-  bool bulk =
-      lane.channel() == Channel::kBulk && (chunk->blocks & ~requested_[chunk->chunk.value]) != 0;
-  world_.pace.handle_payload(!bulk, bytes_of(chunk->blocks));
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame))
+    return note_updates(lane, std::array{chunk->update()});
+  const auto* patches = std::get_if<wire::Patches>(&frame);
+  return patches != nullptr && note_updates(lane, patches->updates);
+}
+
+bool Outgoing::note_updates(LaneId lane, std::span<const wire::Update> updates) {
+  uint64_t bytes = 0;
+  bool bulk = false;
+  for (const wire::Update& update : updates) {
+    bytes += bytes_of(update.blocks);
+    // Urgent data takes a bulk lane when no urgent one is fit.
+    bulk |=
+        lane.channel() == Channel::kBulk && (update.blocks & ~requested_[update.chunk.value]) != 0;
+  }
+  world_.pace.handle_payload(!bulk, bytes);
   return bulk;
 }
 

@@ -80,6 +80,7 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
   bool note_sent(LaneId lane, const wire::Frame& frame) override;
   void note_received(LaneId lane, const wire::Frame& frame) override;
   void note_closed(LaneId lane) override;
+  bool note_updates(LaneId lane, std::span<const wire::Update> updates);
   void set_missing(LaneId lane, bool missing);
 
   std::vector<BlockMask> requested_;  // By chunk.

@@ -199,6 +199,10 @@ void add_orphaned_handover(Dice dice, Plan& plan) {
   add(kCancel, kDestination, kSource, Stage::kPaused, dice.spread(1, 100));
 }
 
+void add_patches(Dice dice, Plan& plan) {
+  for (VmPlan& vm : plan.vms) vm.patch_share = dice.pick({0.0, 0.5, 1.0});
+}
+
 // Dirty logs and holes for some VMs, and the mishaps that come with a real kernel and VMM.
 void add_logs_and_shortages(Dice dice, Plan& plan) {
   if (dice.one_in(2)) plan.long_first_pass = {};
@@ -225,6 +229,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
   if (!plan.saturating) add_logs_and_shortages(Dice(guest::derive(seed, 80)), plan);
+  if (!plan.saturating) add_patches(Dice(guest::derive(seed, 90)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   if (!plan.saturating) add_orphaned_handover(Dice(guest::derive(seed, 79)), plan);
   return plan;

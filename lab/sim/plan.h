@@ -26,7 +26,8 @@ struct VmPlan {
   bool lend_pages = false;
   uint64_t state_bytes = 4 * kKiB;
   bool dirty_log = false;
-  double hole_share = 0;  // Of its small pages, at the start.
+  double hole_share = 0;   // Of its small pages, at the start.
+  double patch_share = 0;  // Of its changed blocks, those that have changed only in part.
   // Of a scenario. Its vCPUs replace those above.
   std::optional<guest::Workload> workload;
   Cap cap;

@@ -32,10 +32,10 @@ endfunction()
 plant(double_placement "placed once" transfer/receiver.cc
       "ledger_.is_sealed(page) || " "")
 plant(write_to_a_placed_page "no write after sealing" transfer/receiver.cc
-      "? ledger_.settled()[frame.chunk] :" "? 0 :")
+      "? ledger_.settled()[update.chunk] :" "? 0 :")
 plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver.cc
-      "frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks"
-      "frame.final ? ledger_.settled()[frame.chunk] : 0" 3048)
+      "final == frozen_ ? ledger_.settled()[update.chunk] : kAllBlocks"
+      "final ? ledger_.settled()[update.chunk] : 0" 3048)
 plant(dead_agent_heard "right memory" migration/destination.cc
       "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 190 3)
 plant(dropped_request "fault service" transfer/pending_faults.cc
@@ -106,3 +106,11 @@ plant(compared_and_never_sent "right memory" driver/outgoing.cc
       "vm_->compare(comparison->batch)" "comparison->batch.begin()->unchanged = kAllBlocks")
 plant(hash_pool_woken_once "it ends|fault service" transfer/sender.cc
       "pool_is_woken_[std::to_underlying(channel)] = false" "")
+plant(patch_not_checked "right memory" driver/receive_lane.cc
+      "!applied++->matches" "false")
+plant(mismatch_settled "right memory" migration/destination.cc
+      "receiver_.handle_mismatch(lane, update, blocks)" "")
+plant(mismatch_taken_for_delivered "right memory|it ends|fault service" transfer/sender.cc
+      "table_.release_part(piece, mismatch.blocks)" "")
+plant(patch_of_a_lost_block "no write after sealing" driver/receive_lane.cc
+      "(writable[i] & block.mask()) != 0" "true")

@@ -29,6 +29,7 @@ pageferry_library(agent
     migration/leaving_vm.cc
     migration/ledger_file.cc
     migration/migration.cc
+    migration/tags.cc
     migration/acceptor.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc

@@ -57,10 +57,10 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
                 .id = draw_random<MigrationId>(),
                 .peer = std::string_view(peer),
                 .lend_pages = request.lend_pages(),
+                .key = draw_random<FingerprintKey>(),
                 .address = std::string_view(address),
                 .urgent_port = port,
                 .bulk_port = static_cast<uint16_t>(bulk_port),
-                .key = draw_random<FingerprintKey>(),
                 .fixed_passes = request.has_precopy_passes() ? passes : -1,
                 .verify = request.verify(),
                 .max_rate = cap.value_or(Rate()),
@@ -483,7 +483,8 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                 .attempt = {draw_random<uint64_t>() | 1},
                 .peer = peer,
                 .lend_pages = hello.lend_pages,
-                .hole_bytes = hello.hole_bytes};
+                .hole_bytes = hello.hole_bytes,
+                .key = hello.key};
   auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);

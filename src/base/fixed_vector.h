@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 
@@ -20,6 +21,11 @@ class FixedVector {
   const T* begin() const { return items_.data(); }
   const T* end() const { return begin() + size_; }
 
+  T& operator[](size_t index) { return items_[checked(index)]; }
+  const T& operator[](size_t index) const { return items_[checked(index)]; }
+  bool operator==(const FixedVector& other) const { return std::ranges::equal(*this, other); }
+
+  void clear() { size_ = 0; }
   // There has to be room.
   void push_back(const T& value) {
     PF_CHECK(!full());
@@ -27,6 +33,11 @@ class FixedVector {
   }
 
  private:
+  size_t checked(size_t index) const {
+    PF_CHECK(index < size_);
+    return index;
+  }
+
   size_t size_ = 0;
   std::array<T, kCapacity> items_;
 };

@@ -14,6 +14,10 @@ inline constexpr uint64_t kBlockBytes = 4 * kKiB;
 inline constexpr uint64_t kChunkBlocks = 64;
 inline constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
 
+// A patch brings some of a block's slices.
+inline constexpr uint64_t kSliceBytes = 256;
+inline constexpr uint64_t kBlockSlices = kBlockBytes / kSliceBytes;
+
 // Where a chunk has few blocks to send, those of up to this many chunks leave together.
 inline constexpr size_t kMaxBatchChunks = 32;
 

@@ -4,13 +4,10 @@
 #include <span>
 
 #include "base/block_map.h"
+#include "base/fingerprint.h"
 #include "base/layout.h"
 
 namespace pageferry {
-
-// A keyed hash of one block. It is kept at the source, and never leaves it.
-using Fingerprint = std::array<uint64_t, 2>;
-using FingerprintKey = std::array<uint64_t, 2>;
 
 // The part of a ledger that speaks of blocks and pages, which is all that transfer sees
 // of it. It is a view of memory that outlives the agent, who may be killed between any two stores.

@@ -42,7 +42,6 @@ void ReceiveLane::run() {
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
     if (served) served = serve(*greeted->connection);
     frame_ = nullptr;
-    state_ = std::vector<std::byte>();
     core_.lock(lane_)->handle_lane_down(lane_, now());
     if (served) continue;
     context_.environment.log(Environment::Severity::kDebug, "lane down", served.error().message,
@@ -97,10 +96,11 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   if (!payload_read_) {
     const auto* chunk = std::get_if<wire::Chunk>(frame_);
     payload_read_ =
-        PF_TRY(chunk != nullptr ? read_chunk(connection, *chunk) : read_state(connection));
+        PF_TRY(chunk != nullptr ? read_chunk(connection, *chunk) : read_aside(connection));
     if (!payload_read_) return false;
   }
   if (wire::payload_bytes(*frame_) > 0 && !PF_TRY(connection.check_payload())) return false;
+  if (const auto* patches = std::get_if<wire::Patches>(frame_)) PF_TRY(apply(*patches));
   connection.excuse(kExcusedPerBlock * PF_TRY(finish()));
   return true;
 }
@@ -117,37 +117,91 @@ Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
   return {};
 }
 
-Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& chunk) {
-  std::optional<BlockMask> writable;
+Writable ReceiveLane::begin_write() {
+  std::optional<Writable> writable;
   while (!(writable = core_.lock(lane_)->begin_write(lane_))) runtime_.sleep(10us);
+  return *writable;
+}
 
-  Result<bool> done =
-      *writable != 0 ? write_chunk(connection, chunk, *writable) : read_blocks(connection, {}, 0);
-
+void ReceiveLane::end_write(bool wrote) {
   auto core = core_.lock(lane_);
   core->end_write(lane_);
-  if (*writable != 0 && !context_.vm->intact()) core->handle_memory_lost(now());
+  if (wrote && !context_.vm->intact()) core->handle_memory_lost(now());
+}
+
+Extent ReceiveLane::extent_of(ChunkIndex chunk, BlockRun run) const {
+  Extent whole = context_.layout.extent(ChunkRange{chunk, chunk + 1});
+  return {whole.region, whole.offset + run.offset(), run.bytes()};
+}
+
+// Small pages are allocated only when their data comes.
+Result<> ReceiveLane::allocate(ChunkIndex chunk, BlockMask blocks) {
+  if (blocks == 0 || context_.layout.page_bytes(chunk) != kBlockBytes) return {};
+  Result<> had;
+  for (BlockRun run : BlockRuns(blocks)) {
+    if (had) had = context_.vm->allocate(extent_of(chunk, run));
+  }
+  core_.lock(lane_)->handle_allocated(had, now());
+  return had;
+}
+
+void ReceiveLane::zero(ChunkIndex chunk, BlockMask blocks) {
+  for (BlockRun run : BlockRuns(blocks)) context_.vm->zero(extent_of(chunk, run));
+}
+
+Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& chunk) {
+  Writable writable = begin_write();
+  BlockMask blocks = writable.empty() ? 0 : writable[0];
+  Result<bool> done =
+      blocks != 0 ? write_chunk(connection, chunk, blocks) : read_blocks(connection, {}, 0);
+  end_write(blocks != 0);
   return done;
 }
 
 Result<bool> ReceiveLane::write_chunk(Connection& connection, const wire::Chunk& chunk,
                                       BlockMask writable) {
-  ArrivingVm& vm = *context_.vm;
-  auto [region, offset, bytes] = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
-  if (BlockMask blocks = std::exchange(unallocated_, 0) & writable;
-      blocks != 0 && context_.layout.page_bytes(chunk.chunk) == kBlockBytes) {
-    Result<> had;
-    for (BlockRun run : BlockRuns(blocks)) {
-      if (had) had = vm.allocate({region, offset + run.offset(), run.bytes()});
-    }
-    core_.lock(lane_)->handle_allocated(had, now());
-    PF_TRY(had);
-  }
-  if (!PF_TRY(read_blocks(connection, vm.memory({region, offset, bytes}), writable))) return false;
-  for (BlockRun run : BlockRuns(chunk.zeros & writable)) {
-    vm.zero({region, offset + run.offset(), run.bytes()});
-  }
+  PF_TRY(allocate(chunk.chunk, std::exchange(unallocated_, 0) & writable));
+  Extent extent = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
+  if (!PF_TRY(read_blocks(connection, context_.vm->memory(extent), writable))) return false;
+  zero(chunk.chunk, chunk.zeros & writable);
   return true;
+}
+
+Result<> ReceiveLane::apply(const wire::Patches& frame) {
+  Writable writable = begin_write();
+  bool writes = std::ranges::any_of(writable, std::identity());
+  Result<> written = writes ? write_patches(frame, writable) : Result<>();
+  end_write(writes);
+  return written;
+}
+
+Result<> ReceiveLane::write_patches(const wire::Patches& frame, const Writable& writable) {
+  FixedVector<BlockPatch, kChunkBlocks> patches;
+  std::span<const std::byte> input = std::span(aside_).first(frame.bytes);
+  for (size_t i = 0; i < frame.updates.size(); ++i) {
+    const wire::Update& update = frame.updates[i];
+    PF_TRY(allocate(update.chunk, update.data & writable[i]));
+    for (BlockMask left = update.data; left != 0; left &= left - 1) {
+      wire::Patch patch = PF_TRY(wire::take_patch(input));
+      BlockRun block = first_run(left & -left);
+      if ((writable[i] & block.mask()) != 0)
+        patches.push_back({extent_of(update.chunk, block), patch});
+    }
+  }
+  if (!input.empty()) return fail("a frame has more patches than blocks");
+
+  context_.vm->apply(patches);
+  const BlockPatch* applied = patches.begin();
+  for (size_t i = 0; i < frame.updates.size(); ++i) {
+    const wire::Update& update = frame.updates[i];
+    BlockMask wrong = 0;
+    for (BlockMask left = update.data & writable[i]; left != 0; left &= left - 1) {
+      if (!applied++->matches) wrong |= left & -left;
+    }
+    if (wrong != 0) core_.lock(lane_)->handle_mismatch(lane_, frame, i, wrong);
+    zero(update.chunk, update.zeros & writable[i]);
+  }
+  return {};
 }
 
 // Reads what has arrived of a chunk, and drops the blocks that this lane may not write.
@@ -169,11 +223,12 @@ Result<bool> ReceiveLane::read_blocks(Connection& connection, std::span<std::byt
   return true;
 }
 
-// A part is kept apart until it has been checked, since another lane may bring it too.
-Result<bool> ReceiveLane::read_state(Connection& connection) {
-  state_.resize(wire::payload_bytes(*frame_));
-  while (filled_ < state_.size()) {
-    size_t count = PF_TRY(connection.read_payload(std::span(state_).subspan(filled_)));
+// Patches and parts of the state are used only once they have been checked.
+Result<bool> ReceiveLane::read_aside(Connection& connection) {
+  uint64_t bytes = wire::payload_bytes(*frame_);
+  if (aside_.size() < bytes) aside_.resize(bytes);
+  while (filled_ < bytes) {
+    size_t count = PF_TRY(connection.read_payload(std::span(aside_).first(bytes).subspan(filled_)));
     if (count == 0) return false;
     filled_ += count;
   }
@@ -185,10 +240,10 @@ void ReceiveLane::store_state() {
   if (part != nullptr && core_.lock(lane_)->wants_state()) {
     context_.state.with([&](std::vector<std::byte>& state) {
       state.resize(part->state_bytes);
-      std::ranges::copy(state_, std::span(state).subspan(part->offset).begin());
+      std::ranges::copy(std::span(aside_).first(wire::payload_bytes(*frame_)),
+                        std::span(state).subspan(part->offset).begin());
     });
   }
-  state_ = std::vector<std::byte>();
 }
 
 // Returns how many blocks the frame has settled.

@@ -57,10 +57,17 @@ class ReceiveLane {
   Result<> send(Connection& connection, wire::Frame& frame);
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame, Instant arrival);
+  Writable begin_write();
+  void end_write(bool wrote);
+  Result<> allocate(ChunkIndex chunk, BlockMask blocks);
+  void zero(ChunkIndex chunk, BlockMask blocks);
+  Extent extent_of(ChunkIndex chunk, BlockRun run) const;
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
   Result<bool> write_chunk(Connection& connection, const wire::Chunk& chunk, BlockMask writable);
   Result<bool> read_blocks(Connection& connection, std::span<std::byte> memory, BlockMask writable);
-  Result<bool> read_state(Connection& connection);
+  Result<bool> read_aside(Connection& connection);
+  Result<> apply(const wire::Patches& frame);
+  Result<> write_patches(const wire::Patches& frame, const Writable& writable);
   void store_state();
   Result<int64_t> finish();
   Instant now() const { return runtime_.now(); }
@@ -78,9 +85,9 @@ class ReceiveLane {
   const wire::Frame* frame_ = nullptr;
   bool payload_read_ = false;
   BlockMask unread_ = 0;
-  BlockMask unallocated_ = 0;  // Small pages are allocated only when their data comes.
-  size_t filled_ = 0;          // Of the first unread block, or of the state.
-  std::vector<std::byte> state_;
+  BlockMask unallocated_ = 0;
+  size_t filled_ = 0;             // Of the first unread block, or of `aside_`.
+  std::vector<std::byte> aside_;  // A payload that is not read straight into the VM's memory.
   std::vector<PageRange> sealed_;
 };
 

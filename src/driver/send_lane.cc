@@ -93,7 +93,7 @@ Result<> SendLane::receive(Connection& connection) {
 Result<> SendLane::diff(Batch& batch) {
   Result<> read = reader_->diff(batch);
   auto core = core_.lock(lane_);
-  if (read) core->handle_diffed(lane_, batch);
+  if (read) core->handle_diffed(lane_, batch, reader_->patches().size());
   if (!read && read.error().kind == Error::Kind::kInvalid) core->handle_memory_lost(now());
   return read;
 }
@@ -116,9 +116,10 @@ Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
 Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
   PF_TRY(connection.send(frame));
   if (uint64_t bytes = wire::payload_bytes(frame); bytes > 0) {
-    uint64_t offset = std::get<wire::StatePart>(frame).offset;
-    std::span state = std::span(context_.state).subspan(offset, bytes);
-    PF_TRY(connection.send_payload(state));
+    const auto* part = std::get_if<wire::StatePart>(&frame);
+    PF_TRY(connection.send_payload(part != nullptr
+                                       ? std::span(context_.state).subspan(part->offset, bytes)
+                                       : reader_->patches()));
     PF_TRY(connection.end_payload());
   }
   PF_TRY(connection.flush());

@@ -19,7 +19,7 @@ void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version);
   if (!f.has_common_version()) return;
   io(f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes, f.lend_pages, f.only_asks,
-     f.hole_bytes);
+     f.hole_bytes, f.key);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
@@ -36,6 +36,8 @@ void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Prefetch& f) { io(f.chunks, f.weight); }
 void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
+void fields(auto& io, Patches& f) { io(f.sequence, f.final, f.bytes, f.updates); }
+void fields(auto& io, Mismatch& f) { io(f.sequence, f.chunk, f.blocks); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -62,6 +64,10 @@ class Writer {
   template <typename T>
   void put(const std::vector<T>& items) {
     put_list(std::span(items));
+  }
+  template <typename T, size_t N>
+  void put(const FixedVector<T, N>& items) {
+    put_list(std::span(items.begin(), items.end()));
   }
   template <typename T>
   void put(const std::optional<T>& value) {
@@ -110,6 +116,11 @@ class Reader {
   void get(std::vector<T>& items) {
     items.resize(kMaxRegions);
     items.resize(get_list(std::span(items)));
+  }
+  template <typename T, size_t N>
+  void get(FixedVector<T, N>& items) {
+    std::array<T, N> room;
+    for (const T& item : std::span(room).first(get_list(std::span<T>(room)))) items.push_back(item);
   }
   template <typename T>
   void get(std::optional<T>& value) {
@@ -161,9 +172,19 @@ bool is_sound(const Reject&) { return true; }
 bool is_sound(const Status& f) {
   return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted);
 }
-bool is_sound(const Chunk& f) {
+bool is_sound(const Update& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
 }
+bool is_sound(const Chunk& f) { return is_sound(f.update()); }
+bool is_sound(const Patches& f) {
+  uint64_t patches = 0;
+  for (const Update& update : f.updates) {
+    if (!is_sound(update)) return false;
+    patches += std::popcount(update.data);
+  }
+  return patches > 0 && patches <= kChunkBlocks && f.bytes > 0 && f.bytes <= kChunkBytes;
+}
+bool is_sound(const Mismatch& f) { return f.blocks != 0; }
 bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
 bool is_sound(const Ack& f) {
   uint64_t senders = f.rivals ? f.rivals->senders : 1;
@@ -190,8 +211,15 @@ void start_frame(Frame& frame, size_t type) {
 
 }  // namespace
 
+uint64_t Patches::saved_bytes() const {
+  uint64_t whole = 0;
+  for (const Update& update : updates) whole += bytes_of(update.data);
+  return whole - std::min<uint64_t>(whole, bytes);
+}
+
 uint64_t payload_bytes(const Frame& frame) {
   if (const auto* chunk = std::get_if<Chunk>(&frame)) return bytes_of(chunk->data);
+  if (const auto* patches = std::get_if<Patches>(&frame)) return patches->bytes;
   if (const auto* part = std::get_if<StatePart>(&frame)) {
     return std::min(kChunkBytes, part->state_bytes - part->offset);
   }
@@ -202,6 +230,8 @@ uint64_t link_bytes(const Frame& frame) {
   constexpr uint64_t kFixedBytes = 96;
   const auto* bitmap = std::get_if<CleanBitmap>(&frame);
   uint64_t bytes = bitmap != nullptr ? bitmap->masks.size_bytes() : payload_bytes(frame);
+  if (const auto* patches = std::get_if<Patches>(&frame))
+    bytes += patches->updates.size() * sizeof(Update);
   return kFixedBytes + bytes + bytes / kTlsRecordBytes * kTlsRecordOverhead;
 }
 

@@ -6,6 +6,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/fingerprint.h"
+#include "base/fixed_vector.h"
 #include "base/ids.h"
 #include "base/text.h"
 #include "base/units.h"
@@ -14,8 +16,8 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 3;
-inline constexpr uint16_t kOldestVersion = 3;  // That this agent can still speak.
+inline constexpr uint16_t kVersion = 4;
+inline constexpr uint16_t kOldestVersion = 4;  // That this agent can still speak.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -54,6 +56,7 @@ struct Hello {
   bool lend_pages = false;
   bool only_asks = false;   // For a dry run. Prospect or Reject answers it, and nothing begins.
   uint64_t hole_bytes = 0;  // Of its small pages. The destination needs no room for them.
+  FingerprintKey key{};     // With which the destination checks patched blocks.
 
   // If this is false, only the two versions have been read, and the rest may be laid out otherwise.
   bool has_common_version() const {
@@ -114,8 +117,18 @@ struct Status {
   bool operator==(const Status&) const = default;
 };
 
-// Brings `blocks` of one chunk up to date. Those in `data` follow the frame, those in `zeros` are
-// all zero, and the destination already holds the rest.
+// Brings `blocks` of one chunk up to date. Those in `data` are in the frame's payload, those in
+// `zeros` are all zero, and the destination already holds the rest.
+struct Update {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+  BlockMask data = 0;
+  BlockMask zeros = 0;
+
+  bool operator==(const Update&) const = default;
+};
+
+// An Update, which its blocks of data follow whole.
 struct Chunk {
   Sequence sequence;
   ChunkIndex chunk;
@@ -125,7 +138,31 @@ struct Chunk {
   bool final = false;  // The source is paused, so these blocks will never be sent differently.
   bool more = false;   // Another Chunk follows at once, and one Ack will do for both.
 
+  Update update() const { return {chunk, blocks, data, zeros}; }
   bool operator==(const Chunk&) const = default;
+};
+
+// Does the work of a batch of Chunks, for blocks that have changed only in part. A patch follows
+// the frame for each block in `data`: see patch.h.
+struct Patches {
+  Sequence sequence;
+  bool final = false;
+  uint32_t bytes = 0;  // Of the patches.
+  FixedVector<Update, kMaxBatchChunks> updates;
+
+  // How much more the blocks would take whole.
+  uint64_t saved_bytes() const;
+  bool operator==(const Patches&) const = default;
+};
+
+// These blocks lacked their fingerprints once they were patched, and have to be sent whole. It
+// comes before the Ack of that frame, which then stands for its other blocks.
+struct Mismatch {
+  Sequence sequence;
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+
+  bool operator==(const Mismatch&) const = default;
 };
 
 // The last scan found these blocks unwritten, so what precopy brought is final. There is a mask for
@@ -216,7 +253,7 @@ struct Prospect {
 
 // The order gives each its type number on the wire: add only at the end.
 using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request,
-                           Borrow, Prefetch, Prospect>;
+                           Borrow, Prefetch, Prospect, Patches, Mismatch>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

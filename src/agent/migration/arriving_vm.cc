@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "agent/host/host_facts.h"
+#include "agent/migration/patcher.h"
 #include "agent/migration/session_vm.h"
 #include "vmm/socket.h"
 #include "vmm/stripes.h"
@@ -135,6 +136,11 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     return {memory_.at(extent.region, extent.offset), extent.bytes};
   }
   void zero(Extent extent) override { memory_.zero(extent); }
+  void apply(std::span<driver::BlockPatch> patches) override {
+    for (driver::BlockPatch& one : patches) {
+      one.matches = patcher_.apply(one.patch, memory_.at(one.block.region, one.block.offset));
+    }
+  }
   bool intact() const override { return memory_.intact(); }
   void forbid_writes() override { memory_.forbid_writes(); }
   void discard_memory() override { memory_.discard(); }
@@ -161,6 +167,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
 
  private:
   const GuestMemory& memory_ = vm_->memory();
+  const Patcher patcher_{file_.ledger().record().key};
   const EventFd& stop_;
 };
 

@@ -9,7 +9,15 @@ bool is_zero(const std::byte* block) {
   return block[0] == std::byte{0} && std::memcmp(block, block + 1, kBlockBytes - 1) == 0;
 }
 
+bool has(BlockMask blocks, unsigned index) { return (blocks >> index & 1) != 0; }
+
 }  // namespace
+
+void Differ::begin_batch() {
+  used_ = given_ = 0;
+  data_.clear();
+  patches_ = {};
+}
 
 Changes Differ::diff(const Piece& piece, const std::byte* chunk,
                      std::span<Fingerprint, kChunkBlocks> fingerprints) {
@@ -21,15 +29,17 @@ Changes Differ::diff(const Piece& piece, const std::byte* chunk,
   for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
     unsigned index = std::countr_zero(left);
     const std::byte* block = chunk + index * kBlockBytes;
+    std::optional<Fingerprint> fingerprint;
+    if (has(piece.to_compare(), index)) fingerprint = hash_(block);
     // If the guest is writing the block right now, the next scan says so.
-    if ((piece.to_compare() >> index & 1) != 0 && hash_(block) == fingerprints[index]) continue;
+    if (fingerprint == fingerprints[index]) continue;
     if (!piece.final) {
       PF_CHECK(used_ < kChunkBlocks);
       block = static_cast<std::byte*>(std::memcpy(space().data(), block, kBlockBytes));
       ++used_;
-      fingerprints[index] = hash_(block);
+      fingerprint = fingerprints[index] = hash_(block);
     }
-    note(block, index, changes);
+    note(piece, index, block, fingerprint, changes);
   }
   return changes;
 }
@@ -39,32 +49,57 @@ Changes Differ::diff_copy(const Piece& piece, std::span<Fingerprint, kChunkBlock
   for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1, ++used_) {
     unsigned index = std::countr_zero(left);
     const std::byte* block = space().data();
-    bool comparable = (piece.to_compare() >> index & 1) != 0;
-    if (comparable || !piece.final) {
-      Fingerprint fingerprint = hash_(block);
-      if (comparable && fingerprint == fingerprints[index]) continue;
-      if (!piece.final) fingerprints[index] = fingerprint;
-    }
-    note(block, index, changes);
+    bool comparable = has(piece.to_compare(), index);
+    std::optional<Fingerprint> fingerprint;
+    if (comparable || !piece.final) fingerprint = hash_(block);
+    if (comparable && fingerprint == fingerprints[index]) continue;
+    if (!piece.final) fingerprints[index] = *fingerprint;
+    note(piece, index, block, fingerprint, changes);
   }
   return changes;
 }
 
-void Differ::note(const std::byte* block, unsigned index, Changes& changes) {
+void Differ::note(const Piece& piece, unsigned index, const std::byte* block,
+                  std::optional<Fingerprint> fingerprint, Changes& changes) {
+  wire::SliceMask slices = choose_slices(piece, index, block);
   if (is_zero(block)) {
     changes.zeros |= BlockMask{1} << index;
     return;
   }
-  PF_CHECK(found_ < data_.size());
-  data_[found_++] = block;
+  if (slices != wire::kAllSlices && !fingerprint) fingerprint = hash_(block);
+  data_.push_back({block, slices, fingerprint.value_or(Fingerprint{})});
   changes.data |= BlockMask{1} << index;
 }
 
+// A block without a fingerprint may hold anything at the destination.
+wire::SliceMask Differ::choose_slices(const Piece& piece, unsigned index, const std::byte* block) {
+  bool is_known = has(piece.comparable, index);
+  if (tags_ == nullptr || (piece.final && !is_known)) return wire::kAllSlices;
+  uint64_t number = piece.chunk.value * kChunkBlocks + index;
+  tags_->prefetch(number);
+  Tags tags = tags_of(block, number);
+  wire::SliceMask slices = is_known ? slices_to_send(tags_->load(number), tags) : wire::kAllSlices;
+  if (!piece.final) tags_->store(number, tags);
+  return slices;
+}
+
+void Differ::end_batch() {
+  uint64_t bytes = 0;
+  for (const Changed& changed : data_) bytes += wire::patch_bytes(changed.slices);
+  if (!wire::are_worth_patching(data_.size(), bytes)) return;
+
+  std::span<std::byte> space = *patch_space_;
+  patches_ = space.first(bytes);
+  for (const Changed& changed : data_) {
+    space = wire::put_patch(space, changed.slices, changed.fingerprint, changed.block);
+  }
+}
+
 std::span<const std::byte> Differ::take_data(size_t blocks) {
-  PF_CHECK(blocks > 0 && given_ + blocks <= found_);
-  const std::byte* start = data_[given_];
+  PF_CHECK(blocks > 0 && given_ + blocks <= data_.size());
+  const std::byte* start = data_[given_].block;
   size_t count = 1;
-  while (count < blocks && data_[given_ + count] == start + count * kBlockBytes) ++count;
+  while (count < blocks && data_[given_ + count].block == start + count * kBlockBytes) ++count;
   given_ += count;
   return {start, count * kBlockBytes};
 }

@@ -4,16 +4,20 @@
 #include <span>
 
 #include "agent/migration/fingerprinter.h"
+#include "agent/migration/tags.h"
+#include "base/fixed_vector.h"
 #include "core/transfer/block_table.h"
 
 namespace pageferry {
 
-// Finds out which blocks of a batch have to travel, and where they lie. Each lane has its own.
+// Finds out which blocks of a batch have to travel, and which of their slices. Each lane has its
+// own.
 class Differ {
  public:
-  explicit Differ(const FingerprintKey& key) : hash_(key) {}
+  // Without `tags`, which outlive it, blocks always travel whole.
+  explicit Differ(const FingerprintKey& key, TagStore* tags = nullptr) : hash_(key), tags_(tags) {}
 
-  void begin_batch() { used_ = found_ = given_ = 0; }
+  void begin_batch();
 
   // `chunk` is the guest's memory. In precopy, this brings `fingerprints` up to date, and copies
   // the blocks that have changed, so that the guest cannot write between hashing and sending.
@@ -25,20 +29,32 @@ class Differ {
   std::span<std::byte> space() { return std::span(*copy_).subspan(used_ * kBlockBytes); }
   Changes diff_copy(const Piece& piece, std::span<Fingerprint, kChunkBlocks> fingerprints);
 
-  // The next of the batch's blocks of data, or several that lie side by side, but at most `blocks`.
+  // Makes patches of the batch's blocks of data, if that saves enough.
+  void end_batch();
+  std::span<const std::byte> patches() const { return patches_; }
+  // Otherwise, the next of those blocks, or several that lie side by side, but at most `blocks`.
   std::span<const std::byte> take_data(size_t blocks);
 
  private:
-  struct alignas(kBlockBytes) Copy : std::array<std::byte, kChunkBytes> {};
+  struct alignas(kBlockBytes) Buffer : std::array<std::byte, kChunkBytes> {};
+  struct Changed {
+    const std::byte* block;
+    wire::SliceMask slices;
+    Fingerprint fingerprint;  // Unless it is sent whole.
+  };
 
-  void note(const std::byte* block, unsigned index, Changes& changes);
+  void note(const Piece& piece, unsigned index, const std::byte* block,
+            std::optional<Fingerprint> fingerprint, Changes& changes);
+  wire::SliceMask choose_slices(const Piece& piece, unsigned index, const std::byte* block);
 
   const Fingerprinter hash_;
-  const std::unique_ptr<Copy> copy_ = std::make_unique_for_overwrite<Copy>();
+  TagStore* const tags_;
+  const std::unique_ptr<Buffer> copy_ = std::make_unique_for_overwrite<Buffer>();
+  const std::unique_ptr<Buffer> patch_space_ = std::make_unique_for_overwrite<Buffer>();
   size_t used_ = 0;  // Blocks of the copy.
-  std::array<const std::byte*, kChunkBlocks> data_;
-  size_t found_ = 0;
+  FixedVector<Changed, kChunkBlocks> data_;
   size_t given_ = 0;
+  std::span<const std::byte> patches_;
 };
 
 }  // namespace pageferry

@@ -6,7 +6,7 @@
 
 namespace pageferry {
 
-// A keyed universal hash of one block. Neither fingerprints nor their key leave the host, so a
+// A keyed universal hash of one block. Only the two agents see fingerprints or their key, so a
 // guest that tries to make two blocks collide succeeds less than once in 2^125 times.
 //
 // It is built like the hashes of UMAC and Adiantum: four passes of NH shrink the block to 32 bytes

@@ -11,16 +11,19 @@ using Done = driver::Vmm::Done;
 
 class MemoryReader final : public driver::BatchReader {
  public:
-  MemoryReader(const GuestMemory& memory, const Ledger& ledger, const FingerprintKey& key)
-      : memory_(memory), ledger_(ledger), differ_(key) {}
+  MemoryReader(const GuestMemory& memory, const Ledger& ledger, const FingerprintKey& key,
+               TagStore* tags)
+      : memory_(memory), ledger_(ledger), differ_(key, tags) {}
 
   Result<> diff(Batch& batch) override {
     differ_.begin_batch();
     used_mapping_ = false;
     for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
+    differ_.end_batch();
     return check_data();
   }
 
+  std::span<const std::byte> patches() const override { return differ_.patches(); }
   std::span<const std::byte> take_data(size_t blocks) override { return differ_.take_data(blocks); }
 
   // A mapping that has broken reads as zeros, which must not pass for the guest's.
@@ -129,7 +132,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
     return pageferry::next_data(vm_->memory().files()[region], offset);
   }
   std::unique_ptr<driver::BatchReader> make_reader() override {
-    return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_);
+    return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_, &tags_);
   }
   void compare(Batch& batch) const override {
     for (Piece& piece : batch) comparer_.compare(piece, vm_->memory());
@@ -152,6 +155,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
  private:
   const FingerprintKey key_ = file_.ledger().record().key;
+  TagStore tags_{file_.layout().chunk_limit().value * kChunkBlocks};
   const Comparer comparer_{file_.ledger()};
 };
 

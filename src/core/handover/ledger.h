@@ -32,13 +32,13 @@ struct Record {
   uint8_t has_asked_to_keep = 0;  // The destination has, so the source may have run the VM again.
   uint64_t span_bytes = 0;        // Chosen by the first destination that lends.
   uint64_t hole_bytes = 0;        // As the source's first Hello said.
+  FingerprintKey key{};
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;
   uint16_t urgent_port = 0;
   uint16_t bulk_port = 0;
   Epoch epoch;
-  FingerprintKey key{};
   int64_t fixed_passes = -1;  // Negative: precopy ends when it no longer pays.
   uint32_t passes = 0;
   uint32_t progress_at_pause = 0;

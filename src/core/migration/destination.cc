@@ -69,6 +69,12 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
     if (auto frame = placement_->poll_lane(lane, lane_status_.up(), now)) return *frame;
   }
+  if (std::vector<wire::Mismatch>& mismatches = lanes_[lane.value].mismatches;
+      !mismatches.empty()) {
+    wire::Mismatch mismatch = mismatches.back();
+    mismatches.pop_back();
+    return mismatch;
+  }
   if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
   if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
   return Wait{lane_status_.next_heartbeat(lane)};
@@ -89,19 +95,43 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
 
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   const auto* part = std::get_if<wire::StatePart>(&frame);
-  bool payload =
-      chunk != nullptr || part != nullptr || std::holds_alternative<wire::CleanBitmap>(frame);
+  const auto* patches = std::get_if<wire::Patches>(&frame);
+  bool payload = chunk != nullptr || patches != nullptr || part != nullptr ||
+                 std::holds_alternative<wire::CleanBitmap>(frame);
   if (!payload || stage() == kPreparing)
     return fail("the source sent a frame that is out of place");
+  if (lanes_[lane.value].mismatches.size() > kMaxFlights * kMaxBatchChunks)
+    return fail("the source does not listen");
   if (part != nullptr && !state_parts_.admit(*part)) return fail("the state has changed its size");
 
   if (!std::exchange(lanes_[lane.value].in_batch, chunk != nullptr && chunk->more)) {
     lanes_[lane.value].arrival = now - unread_for;
   }
-  if (!has_ended(stage())) received_bytes_ += wire::link_bytes(frame);
   // With no claim, the payload of a frame that comes after the end is read and dropped.
-  if (chunk == nullptr || has_ended(stage())) return {};
-  return receiver_.begin_chunk(lane, *chunk);
+  if (has_ended(stage())) return receiver_.begin_frame(lane, {}, false, {});
+  received_bytes_ += wire::link_bytes(frame);
+  if (patches != nullptr) {
+    saved_bytes_ += patches->saved_bytes();
+    return receiver_.begin_frame(lane, patches->sequence, patches->final, patches->updates);
+  }
+  if (chunk == nullptr) return {};
+  return receiver_.begin_frame(lane, chunk->sequence, chunk->final, std::array{chunk->update()});
+}
+
+void Destination::handle_mismatch(LaneId lane, const wire::Patches& frame, size_t update,
+                                  BlockMask blocks) {
+  receiver_.handle_mismatch(lane, update, blocks);
+  lanes_[lane.value].mismatches.push_back({frame.sequence, frame.updates[update].chunk, blocks});
+}
+
+void Destination::finish_updates(LaneId lane, std::span<const wire::Update> updates,
+                                 std::vector<PageRange>& sealed, Instant now) {
+  for (size_t i = 0; i < updates.size(); ++i) {
+    sealed_by_update_.clear();
+    receiver_.finish_update(lane, i, sealed_by_update_);
+    placement_->handle_settled({updates[i].chunk, updates[i].chunk + 1}, sealed_by_update_, now);
+    sealed.insert(sealed.end(), sealed_by_update_.begin(), sealed_by_update_.end());
+  }
 }
 
 void Destination::finish_state(Instant now) {
@@ -133,8 +163,10 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   Sequence sequence;
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     sequence = chunk->sequence;
-    receiver_.finish_chunk(lane, sealed);
-    placement_->handle_settled({chunk->chunk, chunk->chunk + 1}, sealed, now);
+    finish_updates(lane, std::array{chunk->update()}, sealed, now);
+  } else if (const auto* patches = std::get_if<wire::Patches>(&frame)) {
+    sequence = patches->sequence;
+    finish_updates(lane, patches->updates, sealed, now);
   } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
     sequence = bitmap->sequence;
     PF_TRY(receiver_.handle_clean_bitmap(*bitmap, sealed));
@@ -299,6 +331,7 @@ Summary Destination::summary(Instant now) const {
           .lending = placement_->figures(),
           .resumed = began_after_handover_ ? kNever : handover_.resumed(),
           .transferred_bytes = received_bytes_,
+          .saved_bytes = saved_bytes_,
           .reconnects = lane_status_.reconnects(),
           .placed_twice = placed_twice_,
           .waiting_vcpus = has_ended(stage()) ? 0 : stalls_.waiting(),

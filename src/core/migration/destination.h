@@ -33,12 +33,14 @@ class Destination {
   DestinationStep poll_lane(LaneId lane, Instant now);
 
   // Each frame is begun when it has been decoded, and finished once its payload is in and checked.
-  // A chunk's payload is written between begin_write() and end_write(), in any number of goes.
+  // Guest memory is written between begin_write() and end_write(), in any number of goes.
   // `unread_for` is how long it lay in this host before that, for which the link is not to blame.
   Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
                        Duration unread_for = {});
-  std::optional<BlockMask> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
+  std::optional<Writable> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
   void end_write(LaneId lane);
+  // These blocks of one of the frame's updates lacked their fingerprints once they were patched.
+  void handle_mismatch(LaneId lane, const wire::Patches& frame, size_t update, BlockMask blocks);
   // How allocating small pages for a chunk went. A shortage ends precopy. Once the VM is paused it
   // is waited out: the lane goes down, and its chunk comes again. kInvalid is no shortage: the
   // memory was cut short.
@@ -100,11 +102,14 @@ class Destination {
     Instant greeted;
     Instant arrival;  // Of the frame that has begun, or of the first of its batch.
     bool in_batch = false;
+    std::vector<wire::Mismatch> mismatches;  // They go before the acknowledgement.
     std::optional<wire::Ack> ack;
   };
 
   Result<> handle_status(const wire::Status& status, Instant now);
   wire::Status status_for(LaneId lane);
+  void finish_updates(LaneId lane, std::span<const wire::Update> updates,
+                      std::vector<PageRange>& sealed, Instant now);
   void finish_state(Instant now);
   void leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed);
   void drop(LaneId lane, Instant now);
@@ -131,10 +136,12 @@ class Destination {
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
 
   uint64_t placing_ = 0;
-  std::vector<ChunkRange> unplaced_;  // Each has sealed pages that nobody is placing.
-  std::vector<bool> mapped_;          // By page. It may lack some that are.
-  uint64_t placed_twice_ = 0;         // Pages that a frame sealed after they had been mapped.
+  std::vector<PageRange> sealed_by_update_;  // Kept only to spare allocating it.
+  std::vector<ChunkRange> unplaced_;         // Each has sealed pages that nobody is placing.
+  std::vector<bool> mapped_;                 // By page. It may lack some that are.
+  uint64_t placed_twice_ = 0;  // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
+  uint64_t saved_bytes_ = 0;
   wire::Progress progress_;
   std::optional<wire::Reason> shortage_;
 };

@@ -43,12 +43,14 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .may_begin = handover_.may_begin(),
           .vm = vm,
           .shapes = {shapes.begin(), shapes.end()},
-          .lend_pages = record.lend_pages != 0};
+          .lend_pages = record.lend_pages != 0,
+          .key = record.key};
 }
 
 Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now) {
   const auto* ack = std::get_if<wire::Ack>(&frame);
   const auto* request = std::get_if<wire::Request>(&frame);
+  const auto* mismatch = std::get_if<wire::Mismatch>(&frame);
   bool carrying = lanes_[lane.value].carrying;
 
   if (const auto* status = std::get_if<wire::Status>(&frame)) {
@@ -59,6 +61,8 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     return {};
   } else if (ack != nullptr && carrying) {
     PF_TRY(sender_.handle_ack(lane, *ack, now));
+  } else if (mismatch != nullptr && carrying) {
+    PF_TRY(sender_.handle_mismatch(lane, *mismatch));
   } else if (request != nullptr && carrying && table_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);
@@ -339,6 +343,7 @@ Summary Source::summary(Instant now) const {
           .lending = lending_,
           .resumed = began_after_handover_ ? kNever : handover_.peer_resumed(),
           .transferred_bytes = sender_.sent_bytes(),
+          .saved_bytes = sender_.saved_bytes(),
           .reconnects = lane_status_.reconnects(),
           .dirty_rate = passes_.dirty_rate(),
           .host_max_rate = link_.limit().rate(),

@@ -31,7 +31,9 @@ class Source {
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
   Reconnector::Need need_for(LaneId lane) const;
   SourceStep poll_lane(LaneId lane, Instant now);
-  void handle_diffed(LaneId lane, const Batch& batch) { sender_.handle_diffed(lane, batch); }
+  void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0) {
+    sender_.handle_diffed(lane, batch, patch_bytes);
+  }
 
   // The host's hash pool. Each comparison has to be handed back, even if it could not be made.
   std::optional<Comparison> poll_comparison(Channel channel);

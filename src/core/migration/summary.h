@@ -18,6 +18,7 @@ struct Summary {
   // At the destination, as far as this side knows. One that restarts after the handover does not.
   Instant resumed = kNever;
   uint64_t transferred_bytes = 0;
+  uint64_t saved_bytes = 0;  // By sending patches in place of whole blocks.
   uint32_t reconnects = 0;
   uint64_t placed_twice = 0;
   std::optional<Rate> dirty_rate;

@@ -66,7 +66,8 @@ class TestPair : public testing::Test {
     return finish(lane, frame);
   }
   BlockMask finish(LaneId lane, const wire::Frame& frame) {
-    BlockMask written = destination_->begin_write(lane).value();
+    Writable writable = destination_->begin_write(lane).value();
+    BlockMask written = writable.empty() ? 0 : writable[0];
     destination_->end_write(lane);
     std::vector<PageRange> sealed;
     EXPECT_TRUE(destination_->finish_frame(lane, frame, sealed, now_));

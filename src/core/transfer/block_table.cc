@@ -203,7 +203,6 @@ void BlockTable::release(const Piece& piece) {
 }
 
 void BlockTable::release_part(Piece& piece, BlockMask blocks) {
-  PF_CHECK(piece.final);
   ++pieces_taken_;
   release({piece.chunk, piece.blocks & blocks});
   piece.blocks &= ~blocks;

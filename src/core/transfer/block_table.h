@@ -120,8 +120,13 @@ class BlockTable {
   // Each piece ends in one of these two ways.
   void handle_delivered(const Piece& piece);
   void release(const Piece& piece);
-  // Releases some blocks of a final piece that is in flight, and takes them out of it.
+  // Releases some blocks of a piece that is in flight, and takes them out of it. In precopy, the
+  // destination has to be done with them.
   void release_part(Piece& piece, BlockMask blocks);
+  // What the destination holds of these blocks is no longer known.
+  void forget_fingerprints(ChunkIndex chunk, BlockMask blocks) {
+    ledger_.fingerprinted()[chunk] &= ~blocks;
+  }
 
   // The next chunks that the last scan has clean blocks in, and the same two ends for them. It may
   // give none although has_clean_bitmap(), to keep each call short.

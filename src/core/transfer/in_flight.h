@@ -26,6 +26,7 @@ struct InFlight {
   Priority priority;
   uint64_t payload_bytes = 0;  // Of a batch that has been examined.
   size_t empty_frames = 0;     // Those of its frames that have no payload.
+  bool patched = false;        // The batch is one frame of Patches.
   bool held = false;           // By the link scheduler.
   Sequence first;              // Of its frames,
   Sequence sequence;           // and the last.

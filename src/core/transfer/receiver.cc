@@ -10,7 +10,19 @@ void append(std::vector<PageRange>& runs, PageRange pages) {
 }
 
 Receiver::Receiver(BlockLedger& ledger)
-    : ledger_(ledger), layout_(ledger.layout()), may_hold_data_(layout_.chunk_limit().value) {}
+    : ledger_(ledger),
+      layout_(ledger.layout()),
+      claim_counts_(layout_.chunk_limit().value),
+      may_hold_data_(layout_.chunk_limit().value) {}
+
+void Receiver::for_each_claim(ChunkIndex chunk, auto use) {
+  if (claim_counts_[chunk.value] == 0) return;
+  for (auto& claims : claims_) {
+    for (Claim& claim : claims) {
+      if (claim.chunk == chunk) use(claim);
+    }
+  }
+}
 
 void Receiver::recover() {
   may_hold_data_.assign(may_hold_data_.size(), true);
@@ -27,49 +39,70 @@ void Receiver::recover() {
 
 void Receiver::freeze() {
   if (std::exchange(frozen_, true)) return;
-  for (LaneId lane : claiming_) revoke(lane);
+  for (LaneId lane : LaneSet::all()) revoke(lane);
 }
 
-Result<> Receiver::begin_chunk(LaneId lane, const wire::Chunk& frame) {
-  PF_CHECK(claims_[lane.value].writing == 0);
-  if (!layout_.contains(frame.chunk, frame.blocks)) return fail("a chunk is out of range");
-  if (frame.final) freeze();
-  if (frame.data != 0) may_hold_data_[frame.chunk.value] = true;
-
-  Claim claim{frame.sequence, frame.chunk, frame.final ? frame.blocks : 0,
-              frame.data | frame.zeros};
-  claim.lose(frame.final == frozen_ ? ledger_.settled()[frame.chunk] : kAllBlocks);
-  for (LaneId rival_lane : claiming_) {
-    Claim& rival = claims_[rival_lane.value];
-    if (rival.chunk != claim.chunk) continue;
-    (rival.sequence < claim.sequence ? rival : claim).lose(rival.writes & claim.writes);
+Result<> Receiver::begin_frame(LaneId lane, Sequence sequence, bool final,
+                               std::span<const wire::Update> updates) {
+  drop_claims(lane);
+  for (const wire::Update& update : updates) {
+    if (!layout_.contains(update.chunk, update.blocks)) return fail("a chunk is out of range");
   }
-  claims_[lane.value] = claim;
-  claiming_.add(lane);
+  if (final) freeze();
+
+  for (const wire::Update& update : updates) {
+    if (update.data != 0) may_hold_data_[update.chunk.value] = true;
+    Claim claim{sequence, update.chunk, final ? update.blocks : 0, update.data | update.zeros};
+    claim.lose(final == frozen_ ? ledger_.settled()[update.chunk] : kAllBlocks);
+    for_each_claim(claim.chunk, [&](Claim& rival) {
+      (rival.sequence < claim.sequence ? rival : claim).lose(rival.writes & claim.writes);
+    });
+    claims_[lane.value].push_back(claim);
+    ++claim_counts_[claim.chunk.value];
+  }
   return {};
 }
 
-std::optional<BlockMask> Receiver::begin_write(LaneId lane) {
-  Claim& claim = claims_[lane.value];
-  for (const Claim& other : claims_) {
-    if (other.chunk == claim.chunk && (other.writing & claim.writes) != 0) return {};
+void Receiver::drop_claims(LaneId lane) {
+  for (const Claim& claim : claims_[lane.value]) {
+    PF_CHECK(claim.writing == 0);
+    --claim_counts_[claim.chunk.value];
   }
-  return claim.writing = claim.writes;
+  claims_[lane.value].clear();
 }
 
-bool Receiver::is_writing() const { return std::ranges::any_of(claims_, &Claim::writing); }
+std::optional<Writable> Receiver::begin_write(LaneId lane) {
+  for (const Claim& claim : claims_[lane.value]) {
+    if (claim_counts_[claim.chunk.value] == 1) continue;
+    BlockMask writing = 0;
+    for_each_claim(claim.chunk, [&](const Claim& other) { writing |= other.writing; });
+    if ((writing & claim.writes) != 0) return {};
+  }
+  Writable writable;
+  for (Claim& claim : claims_[lane.value]) writable.push_back(claim.writing = claim.writes);
+  return writable;
+}
+
+void Receiver::end_write(LaneId lane) {
+  for (Claim& claim : claims_[lane.value]) claim.writing = 0;
+}
+
+bool Receiver::is_writing() const {
+  return std::ranges::any_of(
+      claims_, [](const auto& claims) { return std::ranges::any_of(claims, &Claim::writing); });
+}
 
 void Receiver::revoke(LaneId lane) {
-  claims_[lane.value].lose(kAllBlocks);
-  claiming_.remove(lane);
+  for (Claim& claim : claims_[lane.value]) claim.lose(kAllBlocks);
 }
 
-void Receiver::finish_chunk(LaneId lane, std::vector<PageRange>& sealed) {
-  PF_CHECK(claims_[lane.value].writing == 0);
-  Claim claim = claims_[lane.value];
-  revoke(lane);
-  if (claim.settles == 0) return;
-  settle(claim.chunk, {&claim.settles, 1});
+void Receiver::finish_update(LaneId lane, size_t update, std::vector<PageRange>& sealed) {
+  Claim& claim = claims_[lane.value][update];
+  PF_CHECK(claim.writing == 0);
+  BlockMask settles = claim.settles;
+  claim.lose(kAllBlocks);
+  if (settles == 0) return;
+  settle(claim.chunk, {&settles, 1});
   seal({claim.chunk, claim.chunk + 1}, sealed);
 }
 
@@ -95,25 +128,19 @@ void Receiver::settle(ChunkIndex first, std::span<const BlockMask> masks) {
   // No frame of precopy can write any more.
   PF_CHECK(frozen_);
   ChunkRange chunks{first, first + masks.size()};
-  bool contested = std::ranges::any_of(claims_, [&](const Claim& claim) {
-    return chunks.contains(claim.chunk) && (claim.writes | claim.writing) != 0;
-  });
   BlockMap settled = ledger_.settled();
   uint64_t bytes = 0;
   for (ChunkIndex chunk = first; chunk < chunks.limit; ++chunk) {
-    BlockMask blocks = masks[chunk - first] & ~settled[chunk];
-    if (contested) blocks &= ~being_written(chunk);
+    BlockMask blocks = masks[chunk - first] & ~settled[chunk] & ~being_written(chunk);
     bytes += bytes_of(blocks);
     settled[chunk] |= blocks;
   }
   settled_bytes_ += bytes;
 }
 
-BlockMask Receiver::being_written(ChunkIndex chunk) const {
+BlockMask Receiver::being_written(ChunkIndex chunk) {
   BlockMask blocks = 0;
-  for (const Claim& claim : claims_) {
-    if (claim.chunk == chunk) blocks |= claim.writes | claim.writing;
-  }
+  for_each_claim(chunk, [&](const Claim& claim) { blocks |= claim.writes | claim.writing; });
   return blocks;
 }
 

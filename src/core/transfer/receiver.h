@@ -13,6 +13,9 @@ namespace pageferry {
 // Adds pages to runs that all lie in their region.
 void append(std::vector<PageRange>& runs, PageRange pages);
 
+// For each update of a frame, the blocks that its lane may write.
+using Writable = FixedVector<BlockMask, kMaxBatchChunks>;
+
 // Decides which lane may write which blocks of the destination's memory, and when a page is whole.
 //
 // A block has one writer at a time, and none once it is settled. Of two frames for a block the
@@ -30,17 +33,22 @@ class Receiver {
   void freeze();
   bool frozen() const { return frozen_; }
 
-  Result<> begin_chunk(LaneId lane, const wire::Chunk& chunk);
-  // The blocks that the lane may write until end_write(), or nothing while a lane that has lost
-  // some of them is still copying. That does not last.
-  std::optional<BlockMask> begin_write(LaneId lane);
-  void end_write(LaneId lane) { claims_[lane.value].writing = 0; }
+  Result<> begin_frame(LaneId lane, Sequence sequence, bool final,
+                       std::span<const wire::Update> updates);
+  // What the lane may write until end_write(), or nothing while a lane that has lost some of it is
+  // still copying. That does not last.
+  std::optional<Writable> begin_write(LaneId lane);
+  void end_write(LaneId lane);
+  // Patching has not made these blocks of the frame's `update` right, so they are not settled.
+  void handle_mismatch(LaneId lane, size_t update, BlockMask blocks) {
+    claims_[lane.value][update].lose(blocks);
+  }
   bool is_writing() const;
   // The lane will not finish its frame.
   void revoke(LaneId lane);
 
   // These two add the pages that they have sealed to `sealed`. Each page is sealed once.
-  void finish_chunk(LaneId lane, std::vector<PageRange>& sealed);
+  void finish_update(LaneId lane, size_t update, std::vector<PageRange>& sealed);
   Result<> handle_clean_bitmap(const wire::CleanBitmap& bitmap, std::vector<PageRange>& sealed);
 
   uint64_t missing_bytes() const;
@@ -61,16 +69,18 @@ class Receiver {
     }
   };
 
+  void drop_claims(LaneId lane);
+  void for_each_claim(ChunkIndex chunk, auto use);
   void settle(ChunkIndex first, std::span<const BlockMask> masks);
-  BlockMask being_written(ChunkIndex chunk) const;
+  BlockMask being_written(ChunkIndex chunk);
   void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
   void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
 
   BlockLedger& ledger_;
   const Layout& layout_;
-  std::array<Claim, LaneId::kCount> claims_;
-  LaneSet claiming_;
-  std::vector<bool> may_hold_data_;  // By chunk.
+  std::array<FixedVector<Claim, kMaxBatchChunks>, LaneId::kCount> claims_;  // Of the latest frames.
+  std::vector<uint16_t> claim_counts_;  // By chunk. They spare nearly every search of the claims.
+  std::vector<bool> may_hold_data_;     // By chunk.
   uint64_t settled_bytes_ = 0;
   bool frozen_ = false;
 };

@@ -12,16 +12,20 @@ using testing::IsEmpty;
 class ReceiverTest : public testing::Test {
  protected:
   void begin(LaneId lane, uint64_t sequence, uint64_t chunk, BlockMask data, bool final = true) {
-    ASSERT_TRUE(receiver_.begin_chunk(lane, {{sequence}, {chunk}, data, data, 0, final}));
+    ASSERT_TRUE(receiver_.begin_frame(lane, {sequence}, final, {{{{chunk}, data, data}}}));
+  }
+  std::optional<BlockMask> begin_write(LaneId lane) {
+    std::optional<Writable> writable = receiver_.begin_write(lane);
+    return writable ? std::optional((*writable)[0]) : std::nullopt;
   }
   std::optional<BlockMask> write(LaneId lane) {
-    std::optional<BlockMask> blocks = receiver_.begin_write(lane);
+    std::optional<BlockMask> blocks = begin_write(lane);
     receiver_.end_write(lane);
     return blocks;
   }
   std::vector<PageRange> finish(LaneId lane) {
     std::vector<PageRange> sealed;
-    receiver_.finish_chunk(lane, sealed);
+    receiver_.finish_update(lane, 0, sealed);
     return sealed;
   }
   Result<std::vector<PageRange>> keep(uint64_t first, const std::vector<BlockMask>& masks) {
@@ -64,7 +68,7 @@ TEST_F(ReceiverTest, TheLaterFrameWinsWhicheverBeginsFirst) {
 
 TEST_F(ReceiverTest, TheWinnerWaitsOnlyWhileTheLoserIsCopying) {
   begin(kBulkLane, 1, 8, 0b111);
-  EXPECT_EQ(receiver_.begin_write(kBulkLane), 0b111);
+  EXPECT_EQ(begin_write(kBulkLane), 0b111);
   begin(kUrgentLane, 2, 8, 0b001);
   EXPECT_EQ(write(kUrgentLane), std::nullopt);
   receiver_.end_write(kBulkLane);
@@ -79,13 +83,13 @@ TEST_F(ReceiverTest, ABlockIsNotKeptWhileALaneMayWriteIt) {
 
 TEST_F(ReceiverTest, NorWhileALaneThatHasLostItIsStillCopying) {
   begin(kBulkLane, 1, 8, 0b010, false);
-  EXPECT_EQ(receiver_.begin_write(kBulkLane), 0b010);
+  EXPECT_EQ(begin_write(kBulkLane), 0b010);
   EXPECT_THAT(keep(8, {0b010}).value(), IsEmpty());
 }
 
 TEST_F(ReceiverTest, RefusesWhatIsOutOfRange) {
-  EXPECT_FALSE(receiver_.begin_chunk(kBulkLane, {.chunk = {9}, .blocks = 1}));
-  EXPECT_FALSE(receiver_.begin_chunk(kBulkLane, {.chunk = {8}, .blocks = 0b1000}));
+  EXPECT_FALSE(receiver_.begin_frame(kBulkLane, {}, false, {{{.chunk = {9}, .blocks = 1}}}));
+  EXPECT_FALSE(receiver_.begin_frame(kBulkLane, {}, false, {{{.chunk = {8}, .blocks = 0b1000}}}));
   EXPECT_FALSE(keep(8, {0b1000}));
   EXPECT_FALSE(keep(7, {1, 1}));
   EXPECT_FALSE(keep(UINT64_MAX, {1, 1}));

@@ -24,6 +24,14 @@ bool holds(const Payload& payload, auto is_meant) {
   return batch != nullptr && std::ranges::any_of(*batch, is_meant);
 }
 
+wire::Patches patches_of(const Batch& batch, const InFlight& flight) {
+  wire::Patches frame{flight.sequence, batch[0].final, static_cast<uint32_t>(flight.payload_bytes)};
+  for (const Piece& piece : batch) {
+    frame.updates.push_back({piece.chunk, piece.blocks, piece.changes.data, piece.changes.zeros});
+  }
+  return frame;
+}
+
 uint64_t link_bytes(const SourceStep& step) {
   if (const auto* frame = std::get_if<wire::Frame>(&step)) return wire::link_bytes(*frame);
   uint64_t bytes = 0;
@@ -181,11 +189,35 @@ void Sender::learn(const InFlight& flight, const wire::Ack& ack, Instant now) {
   }
 }
 
-void Sender::handle_diffed(LaneId lane, const Batch& batch) {
+// A block without a fingerprint is sent whole. That has to hold even if the flight has been taken
+// back meanwhile, or the same patch might be tried for ever.
+Result<> Sender::handle_mismatch(LaneId lane, const wire::Mismatch& mismatch) {
+  std::vector<InFlight>& flights = lanes_[lane.value].flights;
+  auto flight = std::ranges::find(flights, mismatch.sequence, &InFlight::sequence);
+  if (flight == flights.end() || !flight->patched ||
+      !table_.layout().contains(mismatch.chunk, mismatch.blocks)) {
+    return fail("the peer refused a patch that is not in flight");
+  }
+  table_.forget_fingerprints(mismatch.chunk, mismatch.blocks);
+  auto* batch = std::get_if<Batch>(&flight->payload);
+  if (batch == nullptr) return {};
+  for (Piece& piece : *batch) {
+    if (piece.chunk != mismatch.chunk) continue;
+    fault_scheduler_.handle_released(piece);
+    table_.release_part(piece, mismatch.blocks);
+  }
+  wakeups_.add(crew_.idle());
+  return {};
+}
+
+void Sender::handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes) {
   std::optional<InFlight>& next = lanes_[lane.value].next;
   if (!next) return;
   next->payload = batch;
   queue(channel_of(next->priority)).handle_diffed(batch);
+  next->patched = patch_bytes > 0;
+  next->payload_bytes = patch_bytes;
+  if (next->patched) return;
   for (const Piece& piece : batch) {
     next->payload_bytes += bytes_of(piece.changes.data);
     next->empty_frames += piece.changes.data == 0 ? 1 : 0;
@@ -347,6 +379,8 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   limit_.handle_sent(bytes, now);
   limited_time_ +=
       link_rate().time_for(bytes) - link_.limit().applied_to(link_.rate()).time_for(bytes);
+  if (flight.patched)
+    saved_bytes_ += std::get<wire::Patches>(std::get<wire::Frame>(frames)).saved_bytes();
   bool long_page = false;
   if (const auto* batch = std::get_if<Batch>(&flight.payload)) {
     for (const Piece& piece : *batch) {
@@ -386,6 +420,7 @@ SourceStep Sender::frames_of(InFlight& flight) const {
     return state_.frame_of(*part, flight.sequence);
   }
   const Batch& batch = std::get<Batch>(flight.payload);
+  if (flight.patched) return patches_of(batch, flight);
   flight.sequence = sequence_ + batch.size();
   ChunkFrames frames;
   for (const Piece& piece : batch) {

@@ -49,7 +49,9 @@ class Sender {
   void handle_prefetch(const wire::Prefetch& prefetch) { bulk_order_.handle_prefetch(prefetch); }
   void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
-  void handle_diffed(LaneId lane, const Batch& batch);
+  Result<> handle_mismatch(LaneId lane, const wire::Mismatch& mismatch);
+  // With `patch_bytes`, the batch's blocks of data travel as patches of that size in all.
+  void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0);
   SourceStep poll(LaneId lane, Instant now);
   std::optional<Comparison> poll_comparison(Channel channel);
   void handle_compared(const Comparison& comparison, Instant now);
@@ -57,6 +59,7 @@ class Sender {
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  uint64_t saved_bytes() const { return saved_bytes_; }
   RateLimit& limit() { return limit_; }
   // The most that bulk can get, and a running total of how long it could not have gone faster.
   Rate link_rate() const { return limit_.applied_to(link_.limit().applied_to(link_.rate())); }
@@ -119,6 +122,7 @@ class Sender {
   Sequence sequence_;
   uint64_t examined_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t saved_bytes_ = 0;
 };
 
 }  // namespace pageferry

@@ -8,6 +8,7 @@
 #include "base/vm_spec.h"
 #include "driver/seam/runtime.h"
 #include "driver/seam/vmm.h"
+#include "wire/patch.h"
 
 namespace pageferry::driver {
 
@@ -42,6 +43,12 @@ class LendingChannel {
   virtual bool wait(Event& event, Instant until, bool for_room) = 0;
 };
 
+struct BlockPatch {
+  Extent block;
+  wire::Patch patch;
+  bool matches = false;  // Once it has been applied: the block now has the patch's fingerprint.
+};
+
 // The VM at the destination. The calls on its memory are those of memory/guest_memory.h and
 // memory/fault_queue.h. What it makes must not outlive it.
 class ArrivingVm : public Vmm {
@@ -54,6 +61,7 @@ class ArrivingVm : public Vmm {
   // It is only for Connection::read_payload(): the driver never looks at guest memory.
   virtual std::span<std::byte> memory(Extent extent) = 0;
   virtual void zero(Extent extent) = 0;
+  virtual void apply(std::span<BlockPatch> patches) = 0;
   // False once writes may have been lost, as when the VMM has shrunk its file.
   virtual bool intact() const = 0;
   virtual void forbid_writes() = 0;

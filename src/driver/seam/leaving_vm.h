@@ -22,6 +22,8 @@ class BatchReader {
   // copies those, and brings their fingerprints in the ledger up to date. kInvalid means that the
   // memory has been cut short.
   virtual Result<> diff(Batch& batch) = 0;
+  // The batch's blocks of data as patches, or nothing if they had better travel whole.
+  virtual std::span<const std::byte> patches() const = 0;
   // The next of the batch's blocks of data, or several that lie side by side, but at most `blocks`.
   // They are only for Connection::send_payload(): the driver never looks at guest memory.
   virtual std::span<const std::byte> take_data(size_t blocks) = 0;

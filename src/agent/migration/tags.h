@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/limits.h"
+#include "wire/patch.h"
+
+namespace pageferry {
+
+// A short hash of each slice of a block. Tags only suggest which slices the destination has: one
+// changed slice in 65,536 keeps its tag, and a guest could arrange for more. The patch's
+// fingerprint then fails, and the block is sent whole. So they need no key.
+using Tags = std::array<uint16_t, kBlockSlices>;
+
+// `number` is the block's. It is mixed in, so that another block's tags match nothing.
+Tags tags_of(const std::byte* block, uint64_t number);
+
+// The slices to send, given the tags of what the destination holds.
+wire::SliceMask slices_to_send(const Tags& held, const Tags& wanted);
+
+// Tags of what the destination holds. Blocks share its slots, and threads need no lock, since tags
+// that are stale, torn or another block's cost no more than the block's bytes.
+class TagStore {
+ public:
+  // It takes memory only as it is filled.
+  explicit TagStore(uint64_t slots);
+  TagStore(const TagStore&) = delete;
+  ~TagStore();
+
+  Tags load(uint64_t number) const;
+  void store(uint64_t number, const Tags& tags);
+  void prefetch(uint64_t number) const { __builtin_prefetch(&slot(number)); }
+
+ private:
+  using Slot = std::array<uint64_t, sizeof(Tags) / sizeof(uint64_t)>;
+
+  Slot& slot(uint64_t number) const { return slots_[number % slots_.size()]; }
+
+  std::span<Slot> slots_;
+};
+
+}  // namespace pageferry
