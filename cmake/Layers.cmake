@@ -37,7 +37,7 @@ layer(daemon USES os net)
 
 # Inside the agent, each folder may use those before it.
 set(below ${core} driver os memory vmm net daemon)
-foreach(folder config host observing migration dry_run api membership)
+foreach(folder config host observing migration dry_run api libvirt membership)
   layer(agent/${folder} USES ${below})
   list(APPEND below agent/${folder})
 endforeach()

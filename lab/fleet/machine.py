@@ -61,6 +61,7 @@ class Machine:
             "fleet.address": self.place.address,
             "fleet.memory": [f"{memory}:4KiB"],
             "fleet.boot_id_file": self._boot_id,
+            "libvirt.run_dir": self.host.directory / "no-libvirt",
             "launcher.command": self.vmms.command,
             **self.host.config,
         }

@@ -2,6 +2,7 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 from qemu import Site
 from rig import network
@@ -19,7 +20,12 @@ class Cloud(Site):
     def __init__(self, rig, qemu_user="libvirt-qemu"):
         super().__init__(rig)
         self.qemu_user, self.domains, self.members = qemu_user, [], []
-        network.ip("link add br1 type bridge", "link set br1 up", wrapper=self.in_network)
+        self._free_addresses = iter(range(100, 255))
+        network.ip(
+            "link add br1 address 02:00:00:00:00:02 type bridge",
+            "link set br1 up",
+            wrapper=self.in_network,
+        )
         rig.directory.chmod(0o755)
         self.storage = rig.directory / "storage"
         self.storage.mkdir()
@@ -31,6 +37,12 @@ class Cloud(Site):
         shutil.copy(file, copy)
         shutil.chown(copy, QEMU_UID)
         return copy
+
+    def place(self):
+        """Somewhere on the hosts' network, for a daemon of a fleet's ControlPlane."""
+        address = f"10.1.0.{next(self._free_addresses)}"
+        network.ip(f"address add {address}/24 dev br1", wrapper=self.in_network)
+        return SimpleNamespace(address=address, wrapper=self.in_network)
 
     def hosts(self, *names, config=None):
         """Adds and starts hosts, once. `config` holds settings for their agents."""

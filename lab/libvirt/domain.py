@@ -16,7 +16,7 @@ from rig.units import MiB
 from .host import QEMU_UID
 
 # As the hosts see them.
-EMULATOR = "/run/build/bin/pageferry-emulator"
+EMULATOR = "/run/build/bin/pageferry-qemu"
 NATIVE = "/usr/bin/qemu-system-x86_64"
 
 _BACKINGS = {

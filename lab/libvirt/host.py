@@ -1,6 +1,7 @@
 """A host with a libvirtd and an agent, in namespaces of its own."""
 
 import contextlib
+import functools
 import os
 import re
 import signal
@@ -8,7 +9,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from qemu.site import PidNamespace
+from qemu.site import PidNamespace, child_of
 from rig import Endpoint, RigError, network, procfs, wait_until
 from rig.process import PATIENCE_S, Process
 
@@ -50,10 +51,27 @@ class VirshError(RigError):
     """virsh has failed. The text has what it said."""
 
 
+class _Inside(Process):
+    """Runs a command in the namespace for processes whose first one is `init`.
+
+    That takes a fork, so `pid` and signals are those of the child.
+    """
+
+    def __init__(self, init, command, log):
+        enter = ["nsenter", "-t", init, "--all", "--no-fork"]
+        super().__init__([*enter, "timeout", "--foreground", "0", *command], log)
+        self.pid = child_of(self)
+
+    def signal(self, number):
+        if self.alive:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+
 class LibvirtHost:
     """`agent` is the rig's Host. Sockets, logs and users are where Debian's packages put them.
 
-    Commands run there under `wrapper`, and `root` is where its files are seen from outside.
+    Commands run there under `wrapper`.
     """
 
     def __init__(self, cloud, name, addresses, config):
@@ -92,8 +110,7 @@ class LibvirtHost:
             return (self.folder / "ready").exists()
 
         wait_until(is_ready, f"the namespaces of {self.name}")
-        self.root = Path(f"/proc/{holder.pid}/root")
-        self.wrapper = self.agent.wrapper = [
+        self.wrapper = [
             "nsenter",
             "-t",
             str(holder.pid),
@@ -114,6 +131,7 @@ class LibvirtHost:
         self._init = self._rig.adopt(PidNamespace(self.log, "--mount-proc", self.wrapper)).init
         self._daemonize("virtlogd")
         self.start_libvirtd()
+        self.agent.launch = functools.partial(_Inside, self._init)
         self.agent.start()
 
     # libvirtd and its QEMUs.

@@ -78,6 +78,7 @@ class Host:
         self.network = None
         # The agent's program, and a command that it alone is run under.
         self.agent, self.agent_wrapper = programs / "pageferry-agent", []
+        self.launch = Process
         self.log = directory / f"{name}.log"
         self.process = self.api = None
         self.programs = programs
@@ -95,7 +96,8 @@ class Host:
         """Starts the agent, and does not wait for it."""
         write_toml(self.config_file, self.config)
         flags = ["--config", self.config_file, *["--insecure-no-tls"] * (not self.tls)]
-        self.process = Process([*self.wrapper, *self.agent_wrapper, self.agent, *flags], self.log)
+        command = [*self.wrapper, *self.agent_wrapper, self.agent, *flags]
+        self.process = self.launch(command, self.log)
 
     def start(self):
         """Starts the agent, or restarts one that was killed, and waits until it answers."""

@@ -5,6 +5,7 @@ find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 pageferry_library(agent
   SOURCES
     config/config.cc
+    host/command.cc
     host/headroom.cc
     host/history.cc
     host/host_facts.cc
@@ -35,6 +36,9 @@ pageferry_library(agent
     dry_run/inquiry.cc
     dry_run/sampler.cc
     api/api_server.cc
+    libvirt/domains.cc
+    libvirt/libvirt_control.cc
+    libvirt/ordered_move.cc
     membership/disk_store.cc
     membership/fleet_member.cc
     membership/planner_call.cc
@@ -66,5 +70,6 @@ pageferry_test(agent
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc
+    libvirt/libvirt_control_test.cc
     membership/uplink_test.cc
   LINKS pf_test_region)

@@ -5,6 +5,7 @@
 
 #include "agent/agent.h"
 #include "agent/api/api_server.h"
+#include "agent/libvirt/libvirt_control.h"
 #include "agent/membership/fleet_member.h"
 #include "agent/sockets.h"
 #include "daemon/daemon.h"
@@ -74,8 +75,9 @@ Result<> serve(const Options& options) {
   Sockets sockets = PF_TRY(Sockets::open(config));
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
-  ApiServer api(std::move(sockets.api), agent);
-  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, agent));
+  LibvirtControl control(agent, config.libvirt);
+  ApiServer api(std::move(sockets.api), control);
+  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
       config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");

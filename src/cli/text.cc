@@ -58,7 +58,7 @@ std::string precopy_of(const v1::Migration& m) {
 
 std::string postcopy_of(const v1::Migration& m) {
   if (m.postcopy_s() > 0) return seconds(m.postcopy_s());
-  return m.outcome() == v1::OUTCOME_COMPLETED ? "not needed" : "";
+  return m.outcome() == v1::OUTCOME_COMPLETED && m.transferred_bytes() > 0 ? "not needed" : "";
 }
 
 std::string tracking_of(const v1::Migration& m) {
@@ -194,8 +194,9 @@ std::string table(const v1::ListVmsResponse& list) {
     for (const v1::Region& region : vm.regions()) {
       shapes.push_back({region.bytes(), region.page_bytes()});
     }
-    rows.push_back({vm.name(), word_of(v1::Vm::State_Name(vm.state())), std::to_string(vm.pid()),
-                    describe(shapes)});
+    rows.push_back({vm.name(),
+                    word_of(v1::Vm::State_Name(vm.state())) + (vm.managed() ? " (libvirt)" : ""),
+                    std::to_string(vm.pid()), describe(shapes)});
   }
   return align(rows);
 }

@@ -104,7 +104,7 @@ void Cell::hurry(Host& host) {
   int64_t deadline = mark_of(intent_, host.name).deadline_unix_ms();
   if (deadline == 0 || unix_ms() + time_to_empty(host) / 1ms < deadline) return;
   for (auto& [name, move] : host.leaving) {
-    if (move.stage == Move::Stage::kPlanned) move.hurried = true;
+    if (move.stage == Move::Stage::kPlanned && !move.vm.managed) move.hurried = true;
     if (move.phase != v1::PHASE_PRECOPY || std::exchange(move.hurried, true)) continue;
     host.outbox.add_switch_over(name);
     host.ask();

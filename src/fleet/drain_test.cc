@@ -34,6 +34,16 @@ TEST_F(Drain, RespectsEachPageSizeAndSaysWhyAVmStays) {
   EXPECT_EQ(moving()["too-many"], "b");
 }
 
+TEST_F(Drain, OrdersNoMoveThatTheHostWouldRefuse) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "domain", 20);
+  add_vm("a", "other", 10);
+  hosts_["a"].report.mutable_vms(0)->set_obstacle("it is libvirt's");
+  elect();
+  EXPECT_EQ(drain("a").departures(0).problem(), "it is libvirt's");
+  EXPECT_EQ(moving(), (Moves{{"other", "b"}}));
+}
+
 TEST_F(Drain, KeepsAGroupApartEvenOnItsWay) {
   for (const char* host : {"a", "b", "c", "d"}) add_host(host, 100);
   add_vm("a", "db.1", 10);

@@ -18,7 +18,8 @@ std::vector<Vm> vms_of(const v1::Report& report, const Policy& policy) {
     size_t separator = vm.name().find_last_of(policy.group_separators);
     std::string group =
         vm.name().substr(0, separator == std::string::npos ? separator : separator + 1);
-    vms.push_back({vm.name(), std::move(group), Memory::of(vm.regions()), vm.state()});
+    vms.push_back({vm.name(), std::move(group), Memory::of(vm.regions()), vm.state(), vm.managed(),
+                   vm.obstacle()});
   }
   std::ranges::stable_sort(vms, std::greater(), [](const Vm& vm) { return vm.memory.total(); });
   return vms;

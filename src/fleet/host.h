@@ -17,6 +17,8 @@ struct Vm {
   std::string group;
   Memory memory;
   v1::Vm::State state = v1::Vm::STATE_UNSPECIFIED;
+  bool managed = false;  // As in v1::Vm.
+  std::string obstacle;
 };
 
 // A VM's way off its host. From the start it holds room at the destination.

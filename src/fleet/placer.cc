@@ -85,6 +85,7 @@ std::vector<Placement> Placer::place_all(const Host& from, std::span<const Vm* c
 
 // The tightest fit keeps whole hosts free for the biggest VMs, so it comes last but decides most.
 Placement Placer::place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice) {
+  if (!vm.obstacle.empty()) return {&vm, "", choice == Choice::kAnyHost ? vm.obstacle : ""};
   auto setback = from.setbacks.find(vm.name);
   auto rank = [&](const Room& room) {
     bool failed_there = setback != from.setbacks.end() && setback->second.at == room.host->name;

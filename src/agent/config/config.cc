@@ -46,6 +46,9 @@ void read_keys(ConfigReader& in, Config& config) {
   in.words("launcher.command", config.launcher.command);
   in.time("launcher.timeout", config.launcher.timeout, 10ms, 1h);
 
+  in.path("libvirt.run_dir", config.libvirt.run_dir);
+  in.words("libvirt.migrate_command", config.libvirt.migrate_command);
+
   in.cpus("threads.cpus", config.threads.cpus);
   in.number("threads.hashing", config.threads.hashing, 1, 64);
   in.flag("threads.realtime", config.threads.realtime);

@@ -73,6 +73,13 @@ struct Config {
     Duration timeout = 30s;
   } launcher;
 
+  struct Libvirt {
+    // Where libvirtd keeps the state of its running domains.
+    std::filesystem::path run_dir = "/run/libvirt/qemu";
+    // Has libvirt move a domain, and waits for that. Empty: only libvirt's own clients move them.
+    std::vector<std::string> migrate_command;
+  } libvirt;
+
   struct Threads {
     // The cores that the agent may use, as in "0-3,8". Empty: any.
     std::vector<unsigned> cpus;

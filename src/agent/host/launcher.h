@@ -25,11 +25,8 @@ class Child {
   std::shared_future<std::optional<Error>> end_;
 };
 
-// Starts `command` so that it outlives the agent and takes nothing over from it: it has a session
-// of its own, /dev/null as its only descriptors, default signals, normal scheduling and all CPUs.
-// PAGEFERRY_VM, PAGEFERRY_SOURCE, PAGEFERRY_VMM_SOCKET and PAGEFERRY_REGIONS
-// ("bytes:page_bytes,...") are added to its environment. Returns once the program has been
-// executed.
+// Starts `command` as start_command() does. PAGEFERRY_VM, PAGEFERRY_SOURCE, PAGEFERRY_VMM_SOCKET
+// and PAGEFERRY_REGIONS ("bytes:page_bytes,...") are added to its environment.
 Result<Child> launch(std::span<const std::string> command, std::string_view vm,
                      std::string_view source, const std::filesystem::path& vmm_socket,
                      std::span<const RegionShape> regions);

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "agent/host/host_facts.h"
+#include "agent/libvirt/domains.h"
 #include "agent/membership/uplink.h"
 #include "daemon/printable.h"
 #include "net/certs.h"
@@ -64,14 +65,15 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
-  auto facts = [fixed, memory = config.fleet.memory,
-                socket = config.local.vmm_socket](std::span<const v1::Vm> vms) {
-    v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
-    if (Result<> complete = check_all_attached(socket, vms); !complete) {
-      present.set_unaccounted(printable(complete.error().message));
-    }
-    return present;
-  };
+  auto facts =
+      [fixed, memory = config.fleet.memory, socket = config.local.vmm_socket,
+       domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
+        v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
+        Result<> complete = check_all_attached(socket, vms);
+        if (complete) complete = domains->check_all_among(vms);
+        if (!complete) present.set_unaccounted(printable(complete.error().message));
+        return present;
+      };
 
   std::unique_ptr<FleetMember> member(new FleetMember(config, control, fixed.boot_id()));
   member->uplink_ = std::make_unique<Uplink>(control, member->store_, std::move(planners), facts,

@@ -89,7 +89,7 @@ void Uplink::obey(const v1::Orders& orders) {
   if (orders.has_closed() || store_.granted()) set_closed(orders.closed() || store_.granted());
   for (const v1::MigrateRequest& request : orders.migrate()) {
     Result<v1::Migration> started = control_.migrate(request);
-    if (started) under_way_.insert(started->id());
+    if (started) under_way_[started->id()] = started->vm();
     if (!started) not_started_.push_back(failure_to_start(request, started.error()));
   }
   // This is refused only when it is no longer needed.
@@ -148,18 +148,29 @@ void Uplink::end_orphans(std::span<v1::Migration> migrations, std::span<const v1
   }
 }
 
+// A move that libvirt was asked for takes on the id of the migration that it leads to.
+void Uplink::follow_new_ids(std::span<const v1::Migration> all) {
+  for (const auto& [id, vm] : std::exchange(under_way_, {})) {
+    auto same = std::ranges::find(all.rbegin(), all.rend(), id, &v1::Migration::id);
+    if (same == all.rend())
+      same = std::ranges::find(all.rbegin(), all.rend(), vm, &v1::Migration::vm);
+    if (same != all.rend()) under_way_[same->id()] = vm;
+  }
+}
+
 void Uplink::add_migrations(std::vector<v1::Migration> all, v1::Report& report) {
   // The last planner may have died before it heard or stored how these ended.
   size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
   for (size_t i = all.size(); i > 0 && to_retell > 0; --i) {
     const v1::Migration& m = all[i - 1];
     if (m.role() != v1::ROLE_SOURCE || m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
-    under_way_.insert(m.id());
+    under_way_[m.id()] = m.vm();
     --to_retell;
   }
+  follow_new_ids(all);
   for (v1::Migration& migration : all) {
     bool has_ended = migration.outcome() != v1::OUTCOME_UNSPECIFIED;
-    if (!has_ended) under_way_.insert(migration.id());
+    if (!has_ended) under_way_[migration.id()] = migration.vm();
     if (has_ended && under_way_.erase(migration.id()) == 0) continue;
     *report.add_migrations() = printable(std::move(migration));
   }

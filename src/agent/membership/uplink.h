@@ -51,6 +51,7 @@ class Uplink {
   void set_closed(bool closed);
   void report();
   void end_orphans(std::span<v1::Migration> migrations, std::span<const v1::Vm> vms);
+  void follow_new_ids(std::span<const v1::Migration> all);
   void add_migrations(std::vector<v1::Migration> all, v1::Report& report);
   void hang_up(std::string_view why);
 
@@ -66,7 +67,8 @@ class Uplink {
   std::optional<PlannerCall> call_;
   Session session_;
 
-  std::set<std::string> under_way_;  // The ids of migrations whose endings are yet to be reported.
+  // The migrations whose endings are yet to be reported: each one's VM, by its id.
+  std::map<std::string, std::string> under_way_;
   std::set<std::string> orphans_;  // The ids of those that only the disk tells of, and no VMM will.
   std::vector<v1::Migration> not_started_;
   std::optional<bool> closed_;  // Unset until a planner or the store has said.

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "os/fd.h"
+
+namespace pageferry {
+
+// A command that an operator has configured.
+struct Command {
+  std::vector<std::string> words;
+  // As "NAME=value". They are added to the agent's own environment.
+  std::vector<std::string> variables;
+  // Its stderr, which is /dev/null if this is null.
+  const Fd* errors = nullptr;
+};
+
+// Gets nothing after an exit with status 0, and otherwise a phrase such as "exited with status 1".
+using ExitHandler = std::move_only_function<void(std::optional<std::string> how)>;
+
+// Starts the command so that it outlives the agent and takes nothing over from it: it has a session
+// of its own, no descriptors of ours, default signals, normal scheduling and all CPUs. Returns once
+// the program has been executed. Only then is `on_exit` called, on a thread that nothing waits for,
+// so it must own all that it uses.
+Result<> start_command(Command command, ExitHandler on_exit);
+
+}  // namespace pageferry

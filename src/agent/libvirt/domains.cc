@@ -1,0 +1,112 @@
+#include "agent/libvirt/domains.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "base/vm_spec.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+// A domain's own folder is closed to us, but it is in the same file system as those around it.
+uint64_t page_bytes_at(fs::path path) {
+  struct statfs facts{};
+  while (::statfs(path.c_str(), &facts) != 0 && path.has_relative_path()) path = path.parent_path();
+  return facts.f_type == HUGETLBFS_MAGIC ? facts.f_bsize : 4 * kKiB;
+}
+
+uint64_t number_in(const json& object, const char* key, uint64_t otherwise) {
+  auto found = object.find(key);
+  return found != object.end() && found->is_number_unsigned() ? found->get<uint64_t>() : otherwise;
+}
+
+std::string text_in(const json& object, const char* key) {
+  auto found = object.find(key);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
+  v1::Region& region = *vm.add_regions();
+  region.set_bytes(bytes);
+  region.set_page_bytes(page_bytes);
+}
+
+void add_backend(v1::Vm& vm, const json& object) {
+  if (!text_in(object, "qom-type").starts_with("memory-backend-")) return;
+  std::string folder = text_in(object, "mem-path");
+  add_region(vm, number_in(object, "size", 0),
+             folder.empty() ? number_in(object, "hugetlbsize", 4 * kKiB) : page_bytes_at(folder));
+}
+
+// libvirt writes "-m size=KIBk" or "-m MIB".
+uint64_t parse_memory_option(const std::string& value) {
+  return value.starts_with("size=") ? std::strtoull(value.c_str() + 5, nullptr, 10) * kKiB
+                                    : std::strtoull(value.c_str(), nullptr, 10) * kMiB;
+}
+
+void read_command_line(const fs::path& file, v1::Vm& vm) {
+  std::ifstream in(file);
+  uint64_t bytes = 0;
+  for (std::string option, value; std::getline(in, value, '\0'); option = value) {
+    if (option == "-m") bytes = parse_memory_option(value);
+    if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
+    if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
+  }
+  if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
+}
+
+}  // namespace
+
+Result<std::vector<v1::Vm>> Domains::list() {
+  const Known before = known_.load();
+  Known found;
+  std::error_code error;
+  for (fs::directory_iterator file(run_dir_, error), end; file != end; file.increment(error)) {
+    if (file->path().extension() != ".xml") continue;
+    std::string name = file->path().stem();
+    found[name] = describe(name, before);
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return fail("looking for libvirt's domains in {}: {}", run_dir_.native(), error.message());
+  }
+  std::vector<v1::Vm> domains;
+  for (const auto& [name, vm] : found) domains.push_back(vm);
+  known_.store(std::move(found));
+  return domains;
+}
+
+Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {
+  for (const v1::Vm& domain : PF_TRY(list())) {
+    if (std::ranges::count(vms, domain.name(), &v1::Vm::name) > 0) continue;
+    return fail("libvirt has just started {}", domain.name());
+  }
+  return {};
+}
+
+v1::Vm Domains::describe(const std::string& name, const Known& known) const {
+  int pid = 0;
+  std::ifstream(run_dir_ / (name + ".pid")) >> pid;
+  auto same = known.find(name);
+  if (same != known.end() && same->second.pid() == pid && !same->second.regions().empty()) {
+    return same->second;
+  }
+  v1::Vm vm;
+  vm.set_name(printable(name));
+  vm.set_state(v1::Vm::STATE_RUNNING);
+  vm.set_pid(pid);
+  vm.set_managed(true);
+  read_command_line(proc_ / std::to_string(pid) / "cmdline", vm);
+  return vm;
+}
+
+}  // namespace pageferry

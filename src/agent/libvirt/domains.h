@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/synchronized.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// The domains for which libvirt has a QEMU on this host, whatever their emulator. They are read
+// from the files that libvirtd keeps for its own restart, so it need not be running, and a domain
+// counts until libvirtd has noticed its end. Any thread may use it.
+class Domains {
+ public:
+  explicit Domains(std::filesystem::path run_dir, std::filesystem::path proc = "/proc")
+      : run_dir_(std::move(run_dir)), proc_(std::move(proc)) {}
+
+  // A domain whose name is no name for a VM goes by its UUID. One whose QEMU cannot be seen has no
+  // regions. A host without the folder has no domains.
+  Result<std::vector<v1::Vm>> list();
+
+  // Fails if there is a domain that `vms` lacks, or if that cannot be told.
+  Result<> check_all_among(std::span<const v1::Vm> vms);
+
+ private:
+  using Known = std::map<std::string, v1::Vm>;
+
+  v1::Vm describe(const std::string& name, const Known& known) const;
+
+  const std::filesystem::path run_dir_;
+  const std::filesystem::path proc_;
+  // By libvirt's name. Reading a command line takes a lock that the guest's faults need too.
+  Synchronized<Known> known_;
+};
+
+}  // namespace pageferry

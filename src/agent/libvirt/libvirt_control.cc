@@ -1,0 +1,139 @@
+#include "agent/libvirt/libvirt_control.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/vm_spec.h"
+
+namespace pageferry {
+namespace {
+
+using enum Error::Kind;
+
+constexpr size_t kRememberedMoves = 256;
+
+Result<> check_has_no_options(v1::MigrateRequest request) {
+  request.clear_vm();
+  request.clear_destination();
+  request.clear_bulk_port();
+  request.clear_destination_name();
+  if (request.ByteSizeLong() == 0) return {};
+  return fail(kRefused, "libvirt moves its domains, so options belong in libvirt.migrate_command");
+}
+
+// The latest of `all` that the move led to, or their end.
+auto latest_of(const OrderedMove& move, std::vector<v1::Migration>& all) {
+  auto found = std::find_if(all.rbegin(), all.rend(), [&](auto& m) { return move.led_to(m); });
+  return found == all.rend() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Result<v1::Migration> LibvirtControl::migrate(const v1::MigrateRequest& request) {
+  // The agent itself refuses a domain that is attached, and knows of no other.
+  std::vector<v1::Vm> domains = domains_->list().value_or(std::vector<v1::Vm>());
+  auto domain = std::ranges::find(domains, request.vm(), &v1::Vm::name);
+  if (domain == domains.end()) return agent_.migrate(request);
+
+  if (std::string obstacle = obstacle_for(*domain); !obstacle.empty()) {
+    return fail(kRefused, "{} cannot be moved from here: {}", request.vm(), obstacle);
+  }
+  PF_TRY(check_has_no_options(request));
+  return moves_.with([&](Moves& moves) -> Result<v1::Migration> {
+    auto moves_it = [&](const auto& move) {
+      return move.vm() == request.vm() && move.is_running();
+    };
+    if (std::ranges::any_of(moves, moves_it)) {
+      return fail(kRefused, "{} is being moved already", request.vm());
+    }
+    moves.push_back(PF_TRY(OrderedMove::start(command_, *domain, request, domains_)));
+    if (moves.size() > kRememberedMoves && !moves.front().is_running()) moves.pop_front();
+    return moves.back().status(nullptr);
+  });
+}
+
+std::string LibvirtControl::obstacle_for(const v1::Vm& domain) const {
+  if (command_.empty()) {
+    return "it is libvirt's; use `virsh migrate`, or set libvirt.migrate_command";
+  }
+  if (domain.regions().empty() || !validate_vm_name(domain.name())) {
+    return "it is libvirt's, and the agent cannot see its QEMU in /proc";
+  }
+  return "";
+}
+
+std::vector<v1::Vm> LibvirtControl::vms() {
+  // In this order, a domain that arrives meanwhile is listed.
+  std::vector<v1::Vm> vms = agent_.vms();
+  for (v1::Vm& domain : domains_->list().value_or(std::vector<v1::Vm>())) {
+    auto attached = std::ranges::find(vms, domain.name(), &v1::Vm::name);
+    v1::Vm& vm = attached != vms.end() ? *attached : vms.emplace_back(std::move(domain));
+    vm.set_managed(true);
+    vm.set_obstacle(obstacle_for(vm));
+    // Until libvirt has ended a QEMU, it may still run the domain there without the agent.
+    if (vm.state() == v1::Vm::STATE_WAITING) vm.set_state(v1::Vm::STATE_ARRIVING);
+    if (vm.state() == v1::Vm::STATE_GONE) vm.set_state(v1::Vm::STATE_LEAVING);
+  }
+  return vms;
+}
+
+std::vector<v1::Migration> LibvirtControl::migrations() {
+  std::vector<v1::Migration> all = agent_.migrations();
+  for (const OrderedMove& move : moves_.load()) {
+    v1::Migration* ours = latest_of(move, all);
+    v1::Migration status = move.status(ours);
+    (ours != nullptr ? *ours : all.emplace_back()) = std::move(status);
+  }
+  std::ranges::stable_sort(all, {}, &v1::Migration::started_unix_ms);
+  return all;
+}
+
+std::optional<v1::Migration> LibvirtControl::find_move(std::string_view id_or_vm) {
+  const Moves moves = moves_.load();
+  if (moves.empty()) return std::nullopt;
+  std::vector<v1::Migration> all = agent_.migrations();
+  for (const OrderedMove& move : moves | std::views::reverse) {
+    v1::Migration status = move.status(latest_of(move, all));
+    if (id_or_vm == move.id() || id_or_vm == status.id()) return status;
+    if (id_or_vm != move.vm()) continue;
+    auto is_later = [&](const v1::Migration& m) {
+      return m.vm() == move.vm() && m.started_unix_ms() > status.started_unix_ms();
+    };
+    return std::ranges::any_of(all, is_later) ? std::nullopt : std::optional(status);
+  }
+  return std::nullopt;
+}
+
+Result<v1::Migration> LibvirtControl::status(std::string_view id_or_vm) {
+  if (std::optional<v1::Migration> move = find_move(id_or_vm)) return *move;
+  return agent_.status(id_or_vm);
+}
+
+Result<std::string> LibvirtControl::agents_name_for(std::string_view id_or_vm) {
+  std::optional<v1::Migration> move = find_move(id_or_vm);
+  if (!move) return std::string(id_or_vm);
+  if (agent_.status(move->id())) return move->id();
+  return fail(kRefused, "this move is in libvirt's hands alone; see `virsh domjobinfo {}`",
+              move->vm());
+}
+
+Result<v1::Migration> LibvirtControl::cancel(std::string_view id_or_vm) {
+  return agent_.cancel(PF_TRY(agents_name_for(id_or_vm)));
+}
+
+Result<v1::Migration> LibvirtControl::switch_over(std::string_view id_or_vm) {
+  return agent_.switch_over(PF_TRY(agents_name_for(id_or_vm)));
+}
+
+Result<v1::MaxRate> LibvirtControl::set_max_rate(const v1::MaxRate& request) {
+  v1::MaxRate ours = request;
+  ours.set_id_or_vm(PF_TRY(agents_name_for(request.id_or_vm())));
+  return agent_.set_max_rate(ours);
+}
+
+Result<v1::MigrationReport> LibvirtControl::report(std::string_view id_or_vm) {
+  Result<std::string> name = agents_name_for(id_or_vm);
+  return name ? agent_.report(*name) : Control::report(id_or_vm);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "agent/api/control.h"
+#include "agent/config/config.h"
+#include "agent/libvirt/domains.h"
+#include "agent/libvirt/ordered_move.h"
+
+namespace pageferry {
+
+// The agent as operators and planners see it. libvirt's domains are among its VMs, attached or not,
+// and an order to move one goes to libvirt through the operator's command. All else is the agent's.
+class LibvirtControl final : public Control {
+ public:
+  LibvirtControl(Control& agent, const Config::Libvirt& config)
+      : agent_(agent),
+        command_(config.migrate_command),
+        domains_(std::make_shared<Domains>(config.run_dir)) {}
+
+  Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
+  Result<v1::Migration> status(std::string_view id_or_vm) override;
+  Result<v1::Migration> cancel(std::string_view id_or_vm) override;
+  Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
+  Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) override;
+  Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
+  std::vector<v1::Migration> migrations() override;
+  std::vector<v1::Vm> vms() override;
+
+  Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
+                                 const std::function<bool()>& is_wanted) override {
+    return agent_.dry_run(request, is_wanted);
+  }
+  Result<v1::Migration> abandon(std::string_view id) override { return agent_.abandon(id); }
+  Result<v1::Migration> take_over(std::string_view id) override { return agent_.take_over(id); }
+  void set_closed(bool closed) override { agent_.set_closed(closed); }
+
+ private:
+  using Moves = std::deque<OrderedMove>;
+
+  // Empty if libvirt can be asked to move the domain.
+  std::string obstacle_for(const v1::Vm& domain) const;
+  // The latest move of that id or VM, unless the agent has begun a later migration of the VM.
+  std::optional<v1::Migration> find_move(std::string_view id_or_vm);
+  // What the agent knows that migration by. It is refused for a move that is only libvirt's.
+  Result<std::string> agents_name_for(std::string_view id_or_vm);
+
+  Control& agent_;
+  const std::vector<std::string> command_;
+  const std::shared_ptr<Domains> domains_;
+  Synchronized<Moves> moves_;  // Oldest first. They are forgotten when the agent restarts.
+};
+
+}  // namespace pageferry

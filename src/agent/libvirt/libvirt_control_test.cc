@@ -1,0 +1,128 @@
+#include "agent/libvirt/libvirt_control.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "agent/api/fake_control.h"
+#include "os/scratch_dir.h"
+
+namespace pageferry {
+namespace {
+
+using namespace std::string_view_literals;
+using testing::HasSubstr;
+
+TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
+  ScratchDir dir;
+  dir.write("run/driver.pid", "1");
+  for (const char* name : {"huge", "my desktop", "unseen"})
+    dir.write(fmt::format("run/{}.xml", name), "");
+  dir.write("run/huge.pid", "7");
+  dir.write("proc/7/cmdline",
+            "qemu\0-m\0size=4096k\0-object\0{\"qom-type\":\"secret\"}\0-object\0"
+            R"({"qom-type":"memory-backend-memfd","hugetlbsize":2097152,"size":4194304})"sv);
+  dir.write("run/my desktop.pid", "8");
+  dir.write("proc/8/cmdline",
+            "qemu\0-m\0"
+            "16\0-object\0not json\0-uuid\0ab-cd\0"sv);
+
+  Domains domains(dir / "run", dir / "proc");
+  std::vector<v1::Vm> all = *domains.list();
+  ASSERT_EQ(all.size(), 3U);
+  EXPECT_EQ(all[0].regions(0).ShortDebugString(), "bytes: 4194304 page_bytes: 2097152");
+  EXPECT_EQ(all[1].name(), "ab-cd");
+  EXPECT_EQ(all[1].regions(0).ShortDebugString(), "bytes: 16777216 page_bytes: 4096");
+  EXPECT_TRUE(all[2].regions().empty());
+  EXPECT_TRUE(domains.check_all_among(all));
+  EXPECT_FALSE(domains.check_all_among(std::span(all).first(2)));
+}
+
+TEST(Domains, OnlyAMissingFolderMeansNone) {
+  ScratchDir dir;
+  EXPECT_TRUE(Domains(dir / "missing").check_all_among({}));
+  EXPECT_FALSE(Domains(dir.write("a file", "")).check_all_among({}));
+}
+
+// Its domain "web" has a process that looks like a QEMU for as long as the test runs.
+class OrderedMoves : public testing::Test {
+ protected:
+  OrderedMoves() {
+    std::string fake = "echo $$ >" + (dir_ / "web.pid").native() + "; echo; read _";
+    qemu_ = ::popen(fmt::format("exec sh -c '{}' -m 16 >{}", fake, (dir_ / "up").native()).c_str(),
+                    "w");
+    while (dir_.read("up").empty()) std::this_thread::sleep_for(1ms);
+    dir_.write("web.xml", "");
+    request_.set_vm("web");
+    request_.set_destination("10.0.0.2:7420");
+    request_.set_destination_name("host-b");
+  }
+  ~OrderedMoves() override { ::pclose(qemu_); }
+
+  LibvirtControl& run(const std::string& script) {
+    return control_.emplace(
+        agent_, Config::Libvirt{dir_.path(), {"sh", "-c", "cd $0; " + script, dir_.path()}});
+  }
+
+  v1::Migration ending_of(const std::string& id) {
+    for (;; std::this_thread::sleep_for(1ms)) {
+      v1::Migration status = *control_->status(id);
+      if (status.outcome() != v1::OUTCOME_UNSPECIFIED) return status;
+    }
+  }
+
+  v1::Migration ending(const std::string& script) {
+    return ending_of(run(script).migrate(request_)->id());
+  }
+
+  ScratchDir dir_;
+  FILE* qemu_;
+  FakeControl agent_;
+  v1::MigrateRequest request_;
+  std::optional<LibvirtControl> control_;
+};
+
+TEST_F(OrderedMoves, NeverReachTheAgent) {
+  LibvirtControl control(agent_, {dir_.path()});
+  EXPECT_THAT(control.migrate(request_).error().message, HasSubstr("libvirt.migrate_command"));
+  EXPECT_THAT(control.vms().back().obstacle(), HasSubstr("libvirt.migrate_command"));
+  request_.set_verify(true);
+  EXPECT_THAT(run("rm web.xml").migrate(request_).error().message, HasSubstr("options belong"));
+  EXPECT_TRUE(agent_.calls().empty());
+}
+
+TEST_F(OrderedMoves, TakeOnlyAHostAsTheirDestination) {
+  request_.set_destination_name("b/system?command=rm");
+  EXPECT_EQ(run("rm web.xml").migrate(request_).error().kind, Error::Kind::kInvalid);
+}
+
+TEST_F(OrderedMoves, AreJudgedByWhereTheDomainIs) {
+  v1::Migration failed = ending("echo no room on $PAGEFERRY_DESTINATION >&2; exit 3");
+  EXPECT_EQ(failed.outcome(), v1::OUTCOME_FAILED);
+  EXPECT_THAT(failed.reason(), HasSubstr("status 3: no room on host-b"));
+  EXPECT_EQ(ending("true").outcome(), v1::OUTCOME_FAILED);
+  EXPECT_EQ(ending("rm $PAGEFERRY_VM.xml").outcome(), v1::OUTCOME_COMPLETED);
+  dir_.write("web.xml", "");
+  EXPECT_EQ(ending("rm web.xml; false").outcome(), v1::OUTCOME_UNKNOWN);
+}
+
+TEST_F(OrderedMoves, ShowTheMigrationThatTheyLedToAndEndWithTheCommand) {
+  LibvirtControl& control = run("until [ -e go ]; do sleep 0.01; done; rm web.xml");
+  v1::Migration order = *control.migrate(request_);
+  EXPECT_EQ(control.migrate(request_).error().kind, Error::Kind::kRefused);
+
+  v1::Migration ours = FakeControl::at(1, v1::OUTCOME_COMPLETED);
+  ours.set_vm("web");
+  ours.set_role(v1::ROLE_SOURCE);
+  ours.set_started_unix_ms(order.started_unix_ms());
+  agent_.script({ours});
+  EXPECT_EQ(control.migrations().size(), 1U);
+  EXPECT_EQ(control.status(order.id())->id(), ours.id());
+  EXPECT_EQ(control.status("web")->waiting_for(), "libvirt");
+  dir_.write("go", "");
+  EXPECT_EQ(ending_of(order.id()).DebugString(), ours.DebugString());
+}
+
+}  // namespace
+}  // namespace pageferry

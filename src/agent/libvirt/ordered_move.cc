@@ -1,0 +1,132 @@
+#include "agent/libvirt/ordered_move.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/config/config.h"
+#include "agent/host/command.h"
+#include "agent/observing/status.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+#include "net/endpoint.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// The host goes into an operator's script, and a planner or a client of the API chose it.
+Result<> validate_host(std::string_view host) {
+  auto is_plain = [](unsigned char c) { return c < 128 && (std::isalnum(c) != 0 || c == ':'); };
+  auto is_allowed = [&](char c) { return is_plain(c) || c == '.' || c == '-' || c == '_'; };
+  if (!host.empty() && is_plain(host[0]) && std::ranges::all_of(host, is_allowed)) return {};
+  return fail(Error::Kind::kInvalid, "the destination is neither a host's name nor its address");
+}
+
+// The end of what the command wrote there, on one line.
+std::string last_words(const Fd& errors) {
+  std::string text(200, '\0');
+  off_t from = std::max<off_t>(0, ::lseek(errors.get(), 0, SEEK_END) - std::ssize(text));
+  text.resize(std::max<ssize_t>(0, ::pread(errors.get(), text.data(), text.size(), from)));
+  std::ranges::replace(text, '\n', ' ');
+  text.erase(text.find_last_not_of(' ') + 1);
+  return text;
+}
+
+Result<bool> is_here(Domains& domains, const std::string& name) {
+  return std::ranges::count(PF_TRY(domains.list()), name, &v1::Vm::name) > 0;
+}
+
+}  // namespace
+
+Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, const v1::Vm& domain,
+                                       const v1::MigrateRequest& request,
+                                       std::shared_ptr<Domains> domains) {
+  auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
+  std::string peer = request.destination_name().empty() ? address : request.destination_name();
+  PF_TRY(validate_host(address));
+  PF_TRY(validate_host(peer));
+
+  OrderedMove move;
+  move.exit_ = std::make_shared<Synchronized<std::optional<Exit>>>();
+  v1::Migration& order = move.order_;
+  order.set_id(to_string(draw_random<MigrationId>()));
+  order.set_vm(domain.name());
+  order.set_role(v1::ROLE_SOURCE);
+  order.set_peer(peer);
+  order.set_phase(v1::PHASE_PREPARE);
+  order.set_started_unix_ms(unix_ms());
+  for (const v1::Region& region : domain.regions()) {
+    order.set_memory_bytes(order.memory_bytes() + region.bytes());
+  }
+
+  auto errors = std::make_shared<Fd>(::memfd_create("pageferry-errors", MFD_CLOEXEC));
+  if (!*errors) return fail_errno("making a file for what libvirt.migrate_command says");
+  auto on_exit = [errors, domains = std::move(domains), exit = move.exit_,
+                  vm = domain.name()](std::optional<std::string> how) {
+    if (std::string said = last_words(*errors); how && !said.empty()) *how += ": " + said;
+    exit->store(judge(how, is_here(*domains, vm)));
+  };
+  Result<> started =
+      start_command({.words = {command.begin(), command.end()},
+                     .variables = {"PAGEFERRY_VM=" + domain.name(), "PAGEFERRY_DESTINATION=" + peer,
+                                   "PAGEFERRY_DESTINATION_ADDRESS=" + address},
+                     .errors = errors.get()},
+                    std::move(on_exit));
+  if (!started) {
+    return fail(Error::Kind::kRefused, "{}; check libvirt.migrate_command",
+                started.error().message);
+  }
+  log::info("asked libvirt to move a domain", {{"vm", domain.name()}, {"peer", peer}});
+  return move;
+}
+
+OrderedMove::Exit OrderedMove::judge(const std::optional<std::string>& failure,
+                                     Result<bool> is_here) {
+  if (!is_here) return {unix_ms(), v1::OUTCOME_UNKNOWN, is_here.error().message};
+  if (!failure && !*is_here)
+    return {unix_ms(), v1::OUTCOME_COMPLETED, "QEMU's own migration moved it"};
+  return {unix_ms(), *is_here ? v1::OUTCOME_FAILED : v1::OUTCOME_UNKNOWN,
+          printable("libvirt.migrate_command " +
+                    failure.value_or("succeeded, but left the domain here: it must wait"))};
+}
+
+bool OrderedMove::led_to(const v1::Migration& migration) const {
+  std::optional<Exit> exit = exit_->load();
+  return migration.role() == v1::ROLE_SOURCE && migration.vm() == vm() &&
+         migration.started_unix_ms() >= order_.started_unix_ms() &&
+         (!exit || migration.started_unix_ms() <= exit->unix_ms);
+}
+
+v1::Migration OrderedMove::status(const v1::Migration* ours) const {
+  std::optional<Exit> exit = exit_->load();
+  v1::Migration status = ours != nullptr ? *ours : order_;
+  status.set_peer(order_.peer());
+  if (ours != nullptr && ours->outcome() == v1::OUTCOME_UNSPECIFIED) return status;
+  bool has_moved = status.outcome() == v1::OUTCOME_COMPLETED;
+  if (ours != nullptr && exit && (has_moved || exit->outcome == v1::OUTCOME_FAILED)) return status;
+  if (status.outcome() == v1::OUTCOME_LOST) return status;
+
+  if (!has_moved) {
+    status.set_total_s(
+        static_cast<double>((exit ? exit->unix_ms : unix_ms()) - order_.started_unix_ms()) / 1e3);
+  }
+  if (!exit) {
+    status.set_phase(status.postcopy_s() > 0 ? v1::PHASE_POSTCOPY
+                     : has_moved             ? v1::PHASE_HANDOVER
+                                             : v1::PHASE_PREPARE);
+    status.clear_outcome();
+    status.set_waiting_for("libvirt");
+    return status;
+  }
+  status.set_phase(v1::PHASE_ENDED);
+  status.set_outcome(exit->outcome);
+  status.set_reason(exit->reason);
+  if (exit->outcome == v1::OUTCOME_COMPLETED) status.set_progress(1);
+  return status;
+}
+
+}  // namespace pageferry

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "agent/libvirt/domains.h"
+#include "base/synchronized.h"
+#include "base/units.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// One run of `libvirt.migrate_command`. libvirt then has pageferry or QEMU move the memory, so a
+// migration of the agent's own may come of it or not. Any thread may use it.
+class OrderedMove {
+ public:
+  // `domains` tells whether the domain is still here when the command exits.
+  static Result<OrderedMove> start(std::span<const std::string> command, const v1::Vm& domain,
+                                   const v1::MigrateRequest& request,
+                                   std::shared_ptr<Domains> domains);
+
+  const std::string& id() const { return order_.id(); }
+  const std::string& vm() const { return order_.vm(); }
+  bool is_running() const { return !exit_->load(); }
+
+  // Whether the agent began that migration of the domain while the command ran.
+  bool led_to(const v1::Migration& migration) const;
+  // Tells of the move as one migration: the one that it led to, or else one with this move's id.
+  // That does not end before the command has, since libvirt may still go on with QEMU's own.
+  v1::Migration status(const v1::Migration* ours) const;
+
+ private:
+  struct Exit {
+    int64_t unix_ms = 0;
+    v1::Outcome outcome = v1::OUTCOME_UNSPECIFIED;
+    std::string reason;
+  };
+
+  static Exit judge(const std::optional<std::string>& failure, Result<bool> is_here);
+
+  v1::Migration order_;
+  std::shared_ptr<Synchronized<std::optional<Exit>>> exit_;
+};
+
+}  // namespace pageferry

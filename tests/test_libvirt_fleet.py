@@ -1,0 +1,90 @@
+"""pageferry's own commands never move a domain behind libvirt's back, nor reboot a host under it."""
+
+import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import fleetlock
+from libvirt import NATIVE, Cloud, LoadedDomain
+from rig import wait_until
+
+pytestmark = pytest.mark.heavy
+
+VIRSH_MIGRATE = [
+    *("sh", "-c"),
+    'exec virsh -c qemu:///system migrate --live --p2p --unsafe "$PAGEFERRY_VM"'
+    ' "qemu+tcp://$PAGEFERRY_DESTINATION/system"',
+]
+
+
+def test_migrate_refuses_a_domain_or_has_libvirt_move_it(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = LoadedDomain(cloud, emulator=NATIVE)
+    domain.boot(alpha)
+    (region,) = alpha.agent.vms()["db1"].regions
+    assert (region.bytes, region.page_bytes > 4096) == (256 << 20, domain.memory == "huge")
+
+    refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert refused.returncode == 5 and "virsh migrate" in refused.stderr
+    assert not alpha.agent.migrations()
+
+    alpha.agent.kill()
+    alpha.agent.config["libvirt.migrate_command"] = VIRSH_MIGRATE
+    alpha.agent.start()
+    beta.kill_libvirtd()
+    failed = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert failed.returncode == 10 and "Connection refused" in failed.stdout
+
+    beta.start_libvirtd()
+    moved = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert moved.returncode == 0 and "QEMU's own migration" in moved.stdout
+    assert (alpha.state("db1"), beta.state("db1")) == (None, "running (migrated)")
+    assert (list(alpha.agent.vms()), list(beta.agent.vms())) == ([], ["db1"])
+    domain.audit()
+
+
+def test_a_drain_moves_every_domain_and_each_blocks_the_reboot(rig):
+    cloud = Cloud(rig)
+    plane = ControlPlane(rig, ["east"], members=1, place=cloud.place)
+    fleet = {"fleet.planners": plane.addresses("east"), "fleet.cell": "east", "fleet.rack": "r1"}
+    fleet["fleet.memory"] = ["2GiB:4KiB", "2GiB:2MiB"]
+    alpha, beta = cloud.hosts("alpha", "beta", config=fleet)
+    domains = [
+        LoadedDomain(cloud, "ours-1", emulator=NATIVE),
+        LoadedDomain(cloud, "ours-2", emulator=NATIVE, memory="small"),
+        LoadedDomain(cloud, "unwrapped", emulator=NATIVE, memory="private"),
+    ]
+    for domain in domains:
+        alpha.virsh("create", domain.xml())
+    cloud.call(lambda: plane.await_hosts(2))
+
+    def operate(*arguments):
+        return cloud.call(lambda: plane.cli(*arguments))
+
+    def ask_to_reboot():
+        planner = plane.active_planner("east").address
+        return cloud.call(lambda: fleetlock(planner, alpha.agent.config, "pre-reboot"))
+
+    rehearsal = operate("drain", "alpha", "--dry-run")
+    assert rehearsal.returncode == 13
+    assert rehearsal.stdout.count("set libvirt.migrate_command") == len(domains)
+    # Nor does the host look empty while libvirtd is down.
+    alpha.kill_libvirtd()
+    status, why = ask_to_reboot()
+    assert status == 409 and "still has VMs" in why
+    alpha.start_libvirtd()
+
+    for domain in domains:
+        domain.await_boot(alpha)
+    alpha.agent.kill()
+    alpha.agent.config["libvirt.migrate_command"] = VIRSH_MIGRATE
+    alpha.agent.start()
+    drain = operate("drain", "alpha")
+    assert drain.returncode == 0, drain.stdout + drain.stderr
+    wait_until(lambda: ask_to_reboot()[0] == 200, "the grant", every=0.2)
+
+    assert alpha.virsh("list", "--name") == ""
+    for domain in domains:
+        assert beta.state(domain.name).startswith("running")
+        domain.audit()
+    arrived = {m.vm for m in beta.agent.migrations() if m.outcome == "completed"}
+    assert arrived == {domain.name for domain in domains if domain.fields["emulator"] != NATIVE}
