@@ -121,6 +121,17 @@ class Mismatch(NamedTuple):
     blocks: int
 
 
+class TagRequest(NamedTuple):
+    serial: int
+    chunks: bytes
+
+
+class TagReply(NamedTuple):
+    serial: int
+    chunks: bytes
+    tags: bytes
+
+
 class _Items(NamedTuple):
     """A count, and that many items of `size` bytes. An optional field counts with a flag."""
 
@@ -145,9 +156,11 @@ _FIELDS = {
     Prospect: ("H", "B", _TEXT, _Items(24)),
     Patches: (*"QBI", _Items(32)),
     Mismatch: "QQQ",
+    TagRequest: ("Q", _Items(16)),
+    TagReply: ("Q", _Items(16), _Items(32)),
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, CleanBitmap, StatePart, Patches)
+CARGO = (Chunk, CleanBitmap, StatePart, Patches, TagRequest)
 
 
 def checksum(data):

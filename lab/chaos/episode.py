@@ -27,6 +27,8 @@ def play(episode, keep_logs=None):
     config = {"link.rate": f"{episode.gbit}Gbit", **(IMPATIENT if episode.impatient else {})}
     if episode.seed % 2:
         config["migration.long_first_pass"] = "0s"
+    if episode.seed // 2 % 2:
+        config["migration.tag_memory"] = "0B"
     with Rig(tls=episode.tls, config=config, keep_logs=keep_logs) as rig:
         try:
             _play_rounds(rig, episode, record)

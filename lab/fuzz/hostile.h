@@ -84,7 +84,7 @@ inline wire::Patches any_patches(Input& input) {
 inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
   std::vector<BlockMask> masks;
   auto make = [&]() -> wire::Frame {
-    switch (input.below(14)) {
+    switch (input.below(16)) {
       case 0:
         return wire::Hello{.vm = std::string_view("vm"), .shapes = {{kGiB, kGiB}}};
       case 1:
@@ -110,6 +110,13 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
         return any_patches(input);
       case 13:
         return wire::Mismatch{{input.number()}, {input.number()}, input.mask()};
+      case 14:
+        return wire::TagReply{{input.below(8)}};
+      case 15: {
+        wire::TagRequest request;
+        request.chunks.push_back({{input.number()}, input.mask()});
+        return request;
+      }
       default:
         return any_chunk(input);
     }

@@ -114,8 +114,7 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
   // A block that was neither the patch's base nor its result becomes garbage.
   void apply(std::span<driver::BlockPatch> patches) override {
     for (auto& [extent, patch, matches] : patches) {
-      process_.work(
-          [](const Costs& costs) { return costs.hash_run + costs.hash.time_for(kBlockBytes); });
+      process_.work([](const Costs& costs) { return costs.cold_block(); });
       vmm_.check_writable(blocks_of(extent));
       Content& content = blocks_of(extent).front();
       auto result = static_cast<Content>(patch.fingerprint[0]);
@@ -124,6 +123,15 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
       content = matches ? result : kGarbage;
     }
     process_.yield();
+  }
+
+  wire::TagReply read_tags(const wire::TagRequest& request) override {
+    wire::TagReply reply{request};
+    request.for_each_block([&](ChunkIndex, unsigned) { reply.tags.push_back({}); });
+    process_.work(
+        [&](const Costs& costs) -> Duration { return reply.tags.size() * costs.cold_block(); });
+    process_.yield();
+    return reply;
   }
 
   bool intact() const override { return true; }

@@ -66,7 +66,8 @@ class Reader final : public driver::BatchReader {
   };
 
   PatchPlan plan_patch(const Piece& piece, unsigned index, Content content) const {
-    if ((piece.comparable >> index & 1) == 0) return {};
+    bool keeps_tags = migration_.world().plan.settings.keeps_tags(vmm_.guest().layout().bytes());
+    if ((piece.comparable >> index & 1) == 0 || !(keeps_tags || piece.answered)) return {};
     auto held = static_cast<Content>(migration_.ledger().fingerprints(piece.chunk)[index][0]);
     uint64_t block = piece.chunk.value * kChunkBlocks + index;
     auto [slices, misleads] = vmm_.guest().draw_difference(block, held, content);
@@ -203,6 +204,9 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
   std::unique_ptr<driver::BatchReader> make_reader() override {
     return std::make_unique<Reader>(migration_, vmm_);
   }
+
+  // A reader takes the destination to hold what the fingerprint says, and is sometimes wrong.
+  void note_tags(const wire::TagReply& /*reply*/) override {}
 
   // As agent/migration/comparer.cc.
   void compare(Batch& batch) const override {

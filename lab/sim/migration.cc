@@ -44,6 +44,8 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* borrow = std::get_if<wire::Borrow>(&frame)) {
     return fmt::format("borrow {:#x} of chunk {}", borrow->blocks, borrow->chunk.value);
   }
+  if (std::holds_alternative<wire::TagRequest>(frame)) return "request for tags";
+  if (std::holds_alternative<wire::TagReply>(frame)) return "tags";
   if (std::holds_alternative<wire::Prefetch>(frame)) return "prefetch";
   return std::holds_alternative<wire::Hello>(frame) ? "hello" : "reject";
 }

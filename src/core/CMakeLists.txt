@@ -34,6 +34,7 @@ pageferry_library(core
     transfer/receiver.cc
     transfer/sender.cc
     transfer/switchover.cc
+    transfer/tag_queue.cc
   LINKS pf_base pf_wire)
 
 pageferry_test(core
@@ -63,4 +64,5 @@ pageferry_test(core
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
     transfer/sender_test.cc
-    transfer/switchover_test.cc)
+    transfer/switchover_test.cc
+    transfer/tag_queue_test.cc)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fingerprint.h"
 #include "base/units.h"
 
 namespace pageferry {
@@ -12,6 +13,7 @@ struct Settings {
   Duration max_blackout = 30ms;
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;
+  uint64_t tag_memory = 192 * kMiB;
 
   struct Lending {
     uint64_t budget_percent = 2;
@@ -25,6 +27,11 @@ struct Settings {
 
   Rate comparing{24e9};  // Of the whole hash pool, for forecasts.
 
+  // Whether the source of such a VM keeps the tags of all that it sends, or asks for those it
+  // needs.
+  bool keeps_tags(uint64_t vm_bytes) const {
+    return vm_bytes / kBlockBytes * sizeof(Tags) <= tag_memory;
+  }
   Duration heartbeat() const { return silence / 5; }
   // A wait this long is reported. It comes before any timeout, whose reason has to name the wait.
   Duration notable_wait() const { return std::min({silence, peer_timeout, pause_timeout}); }

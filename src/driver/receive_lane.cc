@@ -64,7 +64,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
       connection.close(settings.patience());
       break;
     }
-    PF_TRY(connection.flush());
+    is_flushed_ = PF_TRY(connection.flush());
     // The source says nothing more until it has our answer, which takes a round trip.
     bool has_spoken = connection.bytes_received() > greeting_bytes;
     Duration patience = has_spoken ? settings.patience() : 4 * settings.silence;
@@ -101,6 +101,10 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   }
   if (wire::payload_bytes(*frame_) > 0 && !PF_TRY(connection.check_payload())) return false;
   if (const auto* patches = std::get_if<wire::Patches>(frame_)) PF_TRY(apply(*patches));
+  const auto* request = std::get_if<wire::TagRequest>(frame_);
+  // A peer that does not read is sent nothing more.
+  if (request != nullptr && is_flushed_ && core_.lock(lane_)->may_read(lane_))
+    PF_TRY(connection.send(context_.vm->read_tags(*request)));
   connection.excuse(kExcusedPerBlock * PF_TRY(finish()));
   return true;
 }

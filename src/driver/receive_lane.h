@@ -81,6 +81,8 @@ class ReceiveLane {
   std::optional<Greeted> successor_ PF_GUARDED_BY(mutex_);
   std::atomic<bool> has_successor_ = false;
 
+  bool is_flushed_ = false;  // The connection was, before the latest frames were read.
+
   // The frame whose payload is being read.
   const wire::Frame* frame_ = nullptr;
   bool payload_read_ = false;

@@ -83,6 +83,8 @@ Result<> SendLane::sleep(Connection& connection, Instant until) {
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    const auto* tags = std::get_if<wire::TagReply>(frame);
+    if (tags != nullptr && vm_) vm_->note_tags(*tags);
     PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
     reconnector_.handle_frame(now());
     if (core_.stopped()) break;

@@ -38,6 +38,8 @@ void fields(auto& io, Prefetch& f) { io(f.chunks, f.weight); }
 void fields(auto& io, Prospect& f) { io(f.version, f.launches, f.obstacle, f.pools); }
 void fields(auto& io, Patches& f) { io(f.sequence, f.final, f.bytes, f.updates); }
 void fields(auto& io, Mismatch& f) { io(f.sequence, f.chunk, f.blocks); }
+void fields(auto& io, TagRequest& f) { io(f.serial, f.chunks); }
+void fields(auto& io, TagReply& f) { io(f.request.serial, f.request.chunks, f.tags); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -184,6 +186,13 @@ bool is_sound(const Patches& f) {
   }
   return patches > 0 && patches <= kChunkBlocks && f.bytes > 0 && f.bytes <= kChunkBytes;
 }
+uint64_t count_blocks(const TagRequest& f) {
+  uint64_t blocks = 0;
+  for (const ChunkBlocks& chunk : f.chunks) blocks += std::popcount(chunk.blocks);
+  return blocks;
+}
+bool is_sound(const TagRequest& f) { return count_blocks(f) <= kChunkBlocks; }
+bool is_sound(const TagReply& f) { return count_blocks(f.request) == f.tags.size(); }
 bool is_sound(const Mismatch& f) { return f.blocks != 0; }
 bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
 bool is_sound(const Ack& f) {

@@ -165,6 +165,36 @@ struct Mismatch {
   bool operator==(const Mismatch&) const = default;
 };
 
+struct ChunkBlocks {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+
+  bool operator==(const ChunkBlocks&) const = default;
+};
+
+// The source would like the tags of what the destination holds of these blocks, of which there are
+// at most 64. It does not wait long for them.
+struct TagRequest {
+  uint64_t serial = 0;
+  FixedVector<ChunkBlocks, kMaxBatchChunks> chunks;
+
+  // Calls `use(ChunkIndex, unsigned index)` for each block, in order.
+  void for_each_block(auto use) const {
+    for (auto [chunk, blocks] : chunks) {
+      for (; blocks != 0; blocks &= blocks - 1) use(chunk, std::countr_zero(blocks));
+    }
+  }
+  bool operator==(const TagRequest&) const = default;
+};
+
+// The answer, on the same lane. Nothing rests on its being right.
+struct TagReply {
+  TagRequest request;
+  FixedVector<Tags, kChunkBlocks> tags;  // For each of its blocks, in order.
+
+  bool operator==(const TagReply&) const = default;
+};
+
 // The last scan found these blocks unwritten, so what precopy brought is final. There is a mask for
 // each chunk from `first` on, in memory that the frame does not own.
 struct CleanBitmap {
@@ -253,7 +283,7 @@ struct Prospect {
 
 // The order gives each its type number on the wire: add only at the end.
 using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request,
-                           Borrow, Prefetch, Prospect, Patches, Mismatch>;
+                           Borrow, Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

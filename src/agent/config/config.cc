@@ -35,6 +35,7 @@ void read_keys(ConfigReader& in, Config& config) {
 
   in.words("migration.sources", config.migration.sources);
   in.time("migration.long_first_pass", config.migration.long_first_pass, 0s, 24h);
+  in.size("migration.tag_memory", config.migration.tag_memory, 0, 1024 * kGiB);
   in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);

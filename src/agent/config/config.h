@@ -59,6 +59,8 @@ struct Config {
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 30ms;
     Duration long_first_pass = 1s;
+    // A VM's tags are kept if they take no more than this, and otherwise asked for.
+    uint64_t tag_memory = Settings().tag_memory;
     // Before the handover, a migration fails when the other host is out of reach for this long.
     Duration peer_timeout = 15s;
     // Before the handover, it also fails when the VM has been paused for this long.

@@ -30,6 +30,7 @@ struct Host {
             config.migration.max_blackout,
             config.migration.peer_timeout,
             config.migration.pause_timeout,
+            config.migration.tag_memory,
             config.lending,
             kComparingPerThread * std::max(hash_threads(), 1U)};
   }

@@ -3,6 +3,7 @@
 #include "agent/host/host_facts.h"
 #include "agent/migration/patcher.h"
 #include "agent/migration/session_vm.h"
+#include "agent/migration/tags.h"
 #include "vmm/socket.h"
 #include "vmm/stripes.h"
 
@@ -140,6 +141,19 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     for (driver::BlockPatch& one : patches) {
       one.matches = patcher_.apply(one.patch, memory_.at(one.block.region, one.block.offset));
     }
+  }
+  wire::TagReply read_tags(const wire::TagRequest& request) override {
+    wire::TagReply reply{request};
+    std::array<std::byte, kBlockBytes> copy{};
+    request.for_each_block([&](ChunkIndex chunk, unsigned index) {
+      Extent extent = file_.layout().extent(ChunkRange{chunk, chunk + 1});
+      uint64_t offset = extent.offset + index * kBlockBytes;
+      bool may_be_hole = memory_.has_small_pages(extent.region);
+      if (may_be_hole) std::ignore = memory_.peek(extent.region, offset, copy);
+      const std::byte* block = may_be_hole ? copy.data() : memory_.at(extent.region, offset);
+      reply.tags.push_back(tags_of(block, block_number(chunk, index)));
+    });
+    return reply;
   }
   bool intact() const override { return memory_.intact(); }
   void forbid_writes() override { memory_.forbid_writes(); }

@@ -73,13 +73,15 @@ void Differ::note(const Piece& piece, unsigned index, const std::byte* block,
 
 // A block without a fingerprint may hold anything at the destination.
 wire::SliceMask Differ::choose_slices(const Piece& piece, unsigned index, const std::byte* block) {
-  bool is_known = has(piece.comparable, index);
-  if (tags_ == nullptr || (piece.final && !is_known)) return wire::kAllSlices;
-  uint64_t number = piece.chunk.value * kChunkBlocks + index;
+  if (tags_ == nullptr) return wire::kAllSlices;
+  bool is_known = has(piece.comparable, index) && (tags_->keeps() || piece.answered);
+  bool stores = tags_->keeps() && !piece.final;
+  if (!is_known && !stores) return wire::kAllSlices;
+  uint64_t number = block_number(piece.chunk, index);
   tags_->prefetch(number);
   Tags tags = tags_of(block, number);
   wire::SliceMask slices = is_known ? slices_to_send(tags_->load(number), tags) : wire::kAllSlices;
-  if (!piece.final) tags_->store(number, tags);
+  if (stores) tags_->store(number, tags);
   return slices;
 }
 

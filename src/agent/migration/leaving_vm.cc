@@ -134,6 +134,12 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   std::unique_ptr<driver::BatchReader> make_reader() override {
     return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_, &tags_);
   }
+  void note_tags(const wire::TagReply& reply) override {
+    const Tags* tags = reply.tags.begin();
+    reply.request.for_each_block([&](ChunkIndex chunk, unsigned index) {
+      tags_.store(block_number(chunk, index), *tags++);
+    });
+  }
   void compare(Batch& batch) const override {
     for (Piece& piece : batch) comparer_.compare(piece, vm_->memory());
   }
@@ -155,7 +161,8 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
  private:
   const FingerprintKey key_ = file_.ledger().record().key;
-  TagStore tags_{file_.layout().chunk_limit().value * kChunkBlocks};
+  TagStore tags_{file_.layout().chunk_limit().value * kChunkBlocks,
+                 host_.driver.options.settings.keeps_tags(file_.layout().bytes())};
   const Comparer comparer_{file_.ledger()};
 };
 

@@ -3,6 +3,7 @@
 #include <nmmintrin.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstring>
@@ -41,7 +42,11 @@ wire::SliceMask slices_to_send(const Tags& held, const Tags& wanted) {
   return is_doubtful ? wire::kAllSlices : differing;
 }
 
-TagStore::TagStore(uint64_t slots) {
+TagStore::TagStore(uint64_t vm_blocks, bool keeps) : keeps_(keeps) {
+  // Some thousands of answers wait at a time, and seldom meet in a slot. It is prime, for the sake
+  // of guests that write at a stride.
+  constexpr uint64_t kSlotsForAnswers = 262'139;
+  uint64_t slots = keeps ? vm_blocks : std::min(vm_blocks, kSlotsForAnswers);
   void* memory = ::mmap(nullptr, slots * sizeof(Slot), PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   PF_CHECK(memory != MAP_FAILED);

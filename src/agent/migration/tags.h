@@ -4,18 +4,21 @@
 #include <cstdint>
 #include <span>
 
-#include "base/limits.h"
+#include "base/ids.h"
 #include "wire/patch.h"
 
 namespace pageferry {
 
-// A short hash of each slice of a block. Tags only suggest which slices the destination has: one
+// Tags only suggest which slices the destination has: one
 // changed slice in 65,536 keeps its tag, and a guest could arrange for more. The patch's
 // fingerprint then fails, and the block is sent whole. So they need no key.
-using Tags = std::array<uint16_t, kBlockSlices>;
-
+//
 // `number` is the block's. It is mixed in, so that another block's tags match nothing.
 Tags tags_of(const std::byte* block, uint64_t number);
+
+inline uint64_t block_number(ChunkIndex chunk, unsigned index) {
+  return chunk.value * kChunkBlocks + index;
+}
 
 // The slices to send, given the tags of what the destination holds.
 wire::SliceMask slices_to_send(const Tags& held, const Tags& wanted);
@@ -24,11 +27,13 @@ wire::SliceMask slices_to_send(const Tags& held, const Tags& wanted);
 // that are stale, torn or another block's cost no more than the block's bytes.
 class TagStore {
  public:
-  // It takes memory only as it is filled.
-  explicit TagStore(uint64_t slots);
+  // One that `keeps` has a slot for each of the VM's blocks, and is given the tags of all that is
+  // sent. Any other holds only the destination's latest answers. It takes memory as it is filled.
+  TagStore(uint64_t vm_blocks, bool keeps);
   TagStore(const TagStore&) = delete;
   ~TagStore();
 
+  bool keeps() const { return keeps_; }
   Tags load(uint64_t number) const;
   void store(uint64_t number, const Tags& tags);
   void prefetch(uint64_t number) const { __builtin_prefetch(&slot(number)); }
@@ -38,6 +43,7 @@ class TagStore {
 
   Slot& slot(uint64_t number) const { return slots_[number % slots_.size()]; }
 
+  const bool keeps_;
   std::span<Slot> slots_;
 };
 

@@ -92,6 +92,7 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
                                   Duration unread_for) {
   if (!lane_status_.up().contains(lane)) return fail("a newer source agent has taken over");
   if (const auto* status = std::get_if<wire::Status>(&frame)) return handle_status(*status, now);
+  if (const auto* request = std::get_if<wire::TagRequest>(&frame)) return admit(lane, *request);
 
   const auto* chunk = std::get_if<wire::Chunk>(&frame);
   const auto* part = std::get_if<wire::StatePart>(&frame);
@@ -116,6 +117,14 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   }
   if (chunk == nullptr) return {};
   return receiver_.begin_frame(lane, chunk->sequence, chunk->final, std::array{chunk->update()});
+}
+
+Result<> Destination::admit(LaneId lane, const wire::TagRequest& request) {
+  auto exists = [&](wire::ChunkBlocks c) { return ledger_.layout().contains(c.chunk, c.blocks); };
+  if (stage() == kPreparing || !std::ranges::all_of(request.chunks, exists))
+    return fail("a request for tags is out of place or out of range");
+  if (!has_ended(stage())) reading_.add(lane);
+  return {};
 }
 
 void Destination::handle_mismatch(LaneId lane, const wire::Patches& frame, size_t update,
@@ -143,6 +152,7 @@ void Destination::finish_state(Instant now) {
 
 void Destination::end_write(LaneId lane) {
   receiver_.end_write(lane);
+  reading_.remove(lane);
   wakeups_.tasks |= has_ended(stage());
 }
 
@@ -157,6 +167,7 @@ void Destination::handle_allocated(const Result<>& result, Instant now) {
 Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
                                    std::vector<PageRange>& sealed, Instant now) {
   sealed.clear();
+  if (reading_.contains(lane)) end_write(lane);
   if (!lane_status_.up().contains(lane)) return fail("a newer source agent has taken over");
   if (has_ended(stage())) return {};
 
@@ -261,8 +272,9 @@ Wakeups Destination::poll_wakeups() {
 }
 
 Task Destination::next_task() const {
-  // Memory is not let go of under a lane that is still writing or placing it.
-  if (has_ended(stage()) && (receiver_.is_writing() || placing_ > 0)) return Task::kNone;
+  // Memory is not let go of under a lane that is still reading, writing or placing it.
+  if (has_ended(stage()) && (receiver_.is_writing() || !reading_.empty() || placing_ > 0))
+    return Task::kNone;
   if (Task task = handover_.next_task(arrival()); task != Task::kNone) return task;
   // Not in the blackout, which it could make longer, and not once it only puts off the end.
   bool pays = handover_.runs_vm() && receiver_.missing_bytes() > 0;

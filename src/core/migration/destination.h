@@ -45,6 +45,8 @@ class Destination {
   // is waited out: the lane goes down, and its chunk comes again. kInvalid is no shortage: the
   // memory was cut short.
   void handle_allocated(const Result<>& result, Instant now);
+  // While this is true, a lane answers a TagRequest before it finishes the frame.
+  bool may_read(LaneId lane) const { return reading_.contains(lane); }
   // While this is true, a lane stores a StatePart's payload before it finishes the frame.
   bool wants_state() const { return stage() == Stage::kCopying && !has_state_; }
   // Fills `sealed` with runs of pages that have to be placed.
@@ -108,6 +110,7 @@ class Destination {
 
   Result<> handle_status(const wire::Status& status, Instant now);
   wire::Status status_for(LaneId lane);
+  Result<> admit(LaneId lane, const wire::TagRequest& request);
   void finish_updates(LaneId lane, std::span<const wire::Update> updates,
                       std::vector<PageRange>& sealed, Instant now);
   void finish_state(Instant now);
@@ -135,6 +138,7 @@ class Destination {
   bool has_state_ = false;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
 
+  LaneSet reading_;
   uint64_t placing_ = 0;
   std::vector<PageRange> sealed_by_update_;  // Kept only to spare allocating it.
   std::vector<ChunkRange> unplaced_;         // Each has sealed pages that nobody is placing.

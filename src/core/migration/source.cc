@@ -23,7 +23,8 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       link_(link),
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
-      sender_(ledger.record().id, table_, link, wakeups_),
+      sender_(ledger.record().id, table_, link, wakeups_,
+              settings.keeps_tags(ledger.layout().bytes())),
       passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
       cap_(ledger.record().cap, ledger.record().started, settings.max_blackout) {
   ledger_.update([](Record& record) { ++record.epoch; });
@@ -51,6 +52,7 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
   const auto* ack = std::get_if<wire::Ack>(&frame);
   const auto* request = std::get_if<wire::Request>(&frame);
   const auto* mismatch = std::get_if<wire::Mismatch>(&frame);
+  const auto* tags = std::get_if<wire::TagReply>(&frame);
   bool carrying = lanes_[lane.value].carrying;
 
   if (const auto* status = std::get_if<wire::Status>(&frame)) {
@@ -63,6 +65,8 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     PF_TRY(sender_.handle_ack(lane, *ack, now));
   } else if (mismatch != nullptr && carrying) {
     PF_TRY(sender_.handle_mismatch(lane, *mismatch));
+  } else if (tags != nullptr && carrying) {
+    sender_.handle_tags(tags->request.serial, now);
   } else if (request != nullptr && carrying && table_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);

@@ -26,6 +26,8 @@ struct Piece {
   BlockMask unchanged = 0;
   bool final = false;
   bool compared = false;  // By the hash pool, so the doubtful blocks are known to have changed.
+  bool asked = false;     // For the tags of its comparable blocks,
+  bool answered = false;  // and the destination has given them.
   Changes changes;        // Once it has been examined.
 
   // The blocks that have to be examined.

@@ -23,14 +23,14 @@ bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters
   for (ChunkIndex chunk = footprint.chunks.first; chunk < footprint.chunks.limit; ++chunk) {
     bytes += bytes_of(table_.doubtful(chunk) & footprint.mask);
   }
-  return add(footprint, link.time_for(bytes) * kLeeway / waiters, now);
+  return add(footprint, link.time_for(bytes) * kLeeway / waiters, now, bytes);
 }
 
 void FaultScheduler::handle_borrow(const Footprint& blocks, Instant now) {
   if (!borrows_.full()) borrows_.push({blocks, now});
 }
 
-bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant now) {
+bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant now, uint64_t bytes) {
   for (Page& page : pages_) {
     if (page.footprint != footprint) continue;
     page.due = std::min(page.due, page.asked + leeway);
@@ -38,11 +38,17 @@ bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant no
   }
   // A request that finds no room is not lost: bulk brings every page.
   if (pages_.size() == kMaxRequests || table_.is_settled(footprint)) return false;
-  pages_.push_back({footprint, footprint.chunks.first, now, now + leeway});
+  pages_.push_back({footprint, footprint.chunks.first, now, now + leeway, bytes});
   return true;
 }
 
 bool FaultScheduler::has_open_page() const { return std::ranges::any_of(pages_, &Page::is_open); }
+
+uint64_t FaultScheduler::open_bytes() const {
+  uint64_t bytes = 0;
+  for (const Page& page : pages_) bytes += page.is_open() ? page.bytes : 0;
+  return bytes;
+}
 
 std::optional<Piece> FaultScheduler::take() {
   taken_from_ = nullptr;

@@ -24,6 +24,8 @@ class FaultScheduler {
   // turn. Only those that are on their way already are looked after like pages.
   void handle_borrow(const Footprint& blocks, Instant now);
 
+  // About how much is to be examined of the pages that have not been taken in full.
+  uint64_t open_bytes() const;
   bool empty() const { return pages_.empty(); }
   // True if take() may give something.
   bool is_open() const { return !borrows_.empty() || has_open_page(); }
@@ -48,13 +50,14 @@ class FaultScheduler {
     ChunkIndex next;  // What lies before this is final, or on its way.
     Instant asked;
     Instant due;
+    uint64_t bytes = 0;  // That were doubtful when it was asked for.
     bool begun = false;
 
     bool is_open() const { return next < footprint.chunks.limit; }
   };
 
   bool has_open_page() const;
-  bool add(const Footprint& footprint, Duration leeway, Instant now);
+  bool add(const Footprint& footprint, Duration leeway, Instant now, uint64_t bytes = 0);
   std::optional<Piece> take_borrowed();
   Page* choose();
   void forget_if_settled(const Page& page);

@@ -18,6 +18,10 @@ constexpr Duration kWindowSlack = 100us;
 constexpr Duration kLongestHiddenQueue = 100ms;
 // The hash pool takes this many lanes' batches at a time. A job costs two turns at the lock.
 constexpr uint64_t kComparisonBatches = 4;
+// A batch whose tags are this late goes whole. Bulk can afford to wait out a thread that is held
+// up.
+constexpr Duration kTagPatience = 1ms;
+constexpr int kBulkPatienceFactor = 8;
 
 bool holds(const Payload& payload, auto is_meant) {
   const auto* batch = std::get_if<Batch>(&payload);
@@ -41,14 +45,16 @@ uint64_t link_bytes(const SourceStep& step) {
 
 }  // namespace
 
-Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups)
+Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups,
+               bool keeps_tags)
     : id_(id),
       table_(table),
       link_(link),
       wakeups_(wakeups),
       fault_scheduler_(table),
       bulk_order_(table, fault_scheduler_),
-      crew_(lanes_, wakeups) {
+      crew_(lanes_, wakeups),
+      keeps_tags_(keeps_tags) {
   for (LaneLoad& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
@@ -59,6 +65,14 @@ void Sender::release_queued_bulk(auto is_meant) {
     bool meant = is_meant(piece);
     if (meant) release(piece);
     return meant;
+  });
+}
+
+void Sender::release_asking_bulk(auto is_meant) {
+  tag_queue(Channel::kBulk).take_back([&](const Batch& batch) {
+    if (std::ranges::none_of(batch, is_meant)) return false;
+    for (const Piece& piece : batch) release(piece);
+    return true;
   });
 }
 
@@ -90,6 +104,7 @@ void Sender::freeze(Later later) {
     for (InFlight& flight : lanes_[lane.value].flights) release(flight.payload);
   }
   release_queued_bulk([](const Piece&) { return true; });
+  release_asking_bulk([](const Piece&) { return true; });
   table_.begin_last_pass(later);
 }
 
@@ -140,6 +155,7 @@ void Sender::handle_borrow(const Footprint& blocks, Instant now) {
 void Sender::release_bulk(const Footprint& page) {
   auto is_in_page = [&](const Piece& piece) { return page.overlaps(piece.chunk, piece.blocks); };
   release_queued_bulk(is_in_page);
+  release_asking_bulk(is_in_page);
   for (LaneId lane : crew_.up()) {
     const std::optional<InFlight>& next = lanes_[lane.value].next;
     if (!next || next->priority == Priority::kUrgent) continue;
@@ -210,12 +226,18 @@ Result<> Sender::handle_mismatch(LaneId lane, const wire::Mismatch& mismatch) {
   return {};
 }
 
+void Sender::handle_tags(uint64_t serial, Instant now) {
+  for (TagQueue& asking : tag_queues_) asking.handle_reply(serial);
+  wake_lanes(now);
+}
+
 void Sender::handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes) {
   std::optional<InFlight>& next = lanes_[lane.value].next;
   if (!next) return;
   next->payload = batch;
   queue(channel_of(next->priority)).handle_diffed(batch);
   next->patched = patch_bytes > 0;
+  if (batch[0].answered) tag_queue(channel_of(next->priority)).handle_outcome(next->patched);
   next->payload_bytes = patch_bytes;
   if (next->patched) return;
   for (const Piece& piece : batch) {
@@ -229,6 +251,7 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   bool spare = crew_.is_spare(lane, now);
   crew_.handle_busy(lane);
   make_way(lane, now);
+  Instant tags_due = std::min(tag_queues_[0].handle_time(now), tag_queues_[1].handle_time(now));
 
   bool fresh = !next;
   if (fresh && !spare && crew_.is_fit(lane, now)) next = take(lane, now);
@@ -244,7 +267,12 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
     if (more_bulk) return Wait{now};
     bool wants_room = lane.channel() == Channel::kBulk && has_lane_work(Channel::kBulk) &&
                       !crew_.is_crowded(Channel::kBulk);
-    return Wait{wants_room || !fault_scheduler_.empty() ? crew_.next_timeout(now) : kNever};
+    Instant timeout = wants_room || !fault_scheduler_.empty() ? crew_.next_timeout(now) : kNever;
+    return Wait{std::min(timeout, tags_due)};
+  }
+  if (std::optional<wire::TagRequest> request = fresh ? ask_for_tags(*next, now) : std::nullopt) {
+    next.reset();
+    return *request;
   }
   if (const auto* batch = std::get_if<Batch>(&next->payload); batch != nullptr && fresh)
     return *batch;
@@ -315,7 +343,23 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
   return {};
 }
 
+// A fault waits for tags only where it would wait longer for the link: where the pages that are
+// asked for would take over two round trips to send whole.
+std::optional<wire::TagRequest> Sender::ask_for_tags(const InFlight& taken, Instant now) {
+  const auto* batch = std::get_if<Batch>(&taken.payload);
+  if (keeps_tags_ || batch == nullptr) return {};
+  Duration patience = kTagPatience + 2 * round_trip();
+  if (taken.priority == Priority::kUrgent) {
+    if (link_.rate().time_for(fault_scheduler_.open_bytes()) <= 2 * round_trip()) return {};
+  } else {
+    patience *= kBulkPatienceFactor;
+  }
+  return tag_queue(channel_of(taken.priority)).ask(*batch, ++tag_requests_, now + patience);
+}
+
 Batch Sender::take_for_lane(Channel channel) {
+  if (tag_queue(channel).has_ready()) return tag_queue(channel).take();
+  if (!tag_queue(channel).has_room()) return {};
   CompareQueue& compared = queue(channel);
   if (channel == Channel::kUrgent) {
     return compared.has_ready() || compared.uses_pool() ? compared.take(kChunkBlocks)
@@ -513,6 +557,8 @@ bool Sender::has_pool_work(Channel channel) const {
 bool Sender::has_lane_work(Channel channel) const {
   Channel of_bitmaps = has_urgent_bitmap() ? Channel::kUrgent : Channel::kBulk;
   if (table_.has_clean_bitmap() && channel == of_bitmaps) return true;
+  if (tag_queue(channel).has_ready()) return true;
+  if (!tag_queue(channel).has_room()) return false;
   return queue(channel).has_ready() || (!queue(channel).uses_pool() && has_untaken(channel));
 }
 
@@ -523,8 +569,9 @@ bool Sender::needs_more_lanes(Channel channel) const {
 
 bool Sender::has_urgent_work() const {
   const CompareQueue& compared = queue(Channel::kUrgent);
-  bool has_more = has_urgent_bitmap() || compared.has_ready() ||
-                  (!compared.uses_pool() && fault_scheduler_.wants_help());
+  const TagQueue& asking = tag_queue(Channel::kUrgent);
+  bool has_new = compared.has_ready() || (!compared.uses_pool() && fault_scheduler_.wants_help());
+  bool has_more = has_urgent_bitmap() || asking.has_ready() || (has_new && asking.has_room());
   return state_.is_due() || (has_more && !crew_.is_crowded(Channel::kUrgent));
 }
 

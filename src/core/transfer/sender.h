@@ -12,6 +12,7 @@
 #include "core/transfer/crew.h"
 #include "core/transfer/fault_scheduler.h"
 #include "core/transfer/state_parts.h"
+#include "core/transfer/tag_queue.h"
 
 namespace pageferry {
 
@@ -26,10 +27,12 @@ using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
 // A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
 // Until it is acknowledged the batch is in flight. It goes back into the block table if its lane
 // goes down, or if a vCPU waits for it while it is held up. Where few blocks have changed,
-// pieces go through the host's hash pool first, which leaves the lanes only those blocks.
+// pieces go through the host's hash pool first, which leaves the lanes only those blocks. Unless
+// the source keeps tags, a batch also waits for the destination's before it is examined.
 class Sender {
  public:
-  Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups);
+  Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups,
+         bool keeps_tags = true);
   Sender(const Sender&) = delete;
   ~Sender();
 
@@ -50,6 +53,7 @@ class Sender {
   void handle_borrow(const Footprint& blocks, Instant now);
   Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
   Result<> handle_mismatch(LaneId lane, const wire::Mismatch& mismatch);
+  void handle_tags(uint64_t serial, Instant now);
   // With `patch_bytes`, the batch's blocks of data travel as patches of that size in all.
   void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0);
   SourceStep poll(LaneId lane, Instant now);
@@ -71,6 +75,7 @@ class Sender {
   void learn(const InFlight& flight, const wire::Ack& ack, Instant now);
   void make_way(LaneId lane, Instant now);
   std::optional<InFlight> take(LaneId lane, Instant now);
+  std::optional<wire::TagRequest> ask_for_tags(const InFlight& taken, Instant now);
   SourceStep launch(LaneId lane, Instant now);
   Batch take_for_lane(Channel channel);
   Batch take_urgent(uint64_t room);
@@ -81,6 +86,7 @@ class Sender {
   void release(const Piece& piece);
   void release_lane(LaneId lane);
   void release_queued_bulk(auto is_meant);
+  void release_asking_bulk(auto is_meant);
   void release_bulk(const Footprint& page);
   void overtake_bulk(const Footprint& page);
   void release_next(LaneId lane);
@@ -91,6 +97,10 @@ class Sender {
 
   CompareQueue& queue(Channel channel) { return queues_[std::to_underlying(channel)]; }
   const CompareQueue& queue(Channel channel) const { return queues_[std::to_underlying(channel)]; }
+  TagQueue& tag_queue(Channel channel) { return tag_queues_[std::to_underlying(channel)]; }
+  const TagQueue& tag_queue(Channel channel) const {
+    return tag_queues_[std::to_underlying(channel)];
+  }
   bool has_untaken(Channel channel) const;
   bool has_pool_work(Channel channel) const;
   bool has_lane_work(Channel channel) const;
@@ -117,6 +127,9 @@ class Sender {
   Crew crew_;
   std::array<CompareQueue, 2> queues_{CompareQueue(Channel::kUrgent), CompareQueue(Channel::kBulk)};
   std::array<bool, 2> pool_is_woken_{};  // By channel.
+  const bool keeps_tags_;
+  std::array<TagQueue, 2> tag_queues_;
+  uint64_t tag_requests_ = 0;
   bool stopped_ = false;
   UnsentState state_;
   Sequence sequence_;

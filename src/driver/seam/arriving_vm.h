@@ -62,6 +62,8 @@ class ArrivingVm : public Vmm {
   virtual std::span<std::byte> memory(Extent extent) = 0;
   virtual void zero(Extent extent) = 0;
   virtual void apply(std::span<BlockPatch> patches) = 0;
+  // Of what the blocks hold now. Others may be writing them.
+  virtual wire::TagReply read_tags(const wire::TagRequest& request) = 0;
   // False once writes may have been lost, as when the VMM has shrunk its file.
   virtual bool intact() const = 0;
   virtual void forbid_writes() = 0;

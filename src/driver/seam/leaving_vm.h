@@ -81,6 +81,8 @@ class LeavingVm : public Vmm {
   // Where the first allocated page from `offset` on lies, or an offset beyond the region.
   virtual uint64_t next_data(size_t region, uint64_t offset) const = 0;
   virtual std::unique_ptr<BatchReader> make_reader() = 0;
+  // Notes them for the readers, on any number of threads at once. It may forget old ones.
+  virtual void note_tags(const wire::TagReply& reply) = 0;
   // Makes a Comparison of the hash pool, on any number of threads at once. It only reads. A piece
   // that cannot be read is left as it is, and the lane that gets it will find out why.
   virtual void compare(Batch& batch) const = 0;
