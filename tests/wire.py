@@ -132,6 +132,10 @@ class TagReply(NamedTuple):
     tags: bytes
 
 
+class Filler(NamedTuple):
+    padding: bytes = b""
+
+
 class _Items(NamedTuple):
     """A count, and that many items of `size` bytes. An optional field counts with a flag."""
 
@@ -158,6 +162,7 @@ _FIELDS = {
     Mismatch: "QQQ",
     TagRequest: ("Q", _Items(16)),
     TagReply: ("Q", _Items(16), _Items(32)),
+    Filler: (_TEXT,),
 }
 TYPES = list(_FIELDS)
 CARGO = (Chunk, CleanBitmap, StatePart, Patches, TagRequest)

@@ -25,6 +25,7 @@ pageferry_library(agent
     migration/connection.cc
     migration/dial.cc
     migration/differ.cc
+    migration/fillers.cc
     migration/farewells.cc
     migration/fingerprinter.cc
     migration/leaving_vm.cc

@@ -25,8 +25,8 @@ Result<Sockets> Sockets::open(const Config& config) {
   UnixListener vmms = PF_TRY(
       kept(vmms_name, UnixListener::open, local.vmm_socket, SOCK_SEQPACKET, local.vmm_users));
   std::vector<Listener> lanes;
-  lanes.push_back(PF_TRY(kept(urgent_name, Listener::open, urgent, link.urgent_dscp)));
-  lanes.push_back(PF_TRY(kept(bulk_name, Listener::open, bulk, link.bulk_dscp)));
+  lanes.push_back(PF_TRY(kept(urgent_name, Listener::open, urgent, link.tcp(Channel::kUrgent))));
+  lanes.push_back(PF_TRY(kept(bulk_name, Listener::open, bulk, link.tcp(Channel::kBulk))));
   UnixListener api =
       PF_TRY(kept(api_name, UnixListener::open, local.api_socket, SOCK_STREAM, local.api_users));
   return Sockets{std::move(vmms), std::move(api), std::move(lanes)};

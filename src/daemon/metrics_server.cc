@@ -15,7 +15,7 @@ constexpr size_t kMaxRequestBytes = 8 * kKiB;
 
 Result<Listener> listen_on(const std::string& listen, uint16_t default_port) {
   auto [host, port] = PF_TRY(parse_host_port(listen, default_port));
-  return Listener::open(PF_TRY(Endpoint::resolve(host, port)), 0);
+  return Listener::open(PF_TRY(Endpoint::resolve(host, port)), {});
 }
 
 std::string response(std::string_view status, std::string_view body) {

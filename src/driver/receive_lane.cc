@@ -91,6 +91,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   if (frame_ == nullptr) {
     const wire::Frame* frame = PF_TRY(connection.receive());
     if (frame == nullptr) return false;
+    if (std::holds_alternative<wire::Filler>(*frame)) return true;
     PF_TRY(begin(*frame, connection.arrived_by()));
   }
   if (!payload_read_) {

@@ -85,7 +85,9 @@ Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
     const auto* tags = std::get_if<wire::TagReply>(frame);
     if (tags != nullptr && vm_) vm_->note_tags(*tags);
-    PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
+    if (!std::holds_alternative<wire::Filler>(*frame)) {
+      PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
+    }
     reconnector_.handle_frame(now());
     if (core_.stopped()) break;
   }

@@ -65,12 +65,12 @@ TEST_F(Handshake, WrongAddress) {
 }
 
 TEST_F(Handshake, AnEmptyNameDoesNotTurnTheCheckOff) {
-  EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), 0, &*client_tls_, ""),
+  EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), {}, &*client_tls_, ""),
               FailsWith(kInvalid, "not a host's name"));
 }
 
 TEST_F(Handshake, ADomainDoesNotStandForItsHosts) {
-  EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), 0, &*client_tls_, ".example"),
+  EXPECT_THAT(Stream::connect(listen_on_loopback().endpoint(), {}, &*client_tls_, ".example"),
               FailsWith(kInvalid, "not a host's name"));
 }
 
@@ -168,7 +168,7 @@ TEST_F(Handshake, OnlyTheClientUsesTls) {
 
 TEST_F(Handshake, NobodyListens) {
   Endpoint closed = listen_on_loopback().endpoint();
-  Stream client = must(Stream::connect(closed, 0, &*client_tls_, "server"));
+  Stream client = must(Stream::connect(closed, {}, &*client_tls_, "server"));
   until([&] { return !client.handshake(); });
   EXPECT_THAT(client.handshake(), FailsWith(kFailed, closed.to_string() + ": Connection refused"));
 }

@@ -1,13 +1,11 @@
 #include "net/listener.h"
 
-#include "net/tcp_socket.h"
-
 namespace pageferry {
 
-Result<Listener> Listener::open(const Endpoint& endpoint, uint8_t dscp, Fd inherited) {
+Result<Listener> Listener::open(const Endpoint& endpoint, const TcpOptions& options, Fd inherited) {
   if (inherited) return Listener(std::move(inherited), endpoint);
   constexpr int kBacklog = 4096;
-  Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), dscp));
+  Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), options));
   int on = 1;
   if (::setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) ||
       ::bind(fd.get(), endpoint.address(), endpoint.size()) || ::listen(fd.get(), kBacklog)) {

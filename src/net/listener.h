@@ -1,18 +1,17 @@
 #pragma once
 
-#include <cstdint>
-
 #include "net/endpoint.h"
-#include "os/fd.h"
+#include "net/tcp_socket.h"
 
 namespace pageferry {
 
 // A listening TCP socket that never blocks.
 class Listener {
  public:
-  // Its connections mark what they send with `dscp`. Port 0 takes any free port. `inherited`,
+  // Its connections have those `options`. Port 0 takes any free port. `inherited`,
   // if there is one, was opened with the same arguments, and is used in place of a new socket.
-  static Result<Listener> open(const Endpoint& endpoint, uint8_t dscp, Fd inherited = {});
+  static Result<Listener> open(const Endpoint& endpoint, const TcpOptions& options,
+                               Fd inherited = {});
 
   // Poll this for POLLIN.
   int fd() const { return fd_.get(); }

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "net/openssl.h"
-#include "net/tcp_socket.h"
 #include "net/transport.h"
 
 namespace pageferry {
@@ -80,9 +79,9 @@ Stream::Stream(Stream&&) noexcept = default;
 Stream& Stream::operator=(Stream&&) noexcept = default;
 Stream::~Stream() = default;
 
-Result<Stream> Stream::connect(const Endpoint& endpoint, uint8_t dscp, const TlsContext* tls,
-                               const std::string& expected_peer_name) {
-  Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), dscp));
+Result<Stream> Stream::connect(const Endpoint& endpoint, const TcpOptions& options,
+                               const TlsContext* tls, const std::string& expected_peer_name) {
+  Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), options));
   auto state = std::make_unique<State>(std::move(fd), endpoint, /*was_accepted=*/false);
   state->transport = tls ? PF_TRY(make_tls_client(state->socket, *tls, expected_peer_name))
                          : make_plain_transport(state->socket);
@@ -163,6 +162,10 @@ Result<bool> Stream::finish() {
 }
 
 size_t Stream::pending() const { return state_->transport->held() + state_->socket.pending(); }
+
+TcpState Stream::tcp_state() const { return read_state(state_->socket.fd()); }
+
+void Stream::acknowledge() const { acknowledge_now(state_->socket.fd()); }
 
 Instant Stream::arrived_by() const { return state_->socket.arrived_by(); }
 

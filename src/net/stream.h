@@ -11,6 +11,7 @@
 #include "base/tls_record.h"
 #include "base/units.h"
 #include "net/endpoint.h"
+#include "net/tcp_socket.h"
 #include "net/tls_context.h"
 #include "os/fd.h"
 
@@ -27,8 +28,8 @@ namespace pageferry {
 class Stream {
  public:
   // With TLS, the peer's certificate must be for `expected_peer_name`, a DNS name or an address.
-  static Result<Stream> connect(const Endpoint& endpoint, uint8_t dscp, const TlsContext* tls,
-                                const std::string& expected_peer_name);
+  static Result<Stream> connect(const Endpoint& endpoint, const TcpOptions& options,
+                                const TlsContext* tls, const std::string& expected_peer_name);
   // Takes a connection from Listener::accept().
   static Result<Stream> accept(Fd fd, const TlsContext* tls);
 
@@ -68,6 +69,10 @@ class Stream {
 
   // Bytes that are not yet in the kernel's hands.
   size_t pending() const;
+
+  // See read_state() and acknowledge_now().
+  TcpState tcp_state() const;
+  void acknowledge() const;
 
   // Raw bytes taken from the socket by handshake() and read(), even parts of a TLS record.
   uint64_t bytes_received() const;

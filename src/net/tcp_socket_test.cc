@@ -14,8 +14,8 @@ int option(int socket, int level, int name) {
 }
 
 TEST(TcpSocket, BothEndsHaveALanesOptions) {
-  Listener listener = listen_on_loopback(46);
-  Stream client = must(Stream::connect(listener.endpoint(), 46, nullptr, ""));
+  Listener listener = listen_on_loopback({.dscp = 46});
+  Stream client = must(Stream::connect(listener.endpoint(), {.dscp = 46}, nullptr, ""));
   Fd server = accept_one(listener);
   for (int socket : {client.poll_request().fd, server.get()}) {
     EXPECT_EQ(option(socket, IPPROTO_IP, IP_TOS) >> 2, 46);
@@ -29,7 +29,7 @@ TEST(Listener, DoesNotWaitForAConnection) { EXPECT_FALSE(must(listen_on_loopback
 
 TEST(Listener, NamesAPortThatIsTaken) {
   Listener first = listen_on_loopback();
-  EXPECT_THAT(Listener::open(first.endpoint(), 0),
+  EXPECT_THAT(Listener::open(first.endpoint(), {}),
               FailsWith(Error::Kind::kFailed, first.endpoint().to_string()));
 }
 

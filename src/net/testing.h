@@ -60,8 +60,8 @@ class Authority {
   std::filesystem::path dir;
 };
 
-inline Listener listen_on_loopback(uint8_t dscp = 0) {
-  return must(Listener::open(must(Endpoint::resolve("127.0.0.1", 0)), dscp));
+inline Listener listen_on_loopback(const TcpOptions& options = {}) {
+  return must(Listener::open(must(Endpoint::resolve("127.0.0.1", 0)), options));
 }
 
 inline Fd accept_one(const Listener& listener) {
@@ -73,7 +73,7 @@ inline Fd accept_one(const Listener& listener) {
 struct Connection {
   Connection(const TlsContext* client_tls, const TlsContext* server_tls, const std::string& name) {
     Listener listener = listen_on_loopback();
-    client = must(Stream::connect(listener.endpoint(), 0, client_tls, name));
+    client = must(Stream::connect(listener.endpoint(), {}, client_tls, name));
     server = must(Stream::accept(accept_one(listener), server_tls));
   }
 

@@ -40,6 +40,7 @@ void fields(auto& io, Patches& f) { io(f.sequence, f.final, f.bytes, f.updates);
 void fields(auto& io, Mismatch& f) { io(f.sequence, f.chunk, f.blocks); }
 void fields(auto& io, TagRequest& f) { io(f.serial, f.chunks); }
 void fields(auto& io, TagReply& f) { io(f.request.serial, f.request.chunks, f.tags); }
+void fields(auto& io, Filler& f) { io(f.padding); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -171,6 +172,7 @@ bool is_sound(const Hello& f) {
          validate_vm_name(f.vm.view()) && validate_shapes(f.shapes);
 }
 bool is_sound(const Reject&) { return true; }
+bool is_sound(const Filler&) { return true; }
 bool is_sound(const Status& f) {
   return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted);
 }

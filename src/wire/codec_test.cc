@@ -65,6 +65,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
       Prospect{2, true, "no"sv, {{kGiB, 3, 4}}},
       Reject{true, "no"sv},
+      Filler{"padding"},
       Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
       Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = kVersion + 1, .notes = "notes"},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},

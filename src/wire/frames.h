@@ -281,9 +281,18 @@ struct Prospect {
   bool operator==(const Prospect&) const = default;
 };
 
+// Both ways. It means nothing, and is sent for TCP's sake: to reveal that the bytes before it were
+// lost, or to open a new lane's window. The padding lies in memory that the frame does not own.
+struct Filler {
+  std::string_view padding;
+
+  bool operator==(const Filler&) const = default;
+};
+
 // The order gives each its type number on the wire: add only at the end.
-using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request,
-                           Borrow, Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply>;
+using Frame =
+    std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request, Borrow,
+                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

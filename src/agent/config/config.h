@@ -7,11 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "core/settings.h"
 #include "daemon/tls_files.h"
+#include "net/tcp_socket.h"
 
 namespace pageferry {
 
@@ -37,6 +39,8 @@ struct Config {
     uint16_t bulk_port = 7421;
     uint8_t urgent_dscp = 46;
     uint8_t bulk_dscp = 8;
+    // The first of these that the host permits is used.
+    std::vector<std::string> congestion_control = {"bbr", "cubic"};
     // What the link can carry, in TCP payload.
     Rate rate = Rate::gbit(25);
     // A cap on all that this host sends, until an operator sets another. Zero is none.
@@ -48,6 +52,11 @@ struct Config {
     unsigned bulk_lanes = 6;
     // A silent lane is noticed within this time.
     Duration silence = 250ms;
+
+    TcpOptions tcp(Channel channel) const {
+      return {channel == Channel::kUrgent ? urgent_dscp : bulk_dscp, congestion_control,
+              Settings{.silence = silence}.heartbeat()};
+    }
   } link;
 
   // Unset only by the flag --insecure-no-tls.

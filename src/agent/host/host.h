@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -50,7 +51,8 @@ struct Host {
   VmRegistry vms;
   Metrics metrics;
   mutable Watchdog watchdog;
-  Fd pagemap;  // The agent's own.
+  std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.
+  Fd pagemap;                         // The agent's own.
 
   SystemRuntime runtime{realtime()};
   driver::Host driver{runtime,

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <utility>
+
 #include "agent/host/system_runtime.h"
 #include "base/check.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 // A lane that keeps up with a sound peer runs out of input after every few frames.
 constexpr Duration kLongestBurst = 10ms;
+
+constexpr std::array<char, kMaxNotesBytes> kPadding{};
 
 }  // namespace
 
@@ -31,6 +35,9 @@ Result<const wire::Frame*> Connection::receive() {
   while (size_t count = PF_TRY(stream_.read(decoder_.space()))) {
     if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) {
       note_frame();
+      is_answered_ = true;
+      // Otherwise the peer would go on probing, for as long as our kernel delays its answer.
+      if (std::holds_alternative<wire::Filler>(*frame)) stream_.acknowledge();
       if (notes_ != nullptr) notes_->take_from(*frame);
       return frame;
     }
@@ -75,6 +82,11 @@ Result<bool> Connection::check_payload() {
 }
 
 Result<> Connection::send(const wire::Frame& frame) {
+  // Nothing may follow a Hello, and the other lanes carry the same Status.
+  if (is_answered_ && !std::holds_alternative<wire::Status>(frame)) {
+    has_sent_ = true;
+    warm_up_.reset();
+  }
   if (notes_ == nullptr || !std::holds_alternative<wire::Status>(frame)) {
     return stream_.write(wire::encode(frame, encoded_));
   }
@@ -103,6 +115,7 @@ Result<> Connection::wait(const EventFd& bell, Instant until, Duration patience)
   note_break();
   if (stream_.bytes_received() != bytes_heard_) heard_ = now();
   bytes_heard_ = stream_.bytes_received();
+  until = std::min(until, PF_TRY(send_fillers()));
   pollfd socket = stream_.poll_request();
   Instant silent = heard_ + patience;
   if (now() < silent) {
@@ -113,6 +126,27 @@ Result<> Connection::wait(const EventFd& bell, Instant until, Duration patience)
   wait_for({&socket, 1}, silent);
   if ((socket.revents & POLLIN) != 0) return {};
   return fail("nothing heard for {}", format_duration(patience));
+}
+
+Result<Instant> Connection::send_fillers() {
+  if (!is_answered_ || stream_.pending() > 0) return kNever;
+  Instant time = now();
+  if (std::exchange(has_sent_, false)) probe_.handle_sent(time);
+  if (time >= probe_.next() && probe_.poll(stream_.tcp_state(), time)) {
+    PF_TRY(stream_.write(wire::encode(wire::Filler{}, encoded_)));
+    PF_TRY(stream_.flush());
+  }
+  if (!warm_up_) return probe_.next();
+
+  if (time >= warm_up_->next()) {
+    for (uint64_t left = warm_up_->poll(stream_.tcp_state(), time); left > 0;) {
+      std::string_view padding(kPadding.data(), std::min(left, kPadding.size()));
+      PF_TRY(stream_.write(wire::encode(wire::Filler{padding}, encoded_)));
+      left -= padding.size();
+    }
+    PF_TRY(stream_.flush());
+  }
+  return warm_up_->next();
 }
 
 void Connection::close(Duration patience) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
+#include "agent/migration/fillers.h"
 #include "agent/observing/notes.h"
 #include "driver/seam/connection.h"
 #include "net/stream.h"
@@ -25,6 +27,9 @@ class Connection final : public driver::Connection {
 
   // From now on, each Status takes our notes along and leaves the peer's. They outlive this.
   void carry(Notes& notes) { notes_ = &notes; }
+
+  // It warms up while it waits, from the peer's first answer until it has real work.
+  void warm_up(WarmUp plan) { warm_up_ = plan; }
 
   Result<bool> handshake() override { return stream_.handshake(); }
 
@@ -52,6 +57,8 @@ class Connection final : public driver::Connection {
 
   void note_frame();
   void note_break();
+  // Sends those that are due, and returns when the next may be.
+  Result<Instant> send_fillers();
 
   Stream stream_;
   Notes* notes_ = nullptr;
@@ -62,6 +69,11 @@ class Connection final : public driver::Connection {
   Checksum sent_;
   uint64_t trailer_ = 0;
   size_t trailer_bytes_ = 0;
+
+  TailProbe probe_;
+  std::optional<WarmUp> warm_up_;
+  bool is_answered_ = false;
+  bool has_sent_ = false;  // Since the last wait.
 
   Instant busy_since_ = kNever;
   std::unique_ptr<Demotion> demotion_;

@@ -9,10 +9,9 @@ Result<Endpoint> locate_destination(const Record& record, Channel channel) {
 
 Result<Connection> dial_destination(const Host& host, const Record& record, Channel channel,
                                     const Endpoint& endpoint) {
-  const Config::Link& link = host.config.link;
-  uint8_t dscp = channel == Channel::kUrgent ? link.urgent_dscp : link.bulk_dscp;
+  TcpOptions tcp = host.config.link.tcp(channel);
   const TlsContext* tls = host.tls_context();
-  Stream stream = PF_TRY(Stream::connect(endpoint, dscp, tls, std::string(record.peer.view())));
+  Stream stream = PF_TRY(Stream::connect(endpoint, tcp, tls, std::string(record.peer.view())));
   return Connection(std::move(stream), tls != nullptr);
 }
 

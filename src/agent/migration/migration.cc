@@ -73,6 +73,9 @@ Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
     auto connection = std::make_unique<Connection>(
         PF_TRY(dial_destination(host_, first_record_, channel, *endpoint)));
     connection->carry(observer_.notes());
+    if (channel == Channel::kUrgent) {
+      connection->warm_up(WarmUp(host_.config.link.rate, host_.next_warm_up));
+    }
     return connection;
   };
 }
