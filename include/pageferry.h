@@ -111,6 +111,70 @@ enum {
   PAGEFERRY_ALLOW_LENDING = 1 << 2
 };
 
+/* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
+ * orders through the VMM. Such a VM is loaded at the destination and then offered. It is handed over
+ * only once the destination says PAGEFERRY_WANT_VM, and stays if the source says so first. */
+enum {
+  PAGEFERRY_WANT_VM = 1 << 0,
+  /* Without this, the VM is offered only when all its memory is at the destination. With it, that is
+   * still so until PAGEFERRY_START_POSTCOPY, unless the host has set migration.early_postcopy. */
+  PAGEFERRY_ALLOW_POSTCOPY = 1 << 1,
+  PAGEFERRY_START_POSTCOPY = 1 << 2,
+  /* The guest may be slowed down until the rest of its memory fits in the downtime. */
+  PAGEFERRY_ALLOW_THROTTLE = 1 << 3,
+  /* An agent that runs without TLS refuses to begin. */
+  PAGEFERRY_REQUIRE_TLS = 1 << 4
+};
+
+typedef struct pageferry_orders {
+  unsigned flags;
+  /* At the destination, all the rest is 0. At the source, a new number begins a migration. */
+  uint64_t request;
+  const char* destination; /* An IP address. */
+  uint64_t max_downtime_ms;
+  uint64_t max_bytes_per_second; /* 0: no limit. */
+} pageferry_orders;
+
+typedef enum pageferry_phase {
+  /* Nothing was begun on either host, so the VM may be moved by other means. */
+  PAGEFERRY_PHASE_REFUSED = 1,
+  PAGEFERRY_PHASE_COPYING = 2,
+  PAGEFERRY_PHASE_OFFERED = 3,
+  PAGEFERRY_PHASE_HANDED_OVER = 4,
+  PAGEFERRY_PHASE_COMPLETED = 5,
+  /* It was cancelled, or has failed. A pause that is under way should give up. */
+  PAGEFERRY_PHASE_FAILING = 6,
+  /* And the source has been resumed, if it was paused. */
+  PAGEFERRY_PHASE_STAYED = 7
+} pageferry_phase;
+
+typedef struct pageferry_figures {
+  uint64_t memory_bytes;
+  uint64_t transferred_bytes;
+  uint64_t remaining_bytes;
+  uint64_t passes;
+  uint64_t bytes_per_second;
+  uint64_t dirty_bytes_per_second;
+  uint64_t faults;
+} pageferry_figures;
+
+typedef struct pageferry_progress {
+  uint64_t request;
+  pageferry_phase phase;
+  int with_postcopy; /* It was offered before all its memory had arrived. */
+  pageferry_figures figures;
+  const char* reason; /* Why it was refused or has failed. */
+} pageferry_progress;
+
+typedef struct pageferry_manager {
+  /* Not 0, the same in both VMMs, and unknown to those of other VMs. Only orders move such a VM. If
+   * it is incoming, its regions are left alone until a migration begins, and until then it may be
+   * detached and filled by other means. */
+  uint64_t ticket;
+  /* Answers orders, and tells of each new phase. It may overlap the callbacks, and must not wait. */
+  void (*progress)(void* context, const pageferry_progress* progress);
+} pageferry_manager;
+
 typedef struct pageferry_options {
   size_t size;        /* sizeof(pageferry_options), so that the struct can grow. */
   const char* socket; /* NULL: $PAGEFERRY_VMM_SOCKET, or else /run/pageferry/vmm.sock. */
@@ -125,6 +189,7 @@ typedef struct pageferry_options {
   const char* source;
   pageferry_dirty_log dirty_log; /* Set all three, or none. */
   pageferry_throttle throttle;
+  pageferry_manager manager;     /* Set both, or neither. */
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().
@@ -137,6 +202,11 @@ pageferry_vm* pageferry_attach(const pageferry_options* options);
 /* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions
  * are made inaccessible first, so that nothing can read memory that never came. */
 void pageferry_detach(pageferry_vm* vm);
+
+/* Gives the agent a manager's orders for this VM, without waiting. Orders and progress are lost when
+ * an agent dies, so repeat the orders several times a second until the migration is over. Returns 0
+ * if they were sent, and fails if no agent is there. */
+int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders);
 
 /* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length);

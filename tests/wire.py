@@ -39,6 +39,7 @@ class Hello(NamedTuple):
     only_asks: bool = False
     hole_bytes: int = 0
     key: bytes = bytes(16)
+    ticket: int = 0
 
 
 class Reject(NamedTuple):
@@ -55,6 +56,8 @@ class Status(NamedTuple):
     lending: bytes = b""
     version: int = VERSION
     notes: bytes = b""
+    offer: int = 0
+    claims: bool = False
 
 
 class Chunk(NamedTuple):
@@ -147,9 +150,9 @@ _TEXT = _Items(1)
 
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
-    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s"),
+    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", "Q"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "56s", "B", _Items(32, "B"), "H", _TEXT),
+    Status: ("B", "Q", _TEXT, "56s", "B", _Items(32, "B"), "H", _TEXT, "B", "B"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

@@ -37,6 +37,7 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
   void populate_ledger() override {}
   void remember(bool ended) override;
   void expect_faults(bool /*expected*/) override {}
+  void tell_manager() override {}
   void log(Severity severity, std::string_view event, std::string_view error,
            std::optional<LaneId> lane) override;
 

@@ -33,6 +33,8 @@ pageferry_library(agent
     migration/migration.cc
     migration/tags.cc
     migration/acceptor.cc
+    migration/steering.cc
+    dry_run/agreement.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "agent/dry_run/agreement.h"
 #include "agent/dry_run/dry_run.h"
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
@@ -112,7 +113,15 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   Record record = PF_TRY(record_for(request));
   PF_TRY(check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(under_way().size()));
-  Vm vm = PF_TRY(host_.vms.claim_leaving(request.vm()));
+  Vm vm = PF_TRY(host_.vms.find_running(request.vm()));
+  if (vm->is_managed()) {
+    return fail(kRefused, "{} has a manager, which has to move it; use `virsh migrate`", vm->name());
+  }
+  return PF_TRY(begin_outgoing(vm, record))->status();
+}
+
+Result<std::shared_ptr<Migration>> Agent::begin_outgoing(const Vm& vm, const Record& record) {
+  PF_TRY(host_.vms.claim_leaving(vm));
   Result<std::unique_ptr<LedgerFile>> file =
       LedgerFile::create(vm->name(), vm->memory().shapes(), record);
   if (!file) {
@@ -123,7 +132,7 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   vm->begin((*file)->fd(), {}, [](const Result<>&) {});
   auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);
   run(migration);
-  return migration->status();
+  return migration;
 }
 
 Result<v1::Prediction> Agent::dry_run(const v1::DryRunRequest& request,
@@ -353,10 +362,40 @@ void Agent::serve_vmm(Fd socket) {
   if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
 
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
-  vm->serve();
+  vm->serve([&](const vmm::Steer& orders) { steer(vm, orders); });
   log::info("VMM detached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   host_.vms.remove(vm);
   for (const auto& migration : under_way()) migration->driver().nudge();
+}
+
+// A VMM is known by its connection, so it reaches no migration but its own.
+void Agent::steer(const Vm& vm, const vmm::Steer& orders) {
+  for (const auto& migration : under_way()) {
+    if (migration->answers_to(vm, orders.request)) return migration->steer(orders);
+  }
+  if (vm->tell_again(orders.request) || orders.request == 0) return;
+  log::info("order", {{"vm", vm->name()}, {"pid", vm->pid()}, {"to", orders.destination}});
+  if (Result<> begun = begin_for_manager(vm, orders); !begun) {
+    log::warn("refused a manager", {{"vm", vm->name()}, {"error", begun.error().message}});
+    vm->tell({.request = orders.request, .reason = begun.error().message});
+  }
+}
+
+Result<> Agent::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
+  if (orders.has(PAGEFERRY_WANT_VM)) return fail("it was cancelled");
+  if (orders.has(PAGEFERRY_REQUIRE_TLS) && !host_.tls) return fail("the agent runs without TLS");
+  PF_TRY(check_room(Role::kSource));
+  PF_TRY(check_headroom_for_migration(under_way().size()));
+  v1::MigrateRequest request;
+  request.set_destination(join_host_port(orders.destination, host_.config.link.urgent_port));
+  request.set_bulk_port(host_.config.link.bulk_port);
+  request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
+  Record record = PF_TRY(record_for(request));
+  record.ticket = vm->ticket();
+  record.request = orders.request;
+  record.cap = Cap::without_postcopy(orders.has(PAGEFERRY_ALLOW_THROTTLE));
+  PF_TRY(begin_outgoing(vm, record))->steer(orders);
+  return {};
 }
 
 // A VMM that a migration depends on is never turned away for want of room.
@@ -484,7 +523,8 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                 .peer = peer,
                 .lend_pages = hello.lend_pages,
                 .hole_bytes = hello.hole_bytes,
-                .key = hello.key};
+                .key = hello.key,
+                .ticket = hello.ticket};
   auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);

@@ -60,6 +60,8 @@ class Agent : public Control {
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
   Result<> check_room_for_idle(const Vm& vm);
+  void steer(const Vm& vm, const vmm::Steer& orders);
+  Result<> begin_for_manager(const Vm& vm, const vmm::Steer& orders);
 
   // Peers.
   std::optional<wire::Frame> route(Greeted& greeted);
@@ -70,6 +72,7 @@ class Agent : public Control {
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);
 
+  Result<std::shared_ptr<Migration>> begin_outgoing(const Vm& vm, const Record& record);
   void run(std::shared_ptr<Migration> migration);
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);

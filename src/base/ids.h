@@ -37,6 +37,8 @@ using AttemptId = Id<struct AttemptTag>;
 using Epoch = Id<struct EpochTag>;
 // Orders the frames of one epoch over all lanes.
 using Sequence = Id<struct SequenceTag>;
+// What a manager has told both VMMs of a VM, and no other. Zero is "no manager".
+using Ticket = Id<struct TicketTag>;
 
 // A thread of a VMM, as the kernel numbers it there. Zero is "unknown".
 using ThreadId = Id<struct ThreadTag>;

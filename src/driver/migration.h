@@ -6,6 +6,7 @@
 
 #include "core/handover/ending.h"
 #include "core/migration/observation.h"
+#include "core/terms.h"
 #include "driver/host.h"
 #include "driver/seam/environment.h"
 #include "driver/shared_core.h"
@@ -32,6 +33,9 @@ class Migration {
   virtual Result<> switch_over() = 0;
   virtual Result<> set_max_rate(std::optional<Rate> rate) = 0;
   virtual Result<> take_over() = 0;
+
+  // Only for a VM that has a manager.
+  virtual void steer(const Terms& terms) = 0;
 };
 
 // What the two sides have in common: a core, a VM, and a thread that does the core's tasks.
@@ -54,6 +58,7 @@ class Side : public Migration {
   }
   void observe(Observation& into) override { core_.lock()->observe(into, now()); }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
+  void steer(const Terms& terms) override { core_.lock()->steer(terms, now()); }
 
  protected:
   // The core is made from the ledger and `args`, and is guarded by `mutex` or else one of our own.
@@ -101,6 +106,7 @@ class Side : public Migration {
     for (;;) {
       Outlook outlook = look();
       shared_environment_.expect_faults(outlook.expects_faults);
+      if (std::exchange(told_, outlook.news) != outlook.news) shared_environment_.tell_manager();
       if (outlook.task != task || core_.stopped()) return false;
       if (done()) return true;
       core_.task_event()->wait(std::min(outlook.deadline, now() + interval));
@@ -135,20 +141,31 @@ class Side : public Migration {
   SharedCore<Core> core_;
 
  private:
+  struct News {
+    Stage stage = Stage::kPreparing;
+    wire::Offer offer = wire::Offer::kNone;
+    bool is_over = false;
+
+    bool operator==(const News&) const = default;
+  };
   struct Outlook {
     Task task;
     Instant deadline;
     bool expects_faults;
+    News news;
   };
 
   Outlook look() {
     auto core = core_.lock();
     if (vm_ && !vm_->alive() && !core_.stopped()) core->handle_vmm_gone(now());
     Instant deadline = core->handle_time(now());
-    return {core->next_task(), deadline, core->expects_faults()};
+    Task task = core->next_task();
+    News news{core->stage(), core->offer(), has_ended(core->stage()) && task == Task::kNone};
+    return {task, deadline, core->expects_faults(), news};
   }
 
   Environment& shared_environment_;
+  News told_;
   std::atomic<Instant> vmm_preparing_since_ = kNever;
   std::atomic<Instant> vmm_collecting_since_ = kNever;
 };

@@ -26,6 +26,8 @@ class Writer {
   void operator()(std::unsigned_integral auto number) { append(&number, sizeof(number)); }
   void operator()(pageferry_ending ending) { (*this)(static_cast<uint8_t>(ending)); }
   void operator()(Throttling throttling) { (*this)(std::to_underlying(throttling)); }
+  void operator()(pageferry_phase phase) { (*this)(static_cast<uint8_t>(phase)); }
+  void operator()(const pageferry_figures& figures) { append(&figures, sizeof(figures)); }
   void operator()(const std::string& text) {
     std::string plain = text.substr(0, kMaxReasonBytes);
     std::ranges::replace_if(plain, std::not_fn(printable), '?');
@@ -41,9 +43,10 @@ class Writer {
     (*this)(static_cast<uint8_t>(regions.size()));
     for (const Attach::Region& region : regions) append(&region, sizeof(region));
   }
-  // A last field, which is left out if it is empty.
-  void trailing(const std::string& text) {
-    if (!text.empty()) (*this)(text);
+  // The last two fields. What is empty at the end is left out.
+  void trailing(const std::string& text, uint64_t number) {
+    if (!text.empty() || number != 0) (*this)(text);
+    if (number != 0) (*this)(number);
   }
 
   std::vector<std::byte> take() { return std::move(bytes_); }
@@ -69,6 +72,11 @@ class Reader {
   void operator()(Throttling& throttling) {
     throttling = Throttling{number<uint8_t>(0, std::to_underlying(Throttling::kAllVcpus))};
   }
+  void operator()(pageferry_phase& phase) {
+    phase = static_cast<pageferry_phase>(
+        number<uint8_t>(PAGEFERRY_PHASE_REFUSED, PAGEFERRY_PHASE_STAYED));
+  }
+  void operator()(pageferry_figures& figures) { take(&figures, sizeof(figures)); }
   void operator()(std::string& text) {
     text.resize(number<uint16_t>(0, kMaxReasonBytes));
     take(text.data(), text.size());
@@ -82,10 +90,11 @@ class Reader {
     regions.resize(number<uint8_t>(1, kMaxRegions));
     for (Attach::Region& region : regions) take(&region, sizeof(region));
   }
-  void trailing(std::string& text) {
+  void trailing(std::string& text, uint64_t& last) {
     if (bytes_.empty()) return;
     (*this)(text);
-    good_ &= !text.empty();
+    if (!bytes_.empty()) last = number<uint64_t>(1);
+    good_ &= !text.empty() || last != 0;
   }
 
   template <typename T>
@@ -119,7 +128,7 @@ void fields(auto& io, Attach& attach) {
   io(attach.has_ledger);
   io(attach.has_dirty_log);
   io(attach.throttling);
-  io.trailing(attach.source);
+  io.trailing(attach.source, attach.ticket.value);
 }
 void fields(auto& io, Reply& reply) {
   io(reply.failure);
@@ -151,6 +160,20 @@ void fields(auto& io, CollectLog& collect) {
 void fields(auto& io, Throttle& throttle) {
   io(throttle.dirty_bytes_per_s);
   io(throttle.cpu_percent);
+}
+void fields(auto& io, Steer& orders) {
+  io(orders.flags);
+  io(orders.request);
+  io(orders.destination);
+  io(orders.max_downtime_ms);
+  io(orders.max_bytes_per_second);
+}
+void fields(auto& io, Progress& progress) {
+  io(progress.request);
+  io(progress.phase);
+  io(progress.with_postcopy);
+  io(progress.figures);
+  io(progress.reason);
 }
 
 // An empty message of the given type.

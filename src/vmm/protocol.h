@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 #include <string>
@@ -41,6 +42,7 @@ struct Attach {
   bool has_dirty_log = false;
   Throttling throttling = Throttling::kNone;
   std::string source;  // The only host that may send its VM. Empty: any.
+  Ticket ticket;
   bool operator==(const Attach&) const = default;
 };
 
@@ -114,9 +116,34 @@ struct CollectLog {
 
 // Throttle, of base/throttle.h, slows the guest for kThrottleLease at most.
 
+// These two are pageferry_orders and pageferry_progress. They may come at any time, and have no Reply.
+struct Steer {
+  uint32_t flags = 0;
+  uint64_t request = 0;
+  std::string destination;
+  uint64_t max_downtime_ms = 0;
+  uint64_t max_bytes_per_second = 0;
+
+  bool has(unsigned flag) const { return (flags & flag) != 0; }
+  bool operator==(const Steer&) const = default;
+};
+struct Progress {
+  uint64_t request = 0;
+  pageferry_phase phase = PAGEFERRY_PHASE_REFUSED;
+  bool with_postcopy = false;
+  pageferry_figures figures{};
+  std::string reason;
+
+  bool operator==(const Progress& other) const {
+    return request == other.request && phase == other.phase &&
+           with_postcopy == other.with_postcopy && reason == other.reason &&
+           std::memcmp(&figures, &other.figures, sizeof figures) == 0;
+  }
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
-                             TakenBack, Queues, Detach, StartLog, CollectLog, Throttle>;
+                             TakenBack, Queues, Detach, StartLog, CollectLog, Throttle, Steer, Progress>;
 
 std::vector<std::byte> encode(Message message);
 

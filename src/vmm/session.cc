@@ -105,7 +105,7 @@ Result<> VmmSession::reconnect(VmmSession& other) {
   return {};
 }
 
-void VmmSession::serve() {
+void VmmSession::serve(const Steered& steered) {
   while (alive_ && !closed_) {
     ScopedLock lock(mutex_);
     Instant retry = socket_ && !unsent_.empty() ? now() + kSendRetry : kNever;
@@ -118,7 +118,7 @@ void VmmSession::serve() {
     send_unsent();
     lock.unlock();
     // What a VMM said before it exited still counts. It may be the VM's state.
-    if (!read_message() && (events[0].revents & POLLIN) != 0) alive_ = false;
+    if (!read_message(steered) && (events[0].revents & POLLIN) != 0) alive_ = false;
     take_next_socket();
     report_failures();
   }
@@ -189,6 +189,19 @@ Result<Fd> VmmSession::lend(bool realtime, Done done) {
   return ours;
 }
 
+void VmmSession::tell(vmm::Progress progress) {
+  ScopedLock lock(mutex_);
+  told_ = std::move(progress);
+  if (socket_) std::ignore = vmm::send(socket_, *told_);
+}
+
+bool VmmSession::tell_again(uint64_t request) {
+  ScopedLock lock(mutex_);
+  if (!told_ || told_->request != request) return false;
+  if (socket_) std::ignore = vmm::send(socket_, *told_);
+  return true;
+}
+
 void VmmSession::send(const vmm::Message& message, std::span<const int> fds, Answered answered) {
   std::vector<Fd> copies;
   for (int fd : fds) {
@@ -241,7 +254,7 @@ void VmmSession::lose_reply(Command command, const Error& why) {
   }
 }
 
-bool VmmSession::read_message() {
+bool VmmSession::read_message(const Steered& steered) {
   if (!socket_) return false;
   vmm::Received received = vmm::receive(socket_);
   if (received.status == Status::kNothing) return vmm::hung_up(socket_);  // More may follow.
@@ -251,6 +264,10 @@ bool VmmSession::read_message() {
   }
   if (received.message && std::holds_alternative<vmm::Detach>(*received.message)) {
     alive_ = false;
+    return true;
+  }
+  if (received.message && std::holds_alternative<vmm::Steer>(*received.message) && is_managed()) {
+    if (steered && !closed_) steered(std::get<vmm::Steer>(*received.message));
     return true;
   }
 

@@ -31,6 +31,7 @@ class VmmSession {
  public:
   using Done = std::function<void(Result<>)>;
   using Saved = std::function<void(Result<std::vector<std::byte>>)>;
+  using Steered = std::function<void(const vmm::Steer&)>;
 
   // Reads and validates the VMM's Attach. If that fails, the VMM has been told why.
   static Result<std::unique_ptr<VmmSession>> accept(Fd socket, Instant deadline);
@@ -45,8 +46,9 @@ class VmmSession {
   Result<> reconnect(VmmSession& other);
 
   // Reads replies until the VMM has gone, or close() is called. Commands that are unanswered by
-  // then are dropped. If the connection breaks, it waits for reconnect().
-  void serve();
+  // then are dropped. If the connection breaks, it waits for reconnect(). A manager's orders go to
+  // `steered`, on this thread.
+  void serve(const Steered& steered = {});
   void close();
   // True until there is proof that the VMM has gone: its process has exited, or it has sent Detach.
   bool alive() const { return alive_; }
@@ -59,6 +61,8 @@ class VmmSession {
   const std::string& name() const { return attach_.name; }
   const std::string& source() const { return attach_.source; }
   pid_t pid() const { return pid_; }
+  Ticket ticket() const { return attach_.ticket; }
+  bool is_managed() const { return ticket() != Ticket{}; }
   vmm::PresenceId presence_id() const { return vmm::presence_id(userfaultfd_); }
   bool incoming() const { return attach_.incoming; }
   bool gone() const { return attach_.gone; }
@@ -94,6 +98,11 @@ class VmmSession {
   // refuses.
   Result<Fd> lend(bool realtime, Done done);
 
+  // Tells a manager of its migration. That may be lost, so the latest is kept for tell_again(), which
+  // returns false if it is not of that request.
+  void tell(vmm::Progress progress);
+  bool tell_again(uint64_t request);
+
  private:
   // Gets the descriptor that came with the reply, if any.
   using Answered = std::function<void(Result<Fd>)>;
@@ -110,7 +119,7 @@ class VmmSession {
   void send(const vmm::Message& message, std::span<const int> fds, Answered answered);
   void fail_later(Error error, Answered answered);
   void report_failures();
-  bool read_message();  // False if there is nothing more to read.
+  bool read_message(const Steered& steered);  // False if there is nothing more to read.
   void hang_up();
   void take_next_socket();
 
@@ -136,6 +145,7 @@ class VmmSession {
   std::deque<Command> unsent_ PF_GUARDED_BY(mutex_);
   std::deque<Command> unanswered_ PF_GUARDED_BY(mutex_);  // In the order of the socket.
   std::vector<std::pair<Answered, Error>> failed_ PF_GUARDED_BY(mutex_);
+  std::optional<vmm::Progress> told_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

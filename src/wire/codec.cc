@@ -19,12 +19,12 @@ void fields(auto& io, Hello& f) {
   io(f.version, f.oldest_version);
   if (!f.has_common_version()) return;
   io(f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes, f.lend_pages, f.only_asks,
-     f.hole_bytes, f.key);
+     f.hole_bytes, f.key, f.ticket);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep, f.lending,
-     f.version, f.notes);
+     f.version, f.notes, f.offer, f.claims);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);
@@ -174,7 +174,8 @@ bool is_sound(const Hello& f) {
 bool is_sound(const Reject&) { return true; }
 bool is_sound(const Filler&) { return true; }
 bool is_sound(const Status& f) {
-  return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted);
+  return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted) &&
+         f.offer <= Offer::kWithPostcopy;
 }
 bool is_sound(const Update& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;

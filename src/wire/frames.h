@@ -42,6 +42,10 @@ constexpr bool stays_at_source(Stage stage) {
   return stage == Stage::kCancelled || stage == Stage::kFailed;
 }
 
+// A VM with a manager is not handed over until that claims it at the destination. The source first
+// says that it may be, and whether postcopy would follow.
+enum class Offer : uint8_t { kNone, kWhole, kWithPostcopy };
+
 // The source's first frame on each connection. Status or Reject answers it.
 struct Hello {
   uint16_t version = kVersion;
@@ -57,6 +61,7 @@ struct Hello {
   bool only_asks = false;   // For a dry run. Prospect or Reject answers it, and nothing begins.
   uint64_t hole_bytes = 0;  // Of its small pages. The destination needs no room for them.
   FingerprintKey key{};     // With which the destination checks patched blocks.
+  Ticket ticket;            // If the VM has a manager. Only a VMM with the same one takes it.
 
   // If this is false, only the two versions have been read, and the rest may be laid out otherwise.
   bool has_common_version() const {
@@ -113,6 +118,8 @@ struct Status {
   uint16_t version = kVersion;            // The latest that the sender speaks.
   // For the peer's report, and opaque here. They lie in memory that the frame does not own.
   std::string_view notes;
+  Offer offer = Offer::kNone;  // From the source.
+  bool claims = false;         // The destination's manager wants the VM that was offered.
 
   bool operator==(const Status&) const = default;
 };

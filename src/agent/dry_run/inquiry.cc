@@ -85,7 +85,8 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .shapes = {shapes.begin(), shapes.end()},
                     .lend_pages = record.lend_pages != 0,
                     .only_asks = true,
-                    .hole_bytes = vm->memory().hole_bytes()};
+                    .hole_bytes = vm->memory().hole_bytes(),
+                    .ticket = vm->ticket()};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
   if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
@@ -96,9 +97,9 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 
 wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                             const std::filesystem::path& root) {
-  Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes);
+  Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
-                                      !host.config.launcher.command.empty()};
+                                      !host.config.launcher.command.empty() && hello.ticket == Ticket{}};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
 
   BytesByPageSize needed = needs_of(hello, host.config.lending);

@@ -53,17 +53,18 @@ void VmRegistry::remove(const Vm& vm) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.vm == vm; });
 }
 
-Result<Vm> VmRegistry::claim_leaving(std::string_view name) {
+Result<> VmRegistry::claim_leaving(const Vm& vm) {
   ScopedLock lock(mutex_);
-  Entry* entry = PF_TRY(running(name));
+  Entry* entry = PF_TRY(running(vm->name()));
+  if (entry->vm != vm) return fail(kRefused, "another VMM runs {} now", vm->name());
   entry->state = kLeaving;
-  return entry->vm;
+  return {};
 }
 
 Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
-                                      std::span<const RegionShape> shapes) {
+                                      std::span<const RegionShape> shapes, Ticket ticket) {
   ScopedLock lock(mutex_);
-  Entry* entry = PF_TRY(waiting(name, source, shapes));
+  Entry* entry = PF_TRY(waiting(name, source, shapes, ticket));
   entry->state = kArriving;
   expected_.erase(entry->vm->name());
   return entry->vm;
@@ -75,9 +76,9 @@ Result<Vm> VmRegistry::find_running(std::string_view name) {
 }
 
 Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
-                                    std::span<const RegionShape> shapes) {
+                                    std::span<const RegionShape> shapes, Ticket ticket) {
   ScopedLock lock(mutex_);
-  return PF_TRY(waiting(name, source, shapes))->vm;
+  return PF_TRY(waiting(name, source, shapes, ticket))->vm;
 }
 
 Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
@@ -92,16 +93,22 @@ Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
 }
 
 Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::string_view source,
-                                               std::span<const RegionShape> shapes) {
+                                               std::span<const RegionShape> shapes, Ticket ticket) {
   if (find(name, {kRunning}) != nullptr) {
     return fail(kRefused, "another VM named {} already runs there; rename one of them", name);
   }
   Entry* entry = find(name, {kWaiting});
+  if (entry == nullptr && ticket != Ticket{}) {
+    return fail(kNotFound, "no VMM waits for {} there; its own log may say why", name);
+  }
   if (entry == nullptr) {
     return fail(kNotFound,
                 "no VMM is waiting for {}; start one there first, or set launcher.command in that "
                 "agent's configuration",
                 name);
+  }
+  if (entry->vm->ticket() != ticket) {
+    return fail(kRefused, "the VMM that waits for {} is not managed as the same VM", name);
   }
   if (!entry->vm->source().empty() && entry->vm->source() != source) {
     return fail(kRefused,
@@ -144,6 +151,7 @@ std::vector<v1::Vm> VmRegistry::list() const {
     vm.set_state(entry.state);
     vm.set_pid(entry.vm->pid());
     vm.set_presence_id(entry.vm->presence_id());
+    vm.set_managed(entry.vm->is_managed());
     for (RegionShape shape : entry.vm->memory().shapes()) {
       v1::Region& region = *vm.add_regions();
       region.set_bytes(shape.bytes);

@@ -27,14 +27,14 @@ class VmRegistry {
   void remove(const Vm& vm);
 
   // Each gives the VM to one migration only, which later sets its state again.
-  Result<Vm> claim_leaving(std::string_view name);
+  Result<> claim_leaving(const Vm& vm);
   Result<Vm> claim_arriving(std::string_view name, std::string_view source,
-                            std::span<const RegionShape> shapes);
+                            std::span<const RegionShape> shapes, Ticket ticket = {});
 
   // These answer as those two would, and claim nothing.
   Result<Vm> find_running(std::string_view name);
   Result<Vm> find_waiting(std::string_view name, std::string_view source,
-                          std::span<const RegionShape> shapes);
+                          std::span<const RegionShape> shapes, Ticket ticket = {});
 
   // The session that this VMM had before it connected again, or null.
   Vm find_same(const VmmSession& vmm) const;
@@ -52,7 +52,7 @@ class VmRegistry {
   Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
   Result<Entry*> running(std::string_view name) PF_REQUIRES(mutex_);
   Result<Entry*> waiting(std::string_view name, std::string_view source,
-                         std::span<const RegionShape> shapes) PF_REQUIRES(mutex_);
+                         std::span<const RegionShape> shapes, Ticket ticket) PF_REQUIRES(mutex_);
 
   mutable CheckedMutex mutex_;
   std::vector<Entry> entries_ PF_GUARDED_BY(mutex_);

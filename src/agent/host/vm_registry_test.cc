@@ -20,7 +20,7 @@ TEST(VmRegistry, AVmmHearsThatItIsAdmittedBeforeItHearsFromAMigration) {
 
   VmRegistry vms;
   must(vms.admit(must(VmmSession::accept(Fd(ends[1]), kNever)), v1::Vm::STATE_RUNNING));
-  must(vms.claim_leaving("db"))->pause([](auto) {});
+  must(vms.find_running("db"))->pause([](auto) {});
   EXPECT_EQ(must(vmm::receive(vmm).message), vmm::Message(vmm::Reply{}));
 }
 

@@ -157,7 +157,10 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   }
   bool intact() const override { return memory_.intact(); }
   void forbid_writes() override { memory_.forbid_writes(); }
-  void discard_memory() override { memory_.discard(); }
+  // A manager may have filled it by other means, if the migration came too late.
+  void discard_memory() override {
+    if (!vm_->is_managed()) memory_.discard();
+  }
 
   std::unique_ptr<driver::FaultReader> read_faults() override {
     return std::make_unique<QueueReader>(std::span(&vm_->faults(), 1), stop_, host_.watchdog,

@@ -6,6 +6,7 @@
 #include "agent/migration/dial.h"
 #include "agent/migration/farewells.h"
 #include "agent/migration/session_vm.h"
+#include "agent/migration/steering.h"
 #include "daemon/log.h"
 
 namespace pageferry {
@@ -37,6 +38,32 @@ void Migration::remember(bool ended) {
   if (ended) log_status("migration ended", status);
 }
 
+void Migration::set_vmm(const Vm& vm) {
+  ScopedLock lock(status_mutex_);
+  vmm_ = vm;
+}
+
+bool Migration::answers_to(const Vm& vm, uint64_t request) {
+  ScopedLock lock(status_mutex_);
+  return vmm_.lock() == vm && first_record_.request == request;
+}
+
+void Migration::steer(const vmm::Steer& orders) {
+  // An operator's own cap stands until the manager changes its mind.
+  if (std::exchange(ordered_rate_, orders.max_bytes_per_second) != orders.max_bytes_per_second) {
+    std::ignore = driver().set_max_rate(max_rate_of(orders));
+  }
+  driver().steer(terms_of(orders, host_.config.migration));
+  tell_manager();
+}
+
+void Migration::tell_manager() {
+  if (!first_record_.is_managed()) return;
+  ScopedLock lock(status_mutex_);
+  Summary summary = driver().summary();
+  if (Vm vm = vmm_.lock()) vm->tell(progress_of(summary, status_writer_.write(summary, now())));
+}
+
 // Without the permission, faults are only slower. `pageferry check` says so.
 void Migration::expect_faults(bool expected) {
   if (!expected) return cpu_latency_.reset();
@@ -63,7 +90,9 @@ v1::Migration Migration::write_status(bool ended) {
 
 Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
     : Migration(host, std::move(file), vm->name()),
-      driver_(host.driver, *this, vm_name_, make_leaving_vm(host, *file_, vm)) {}
+      driver_(host.driver, *this, vm_name_, make_leaving_vm(host, *file_, vm)) {
+  set_vmm(vm);
+}
 
 Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
   return [this, channel = lane.channel(),
@@ -91,17 +120,18 @@ void Incoming::adopt(Greeted greeted) {
 
 Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
   std::string_view source = first_record_.peer.view();
-  return take(PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes())));
+  return take(PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(), first_record_.ticket)));
 }
 
 std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {
   observer_.set_vmm(vm->pid());
+  set_vmm(vm);
   return make_arriving_vm(host_, *file_, std::move(vm), stop_waiting_);
 }
 
 Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
   const Config::Launcher& launcher = host_.config.launcher;
-  if (launcher.command.empty()) return {};
+  if (launcher.command.empty() || first_record_.is_managed()) return {};
   host_.vms.expect(vm_name_, now() + launcher.timeout);
   Child child = PF_TRY(launch(launcher.command, vm_name_, first_record_.peer.view(),
                               host_.config.local.vmm_socket, file_->layout().shapes()));

@@ -29,6 +29,11 @@ class Migration : protected virtual driver::Environment {
   v1::Migration status() { return write_status(false); }
   v1::Recording recording() { return observer_.recording(); }
 
+  // Whether it is this VMM's, and the one that its manager means by `request`.
+  bool answers_to(const Vm& vm, uint64_t request);
+  // Follows the manager's orders, and tells it how far the migration has come.
+  void steer(const vmm::Steer& orders);
+
  protected:
   Migration(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name);
 
@@ -37,6 +42,8 @@ class Migration : protected virtual driver::Environment {
   void populate_ledger() override { file_->populate(); }
   void remember(bool ended) override;
   void expect_faults(bool expected) override;
+  void tell_manager() override;
+  void set_vmm(const Vm& vm);
   void log(Severity severity, std::string_view event, std::string_view error,
            std::optional<LaneId> lane) override;
 
@@ -52,6 +59,8 @@ class Migration : protected virtual driver::Environment {
   std::optional<Result<CpuLatencyRequest>> cpu_latency_;
   CheckedMutex status_mutex_;
   StatusWriter status_writer_ PF_GUARDED_BY(status_mutex_);
+  std::weak_ptr<VmmSession> vmm_ PF_GUARDED_BY(status_mutex_);
+  std::optional<uint64_t> ordered_rate_;  // Only the VMM's thread uses it.
 };
 
 // A VM that is leaving this host.

@@ -23,7 +23,8 @@ wire::Status DestinationHandover::take_status() {
   return {.stage = stage_to_tell(),
           .attempt = record.attempt,
           .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
-          .asks_to_keep = asks_to_keep()};
+          .asks_to_keep = asks_to_keep(),
+          .claims = claims_};
 }
 
 Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
@@ -37,6 +38,10 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   }
   if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
     ledger_.update([](Record& record) { record.source_has_paused = 1; });
+  }
+  if (status.offer > offer_) {
+    offer_ = status.offer;
+    wakeups_.tasks = true;
   }
   if (status.stage == kHandedOver && !owner) {
     take_ownership(arrival, now);
@@ -112,6 +117,9 @@ Result<> DestinationHandover::cancel(Instant now) {
   }
   if (source_lost_)
     return fail(kRefused, "{} no longer has the VM, so it cannot stay there", peer());
+  if (stage() == kPaused && ledger_.record().is_managed()) {
+    return fail(kRefused, "only the VM's manager can cancel it now");
+  }
   if (stage() == kPreparing) {
     // The source does not pause until it has heard that the memory here is ready.
     advance(kCancelled, now, "cancelled by an operator at the destination");
@@ -153,6 +161,12 @@ Result<> DestinationHandover::take_over(const Arrival& arrival, Instant silent_s
   take_ownership(arrival, now,
                  "taken over by an operator, who stated that the source was powered off");
   return {};
+}
+
+bool DestinationHandover::claim() {
+  if (stage() != kPaused || std::exchange(claims_, true)) return false;
+  wakeups_.everyone();
+  return true;
 }
 
 Result<> DestinationHandover::check_source_may_be_off(Instant silent_since, Instant now) const {

@@ -70,6 +70,12 @@ class DestinationHandover {
   // Runs a VM that is all here, on the operator's word that the source is powered off.
   Result<> take_over(const Arrival& arrival, Instant silent_since, Instant now);
 
+  // The manager. What the source has offered is known only once the VM is loaded here. A claim is
+  // put to the source, which answers by handing the VM over or by ending the migration.
+  wire::Offer offer() const { return stage() >= Stage::kPaused ? offer_ : wire::Offer::kNone; }
+  // Returns whether that is news to the source.
+  bool claim();
+
   bool holds_whole_vm(const Arrival& arrival) const {
     return (arrival.has_state || stage() >= Stage::kPaused) && arrival.missing_bytes == 0;
   }
@@ -98,6 +104,8 @@ class DestinationHandover {
   std::optional<wire::Reason> vmm_failure_;
   Instant retry_at_ = kNever;
   std::optional<wire::Reason> source_lost_;
+  wire::Offer offer_ = wire::Offer::kNone;
+  bool claims_ = false;
   CleanUp clean_up_;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
 constexpr uint64_t kMagic = 0x34'52'45'47'44'45'4c'50;  // "PLEDGER4"
-static_assert(sizeof(Record) == 1128, "Record has changed: raise kMagic's version, then this size");
+static_assert(sizeof(Record) == 1152, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }

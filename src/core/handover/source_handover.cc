@@ -42,6 +42,7 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     asked_to_keep_ = status.reason;
     wakeups_.tasks = true;
   }
+  claimed_ |= status.claims;
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
@@ -71,9 +72,18 @@ void SourceHandover::pause(Instant now) {
   advance(kPausing, now);
 }
 
-void SourceHandover::hand_over(Instant now) {
-  PF_CHECK(may_hand_over());
-  advance(kHandedOver, now);
+void SourceHandover::let_go(bool whole, Instant now) {
+  PF_CHECK(may_let_go());
+  ledger_.update([&](Record& record) {
+    record.needed_postcopy = whole ? 0 : 1;
+    if (record.is_managed()) record.offer = whole ? wire::Offer::kWhole : wire::Offer::kWithPostcopy;
+  });
+  if (!is_offered()) return advance(kHandedOver, now);
+  wakeups_.everyone();
+}
+
+void SourceHandover::hand_over_if_claimed(Instant now) {
+  if (is_loaded() && is_offered() && claimed_) advance(kHandedOver, now);
 }
 
 Task SourceHandover::next_task() const {
@@ -96,6 +106,7 @@ void SourceHandover::handle_paused(const Result<uint64_t>& state_bytes, Instant 
   if (stage() != kPausing && stage() != kPaused) return;
   if (!state_bytes) return give_up(state_bytes.error().message, now);
   state_bytes_ = *state_bytes;
+  saved_ = now;
   if (stage() == kPausing) advance(kPaused, now);
 }
 
@@ -139,9 +150,14 @@ void SourceHandover::give_up(std::string_view reason, Instant now) {
   if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
 }
 
-Instant SourceHandover::give_up_at(Instant unreachable_at) const {
+Instant SourceHandover::give_up_at(Instant unreachable_at, Duration max_downtime) const {
   if (stage() >= kHandedOver || vmm_gone_) return kNever;
   if (stage() < kPausing) return unreachable_at;
+  // A manager takes its time, to finish copying disks as the VM stops and to decide on an offer.
+  if (ledger_.record().is_managed()) {
+    return is_offered() || saved_ == kNever ? kNever
+                                            : saved_ + max_downtime + settings_.pause_timeout;
+  }
   Instant paused = ledger_.record().paused;
   return paused == kNever ? kNever : paused + settings_.pause_timeout;
 }
@@ -153,8 +169,13 @@ Result<> SourceHandover::cancel(Instant now) {
                 peer());
   }
   if (vmm_gone_) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  if (is_offered()) return fail(kRefused, "only the VM's manager can cancel it now");
   advance(kCancelled, now, "cancelled by an operator");
   return {};
+}
+
+void SourceHandover::keep(Instant now) {
+  if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled, now, "cancelled by its manager");
 }
 
 Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {

@@ -13,6 +13,10 @@ namespace pageferry {
 //
 // Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
 // takes the VM back only if the destination promises never to run it, and no timeout does so.
+//
+// A VM with a manager is first offered, and is handed over only when the manager claims it at the
+// destination. Until then the manager can keep it here without a word from the other host. If it
+// does both, whichever is heard here first wins.
 class SourceHandover {
  public:
   // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
@@ -38,10 +42,12 @@ class SourceHandover {
   void start_copying(Instant now);
   bool may_pause() const { return is_ready_in(Stage::kCopying) && prepared_; }
   void pause(Instant now);
-  bool may_hand_over() const {
-    return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused;
-  }
-  void hand_over(Instant now);
+  // The VM is loaded at the destination, and has been neither offered nor handed over.
+  bool may_let_go() const { return is_loaded() && !is_offered(); }
+  // Hands the VM over, or offers it if it has a manager. `whole` is whether all memory has arrived.
+  void let_go(bool whole, Instant now);
+  bool is_offered() const { return ledger_.record().offer != wire::Offer::kNone; }
+  void hand_over_if_claimed(Instant now);
 
   // The VMM's tasks, and their results. Each result may come late, and is then ignored.
   Task next_task() const;
@@ -60,11 +66,14 @@ class SourceHandover {
   // Ends the migration, unless the VM has been handed over.
   void give_up(std::string_view reason, Instant now);
   // When to give up, if the destination's silence will be too long at `unreachable_at`.
-  Instant give_up_at(Instant unreachable_at) const;
+  // A manager may allow the paused VM `max_downtime` on top of the usual timeout.
+  Instant give_up_at(Instant unreachable_at, Duration max_downtime) const;
 
   // The operator.
   Result<> cancel(Instant now);
   Result<> abandon(bool peer_is_reachable, Instant now);
+  // The manager. This ends the migration, unless the VM has been handed over.
+  void keep(Instant now);
 
   // The lanes stay up until the destination has said an ending too, or has been waited for enough.
   bool needs_lanes() const { return needs_lanes_; }
@@ -78,6 +87,7 @@ class SourceHandover {
   }
   bool is_ready_in(Stage wanted) const { return stage() == wanted && !agrees_to_keep(); }
   bool is_possible(Stage peer_stage) const;
+  bool is_loaded() const { return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused; }
   void advance(Stage stage, Instant now, std::string_view reason = {});
   std::string_view peer() const { return ledger_.record().peer.view(); }
 
@@ -88,6 +98,7 @@ class SourceHandover {
 
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
+  Instant saved_ = kNever;  // When this agent got the state.
   bool vmm_gone_ = false;
   bool resumed_here_ = false;
   CleanUp clean_up_;
@@ -95,6 +106,7 @@ class SourceHandover {
 
   Stage peer_stage_ = Stage::kPreparing;
   std::optional<wire::Reason> asked_to_keep_;
+  bool claimed_ = false;
   Instant peer_resumed_ = kNever;
 };
 

@@ -55,7 +55,7 @@ TEST(Stages, ADestinationTellsAnEndingOnlyOnceItIsOnTheDisk) {
 
 TEST(Stages, NothingButTheDestinationsPromiseGivesAVmBack) {
   SourceSide source(kHandedOver);
-  EXPECT_EQ(source.handover.give_up_at(kStart), kNever);
+  EXPECT_EQ(source.handover.give_up_at(kStart, 0s), kNever);
   source.handover.give_up("why", kStart);
   EXPECT_FALSE(source.handover.cancel(kStart));
   EXPECT_EQ(source.handover.stage(), kHandedOver);

@@ -338,6 +338,7 @@ Summary Destination::summary(Instant now) const {
   return {.record = ledger_.record(),
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
+          .offer = offer(),
           .progress = progress,
           .faults = faults_.times(),
           .lending = placement_->figures(),

@@ -9,6 +9,7 @@
 #include "core/link/lane_status.h"
 #include "core/migration/observation.h"
 #include "core/migration/summary.h"
+#include "core/terms.h"
 #include "core/transfer/pending_faults.h"
 #include "core/transfer/placement.h"
 #include "core/transfer/receiver.h"
@@ -89,6 +90,12 @@ class Destination {
   }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
+
+  // The manager, if the VM has one.
+  void steer(const Terms& terms, Instant /*now*/) {
+    if (terms.wants_vm && handover_.claim()) lane_status_.tell_again();
+  }
+  wire::Offer offer() const { return handover_.offer(); }
 
   Wakeups poll_wakeups();
   Stage stage() const { return ledger_.stage(); }

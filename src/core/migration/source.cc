@@ -45,7 +45,8 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .vm = vm,
           .shapes = {shapes.begin(), shapes.end()},
           .lend_pages = record.lend_pages != 0,
-          .key = record.key};
+          .key = record.key,
+          .ticket = record.ticket};
 }
 
 Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now) {
@@ -153,7 +154,11 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!lane_status_.up().contains(lane)) return Wait{};
   if (lane_status_.take_status_turn(lane, stage(), now)) {
     const Record& record = ledger_.record();
-    return wire::Status{stage(), record.attempt, record.reason, progress()};
+    return wire::Status{.stage = stage(),
+                        .attempt = record.attempt,
+                        .reason = record.reason,
+                        .progress = progress(),
+                        .offer = record.offer};
   }
 
   bool had_scan = table_.next_scan().has_value();
@@ -218,7 +223,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
 Instant Source::handle_time(Instant now) {
   // It is decided here and not on the lane, because this thread has just looked at the VMM.
   handover_.keep_if_asked(now);
-  if (now >= handover_.give_up_at(unreachable_at())) {
+  if (now >= give_up_at()) {
     handover_.give_up(
         stage() >= kPausing
             ? fmt::format("the handover took over {}, waiting for {}",
@@ -233,9 +238,9 @@ Instant Source::handle_time(Instant now) {
           stage() < kPausing ? cap_.reason_to_stay(now) : std::nullopt)
     handover_.give_up(*reason, now);
 
-  Instant next = std::min({handover_.give_up_at(unreachable_at()), handover_.expire_lanes(now),
+  Instant next = std::min({give_up_at(), handover_.expire_lanes(now),
                            stage() < kPausing ? cap_.deadline() : kNever});
-  Instant commit = stage() == kPaused ? handover_due() : now;
+  Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due() : now;
   return commit > now ? std::min(next, commit) : next;
 }
 
@@ -243,18 +248,20 @@ Instant Source::handle_time(Instant now) {
 void Source::step(Instant now) {
   if (handover_.may_start_copying()) handover_.start_copying(now);
   if (handover_.may_pause()) step_precopy(now);
-  if (handover_.may_hand_over() && now >= handover_due()) {
+  if (handover_.may_let_go() && now >= handover_due()) {
     PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
-    ledger_.update([&](Record& record) { record.needed_postcopy = whole ? 0 : 1; });
     table_.include_rewritten();
-    handover_.hand_over(now);
+    handover_.let_go(whole, now);
+    lane_status_.tell_again();
   }
+  handover_.hand_over_if_claimed(now);
 }
 
 // If the pause waits for the rest of memory, it does not wait for what was set aside. If not, the
 // link's time during it should still go to the pages that lack least.
 Later Source::what_can_wait() const {
+  if (!may_use_postcopy()) return Later::kNothing;
   if (passes_.allowance() > 0s)
     return table_.leaves_out_rewritten() ? Later::kRewritten : Later::kNothing;
   return tracking_ == Tracking::kLog ? Later::kHeavy : Later::kNothing;
@@ -265,6 +272,7 @@ Later Source::what_can_wait() const {
 // those takes only a round trip.
 Instant Source::handover_due() const {
   if (table_.pass_is_done()) return {};
+  if (!may_use_postcopy()) return kNever;
   Instant due = ledger_.record().paused + (table_.rest_is_delivered() ? 0s : passes_.allowance());
   if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() ||
       table_.all_clean_announced())
@@ -324,6 +332,9 @@ Instant Source::unreachable_at() const {
 
 Result<> Source::switch_over(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (ledger_.record().is_managed()) {
+    return fail(kRefused, "the VM's manager decides that; use `virsh migrate-postcopy`");
+  }
   passes_.handle_order();
   cap_.waive();
   step(now);
@@ -338,10 +349,22 @@ Result<> Source::set_max_rate(std::optional<Rate> rate) {
   return {};
 }
 
+void Source::steer(const Terms& terms, Instant now) {
+  if (terms == std::exchange(terms_, terms)) return;
+  if (terms.wants_vm) handover_.keep(now);
+  // Until postcopy is permitted, the ledger's cap of zero holds up the pause.
+  cap_.set_max_blackout(terms.max_downtime);
+  if (may_use_postcopy()) cap_.waive();
+  if (terms.postcopy == Terms::Postcopy::kNow) passes_.handle_order();
+  wakeups_.tasks = true;
+  step(now);
+}
+
 Summary Source::summary(Instant now) const {
   return {.record = ledger_.record(),
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
+          .offer = offer(),
           .progress = progress(),
           .faults = faults_,
           .lending = lending_,
@@ -395,6 +418,8 @@ std::string Source::waiting_for(Instant now) const {
   }
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
+  if (handover_.is_offered()) return "the VM's manager to say where it is to run";
+  if (!may_use_postcopy() && handover_.peer_stage() == kPaused) return "the rest of its memory";
   return task == Task::kPause ? "the VMM here to pause the VM"
                               : fmt::format("the VMM on {} to load the VM", peer());
 }

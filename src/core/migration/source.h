@@ -8,6 +8,7 @@
 #include "core/link/reconnector.h"
 #include "core/migration/observation.h"
 #include "core/migration/summary.h"
+#include "core/terms.h"
 #include "core/transfer/passes.h"
 #include "core/transfer/postcopy_cap.h"
 #include "core/transfer/sender.h"
@@ -74,6 +75,10 @@ class Source {
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
 
+  // The manager, if the VM has one.
+  void steer(const Terms& terms, Instant now);
+  wire::Offer offer() const { return ledger_.record().offer; }
+
   // This is the last call. After it, the source may be destroyed without the lock.
   void leave_link() { sender_.stop(); }
 
@@ -96,6 +101,10 @@ class Source {
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   void step(Instant now);
+  bool may_use_postcopy() const {
+    return !ledger_.record().is_managed() || terms_.postcopy != Terms::Postcopy::kForbidden;
+  }
+  Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }
   Later what_can_wait() const;
   Instant handover_due() const;
   void step_precopy(Instant now);
@@ -117,6 +126,7 @@ class Source {
   Passes passes_;
   PostcopyCap cap_;
   std::array<Lane, LaneId::kCount> lanes_;
+  Terms terms_;
 
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;

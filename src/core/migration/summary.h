@@ -12,6 +12,7 @@ struct Summary {
   Record record;
   bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
   std::string waiting_for;
+  wire::Offer offer = wire::Offer::kNone;
   wire::Progress progress;
   wire::FaultTimes faults;
   std::optional<wire::LendingFigures> lending;

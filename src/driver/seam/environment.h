@@ -30,6 +30,9 @@ class Environment {
   // While faults are expected, idle cores should wake fast.
   virtual void expect_faults(bool expected) = 0;
 
+  // The stage or the offer has changed, or the ending has been dealt with. A manager waits for that.
+  virtual void tell_manager() = 0;
+
   // Any thread may log, but not on the fault path.
   virtual void log(Severity severity, std::string_view event, std::string_view error,
                    std::optional<LaneId> lane) = 0;

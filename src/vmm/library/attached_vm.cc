@@ -57,6 +57,8 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Event
       name_(options.name),
       source_(source_of(options)),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
+      manager_(options.manager),
+      context_(options.context),
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       vm_state_((options.flags & PAGEFERRY_INCOMING) != 0),
@@ -72,16 +74,17 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
   }
   EventFd bell = PF_TRY(EventFd::open());
   std::unique_ptr<AttachedVm> vm(new AttachedVm(options, std::move(memory), std::move(bell)));
-  if (vm->vm_state_.incoming()) PF_TRY(vm->memory_.expect_vm());
+  if (vm->vm_state_.incoming() && !vm->is_managed()) PF_TRY(vm->expect_vm());
   Call call = PF_TRY(vm->call_first_agent());
   // Any sooner, each new VMM would look like a stalled one to its agent for a moment.
   if (Result<> declared = vm->declare_presence(); !declared) {
     take_leave(call.socket);
     return std::unexpected(declared.error());
   }
+  if (call.admitted) vm->socket_.store(std::make_shared<const Fd>(std::move(call.socket)));
   vm->socket_thread_ =
       start_library_thread("pf-socket", [self = vm.get(), first = std::move(call)]() mutable {
-        self->stay_attached(std::move(first));
+        self->stay_attached(std::move(first.socket));
       });
   return vm;
 }
@@ -93,7 +96,7 @@ void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   vm->detach_bell_.ring();
   vm->socket_thread_.join();
   vm->lending_.reset();
-  if (!vm->vm_state_.incoming()) return;
+  if (!vm->vm_state_.incoming() || !vm->expects_vm_) return;
 
   vm->memory_.forbid_access();
   if (vm->vm_state_.may_have_run()) vm->memory_.trap_for_ever();
@@ -138,6 +141,25 @@ Result<> AttachedVm::declare_presence() {
   return {};
 }
 
+Result<> AttachedVm::expect_vm() {
+  if (!expects_vm_) PF_TRY(memory_.expect_vm());
+  expects_vm_ = true;
+  return {};
+}
+
+Result<> AttachedVm::steer(const Steer& orders) {
+  if (!is_managed()) return fail(Error::Kind::kInvalid, "the VM was attached without a manager");
+  std::shared_ptr<const Fd> socket = socket_.load();
+  if (!socket) return fail("no agent answers at {} (is pageferry-agent running?)", socket_path_);
+  return send(*socket, orders);
+}
+
+void AttachedVm::pass_on(const Progress& progress) const {
+  pageferry_progress plain{progress.request, progress.phase, progress.with_postcopy ? 1 : 0,
+                           progress.figures, progress.reason.c_str()};
+  if (is_managed()) manager_.progress(context_, &plain);
+}
+
 Result<Fd> AttachedVm::dial() const {
   Attach attach{.name = name_,
                 .regions = memory_.regions(),
@@ -147,17 +169,22 @@ Result<Fd> AttachedVm::dial() const {
                 .has_ledger = static_cast<bool>(ledger_),
                 .has_dirty_log = log_.is_offered(),
                 .throttling = throttle_.kind(),
-                .source = vm_state_.incoming() ? source_ : ""};
+                .source = vm_state_.incoming() ? source_ : "",
+                .ticket = {manager_.ticket}};
   std::vector<int> fds = memory_.descriptors();
   if (ledger_) fds.push_back(ledger_.get());
   return call_agent(socket_path_, attach, fds);
 }
 
-void AttachedVm::stay_attached(Call first) {
-  auto next = [&] { return retry_if_short([&] { return reattach(std::move(first.socket)); }); };
-  for (Fd socket = first.admitted ? std::move(first.socket) : next(); socket; socket = next()) {
-    // Unanswered commands share it.
-    auto shared = retry_if_short([&] { return std::make_shared<const Fd>(std::move(socket)); });
+void AttachedVm::stay_attached(Fd unanswered) {
+  for (;; socket_.store(nullptr)) {
+    std::shared_ptr<const Fd> shared = socket_.load();  // Unanswered commands share it.
+    if (!shared) {
+      Fd socket = retry_if_short([&] { return reattach(std::move(unanswered)); });
+      if (!socket) return;
+      shared = retry_if_short([&] { return std::make_shared<const Fd>(std::move(socket)); });
+      socket_.store(shared);
+    }
     try {
       obey(shared);
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
@@ -198,6 +225,10 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
     Received received = receive(*socket);
     if (received.status == Received::Status::kClosed) return;
     if (received.status == Received::Status::kNothing) continue;
+    if (received.message && std::holds_alternative<Progress>(*received.message)) {
+      pass_on(std::get<Progress>(*received.message));
+      continue;
+    }
     Result<Work> noted = fail_if_short([&] { return take_note(std::move(received)); });
     callback_thread_.post([socket, work = std::move(noted)]() mutable {
       Result<int> state =
@@ -269,6 +300,7 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
                   "the VMM was to be lent pages by an earlier migration; start a new one");
     if (vm_state_.incoming()) {
       if (!bitmap_offset) return fail(Error::Kind::kRefused, "the VMM has no VM yet to send");
+      PF_TRY(expect_vm());
       PF_TRY(here_.follow(ledger, *bitmap_offset));
     } else if (bitmap_offset) {
       return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");

@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "base/synchronized.h"
 #include "os/descriptor.h"
 #include "os/wait.h"
 #include "vmm/library/callback_thread.h"
@@ -34,6 +35,7 @@ class AttachedVm : public pageferry_vm {
   // Why attach() succeeded without an agent. Empty if one had admitted the VM by then.
   std::string take_warning() { return std::move(warning_); }
   bool page_is_here(const void* address) const { return here_.contains(address); }
+  Result<> steer(const Steer& orders);
 
  private:
   // The callback thread's share of a command. It yields the state to answer with, or -1.
@@ -49,10 +51,13 @@ class AttachedVm : public pageferry_vm {
   Result<Call> call_first_agent();
   Result<Call> do_without_agent(Error why, Fd unanswered);
   Result<> declare_presence();
+  bool is_managed() const { return manager_.ticket != 0; }
+  Result<> expect_vm();
 
   // All of these run on the socket thread, once there is one.
   Result<Fd> dial() const;
-  void stay_attached(Call first);
+  void stay_attached(Fd unanswered);
+  void pass_on(const Progress& progress) const;
   bool is_admitted(const Fd& socket) const;
   Fd reattach(Fd unanswered) const;
   void obey(const std::shared_ptr<const Fd>& socket);
@@ -66,11 +71,15 @@ class AttachedVm : public pageferry_vm {
   const std::string name_;
   const std::string source_;
   const bool untracked_writes_;
+  const pageferry_manager manager_;
+  void* const context_;
   const OwnMemory memory_;
   std::vector<Fd> presence_;
   std::string warning_;
   PresenceMap here_;
   VmState vm_state_;
+  bool expects_vm_ = false;  // Its regions have been emptied, and trap.
+  Synchronized<std::shared_ptr<const Fd>> socket_;  // Null while no agent has admitted the VM.
   Fd ledger_;
   std::optional<FileId> ledger_id_;
   Steps steps_;

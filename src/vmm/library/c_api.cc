@@ -45,6 +45,8 @@ Result<> validate(const pageferry_options* options) {
   const auto& [limit_dirty_rate, limit_cpu, lift] = options->throttle;
   if ((limit_dirty_rate ? 1 : 0) + (limit_cpu ? 1 : 0) != (lift ? 1 : 0))
     return fail(kInvalid, "set lift and one limit of throttle, or nothing");
+  if ((options->manager.ticket != 0) != (options->manager.progress != nullptr))
+    return fail(kInvalid, "set both fields of manager, or neither");
   return validate_vm_name(options->name != nullptr ? options->name : "");
 }
 
@@ -82,6 +84,16 @@ pageferry_vm* pageferry_attach(const pageferry_options* options) {
 
 void pageferry_detach(pageferry_vm* vm) {
   if (vm != nullptr) AttachedVm::detach(std::unique_ptr<AttachedVm>(static_cast<AttachedVm*>(vm)));
+}
+
+int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders) {
+  auto steer = [&] {
+    const char* destination = orders->destination != nullptr ? orders->destination : "";
+    return static_cast<AttachedVm*>(vm)->steer({orders->flags, orders->request, destination,
+                                                orders->max_downtime_ms,
+                                                orders->max_bytes_per_second});
+  };
+  return noting_failure(steer) ? 0 : -1;
 }
 
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length) {

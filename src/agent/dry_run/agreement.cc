@@ -1,0 +1,66 @@
+#include "agent/dry_run/agreement.h"
+
+#include <netdb.h>
+
+#include "agent/dry_run/inquiry.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+Result<std::vector<std::string>> names_for(const std::string& address) {
+  addrinfo hints{.ai_flags = AI_NUMERICHOST};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(address.c_str(), nullptr, &hints, &found) != 0) {
+    return fail(Error::Kind::kInvalid, "{} is not an IP address", address);
+  }
+  std::array<char, kMaxHostBytes + 1> name{};
+  int status = ::getnameinfo(found->ai_addr, found->ai_addrlen, name.data(), name.size(), nullptr,
+                             0, NI_NAMEREQD);
+  ::freeaddrinfo(found);
+  if (status != 0) return std::vector{address};
+  return std::vector<std::string>{name.data(), address};
+}
+
+Result<> check_fit(const wire::Prospect& prospect) {
+  if (!prospect.obstacle.view().empty()) return fail("{}", prospect.obstacle.view());
+  for (const wire::Prospect::Pool& pool : prospect.pools) {
+    if (pool.free_bytes >= pool.needed_bytes) continue;
+    return fail("it has {} free in pages of {}, and needs {}", format_size(pool.free_bytes),
+                format_size(pool.page_bytes), format_size(pool.needed_bytes));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
+                                           const std::string& address) {
+  std::vector<std::string> names = PF_TRY(names_for(address));
+  auto rest = [deadline = now() + kPatience](Instant) -> Result<> {
+    if (now() < deadline) return {};
+    return fail("no answer within {}", format_duration(kPatience));
+  };
+  std::optional<Error> first_error;
+  for (const std::string& name : names) {
+    Record record{.id = draw_random<MigrationId>(),
+                  .peer = std::string_view(name),
+                  .address = std::string_view(address),
+                  .urgent_port = host.config.link.urgent_port,
+                  .bulk_port = host.config.link.bulk_port};
+    Result<Inquiry> inquiry = inquire(host, record, vm, rest);
+    if (!inquiry) {
+      if (!first_error) first_error = inquiry.error();
+      continue;
+    }
+    if (Result<> fits = check_fit(inquiry->prospect); !fits) {
+      return fail("the agent on {} would not take it: {}", name, fits.error().message);
+    }
+    return name;
+  }
+  return fail("no agent on {} answered: {}", names.front(), first_error->message);
+}
+
+}  // namespace pageferry

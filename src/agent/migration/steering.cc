@@ -1,0 +1,59 @@
+#include "agent/migration/steering.h"
+
+#include "base/limits.h"
+
+namespace pageferry {
+namespace {
+
+// QEMU's own limit.
+constexpr std::chrono::milliseconds kLongestDowntime = 2000s;
+
+pageferry_phase phase_of(const Summary& summary) {
+  Stage stage = summary.record.stage;
+  if (stage == Stage::kCompleted && summary.cleaned_up) return PAGEFERRY_PHASE_COMPLETED;
+  if (stage == Stage::kCompleted || stage == Stage::kHandedOver) return PAGEFERRY_PHASE_HANDED_OVER;
+  if (has_ended(stage)) {
+    bool has_stayed = stays_at_source(stage) && summary.cleaned_up;
+    return has_stayed ? PAGEFERRY_PHASE_STAYED : PAGEFERRY_PHASE_FAILING;
+  }
+  return summary.offer == wire::Offer::kNone ? PAGEFERRY_PHASE_COPYING : PAGEFERRY_PHASE_OFFERED;
+}
+
+uint64_t bytes_per_second(double gbit) {
+  return static_cast<uint64_t>(Rate::gbit(gbit).bytes_per_second);
+}
+
+}  // namespace
+
+Terms terms_of(const vmm::Steer& orders, const Config::Migration& config) {
+  using enum Terms::Postcopy;
+  bool allowed = orders.has(PAGEFERRY_ALLOW_POSTCOPY);
+  return {.wants_vm = orders.has(PAGEFERRY_WANT_VM),
+          .postcopy = allowed && orders.has(PAGEFERRY_START_POSTCOPY) ? kNow
+                      : allowed && config.early_postcopy              ? kWhenItPays
+                                                                      : kForbidden,
+          .max_downtime = std::chrono::milliseconds(
+              std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
+}
+
+std::optional<Rate> max_rate_of(const vmm::Steer& orders) {
+  Rate rate{static_cast<double>(orders.max_bytes_per_second)};
+  if (orders.max_bytes_per_second == 0 || rate > kFastestRate) return {};
+  return std::max(rate, kSlowestRate);
+}
+
+vmm::Progress progress_of(const Summary& summary, const v1::Migration& status) {
+  return {.request = summary.record.request,
+          .phase = phase_of(summary),
+          .with_postcopy = summary.offer == wire::Offer::kWithPostcopy,
+          .figures = {.memory_bytes = status.memory_bytes(),
+                      .transferred_bytes = status.transferred_bytes(),
+                      .remaining_bytes = status.remaining_bytes(),
+                      .passes = status.passes(),
+                      .bytes_per_second = bytes_per_second(status.rate_gbit()),
+                      .dirty_bytes_per_second = bytes_per_second(status.dirty_gbit()),
+                      .faults = status.faults().count()},
+          .reason = status.reason()};
+}
+
+}  // namespace pageferry
