@@ -32,6 +32,7 @@ layer(os)
 layer(memory USES os)
 layer(vmm USES os memory)
 layer(vmm/qemu USES os)
+layer(vmm/libvirt USES os vmm/qemu)
 layer(net USES os)
 layer(daemon USES os net)
 

@@ -112,12 +112,13 @@ enum {
 };
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
- * orders through the VMM. Such a VM is loaded at the destination and then offered. It is handed over
- * only once the destination says PAGEFERRY_WANT_VM, and stays if the source says so first. */
+ * orders through the VMM. Such a VM is loaded at the destination and then offered. It is handed
+ * over only once the destination says PAGEFERRY_WANT_VM, and stays if the source says so first. */
 enum {
   PAGEFERRY_WANT_VM = 1 << 0,
-  /* Without this, the VM is offered only when all its memory is at the destination. With it, that is
-   * still so until PAGEFERRY_START_POSTCOPY, unless the host has set migration.early_postcopy. */
+  /* Without this, the VM is offered only when all its memory is at the destination. With it, that
+   * is still so until PAGEFERRY_START_POSTCOPY, unless the host has set migration.early_postcopy.
+   */
   PAGEFERRY_ALLOW_POSTCOPY = 1 << 1,
   PAGEFERRY_START_POSTCOPY = 1 << 2,
   /* The guest may be slowed down until the rest of its memory fits in the downtime. */
@@ -156,6 +157,7 @@ typedef struct pageferry_figures {
   uint64_t bytes_per_second;
   uint64_t dirty_bytes_per_second;
   uint64_t faults;
+  uint64_t throttle_percent; /* The share of their time that all vCPUs are kept from running. */
 } pageferry_figures;
 
 typedef struct pageferry_progress {
@@ -171,7 +173,8 @@ typedef struct pageferry_manager {
    * it is incoming, its regions are left alone until a migration begins, and until then it may be
    * detached and filled by other means. */
   uint64_t ticket;
-  /* Answers orders, and tells of each new phase. It may overlap the callbacks, and must not wait. */
+  /* Answers orders, and tells of each new phase. It may overlap the callbacks, and must not wait.
+   */
   void (*progress)(void* context, const pageferry_progress* progress);
 } pageferry_manager;
 
@@ -189,7 +192,7 @@ typedef struct pageferry_options {
   const char* source;
   pageferry_dirty_log dirty_log; /* Set all three, or none. */
   pageferry_throttle throttle;
-  pageferry_manager manager;     /* Set both, or neither. */
+  pageferry_manager manager; /* Set both, or neither. */
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().
@@ -203,9 +206,9 @@ pageferry_vm* pageferry_attach(const pageferry_options* options);
  * are made inaccessible first, so that nothing can read memory that never came. */
 void pageferry_detach(pageferry_vm* vm);
 
-/* Gives the agent a manager's orders for this VM, without waiting. Orders and progress are lost when
- * an agent dies, so repeat the orders several times a second until the migration is over. Returns 0
- * if they were sent, and fails if no agent is there. */
+/* Gives the agent a manager's orders for this VM, without waiting. Orders and progress are lost
+ * when an agent dies, so repeat the orders several times a second until the migration is over.
+ * Returns 0 if they were sent, and fails if no agent is there. */
 int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders);
 
 /* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */

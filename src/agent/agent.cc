@@ -115,7 +115,8 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
   PF_TRY(check_headroom_for_migration(under_way().size()));
   Vm vm = PF_TRY(host_.vms.find_running(request.vm()));
   if (vm->is_managed()) {
-    return fail(kRefused, "{} has a manager, which has to move it; use `virsh migrate`", vm->name());
+    return fail(kRefused, "{} has a manager, which has to move it; use `virsh migrate`",
+                vm->name());
   }
   return PF_TRY(begin_outgoing(vm, record))->status();
 }

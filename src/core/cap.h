@@ -21,6 +21,14 @@ struct Cap {
   Duration throttled{};
 
   bool is_set() const { return max_postcopy != kNone; }
+
+  // Precopy goes on for as long as its manager lets it.
+  static Cap without_postcopy(bool may_throttle) {
+    return {.max_postcopy = 0s,
+            .deadline = std::chrono::years(1),
+            .has_own_deadline = 1,
+            .may_throttle = static_cast<uint8_t>(may_throttle)};
+  }
 };
 
 }  // namespace pageferry

@@ -116,7 +116,8 @@ struct CollectLog {
 
 // Throttle, of base/throttle.h, slows the guest for kThrottleLease at most.
 
-// These two are pageferry_orders and pageferry_progress. They may come at any time, and have no Reply.
+// These two are pageferry_orders and pageferry_progress. They may come at any time, and have no
+// Reply.
 struct Steer {
   uint32_t flags = 0;
   uint64_t request = 0;
@@ -142,8 +143,9 @@ struct Progress {
 };
 
 // A message's place in this list is its type on the socket, so only add to the end.
-using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
-                             TakenBack, Queues, Detach, StartLog, CollectLog, Throttle, Steer, Progress>;
+using Message =
+    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack, Queues,
+                 Detach, StartLog, CollectLog, Throttle, Steer, Progress>;
 
 std::vector<std::byte> encode(Message message);
 

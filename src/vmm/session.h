@@ -98,8 +98,8 @@ class VmmSession {
   // refuses.
   Result<Fd> lend(bool realtime, Done done);
 
-  // Tells a manager of its migration. That may be lost, so the latest is kept for tell_again(), which
-  // returns false if it is not of that request.
+  // Tells a manager of its migration. That may be lost, so the latest is kept for tell_again(),
+  // which returns false if it is not of that request.
   void tell(vmm::Progress progress);
   bool tell_again(uint64_t request);
 

@@ -99,7 +99,8 @@ wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_vi
                             const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
-                                      !host.config.launcher.command.empty() && hello.ticket == Ticket{}};
+                                      !host.config.launcher.command.empty() &&
+                                      hello.ticket == Ticket{}};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
 
   BytesByPageSize needed = needs_of(hello, host.config.lending);

@@ -23,6 +23,10 @@ uint64_t bytes_per_second(double gbit) {
   return static_cast<uint64_t>(Rate::gbit(gbit).bytes_per_second);
 }
 
+uint64_t throttle_percent(const v1::Throttle& throttle) {
+  return throttle.active() && throttle.has_cpu_percent() ? 100 - throttle.cpu_percent() : 0;
+}
+
 }  // namespace
 
 Terms terms_of(const vmm::Steer& orders, const Config::Migration& config) {
@@ -52,7 +56,8 @@ vmm::Progress progress_of(const Summary& summary, const v1::Migration& status) {
                       .passes = status.passes(),
                       .bytes_per_second = bytes_per_second(status.rate_gbit()),
                       .dirty_bytes_per_second = bytes_per_second(status.dirty_gbit()),
-                      .faults = status.faults().count()},
+                      .faults = status.faults().count(),
+                      .throttle_percent = throttle_percent(status.throttle())},
           .reason = status.reason()};
 }
 

@@ -33,7 +33,7 @@ struct Record {
   uint64_t span_bytes = 0;        // Chosen by the first destination that lends.
   uint64_t hole_bytes = 0;        // As the source's first Hello said.
   FingerprintKey key{};
-  Ticket ticket;                  // Only a VM with a manager has one.
+  Ticket ticket;  // Only a VM with a manager has one.
 
   // Only a source uses the rest.
   Text<kMaxHostBytes> address;
@@ -48,7 +48,7 @@ struct Record {
   Rate max_rate;       // An operator's cap, or zero.
   Cap cap;
   Duration postcopy_forecast = Cap::kNone;  // After the latest pass.
-  uint64_t request = 0;  // The manager's number for this migration.
+  uint64_t request = 0;                     // The manager's number for this migration.
   wire::Offer offer = wire::Offer::kNone;
 
   bool is_managed() const { return ticket != Ticket{}; }

@@ -76,7 +76,8 @@ void SourceHandover::let_go(bool whole, Instant now) {
   PF_CHECK(may_let_go());
   ledger_.update([&](Record& record) {
     record.needed_postcopy = whole ? 0 : 1;
-    if (record.is_managed()) record.offer = whole ? wire::Offer::kWhole : wire::Offer::kWithPostcopy;
+    if (record.is_managed())
+      record.offer = whole ? wire::Offer::kWhole : wire::Offer::kWithPostcopy;
   });
   if (!is_offered()) return advance(kHandedOver, now);
   wakeups_.everyone();

@@ -238,8 +238,8 @@ Instant Source::handle_time(Instant now) {
           stage() < kPausing ? cap_.reason_to_stay(now) : std::nullopt)
     handover_.give_up(*reason, now);
 
-  Instant next = std::min({give_up_at(), handover_.expire_lanes(now),
-                           stage() < kPausing ? cap_.deadline() : kNever});
+  Instant next = std::min(
+      {give_up_at(), handover_.expire_lanes(now), stage() < kPausing ? cap_.deadline() : kNever});
   Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due() : now;
   return commit > now ? std::min(next, commit) : next;
 }

@@ -30,7 +30,8 @@ class Environment {
   // While faults are expected, idle cores should wake fast.
   virtual void expect_faults(bool expected) = 0;
 
-  // The stage or the offer has changed, or the ending has been dealt with. A manager waits for that.
+  // The stage or the offer has changed, or the ending has been dealt with. A manager waits for
+  // that.
   virtual void tell_manager() = 0;
 
   // Any thread may log, but not on the fault path.

@@ -78,7 +78,7 @@ class AttachedVm : public pageferry_vm {
   std::string warning_;
   PresenceMap here_;
   VmState vm_state_;
-  bool expects_vm_ = false;  // Its regions have been emptied, and trap.
+  bool expects_vm_ = false;                         // Its regions have been emptied, and trap.
   Synchronized<std::shared_ptr<const Fd>> socket_;  // Null while no agent has admitted the VM.
   Fd ledger_;
   std::optional<FileId> ledger_id_;

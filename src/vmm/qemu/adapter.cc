@@ -1,16 +1,16 @@
-// libpageferry-qemu, which `pageferry run` preloads into QEMU. It joins libpageferry's callbacks to
-// QEMU's monitor, adds hooks, and replaces none of QEMU's functions.
+// libpageferry-qemu, which `pageferry run` and `pageferry-qemu` preload into QEMU. It adds hooks,
+// and replaces none of QEMU's functions.
+
+#include "vmm/qemu/adapter.h"
 
 #include <pthread.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <future>
-#include <mutex>
 #include <thread>
 
+#include "os/wait.h"
 #include "vmm/qemu/launch.h"
-#include "vmm/qemu/machine.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -19,41 +19,36 @@ namespace {
 constexpr int kExitError = 1;
 constexpr int kExitRefused = 5;
 
-struct Adapter {
-  Machine machine;
-  bool arriving = false;
-  std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
-  std::future<int> restoring;
-};
+// A destination that has claimed a manager's VM in vain holds its disks for up to a second.
+constexpr Duration kPatienceForDisks = 5s;
 
 Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
 
-void say(std::string_view text) { fmt::print(stderr, "pageferry: {}\n", text); }
-
 // The JSON library throws at an answer of an unexpected shape. That must fail the step, and not end
 // the process that runs the VM.
-Result<> attempt(auto step) {
-  Result<> result;
+Result<> catching(auto step) {
   try {
-    result = step();
+    return step();
   } catch (const std::exception& exception) {
-    result = fail("this QEMU is not understood: {}", exception.what());
+    return fail("this QEMU is not understood: {}", exception.what());
   }
+}
+
+Result<> attempt(auto step) {
+  Result<> result = catching(step);
   if (!result) say(result.error().message);
   return result;
 }
 
 int status_of(auto step) { return attempt(step) ? 0 : -1; }
 
-// Takes a step once no other thread uses the machine.
 int take_step(void* context, auto step) {
-  Adapter& adapter = adapter_of(context);
-  std::scoped_lock lock(adapter.starting);
-  if (adapter.restoring.valid()) adapter.restoring.wait();
-  return status_of([&] { return step(adapter.machine); });
+  return status_of([&] { return with_machine(adapter_of(context), step); });
 }
 
 int pause(void* context) {
+  Manager* manager = adapter_of(context).manager;
+  if (manager != nullptr && !manager->may_pause()) return -1;
   return take_step(context, [](Machine& machine) { return machine.pause(); });
 }
 
@@ -68,12 +63,20 @@ int load(void* context, const void* state, size_t length) {
 
 int resume(void* context) {
   Adapter& adapter = adapter_of(context);
-  int status = take_step(context, [](Machine& machine) { return machine.resume(); });
-  // QEMU's main thread may now be waiting for a page, and the blackout should not count that. If no
-  // thread can be had, the next step does it.
-  adapter.restoring = std::async(std::launch::async | std::launch::deferred, [&adapter] {
-    return status_of([&] { return adapter.machine.restore(); });
+  int status = take_step(context, [&](Machine& machine) {
+    Instant deadline = now() + (adapter.manager != nullptr ? kPatienceForDisks : 0s);
+    Result<> resumed;
+    while (!(resumed = catching([&] { return machine.resume(); })) && now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+    // QEMU's main thread may now be waiting for a page, and the blackout should not count that. If
+    // no thread can be had, the next step does it.
+    adapter.restoring = std::async(std::launch::async | std::launch::deferred, [&machine] {
+      return status_of([&] { return machine.restore(); });
+    });
+    return resumed;
   });
+  if (adapter.manager != nullptr) adapter.manager->handle_resumed();
   if (status == 0 || !adapter.arriving) return status;
   // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
   say("the VM arrives stopped; mend that, and give QEMU's monitor `cont`");
@@ -117,26 +120,19 @@ void stop_log(void* context) {
   });
 }
 
-Result<> attach(const Orders& orders, Gate& gate) {
-  // Like the attachment, it lasts until QEMU exits.
+void pass_on_progress(void* context, const pageferry_progress* progress) {
+  adapter_of(context).manager->handle_progress(*progress);
+}
+
+Result<> obey(const Orders& orders, Gate& gate) {
   Monitor monitor = PF_TRY(Monitor::open(Fd(orders.monitor)));
-  auto* adapter = new Adapter{Machine(std::move(monitor), gate), orders.incoming};
-  PF_TRY(adapter->machine.open(orders.incoming));
-  std::span regions = adapter->machine.ram().regions();
-  pageferry_options options{
-      .size = sizeof options,
-      .name = orders.name.c_str(),
-      .regions = regions.data(),
-      .region_count = regions.size(),
-      // A disk with cache=none can be plugged in at any time, so only QEMU's log is trusted.
-      .flags = PAGEFERRY_UNTRACKED_WRITES | (orders.incoming ? unsigned{PAGEFERRY_INCOMING} : 0),
-      .callbacks = {pause, save, load, resume, ended},
-      .context = adapter,
-      .dirty_log = {start_log, collect_log, stop_log}};
-  std::scoped_lock lock(adapter->starting);
-  if (pageferry_attach(&options) == nullptr) return fail("{}", pageferry_last_error());
-  if (*pageferry_last_error() != '\0') say(pageferry_last_error());
-  return orders.incoming || orders.start_paused ? Result<>() : adapter->machine.resume();
+  auto* adapter = new Adapter{Machine(std::move(monitor), gate, /*managed=*/false)};
+  return with_machine(*adapter, [&](Machine& machine) -> Result<> {
+    PF_TRY(machine.open());
+    if (orders.incoming) PF_TRY(machine.expect_vm());
+    PF_TRY(attach(*adapter, orders.name, orders.incoming));
+    return orders.incoming || orders.start_paused ? Result<>() : machine.resume();
+  });
 }
 
 [[gnu::constructor]] void start() {
@@ -144,17 +140,50 @@ Result<> attach(const Orders& orders, Gate& gate) {
   if (!orders) return;
   auto* gate = new Gate;  // QEMU may call it until the very end.
   if (!attempt([&] { return gate->install(); })) ::_exit(kExitRefused);
-  // QEMU reads its signals from a signalfd, which sees only those that no thread would take.
-  sigset_t all, before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread([orders = *std::move(orders), gate] {
-    Result<> attached = attempt([&] { return attach(orders, *gate); });
+  start_thread([orders = *std::move(orders), gate] {
+    Result<> attached = attempt([&] { return obey(orders, *gate); });
     if (attached) return;
     ::_exit(attached.error().kind == Error::Kind::kRefused ? kExitRefused : kExitError);
-  }).detach();
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  });
 }
 
 }  // namespace
+
+void say(std::string_view text) { fmt::print(stderr, "pageferry: {}\n", text); }
+
+Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>& step) {
+  std::scoped_lock lock(adapter.starting);
+  if (adapter.restoring.valid()) adapter.restoring.wait();
+  return catching([&] { return step(adapter.machine); });
+}
+
+Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,
+                             uint64_t ticket) {
+  std::span regions = adapter.machine.ram().regions();
+  pageferry_options options{
+      .size = sizeof options,
+      .name = name.c_str(),
+      .regions = regions.data(),
+      .region_count = regions.size(),
+      // A disk with cache=none can be plugged in at any time, so only QEMU's log is trusted.
+      .flags = PAGEFERRY_UNTRACKED_WRITES | (incoming ? unsigned{PAGEFERRY_INCOMING} : 0),
+      .callbacks = {pause, save, load, resume, ended},
+      .context = &adapter,
+      .dirty_log = {start_log, collect_log, stop_log},
+      .manager = {ticket, ticket != 0 ? pass_on_progress : nullptr}};
+  adapter.arriving = incoming;
+  pageferry_vm* vm = pageferry_attach(&options);
+  if (vm == nullptr) return fail("{}", pageferry_last_error());
+  if (*pageferry_last_error() != '\0') say(pageferry_last_error());
+  return vm;
+}
+
+void start_thread(std::move_only_function<void()> body) {
+  sigset_t all, before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread(std::move(body)).detach();
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
 }  // namespace pageferry::qemu

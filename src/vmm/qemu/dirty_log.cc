@@ -43,12 +43,17 @@ struct RamList {
 
 }  // namespace
 
-Result<> DirtyLog::start() {
-  if (saved_) return fail("the VM has been saved already");
+Result<> DirtyLog::check_usable() {
   PF_TRY(check_version());
   PF_TRY(link_.check());
   if (*uses_kvm_ && uses_dirty_ring_())
     return fail("KVM's dirty ring has been seen to miss writes");
+  return {};
+}
+
+Result<> DirtyLog::start() {
+  if (saved_) return fail("the VM has been saved already");
+  PF_TRY(check_usable());
   BigLock lock(qemu_);
   PF_TRY(find_bitmap());
   start_(kOurFlag, nullptr);
@@ -65,7 +70,7 @@ Result<> DirtyLog::check_version() {
   Json version = PF_TRY(monitor_.execute("query-version"))["qemu"];
   std::string name = fmt::format("{}.{}", version.value("major", 0), version.value("minor", 0));
   if (name == "7.2" || name == "10.0") return {};
-  return fail("that of QEMU {} is not known to be safe; those of 7.2 and 10.0 are", name);
+  return fail("the dirty log of QEMU {} is not known to be safe; those of 7.2 and 10.0 are", name);
 }
 
 // QEMU exports no way to read its bitmap but to clear it and protect the memory again, which takes

@@ -18,6 +18,9 @@ class DirtyLog {
   DirtyLog(const Exports& qemu, Monitor& monitor, const Ram& ram)
       : qemu_(qemu), monitor_(monitor), ram_(ram) {}
 
+  // Fails for a QEMU whose log cannot be trusted.
+  Result<> check_usable();
+
   Result<> start();
   Result<> collect(Spot start, uint64_t length, uint64_t* bitmap);
   void stop();

@@ -10,12 +10,13 @@ namespace {
 
 using Error::Kind::kRefused;
 
-Result<> check_children(Monitor& monitor, std::string_view path) {
+Result<> check_children(Monitor& monitor, std::string_view path, bool holds_discards) {
   constexpr std::string_view kChild = "child<";
   for (const Json& property : PF_TRY(monitor.execute("qom-list", {{"path", path}}))) {
     std::string type = property.value("type", "");
     if (!type.starts_with(kChild)) continue;
     type = type.substr(kChild.size(), type.size() - kChild.size() - 1);
+    if (holds_discards && type.starts_with("virtio-balloon")) continue;
     PF_TRY(check_type(type));
     if (type != "memory-backend-file") continue;
 
@@ -42,9 +43,9 @@ Result<> check_networks(Monitor& monitor) {
 
 }  // namespace
 
-Result<std::vector<Backend>> inspect(Monitor& monitor) {
+Result<std::vector<Backend>> inspect(Monitor& monitor, bool holds_discards) {
   for (const char* path : {"/objects", "/machine/peripheral", "/machine/peripheral-anon"}) {
-    PF_TRY(check_children(monitor, path));
+    PF_TRY(check_children(monitor, path, holds_discards));
   }
   PF_TRY(check_networks(monitor));
 

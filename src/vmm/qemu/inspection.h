@@ -16,7 +16,8 @@ struct Backend {
 };
 
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
-// backends sorted by id, so that the order of two hosts' command lines does not matter.
-Result<std::vector<Backend>> inspect(Monitor& monitor);
+// backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
+// is allowed only if discards will be held off during a move.
+Result<std::vector<Backend>> inspect(Monitor& monitor, bool holds_discards);
 
 }  // namespace pageferry::qemu

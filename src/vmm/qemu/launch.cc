@@ -17,7 +17,7 @@ namespace {
 constexpr const char* kOrders = "PAGEFERRY_QEMU_ORDERS";
 constexpr const char* kPreload = "LD_PRELOAD";
 
-std::string variable(const char* name) {
+std::string value_of(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
 }
@@ -28,40 +28,69 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
                    const std::filesystem::path& adapter) {
   PF_TRY(validate_vm_name(name));
   PF_TRY(check_command(command));
-  // The loader would only warn, and QEMU would wait for ever.
+  PF_TRY(check_adapter(adapter));
+
+  bool start_paused = std::ranges::count(command, "-S") > 0;
+  command.emplace_back("-S");
+  MonitorSockets monitor = PF_TRY(add_monitor(command));
+  if (incoming) command.insert(command.end(), {"-incoming", "defer"});
+  preload(adapter, kOrders,
+          fmt::format("{} {:d} {:d} {}", name, incoming, start_paused, monitor.ours.get()));
+  return exec(std::move(command));
+}
+
+std::optional<Orders> take_orders() {
+  Orders orders;
+  std::istringstream text(take_preload_variable(kOrders));
+  if (!(text >> orders.name >> orders.incoming >> orders.start_paused >> orders.monitor)) return {};
+  ::fcntl(orders.monitor, F_SETFD, FD_CLOEXEC);
+  return orders;
+}
+
+Result<MonitorSockets> make_monitor_sockets() {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM, 0, ends) != 0) return fail_errno("making QEMU's monitor");
+  return MonitorSockets{Fd(ends[0]), Fd(ends[1])};
+}
+
+Result<MonitorSockets> add_monitor(std::vector<std::string>& command) {
+  MonitorSockets sockets = PF_TRY(make_monitor_sockets());
+  command.insert(command.end(),
+                 {"-chardev", fmt::format("socket,id=pageferry,fd={}", sockets.qemus.get()), "-mon",
+                  "chardev=pageferry,mode=control"});
+  return sockets;
+}
+
+// The loader would only warn, and QEMU would wait for ever.
+Result<> check_adapter(const std::filesystem::path& adapter) {
   if (::access(adapter.c_str(), R_OK) != 0) return fail_errno("finding {}", adapter.native());
   if (adapter.native().find_first_of(" :") != std::string::npos) {
     return fail("{} cannot be preloaded: its path has a space or a colon", adapter.native());
   }
+  return {};
+}
 
-  int ends[2];
-  if (::socketpair(AF_UNIX, SOCK_STREAM, 0, ends) != 0) return fail_errno("making QEMU's monitor");
-  Fd ours(ends[0]), theirs(ends[1]);
-  bool start_paused = std::ranges::count(command, "-S") > 0;
-  std::string orders = fmt::format("{} {:d} {:d} {}", name, incoming, start_paused, ours.get());
-  ::setenv(kOrders, orders.c_str(), 1);
-  ::setenv(kPreload, fmt::format("{}:{}", adapter.native(), variable(kPreload)).c_str(), 1);
+void preload(const std::filesystem::path& adapter, const char* variable,
+             const std::string& orders) {
+  ::setenv(variable, orders.c_str(), 1);
+  ::setenv(kPreload, fmt::format("{}:{}", adapter.native(), value_of(kPreload)).c_str(), 1);
+}
 
-  command.insert(command.end(),
-                 {"-S", "-chardev", fmt::format("socket,id=pageferry,fd={}", theirs.get()), "-mon",
-                  "chardev=pageferry,mode=control"});
-  if (incoming) command.insert(command.end(), {"-incoming", "defer"});
+std::string take_preload_variable(const char* variable) {
+  std::string orders = value_of(variable);
+  if (orders.empty()) return orders;
+  ::unsetenv(variable);
+  std::string preloads = value_of(kPreload);
+  ::setenv(kPreload, preloads.substr(preloads.find(':') + 1).c_str(), 1);
+  return orders;
+}
+
+Result<> exec(std::vector<std::string> command) {
   std::vector<char*> words;
   for (std::string& word : command) words.push_back(word.data());
   words.push_back(nullptr);
   ::execvp(words[0], words.data());
   return fail_errno("running {}", command[0]);
-}
-
-std::optional<Orders> take_orders() {
-  Orders orders;
-  std::istringstream text(variable(kOrders));
-  if (!(text >> orders.name >> orders.incoming >> orders.start_paused >> orders.monitor)) return {};
-  ::fcntl(orders.monitor, F_SETFD, FD_CLOEXEC);
-  ::unsetenv(kOrders);
-  std::string preloads = variable(kPreload);
-  ::setenv(kPreload, preloads.substr(preloads.find(':') + 1).c_str(), 1);
-  return orders;
 }
 
 }  // namespace pageferry::qemu

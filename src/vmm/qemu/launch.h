@@ -27,4 +27,20 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
 // it before there are other threads.
 std::optional<Orders> take_orders();
 
+// The steps of those two, for other ways of starting QEMU.
+
+struct MonitorSockets {
+  Fd ours;
+  Fd qemus;
+};
+Result<MonitorSockets> make_monitor_sockets();
+// Gives QEMU a monitor for the adapter.
+Result<MonitorSockets> add_monitor(std::vector<std::string>& command);
+
+Result<> check_adapter(const std::filesystem::path& adapter);
+void preload(const std::filesystem::path& adapter, const char* variable, const std::string& orders);
+// Returns what preload() has set the variable to, if anything, and undoes it.
+std::string take_preload_variable(const char* variable);
+Result<> exec(std::vector<std::string> command);
+
 }  // namespace pageferry::qemu

@@ -20,17 +20,34 @@ constexpr std::string_view kStreamUri = "fd:pageferry";
 
 }  // namespace
 
-Result<> Machine::open(bool incoming) {
-  backends_ = PF_TRY(inspect(monitor_));
+Result<> Machine::open() {
+  backends_ = PF_TRY(inspect(monitor_, managed_));
   PF_TRY(qemu_.link.check());
   ram_ = PF_TRY(Ram::find(qemu_, monitor_, backends_));
   PF_TRY(run_state_.install());
-  PF_TRY(settings_.install());
-  return incoming ? prepare_stream(Settings::Side::kDestination) : Result<>();
+  return settings_.install();
+}
+
+Result<> Machine::check_movable() {
+  if (PF_TRY(inspect(monitor_, managed_)) == backends_ && ram_.is_plugged_in(qemu_)) return {};
+  return fail(kRefused, "the VM's memory backends have changed since it started");
+}
+
+Result<> Machine::expect_vm() {
+  if (!expects_vm_) PF_TRY(prepare_stream(Settings::Side::kDestination));
+  expects_vm_ = true;
+  return {};
+}
+
+Result<> Machine::hold_discards(bool held) {
+  auto* disable_discards = exported<int(bool)>("ram_block_discard_disable");
+  BigLock lock(qemu_);
+  if (disable_discards != nullptr && disable_discards(held) == 0) return {};
+  return fail(kRefused, "QEMU cannot be kept from discarding guest memory");
 }
 
 Result<> Machine::prepare_stream(Settings::Side side) {
-  PF_TRY(settings_.apply(side));
+  PF_TRY(settings_.apply(side, managed_));
   stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC));
   if (!stream_) return fail_errno("making a file for QEMU's device state");
   PF_TRY(monitor_.execute("getfd", {{"fdname", kStreamName}}, stream_.get()));
@@ -50,10 +67,7 @@ Result<> Machine::pause() {
   } else if (state != "running") {
     return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
   }
-  // Anything may have been plugged in since the start.
-  if (PF_TRY(inspect(monitor_)) != backends_ || !ram_.is_plugged_in(qemu_)) {
-    return fail(kRefused, "the VM's memory backends have changed since it started");
-  }
+  PF_TRY(check_movable());
   hints_ = Hints::gather(qemu_, monitor_, ram_);
   PF_TRY(prepare_stream(Settings::Side::kSource));
   PF_TRY(write_stream());
@@ -98,7 +112,8 @@ Result<> Machine::load(std::span<const char> state) {
   }
   std::memcpy(&preamble, state.data(), sizeof preamble);
   preamble.hints.fetch(ram_);
-  on_resume_ = preamble.on_resume;
+  on_resume_ = managed_ ? OnResume::kNothing : preamble.on_resume;
+  PF_TRY(expect_vm());
 
   Fd stream = std::move(stream_);
   state = state.subspan(sizeof preamble);
@@ -129,7 +144,7 @@ Result<> Machine::restore() {
 
 Result<> Machine::quit() {
   gate_.close_for_good();
-  std::ignore = monitor_.execute("quit");  // QEMU may exit before it answers.
+  if (!managed_) std::ignore = monitor_.execute("quit");  // QEMU may exit before it answers.
   return {};
 }
 

@@ -16,13 +16,25 @@ namespace pageferry::qemu {
 // resume(), the gate keeps the VM from running. QEMU calls into it, so it must never be destroyed.
 class Machine {
  public:
-  Machine(Monitor monitor, Gate& gate) : monitor_(std::move(monitor)), gate_(gate) {}
+  // A manager, such as libvirt, runs a VM that has arrived, and ends a QEMU whose VM has left. It
+  // holds off discards during a move, and may have the pause wait for its `migrate-continue`.
+  Machine(Monitor monitor, Gate& gate, bool managed)
+      : monitor_(std::move(monitor)), gate_(gate), managed_(managed) {}
 
-  // Refuses a QEMU that cannot be moved safely. QEMU must not have run the guest yet.
-  Result<> open(bool incoming);
+  // Refuses a QEMU that cannot be moved safely.
+  Result<> open();
+  // So does this, for what has been plugged in since.
+  Result<> check_movable();
+  // Readies QEMU for load(), unless that has been done.
+  Result<> expect_vm();
+  // While they are held off, a balloon frees no memory.
+  Result<> hold_discards(bool held);
+  // For a machine that is of no use. Nothing else may be called afterwards.
+  void hang_up() { monitor_.close(); }
 
   const Ram& ram() const { return ram_; }
   DirtyLog& dirty_log() { return dirty_log_; }
+  RunState& run_state() { return run_state_; }
 
   // Stops the VM, and lets go of its disks.
   Result<> pause();
@@ -31,7 +43,7 @@ class Machine {
   Result<> load(std::span<const char> state);
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
-  // Puts back what pause() or open() changed in QEMU. Call it after resume().
+  // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume().
   Result<> restore();
   Result<> quit();
 
@@ -52,6 +64,8 @@ class Machine {
   Exports qemu_;
   Monitor monitor_;
   Gate& gate_;
+  const bool managed_;
+  bool expects_vm_ = false;
   RunState run_state_{qemu_};
   std::vector<Backend> backends_;
   Ram ram_;

@@ -25,6 +25,8 @@ class Monitor {
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
   Result<> migrate(std::string_view command, std::string_view uri);
 
+  void close() { socket_ = Fd(); }
+
  private:
   explicit Monitor(Fd socket) : socket_(std::move(socket)) {}
 

@@ -37,14 +37,14 @@ Result<> Settings::note_if_memfd(RamBlock* block) {
               "hugetlbfs or tmpfs");
 }
 
-Result<> Settings::apply(Side side) {
+Result<> Settings::apply(Side side, bool managed) {
   {
     BigLock lock(qemu_);
     PF_TRY(blocker_.raise());
     applied_ = true;
     mark_blocks(side == Side::kSource && *qemu_.global_dirty_tracking == 0);
   }
-  PF_TRY(set_capabilities());
+  PF_TRY(set_capabilities(managed));
   return set_parameters();
 }
 
@@ -63,11 +63,12 @@ Result<> Settings::restore() {
 }
 
 // Whatever another monitor has set could keep the stream from ever ending.
-Result<> Settings::set_capabilities() {
+Result<> Settings::set_capabilities(bool managed) {
   Json changes = Json::array();
   for (const Json& entry : PF_TRY(monitor_.execute("query-migrate-capabilities"))) {
     std::string name = entry.value("capability", "");
     bool wanted = name == "events" || name == "x-ignore-shared" || name == "late-block-activate";
+    if (managed && name == "pause-before-switchover") continue;
     if (entry.value("state", false) == wanted) continue;
     capabilities_.push_back(entry);
     changes.push_back({{"capability", name}, {"state", wanted}});

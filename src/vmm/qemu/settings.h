@@ -19,15 +19,16 @@ class Settings {
 
   Result<> install();
 
-  // Call restore() afterwards even if this fails.
-  Result<> apply(Side side);
+  // Call restore() afterwards even if this fails. A manager's pause-before-switchover stays as it
+  // is.
+  Result<> apply(Side side, bool managed);
   // Does nothing unless apply() has been called. What someone else has set meanwhile stays, unless
   // apply() had changed it too.
   Result<> restore();
 
  private:
   Result<> note_if_memfd(RamBlock* block);
-  Result<> set_capabilities();
+  Result<> set_capabilities(bool managed);
   Result<> set_parameters();
   void mark_blocks(bool hide);
   void unmark_blocks();

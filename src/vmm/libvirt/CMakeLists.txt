@@ -1,0 +1,19 @@
+find_package(nlohmann_json REQUIRED)
+
+# What needs neither QEMU nor libpageferry.
+pageferry_library(libvirt
+  SOURCES arrival.cc command_line.cc departure.cc dialogue.cc job.cc launch.cc line_socket.cc
+          migration_port.cc preferences.cc
+  LINKS pf_qemu nlohmann_json::nlohmann_json)
+
+# The proxy is part of the adapter.
+target_sources(pageferry-qemu PRIVATE managed_vm.cc proxy.cc)
+target_link_libraries(pageferry-qemu PRIVATE pf_libvirt)
+
+add_executable(emulator main.cc)
+set_target_properties(emulator PROPERTIES OUTPUT_NAME pageferry-qemu)
+target_compile_definitions(emulator PRIVATE
+  PAGEFERRY_QEMU_ADAPTER="../lib/pageferry/$<TARGET_FILE_NAME:pageferry-qemu>")
+target_link_libraries(emulator PRIVATE pf_libvirt)
+add_dependencies(emulator pageferry-qemu)
+install(TARGETS emulator)

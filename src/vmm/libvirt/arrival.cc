@@ -1,0 +1,98 @@
+#include "vmm/libvirt/arrival.h"
+
+namespace pageferry::libvirt {
+namespace {
+
+// If a claim has no answer by then, the source may want the disks back, and be unable to say so.
+constexpr Duration kLongestClaim = 1s;
+
+}  // namespace
+
+Result<std::unique_ptr<Arrival>> Arrival::begin(Domain& domain, const Preferences& preferences,
+                                                const std::string& uri) {
+  constexpr std::string_view kTcp = "tcp:";
+  if (!uri.starts_with(kTcp)) return fail("libvirt does not migrate it straight over TCP");
+  PF_TRY(preferences.check());
+  PF_TRY(domain.await_vm(uri.substr(kTcp.size())));
+  std::unique_ptr<Arrival> job(new Arrival(domain, preferences));
+  job->show("setup");
+  return job;
+}
+
+void Arrival::prepare_qemu(Domain& domain, const Preferences& preferences) {
+  if (!preferences.has("postcopy-ram")) return;
+  Json postcopy = {{"capability", "postcopy-ram"}, {"state", true}};
+  domain.send_to_qemu(
+      own_command("migrate-set-capabilities", {{"capabilities", Json::array({postcopy})}}));
+}
+
+Answer Arrival::answer(const std::string& command) {
+  if (command == "query-migrate") return success({{"status", status_}});
+  if (owns_vm_) return Pass{};
+  if (command == "cont" && !offered_) return failure("the domain has yet to arrive");
+  // libvirt does not run a domain that is to stay paused, but it ends by resetting QEMU's settings.
+  bool decides = command == "cont" || (offered_ && command == "migrate-set-capabilities");
+  return decides ? claim(command) : Pass{};
+}
+
+// A `cont` fails if the disks cannot be had, and libvirt then goes back to the source. So they are
+// taken while that can still be done.
+Answer Arrival::claim(const std::string& command) {
+  if (claims_) return Hold{};
+  Result<> taken = domain_.take_disks();
+  if (!taken && command == "cont") return failure(taken.error().message);
+  if (taken) took_disks_ = domain_.now();
+  claims_ = true;
+  steer();
+  return Hold{};
+}
+
+void Arrival::handle_resumed() {
+  owns_vm_ = true;
+  if (std::exchange(took_disks_, kNever) == kNever) std::ignore = domain_.take_disks();
+}
+
+void Arrival::steer() {
+  next_steer_ = domain_.now() + kSteerInterval;
+  std::ignore = domain_.steer({.flags = claims_ ? unsigned{PAGEFERRY_WANT_VM} : 0});
+}
+
+void Arrival::handle_progress(const Progress& progress) {
+  if (is_over() || progress.phase >= PAGEFERRY_PHASE_FAILING) return;
+  if (status_ == "setup") {
+    domain_.log("the domain is arriving");
+    domain_.prepare_to_load();
+    show("active");
+  }
+  if (progress.phase < PAGEFERRY_PHASE_OFFERED) return;
+  if (!std::exchange(offered_, true))
+    show(progress.with_postcopy ? "postcopy-active" : "completed");
+
+  // For a domain that is to stay paused, libvirt waits for "completed" before it decides.
+  if (!claims_ && progress.figures.remaining_bytes == 0) show("completed");
+  if (progress.phase != PAGEFERRY_PHASE_COMPLETED) return;
+  domain_.log("the domain has arrived");
+  end();
+  show("completed");
+}
+
+Instant Arrival::handle_time() {
+  if (is_over()) return kNever;
+  if (took_disks_ < domain_.now() - kLongestClaim) {
+    took_disks_ = kNever;
+    domain_.release_disks();
+  }
+  if (domain_.now() >= next_steer_) steer();
+  return next_steer_;
+}
+
+void Arrival::handle_stream() {
+  if (status_ != "setup" || is_over()) return;
+  log_fallback(domain_, "the source has begun one; the domain's log there says why");
+  domain_.give_stream_to_qemu(own_command("getfd", {{"fdname", "migrate"}}));
+  end(/*yields=*/true);
+  prepare_qemu(domain_, preferences_);
+  domain_.send_to_qemu(own_command("migrate-incoming", {{"uri", "fd:migrate"}}));
+}
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "vmm/libvirt/job.h"
+
+namespace pageferry::libvirt {
+
+// The destination's side. It waits in "setup" for whichever comes first: its agent, or a stream
+// from the source's QEMU, to which it yields. libvirt then sees "active", and "postcopy-active" or
+// "completed" once the VM is loaded and offered. Its `cont` claims the VM, and waits until the
+// source has handed it over. If the source keeps it instead, this QEMU exits.
+class Arrival final : public Job {
+ public:
+  // Fails if there is a reason to use QEMU's own migration at once.
+  static Result<std::unique_ptr<Arrival>> begin(Domain& domain, const Preferences& preferences,
+                                                const std::string& uri);
+
+  // Puts back what Dialogue has kept from QEMU, before QEMU's own migration begins.
+  static void prepare_qemu(Domain& domain, const Preferences& preferences);
+
+  Answer answer(const std::string& command) override;
+  void handle_progress(const Progress& progress) override;
+  Instant handle_time() override;
+
+  void handle_stream();
+  // The VM is this host's, and QEMU may run it.
+  void handle_resumed();
+
+ private:
+  Arrival(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
+
+  Answer claim(const std::string& command);
+  void steer();
+
+  bool offered_ = false;
+  bool claims_ = false;
+  bool owns_vm_ = false;
+  Instant next_steer_;
+  Instant took_disks_ = kNever;  // While it has them only in the hope of getting the VM.
+};
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,221 @@
+#include "vmm/libvirt/departure.h"
+
+#include "base/limits.h"
+
+namespace pageferry::libvirt {
+namespace {
+
+// How long a VM that has not been paused waits for a word from its agent. The first is longer than
+// the agent waits for the destination's, and the second than it takes to restart.
+constexpr Duration kPatienceToAgree = 10s;
+constexpr Duration kPatienceInPrecopy = 30s;
+constexpr Duration kPatienceToCancel = 2s;
+
+}  // namespace
+
+Result<std::unique_ptr<Departure>> Departure::begin(Domain& domain, const Preferences& preferences,
+                                                    const Json& command, std::string destination) {
+  PF_TRY(preferences.check());
+  std::unique_ptr<Departure> job(new Departure(domain, preferences));
+  job->arguments_ = member(command, "arguments");
+  job->destination_ = std::move(destination);
+  job->request_ = PF_TRY(domain.prepare_to_leave(preferences.has("postcopy-ram")));
+  if (Result<> sent = job->steer(); !sent) {
+    job->end();
+    return std::unexpected(sent.error());
+  }
+  // Unless this comes before the reply to `migrate`, libvirt finds that "the job is not active".
+  job->show("setup");
+  return job;
+}
+
+Answer Departure::answer(const std::string& command) {
+  if (command == "query-migrate") return success(report());
+  if (command == "migrate_cancel") return answer_cancel();
+  if (command == "migrate-set-capabilities" || (command == "cont" && !save_status_.empty())) {
+    return answer_desertion(command);
+  }
+  if (is_over()) return Pass{};
+  if (command == "migrate-pause") {
+    return failure("pageferry's postcopy cannot be paused; it recovers from a cut by itself");
+  }
+  if (command == "migrate-start-postcopy" && preferences_.has("postcopy-ram")) {
+    starts_postcopy_ = true;
+    std::ignore = steer();
+    return success();
+  }
+  return Pass{};
+}
+
+// As in QEMU, it does nothing to a migration that has completed. libvirt goes on to the
+// destination.
+Answer Departure::answer_cancel() {
+  if (is_over() || status_ == "completed") return success();
+  keep_vm();
+  if (offered_ == kNever) show("cancelling");
+  return success();
+}
+
+// libvirt resumes the VM, or resets QEMU's settings, only when it wants the VM to stay. If it is
+// too late for that, this copy exits once the destination has all of it, so that libvirt lists only
+// one.
+Answer Departure::answer_desertion(const std::string& command) {
+  if (!is_over()) keep_vm();
+  if (!is_over() && !is_handed_over()) return Hold{};
+  if (!is_handed_over()) return Pass{};
+  if (!std::exchange(deserted_, true)) {
+    domain_.log("libvirt has given the migration up, but the domain runs at the destination");
+    if (is_over()) domain_.send_to_qemu(own_command("quit"));
+  }
+  if (command != "cont") return success();
+  return failure(fmt::format("the domain has been handed over, and runs on {}", destination_));
+}
+
+void Departure::keep_vm() {
+  if (std::exchange(wants_vm_, true)) return;
+  domain_.forbid_pause();
+  heard_ = domain_.now();
+  cancel_save();
+  std::ignore = steer();
+}
+
+// The adapter's pause waits here for `migrate-continue`, and nothing else can end that.
+void Departure::cancel_save() {
+  if (save_status_ == "pre-switchover") domain_.send_to_qemu(own_command("migrate_cancel"));
+}
+
+void Departure::handle_qemu_status(const std::string& status) {
+  save_status_ = status;
+  if (is_over() || (status != "pre-switchover" && status != "device")) return;
+  stopped_ = std::min(stopped_, domain_.now());
+  if (wants_vm_ || is_in(PAGEFERRY_PHASE_FAILING)) return cancel_save();
+  if (offered_ == kNever) show(status);
+  std::ignore = steer();
+}
+
+Result<> Departure::steer() {
+  next_steer_ = domain_.now() + kSteerInterval;
+  auto flag = [](bool is_set, unsigned bit) { return is_set ? bit : 0; };
+  // As in QEMU, no limit holds while the VM is stopped, and postcopy has one of its own.
+  uint64_t max_rate = status_ == "postcopy-active" ? preferences_.max_postcopy_bandwidth
+                      : stopped_ != kNever         ? 0
+                                                   : preferences_.max_bandwidth;
+  return domain_.steer({.flags = flag(wants_vm_, PAGEFERRY_WANT_VM) |
+                                 flag(preferences_.has("postcopy-ram"), PAGEFERRY_ALLOW_POSTCOPY) |
+                                 flag(starts_postcopy_, PAGEFERRY_START_POSTCOPY) |
+                                 flag(preferences_.has("auto-converge"), PAGEFERRY_ALLOW_THROTTLE) |
+                                 flag(preferences_.tls, PAGEFERRY_REQUIRE_TLS),
+                        .request = request_,
+                        .destination = destination_.c_str(),
+                        .max_downtime_ms = preferences_.downtime_ms,
+                        .max_bytes_per_second = max_rate});
+}
+
+void Departure::handle_progress(const Progress& progress) {
+  if (is_over() || progress.request != request_) return;
+  heard_ = domain_.now();
+  if (progress.phase == PAGEFERRY_PHASE_REFUSED) {
+    // After an agreement, this is a new agent that has found no trace of the migration.
+    return is_agreed() || wants_vm_ ? stay(progress.reason) : yield(progress.reason);
+  }
+  if (!is_agreed()) {
+    agreed_ = heard_;
+    domain_.log(fmt::format("moving the domain to {}", destination_));
+    domain_.send_to_qemu(own_command("closefd", {{"fdname", "migrate"}}));
+    if (status_ == "setup") show("active");
+  }
+  std::optional<Progress> before = std::exchange(progress_, progress);
+  if (!before || before->figures.passes != progress.figures.passes) {
+    send_event("MIGRATION_PASS", {{"pass", progress.figures.passes + 1}});
+  }
+  if (!before || before->phase != progress.phase) follow_phase();
+}
+
+void Departure::follow_phase() {
+  if (is_in(PAGEFERRY_PHASE_FAILING)) return cancel_save();
+  if (is_in(PAGEFERRY_PHASE_STAYED)) return stay(progress_->reason);
+  // An offer that crosses a cancel is not passed on, so that libvirt does not take it up.
+  if (is_in(PAGEFERRY_PHASE_COPYING) || (wants_vm_ && !is_handed_over())) return;
+
+  offered_ = std::min(offered_, domain_.now());
+  if (progress_->with_postcopy) show("postcopy-active");
+  if (!progress_->with_postcopy || is_in(PAGEFERRY_PHASE_COMPLETED)) {
+    completed_ = std::min(completed_, domain_.now());
+    show("completed");
+  }
+  if (!is_in(PAGEFERRY_PHASE_COMPLETED)) return;
+  domain_.log("the domain has moved");
+  end();
+  if (deserted_) domain_.send_to_qemu(own_command("quit"));
+}
+
+Instant Departure::handle_time() {
+  if (is_over()) return kNever;
+  Duration patience = wants_vm_     ? kPatienceToCancel
+                      : is_agreed() ? kPatienceInPrecopy
+                                    : kPatienceToAgree;
+  if (domain_.now() >= heard_ + patience && domain_.forbid_pause()) {
+    do_without_agent();
+    return kNever;
+  }
+  if (domain_.now() >= next_steer_) std::ignore = steer();
+  return next_steer_;
+}
+
+// The VM will never be paused for this migration, so whatever the agent still does is harmless.
+void Departure::do_without_agent() {
+  bool was_cancelled = std::exchange(wants_vm_, true);
+  std::ignore = steer();
+  wants_vm_ = was_cancelled;
+  constexpr std::string_view kWhy = "this host's agent does not answer";
+  return is_agreed() || was_cancelled ? stay(kWhy) : yield(kWhy);
+}
+
+// Nothing has been written to libvirt's connection, so the destination takes this for a first try.
+void Departure::yield(std::string_view why) {
+  log_fallback(domain_, why);
+  end(/*yields=*/true);
+  domain_.send_to_qemu(own_command("migrate", arguments_));
+  if (starts_postcopy_) domain_.send_to_qemu(own_command("migrate-start-postcopy"));
+}
+
+// libvirt's `migrate` has been answered already, so it hears of this as a migration that failed.
+void Departure::handle_refusal(const std::string& why) {
+  if (has_yielded()) stay(why);
+}
+
+void Departure::stay(std::string_view why) {
+  if (!is_agreed()) domain_.send_to_qemu(own_command("closefd", {{"fdname", "migrate"}}));
+  domain_.log(fmt::format("the domain stays here: {}", why));
+  error_ = fmt::format("pageferry: {}", why);
+  end();
+  show(wants_vm_ ? "cancelled" : "failed");
+}
+
+Json Departure::report() const {
+  Json report = {{"status", status_}};
+  if (status_ == "failed") report["error-desc"] = error_;
+  if (!is_agreed() || !error_.empty()) return report;
+
+  const pageferry_figures& figures = progress_->figures;
+  bool is_completed = status_ == "completed";
+  report["total-time"] = (std::min(completed_, domain_.now()) - began_) / 1ms;
+  report["setup-time"] = (agreed_ - began_) / 1ms;
+  if (is_completed) {
+    report["downtime"] = (offered_ - std::min(stopped_, offered_)) / 1ms;
+  } else if (figures.bytes_per_second > 0) {
+    report["expected-downtime"] = figures.remaining_bytes * 1000 / figures.bytes_per_second;
+  }
+  if (figures.throttle_percent > 0) report["cpu-throttle-percentage"] = figures.throttle_percent;
+  report["ram"] = {{"total", figures.memory_bytes},
+                   {"transferred", figures.transferred_bytes},
+                   {"remaining", is_completed ? 0 : figures.remaining_bytes},
+                   {"mbps", static_cast<double>(figures.bytes_per_second) * 8 / 1e6},
+                   {"page-size", kBlockBytes},
+                   {"dirty-pages-rate", figures.dirty_bytes_per_second / kBlockBytes},
+                   {"dirty-sync-count", figures.passes + 1},
+                   {"postcopy-requests", figures.faults}};
+  return report;
+}
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "vmm/libvirt/job.h"
+
+namespace pageferry::libvirt {
+
+// The source's side. libvirt sees these statuses:
+//
+//   setup            the agents are agreeing. If they do not, QEMU's own migration takes over
+//   active           precopy
+//   pre-switchover   the VM has stopped. This, `migrate-continue` and "device" are QEMU's own
+//   completed        the VM is offered with all its memory, or postcopy has ended
+//   postcopy-active  it is offered with some still to come
+//
+// libvirt then runs the VM at the destination, or gives up and runs it here. It can do the second
+// until it has done the first, and then "cancelled" or "failed" may follow even "completed".
+class Departure final : public Job {
+ public:
+  // Fails if there is a reason to use QEMU's own migration at once. `command` is libvirt's
+  // `migrate`.
+  static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
+                                                  const Json& command, std::string destination);
+
+  Answer answer(const std::string& command) override;
+  void handle_qemu_status(const std::string& status) override;
+  void handle_progress(const Progress& progress) override;
+  Instant handle_time() override;
+
+  // QEMU has refused one of our own commands.
+  void handle_refusal(const std::string& why);
+
+ private:
+  Departure(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
+
+  Answer answer_cancel();
+  Answer answer_desertion(const std::string& command);
+  void keep_vm();
+  void cancel_save();
+  Result<> steer();
+  void follow_phase();
+  void do_without_agent();
+  void yield(std::string_view why);
+  void stay(std::string_view why);
+  Json report() const;
+
+  bool is_agreed() const { return progress_.has_value(); }
+  bool is_in(pageferry_phase phase) const { return progress_ && progress_->phase == phase; }
+  bool is_handed_over() const {
+    return is_in(PAGEFERRY_PHASE_HANDED_OVER) || is_in(PAGEFERRY_PHASE_COMPLETED);
+  }
+
+  Json arguments_;  // Of libvirt's `migrate`.
+  std::string destination_;
+  uint64_t request_ = 0;
+  bool starts_postcopy_ = false;
+  bool wants_vm_ = false;
+  bool deserted_ = false;  // libvirt takes the migration for failed, and so will not end QEMU.
+
+  std::optional<Progress> progress_;
+  std::string save_status_;  // Of the migration that carries the device state.
+  std::string error_;
+
+  const Instant began_ = domain_.now();
+  Instant heard_ = began_;
+  Instant next_steer_;
+  Instant agreed_ = kNever;
+  Instant stopped_ = kNever;
+  Instant offered_ = kNever;
+  Instant completed_ = kNever;
+};
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,164 @@
+#include "vmm/libvirt/dialogue.h"
+
+namespace pageferry::libvirt {
+
+Job* Dialogue::job() {
+  Job* job = departure_ ? static_cast<Job*>(departure_.get()) : arrival_.get();
+  return job != nullptr && !job->has_yielded() ? job : nullptr;
+}
+
+// QEMU sees one connection that never ends, so each of libvirt's is greeted here.
+void Dialogue::handle_connection() {
+  negotiated_ = false;
+  domain_.send_to_libvirt(greeting_);
+}
+
+void Dialogue::handle_libvirt_line(std::string line) {
+  Json message = parse(line);
+  // QEMU would wait for the rest of a line that is not whole, and never answer.
+  if (!message.is_object() || member(message, "id") == Job::kOwnId) {
+    return domain_.send_to_libvirt(to_line(failure("a command is one JSON object on one line")));
+  }
+  command_ = {std::move(line), std::move(message)};
+  try_command();
+}
+
+void Dialogue::try_command() {
+  if (!command_ || command_->is_with_qemu) return;
+  Answer verdict = answer(*command_);
+  if (Json* reply = std::get_if<Json>(&verdict)) {
+    if (command_->message.contains("id")) (*reply)["id"] = command_->message["id"];
+    domain_.send_to_libvirt(to_line(*reply));
+    command_.reset();
+  } else if (std::holds_alternative<Pass>(verdict)) {
+    domain_.pass_to_qemu(command_->line);
+    command_->is_with_qemu = true;
+  }
+}
+
+Answer Dialogue::answer(Command& command) {
+  std::string name = text_in(command.message, "execute");
+  const Json& arguments = member(command.message, "arguments");
+  if (name == "qmp_capabilities" && !std::exchange(negotiated_, true)) return success();
+  if (name == "migrate") return answer_migrate(command.message);
+  if (name == "migrate-incoming" && incoming_) return answer_incoming(arguments);
+  if (name == "getfd" && text_in(arguments, "fdname") == "migrate") {
+    destination_ = domain_.keep_connection();
+  }
+  if (name == "migrate-set-parameters") preferences_.set_parameters(arguments);
+
+  Answer verdict = job() != nullptr ? job()->answer(name) : Pass{};
+  if (name == "migrate-set-capabilities" && std::holds_alternative<Pass>(verdict)) {
+    set_capabilities(command);
+  }
+  return verdict;
+}
+
+void Dialogue::set_capabilities(Command& command) {
+  if (job() != nullptr) domain_.await_settings();
+  preferences_.set_capabilities(member(command.message, "arguments"));
+  if (!incoming_ || !preferences_.has("postcopy-ram")) return;
+  // QEMU 7.2 refuses this unless it is privileged, and pageferry has no need of it.
+  Json without = Json::array();
+  for (const Json& entry : member(member(command.message, "arguments"), "capabilities")) {
+    if (text_in(entry, "capability") != "postcopy-ram") without.push_back(entry);
+  }
+  command.message["arguments"] = {{"capabilities", std::move(without)}};
+  command.line = to_line(command.message);
+}
+
+Answer Dialogue::answer_migrate(const Json& command) {
+  // libvirt hears "completed" just before the agent has done.
+  if (job() != nullptr && !job()->is_over()) {
+    return departure_ ? Answer(failure("There's a migration process in progress")) : Hold{};
+  }
+  if (job() != nullptr) domain_.await_settings();
+  departure_.reset();
+  arrival_.reset();
+  std::optional<std::string> destination = std::exchange(destination_, {});
+  const Json& arguments = member(command, "arguments");
+  if (member(arguments, "resume") == true) return Pass{};
+  if (text_in(arguments, "uri") != "fd:migrate") destination.reset();
+  // Saving, dumping and snapshots are migrations too, but not ones that libvirt pauses.
+  if (!destination && !preferences_.has("pause-before-switchover")) return Pass{};
+
+  Result<std::unique_ptr<Departure>> begun =
+      destination ? Departure::begin(domain_, preferences_, command, *destination)
+                  : fail("libvirt does not migrate it over one TCP connection");
+  if (!begun) {
+    log_fallback(domain_, begun.error().message);
+    domain_.finish();
+    return Pass{};
+  }
+  departure_ = *std::move(begun);
+  return success();
+}
+
+Answer Dialogue::answer_incoming(const Json& arguments) {
+  incoming_ = false;
+  std::string uri = text_in(arguments, "uri");
+  Result<std::unique_ptr<Arrival>> begun = Arrival::begin(domain_, preferences_, uri);
+  if (begun) {
+    arrival_ = *std::move(begun);
+    return success();
+  }
+  // A restore is no migration to its user.
+  if (!uri.starts_with("fd:")) log_fallback(domain_, begun.error().message);
+  arrives_natively_ = true;
+  Arrival::prepare_qemu(domain_, preferences_);
+  return Pass{};
+}
+
+void Dialogue::handle_qemu_line(const std::string& line) {
+  if (greeting_.empty()) {
+    greeting_ = line;
+    return domain_.send_to_qemu(to_line({{"execute", "qmp_capabilities"}, {"id", Job::kOwnId}}));
+  }
+  Json message = parse(line);
+  if (message.contains("event")) return handle_event(message, line);
+  if (member(message, "id") == Job::kOwnId) return handle_own_reply(message);
+  domain_.send_to_libvirt(line);
+  if (command_ && command_->is_with_qemu) command_.reset();
+}
+
+void Dialogue::handle_event(const Json& event, const std::string& line) {
+  std::string name = text_in(event, "event");
+  std::string status = name == "MIGRATION" ? text_in(member(event, "data"), "status") : "";
+  if (job() != nullptr && name.starts_with("MIGRATION")) {
+    if (!status.empty()) job()->handle_qemu_status(status);
+    return;
+  }
+  if (status == "completed" && std::exchange(arrives_natively_, false)) domain_.adopt_vm();
+  if (negotiated_) domain_.send_to_libvirt(line);
+}
+
+void Dialogue::handle_own_reply(const Json& reply) {
+  if (!reply.contains("error")) return;
+  std::string why = text_in(member(reply, "error"), "desc");
+  domain_.log(fmt::format("QEMU refused a command: {}", why));
+  if (departure_) departure_->handle_refusal(why);
+}
+
+void Dialogue::handle_progress(const Progress& progress) {
+  if (job() != nullptr) job()->handle_progress(progress);
+}
+
+void Dialogue::handle_resumed() {
+  if (arrival_) arrival_->handle_resumed();
+}
+
+void Dialogue::handle_stream() {
+  if (!arrival_) return;
+  arrival_->handle_stream();
+  arrives_natively_ = arrival_->has_yielded();
+}
+
+Instant Dialogue::handle_time() {
+  Instant next = job() != nullptr ? job()->handle_time() : kNever;
+  // A command that was held may begin a job, and lets the next one in.
+  bool was_ready = is_ready();
+  try_command();
+  return is_ready() != was_ready ? domain_.now() : next;
+}
+
+}  // namespace pageferry::libvirt

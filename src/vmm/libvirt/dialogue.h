@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "vmm/libvirt/arrival.h"
+#include "vmm/libvirt/departure.h"
+
+namespace pageferry::libvirt {
+
+// Stands between libvirt and QEMU's monitor. It passes everything on as it is, but for what belongs
+// to a migration that runs on pageferry. It has no sockets or threads.
+class Dialogue {
+ public:
+  // `incoming` is whether QEMU waits for a VM.
+  Dialogue(Domain& domain, bool incoming) : domain_(domain), incoming_(incoming) {}
+
+  // Like QEMU, it takes one command at a time. libvirt may connect, or send a line, only while this
+  // is true. So a libvirtd that restarts learns what has come of the last command of the one
+  // before.
+  bool is_ready() const { return !greeting_.empty() && !command_; }
+  void handle_connection();
+  void handle_libvirt_line(std::string line);
+  void handle_qemu_line(const std::string& line);
+
+  void handle_progress(const Progress& progress);
+  void handle_resumed();
+  void handle_stream();
+  // Call this after any of the others. Returns when to call it again.
+  Instant handle_time();
+
+ private:
+  struct Command {
+    std::string line;
+    Json message;
+    bool is_with_qemu = false;
+  };
+
+  void try_command();
+  Answer answer(Command& command);
+  Answer answer_migrate(const Json& command);
+  Answer answer_incoming(const Json& arguments);
+  void set_capabilities(Command& command);
+  void handle_event(const Json& event, const std::string& line);
+  void handle_own_reply(const Json& reply);
+  // Null unless the latest migration was on pageferry.
+  Job* job();
+
+  Domain& domain_;
+  bool incoming_;  // And neither kind of migration has begun.
+  bool arrives_natively_ = false;
+  std::string greeting_;
+  bool negotiated_ = false;  // On libvirt's present connection.
+  std::optional<Command> command_;
+
+  Preferences preferences_;
+  std::optional<std::string> destination_;  // Of the descriptor that libvirt has named "migrate".
+  std::unique_ptr<Departure> departure_;
+  std::unique_ptr<Arrival> arrival_;
+};
+
+}  // namespace pageferry::libvirt

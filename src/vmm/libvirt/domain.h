@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "pageferry.h"
+#include "vmm/libvirt/qmp.h"
+
+namespace pageferry::libvirt {
+
+// A copy of a pageferry_progress.
+struct Progress {
+  uint64_t request = 0;
+  pageferry_phase phase = PAGEFERRY_PHASE_COPYING;
+  bool with_postcopy = false;
+  pageferry_figures figures{};
+  std::string reason;
+};
+
+// All that the dialogue with libvirt does to the world. Only the proxy's thread calls it. A call
+// may wait for QEMU, as libvirt's own commands do, but never for a peer.
+class Domain {
+ public:
+  virtual ~Domain() = default;
+
+  virtual Instant now() = 0;
+  // Writes a line to the domain's log.
+  virtual void log(std::string_view text) = 0;
+  // Each sends one line of QMP. That to QEMU takes along what libvirt sent with its command.
+  virtual void send_to_libvirt(std::string_view line) = 0;
+  virtual void pass_to_qemu(std::string_view line) = 0;
+  virtual void send_to_qemu(std::string_view line) = 0;
+
+  // Fails if no agent is there. Progress goes to Dialogue::handle_progress().
+  virtual Result<> steer(const pageferry_orders& orders) = 0;
+  // Returns once the adapter has put QEMU's migration settings back.
+  virtual void await_settings() = 0;
+
+  // The IP address to which the descriptor with libvirt's present command is connected, if it is.
+  // The connection is then held open until finish().
+  virtual std::optional<std::string> keep_connection() = 0;
+  // Fails if pageferry cannot move the VM as it is now. Otherwise, discards are held off until
+  // finish(), and the agent may pause the VM. Returns a number for the migration.
+  virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;
+  // The agent may pause it no more. Returns false if it has begun to.
+  virtual bool forbid_pause() = 0;
+
+  // Listens at "host:port" in QEMU's place, and tells the agent that the VM may come. If the source
+  // sends anything there, Dialogue::handle_stream() is called. Discards are held off until
+  // finish().
+  virtual Result<> await_vm(const std::string& address) = 0;
+  // The agent has begun.
+  virtual void prepare_to_load() = 0;
+  virtual Result<> take_disks() = 0;
+  virtual void release_disks() = 0;
+  // Undoes await_vm(), and sends the source's connection to QEMU with this line.
+  virtual void give_stream_to_qemu(std::string_view line) = 0;
+  // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
+  virtual void adopt_vm() = 0;
+
+  // A migration on pageferry is over.
+  virtual void finish() = 0;
+};
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,31 @@
+#include "vmm/libvirt/job.h"
+
+namespace pageferry::libvirt {
+
+void Job::show(std::string_view status) {
+  if (std::exchange(status_, status) != status) send_event("MIGRATION", {{"status", status}});
+}
+
+// libvirt reads no timestamp of a migration's events, but passes it on to `qemu-monitor-event`.
+void Job::send_event(std::string_view name, Json data) {
+  auto time = std::chrono::system_clock::now().time_since_epoch();
+  Json timestamp = {{"seconds", time / 1s}, {"microseconds", time % 1s / 1us}};
+  domain_.send_to_libvirt(
+      to_line({{"event", name}, {"data", std::move(data)}, {"timestamp", std::move(timestamp)}}));
+}
+
+std::string Job::own_command(std::string_view name, Json arguments) {
+  return to_line({{"execute", name}, {"arguments", std::move(arguments)}, {"id", kOwnId}});
+}
+
+void Job::end(bool yields) {
+  over_ = true;
+  yielded_ = yields;
+  domain_.finish();
+}
+
+void log_fallback(Domain& domain, std::string_view why) {
+  domain.log(fmt::format("QEMU's own migration is used, because {}", why));
+}
+
+}  // namespace pageferry::libvirt

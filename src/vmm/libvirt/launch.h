@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "vmm/libvirt/command_line.h"
+#include "vmm/qemu/launch.h"
+
+// How `pageferry-qemu` puts the proxy between libvirt and a domain's QEMU.
+namespace pageferry::libvirt {
+
+// What the proxy is to do. It crosses exec() in the environment.
+struct Orders {
+  DomainCommand domain;
+  int libvirt_monitor = -1;  // Our end of the monitor that QEMU takes for libvirt's.
+  int adapter_monitor = -1;
+};
+
+// Replaces this process with `command`, with the adapter in it if that starts a domain. It returns
+// only on failure.
+Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::path& adapter);
+
+// As qemu::take_orders().
+std::optional<Orders> take_orders();
+
+}  // namespace pageferry::libvirt

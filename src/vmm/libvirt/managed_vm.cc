@@ -1,0 +1,149 @@
+#include "vmm/libvirt/managed_vm.h"
+
+#include "os/random.h"
+
+namespace pageferry::libvirt {
+
+using qemu::Machine;
+
+ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
+    : domain_(std::move(domain)), opened_(gate_.install()), requests_(draw_random<uint32_t>()) {
+  in_background([this, socket = std::move(monitor)]() mutable {
+    Result<> opened = open(std::move(socket));
+    if (opened && !domain_.incoming) opened = attach(false);
+    if (opened) return;
+    qemu::say(fmt::format("the domain would move by QEMU's own migration, because {}",
+                          opened.error().message));
+  });
+}
+
+// An agent that is stopped keeps pageferry_attach() waiting, and libvirt should not.
+void ManagedVm::in_background(std::move_only_function<void()> work) {
+  await_background();
+  std::packaged_task<void()> task(std::move(work));
+  background_ = task.get_future();
+  qemu::start_thread(std::move(task));
+}
+
+void ManagedVm::await_background() {
+  if (background_.valid()) std::exchange(background_, {}).wait();
+}
+
+Result<> ManagedVm::open(Fd monitor) {
+  Result<qemu::Monitor> greeted = qemu::Monitor::open(std::move(monitor));
+  if (opened_ && !greeted) opened_ = std::unexpected(greeted.error());
+  PF_TRY(opened_);
+  adapter_.reset(new qemu::Adapter{Machine(*std::move(greeted), gate_, /*managed=*/true), this});
+  opened_ = with_machine(*adapter_, [](Machine& machine) { return machine.open(); });
+  // Nobody reads this monitor from now on, and QEMU would keep its events for ever.
+  if (!opened_) adapter_->machine.hang_up();
+  return opened_;
+}
+
+Result<> ManagedVm::attach(bool incoming) {
+  PF_TRY(opened_);
+  return with_machine(*adapter_, [&](Machine&) -> Result<> {
+    vm_ = PF_TRY(qemu::attach(*adapter_, domain_.name, incoming, domain_.ticket));
+    return {};
+  });
+}
+
+ManagedVm::News ManagedVm::take_news() {
+  bell_.clear();
+  ScopedLock lock(mutex_);
+  return std::exchange(news_, {});
+}
+
+void ManagedVm::handle_resumed() {
+  ScopedLock lock(mutex_);
+  news_.resumed = true;
+  bell_.ring();
+}
+
+void ManagedVm::handle_progress(const pageferry_progress& progress) {
+  ScopedLock lock(mutex_);
+  news_.progress.push_back({progress.request, progress.phase, progress.with_postcopy != 0,
+                            progress.figures, progress.reason});
+  bell_.ring();
+}
+
+Result<> ManagedVm::steer(const pageferry_orders& orders) {
+  if (pageferry_steer(vm_, &orders) != 0) return fail("{}", pageferry_last_error());
+  return {};
+}
+
+void ManagedVm::await_settings() {
+  std::ignore = with_machine(*adapter_, [](Machine&) { return Result<>(); });
+}
+
+Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
+  await_background();
+  if (vm_ == nullptr) PF_TRY(attach(false));  // What stood in the way may have been mended.
+  auto prepare = [&](Machine& machine) -> Result<> {
+    PF_TRY(machine.check_movable());
+    // Without the log, the VM would stand still while all its memory is compared.
+    if (!may_use_postcopy) PF_TRY(machine.dirty_log().check_usable());
+    return machine.hold_discards(true);
+  };
+  PF_TRY(with_machine(*adapter_, prepare));
+  holds_discards_ = true;
+  ScopedLock lock(mutex_);
+  pause_ = Pause::kAllowed;
+  return ++requests_;
+}
+
+bool ManagedVm::may_pause() {
+  ScopedLock lock(mutex_);
+  if (pause_ == Pause::kAllowed) pause_ = Pause::kBegun;
+  return pause_ == Pause::kBegun;
+}
+
+bool ManagedVm::forbid_pause() {
+  ScopedLock lock(mutex_);
+  if (pause_ == Pause::kAllowed) pause_ = Pause::kForbidden;
+  return pause_ == Pause::kForbidden;
+}
+
+Result<> ManagedVm::await_vm() {
+  await_background();
+  PF_TRY(opened_);
+  PF_TRY(with_machine(*adapter_, [](Machine& machine) { return machine.hold_discards(true); }));
+  holds_discards_ = true;
+  return attach(true);
+}
+
+void ManagedVm::stop_waiting() { pageferry_detach(std::exchange(vm_, nullptr)); }
+
+// The load would do this too, but then it would add to the downtime.
+void ManagedVm::prepare_to_load() {
+  std::ignore = with_machine(*adapter_, [](Machine& machine) { return machine.expect_vm(); });
+}
+
+Result<> ManagedVm::take_disks() {
+  return with_machine(*adapter_,
+                      [](Machine& machine) { return machine.run_state().settle_paused(); });
+}
+
+void ManagedVm::release_disks() {
+  std::ignore =
+      with_machine(*adapter_, [](Machine& machine) { return machine.run_state().release_disks(); });
+}
+
+void ManagedVm::adopt_vm() {
+  in_background([this] {
+    if (!opened_) return;
+    if (Result<> attached = attach(false); !attached) qemu::say(attached.error().message);
+  });
+}
+
+void ManagedVm::finish() {
+  {
+    ScopedLock lock(mutex_);
+    pause_ = Pause::kForbidden;
+  }
+  if (!std::exchange(holds_discards_, false)) return;
+  std::ignore =
+      with_machine(*adapter_, [](Machine& machine) { return machine.hold_discards(false); });
+}
+
+}  // namespace pageferry::libvirt

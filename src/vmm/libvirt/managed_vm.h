@@ -1,0 +1,70 @@
+#pragma once
+
+#include <future>
+#include <optional>
+
+#include "base/mutex.h"
+#include "os/wait.h"
+#include "vmm/libvirt/command_line.h"
+#include "vmm/libvirt/domain.h"
+#include "vmm/qemu/adapter.h"
+
+namespace pageferry::libvirt {
+
+// The domain's VM, as the adapter and the agent know it. Nothing that goes wrong here keeps the
+// domain from running: it is only a reason for QEMU's own migration. Domain has the contracts. One
+// thread uses it, and it lasts until QEMU exits.
+class ManagedVm final : private qemu::Manager {
+ public:
+  // What the library's threads have to say.
+  struct News {
+    bool resumed = false;
+    std::vector<Progress> progress;
+  };
+
+  // Call it before main(). It looks at the machine once QEMU has built it, on a thread of its own.
+  ManagedVm(DomainCommand domain, Fd monitor);
+
+  pollfd poll_request() const { return {bell_.fd(), POLLIN}; }
+  News take_news();
+
+  Result<> steer(const pageferry_orders& orders);
+  void await_settings();
+  Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
+  bool forbid_pause();
+  Result<> await_vm();
+  void stop_waiting();
+  void prepare_to_load();
+  Result<> take_disks();
+  void release_disks();
+  void adopt_vm();
+  void finish();
+
+ private:
+  enum class Pause { kForbidden, kAllowed, kBegun };
+
+  bool may_pause() override;
+  void handle_resumed() override;
+  void handle_progress(const pageferry_progress& progress) override;
+
+  void in_background(std::move_only_function<void()> work);
+  void await_background();
+  Result<> open(Fd monitor);
+  Result<> attach(bool incoming);
+
+  const DomainCommand domain_;
+  qemu::Gate gate_;
+  std::future<void> background_;  // It has the next three to itself.
+  Result<> opened_;
+  std::unique_ptr<qemu::Adapter> adapter_;
+  pageferry_vm* vm_ = nullptr;
+  uint64_t requests_ = 0;
+  bool holds_discards_ = false;
+
+  const EventFd bell_;
+  CheckedMutex mutex_;
+  News news_ PF_GUARDED_BY(mutex_);
+  Pause pause_ PF_GUARDED_BY(mutex_) = Pause::kForbidden;
+};
+
+}  // namespace pageferry::libvirt

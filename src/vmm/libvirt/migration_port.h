@@ -1,0 +1,34 @@
+#pragma once
+
+#include <poll.h>
+
+#include <optional>
+#include <string>
+
+#include "os/fd.h"
+
+// libvirt connects the two QEMUs of a migration by TCP. pageferry writes nothing to that connection
+// and reads nothing from it, so that a QEMU without pageferry may be at its other end.
+namespace pageferry::libvirt {
+
+// The IP address at the other end, if this is such a connection.
+std::optional<std::string> peer_address(const Fd& socket);
+
+// The port on which the destination's QEMU would wait for that connection.
+class MigrationPort {
+ public:
+  // `address` is "host:port" or "[v6]:port".
+  static Result<MigrationPort> listen(const std::string& address);
+
+  pollfd poll_request() const { return {socket_.get(), POLLIN}; }
+  // Call this when that is ready. Returns the connection once the source has sent on it or hung up.
+  Fd advance();
+
+ private:
+  explicit MigrationPort(Fd listener) : socket_(std::move(listener)) {}
+
+  Fd socket_;  // The listener, and then the first connection to it.
+  bool connected_ = false;
+};
+
+}  // namespace pageferry::libvirt

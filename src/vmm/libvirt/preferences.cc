@@ -1,0 +1,41 @@
+#include "vmm/libvirt/preferences.h"
+
+#include <algorithm>
+
+namespace pageferry::libvirt {
+namespace {
+
+constexpr std::string_view kHonoured[] = {"auto-converge",       "events",
+                                          "late-block-activate", "pause-before-switchover",
+                                          "postcopy-ram",        "return-path"};
+
+}  // namespace
+
+void Preferences::set_capabilities(const Json& arguments) {
+  for (const Json& entry : member(arguments, "capabilities")) {
+    if (member(entry, "state") == true) {
+      capabilities.insert(text_in(entry, "capability"));
+    } else {
+      capabilities.erase(text_in(entry, "capability"));
+    }
+  }
+}
+
+void Preferences::set_parameters(const Json& arguments) {
+  max_bandwidth = number_in(arguments, "max-bandwidth").value_or(max_bandwidth);
+  max_postcopy_bandwidth =
+      number_in(arguments, "max-postcopy-bandwidth").value_or(max_postcopy_bandwidth);
+  downtime_ms = number_in(arguments, "downtime-limit").value_or(downtime_ms);
+  if (arguments.contains("tls-creds")) tls = !text_in(arguments, "tls-creds").empty();
+}
+
+Result<> Preferences::check() const {
+  for (const std::string& capability : capabilities) {
+    if (std::ranges::count(kHonoured, capability) == 0) {
+      return fail("libvirt asks for QEMU's {}", capability);
+    }
+  }
+  return {};
+}
+
+}  // namespace pageferry::libvirt

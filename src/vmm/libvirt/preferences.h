@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+
+#include "base/result.h"
+#include "vmm/libvirt/qmp.h"
+
+namespace pageferry::libvirt {
+
+// The capabilities and parameters that libvirt has set for QEMU's next migration, or for the one
+// that is under way. They begin as QEMU's defaults.
+struct Preferences {
+  std::set<std::string> capabilities;
+  uint64_t max_bandwidth = 128 << 20;
+  uint64_t max_postcopy_bandwidth = 0;
+  uint64_t downtime_ms = 300;
+  bool tls = false;
+
+  // Each takes the arguments of its command.
+  void set_capabilities(const Json& arguments);
+  void set_parameters(const Json& arguments);
+
+  bool has(const char* capability) const { return capabilities.contains(capability); }
+  // Fails if libvirt has asked for something that only QEMU's own migration does.
+  Result<> check() const;
+};
+
+}  // namespace pageferry::libvirt

@@ -1,0 +1,158 @@
+// The thread in a domain's QEMU that serves libvirt's monitor. As a process of its own it would be
+// outside QEMU's sandbox, and libvirt would take its death for the domain's.
+
+#include <sys/socket.h>
+
+#include <cstdlib>
+
+#include "os/descriptor.h"
+#include "vmm/libvirt/dialogue.h"
+#include "vmm/libvirt/launch.h"
+#include "vmm/libvirt/line_socket.h"
+#include "vmm/libvirt/managed_vm.h"
+#include "vmm/libvirt/migration_port.h"
+
+namespace pageferry::libvirt {
+namespace {
+
+// Gives the dialogue its sockets, and its VM.
+class Proxy final : private Domain {
+ public:
+  explicit Proxy(const Orders& orders)
+      : listener_(orders.domain.listener),
+        qemu_socket_(orders.libvirt_monitor),
+        vm_(orders.domain, Fd(orders.adapter_monitor)),
+        dialogue_(*this, orders.domain.incoming) {}
+
+  // Returns when QEMU has closed its monitor.
+  void run();
+  // As QEMU exits. libvirt takes it for a crash unless it gets the last events.
+  void drain();
+
+ private:
+  void serve_libvirt(bool may_accept);
+
+  Instant now() override { return pageferry::now(); }
+  void log(std::string_view text) override { qemu::say(text); }
+  void send_to_libvirt(std::string_view line) override {
+    if (libvirt_) libvirt_->send(line);
+  }
+  void pass_to_qemu(std::string_view line) override { qemu_.send(line, std::move(commands_fd_)); }
+  void send_to_qemu(std::string_view line) override { qemu_.send(line); }
+
+  Result<> steer(const pageferry_orders& orders) override { return vm_.steer(orders); }
+  void await_settings() override { vm_.await_settings(); }
+  std::optional<std::string> keep_connection() override;
+  Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
+    return vm_.prepare_to_leave(may_use_postcopy);
+  }
+  bool forbid_pause() override { return vm_.forbid_pause(); }
+  Result<> await_vm(const std::string& address) override;
+  void prepare_to_load() override { vm_.prepare_to_load(); }
+  Result<> take_disks() override { return vm_.take_disks(); }
+  void release_disks() override { vm_.release_disks(); }
+  void give_stream_to_qemu(std::string_view line) override;
+  void adopt_vm() override { vm_.adopt_vm(); }
+  void finish() override;
+
+  const Fd listener_;
+  const int qemu_socket_;
+  LineSocket qemu_{Fd(qemu_socket_)};
+  std::optional<LineSocket> libvirt_;
+  Fd commands_fd_;  // What came with libvirt's present command.
+  std::optional<MigrationPort> port_;
+  Fd connection_;  // libvirt's, to the other QEMU.
+  ManagedVm vm_;
+  Dialogue dialogue_;
+  std::promise<void> ended_;
+};
+
+void Proxy::run() {
+  bool is_called = false;
+  for (;;) {
+    ManagedVm::News news = vm_.take_news();
+    while (std::optional<LineSocket::Line> line = qemu_.receive()) {
+      dialogue_.handle_qemu_line(line->text);
+    }
+    if (qemu_.is_closed()) break;
+    if (news.resumed) dialogue_.handle_resumed();
+    for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);
+    serve_libvirt(is_called);
+    Instant deadline = dialogue_.handle_time();
+
+    bool is_ready = dialogue_.is_ready();
+    pollfd fds[] = {libvirt_ ? libvirt_->poll_request(is_ready)
+                             : pollfd{is_ready ? listener_.get() : -1, POLLIN},
+                    port_ ? port_->poll_request() : pollfd{-1}, qemu_.poll_request(true),
+                    vm_.poll_request()};
+    wait_for(fds, deadline);
+    is_called = !libvirt_ && fds[0].revents != 0;
+    qemu_.flush();
+    if (fds[1].revents != 0 && (connection_ = port_->advance())) {
+      port_.reset();
+      dialogue_.handle_stream();
+    }
+  }
+  if (libvirt_) libvirt_->flush();
+  ended_.set_value();
+}
+
+void Proxy::serve_libvirt(bool may_accept) {
+  if (Fd socket(may_accept ? ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1);
+      socket) {
+    libvirt_.emplace(std::move(socket));
+    dialogue_.handle_connection();
+  }
+  if (!libvirt_) return;
+  libvirt_->flush();
+  while (dialogue_.is_ready()) {
+    std::optional<LineSocket::Line> line = libvirt_->receive();
+    if (!line) break;
+    commands_fd_ = std::move(line->fd);
+    dialogue_.handle_libvirt_line(std::move(line->text));
+  }
+  if (libvirt_->is_closed()) libvirt_.reset();
+}
+
+void Proxy::drain() {
+  ::shutdown(qemu_socket_, SHUT_RD);
+  ended_.get_future().wait_for(1s);
+}
+
+std::optional<std::string> Proxy::keep_connection() {
+  std::optional<std::string> address = peer_address(commands_fd_);
+  connection_ = address ? duplicate(commands_fd_.get()).value_or(Fd()) : Fd();
+  return address;
+}
+
+Result<> Proxy::await_vm(const std::string& address) {
+  MigrationPort port = PF_TRY(MigrationPort::listen(address));
+  Result<> waiting = vm_.await_vm();
+  if (waiting) port_ = std::move(port);
+  if (!waiting) vm_.finish();
+  return waiting;
+}
+
+void Proxy::give_stream_to_qemu(std::string_view line) {
+  vm_.stop_waiting();
+  qemu_.send(line, std::move(connection_));
+}
+
+void Proxy::finish() {
+  port_.reset();
+  connection_ = Fd();
+  vm_.finish();
+}
+
+Proxy* running = nullptr;  // atexit() gives a function no context.
+
+[[gnu::constructor]] void start() {
+  std::optional<Orders> orders = take_orders();
+  if (!orders) return;
+  running = new Proxy(*orders);  // QEMU may call into it until the very end.
+  qemu::start_thread([] { running->run(); });
+  std::atexit([] { running->drain(); });
+}
+
+}  // namespace
+}  // namespace pageferry::libvirt

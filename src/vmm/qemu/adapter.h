@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+
+#include "vmm/qemu/machine.h"
+
+// Joins libpageferry's callbacks to the QEMU that this process is.
+namespace pageferry::qemu {
+
+// What the adapter asks and tells the manager of a VM, on the library's threads.
+class Manager {
+ public:
+  virtual ~Manager() = default;
+
+  // False if the manager has not ordered the migration, or has called it off.
+  virtual bool may_pause() = 0;
+  // The VM is this host's again, or at last, and QEMU's `cont` is no longer held back.
+  virtual void handle_resumed() = 0;
+  virtual void handle_progress(const pageferry_progress& progress) = 0;
+};
+
+// Like the machine, it lasts until QEMU exits.
+struct Adapter {
+  Machine machine;
+  Manager* manager = nullptr;
+  bool arriving = false;
+  std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
+  std::future<int> restoring;
+};
+
+// Writes a line to QEMU's stderr.
+void say(std::string_view text);
+
+// Takes a step once no other thread uses the machine, and its settings are as they should be.
+Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>& step);
+
+// The machine has to be open, and nobody else may be using it. `ticket` is for a manager.
+Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,
+                             uint64_t ticket = 0);
+
+// QEMU reads its signals from a signalfd, which sees only those that no thread would take. So this
+// starts a thread that takes none, and is never joined.
+void start_thread(std::move_only_function<void()> body);
+
+}  // namespace pageferry::qemu
