@@ -81,7 +81,7 @@ def _program():
 
 
 @functools.cache
-def _english():
+def english():
     files = sorted(file for file in _FORTUNES.glob("*") if file.is_file() and not file.suffix)
     words = b" ".join(file.read_bytes() for file in files if "art" not in file.name).split()
     text = b" ".join(word for word in words if word != b"%")
@@ -91,7 +91,7 @@ def _english():
 def build(shape, file):
     slices = pieces(shape)
     control = board.Control(
-        text_bytes=len(_english()),
+        text_bytes=len(english()),
         slice_bytes=len(slices) // shape.vcpus * PIECE,
         load_bytes=shape.data // shape.vcpus,
         skewed=shape.skewed,
@@ -102,7 +102,7 @@ def build(shape, file):
         (board.IMAGE_ADDRESS, _program()),
         (board.CONTROL_ADDRESS, bytes(control)),
         (board.TABLES_ADDRESS, _page_tables(shape, slices)),
-        (board.TEXT_ADDRESS, _english()),
+        (board.TEXT_ADDRESS, english()),
     ):
         # A part that overran its room would make this count negative, which raises.
         image += bytes(address - board.IMAGE_ADDRESS - len(image)) + part

@@ -5,7 +5,7 @@ import importlib
 
 from rig import run_tool
 
-_TRIALS = ("kernel-queue", "throttle", "size", "cost", "dry-run", "link", "plot")
+_TRIALS = ("kernel-queue", "throttle", "size", "cost", "dry-run", "link", "deltas", "plot")
 
 
 def main():
