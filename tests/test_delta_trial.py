@@ -23,7 +23,7 @@ def _rewrite(_, draw):
 
 @pytest.mark.parametrize(
     "change, least, most",
-    [(_change_a_word, 100, 500), (_insert_a_row, 200, 800), (_rewrite, BLOCK, BLOCK + 64)],
+    [(_change_a_word, 100, 500), (_insert_a_row, BLOCK, BLOCK + 64), (_rewrite, BLOCK, BLOCK + 64)],
 )
 def test_the_bytes_sent_follow_what_has_changed(tmp_path, change, least, most):
     draw = random.Random(1)
@@ -36,4 +36,4 @@ def test_the_bytes_sent_follow_what_has_changed(tmp_path, change, least, most):
 
     assert ways["whole"]["dirty_mib"] * 2**20 == BLOCKS // 2 * BLOCK
     assert BLOCK < ways["whole"]["forward_bytes"] < BLOCK + 64
-    assert least < ways["paired-256-16"]["forward_bytes"] < most
+    assert least < ways["shipped"]["forward_bytes"] < most

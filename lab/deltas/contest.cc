@@ -3,14 +3,19 @@
 #include <cstring>
 #include <ctime>
 
+#include "agent/migration/differ.h"
+#include "agent/migration/patcher.h"
 #include "base/tls_record.h"
-#include "wire/frames.h"
+#include "os/random.h"
+#include "wire/codec.h"
 
 namespace pageferry::deltas {
 namespace {
 
 // Each step takes this many blocks in turn, so that the next finds few of them in a cache.
 constexpr size_t kRoundBlocks = 16384;
+// A batch stays within one page, as a fault's does. Those of bulk have less framing.
+constexpr uint64_t kPageBlocks = 2 * kMiB / kBlockBytes;
 
 Duration cpu_time_of(auto work) {
   auto now = [] {
@@ -23,85 +28,145 @@ Duration cpu_time_of(auto work) {
   return now() - start;
 }
 
-uint64_t framed(uint64_t payload) {
-  return wire::link_bytes(wire::Chunk{}) + payload + payload / kTlsRecordBytes * kTlsRecordOverhead;
-}
-
 class Contest {
  public:
-  Contest(const Rival& rival, const Snapshots& snapshots)
-      : method_(*rival.method), compressor_(rival.compressor), snapshots_(snapshots) {}
+  Contest(const Way& way, const Snapshots& snapshots) : way_(way), snapshots_(snapshots) {}
 
   Result<Score> run() {
     for (std::span rest = std::span(snapshots_.dirty); !rest.empty();) {
       blocks_ = rest.first(std::min(rest.size(), kRoundBlocks));
       rest = rest.subspan(blocks_.size());
       prepare();
-      score_.tagging += cpu_time_of([&] { tag(); });
+      if (way_.patches) score_.tagging += cpu_time_of([&] { tag(); });
       score_.source += cpu_time_of([&] { send(); });
       score_.destination += cpu_time_of([&] { receive(); });
+      for (const Parcel& parcel : parcels_) count_bytes(parcel);
       PF_TRY(check());
     }
     return score_;
   }
 
  private:
-  // The dirty blocks of one chunk travel in one frame.
-  struct Frame {
-    size_t first;
-    size_t end;
+  using Bytes = std::vector<std::byte>;
+
+  // A batch on its way.
+  struct Parcel {
+    size_t first = 0;  // In `blocks_`.
+    size_t count = 0;
+    std::vector<Piece> pieces;
+    bool patched = false;
+    size_t plain_bytes = 0;
     std::span<const std::byte> payload;
   };
 
   const std::byte* old_block(size_t i) const { return snapshots_.older + blocks_[i] * kBlockBytes; }
   const std::byte* new_block(size_t i) const { return snapshots_.newer + blocks_[i] * kBlockBytes; }
   std::byte* held(size_t i) { return &held_[i * kBlockBytes]; }
-  std::byte* tags(size_t i) { return &tags_[i * Method::kMaxTagBytes]; }
 
+  // The blocks are known to be dirty, as with a log.
   void prepare() {
-    frames_.clear();
+    parcels_.clear();
     for (size_t i = 0; i < blocks_.size(); ++i) {
       std::memcpy(held(i), old_block(i), kBlockBytes);
-      if (i == 0 || blocks_[i] / kChunkBlocks != blocks_[i - 1] / kChunkBlocks) {
-        frames_.push_back({i});
+      if (i == 0 || parcels_.back().count == kChunkBlocks ||
+          blocks_[i] / kPageBlocks != blocks_[i - 1] / kPageBlocks) {
+        parcels_.push_back({.first = i});
       }
-      frames_.back().end = i + 1;
+      ++parcels_.back().count;
+      std::vector<Piece>& pieces = parcels_.back().pieces;
+      ChunkIndex chunk{blocks_[i] / kChunkBlocks};
+      if (pieces.empty() || pieces.back().chunk != chunk) pieces.push_back({chunk});
+      pieces.back().comparable = pieces.back().blocks |= BlockMask{1} << blocks_[i] % kChunkBlocks;
     }
   }
 
   void tag() {
-    for (size_t i = 0; i < blocks_.size(); ++i) method_.tag(old_block(i), tags(i));
+    for (size_t i = 0; i < blocks_.size(); ++i) {
+      tags_.store(blocks_[i], tags_of(old_block(i), blocks_[i]));
+    }
   }
 
   void send() {
     std::span room(link_);
-    for (Frame& frame : frames_) {
-      std::span plain = compressor_.pack ? std::span(plain_) : room;
-      size_t bytes = 0;
-      for (size_t i = frame.first; i < frame.end; ++i) {
-        bytes += lengths_[i] = method_.encode(tags(i), new_block(i), &plain[bytes]);
-      }
-      if (compressor_.pack) bytes = compressor_.pack(plain.first(bytes), room);
-      frame.payload = room.first(bytes);
+    for (Parcel& parcel : parcels_) {
+      parcel.plain_bytes = diff(parcel, way_.compressor.pack ? plain_ : room);
+      size_t bytes = parcel.plain_bytes;
+      if (way_.compressor.pack) bytes = way_.compressor.pack(std::span(plain_).first(bytes), room);
+      parcel.payload = room.first(bytes);
       room = room.subspan(bytes);
-      score_.forward_bytes += framed(bytes);
-      size_t tag_bytes = (frame.end - frame.first) * method_.tag_bytes();
-      if (tag_bytes > 0) score_.back_bytes += framed(tag_bytes);
     }
   }
 
+  // Returns the length of the payload, whose copy into `room` stands for the one that TLS makes.
+  size_t diff(Parcel& parcel, std::span<std::byte> room) {
+    size_t data = 0;
+    differ_.begin_batch();
+    for (Piece& piece : parcel.pieces) {
+      std::array<Fingerprint, kChunkBlocks> unlike_any{};
+      const std::byte* chunk = snapshots_.newer + piece.chunk.value * kChunkBytes;
+      piece.changes = differ_.diff(piece, chunk, unlike_any);
+      data += std::popcount(piece.changes.data);
+    }
+    differ_.end_batch();
+    std::span patches = differ_.patches();
+    parcel.patched = !patches.empty();
+    if (parcel.patched) return std::ranges::copy(patches, room.begin()).out - room.begin();
+    for (size_t i = 0; i < data; ++i) {
+      std::memcpy(&room[i * kBlockBytes], differ_.take_data(1).data(), kBlockBytes);
+    }
+    return data * kBlockBytes;
+  }
+
   void receive() {
-    for (const Frame& frame : frames_) {
-      std::span rest = frame.payload;
-      if (compressor_.unpack) rest = std::span(plain_).first(compressor_.unpack(rest, plain_));
-      for (size_t i = frame.first; i < frame.end; rest = rest.subspan(lengths_[i++])) {
-        if (method_.apply(rest.first(lengths_[i]), held(i))) continue;
-        std::memcpy(held(i), new_block(i), kBlockBytes);
-        ++score_.retries;
-        score_.back_bytes += framed(0);
-        score_.forward_bytes += framed(kBlockBytes);
+    for (const Parcel& parcel : parcels_) {
+      std::span input = parcel.payload;
+      if (way_.compressor.unpack) {
+        input = std::span(plain_).first(way_.compressor.unpack(input, plain_));
+      }
+      size_t i = parcel.first;
+      for (const Piece& piece : parcel.pieces) {
+        for (BlockMask left = piece.blocks; left != 0; left &= left - 1, ++i) {
+          if ((piece.changes.zeros & left & -left) != 0) {
+            std::memset(held(i), 0, kBlockBytes);
+          } else if (!parcel.patched) {
+            std::memcpy(held(i), input.data(), kBlockBytes);
+            input = input.subspan(kBlockBytes);
+          } else if (!patcher_.apply(wire::take_patch(input).value(), held(i))) {
+            retry(i);
+          }
+        }
       }
     }
+  }
+
+  void retry(size_t i) {
+    std::memcpy(held(i), new_block(i), kBlockBytes);
+    ++score_.retries;
+    score_.back_bytes += wire::link_bytes(wire::Mismatch{}) + wire::link_bytes(wire::Ack{});
+    score_.forward_bytes += wire::link_bytes(wire::Chunk{.data = 1});
+  }
+
+  void count_bytes(const Parcel& parcel) {
+    wire::Patches patches{.bytes = static_cast<uint32_t>(parcel.plain_bytes)};
+    uint64_t as_chunks = 0;
+    for (const Piece& piece : parcel.pieces) {
+      patches.updates.push_back({});
+      as_chunks += wire::link_bytes(wire::Chunk{.data = piece.changes.data});
+    }
+    score_.forward_bytes += parcel.patched ? wire::link_bytes(patches) : as_chunks;
+    score_.forward_bytes += parcel.payload.size() - parcel.plain_bytes;
+    score_.back_bytes += wire::link_bytes(wire::Ack{});
+    if (way_.patches) count_tags(parcel);
+  }
+
+  void count_tags(const Parcel& parcel) {
+    wire::TagReply reply;
+    for (const Piece& piece : parcel.pieces)
+      reply.request.chunks.push_back({piece.chunk, piece.blocks});
+    for (size_t i = 0; i < parcel.count; ++i) reply.tags.push_back({});
+    wire::FrameBuffer buffer;
+    score_.forward_bytes += wire::encode(reply.request, buffer).size() + kTlsRecordOverhead;
+    score_.back_bytes += wire::encode(reply, buffer).size() + kTlsRecordOverhead;
   }
 
   Result<> check() {
@@ -113,35 +178,34 @@ class Contest {
     return {};
   }
 
-  using Bytes = std::vector<std::byte>;
-
-  Method& method_;
-  const Compressor& compressor_;
+  const Way& way_;
   const Snapshots& snapshots_;
-  const size_t most_ = std::min(kRoundBlocks, snapshots_.dirty.size());
+  const FingerprintKey key_ = draw_random<FingerprintKey>();
+  TagStore tags_{snapshots_.blocks, /*keeps=*/true};
+  Differ differ_{key_, way_.patches ? &tags_ : nullptr};
+  const Patcher patcher_{key_};
   Score score_;
-  std::span<const size_t> blocks_;  // Of this round.
-  std::vector<Frame> frames_;
-  std::vector<size_t> lengths_ = std::vector<size_t>(most_);
-  Bytes tags_ = Bytes(most_ * Method::kMaxTagBytes);
-  Bytes link_ = Bytes(2 * most_ * Method::kMaxPatchBytes);  // Compressing can add bytes.
-  Bytes plain_ = Bytes(kChunkBlocks * Method::kMaxPatchBytes);
-  Bytes held_ = Bytes(most_ * kBlockBytes);  // The destination's memory.
+  std::span<const uint64_t> blocks_;  // Of this round.
+  std::vector<Parcel> parcels_;
+  Bytes plain_ = Bytes(kChunkBytes);
+  Bytes held_ = Bytes(std::min(kRoundBlocks, snapshots_.dirty.size()) * kBlockBytes);
+  Bytes link_ = Bytes(2 * held_.size());  // Compressing can add bytes.
 };
 
 }  // namespace
 
 Snapshots::Snapshots(std::span<const std::byte> old_memory, std::span<const std::byte> new_memory)
-    : older(old_memory.data()), newer(new_memory.data()) {
-  for (size_t block = 0; block < std::min(old_memory.size(), new_memory.size()) / kBlockBytes;
-       ++block) {
+    : older(old_memory.data()),
+      newer(new_memory.data()),
+      blocks(std::min(old_memory.size(), new_memory.size()) / kBlockBytes) {
+  for (uint64_t block = 0; block < blocks; ++block) {
     size_t at = block * kBlockBytes;
     if (std::memcmp(older + at, newer + at, kBlockBytes) != 0) dirty.push_back(block);
   }
 }
 
-Result<Score> play(const Rival& rival, const Snapshots& snapshots) {
-  return Contest(rival, snapshots).run();
+Result<Score> play(const Way& way, const Snapshots& snapshots) {
+  return Contest(way, snapshots).run();
 }
 
 }  // namespace pageferry::deltas

@@ -27,19 +27,19 @@ Result<Memory> load(const std::string& path) {
   return map(file.get(), ::lseek(file.get(), 0, SEEK_END));
 }
 
-Result<> run(const std::string& old_path, const std::string& new_path,
-             const std::vector<std::string>& only) {
+Result<> run(const std::string& old_path, const std::string& new_path) {
   Memory newer = PF_TRY(load(new_path));
   Snapshots snapshots(PF_TRY(old_path.empty() ? map(-1, newer.size()) : load(old_path)), newer);
-  for (const Rival& rival : rivals(old_path.empty())) {
-    if (!only.empty() && std::ranges::count(only, rival.name) == 0) continue;
-    Result<Score> score = play(rival, snapshots);
-    if (!score) return fail("{}: {}", rival.name, score.error().message);
-    nlohmann::json line = {{"name", rival.name},
+  for (const Way& way :
+       {Way{"whole", false}, Way{"whole+lz4", false, lz4()}, Way{"whole+zstd", false, zstd()},
+        Way{"shipped", true}, Way{"shipped+lz4", true, lz4()}, Way{"shipped+zstd", true, zstd()}}) {
+    if (way.patches && old_path.empty()) continue;
+    Result<Score> score = play(way, snapshots);
+    if (!score) return fail("{}: {}", way.name, score.error().message);
+    nlohmann::json line = {{"name", way.name},
                            {"blocks", snapshots.dirty.size()},
                            {"forward_bytes", score->forward_bytes},
                            {"back_bytes", score->back_bytes},
-                           {"tag_bytes", rival.method->tag_bytes()},
                            {"retries", score->retries},
                            {"tagging_ns", score->tagging.count()},
                            {"source_ns", score->source.count()},
@@ -55,14 +55,12 @@ Result<> run(const std::string& old_path, const std::string& new_path,
 int main(int argc, char** argv) {
   std::string old_path;
   std::string new_path;
-  std::vector<std::string> only;
   CLI::App app("Sends the blocks in which two snapshots differ, in several ways, and checks each.");
   app.add_option("--old", old_path, "What the destination holds [nothing, as in a first pass]");
   app.add_option("--new", new_path, "What the source holds")->required();
-  app.add_option("--only", only, "The ways to try [all]");
   CLI11_PARSE(app, argc, argv);
 
-  pageferry::Result<> result = pageferry::deltas::run(old_path, new_path, only);
+  pageferry::Result<> result = pageferry::deltas::run(old_path, new_path);
   if (!result) fmt::print(stderr, "pageferry-deltas: {}\n", result.error().message);
   return result ? 0 : 1;
 }

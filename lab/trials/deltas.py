@@ -1,4 +1,4 @@
-"""Sends what PostgreSQL and MariaDB change in their buffer pools, as deltas and in rival ways."""
+"""Sends what PostgreSQL and MariaDB change in their buffer pools, whole, patched and packed."""
 
 import json
 import subprocess
@@ -22,19 +22,17 @@ _GOALS = {"postgresql": (1.7, 4), "mariadb": (4, 6)}
 
 def add_arguments(add):
     add("--engine", choices=ENGINES, nargs="+", default=list(ENGINES), help="[both]")
-    add("--only", nargs="+", default=[], metavar="WAY", help="the rivals to try [all]")
     about = "how many transactions also replace a row's text; the limits are for none [0]"
     add("--rewrite", type=int, default=0, metavar="PERCENT", help=about)
 
 
 def run(arguments):
-    only = arguments.only and ["whole", "fixed-256-16", *arguments.only]
     missed = []
     for engine in arguments.engine:
         with Rig() as rig:
             first, later = _take_snapshots(rig, engine, arguments.rewrite)
-            _report(f"{engine}, first pass", compare(None, first, only))
-            results = {gap: compare(first, file, only) for gap, file in later.items()}
+            _report(f"{engine}, first pass", compare(None, first))
+            results = {gap: compare(first, file) for gap, file in later.items()}
         for gap, ways in results.items():
             _report(f"{engine}, {gap} s", ways)
         if not arguments.rewrite and not _meets_limit(engine, results[1]):
@@ -43,10 +41,9 @@ def run(arguments):
         raise RigError(f"the limit was missed on {' and '.join(missed)}")
 
 
-def compare(old, new, only=()):
+def compare(old, new):
     """The figures of each way, by name. Those for bytes and time are for one dirty block."""
-    command = [PROGRAMS / "pageferry-deltas", "--new", new]
-    command += (["--old", old] if old else []) + (["--only", *only] if only else [])
+    command = [PROGRAMS / "pageferry-deltas", "--new", new, *(["--old", old] if old else [])]
     done = subprocess.run(command, capture_output=True, text=True)
     if done.returncode != 0:
         raise RigError(done.stderr)
@@ -60,7 +57,6 @@ def _figures(score, whole):
         "times_fewer": whole["forward_bytes"] / score["forward_bytes"],
         "forward_bytes": score["forward_bytes"] // blocks,
         "back_bytes": score["back_bytes"] // blocks,
-        "or_kept_bytes": score["tag_bytes"],
         **{
             f"{step}_us": score[f"{step}_ns"] / blocks / 1000
             for step in ("tagging", "source", "destination")
@@ -97,6 +93,6 @@ def _report(case, ways):
 
 
 def _meets_limit(engine, ways):
-    reached, (limit, aim) = ways["fixed-256-16"]["times_fewer"], _GOALS[engine]
+    reached, (limit, aim) = ways["shipped"]["times_fewer"], _GOALS[engine]
     show(f"{engine} at 1 s", times_fewer=reached, limit=float(limit), aim=float(aim))
     return reached >= limit
