@@ -23,7 +23,7 @@ def _rewrite(_, draw):
 
 @pytest.mark.parametrize(
     "change, least, most",
-    [(_change_a_word, 100, 500), (_insert_a_row, BLOCK, BLOCK + 64), (_rewrite, BLOCK, BLOCK + 64)],
+    [(_change_a_word, 100, 500), (_insert_a_row, 200, 800), (_rewrite, BLOCK, BLOCK + 64)],
 )
 def test_the_bytes_sent_follow_what_has_changed(tmp_path, change, least, most):
     draw = random.Random(1)

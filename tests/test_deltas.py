@@ -1,6 +1,9 @@
 """Blocks that have changed in part travel as patches, and whatever befalls those, none is wrong."""
 
+import random
+
 import pytest
+from fake_vmm import FakeVmm
 from relay import Relay
 from rig import wait_until
 from staging import Staged, restart
@@ -58,6 +61,35 @@ def test_row_updates_travel_as_patches(rig, a, b, relay, page_size, dirty_log):
     frames = relay.delivered(Patches)
     assert sum(frame.size for frame in frames) < sum(map(count_blocks, frames)) * BLOCK * 7 / 8
     assert bool(relay.delivered(TagRequest)) == ("migration.tag_memory" in a.config)
+
+
+def test_rows_that_shift_within_their_blocks_are_not_sent_again(a, b, relay):
+    blocks, draw = 512, random.Random(1)
+    leaving = FakeVmm(draw.randbytes(blocks * BLOCK))
+    arriving = FakeVmm(bytes(leaving.size), incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    a.migrate("fake", relay, ENDLESS)
+
+    # Tags that are asked for may come late, so this goes on until some frame has had them.
+    def shift_and_look():
+        at = draw.randrange(blocks) * BLOCK
+        leaving.mapping[at : at + BLOCK] = (
+            draw.randbytes(200) + leaving.mapping[at : at + BLOCK - 200]
+        )
+        return len(moved) > 8
+
+    def note_moves(frame, payload):
+        if isinstance(frame, Patches) and payload[2:4] != bytes(2):
+            moved.append(frame)
+        return payload
+
+    moved = []
+    relay.mangle = note_moves
+    wait_until(shift_and_look, "patches that move slices")
+    a.switch_over("fake")
+    assert a.wait("fake").outcome == "completed"
+    assert arriving.read() == leaving.read()
+    assert len(relay.answered(Mismatch)) < len(moved)
 
 
 def test_data_that_is_all_new_travels_whole(rig, a, b, relay):

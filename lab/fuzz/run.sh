@@ -5,7 +5,7 @@ readonly BUILD=$1 LENGTH=$2
 
 fuzz() {
   local name=$1 folder=$BUILD/runs/$1 longest=1000
-  [[ $name != decoder ]] || longest=10000 # More than the longest frame.
+  [[ $name != @(decoder|patch) ]] || longest=10000 # More than the longest frame or patch.
   mkdir -p "$folder/corpus"
   if "$BUILD/bin/fuzz_$name" "$folder/corpus" -artifact_prefix="$folder/" -max_total_time="$LENGTH" \
     -max_len="$longest" -len_control=0 -timeout=30 >"$folder/log" 2>&1; then

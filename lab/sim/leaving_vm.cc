@@ -77,13 +77,13 @@ class Reader final : public driver::BatchReader {
   // The first byte of a patch's slices is its base.
   void make_patches() {
     uint64_t bytes = 0;
-    for (size_t i = 0; i < found_; ++i) bytes += wire::patch_bytes(patch_plans_[i].slices);
+    for (size_t i = 0; i < found_; ++i) bytes += wire::patch_bytes({patch_plans_[i].slices});
     patches_.resize(wire::are_worth_patching(found_, bytes) ? bytes : 0);
     std::array<std::byte, kBlockBytes> block{};
     std::span space = patches_;
     for (size_t i = 0; !space.empty(); ++i) {
       block[0] = std::byte{patch_plans_[i].base};
-      space = wire::put_patch(space, patch_plans_[i].slices, {data_[i], 1}, block.data());
+      space = wire::put_patch(space, {patch_plans_[i].slices}, {data_[i], 1}, block.data());
     }
   }
 

@@ -70,6 +70,7 @@ pageferry_test(agent
     migration/comparer_test.cc
     migration/differ_test.cc
     migration/fingerprinter_test.cc
+    migration/tags_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc

@@ -8,43 +8,96 @@
 namespace pageferry::wire {
 namespace {
 
-static_assert(sizeof(SliceMask) * 8 == kBlockSlices);
-constexpr size_t kHeaderBytes = sizeof(SliceMask) + sizeof(Fingerprint);
+using Place = decltype(Recipe::places)::value_type;
+
+static_assert(sizeof(SliceMask) * 8 == kBlockSlices && sizeof(WordMask) * 8 == kSliceWords);
+constexpr size_t kHeaderBytes = 2 * sizeof(SliceMask) + sizeof(Fingerprint);
+
+void for_each_bit(uint32_t mask, auto use) {
+  for (; mask != 0; mask &= mask - 1) use(static_cast<size_t>(std::countr_zero(mask)));
+}
+
+// Calls `use(offset, bytes)` for all that is sent of a slice.
+void for_sent(size_t slice, WordMask omitted, auto use) {
+  if (omitted == 0) return use(slice * kSliceBytes, kSliceBytes);
+  for_each_bit(~omitted,
+               [&](size_t word) { use(slice * kSliceBytes + word * kWordBytes, kWordBytes); });
+}
+
+uint64_t sent_bytes(WordMask omitted) { return std::popcount(~omitted) * kWordBytes; }
+
+template <typename T>
+T read(const std::byte*& from) {
+  T value;
+  std::memcpy(&value, std::exchange(from, from + sizeof value), sizeof value);
+  return value;
+}
+
+Result<std::span<const std::byte>> take(std::span<const std::byte>& input, size_t bytes) {
+  if (input.size() < bytes) return fail("a patch is cut short");
+  return std::exchange(input, input.subspan(bytes)).first(bytes);
+}
 
 }  // namespace
 
-void Patch::apply(std::byte* block) const {
-  const std::byte* from = bytes.data();
-  for (unsigned left = slices; left != 0; left &= left - 1, from += kSliceBytes) {
-    std::memcpy(block + std::countr_zero(left) * kSliceBytes, from, kSliceBytes);
-  }
+void Patch::apply(const std::byte* old, std::byte* block) const {
+  PF_CHECK(moved == 0 || old != block);
+  const std::byte* next_omitted = omitted.data();
+  const std::byte* next_sent = bytes.data();
+  for_each_bit(slices, [&](size_t slice) {
+    auto words = read<WordMask>(next_omitted);
+    if (words != 0) std::memset(block + slice * kSliceBytes, 0, kSliceBytes);
+    for_sent(slice, words, [&](size_t offset, size_t count) {
+      std::memcpy(block + offset, std::exchange(next_sent, next_sent + count), count);
+    });
+  });
+  const std::byte* next_place = places.data();
+  for_each_bit(moved, [&](size_t slice) {
+    std::memcpy(block + read<Place>(next_place) * kWordBytes, old + slice * kSliceBytes,
+                kSliceBytes);
+  });
 }
 
-uint64_t patch_bytes(SliceMask slices) {
-  return kHeaderBytes + std::popcount(slices) * kSliceBytes;
+uint64_t patch_bytes(const Recipe& recipe) {
+  uint64_t bytes = kHeaderBytes + std::popcount(recipe.moved) * sizeof(Place);
+  for_each_bit(recipe.slices, [&](size_t slice) {
+    bytes += sizeof(WordMask) + sent_bytes(recipe.omitted[slice]);
+  });
+  return bytes;
 }
 
-std::span<std::byte> put_patch(std::span<std::byte> space, SliceMask slices,
+std::span<std::byte> put_patch(std::span<std::byte> space, const Recipe& recipe,
                                const Fingerprint& fingerprint, const std::byte* block) {
-  PF_CHECK(patch_bytes(slices) <= space.size());
-  std::memcpy(space.data(), &slices, sizeof slices);
-  std::memcpy(space.data() + sizeof slices, fingerprint.data(), sizeof fingerprint);
-  std::byte* into = space.data() + kHeaderBytes;
-  for (unsigned left = slices; left != 0; left &= left - 1, into += kSliceBytes) {
-    std::memcpy(into, block + std::countr_zero(left) * kSliceBytes, kSliceBytes);
-  }
-  return space.subspan(patch_bytes(slices));
+  uint64_t bytes = patch_bytes(recipe);
+  PF_CHECK(bytes <= space.size());
+  std::byte* into = space.data();
+  auto copy = [&](const void* from, size_t count) {
+    std::memcpy(std::exchange(into, into + count), from, count);
+  };
+  auto put = [&](const auto& value) { copy(&value, sizeof value); };
+  put(recipe.slices);
+  put(recipe.moved);
+  put(fingerprint);
+  for_each_bit(recipe.moved, [&](size_t slice) { put(recipe.places[slice]); });
+  for_each_bit(recipe.slices, [&](size_t slice) { put(recipe.omitted[slice]); });
+  for_each_bit(recipe.slices, [&](size_t slice) {
+    for_sent(slice, recipe.omitted[slice],
+             [&](size_t offset, size_t count) { copy(block + offset, count); });
+  });
+  return space.subspan(bytes);
 }
 
 Result<Patch> take_patch(std::span<const std::byte>& input) {
-  Patch patch;
-  if (input.size() < kHeaderBytes) return fail("a patch is missing");
-  std::memcpy(&patch.slices, input.data(), sizeof patch.slices);
-  std::memcpy(patch.fingerprint.data(), &input[sizeof patch.slices], sizeof patch.fingerprint);
-  uint64_t bytes = patch_bytes(patch.slices);
-  if (input.size() < bytes) return fail("a patch is cut short");
-  patch.bytes = input.first(bytes).subspan(kHeaderBytes);
-  input = input.subspan(bytes);
+  const std::byte* at = PF_TRY(take(input, kHeaderBytes)).data();
+  Patch patch{read<SliceMask>(at), read<SliceMask>(at), read<Fingerprint>(at)};
+  patch.places = PF_TRY(take(input, std::popcount(patch.moved) * sizeof(Place)));
+  patch.omitted = PF_TRY(take(input, std::popcount(patch.slices) * sizeof(WordMask)));
+  for (int left = std::popcount(patch.moved); left > 0; --left) {
+    if (read<Place>(at) > kLastPlace) return fail("a patch moves a slice out of its block");
+  }
+  uint64_t bytes = 0;
+  for_each_bit(patch.slices, [&](size_t) { bytes += sent_bytes(read<WordMask>(at)); });
+  patch.bytes = PF_TRY(take(input, bytes));
   return patch;
 }
 

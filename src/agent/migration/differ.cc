@@ -61,39 +61,40 @@ Changes Differ::diff_copy(const Piece& piece, std::span<Fingerprint, kChunkBlock
 
 void Differ::note(const Piece& piece, unsigned index, const std::byte* block,
                   std::optional<Fingerprint> fingerprint, Changes& changes) {
-  wire::SliceMask slices = choose_slices(piece, index, block);
+  wire::Recipe recipe = choose_recipe(piece, index, block);
   if (is_zero(block)) {
     changes.zeros |= BlockMask{1} << index;
     return;
   }
-  if (slices != wire::kAllSlices && !fingerprint) fingerprint = hash_(block);
-  data_.push_back({block, slices, fingerprint.value_or(Fingerprint{})});
+  if (!recipe.is_whole() && !fingerprint) fingerprint = hash_(block);
+  data_.push_back({block, recipe, fingerprint.value_or(Fingerprint{})});
   changes.data |= BlockMask{1} << index;
 }
 
 // A block without a fingerprint may hold anything at the destination.
-wire::SliceMask Differ::choose_slices(const Piece& piece, unsigned index, const std::byte* block) {
-  if (tags_ == nullptr) return wire::kAllSlices;
+wire::Recipe Differ::choose_recipe(const Piece& piece, unsigned index, const std::byte* block) {
+  if (tags_ == nullptr) return {};
   bool is_known = has(piece.comparable, index) && (tags_->keeps() || piece.answered);
   bool stores = tags_->keeps() && !piece.final;
-  if (!is_known && !stores) return wire::kAllSlices;
+  if (!is_known && !stores) return {};
   uint64_t number = block_number(piece.chunk, index);
   tags_->prefetch(number);
   Tags tags = tags_of(block, number);
-  wire::SliceMask slices = is_known ? slices_to_send(tags_->load(number), tags) : wire::kAllSlices;
+  wire::Recipe recipe =
+      is_known ? matcher_.match(tags_->load(number), tags, block, number) : wire::Recipe();
   if (stores) tags_->store(number, tags);
-  return slices;
+  return recipe;
 }
 
 void Differ::end_batch() {
   uint64_t bytes = 0;
-  for (const Changed& changed : data_) bytes += wire::patch_bytes(changed.slices);
+  for (const Changed& changed : data_) bytes += wire::patch_bytes(changed.recipe);
   if (!wire::are_worth_patching(data_.size(), bytes)) return;
 
   std::span<std::byte> space = *patch_space_;
   patches_ = space.first(bytes);
   for (const Changed& changed : data_) {
-    space = wire::put_patch(space, changed.slices, changed.fingerprint, changed.block);
+    space = wire::put_patch(space, changed.recipe, changed.fingerprint, changed.block);
   }
 }
 

@@ -39,16 +39,17 @@ class Differ {
   struct alignas(kBlockBytes) Buffer : std::array<std::byte, kChunkBytes> {};
   struct Changed {
     const std::byte* block;
-    wire::SliceMask slices;
+    wire::Recipe recipe;
     Fingerprint fingerprint;  // Unless it is sent whole.
   };
 
   void note(const Piece& piece, unsigned index, const std::byte* block,
             std::optional<Fingerprint> fingerprint, Changes& changes);
-  wire::SliceMask choose_slices(const Piece& piece, unsigned index, const std::byte* block);
+  wire::Recipe choose_recipe(const Piece& piece, unsigned index, const std::byte* block);
 
   const Fingerprinter hash_;
   TagStore* const tags_;
+  Matcher matcher_;
   const std::unique_ptr<Buffer> copy_ = std::make_unique_for_overwrite<Buffer>();
   const std::unique_ptr<Buffer> patch_space_ = std::make_unique_for_overwrite<Buffer>();
   size_t used_ = 0;  // Blocks of the copy.

@@ -36,8 +36,8 @@ NhSums nh_portable(const NhKey& key, const std::byte* block) {
 }
 
 // It only reads, and ThreadSanitizer would make it so slow that a dry run misses its deadline.
-[[gnu::target("avx2"), gnu::no_sanitize("thread")]] NhSums nh_avx2(const NhKey& key,
-                                                                   const std::byte* block) {
+[[gnu::target("avx2"), gnu::no_sanitize_thread]] NhSums nh_avx2(const NhKey& key,
+                                                                const std::byte* block) {
   // The processor's own prefetching stops at the end of each 4 KiB.
   constexpr size_t kPrefetchBytes = 2 * kKiB;
   const auto* keys = reinterpret_cast<const __m256i_u*>(key.data());

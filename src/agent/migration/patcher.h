@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "agent/migration/fingerprinter.h"
 #include "wire/patch.h"
 
@@ -10,10 +12,22 @@ class Patcher {
  public:
   explicit Patcher(const FingerprintKey& key) : hash_(key) {}
 
-  // Returns true if the block is now what the source has.
+  // Returns true if the block is now what the source has, as it also is after a repeat.
+  //
+  // It writes only where the block has changed. So applying a patch twice or in part, or to a block
+  // that was not what the source took it for, does no more harm than a whole block that is cut off.
   bool apply(const wire::Patch& patch, std::byte* block) const {
-    patch.apply(block);
-    return patch.slices == wire::kAllSlices || hash_(block) == patch.fingerprint;
+    if (patch.moved == 0) {
+      patch.apply(block, block);
+      return patch.slices == wire::kAllSlices || hash_(block) == patch.fingerprint;
+    }
+    // What moves is right only if the base is, so the result is checked before it is written.
+    alignas(64) std::array<std::byte, kBlockBytes> made;
+    std::memcpy(made.data(), block, kBlockBytes);
+    patch.apply(block, made.data());
+    if (hash_(made.data()) != patch.fingerprint) return hash_(block) == patch.fingerprint;
+    std::memcpy(block, made.data(), kBlockBytes);
+    return true;
   }
 
  private:

@@ -20,8 +20,20 @@ inline uint64_t block_number(ChunkIndex chunk, unsigned index) {
   return chunk.value * kChunkBlocks + index;
 }
 
-// The slices to send, given the tags of what the destination holds.
-wire::SliceMask slices_to_send(const Tags& held, const Tags& wanted);
+// Works out what the destination lacks of a block, from the tags of what it holds. Each lane has
+// its own.
+//
+// Where many slices have changed it also looks for them at other places, as rsync does, since a
+// database that tidies a page shifts its rows. It does so less and less often while it finds none.
+class Matcher {
+ public:
+  // `wanted` are the tags of `block`.
+  wire::Recipe match(const Tags& held, const Tags& wanted, const std::byte* block, uint64_t number);
+
+ private:
+  unsigned fruitless_ = 0;  // Searches in a row.
+  unsigned to_skip_ = 0;
+};
 
 // Tags of what the destination holds. Blocks share its slots, and threads need no lock, since tags
 // that are stale, torn or another block's cost no more than the block's bytes.
