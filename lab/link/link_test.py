@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from emulator import Emulator
+from emulator import Emulator, Ends
 
 MIB = 1 << 20
 CLASSES = ("urgent", "bulk", "control")
@@ -19,18 +19,23 @@ PATIENCE_S = 30
 class Lab:
     """An emulator with a route and a listening target for each class."""
 
-    def __init__(self, stack, **options):
-        self.keep = stack.enter_context
-        self.servers = {name: self.keep(socket.create_server(("127.0.0.1", 0))) for name in CLASSES}
+    def __init__(self, stack, packets=None, **options):
+        self.keep, self.ends = stack.enter_context, Ends(packets)
+        far = self.ends.target
+        self.servers = {
+            name: self.keep(far.run(socket.create_server, (far.listen, 0))) for name in CLASSES
+        }
         targets = [(name, server.getsockname()[1]) for name, server in self.servers.items()]
-        self.link = self.keep(Emulator(targets, flags=["--threads=3"], **options))
+        self.link = self.keep(Emulator(targets, self.ends, flags=["--threads=3"], **options))
         self.do = self.link.do
         self.start = self.keep(ThreadPoolExecutor(64)).submit
 
-    def dial(self, name="bulk"):
-        address = ("127.0.0.1", self.link.ports[CLASSES.index(name)])
-        client = self.keep(socket.create_connection(address, PATIENCE_S))
+    def dial(self, name="bulk", dscp=0, patience=PATIENCE_S):
+        client = self.keep(self.ends.client.run(socket.socket))
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
+        client.settimeout(patience)
+        client.connect((self.link.host, self.link.ports[CLASSES.index(name)]))
         return client
 
     def accept(self, name="bulk"):
@@ -55,6 +60,11 @@ class Lab:
 def make_lab_fixture():
     with contextlib.ExitStack() as stack:
         yield lambda **options: Lab(stack, **options)
+
+
+@pytest.fixture(name="either_lab", params=[None, []], ids=["proxy", "packets"])
+def either_lab_fixture(request, make_lab):
+    return lambda **options: make_lab(packets=request.param, **options)
 
 
 def receive(connection, count):
@@ -95,13 +105,14 @@ def seconds_since(reply):
 
 
 @pytest.mark.parametrize("gbit", [0, 2, 25])
-def test_bytes_arrive_intact_in_both_directions(make_lab, gbit):
-    lab = make_lab(gbit=gbit)
+def test_bytes_arrive_intact_in_both_directions(either_lab, gbit):
+    lab = either_lab(gbit=gbit)
     pairs = [lab.connect(name) for name in CLASSES * 3]
     flows = [(*ends, os.urandom(4 * MIB)) for pair in pairs for ends in (pair, pair[::-1])]
     carried = [lab.start(lab.carry, *flow) for flow in flows]
     assert all(job.result() == data for job, (_, _, data) in zip(carried, flows))
-    assert lab.do("stats")["bytes"] == len(pairs) * 4 * MIB
+    stats = lab.do("stats")
+    assert stats["bytes"] - stats["repeated_bytes"] == len(pairs) * 4 * MIB
 
 
 def test_more_small_writes_than_a_pipe_holds_stay_in_order(make_lab):
@@ -113,8 +124,8 @@ def test_more_small_writes_than_a_pipe_holds_stay_in_order(make_lab):
     assert receive(target, sum(map(len, pieces))) == b"".join(pieces)
 
 
-def test_connections_share_the_rate_and_idle_time_earns_no_burst(make_lab):
-    lab = make_lab(gbit=0.4)
+def test_connections_share_the_rate_and_idle_time_earns_no_burst(either_lab):
+    lab = either_lab(gbit=0.4)
     pairs = [lab.connect(name) for name in CLASSES]
     time.sleep(0.1)
     start = time.monotonic()
@@ -178,8 +189,8 @@ def test_a_receiver_that_does_not_read_holds_up_only_itself(make_lab):
     assert len(receive(target, sent + 1)) == sent
 
 
-def test_a_reset_by_one_end_follows_its_last_words(make_lab):
-    client, target = make_lab(delay_us=10_000).connect()
+def test_a_reset_by_one_end_follows_its_last_words(either_lab):
+    client, target = either_lab(delay_us=10_000).connect()
     client.sendall(b"bye")
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.close()
@@ -207,8 +218,8 @@ def test_reset_drops_queued_bytes_and_spares_other_channels(make_lab):
     assert lab.carry(*lab.connect("bulk"), b"x") == b"x"
 
 
-def test_a_lasting_reset_hits_new_connections_of_every_class(make_lab):
-    lab = make_lab()
+def test_a_lasting_reset_hits_new_connections_of_every_class(either_lab):
+    lab = either_lab()
     lab.do("reset", for_ms=100_000)
     for name in CLASSES:
         with pytest.raises(ConnectionResetError):
@@ -249,8 +260,8 @@ def test_stall_holds_old_and_new_connections_and_loses_nothing(make_lab):
     assert lab.carry(*urgent, b"x") == b"x"
 
 
-def test_corrupt_flips_one_bit_toward_the_destination(make_lab):
-    lab = make_lab()
+def test_corrupt_flips_one_bit_toward_the_destination(either_lab):
+    lab = either_lab()
     urgent, (client, target) = lab.connect("urgent"), lab.connect("bulk")
     lab.do("corrupt", channel="bulk")
     assert lab.carry(target, client, bytes(MIB)) == bytes(MIB)
@@ -258,8 +269,8 @@ def test_corrupt_flips_one_bit_toward_the_destination(make_lab):
     assert int.from_bytes(lab.carry(client, target, bytes(MIB)), "big").bit_count() == 1
 
 
-def test_throttle_slows_the_link_and_then_ends(make_lab):
-    lab = make_lab()
+def test_throttle_slows_the_link_and_then_ends(either_lab):
+    lab = either_lab()
     pair = lab.connect()
     throttle = lab.do("throttle", gbit=0.001, for_ms=300)
     lab.carry(*pair, bytes(10 * MIB))  # Throttled for good, it would take 84 s.
@@ -307,6 +318,97 @@ def test_under_load_faults_only_ever_cut_a_stream_short(make_lab):
         for end in sum(pairs, ()):
             end.close()
     wait_until(lambda: lab.descriptors() == before)
+
+
+def segments_sent(connection):
+    """By the kernel's own count: all that held data, and those of them that it sent again."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)
+    return struct.unpack_from("I", info, 156)[0], struct.unpack_from("I", info, 100)[0]
+
+
+def test_packets_take_the_delay_each_way(make_lab):
+    lab = make_lab(packets=[], delay_us=30_000)
+    start = time.monotonic()
+    lab.dial()
+    assert time.monotonic() - start >= 0.06
+
+
+def test_single_packets_are_lost_at_the_rate_asked_for(make_lab):
+    lab = make_lab(packets=["--loss=0.02"], delay_us=0)
+    client, target = lab.connect()
+    data = os.urandom(8 * MIB)
+    assert lab.carry(client, target, data) == data
+    stats, (sent, _) = lab.do("stats"), segments_sent(client)
+    # Six standard deviations, and acknowledgements are lost too.
+    assert 0.009 < 1 - stats["bytes"] / 1448 / sent < 0.04
+    assert 0.009 < stats["lost"] / sent < 0.06
+    assert stats["bytes"] - stats["repeated_bytes"] == len(data)
+
+
+def test_a_small_buffer_overflows(make_lab):
+    lab = make_lab(packets=["--buffer=8000"], gbit=0.01)
+    client, target = lab.connect()
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    data = os.urandom(MIB // 4)
+    assert lab.carry(client, target, data) == data
+    stats, (_, sent_again) = lab.do("stats"), segments_sent(client)
+    assert 0 < stats["dropped"] <= sent_again
+    assert stats["queue_max_kib"] * 1024 <= 8000 + 1500  # One more is leaving.
+
+
+def test_tenants_share_the_link_and_only_the_mark_passes_their_queue(make_lab):
+    flags = ["--tenant-flows=4", "--priority=46", "--buffer=1000000"]
+    lab = make_lab(packets=flags, gbit=0.05)
+    urgent = lab.dial("urgent", dscp=46), lab.accept("urgent")
+    bulk = lab.connect("bulk")
+    wait_until(lambda: lab.do("stats")["tenant_dropped"] > 0)
+    lab.do("throttle", gbit=0.001, for_ms=100_000)  # The queue now takes seconds.
+    bulk[0].sendall(b"first")
+    assert lab.carry(*urgent, b"second") == b"second"
+    assert is_silent(bulk[1])
+    stats = lab.do("stats")
+    assert stats["window_tenant_bytes"] > 0 and stats["bytes"] < 100
+
+
+def test_a_reset_of_packets_reaches_idle_and_busy_ends_at_once(make_lab):
+    lab = make_lab(packets=[], gbit=0.001)
+    urgent, idle, busy = lab.connect("urgent"), lab.connect("bulk"), lab.connect("bulk")
+    lab.start(busy[0].sendall, bytes(10 * MIB))
+    assert receive(busy[1], 10_000) == bytes(10_000)
+    lab.do("reset", channel="bulk")
+    for end in (*idle, busy[1]):
+        with pytest.raises(ConnectionResetError):
+            receive(end, 10 * MIB)
+    assert lab.carry(*urgent, b"x") == lab.carry(*lab.connect("bulk"), b"x") == b"x"
+
+
+def test_a_stall_holds_packets_both_ways_and_new_calls_too(make_lab):
+    lab = make_lab(packets=[])
+    urgent, bulk = lab.connect("urgent"), lab.connect("bulk")
+    stall = lab.do("stall", channel="bulk", for_ms=300)
+
+    def timed(step, *arguments):
+        return step(*arguments), seconds_since(stall) >= 0.3
+
+    jobs = [lab.start(timed, lab.carry, *ends, b"late") for ends in (bulk, bulk[::-1])]
+    assert timed(lab.dial)[1]
+    assert [job.result() for job in jobs] == [(b"late", True)] * 2
+    lab.do("stall", channel="bulk", for_ms=100_000)
+    assert lab.carry(*urgent, b"x") == b"x"
+
+
+def test_a_blackhole_of_packets_is_for_good_and_swallows_new_calls(make_lab):
+    lab = make_lab(packets=[])
+    client, target = lab.connect()
+    lab.do("blackhole", channel="bulk")
+    lab.do("blackhole", channel="urgent", for_ms=100_000)
+    lab.do("reset")
+    with pytest.raises(TimeoutError):
+        lab.dial("urgent", patience=0.2)
+    assert lab.carry(*lab.connect(), b"later") == b"later"
+    for end in (client, target):
+        end.sendall(b"x")
+    assert is_silent(client) and is_silent(target)
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ namespace {
 
 using enum Channel;
 using testing::ElementsAre;
+using testing::Pair;
 
 constexpr Rate kByteEachNanosecond = Rate::gbit(8);
 constexpr Duration kDelay = 200us;
@@ -125,6 +126,56 @@ TEST_F(WireTest, BulkAheadIsSampledOnlyWhenTheQueueHoldsNoUrgentData) {
   finish();
   EXPECT_EQ(summary().bulk_ahead_samples, 2);
   EXPECT_EQ(summary().bulk_ahead_max, 0);
+}
+
+// A train of segments of 1000 bytes.
+Packet train(Channel channel, uint64_t bytes, Duration at, bool goes_first = false) {
+  return {.channel = channel,
+          .bytes = bytes,
+          .at = kStart + at,
+          .segment = 1000,
+          .goes_first = goes_first};
+}
+
+// The offset and the size of each slice that has been dropped, or else of each that has crossed.
+std::vector<std::pair<uint64_t, uint64_t>> drain(Wire& wire, bool dropped) {
+  wire.advance(kStart + 1s);
+  std::vector<std::pair<uint64_t, uint64_t>> slices;
+  while (auto slice = wire.pop()) {
+    if (slice->dropped == dropped) slices.emplace_back(slice->offset, slice->bytes);
+  }
+  return slices;
+}
+
+TEST(WireOfPacketsTest, AFullBufferDropsWholeSegmentsFromTheTail) {
+  Wire wire(kByteEachNanosecond, kDelay, 10'500);
+  wire.push(train(kBulk, 8000, 0s));
+  wire.push(train(kBulk, 8200, 0s));
+  wire.push(train(kBulk, 3000, 0s));
+  wire.push(train(kBulk, 3000, 3us));  // As much has left by now.
+  wire.push(train(kUrgent, 11'000, 3us, true));
+  EXPECT_THAT(drain(wire, true), ElementsAre(Pair(2000, 6200), Pair(0, 3000), Pair(10'000, 1000)));
+}
+
+TEST(WireOfPacketsTest, APacketThatGoesFirstCutsInBetweenTwoSegments) {
+  Wire wire(kByteEachNanosecond, kDelay);
+  wire.push(train(kTenant, 20'000, 0s));
+  wire.push(train(kUrgent, 500, 5us, true));
+  wire.advance(kStart + kDelay);
+  EXPECT_EQ(wire.next_event(), kStart + kDelay + 5us);
+  EXPECT_THAT(drain(wire, false), ElementsAre(Pair(0, 5000), Pair(0, 500), Pair(5000, 15'000)));
+}
+
+TEST(WireOfPacketsTest, RepeatsAndTenantsAreNotTheMoversBytes) {
+  Wire wire(kByteEachNanosecond, kDelay);
+  wire.push(train(kBulk, 20'000, 0s));
+  wire.push(train(kTenant, 10'000, 0s));
+  wire.advance(kStart + 1s);
+  wire.discount(wire.pop().value(), 5000);
+  Meter::Summary summary = wire.meter().summarise({{kStart + kDelay, kStart + kDelay + 100us}});
+  EXPECT_EQ(summary.bytes, 15'000);
+  EXPECT_EQ(summary.tenant_bytes, 10'000);
+  EXPECT_NEAR(summary.busy_share, 0.25, 1e-4);
 }
 
 TEST(UnshapedWireTest, AddsOnlyTheDelay) {

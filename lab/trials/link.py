@@ -1,4 +1,4 @@
-"""Measures the link emulator itself, with iperf3 and a ping-pong."""
+"""Measures both kinds of link emulator themselves, with iperf3 and a ping-pong."""
 
 import contextlib
 import json
@@ -7,25 +7,28 @@ import socket
 import subprocess
 import time
 
-from link.emulator import Emulator
+from link.emulator import Emulator, Ends
+
+from .common import SECOND
 
 SECONDS = 4
 
 
-def listener():
-    server = socket.socket()
+def listener(where):
+    server = where.run(socket.socket)
     server.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-    server.bind(("127.0.0.1", 0))
+    server.bind((where.listen, 0))
     server.listen()
     return server
 
 
 @contextlib.contextmanager
-def iperf_server():
-    with listener() as spare:
+def iperf_server(where):
+    with listener(where) as spare:
         port = spare.getsockname()[1]
-    command = ["iperf3", "-s", "-B", "127.0.0.1", "-p", str(port), "-J"]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+    command = ["iperf3", "-s", "-B", where.listen, "-p", str(port), "-J"]
+    quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    with where.run(subprocess.Popen, command, **quiet) as server:
         time.sleep(0.2)
         try:
             yield port
@@ -33,10 +36,10 @@ def iperf_server():
             server.terminate()
 
 
-def iperf_client(port, *flags):
-    command = ["iperf3", "-c", "127.0.0.1", "-p", str(port), "-C", "cubic", "-t", str(SECONDS)]
+def iperf_client(where, host, port, *flags):
+    command = ["iperf3", "-c", host, "-p", str(port), "-C", "cubic", "-t", str(SECONDS)]
     command += ["-J", "--get-server-output", *flags]
-    return subprocess.Popen(command, stdout=subprocess.PIPE)
+    return where.run(subprocess.Popen, command, stdout=subprocess.PIPE)
 
 
 def received_gbit(client):
@@ -52,7 +55,7 @@ def spin_recv(connection):
             return connection.recv(1, socket.MSG_DONTWAIT)
 
 
-def ping_pong(server, port):
+def ping_pong(server, where, address, dscp=0):
     """Round trips of one byte. Both ends spin, so that waking them is not counted."""
     if (echo := os.fork()) == 0:
         connection, _ = server.accept()
@@ -60,7 +63,8 @@ def ping_pong(server, port):
             connection.send(byte)
         os._exit(0)
     times = []
-    with socket.create_connection(("127.0.0.1", port)) as connection:
+    with where.run(socket.create_connection, address) as connection:
+        connection.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
         end = time.monotonic() + SECONDS - 2
         while (start := time.monotonic()) < end:
             connection.send(b"x")
@@ -72,39 +76,71 @@ def ping_pong(server, port):
     return ", ".join(f"{name} {times[int(len(times) * at)]:.0f}" for name, at in shares.items())
 
 
-def measure_rate(label, streams, processes=1, **options):
+def lateness(link):
+    stats = link.do("stats")
+    return f"late p99 {stats['late_p99_us']:.0f} µs, max {stats['late_max_us']:.0f}"
+
+
+def measure_rate(label, streams, processes=1, packets=None, **options):
     """iperf3 has one thread, so it takes several processes to find the emulator's limit."""
+    ends = Ends(packets)
     with contextlib.ExitStack() as stack:
-        targets = [("bulk", stack.enter_context(iperf_server())) for _ in range(processes)]
-        link = stack.enter_context(Emulator(targets, **options))
-        clients = [iperf_client(port, "-P", str(streams), "-l", "64K") for port in link.ports]
+        servers = [stack.enter_context(iperf_server(ends.target)) for _ in range(processes)]
+        link = stack.enter_context(Emulator([("bulk", port) for port in servers], ends, **options))
+        flags = ["-P", str(streams), "-l", "64K"]
+        clients = [iperf_client(ends.client, link.host, port, *flags) for port in link.ports]
+        time.sleep(0.5)
+        began = time.monotonic_ns()
         gbit = sum(map(received_gbit, clients))
-        print(f"  {label}: {gbit:.3f} Gbit, late p99 {link.do('stats')['late_p99_us']:.0f} µs")
+        own = link.do("stats", windows=[[began + SECOND // 2, began + SECOND * 5 // 2]])
+        own_gbit = own["window_bytes"] * 8 / (2 * SECOND)
+        print(f"  {label}: {gbit:.3f} Gbit, {own_gbit:.3f} by its own count; {lateness(link)}")
 
 
-def measure_round_trip(label, load_gbit, **options):
-    with listener() as server, iperf_server() as bulk:
+def measure_round_trip(label, load_gbit=0, packets=None, dscp=0, **options):
+    ends = Ends(packets)
+    with listener(ends.target) as server, iperf_server(ends.target) as bulk:
         targets = [("urgent", server.getsockname()[1]), ("bulk", bulk)]
-        with Emulator(targets, **options) as link:
+        with Emulator(targets, ends, **options) as link:
             paced = ["-b", f"{load_gbit}G", "-l", "64K", "--pacing-timer", "20"]
-            load = iperf_client(link.ports[1], *paced) if load_gbit else None
+            load = load_gbit and iperf_client(ends.client, link.host, link.ports[1], *paced)
             time.sleep(0.3)
-            print(f"  {label}: {ping_pong(server, link.ports[0])} µs")
+            times = ping_pong(server, ends.client, (link.host, link.ports[0]), dscp)
+            print(f"  {label}: {times} µs; {lateness(link)}")
             if load:
                 load.communicate()
 
 
 def add_arguments(add):
+    add("--only", choices=("proxy", "packets"), help="measure one kind of link [both]")
     add("flags", nargs="*", help="for pageferry-link, after -- [--precise, and then none]")
 
 
 def run(arguments):
-    with listener() as server:
-        print(f"round trip with no link: {ping_pong(server, server.getsockname()[1])} µs")
-    for flags in [arguments.flags] if arguments.flags else [["--precise"], []]:
-        print("pageferry-link", *flags)
-        measure_round_trip("round trip, idle", 0, flags=flags)
-        measure_round_trip("round trip beside 15 Gbit", 15, flags=flags)
-        measure_rate("25 Gbit, 1 stream", 1, flags=flags)
-        measure_rate("25 Gbit, 56 streams", 14, processes=4, flags=flags)
-        measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, flags=flags)
+    here = Ends().target
+    with listener(here) as server:
+        print(f"round trip with no link: {ping_pong(server, here, server.getsockname())} µs")
+    if arguments.only != "packets":
+        for flags in [arguments.flags] if arguments.flags else [["--precise"], []]:
+            print("pageferry-link", *flags)
+            measure_both(flags=flags)
+    if arguments.only != "proxy":
+        measure_packets(arguments.flags or ["--precise", "--threads=5"])
+
+
+def measure_both(**options):
+    measure_round_trip("round trip, idle", **options)
+    measure_round_trip("round trip beside 15 Gbit", 15, **options)
+    measure_rate("25 Gbit, 1 stream", 1, **options)
+    measure_rate("25 Gbit, 56 streams", 14, processes=4, **options)
+    measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, **options)
+
+
+def measure_packets(flags):
+    print("pageferry-link", *flags, "packets")
+    measure_both(packets=[], flags=flags)
+    measure_rate("25 Gbit, 4 streams", 1, processes=4, packets=[], flags=flags)
+    measure_rate("0.1% loss, 1 stream", 1, packets=["--loss=0.001"], flags=flags)
+    tenants = ["--tenant-flows=4", "--priority=46"]
+    measure_round_trip("round trip beside 4 tenants", packets=tenants, flags=flags)
+    measure_round_trip("the same with priority", packets=tenants, dscp=46, flags=flags)
