@@ -1,6 +1,7 @@
 """Plays an episode with real processes. It judges nothing: it only keeps the record."""
 
 import contextlib
+import functools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -41,14 +42,17 @@ def play(episode, keep_logs=None):
 
 
 def _play_rounds(rig, episode, record):
-    hosts = [rig.host(name, start=False) for name in "ab"]
+    has_packets = episode.packets is not None
+    hosts = [rig.host(name, start=False, own_network=has_packets) for name in "ab"]
     for host in hosts:
         if episode.has_bystanders:
             host.config["metrics.listen"] = host.endpoint.address
         if episode.has_shortages:
             shortage.confine(host)
         host.start()
-    links = {host: rig.link(host, gbit=episode.gbit) for host in hosts}
+    packet_link = functools.partial(rig.packet_link, packets=episode.packets, seed=episode.seed)
+    join = packet_link if has_packets else rig.link
+    links = {host: join(host, gbit=episode.gbit) for host in hosts}
     victims = {host: Victim(host, record, episode.seed) for host in hosts}
     vms = [
         rig.vm(spec, seed=episode.seed + n, flags=flags)

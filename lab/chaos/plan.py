@@ -58,6 +58,8 @@ class Episode:
     rounds: list
     has_bystanders: bool = False
     has_shortages: bool = False
+    # The keys of a scenario's `packets`, if the links are of that kind.
+    packets: dict | None = None
 
     @property
     def migrations(self):
@@ -119,6 +121,18 @@ def draw_scarce_episode(seed):
     for spec, _ in episode.vms:
         spec["dirty_log"] = rng.random() < 0.5
     episode.has_shortages = True
+    return episode
+
+
+def draw_packet_episode(seed):
+    """That seed's episode on links of packets, which may be lossy, shallow or shared."""
+    episode, rng = draw_episode(seed), random.Random(f"packets {seed}")
+    episode.packets = {
+        "buffer": rng.choice(("128KiB", "1MiB", "4MiB")),
+        "loss": rng.choice((0, 0.0001, 0.001, 0.01)),
+        "tenant_flows": rng.choice((0, 0, 1, 4)),
+        "priority": rng.random() < 0.5,
+    }
     return episode
 
 

@@ -45,10 +45,11 @@ class Victim:
             meanwhile()
             self._spoil(disk)
             time.sleep(for_s)
+            usual = self.host.wrapper
             if disk == "full":
-                self.host.wrapper = on_a_full_disk(self._state)
+                self.host.wrapper = [*usual, *on_a_full_disk(self._state)]
             self.host.start()
-            self.host.wrapper = []
+            self.host.wrapper = usual
 
     def _spoil(self, disk):
         """An old disk is as it was at the kill before, or at the start."""
