@@ -68,7 +68,9 @@ pageferry_test(agent
     observing/recorder_test.cc
     observing/thread_names_test.cc
     migration/comparer_test.cc
+    migration/connection_test.cc
     migration/differ_test.cc
+    migration/fillers_test.cc
     migration/fingerprinter_test.cc
     migration/tags_test.cc
     dry_run/inquiry_test.cc

@@ -1,5 +1,7 @@
 #include "agent/sockets.h"
 
+#include <fmt/format.h>
+
 #include "agent/descriptor_store.h"
 
 namespace pageferry {
@@ -13,8 +15,12 @@ Result<Sockets> Sockets::open(const Config& config) {
   // Each name spells out all that was fixed when its socket was made.
   std::string vmms_name = "vmms " + local.vmm_socket.native();
   std::string api_name = "api " + local.api_socket.native();
-  std::string urgent_name = fmt::format("{} {}", urgent.to_string(), link.urgent_dscp);
-  std::string bulk_name = fmt::format("{} {}", bulk.to_string(), link.bulk_dscp);
+  auto name_of = [&](const Endpoint& endpoint, uint8_t dscp) {
+    return fmt::format("{} {} {}", endpoint.to_string(), dscp,
+                       fmt::join(link.congestion_control, ","));
+  };
+  std::string urgent_name = name_of(urgent, link.urgent_dscp);
+  std::string bulk_name = name_of(bulk, link.bulk_dscp);
   DescriptorStore store({vmms_name, api_name, urgent_name, bulk_name});
   auto kept = [&](const std::string& name, auto open, const auto&... settings) {
     auto listener = open(settings..., store.take(name));

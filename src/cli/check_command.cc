@@ -32,6 +32,13 @@ Findings examine(const Options& options) {
                            ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
                            : check_certificates(*config.tls)},
       {"agent", check_agent(client)}};
+  if (Result<TcpGrants> tcp = probe_tcp(config.link)) {
+    findings.emplace_back("congestion control", check_congestion_control(*tcp));
+    findings.emplace_back("retransmission", check_retransmission(*tcp));
+    findings.emplace_back("socket buffers", check_buffers(*tcp));
+  } else {
+    findings.emplace_back("network", Finding{kProblem, tcp.error().message});
+  }
   if (config.threads.realtime) {
     findings.emplace_back("real-time priority", check_realtime());
     findings.emplace_back("idle cores", check_idle_cores());

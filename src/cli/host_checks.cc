@@ -1,7 +1,11 @@
 #include "cli/host_checks.h"
 
+#include <linux/capability.h>
 #include <openssl/pem.h>
 #include <sched.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -70,6 +74,37 @@ Finding check_idle_cores() {
   if (CpuLatencyRequest::begin(1s)) return {kOk, "this user may keep them from sleeping deeply"};
   return {kWarning, "they may sleep deeply, and waking them slows every fault",
           fmt::format("let the agent's user write to {}", CpuLatencyRequest::kDevice)};
+}
+
+Result<TcpGrants> probe_tcp(const Config::Link& link) {
+  auto try_it = [&]() -> Result<TcpGrants> {
+    __user_cap_header_struct this_thread{.version = _LINUX_CAPABILITY_VERSION_3};
+    __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3] = {};
+    ::syscall(SYS_capset, &this_thread, none);
+    return read_grants(PF_TRY(open_tcp_socket(AF_INET, link.tcp(Channel::kUrgent))));
+  };
+  return std::async(std::launch::async, try_it).get();
+}
+
+Finding check_congestion_control(const TcpGrants& grants) {
+  if (grants.bears_loss()) return {kOk, "lanes may use " + grants.congestion_control};
+  return {kWarning,
+          fmt::format("lanes get {}, which slows faults greatly wherever packets are lost",
+                      grants.congestion_control),
+          "load the module tcp_bbr, and have bbr in net.ipv4.tcp_allowed_congestion_control and "
+          "first in link.congestion_control"};
+}
+
+Finding check_retransmission(const TcpGrants& grants) {
+  if (grants.short_timer) return {kOk, "lanes may shorten TCP's timer"};
+  return {kWarning, "TCP waits 200 ms when a whole window is lost, and that lane then reconnects",
+          "run Linux 6.15 or later, or give the route to the other hosts `rto_min 60ms`"};
+}
+
+Finding check_buffers(const TcpGrants& grants) {
+  if (grants.large_buffers) return {kOk, "lanes may have 4 MiB each way from their start"};
+  return {kWarning, "they start small, so lanes take longer to reach their rate",
+          "raise net.core.rmem_max and net.core.wmem_max to 4194304"};
 }
 
 Finding check_huge_pages(const std::filesystem::path& pools) {

@@ -21,6 +21,11 @@ Finding check_kernel();
 Finding check_userfaultfd();
 Finding check_realtime();
 Finding check_idle_cores();
+// What lanes get from TCP without CAP_NET_ADMIN, which the packaged agent does not have.
+Result<TcpGrants> probe_tcp(const Config::Link& link);
+Finding check_congestion_control(const TcpGrants& grants);
+Finding check_retransmission(const TcpGrants& grants);
+Finding check_buffers(const TcpGrants& grants);
 // `pools` is laid out as /sys/kernel/mm/hugepages is.
 Finding check_huge_pages(const std::filesystem::path& pools);
 Finding check_certificates(const TlsFiles& tls);

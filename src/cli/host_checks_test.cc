@@ -19,6 +19,15 @@ TEST(HostChecks, ReservedHugePagesAreNotFree) {
   EXPECT_EQ(check_huge_pages(pools.path()).level, kWarning);
 }
 
+TEST(HostChecks, WarnsOfACongestionControlThatCannotBearLoss) {
+  Config::Link link;
+  link.congestion_control = {"nonesuch", "reno"};  // Reno is open to every user.
+  Finding finding = check_congestion_control(probe_tcp(link).value());
+  EXPECT_EQ(finding.level, kWarning);
+  EXPECT_THAT(finding.detail, testing::HasSubstr("reno"));
+  EXPECT_THAT(finding.remedy, testing::HasSubstr("tcp_allowed_congestion_control"));
+}
+
 TEST(HostChecks, WarnsOfCertificatesBeforeTheyExpire) {
   ScratchDir dir;
   auto check = [&](const std::string& host) {

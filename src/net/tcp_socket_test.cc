@@ -14,8 +14,9 @@ int option(int socket, int level, int name) {
 }
 
 TEST(TcpSocket, BothEndsHaveALanesOptions) {
-  Listener listener = listen_on_loopback({.dscp = 46});
-  Stream client = must(Stream::connect(listener.endpoint(), {.dscp = 46}, nullptr, ""));
+  TcpOptions options{.dscp = 46, .congestion_control = {"nonesuch", "reno", "cubic"}};
+  Listener listener = listen_on_loopback(options);
+  Stream client = must(Stream::connect(listener.endpoint(), options, nullptr, ""));
   Fd server = accept_one(listener);
   for (int socket : {client.poll_request().fd, server.get()}) {
     EXPECT_EQ(option(socket, IPPROTO_IP, IP_TOS) >> 2, 46);
@@ -23,6 +24,18 @@ TEST(TcpSocket, BothEndsHaveALanesOptions) {
     EXPECT_EQ(option(socket, SOL_SOCKET, SO_BUF_LOCK), 0);
     EXPECT_GE(option(socket, SOL_SOCKET, SO_RCVBUF), 400'000);
   }
+  EXPECT_EQ(read_grants(server).congestion_control, "reno");
+}
+
+TEST(TcpSocket, TheTimerIsShortButLongerThanAnIdleWindowMustLast) {
+  constexpr int kRtoMin = 45;
+  Fd socket =
+      must(open_tcp_socket(AF_INET, {.congestion_control = {"reno"}, .longest_idle = 50ms}));
+  int timer_us = option(socket.get(), IPPROTO_TCP, kRtoMin);
+  if (timer_us < 0) GTEST_SKIP() << "this kernel has no TCP_RTO_MIN_US";
+  EXPECT_GT(timer_us, 50'000);
+  EXPECT_LT(timer_us, 100'000);
+  EXPECT_TRUE(read_grants(socket).short_timer);
 }
 
 TEST(Listener, DoesNotWaitForAConnection) { EXPECT_FALSE(must(listen_on_loopback().accept())); }
