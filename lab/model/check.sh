@@ -11,22 +11,26 @@ trap 'rm -rf "$SCRATCH"' EXIT
 search() {
   mkdir "$SCRATCH/$1"
   cd "$SCRATCH/$1"
-  spin "-D$1" -a "$MODEL"
+  local macros=("-D$1")
+  [[ $1 != BUG_MANAGED_* ]] || macros+=(-DMANAGED)
+  spin "${macros[@]}" -a "$MODEL"
   gcc -O2 -w -DNP -DNOREDUCE -o pan pan.c
   ./pan -l -m100000 -w24 >log
 }
 
 mapfile -t bugs < <(grep -ow 'BUG_[A-Z_]\+' "$MODEL" | sort -u)
-for macro in SOUND "${bugs[@]}"; do search "$macro" & done
+for macro in SOUND MANAGED "${bugs[@]}"; do search "$macro" & done
 wait
 
-log=$SCRATCH/SOUND/log
-if ! grep -q 'errors: 0$' "$log" || grep -qE 'too small|not completed' "$log"; then
-  cat "$log"
-  echo "model: the handover is not proved; lab/model/README.md says how to see why" >&2
-  exit 1
-fi
-echo "the handover holds:$(grep -o ' [0-9]* states, stored' "$log")"
+for sound in SOUND MANAGED; do
+  log=$SCRATCH/$sound/log
+  if ! grep -q 'errors: 0$' "$log" || grep -qE 'too small|not completed' "$log"; then
+    cat "$log"
+    echo "model: the handover is not proved with $sound; lab/model/README.md says how to see why" >&2
+    exit 1
+  fi
+  echo "the handover holds with $sound:$(grep -o ' [0-9.e+]* states, stored' "$log")"
+done
 for bug in "${bugs[@]}"; do
   if ! finding=$(grep -m1 -o 'assertion violated.*' "$SCRATCH/$bug/log"); then
     echo "model: $bug was not found" >&2

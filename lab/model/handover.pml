@@ -49,6 +49,21 @@ byte s_said, d_said[ATTEMPTS + 1];
 /* An operator has given the VM up. */
 bool abandoned;
 
+/*
+ * With -DMANAGED the VM has a manager, such as libvirt, which cannot be relied on to want it in only
+ * one place. The offer is in the source's ledger. An agent hears a claim from its VMM, again and again.
+ */
+#ifdef MANAGED
+#define is_managed true
+#else
+#define is_managed false
+#endif
+bool s_offered, s_claimed;
+bool wants_at_source, wants_at_destination;
+bool is_alone; /* The source will never hear from the destination again. */
+#define OFFERED PAUSING /* Its place in s_said, where that stage is not needed. */
+#define CLAIMED PAUSING /* And in d_said. */
+
 /* ---- The source ---- */
 
 /* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
@@ -69,7 +84,19 @@ bool abandoned;
 #ifdef BUG_SOURCE_TIMES_OUT
 #define s_may_give_up (s_stage <= HANDED_OVER)
 #else
-#define s_may_give_up (s_stage < HANDED_OVER)
+#define s_may_give_up (s_stage < HANDED_OVER && !s_offered)
+#endif
+
+#ifdef BUG_MANAGED_NEEDS_NO_CLAIM
+#define s_may_hand_over (!is_managed || s_offered)
+#else
+#define s_may_hand_over (!is_managed || (s_offered && s_claimed))
+#endif
+
+#ifdef BUG_MANAGED_KEEPS_AFTER_HANDOVER
+#define s_may_keep (s_stage <= HANDED_OVER && !s_vmm_gone)
+#else
+#define s_may_keep (s_stage < HANDED_OVER && !s_vmm_gone)
 #endif
 
 #ifdef BUG_STATE_NOT_SAVED_AGAIN
@@ -111,13 +138,13 @@ inline follow_peer(b, stage) {
 }
 
 #define s_hears(b, stage) \
-  :: d_step { s_held && said(d_said[b], stage) && is_ours(b) && \
+  :: d_step { s_held && !is_alone && said(d_said[b], stage) && is_ours(b) && \
               stage > s_peer_stage && !has_ended(s_peer_stage) -> follow_peer(b, stage) }
 
 #define s_hears_attempt(b) \
   s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
   s_hears(b, STAYED) s_hears(b, LOST) \
-  :: d_step { s_held && d_asks_to_keep[b] && is_ours(b) && s_may_cancel -> \
+  :: d_step { s_held && !is_alone && d_asks_to_keep[b] && is_ours(b) && s_may_cancel -> \
               assert(cancel_is_safe); s_advance(STAYED) }
 
 active proctype source() {
@@ -135,7 +162,15 @@ end:
   :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED &&
               !said(s_said, HANDED_OVER) -> say(s_said, HANDED_OVER) }
 #else
-  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED -> s_advance(HANDED_OVER) }
+  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && s_may_hand_over ->
+              assert(!is_managed || wants_at_destination); s_advance(HANDED_OVER) }
+#endif
+#ifdef MANAGED
+  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && !s_offered -> s_offered = true }
+  :: d_step { s_held && s_offered && !said(s_said, OFFERED) -> say(s_said, OFFERED) }
+  :: d_step { s_held && s_attempt != 0 && said(d_said[s_attempt], CLAIMED) && !s_claimed ->
+              s_claimed = true }
+  :: d_step { s_held && s_vmm && wants_at_source && s_may_keep -> s_advance(STAYED) }
 #endif
   :: d_step { s_held && stays_at_source(s_stage) && s_vmm && !s_running ->
               assert(!ran_at_destination); s_running = true }
@@ -212,6 +247,13 @@ end:
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
               d_running[b] = true; ran_at_destination = true }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
+#ifdef MANAGED
+  /* A manager that has not given up claims what is offered. */
+  :: d_step { d_held[b] && d_vmm[b] && d_stage[b] == PAUSED && d_hears(b, OFFERED) &&
+              !wants_at_source && !wants_at_destination -> wants_at_destination = true }
+  :: d_step { d_held[b] && d_vmm[b] && d_stage[b] == PAUSED && wants_at_destination &&
+              !said(d_said[b], CLAIMED) -> say(d_said[b], CLAIMED) }
+#endif
   d_follows(b, STAYED)
   d_follows(b, LOST)
   :: d_step { d_held[b] && !d_vmm[b] && !has_ended(d_stage[b]) -> d_give_up(b) }
@@ -252,7 +294,11 @@ progress:
   :: d_step { s_held && s_may_give_up -> s_advance((s_vmm_gone -> LOST : STAYED)) }
   :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
-  :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0 }
+  :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
+              s_claimed = false }
+#ifdef MANAGED
+  :: d_step { wants_at_source = true }
+#endif
   /* For each attempt: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
   d_suffers(1)
   d_suffers(2)
@@ -263,9 +309,13 @@ progress:
               disk_stage = LOST; abandoned = true }
   /* What was under way is lost, so recovery rests on what each side repeats. */
   :: atomic { can_live -> s_said = 0; d_said[1] = 0; d_said[2] = 0; break }
+#ifdef MANAGED
+  /* Until it has claimed the VM, a manager gets it back with no help from the other host, ever. */
+  :: atomic { s_vmm && !wants_at_destination -> wants_at_source = true; is_alone = true; break }
+#endif
   od;
   timeout ->
-  assert(runners == 1 || !can_live)
+  assert((is_alone -> s_running : runners == 1 || !can_live))
 }
 
 active proctype watch() {

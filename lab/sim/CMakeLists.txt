@@ -1,5 +1,5 @@
 add_library(sim OBJECT
-  arriving_vm.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc migration.cc mishaps.cc
+  arriving_vm.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc manager.cc migration.cc mishaps.cc
   network.cc pace.cc plan.cc run.cc scenario.cc threads.cc timeline.cc vcpus.cc vmm.cc
   vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
@@ -25,6 +25,7 @@ else()
   add_test(NAME sim_reports_out_of_turn COMMAND pageferry-sim --seed 1219602)
   add_test(NAME sim_small_frames_on_a_slow_link COMMAND pageferry-sim --seed 2253328)
   add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
+  add_test(NAME sim_managers COMMAND pageferry-sim --family managers --seeds 2000)
   foreach(name database-2m logged-database-2m)
     add_test(NAME sim_scenario_${name} COMMAND pageferry-sim --memory 1GiB
              --scenario ${PROJECT_SOURCE_DIR}/lab/scenarios/${name}.json)

@@ -70,6 +70,7 @@ bool Host::migrate(Vmm& vmm) {
                                    .peer = std::string_view("destination"),
                                    .started = now(),
                                    .lend_pages = guest.plan().lend_pages,
+.ticket = {guest.plan().manager ? 1U : 0U},
                                    .fixed_passes = guest.plan().passes,
                                    .cap = guest.plan().cap});
   vmm.begin(file, [](const Result<>&) {});
@@ -234,7 +235,8 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Connection>& connection,
                                    .attempt = {world_.dice.between(1, 999'999'999)},
                                    .peer = std::string_view(peer),
                                    .started = now(),
-                                   .lend_pages = hello.lend_pages});
+                                   .lend_pages = hello.lend_pages,
+.ticket = hello.ticket});
   return hand_to(run<Incoming>(guest, file, nullptr));
 }
 

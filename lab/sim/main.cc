@@ -168,9 +168,10 @@ int main(int argc, char** argv) {
   const std::map<std::string, Family> families = {{"mishaps", Family::kMishaps},
                                                   {"sources", Family::kSources},
                                                   {"hiccups", Family::kHiccups},
-                                                  {"latecomers", Family::kLatecomers}};
+                                                  {"latecomers", Family::kLatecomers},
+{"managers", Family::kManagers}};
   app.add_option("--family", options.family,
-                 "What the seeds draw: mishaps, sources, hiccups or latecomers")
+                 "What the seeds draw: mishaps, sources, hiccups, latecomers or managers")
       ->transform(CLI::CheckedTransformer(families).description(""));
   app.add_flag("--figures", options.figures, "Print how each run used the link");
   app.add_flag("--trace", options.trace, "Print all that happens");

@@ -65,6 +65,7 @@ void Run::strike(const Mishap& mishap) {
       for (Vmm* vmm : host.vmms_of(guest)) vmm->hang(until);
       return;
     case kSwitchOver:
+      if (const auto& manager = fates_[mishap.vm].manager) return manager->start_postcopy();
       for (Migration* migration : hosts_[0].migrations_of(guest)) {
         if (hosts_[0].takes_orders()) std::ignore = migration->driver().switch_over();
         migration->note_stage();
@@ -145,6 +146,7 @@ void Run::destroy(Host& host) {
 }
 
 void Run::cancel(size_t vm, Role side) {
+  if (fates_[vm].manager) return desert(vm);
   Host& host = host_of(vm, side);
   if (!host.takes_orders()) return;
   Fate& fate = fates_[vm];
@@ -169,6 +171,16 @@ void Run::cancel(size_t vm, Role side) {
                    fate.source->ledger()->open().record().attempt == migration->record().attempt);
     fate.cancelled |= result && chosen;
   }
+}
+
+// The manager wants the VM back at the source. It may kill the destination first, unless it has told
+// that to run the VM.
+void Run::desert(size_t vm) {
+  Fate& fate = fates_[vm];
+  fate.may_stay = true;
+  fate.manager->give_up();
+  bool kills = !fate.source->alive() || world_.dice.one_in(2);
+  if (kills && !fate.manager->has_claimed()) kill_vmm(vm, Role::kDestination);
 }
 
 void Run::abandon(size_t vm, Role side) {

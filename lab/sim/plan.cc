@@ -217,6 +217,25 @@ void add_logs_and_shortages(Dice dice, Plan& plan) {
   }
 }
 
+// Half of the mishaps strike between the pause and the handover, which a manager makes long.
+void add_managers(Dice dice, Plan& plan) {
+  for (VmPlan& vm : plan.vms) {
+    bool allows_postcopy = dice.one_in(2);
+    vm.manager = {allows_postcopy, allows_postcopy && dice.one_in(2)};
+    vm.cap = Cap::without_postcopy(dice.one_in(3));
+    vm.passes = -1;
+  }
+  while (dice.one_in(2)) {
+    Mishap::Kind kind = dice.pick({kCancel, kSwitchOver, kSwitchOver});
+    plan.mishaps.push_back(draw_mishap(dice, kind, plan.vms.size()));
+  }
+  for (Mishap& mishap : plan.mishaps) {
+    if (mishap.kind == kSwitchOver || dice.one_in(2)) continue;
+    mishap.stage = Stage::kPaused;
+    mishap.calls = dice.spread(1, 500) - 1;
+  }
+}
+
 }  // namespace
 
 Plan draw_plan(Family family, uint64_t seed) {
@@ -225,6 +244,12 @@ Plan draw_plan(Family family, uint64_t seed) {
   if (family == Family::kSources) draw_sources(dice, plan);
   if (family == Family::kHiccups) draw_hiccups(dice, plan);
   if (family == Family::kLatecomers) draw_latecomers(dice, plan);
+  if (family == Family::kManagers) {
+    draw_storm(dice, plan);
+    add_logs_and_shortages(Dice(guest::derive(seed, 80)), plan);
+    add_patches(Dice(guest::derive(seed, 90)), plan);
+    add_managers(Dice(guest::derive(seed, 100)), plan);
+  }
   if (family != Family::kMishaps) return plan;
 
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);

@@ -11,6 +11,11 @@
 
 namespace pageferry::sim {
 
+struct ManagerPlan {
+  bool allows_postcopy = false;
+  bool early_postcopy = false;  // The host's setting, where it is allowed.
+};
+
 struct VmPlan {
   std::vector<RegionShape> shapes;
   size_t from = 0;  // The host that it starts on,
@@ -32,6 +37,7 @@ struct VmPlan {
   std::optional<guest::Workload> workload;
   Cap cap;
   Throttling throttling = Throttling::kWriters;
+  std::optional<ManagerPlan> manager;
 };
 
 struct Mishap {
@@ -105,9 +111,9 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The first draws anything. The others aim at the link: several hosts that send to one, a noisy
+// The first draws anything, and the last does so for VMs that have a manager. The others aim at the link: several hosts that send to one, a noisy
 // machine, and migrations that first see their path through a queue.
-enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers };
+enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers, kManagers };
 
 // The number of a source host. Host 1 is a destination.
 inline size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }

@@ -114,3 +114,10 @@ plant(mismatch_taken_for_delivered "right memory|it ends|fault service" transfer
       "table_.release_part(piece, mismatch.blocks)" "")
 plant(patch_of_a_lost_block "no write after sealing" driver/receive_lane.cc
       "(writable[i] & block.mask()) != 0" "true")
+plant(handover_unclaimed "source stays whole" handover/source_handover.cc
+      "is_offered() && claimed_" "is_offered()" 1 3 --family managers)
+plant(kept_after_handover "one runner" handover/source_handover.cc
+      "if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled"
+      "if (!has_ended(stage()) && !vmm_gone_) ledger_.advance(kCancelled" 1 3 --family managers)
+plant(postcopy_unasked "no postcopy unasked" migration/source.cc
+      "if (!may_use_postcopy()) return kNever" "" 1 3 --family managers)

@@ -23,6 +23,11 @@ Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
   for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
     Guest& guest = guests_.emplace_back(world_, vm);
     fates_[vm].source = &host_of(vm, Role::kSource).launch(guest, Role::kSource);
+    if (guest.plan().manager) {
+      fates_[vm].manager = std::make_unique<Manager>(world_, guest, host_of(vm, Role::kSource),
+                                                     host_of(vm, Role::kDestination));
+      patience_ += 10s;
+    }
     patience_ += 10 * plan.rate.time_for(guest.layout().bytes());
     world_.timeline.after(guest.plan().start, [this, vm] { start(vm); });
   }
@@ -73,6 +78,9 @@ void Run::watch() {
     if (has_settled(vm)) continue;
     over_ = false;
     if ((has_lost_a_ledger(vm) || has_nowhere_to_run(vm)) && healthy > 2s) call_operator(vm);
+    const Fate& fate = fates_[vm];
+    if (fate.manager && (fate.destination_destroyed || fate.vmm_killed[kAtSource]) && healthy > 2s)
+      desert(vm);
     timeline.require(
         healthy < patience_, "it ends", "VM {} is {} at the source and {} at the destination", vm,
         name_of(fates_[vm].furthest[kAtSource]), name_of(fates_[vm].furthest[kAtDestination]));
@@ -111,6 +119,15 @@ bool Run::has_nowhere_to_run(size_t vm) {
                              &Vmm::has_failed_to_load);
 }
 
+// A pause that has to bring all memory yields to other VMs' faults, and one of those can outlast it.
+bool Run::can_be_starved(size_t vm) const {
+  const Plan& plan = world_.plan;
+  return plan.rate.time_for(kGiB) > plan.settings.pause_timeout &&
+         std::ranges::any_of(guests_, [&](const Guest& other) {
+           return other.number() != vm && other.layout().has_pages_of(kGiB);
+         });
+}
+
 void Run::call_operator(size_t vm) {
   for (Role side : {Role::kSource, Role::kDestination}) {
     bool waiting = false;
@@ -139,8 +156,18 @@ void Run::judge(size_t vm, Tally& tally) {
   // Short outages must not even end the migration. Long ones may, before the handover.
   bool may_stay =
       fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
+  may_stay |= fate.manager && can_be_starved(vm);
   may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
 
+  // Whatever has befallen the destination or the link.
+  if (fate.manager && !fate.manager->has_claimed()) {
+    timeline.require(
+        runner == fate.source || !fate.source->alive() || fate.source->has_failed_to_resume(),
+        "source stays whole", "VM {} was never claimed, and does not run at the source", vm);
+    timeline.require(fate.source->alive() || fate.vmm_killed[kAtSource] ||
+                         host_of(vm, Role::kSource).destroyed(),
+                     "source stays whole", "VM {} was never claimed, and is lost", vm);
+  }
   if (runner == nullptr || runner->ending() == PAGEFERRY_DISCARDED) {
     timeline.require(may_be_lost, "one runner", "VM {} runs nowhere", vm);
     ++tally.lost;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/host.h"
+#include "sim/manager.h"
 
 namespace pageferry::sim {
 
@@ -33,6 +33,7 @@ class Run {
   // What has befallen one VM, and so what may become of it.
   struct Fate {
     Vmm* source = nullptr;
+    std::unique_ptr<Manager> manager;
     bool started = false;
     std::array<Stage, 2> furthest{};  // By role.
     bool may_stay = false;
@@ -61,6 +62,7 @@ class Run {
   void kill_vmm(size_t vm, Role side);
   void destroy(Host& host);
   void cancel(size_t vm, Role side);
+  void desert(size_t vm);
   void abandon(size_t vm, Role side);
   bool take_over(size_t vm);
 
@@ -68,6 +70,7 @@ class Run {
   bool has_settled(size_t vm);
   bool has_lost_a_ledger(size_t vm) const;
   bool has_nowhere_to_run(size_t vm);
+  bool can_be_starved(size_t vm) const;
   void call_operator(size_t vm);
   void judge(size_t vm, Tally& tally);
 

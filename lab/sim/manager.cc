@@ -1,0 +1,65 @@
+#include "sim/manager.h"
+
+namespace pageferry::sim {
+
+using enum Terms::Postcopy;
+
+Manager::Manager(World& world, Guest& guest, Host& source, Host& destination)
+    : world_(world), guest_(guest), source_(source), destination_(destination) {
+  if (guest.plan().manager->early_postcopy) terms_.postcopy = kWhenItPays;
+  world_.timeline.after({}, [this] { steer(); });
+}
+
+void Manager::start_postcopy() {
+  if (guest_.plan().manager->allows_postcopy) terms_.postcopy = kNow;
+}
+
+void Manager::give_up() {
+  world_.timeline.trace("the manager of VM {} gives up", guest_.number());
+  terms_.wants_vm = true;
+}
+
+void Manager::steer() {
+  check();
+  Instant now = world_.timeline.now();
+  // Like OpenStack, it allows more downtime the longer precopy takes.
+  Duration most = 1s + 5 * world_.plan.rate.time_for(guest_.layout().bytes());
+  terms_.max_downtime = std::min(now.time_since_epoch(), most);
+  steer(source_, terms_);
+
+  for (Migration* migration : destination_.migrations_of(guest_)) {
+    if (claims_from_ != kNever || !destination_.takes_orders()) break;
+    if (migration->driver().summary().offer == wire::Offer::kNone) continue;
+    claims_from_ = now + world_.dice.spread(10us, world_.dice.one_in(10) ? 10s : 50ms);
+  }
+  has_claimed_ |= now >= claims_from_ && !terms_.wants_vm;
+  steer(destination_, {.wants_vm = has_claimed_});
+  world_.timeline.after(world_.dice.spread(100us, 50ms), [this] { steer(); });
+}
+
+void Manager::steer(Host& host, const Terms& terms) {
+  if (!host.takes_orders()) return;
+  for (Migration* migration : host.migrations_of(guest_)) {
+    if (migration->vmm() == nullptr || !migration->vmm()->alive()) continue;
+    migration->driver().steer(terms);
+    migration->note_stage();
+  }
+}
+
+void Manager::check() const {
+  for (const Migration* migration : source_.migrations_of(guest_)) {
+    const Record& record = migration->record();
+    world_.timeline.require(record.handed_over == kNever || has_claimed_, "source stays whole",
+                            "VM {} is handed over, and was never claimed", guest_.number());
+  }
+  const Vmm* runner = guest_.runner();
+  if (runner == nullptr || runner->role() == Role::kSource || terms_.postcopy != kForbidden) return;
+  const Layout& layout = guest_.layout();
+  Ledger ledger = runner->ledger()->open();
+  for (PageIndex page; page < layout.page_limit() && !has_ended(ledger.stage()); ++page) {
+    world_.timeline.require(!layout.contains(page) || ledger.is_sealed(page), "no postcopy unasked",
+                            "VM {} runs without page {}", guest_.number(), page.value);
+  }
+}
+
+}  // namespace pageferry::sim

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sim/host.h"
+
+namespace pageferry::sim {
+
+// libvirt, as the agents see it through the two VMMs of one VM. It repeats its orders at irregular
+// times, and claims the VM some while after it was offered. It may give up at any moment, also
+// after that, as libvirt does when one of its daemons dies.
+class Manager {
+ public:
+  // The VM's plan has a manager.
+  Manager(World& world, Guest& guest, Host& source, Host& destination);
+
+  // This does nothing unless postcopy is allowed.
+  void start_postcopy();
+  void give_up();
+  bool has_claimed() const { return has_claimed_; }
+
+ private:
+  void steer();
+  void steer(Host& host, const Terms& terms);
+  void check() const;
+
+  World& world_;
+  Guest& guest_;
+  Host& source_;
+  Host& destination_;
+  Terms terms_;  // The source's.
+  Instant claims_from_ = kNever;
+  bool has_claimed_ = false;
+};
+
+}  // namespace pageferry::sim
