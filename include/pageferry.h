@@ -153,6 +153,7 @@ typedef struct pageferry_figures {
   uint64_t memory_bytes;
   uint64_t transferred_bytes;
   uint64_t remaining_bytes;
+  uint64_t expected_downtime_ms; /* Without postcopy. 0 until the first pass has ended. */
   uint64_t passes;
   uint64_t bytes_per_second;
   uint64_t dirty_bytes_per_second;

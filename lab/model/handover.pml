@@ -287,7 +287,11 @@ end:
 #define can_live (!abandoned && s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
 
 init {
+#ifdef MANAGED
+  run destination(1); /* A manager starts one VMM, and no launcher starts another. */
+#else
   atomic { run destination(1); run destination(2) }
+#endif
 progress:
   do
   /* Timeouts and tasks that fail; cancel; abandon. */

@@ -70,7 +70,7 @@ bool Host::migrate(Vmm& vmm) {
                                    .peer = std::string_view("destination"),
                                    .started = now(),
                                    .lend_pages = guest.plan().lend_pages,
-.ticket = {guest.plan().manager ? 1U : 0U},
+                                   .ticket = {guest.plan().manager ? 1U : 0U},
                                    .fixed_passes = guest.plan().passes,
                                    .cap = guest.plan().cap});
   vmm.begin(file, [](const Result<>&) {});
@@ -236,7 +236,7 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Connection>& connection,
                                    .peer = std::string_view(peer),
                                    .started = now(),
                                    .lend_pages = hello.lend_pages,
-.ticket = hello.ticket});
+                                   .ticket = hello.ticket});
   return hand_to(run<Incoming>(guest, file, nullptr));
 }
 

@@ -169,7 +169,7 @@ int main(int argc, char** argv) {
                                                   {"sources", Family::kSources},
                                                   {"hiccups", Family::kHiccups},
                                                   {"latecomers", Family::kLatecomers},
-{"managers", Family::kManagers}};
+                                                  {"managers", Family::kManagers}};
   app.add_option("--family", options.family,
                  "What the seeds draw: mishaps, sources, hiccups, latecomers or managers")
       ->transform(CLI::CheckedTransformer(families).description(""));

@@ -173,8 +173,8 @@ void Run::cancel(size_t vm, Role side) {
   }
 }
 
-// The manager wants the VM back at the source. It may kill the destination first, unless it has told
-// that to run the VM.
+// The manager wants the VM back at the source. It may kill the destination first, unless it has
+// told that to run the VM.
 void Run::desert(size_t vm) {
   Fate& fate = fates_[vm];
   fate.may_stay = true;

@@ -119,7 +119,8 @@ bool Run::has_nowhere_to_run(size_t vm) {
                              &Vmm::has_failed_to_load);
 }
 
-// A pause that has to bring all memory yields to other VMs' faults, and one of those can outlast it.
+// A pause that has to bring all memory yields to other VMs' faults, and one of those can outlast
+// it.
 bool Run::can_be_starved(size_t vm) const {
   const Plan& plan = world_.plan;
   return plan.rate.time_for(kGiB) > plan.settings.pause_timeout &&

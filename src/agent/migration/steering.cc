@@ -23,6 +23,13 @@ uint64_t bytes_per_second(double gbit) {
   return static_cast<uint64_t>(Rate::gbit(gbit).bytes_per_second);
 }
 
+// Managers judge by this whether precopy converges, so it is what is dirty, and not what a pass has
+// yet to look at.
+uint64_t remaining_bytes(const Summary& summary) {
+  uint64_t unswept = summary.progress.remaining_bytes;
+  return summary.backlog && summary.record.passes > 1 ? summary.backlog->bytes : unswept;
+}
+
 uint64_t throttle_percent(const v1::Throttle& throttle) {
   return throttle.active() && throttle.has_cpu_percent() ? 100 - throttle.cpu_percent() : 0;
 }
@@ -52,7 +59,9 @@ vmm::Progress progress_of(const Summary& summary, const v1::Migration& status) {
           .with_postcopy = summary.offer == wire::Offer::kWithPostcopy,
           .figures = {.memory_bytes = status.memory_bytes(),
                       .transferred_bytes = status.transferred_bytes(),
-                      .remaining_bytes = status.remaining_bytes(),
+                      .remaining_bytes = remaining_bytes(summary),
+                      .expected_downtime_ms =
+                          summary.backlog ? static_cast<uint64_t>(summary.backlog->time / 1ms) : 0,
                       .passes = status.passes(),
                       .bytes_per_second = bytes_per_second(status.rate_gbit()),
                       .dirty_bytes_per_second = bytes_per_second(status.dirty_gbit()),

@@ -365,6 +365,8 @@ Summary Source::summary(Instant now) const {
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .offer = offer(),
+          .backlog =
+              !table_.frozen() && cap_.forecast() ? std::optional(passes_.backlog()) : std::nullopt,
           .progress = progress(),
           .faults = faults_,
           .lending = lending_,

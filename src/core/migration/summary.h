@@ -3,6 +3,7 @@
 #include <string>
 
 #include "core/handover/ledger.h"
+#include "core/transfer/backlog.h"
 #include "core/transfer/scan.h"
 
 namespace pageferry {
@@ -13,6 +14,7 @@ struct Summary {
   bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
   std::string waiting_for;
   wire::Offer offer = wire::Offer::kNone;
+  std::optional<Backlog> backlog;  // In precopy, from the end of its first pass.
   wire::Progress progress;
   wire::FaultTimes faults;
   std::optional<wire::LendingFigures> lending;

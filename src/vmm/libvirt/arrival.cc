@@ -68,8 +68,6 @@ void Arrival::handle_progress(const Progress& progress) {
   if (!std::exchange(offered_, true))
     show(progress.with_postcopy ? "postcopy-active" : "completed");
 
-  // For a domain that is to stay paused, libvirt waits for "completed" before it decides.
-  if (!claims_ && progress.figures.remaining_bytes == 0) show("completed");
   if (progress.phase != PAGEFERRY_PHASE_COMPLETED) return;
   domain_.log("the domain has arrived");
   end();

@@ -203,8 +203,8 @@ Json Departure::report() const {
   report["setup-time"] = (agreed_ - began_) / 1ms;
   if (is_completed) {
     report["downtime"] = (offered_ - std::min(stopped_, offered_)) / 1ms;
-  } else if (figures.bytes_per_second > 0) {
-    report["expected-downtime"] = figures.remaining_bytes * 1000 / figures.bytes_per_second;
+  } else if (figures.expected_downtime_ms > 0) {
+    report["expected-downtime"] = figures.expected_downtime_ms;
   }
   if (figures.throttle_percent > 0) report["cpu-throttle-percentage"] = figures.throttle_percent;
   report["ram"] = {{"total", figures.memory_bytes},
