@@ -32,7 +32,6 @@ Host::Agent::Agent(Host& host, Duration reattach_time)
                              .urgent_lanes = host.world_.plan.urgent_lanes,
                              .bulk_lanes = host.world_.plan.bulk_lanes,
                              .hash_threads = host.world_.plan.hash_threads,
-                             .long_first_pass = host.world_.plan.long_first_pass,
                              .reattached_by = host.now() + reattach_time}),
       history(host.disk_.back()) {}
 

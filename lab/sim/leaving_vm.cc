@@ -222,6 +222,15 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
     effort.spend(migration_);
   }
 
+  void probe(ChunkIndex first, std::span<Probe> into) const override {
+    for (ChunkIndex chunk = first; Probe& probe : into) {
+      uint64_t blocks = std::popcount(layout_.blocks(chunk));
+      probe = vmm_.memory()[chunk.value * kChunkBlocks + probe_place(chunk, blocks)];
+      ++chunk;
+    }
+    process_.work([&](const Costs& costs) -> Duration { return into.size() * costs.probe; });
+  }
+
   Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool /*vouches*/) override {
     return std::make_unique<Tracker>(migration_, vmm_);
   }

@@ -206,7 +206,7 @@ void add_patches(Dice dice, Plan& plan) {
 
 // Dirty logs and holes for some VMs, and the mishaps that come with a real kernel and VMM.
 void add_logs_and_shortages(Dice dice, Plan& plan) {
-  if (dice.one_in(2)) plan.long_first_pass = {};
+  if (dice.one_in(2)) plan.settings.long_first_pass = {};
   for (VmPlan& vm : plan.vms) {
     vm.dirty_log = dice.one_in(3);
     vm.hole_share = dice.pick({0.0, 0.0, 0.5, 0.99});

@@ -100,7 +100,6 @@ struct Plan {
   unsigned urgent_lanes = 4;
   unsigned bulk_lanes = 3;
   unsigned hash_threads = 8;
-  Duration long_first_pass = 1s;
   bool tls = true;
   bool punctual = true;     // No thread is ever held up, so promises about time apply.
   bool saturating = false;  // There is always data to send, so the link has to be busy.

@@ -42,6 +42,8 @@ struct Rate {
     return static_cast<uint64_t>(to_seconds(time) * bytes_per_second);
   }
   constexpr Rate operator*(double factor) const { return {bytes_per_second * factor}; }
+  constexpr Rate operator+(Rate other) const { return {bytes_per_second + other.bytes_per_second}; }
+  constexpr Rate operator-(Rate other) const { return {bytes_per_second - other.bytes_per_second}; }
   auto operator<=>(const Rate&) const = default;
 };
 

@@ -32,9 +32,11 @@ pageferry_library(core
     transfer/postcopy_cap.cc
     transfer/read_ahead.cc
     transfer/receiver.cc
+    transfer/rewrites.cc
     transfer/sender.cc
     transfer/switchover.cc
     transfer/tag_queue.cc
+    transfer/write_sampler.cc
   LINKS pf_base pf_wire)
 
 pageferry_test(core
@@ -63,6 +65,8 @@ pageferry_test(core
     transfer/pending_faults_test.cc
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
+    transfer/rewrites_test.cc
     transfer/sender_test.cc
     transfer/switchover_test.cc
-    transfer/tag_queue_test.cc)
+    transfer/tag_queue_test.cc
+    transfer/write_sampler_test.cc)

@@ -11,6 +11,7 @@ namespace pageferry {
 struct Settings {
   Duration silence = 250ms;
   Duration max_blackout = 30ms;
+  Duration long_first_pass = 1s;
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;
   uint64_t tag_memory = 192 * kMiB;

@@ -23,7 +23,6 @@ class Host {
     unsigned urgent_lanes = 0;
     unsigned bulk_lanes = 0;
     unsigned hash_threads = 0;
-    Duration long_first_pass{};
     Instant reattached_by;  // Until then, the VMMs of an earlier agent may yet come back.
   };
 

@@ -27,8 +27,35 @@ void Outgoing::run() {
           [this, lane = LaneId::of(channel, index)] { SendLane(lane_context_, lane).run(); });
     }
   }
+  lanes->spawn([this] { sample(); });
   do_tasks();
+  sampler_event_->notify();
   throttler_.reset();
+}
+
+// This has a thread of ordinary priority, since a round over a large VM would hold scans up.
+void Outgoing::sample() {
+  auto is_wanted = [&] { return !core_.stopped() && core_.lock()->wants_samples(); };
+  auto rest = [&](Duration round) { sampler_event_->wait(now() + WriteSampler::rest_after(round)); };
+  while (is_wanted() && core_.lock()->stage() < Stage::kCopying) rest({});
+  if (!is_wanted()) return;
+
+  WriteSampler sampler(layout_);
+  std::vector<Probe> probes;
+  for (Instant began = now(); is_wanted();) {
+    if (std::optional<ChunkRange> chunks = sampler.next()) {
+      std::shared_ptr<LeavingVm> vm = lane_context_.vm.load();
+      if (!vm) return;
+      probes.resize(chunks->size());
+      vm->probe(chunks->first, probes);
+      Sightings seen = sampler.handle_probes(probes);
+      core_.lock()->handle_sightings(seen);
+    } else {
+      core_.lock()->handle_sampling_round(now());
+      rest(now() - began);
+      began = now();
+    }
+  }
 }
 
 // The task thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
@@ -65,7 +92,7 @@ void Outgoing::prepare() {
   if (*result) {
     result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
-  log_is_put_off_ = logs && first_pass_needs_no_log();
+  log_is_put_off_ = logs && core_.lock()->log_can_wait();
   if (log_is_put_off_)
     core_.lock()->handle_tracking(Tracking::kComparing,
                                   "the dirty log comes on with the second pass");
@@ -75,14 +102,6 @@ void Outgoing::prepare() {
   }
   if (result && *result) result = map_memory();
   if (result) core_.lock()->handle_prepared(*result, now());
-}
-
-// The log slows the guest, and the first pass is most of precopy. Without a log of it, the second
-// pass has to compare all memory, but it does so while it sends. That takes huge pages, which are
-// quick to read, and a second pass, which an operator may have ruled out.
-bool Outgoing::first_pass_needs_no_log() const {
-  return lane_context_.record.fixed_passes < 0 && !layout_.has_pages_of(kBlockBytes) &&
-         host_.options.rate.time_for(layout_.bytes()) > host_.options.long_first_pass;
 }
 
 // Small pages are read from their file, so only the scanner has to map those.
@@ -142,7 +161,7 @@ void Outgoing::scan() {
   std::optional<Result<>> ready = Result<>();
   if (log_is_put_off_ && scan->last) {
     ready = fail("the VM was paused before a second pass had turned the log on");
-  } else if (log_is_put_off_ && record().passes > 0) {
+  } else if (log_is_put_off_ && !core_.lock()->log_can_wait()) {
     ready = start_log(Task::kScan);
   }
   if (ready && *ready && log_) ready = collect_log(*scan, Task::kScan);
@@ -154,24 +173,17 @@ void Outgoing::scan() {
 }
 
 // While a short pass drains, the log is collected for the start of the next, or the link would wait
-// for the VMM. A failure is met again there. Nothing can be sampled now, since lanes are at work.
+// for the VMM. A failure is met again there.
 void Outgoing::collect_ahead() {
   Scan next{layout_.window({})};
-  std::optional<ChunkRange> chunks = log_->to_collect(next);
-  if (!chunks) return;
-  {
-    auto core = core_.lock();
-    bool would_sample = !core->has_set_aside() && !core->rewritten(*chunks).empty();
-    if (!core->has_short_passes() || would_sample) return;
-  }
-  std::ignore = collect_log(next, Task::kNone);
+  if (core_.lock()->has_short_passes()) std::ignore = collect_log(next, Task::kNone);
 }
 
 // With the VM's state in hand we no longer need its VMM, so we do not wait long for it.
 std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
   std::optional<ChunkRange> chunks = log_->to_collect(scan);
   if (!chunks) return Result<>();
-  if (!scan.last) spare_rewritten(*chunks);
+  if (!scan.last) log_->spare(core_.lock()->to_spare(*chunks));
   Instant deadline =
       scan.last ? now() + std::min(kLastCollection, host_.options.settings.pause_timeout / 4)
                 : kNever;
@@ -179,27 +191,6 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");
-}
-
-// Each block that is collected traps at its next write. A writer that cycles through memory would
-// trap on every block, and fall behind, though that memory is left for postcopy in any case. So it
-// is not collected, and where the log cannot tell us that it is rewritten, a sample has to.
-void Outgoing::spare_rewritten(ChunkRange chunks) {
-  if (!core_.lock()->may_spare_writers()) return;
-  std::vector<ChunkIndex> stretches = core_.lock()->rewritten(chunks);
-  bool unlogged = record().passes == 1 && first_pass_needs_no_log();
-  for (ChunkIndex at = chunks.first; unlogged && at < chunks.limit; at = at + kStretchChunks) {
-    stretches.push_back(at);
-  }
-  bool unsure = !core_.lock()->has_set_aside();
-  if (unsure && !stretches.empty() && !reader_) reader_ = vm_->make_reader();
-  for (ChunkIndex stretch : stretches) {
-    if (!unsure || seems_rewritten(*reader_, layout_, stretch)) {
-      log_->spare(stretch);
-    } else if (!unlogged) {
-      core_.lock()->handle_not_rewritten(stretch);
-    }
-  }
 }
 
 Result<Findings> Outgoing::find_written(const Scan& scan) {
@@ -255,7 +246,6 @@ void Outgoing::tell_vmm() {
   lane_context_.vm.store(nullptr);
   pages_.reset();
   log_.reset();
-  reader_.reset();
   vm_.reset();
   environment_.drop_fingerprints();
 }

@@ -24,16 +24,15 @@ class Outgoing : public Side<Source, LeavingVm> {
 
  private:
   void perform(Task task) override;
+  void sample();
   void prepare();
   std::optional<Result<>> map_memory();
   std::optional<Result<>> prefault();
   Result<> track_pages(bool trusted, std::string_view why = {});
   std::optional<Result<>> start_log(Task task);
-  bool first_pass_needs_no_log() const;
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan, Task task);
   void collect_ahead();
-  void spare_rewritten(ChunkRange chunks);
   Result<Findings> find_written(const Scan& scan);
   void compare(Channel channel);
   void pause();
@@ -46,8 +45,8 @@ class Outgoing : public Side<Source, LeavingVm> {
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
-  std::unique_ptr<BatchReader> reader_;
   std::optional<Throttler> throttler_;
+  const std::unique_ptr<Event> sampler_event_ = runtime_.make_event();
   bool log_is_put_off_ = false;  // Until the second pass.
   HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
 };

@@ -21,21 +21,6 @@ void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found) {
   }
 }
 
-bool seems_rewritten(BatchReader& reader, const Layout& layout, ChunkIndex stretch) {
-  // Most stretches are ruled out by the first and smaller sample.
-  for (BlockMask sample : {0x0000'0000'0000'0001ULL, 0x0101'0101'0101'0100ULL}) {
-    Batch batch;
-    for (ChunkIndex chunk = stretch; chunk < stretch + kStretchChunks; ++chunk) {
-      BlockMask blocks = sample & layout.blocks(chunk);
-      // A final piece is only compared, and leaves its fingerprints as they are.
-      batch.push_back({.chunk = chunk, .blocks = blocks, .comparable = blocks, .final = true});
-    }
-    auto has_changed = [](const Piece& piece) { return piece.changes.data == piece.blocks; };
-    if (!reader.diff(batch) || !std::ranges::all_of(batch, has_changed)) return false;
-  }
-  return true;
-}
-
 Result<PageScanner> PageScanner::start(LeavingVm& vm, const Layout& layout, bool vouches) {
   std::unique_ptr<PageTracker> tracker = PF_TRY(vm.start_tracking(vouches));
   return PageScanner(std::move(tracker), layout, vouches);
@@ -72,8 +57,11 @@ std::optional<ChunkRange> LogScanner::to_collect(const Scan& scan) const {
                     std::clamp(scan.chunks.first + reach_, scan.chunks.limit, end)};
 }
 
-void LogScanner::spare(ChunkIndex stretch) {
-  std::ranges::fill(log_->masks().subspan(stretch.value, kStretchChunks), kAllBlocks);
+void LogScanner::spare(std::span<const StretchIndex> stretches) {
+  for (StretchIndex stretch : stretches) {
+    std::ranges::fill(log_->masks().subspan(first_chunk_of(stretch).value, kStretchChunks),
+                      kAllBlocks);
+  }
 }
 
 void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {

@@ -11,9 +11,6 @@ namespace pageferry::driver {
 // Marks the chunks of small pages that are holes throughout.
 void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found);
 
-// Whether every block of a sample of the stretch differs from its fingerprint. It is only a hint.
-bool seems_rewritten(BatchReader& reader, const Layout& layout, ChunkIndex stretch);
-
 // Finds written pages by the kernel's write tracking, which works under any VMM. It sees whole
 // pages only, and misses writes that bypass the VMM's page tables.
 class PageScanner {
@@ -55,8 +52,8 @@ class LogScanner {
   // What the VMM has to collect before this scan, if anything. For the last scan that is all memory
   // at once: a log that fails anywhere vouches for nothing.
   std::optional<ChunkRange> to_collect(const Scan& scan) const;
-  // Before they are collected: the stretch counts as written, and the VMM does not trap it anew.
-  void spare(ChunkIndex stretch);
+  // Before they are collected: they count as written, and the VMM does not trap them anew.
+  void spare(std::span<const StretchIndex> stretches);
   void handle_collected(const Scan& scan, ChunkRange chunks);
 
   // Fills in the written blocks. Look for holes only afterwards.

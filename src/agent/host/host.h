@@ -29,6 +29,7 @@ struct Host {
   Settings settings() const {
     return {config.link.silence,
             config.migration.max_blackout,
+            config.migration.long_first_pass,
             config.migration.peer_timeout,
             config.migration.pause_timeout,
             config.migration.tag_memory,
@@ -63,7 +64,6 @@ struct Host {
                        .urgent_lanes = config.link.urgent_lanes,
                        .bulk_lanes = config.link.bulk_lanes,
                        .hash_threads = hash_threads(),
-                       .long_first_pass = config.migration.long_first_pass,
                        .reattached_by = reattached_by}};
 };
 

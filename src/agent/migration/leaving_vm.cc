@@ -1,5 +1,6 @@
 #include "agent/migration/comparer.h"
 #include "agent/migration/differ.h"
+#include "agent/migration/probes.h"
 #include "agent/migration/session_vm.h"
 #include "memory/hole_detector.h"
 #include "os/memfd.h"
@@ -142,6 +143,10 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   }
   void compare(Batch& batch) const override {
     for (Piece& piece : batch) comparer_.compare(piece, vm_->memory());
+  }
+
+  void probe(ChunkIndex first, std::span<Probe> into) const override {
+    read_probes(vm_->memory(), file_.layout(), first, into);
   }
 
   Result<std::unique_ptr<driver::PageTracker>> start_tracking(bool vouches) override {

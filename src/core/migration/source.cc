@@ -197,6 +197,21 @@ void Source::handle_tracking(Tracking tracking, std::string_view why) {
   cap_.handle_comparing(compares_all ? settings_.comparing.time_for(ledger_.layout().bytes()) : 0s);
 }
 
+// The first pass is most of precopy. Without a log of it, the second pass has to compare all memory,
+// but it does so while it sends. That takes huge pages, which are quick to read, and a second pass,
+// which an operator may have ruled out.
+bool Source::log_can_wait() const {
+  const Record& record = ledger_.record();
+  const Layout& layout = ledger_.layout();
+  return record.passes == 0 && record.fixed_passes < 0 && !layout.has_pages_of(kBlockBytes) &&
+         sender_.link_rate().time_for(layout.bytes()) > settings_.long_first_pass;
+}
+
+void Source::handle_sampling_round(Instant now) {
+  passes_.handle_sampling_round(now);
+  step(now);
+}
+
 void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
   if (!found && !scan.last) return handover_.give_up(found.error().message, now);
   if (found) table_.handle_scanned(scan, *found);
@@ -214,7 +229,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   handover_.handle_paused(state_bytes, now);
   if (stage() != kPaused) return;
   if (!table_.frozen()) {
-    sender_.freeze(what_can_wait());
+    sender_.freeze(may_use_postcopy() ? passes_.what_can_wait() : Later::kNothing);
   }
   offer_state();
   step(now);
@@ -251,20 +266,11 @@ void Source::step(Instant now) {
   if (handover_.may_let_go() && now >= handover_due()) {
     PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
-    table_.include_rewritten();
+    table_.include_all();
     handover_.let_go(whole, now);
     lane_status_.tell_again();
   }
   handover_.hand_over_if_claimed(now);
-}
-
-// If the pause waits for the rest of memory, it does not wait for what was set aside. If not, the
-// link's time during it should still go to the pages that lack least.
-Later Source::what_can_wait() const {
-  if (!may_use_postcopy()) return Later::kNothing;
-  if (passes_.allowance() > 0s)
-    return table_.leaves_out_rewritten() ? Later::kRewritten : Later::kNothing;
-  return tracking_ == Tracking::kLog ? Later::kHeavy : Later::kNothing;
 }
 
 // A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news

@@ -40,18 +40,22 @@ class Source {
   std::optional<Comparison> poll_comparison(Channel channel);
   void handle_compared(const Comparison& done, Instant now) { sender_.handle_compared(done, now); }
 
+  // One more thread drives a WriteSampler, from when memory is copied until this is false.
+  bool wants_samples() const { return stage() < Stage::kPausing && passes_.wants_samples(); }
+  void handle_sightings(const Sightings& seen) { passes_.handle_sightings(seen); }
+  void handle_sampling_round(Instant now);
+
   // Tasks.
   Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
   // How scans find writes from now on, and why, if that is not as good as the VMM could do.
   void handle_tracking(Tracking tracking, std::string_view why = {});
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
-  // For sparing a writer the log's traps; see BlockTable and Switchover.
-  std::vector<ChunkIndex> rewritten(ChunkRange chunks) const { return table_.rewritten(chunks); }
+  // The log slows the guest, so it is on no longer than it pays, and is not collected where a writer
+  // would only trap on memory that is not going to be sent.
+  bool log_can_wait() const;
+  std::vector<StretchIndex> to_spare(ChunkRange chunks) const { return table_.left_aside(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }
-  bool has_set_aside() const { return passes_.has_set_aside(); }
-  bool may_spare_writers() const { return !passes_.takes_all(); }
-  void handle_not_rewritten(ChunkIndex stretch) { table_.handle_not_rewritten(stretch); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
@@ -105,7 +109,6 @@ class Source {
     return !ledger_.record().is_managed() || terms_.postcopy != Terms::Postcopy::kForbidden;
   }
   Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }
-  Later what_can_wait() const;
   Instant handover_due() const;
   void step_precopy(Instant now);
   void end_pass(Instant now);

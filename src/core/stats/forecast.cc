@@ -6,6 +6,8 @@
 
 #include "base/layout.h"
 #include "base/limits.h"
+#include "core/transfer/dirty_rate.h"
+#include "core/transfer/rewrites.h"
 #include "core/transfer/switchover.h"
 
 namespace pageferry {
@@ -45,11 +47,9 @@ struct Work {
   double examined = 0;
   double sent = 0;
   double zeros = 0;
-  double rewritten = 0;
 
   Work operator+(const Work& other) const {
-    return {examined + other.examined, sent + other.sent, zeros + other.zeros,
-            rewritten + other.rewritten};
+    return {examined + other.examined, sent + other.sent, zeros + other.zeros};
   }
 };
 
@@ -63,21 +63,25 @@ class Slice {
   uint64_t page_bytes() const { return page_bytes_; }
   Duration age(Duration now) const { return now - visited_.value_or(now); }
 
+  double aside() const { return front_; }
+  double rewritten_in(Duration time) const { return part_.chunks.at(time); }
+
   Work visit(Duration now, bool without_rewritten) {
-    if (!visited_) {
-      visited_ = front_visited_ = now;
-      return {1, 1 - part_.zero_share, part_.zero_share};
-    }
-    Work front = work_on(0, front_, now - front_visited_);
-    Work rest = work_on(front_, 1, now - *visited_);
+    Work aside{front_ * (1 - followed_), front_ * (1 - followed_)};
+    if (without_rewritten) front_ = std::max(front_, rewritten_in(now));
+    double data = std::max(1 - front_ - part_.zero_share, 0.0);
+    Work rest = visited_ ? work_on(front_, 1, now - *visited_)
+                         : Work{1 - front_, data, 1 - front_ - data};
     visited_ = now;
-    if (without_rewritten && front_ > 0) {
-      front_ = std::min(1.0, front_ + rest.rewritten);
-      return rest + Work{.rewritten = front.examined};
-    }
-    front_visited_ = now;
-    front_ = std::min(1.0, front.rewritten + rest.rewritten);
-    return front + rest;
+    if (without_rewritten) return rest;
+    front_ = followed_ = 0;
+    return aside + rest;
+  }
+
+  // A lap leaves this share of all that is ever rewritten clean.
+  void follow(double rewritten, double share) {
+    front_ = std::max(front_, rewritten);
+    followed_ = share;
   }
 
  private:
@@ -96,14 +100,14 @@ class Slice {
       return rewritten +
              (chunks < 1 ? (to - from - rewritten) * (share - chunks) / (1 - chunks) : 0);
     };
-    return {.examined = in_band(pages), .sent = in_band(blocks), .rewritten = rewritten};
+    return {.examined = in_band(pages), .sent = in_band(blocks)};
   }
 
   const Part& part_;
   const uint64_t page_bytes_;
   std::optional<Duration> visited_;
   double front_ = 0;
-  Duration front_visited_{};
+  double followed_ = 0;
 };
 
 // Memory is swept in order, so how much of a slice has changed depends on when it was last visited.
@@ -124,8 +128,40 @@ class Sweep {
   Switchover::Pass last_pass() { return sweep(true, false); }
   Duration longest_age() const { return longest_age_; }
 
+  // A sample does not show whether other vCPUs share the memory that is rewritten.
+  Switchover::Writers writers() const {
+    uint64_t aside = 0;
+    for (const Slice& slice : slices_) aside += of_a_slice(slice.aside());
+    bool cycles = 2 * rewritten_in(2 * clock_) < 3 * rewritten_in(clock_);
+    return {aside, Rate{static_cast<double>(rewritten_in(kBrief)) / to_seconds(kBrief)},
+            cycles && may_leave_for_read_ahead(Layout(given_.shapes), aside)};
+  }
+
+  // All passes of one lap, as if they sent only what its writers leave behind them.
+  Switchover::Pass lap() {
+    Rate rate = writers().rate;
+    Duration longest = rate.time_for(slice_bytes_ * slices_.size());
+    uint64_t ring = std::max<uint64_t>(rewritten_in(longest), 1);
+    Duration length = rate.time_for(ring);
+    uint64_t sent = std::min(ring, (given_.link * kLinkEfficiency).bytes_in(length));
+    for (Slice& slice : slices_) {
+      slice.follow(slice.rewritten_in(longest),
+                   static_cast<double>(sent) / static_cast<double>(ring));
+    }
+    clock_ += length;
+    return {.length = length, .examined_bytes = sent, .sent_bytes = sent, .link = given_.link};
+  }
+
  private:
   static constexpr size_t kSlicesOfAPart = 32;
+  // Long enough for a sample to show a writer's rate, and too short for most to come round.
+  static constexpr Duration kBrief = 250ms;
+
+  uint64_t rewritten_in(Duration time) const {
+    uint64_t bytes = 0;
+    for (const Slice& slice : slices_) bytes += of_a_slice(slice.rewritten_in(time));
+    return bytes;
+  }
 
   Switchover::Pass sweep(bool paused, bool without_rewritten) {
     Duration began = clock_;
@@ -142,13 +178,16 @@ class Sweep {
       work.examined -= holes;
       pass.examined_bytes += of_a_slice(work.examined);
       pass.sent_bytes += of_a_slice(work.sent);
-      pass.rewritten_bytes += of_a_slice(work.rewritten);
       KernelRates kernel = rates_for(slice.page_bytes());
       clock_ += time_for(work, logs ? kLogRate : paused ? kernel.placing : kernel.scanning);
     }
     clock_ += given_.round_trip;
     pass.length = clock_ - began;
     pass.link_idle = pass.length - given_.link.time_for(pass.sent_bytes);
+    pass.link = given_.link;
+    dirty_rate_.handle_pass(pass.length, pass.sent_bytes);
+    pass.dirty_rate = dirty_rate_.get().value_or(Rate());
+    pass.writers = writers();
     return pass;
   }
 
@@ -168,6 +207,7 @@ class Sweep {
   const uint64_t slice_bytes_;
   const double hole_share_;
   std::vector<Slice> slices_;
+  DirtyRate dirty_rate_;
   Duration clock_{};
   Duration longest_age_{};
 };
@@ -186,8 +226,11 @@ Forecast forecast(const Sample& sample, const Circumstances& circumstances) {
   Switchover switchover(circumstances.fixed_passes, circumstances.max_blackout);
   switchover.handle_tracking(circumstances.tracking);
   while (!switchover.is_due(result.passes) && result.precopy < kForever) {
-    Switchover::Pass pass = sweep.pass(switchover.sets_rewritten_aside());
+    using enum Switchover::Rewritten;
+    bool follows = switchover.rewritten() == kFollowed;
+    Switchover::Pass pass = follows ? sweep.lap() : sweep.pass(switchover.rewritten() != kSent);
     switchover.handle_pass(pass);
+    if (follows) switchover.handle_lap_over(sweep.writers());
     int64_t alike = 1;
     if (result.passes >= kMostPassesPlayed) {
       int64_t bearable = kForever / std::max(pass.length, 1ns);

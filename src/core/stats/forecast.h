@@ -14,7 +14,7 @@ struct Part {
   double zero_share = 0;
   ChangeCurve blocks;
   ChangeCurve stretches;  // Changed anywhere. A page of 1 GiB would be too much to watch.
-  ChangeCurve chunks;     // Rewritten, as BlockTable has it.
+  ChangeCurve chunks;     // Rewritten whole.
 };
 
 // One or more parts of equal size, in the order in which a pass comes to them.

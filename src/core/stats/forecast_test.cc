@@ -90,12 +90,18 @@ TEST_F(Forecasting, WhatIsSetAsideIsSentInPostcopyAndNotInEachPass) {
   sample_ = Sample(4);
   sample_[0].blocks.add({1ms, 1});
   sample_[0].chunks = sample_[0].blocks;
-  // Everything once, the rewritten quarter to find that out, and that again in postcopy.
-  EXPECT_EQ(run().transferred_bytes, 150 * kGiB);
-  EXPECT_EQ(run().postcopy_bytes, 25 * kGiB);
+  EXPECT_NEAR(static_cast<double>(run().transferred_bytes) / kBytes, 1, 0.02);
+  EXPECT_NEAR(static_cast<double>(run().postcopy_bytes) / kBytes, 0.25, 0.01);
 
   sample_[0].chunks = {};
   EXPECT_GT(run().transferred_bytes, 150 * kGiB);
+}
+
+TEST_F(Forecasting, AWriterThatOutrunsTheLinkLeavesOnlyWhatTheLinkCannotCarryInALap) {
+  given_.tracking = Tracking::kLog;
+  sample_[0].blocks.add({75s, 1});
+  sample_[0].chunks = sample_[0].blocks;
+  EXPECT_NEAR(postcopy_s(), 26, 3);
 }
 
 TEST_F(Forecasting, TheOperatorsPassesAreKeptHoweverMany) {

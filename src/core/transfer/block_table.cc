@@ -20,22 +20,26 @@ BlockTable::BlockTable(BlockLedger& ledger, bool verify)
       taken_masks_(layout_.chunk_limit().value),
       clean_(clean_masks_),
       taken_(taken_masks_),
-      rewritten_(divide_up(layout_.chunk_limit().value, kStretchChunks)),
+      aside_(stretch_count(layout_)),
+      deferred_(aside_.size()),
       heat_(layout_.chunk_limit().value),
       verified_(verify ? layout_.chunk_limit().value : 0),
       settled_bytes_(ledger.settled().bytes()) {}
 
-void BlockTable::begin_pass(bool without_rewritten, bool without_hot) {
+void BlockTable::begin_pass(bool without_aside, bool without_hot) {
   PF_CHECK(pieces_taken_ == 0 && !frozen_);
-  sweeping_ = true;
-  without_rewritten_ = without_rewritten;
+  if (std::exchange(sweeping_, true)) stop_deferring();
+  if (!without_aside && std::exchange(aside_count_, 0) > 0) aside_.assign(aside_.size(), false);
+  without_aside_ = without_aside;
   without_hot_ = without_hot;
   scanned_ = sweep_ = {};
-  bytes_ahead_ = 0;
+  bytes_ahead_ = swept_bytes_ = 0;
 }
 
 void BlockTable::begin_last_pass(Later later) {
-  begin_pass(later != Later::kNothing);
+  begin_pass(later == Later::kAside);
+  stop_deferring();
+  deferring_ = later == Later::kHeavy;
   later_ = later;
   frozen_ = true;
   // With nothing clean, and no holes to be found, the last scan could vouch for nothing.
@@ -43,15 +47,38 @@ void BlockTable::begin_last_pass(Later later) {
   if (!can_vouch) scanned_ = announced_ = layout_.chunk_limit();
 }
 
-void BlockTable::include_rewritten() {
-  if (std::exchange(without_rewritten_, false)) sweep_ = {};
+void BlockTable::include_all() {
+  if (without_aside_ || deferring_) sweep_ = {};
+  without_aside_ = deferring_ = false;
 }
 
-std::vector<ChunkIndex> BlockTable::rewritten(ChunkRange chunks) const {
-  std::vector<ChunkIndex> stretches;
-  ChunkIndex chunk{divide_up(chunks.first.value, kStretchChunks) * kStretchChunks};
-  for (; chunk + kStretchChunks <= chunks.limit; chunk = chunk + kStretchChunks) {
-    if (is_rewritten(chunk)) stretches.push_back(chunk);
+void BlockTable::defer(StretchIndex stretch) {
+  if (deferring_ && !frozen_ && first_chunk_of(stretch) >= sweep_) note_deferred(stretch);
+}
+
+void BlockTable::note_deferred(StretchIndex stretch) {
+  deferred_count_ += deferred_[stretch.value] ? 0 : 1;
+  deferred_[stretch.value] = true;
+}
+
+void BlockTable::stop_deferring() {
+  deferring_ = false;
+  if (std::exchange(deferred_count_, 0) > 0) deferred_.assign(deferred_.size(), false);
+}
+
+void BlockTable::set_aside(StretchIndex stretch, bool aside) {
+  PF_CHECK(!frozen_);
+  if (aside_[stretch.value] == aside) return;
+  aside_[stretch.value] = aside;
+  aside_count_ = aside ? aside_count_ + 1 : aside_count_ - 1;
+}
+
+std::vector<StretchIndex> BlockTable::left_aside(ChunkRange chunks) const {
+  std::vector<StretchIndex> stretches;
+  if (!without_aside_ || aside_count_ == 0) return stretches;
+  for (StretchIndex stretch{divide_up(chunks.first.value, kStretchChunks)};
+       stretch < stretch_of(chunks.limit); ++stretch) {
+    if (is_aside(stretch)) stretches.push_back(stretch);
   }
   return stretches;
 }
@@ -89,14 +116,14 @@ void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
   }
   if (scan.last != frozen_) return;
   if (without_hot_) note_heat(scan, found);
-  if (later_ == Later::kHeavy && without_rewritten_) mark_heavy(scan.chunks);
+  if (later_ == Later::kHeavy && deferring_) mark_heavy(scan.chunks);
   uint64_t ahead_before = bytes_ahead_;
   for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
-    if (clean_[chunk] == kAllBlocks) continue;
+    if (clean_[chunk] == kAllBlocks || is_left_out(chunk)) continue;
     uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
     uint64_t due_bytes = bytes_of(due(chunk));
     bytes_ahead_ += due_bytes;
-    (is_left_out(chunk) ? rewritten_bytes_ : hot_bytes_) += bytes - due_bytes;
+    hot_bytes_ += bytes - due_bytes;
   }
   found_little_ = bytes_ahead_ - ahead_before < kLeastBytesAhead / 2;
   scanned_ = scan.chunks.limit;
@@ -106,18 +133,20 @@ void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
 void BlockTable::note_heat(const Scan& scan, const Findings& found) {
   for (size_t i = 0; i < scan.chunks.size(); ++i) {
     Heat& heat = heat_[scan.chunks.first.value + i];
-    heat = {found.written[i], found.written[i] & heat.written};
+    // What is set aside counts as written only because it is not watched.
+    BlockMask written = is_left_out(scan.chunks.first + i) ? 0 : found.written[i];
+    heat = {written, written & heat.written};
   }
 }
 
 void BlockTable::mark_heavy(ChunkRange chunks) {
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit;) {
-    uint64_t stretch = chunk.value / kStretchChunks;
+    StretchIndex stretch = stretch_of(chunk);
     uint64_t bytes = 0;
-    for (; chunk < chunks.limit && chunk.value / kStretchChunks == stretch; ++chunk) {
+    for (; chunk < chunks.limit && stretch_of(chunk) == stretch; ++chunk) {
       if (clean_[chunk] != kAllBlocks) bytes += bytes_of(~clean_[chunk]);
     }
-    rewritten_[stretch] = bytes > kLightBytes ? 0xff : 0;
+    if (bytes > kLightBytes) note_deferred(stretch);
   }
 }
 
@@ -163,12 +192,6 @@ void BlockTable::handle_sent(const Piece& piece) {
     verified_[piece.chunk.value].changed |= changes.data | (changes.zeros & piece.comparable);
     if (piece.chunk < scanned_) count_missed(piece.chunk);
   }
-  if (piece.final) return;
-  bool rewritten = (changes.data & piece.comparable) == kAllBlocks;
-  uint8_t& bits = rewritten_[piece.chunk.value / kStretchChunks];
-  uint8_t bit = 1 << piece.chunk.value % kStretchChunks;
-  bits = rewritten ? bits | bit : bits & ~bit;
-  if (rewritten) rewritten_bytes_ += bytes_of(changes.data);
 }
 
 // The blocks have to be compared though they may be clean.
@@ -235,7 +258,7 @@ void BlockTable::release_clean_bitmap(ChunkRange chunks) {
 }
 
 uint64_t BlockTable::remaining_bytes() const {
-  uint64_t done = frozen_ ? settled_bytes_ : sweep_.value * kChunkBytes;
+  uint64_t done = frozen_ ? settled_bytes_ : swept_bytes_;
   return layout_.bytes() - std::min(done, layout_.bytes());
 }
 
@@ -259,7 +282,16 @@ ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
 
 void BlockTable::skip_idle_chunks() {
   sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kLongestWalk));
-  if (later_ == Later::kHeavy && sweep_ == layout_.chunk_limit()) include_rewritten();
+  // The sweep goes through memory twice, and the second time is for the deferred share.
+  double swept = static_cast<double>(sweep_.value) / static_cast<double>(clean_masks_.size());
+  double deferred = static_cast<double>(deferred_count_) / static_cast<double>(deferred_.size());
+  double done = deferring_ ? swept * (1 - deferred) : 1 - deferred * (1 - swept);
+  swept_bytes_ =
+      std::max(swept_bytes_, static_cast<uint64_t>(done * static_cast<double>(layout_.bytes())));
+  if (deferring_ && sweep_ == layout_.chunk_limit()) {
+    deferring_ = false;
+    if (deferred_count_ > 0) sweep_ = {};
+  }
 }
 
 void BlockTable::settle(ChunkIndex chunk, BlockMask blocks) {

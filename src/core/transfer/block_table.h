@@ -35,8 +35,7 @@ struct Piece {
   BlockMask to_compare() const { return compared ? 0 : comparable & doubtful(); }
 };
 
-// How large a piece may be. A chunk is split only for the first piece of a batch, since it would
-// not be seen to be rewritten in parts.
+// How large a piece may be. A chunk is split only for the first piece of a batch.
 struct Room {
   uint64_t blocks = kChunkBlocks;
   bool may_split = true;
@@ -45,7 +44,7 @@ struct Room {
 // What the last pass leaves until the VM has been handed over.
 enum class Later : uint8_t {
   kNothing,
-  kRewritten,
+  kAside,
   kHeavy,  // Stretches with much to send. The same bytes make many more of the others whole. These
            // also follow once all the rest has been taken.
 };
@@ -67,20 +66,27 @@ class BlockTable {
   // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
   explicit BlockTable(BlockLedger& ledger, bool verify = false);
 
-  // A pass may leave out rewritten stretches, in which every block had changed when they were last
-  // sent, and hot blocks, which two scans in a row have found written.
-  void begin_pass(bool without_rewritten = false, bool without_hot = false);
+  // A pass may leave out the stretches that are set aside, and hot blocks, which two scans in a row
+  // have found written. If it takes the former, they are no longer set aside.
+  void begin_pass(bool without_aside = false, bool without_hot = false);
   // Nothing is taken at this point: pieces of precopy have been released.
   void begin_last_pass(Later later = Later::kNothing);
-  void include_rewritten();
+  void include_all();
   // The last pass has delivered all that it does not leave until later.
   bool rest_is_delivered() const {
-    return frozen_ && without_rewritten_ && sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
+    return frozen_ && without_aside_ && sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
   }
-  bool leaves_out_rewritten() const { return without_rewritten_; }
-  // The first chunks of the rewritten stretches.
-  std::vector<ChunkIndex> rewritten(ChunkRange chunks) const;
-  void handle_not_rewritten(ChunkIndex stretch) { rewritten_[stretch.value / kStretchChunks] = 0; }
+
+  // The first pass leaves the stretch until it has swept all others, unless it is too late for that.
+  void defer(StretchIndex stretch);
+  // This takes effect at once, though the sweep does not go back for what is put back behind it.
+  void set_aside(StretchIndex stretch, bool aside);
+  bool is_aside(StretchIndex stretch) const { return aside_[stretch.value]; }
+  uint64_t aside_bytes() const { return aside_count_ * kStretchBytes; }
+  bool leaves_out_aside() const { return without_aside_; }
+  // The stretches that lie wholly in `chunks`, and that this pass will not send.
+  std::vector<StretchIndex> left_aside(ChunkRange chunks) const;
+
   bool frozen() const { return frozen_; }
   bool pass_is_done() const;
 
@@ -113,10 +119,7 @@ class BlockTable {
   void handle_sent(const Piece& piece);
   // Only when verifying: the blocks that the last scan called clean, and that had changed.
   uint64_t missed_blocks() const { return missed_blocks_; }
-  // A running total of the chunks that a pass found rewritten, or left out though they were
-  // written.
-  uint64_t rewritten_bytes() const { return rewritten_bytes_; }
-  // The same of hot blocks.
+  // A running total of the hot blocks that passes have left out.
   uint64_t hot_bytes() const { return hot_bytes_; }
 
   // Each piece ends in one of these two ways.
@@ -161,10 +164,12 @@ class BlockTable {
     return pieces_taken_ > 0 && (piece.blocks & ~taken_[piece.chunk]) == 0;
   }
   BlockMask available(ChunkIndex chunk) const;
-  bool is_rewritten(ChunkIndex chunk) const {
-    return rewritten_[chunk.value / kStretchChunks] == 0xff;
+  bool is_left_out(ChunkIndex chunk) const {
+    uint64_t stretch = stretch_of(chunk).value;
+    return (without_aside_ && aside_[stretch]) || (deferring_ && deferred_[stretch]);
   }
-  bool is_left_out(ChunkIndex chunk) const { return without_rewritten_ && is_rewritten(chunk); }
+  void note_deferred(StretchIndex stretch);
+  void stop_deferring();
   void note_heat(const Scan& scan, const Findings& found);
   void mark_heavy(ChunkRange chunks);
   void doubt(ChunkIndex chunk, BlockMask blocks);
@@ -178,8 +183,10 @@ class BlockTable {
   std::vector<BlockMask> taken_masks_;
   BlockMap clean_;
   BlockMap taken_;
-  std::vector<uint8_t> rewritten_;  // A bit for each chunk.
-  uint64_t rewritten_bytes_ = 0;
+  std::vector<bool> aside_;  // Both by stretch.
+  std::vector<bool> deferred_;
+  uint64_t aside_count_ = 0;
+  uint64_t deferred_count_ = 0;
   std::vector<Heat> heat_;  // By chunk.
   uint64_t hot_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
@@ -189,9 +196,11 @@ class BlockTable {
   std::vector<Verified> verified_;  // By chunk, and only when verifying.
   uint64_t missed_blocks_ = 0;
   uint64_t settled_bytes_;
+  uint64_t swept_bytes_ = 0;  // In this pass. It only rises, even if the sweep goes back.
 
   bool sweeping_ = false;
-  bool without_rewritten_ = false;
+  bool without_aside_ = false;
+  bool deferring_ = true;
   bool without_hot_ = false;
   Later later_ = Later::kNothing;
   bool frozen_ = false;

@@ -85,29 +85,51 @@ TEST_F(BlockTableTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) 
   EXPECT_EQ(again.comparable, 0);
 }
 
-// Two pages of 2 MiB have been written, and all has changed but for a part of the last chunk.
-class RewrittenTest : public BlockTableTest {
+class TwoPagesTest : public BlockTableTest {
  protected:
-  RewrittenTest() : BlockTableTest({4 * kMiB, 2 * kMiB}) {
+  TwoPagesTest() : BlockTableTest({4 * kMiB, 2 * kMiB}) {}
+};
+
+TEST_F(TwoPagesTest, TheFirstPassSendsWhatIsDeferredLastAndItsProgressNeverFalls) {
+  table_->defer({0});
+  table_->begin_pass();
+  scan({});
+  std::vector<uint64_t> order;
+  std::vector<uint64_t> remaining;
+  while (std::optional<Piece> piece = take_next()) {
+    table_->handle_delivered(*piece);
+    order.push_back(piece->chunk.value);
+    remaining.push_back(table_->remaining_bytes());
+  }
+  EXPECT_THAT(order, testing::ElementsAre(8, 9, 10, 11, 12, 13, 14, 15, 0, 1, 2, 3, 4, 5, 6, 7));
+  EXPECT_TRUE(std::ranges::is_sorted(remaining, std::greater()));
+  EXPECT_EQ(remaining[7], 2 * kMiB);
+  EXPECT_TRUE(table_->pass_is_done());
+
+  table_->defer({0});
+  EXPECT_EQ(precopy({{0, 0, 4 * kMiB}}).at(0).chunk, ChunkIndex{0});
+}
+
+// Both pages have been sent and written again, and the first is set aside.
+class RewrittenTest : public TwoPagesTest {
+ protected:
+  RewrittenTest() {
     precopy({});
-    for (Piece piece : precopy({kBoth})) {
-      piece.changes.data = piece.chunk == ChunkIndex{15} ? 0xffff : kAllBlocks;
-      table_->handle_sent(piece);
-    }
+    precopy({kBoth});
+    table_->set_aside({0}, true);
   }
 
   static constexpr Extent kBoth{0, 0, 4 * kMiB};
 };
 
 TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
-  EXPECT_EQ(table_->rewritten_bytes(), 15 * kChunkBytes);
   table_->begin_pass(true);
   scan({kBoth});
   std::vector<Piece> pieces = sweep();
   EXPECT_EQ(pieces.size(), 8);
   EXPECT_EQ(pieces.at(0).chunk, ChunkIndex{8});
   EXPECT_TRUE(table_->pass_is_done());
-  EXPECT_EQ(table_->rewritten_bytes(), 23 * kChunkBytes);
+  EXPECT_EQ(table_->aside_bytes(), 2 * kMiB);
 
   table_->begin_last_pass();
   scan({kBoth});
@@ -144,13 +166,13 @@ TEST_F(BlockTableTest, AHotBlockIsLeftOutUntilItCoolsOrTheVmIsPaused) {
 }
 
 TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
-  table_->begin_last_pass(Later::kRewritten);
+  table_->begin_last_pass(Later::kAside);
   scan({});
   std::vector<Piece> pieces = sweep();
   ASSERT_EQ(pieces.size(), 8);
   EXPECT_EQ(pieces[0].chunk, ChunkIndex{8});
   EXPECT_TRUE(table_->rest_is_delivered() && !table_->pass_is_done());
-  table_->include_rewritten();
+  table_->include_all();
   EXPECT_EQ(sweep().size(), 8);
   EXPECT_TRUE(table_->pass_is_done());
 }

@@ -1,19 +1,29 @@
 #include "core/transfer/passes.h"
 
 namespace pageferry {
+namespace {
+
+using Rewritten = Switchover::Rewritten;
+
+// Writers that bring less than this share of the link have stopped, as far as a lap is concerned.
+constexpr double kLeastInALap = 1.0 / 8;
+
+}  // namespace
 
 Passes::Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Duration max_blackout)
-    : table_(table), sender_(sender), switchover_(fixed_passes, max_blackout) {}
+    : table_(table), sender_(sender), switchover_(fixed_passes, max_blackout), rewrites_(table) {}
 
 void Passes::begin(Instant now) {
   PF_CHECK(!under_way());
   began_ = {now,
             sender_.examined_bytes(),
             sender_.sent_bytes(),
-            table_.rewritten_bytes(),
             table_.hot_bytes(),
             sender_.link_time()};
-  table_.begin_pass(!takes_all_ && switchover_.sets_rewritten_aside(), leaves_out_hot());
+  Rewritten rewritten = switchover_.rewritten();
+  if (rewritten != Rewritten::kFollowed) rewrites_.end_lap();
+  if (rewritten == Rewritten::kFollowed && !rewrites_.in_lap()) rewrites_.begin_lap();
+  table_.begin_pass(rewritten != Rewritten::kSent, leaves_out_hot());
 }
 
 bool Passes::end_if_done(Instant now) {
@@ -22,12 +32,15 @@ bool Passes::end_if_done(Instant now) {
   Switchover::Pass pass{.length = now - began.time,
                         .examined_bytes = sender_.examined_bytes() - began.examined_bytes,
                         .sent_bytes = sender_.sent_bytes() - began.sent_bytes,
-                        .rewritten_bytes = table_.rewritten_bytes() - began.rewritten_bytes};
+                        .writers = rewrites_.writers()};
   pass.link_idle = pass.length - (sender_.link_time() - began.link_time);
+  pass.link = link_ = share_of_link(pass);
   // The pause would have to send the hot blocks too, and a pass stands for what that would cost.
   uint64_t hot_bytes = table_.hot_bytes() - began.hot_bytes;
-  uint64_t left_out = table_.leaves_out_rewritten() ? pass.rewritten_bytes : 0;
-  dirty_rate_.handle_pass(pass.length, pass.sent_bytes + hot_bytes + left_out);
+  dirty_rate_.handle_pass(pass.length, pass.sent_bytes + hot_bytes);
+  pass.dirty_rate = dirty_rate_.get().value_or(Rate());
+  aside_rate_ = switchover_.rewritten() == Rewritten::kSetAside ? pass.writers.rate : Rate();
+  uint64_t left_out = table_.leaves_out_aside() ? table_.aside_bytes() : 0;
   backlog_ = {.bytes = pass.examined_bytes + hot_bytes + left_out,
               .time = pass.length + sender_.link_rate().time_for(hot_bytes + left_out),
               .was_cleared = left_out == 0};
@@ -36,6 +49,44 @@ bool Passes::end_if_done(Instant now) {
   pass.examined_bytes += hot_bytes;
   switchover_.handle_pass(pass);
   return true;
+}
+
+// Time in which the link was idle says nothing of how much of it we could have had.
+Rate Passes::share_of_link(const Switchover::Pass& pass) {
+  busy_time_ += pass.length - pass.link_idle;
+  Rate whole = sender_.link_rate();
+  if (busy_time_ <= 0s || sender_.sent_bytes() == 0) return whole;
+  return std::min(whole, {static_cast<double>(sender_.sent_bytes()) / to_seconds(busy_time_)});
+}
+
+void Passes::leave_nothing_out() {
+  takes_all_ = true;
+  switchover_.stop_setting_aside();
+}
+
+void Passes::handle_sightings(const Sightings& seen) {
+  if (wants_samples()) rewrites_.handle_sightings(seen);
+}
+
+void Passes::handle_sampling_round(Instant now) {
+  rewrites_.handle_round(now);
+  if (switchover_.rewritten() != Rewritten::kFollowed) return;
+  if (!rewrites_.lap_is_over(link_ * kLeastInALap)) return;
+  rewrites_.end_lap();
+  switchover_.handle_lap_over(rewrites_.writers());
+}
+
+// If the pause waits for the rest of memory, it does not wait for what was set aside. If not, the
+// link's time during it should still go to the pages that lack least.
+Later Passes::what_can_wait() const {
+  if (allowance() == 0s)
+    return switchover_.tracking() == Tracking::kLog ? Later::kHeavy : Later::kNothing;
+  bool much_is_aside = table_.leaves_out_aside() && !switchover_.is_little(table_.aside_bytes());
+  return much_is_aside ? Later::kAside : Later::kNothing;
+}
+
+std::optional<Rate> Passes::dirty_rate() const {
+  return dirty_rate_.get().transform([&](Rate rest) { return rest + aside_rate_; });
 }
 
 }  // namespace pageferry

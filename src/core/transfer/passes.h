@@ -4,6 +4,7 @@
 
 #include "core/transfer/backlog.h"
 #include "core/transfer/dirty_rate.h"
+#include "core/transfer/rewrites.h"
 #include "core/transfer/sender.h"
 #include "core/transfer/switchover.h"
 
@@ -24,14 +25,21 @@ class Passes {
   bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
   bool leaves_out_hot() const { return !takes_all_ && switchover_.leaves_out_hot(); }
-  bool has_set_aside() const { return switchover_.has_set_aside(); }
   void handle_order() { switchover_.handle_order(); }
   // From now on each pass takes all that is dirty.
-  void leave_nothing_out() { takes_all_ = true; }
-  bool takes_all() const { return takes_all_; }
+  void leave_nothing_out();
 
+  bool is_told() const { return switchover_.is_told(); }
+  // The pause has been put off, and what was dirty then will have grown.
+  void handle_delay() { switchover_.begin_anew(); }
+
+  bool wants_samples() const { return switchover_.may_set_aside(); }
+  void handle_sightings(const Sightings& seen);
+  void handle_sampling_round(Instant now);
+
+  Later what_can_wait() const;
   Duration allowance() const { return switchover_.allowance(); }
-  std::optional<Rate> dirty_rate() const { return dirty_rate_.get(); }
+  std::optional<Rate> dirty_rate() const;
   // As the latest pass found it.
   const Backlog& backlog() const { return backlog_; }
 
@@ -41,15 +49,20 @@ class Passes {
     Instant time;
     uint64_t examined_bytes;
     uint64_t sent_bytes;
-    uint64_t rewritten_bytes;
     uint64_t hot_bytes;
     Duration link_time;
   };
 
+  Rate share_of_link(const Switchover::Pass& pass);
+
   BlockTable& table_;
   const Sender& sender_;
   Switchover switchover_;
+  Rewrites rewrites_;
   DirtyRate dirty_rate_;
+  Rate aside_rate_;     // Of the writers that the latest pass left out.
+  Duration busy_time_{};  // Of the link, over all passes.
+  Rate link_;
   std::optional<Mark> began_;
   Backlog backlog_;
   bool takes_all_ = false;

@@ -12,6 +12,15 @@ namespace pageferry {
 // vCPUs waiting.
 inline constexpr uint64_t kStretchChunks = 8;
 inline constexpr uint64_t kStretchBytes = kStretchChunks * kChunkBytes;
+using StretchIndex = Id<struct StretchTag>;
+
+constexpr StretchIndex stretch_of(ChunkIndex chunk) { return {chunk.value / kStretchChunks}; }
+constexpr ChunkIndex first_chunk_of(StretchIndex stretch) {
+  return {stretch.value * kStretchChunks};
+}
+inline uint64_t stretch_count(const Layout& layout) {
+  return divide_up(layout.chunk_limit().value, kStretchChunks);
+}
 
 // How the source learns which blocks were written.
 enum class Tracking : uint8_t {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace pageferry {
 namespace {
 
@@ -11,9 +13,14 @@ namespace {
 constexpr double kLeastGain = 0.75;
 // Comparing this many bytes takes about as long as sending one.
 constexpr uint64_t kExaminedPerSent = 8;
-// A smaller share of a pass is not worth leaving out. It is tried early, while passes are still
-// long enough for a writer to come round.
-constexpr double kLeastToSetAside = 1.0 / 16;
+// Writers that together take more of the link than this leave passes no room to shrink.
+constexpr double kMostLoad = 0.9;
+// Ordinary passes catch up with a writer in the time of S / (link - writer), and a lap in that of
+// S / writer. So a lap is sooner over if the writer takes more of the link than this.
+constexpr double kLeastToFollow = 0.5;
+// At the end of a pass, its first blocks have had all its length to be written again, and its last
+// none. So with a log, a pause then takes little more than half as long.
+constexpr double kLeftOfAPass = 0.6;
 // Passes that gain less may together take this part of the first one's work,
 constexpr uint64_t kBudgetDivisor = 4;
 // until so many in a row have not been the smallest yet. Short passes vary by more than they gain,
@@ -34,25 +41,67 @@ uint64_t work_of(const Switchover::Pass& pass) {
 }  // namespace
 
 void Switchover::handle_pass(const Pass& pass) {
-  if (aside_ == Aside::kOnTrial) {
-    // If much of it was not written again, it may yet converge, and this pass does not count.
-    aside_ =
-        shrinks(last_->rewritten_bytes, pass.rewritten_bytes) ? Aside::kRuledOut : Aside::kForGood;
-    if (aside_ == Aside::kRuledOut) return;
+  using enum Rewritten;
+  if (++passes_ == 1) budget_ = work_of(pass) / kBudgetDivisor;
+  if (rewritten_ == kFollowed || lap_was_last_) {
+    last_ = pass;
+    return;
   }
-  if (!last_) budget_ = work_of(pass) / kBudgetDivisor;
   converged_ = is_short(pass.length);
   bool gains_much =
       !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
   shrinking_ = still_gains(pass, gains_much);
-  // A pass that gained little needs no trial, whatever an earlier one said: there is nothing to
-  // lose.
-  bool undecided = aside_ == Aside::kNotYet || (aside_ == Aside::kRuledOut && !gains_much);
-  if (undecided && is_worth_setting_aside(pass)) {
-    aside_ = gains_much ? Aside::kOnTrial : Aside::kForGood;
-    shrinking_ = true;
-  }
-  last_was_first_ = !std::exchange(last_, pass);
+  last_ = pass;
+  if (!may_set_aside_) return;
+
+  spare_rate_ = rest_fits(pass) ? pass.link * kMostLoad - pass.dirty_rate : Rate();
+  Rewritten before = std::exchange(rewritten_, choose(pass, gains_much));
+  if (before == rewritten_) return;
+  if (rewritten_ == kSetAside) shrinking_ = true;
+  if (before != kSetAside) return;
+  // The first pass may be too short to tell, but after that, what is put back stays in.
+  if (rewritten_ == kSent && passes_ > 1) may_set_aside_ = false;
+  if (rewritten_ == kFollowed || !is_little(pass.writers.aside_bytes)) begin_anew();
+}
+
+Switchover::Rewritten Switchover::choose(const Pass& pass, bool gains_much) const {
+  using enum Rewritten;
+  const Writers& writers = pass.writers;
+  bool is_fast = writers.rate > pass.link * kLeastToFollow;
+  bool may_be_left = writers.suit_read_ahead && writers.rate < pass.link * kMostLoad;
+  if (is_little(writers.aside_bytes) || (!is_fast && !may_be_left)) return kSent;
+  if (rewritten_ == kSent) return converged_ ? kSent : kSetAside;
+  if (!may_be_left) return gains_much && !converged_ ? kSetAside : kFollowed;
+  if ((shrinking_ && !converged_) || writers.rate > spare_rate_) return kSetAside;
+  return is_fast ? kFollowed : kSent;
+}
+
+// What is left is now as small as it will get, unless the link can keep up with all writers.
+void Switchover::handle_lap_over(const Writers& writers) {
+  PF_CHECK(rewritten_ == Rewritten::kFollowed);
+  rewritten_ = Rewritten::kSetAside;
+  shrinking_ = false;
+  lap_was_last_ = true;
+  if (writers.rate > spare_rate_) return;
+  stop_setting_aside();
+  begin_anew();
+}
+
+void Switchover::begin_anew() {
+  last_.reset();
+  shrinking_ = true;
+  converged_ = gains_little_ = lap_was_last_ = false;
+  least_work_ = UINT64_MAX;
+}
+
+void Switchover::stop_setting_aside() {
+  may_set_aside_ = false;
+  rewritten_ = Rewritten::kSent;
+}
+
+bool Switchover::rest_fits(const Pass& pass) const {
+  double share = tracking_ == Tracking::kLog ? kLeftOfAPass : 1;
+  return fits_pause(from_seconds(to_seconds(pass.length) * share));
 }
 
 bool Switchover::still_gains(const Pass& pass, bool gains_much) {
@@ -73,15 +122,8 @@ bool Switchover::still_gains(const Pass& pass, bool gains_much) {
 // If that is what took its time, the next will be no shorter, and there is no need to try. The
 // first pass tells nothing of this, since it takes all memory whether written or not.
 bool Switchover::is_bound_by_comparing(const Pass& pass) const {
-  return !last_was_first_ && !shrinks(last_->examined_bytes, pass.examined_bytes) &&
+  return passes_ > 2 && !shrinks(last_->examined_bytes, pass.examined_bytes) &&
          to_seconds(pass.link_idle) > to_seconds(pass.length) * (1 - kLeastGain);
-}
-
-// It is if the rewritten part is much of the pass, and by itself rules out converging.
-bool Switchover::is_worth_setting_aside(const Pass& pass) const {
-  if (fixed_passes_ >= 0 || pass.rewritten_bytes == 0) return false;
-  double share = static_cast<double>(pass.rewritten_bytes) / static_cast<double>(work_of(pass));
-  return share >= kLeastToSetAside && !is_short(from_seconds(to_seconds(pass.length) * share));
 }
 
 }  // namespace pageferry

@@ -13,49 +13,70 @@ namespace pageferry {
 // A pass deals with what was written during the pass before it, so it is what stopping the VM
 // instead would have cost. No model of dirty rates is needed: only whether passes keep shrinking.
 //
-// Memory that is wholly rewritten, such as a log's buffer, makes passes long and gains nothing by
-// them. So one pass leaves it out, and if it has all been written again by then, it is set aside
-// for postcopy. The shorter passes that follow leave less of the rest behind, and the rest is what
-// most vCPUs will wait for.
+// Memory that a writer rewrites whole, such as a log's buffer, makes passes long and gains nothing
+// by them. So it is set aside from the start, and the rest goes first. Then it is sent in ordinary
+// passes if its writer is slow, and in one lap close behind a fast one. But where that would cost
+// the rest its place in the pause, and no vCPU will wait for it, it is left for read-ahead.
 //
 // With a dirty log a short pass costs little, and a database's passes shrink slowly for a long
 // time. So then passes that gain little go on too, within a budget.
 class Switchover {
  public:
+  // Those that rewrite memory whole; see Rewrites.
+  struct Writers {
+    uint64_t aside_bytes = 0;
+    Rate rate;
+    // They cycle through a modest part of memory, in pages of their own that are soon sent.
+    bool suit_read_ahead = false;
+  };
   struct Pass {
     Duration length{};
     uint64_t examined_bytes = 0;
     uint64_t sent_bytes = 0;
-    uint64_t rewritten_bytes = 0;  // See BlockTable.
-    Duration link_idle{};          // For this long no migration used the link.
+    Duration link_idle{};  // For this long no migration used the link.
+    Rate link;             // What this migration can get of it.
+    Rate dirty_rate;       // Apart from what is set aside.
+    Writers writers;
   };
+  // What passes do with memory that is rewritten.
+  enum class Rewritten : uint8_t { kSent, kSetAside, kFollowed };
 
   // Negative `fixed_passes` leaves the choice to us.
   Switchover(int64_t fixed_passes, Duration max_blackout)
-      : fixed_passes_(fixed_passes), max_blackout_(max_blackout) {}
+      : fixed_passes_(fixed_passes),
+        max_blackout_(max_blackout),
+        may_set_aside_(fixed_passes < 0),
+        rewritten_(may_set_aside_ ? Rewritten::kSetAside : Rewritten::kSent) {}
 
   void handle_pass(const Pass& pass);
   void handle_tracking(Tracking tracking) { tracking_ = tracking; }
+  void handle_lap_over(const Writers& writers);
   void handle_order() { ordered_ = true; }
+  // What earlier passes showed no longer holds, so precopy goes on until it stops shrinking again.
+  void begin_anew();
+  void stop_setting_aside();
 
   bool is_due(uint32_t passes) const {
     return ordered_ || (fixed_passes_ >= 0 ? passes >= fixed_passes_ : converged_ || !shrinking_);
   }
+  Tracking tracking() const { return tracking_; }
+  // An operator has said when.
+  bool is_told() const { return ordered_ || fixed_passes_ >= 0; }
   // Once passes gain little, the dirty rate is close to the link's. What is saved by not sending
   // the hottest blocks again and again then decides how short passes get.
   bool leaves_out_hot() const { return gains_little_; }
-  bool has_set_aside() const { return aside_ == Aside::kForGood; }
-  bool sets_rewritten_aside() const {
-    return aside_ == Aside::kOnTrial || aside_ == Aside::kForGood;
+  Rewritten rewritten() const { return rewritten_; }
+  bool may_set_aside() const { return may_set_aside_; }
+  // Whether the pause should wait for so much that is set aside, along with the rest.
+  bool is_little(uint64_t aside_bytes) const {
+    return aside_bytes == 0 || (last_ && is_short(last_->link.time_for(aside_bytes)));
   }
 
   // How long the paused VM may wait for the rest of its memory, apart from what is set aside. It
   // would otherwise run only to trap on it.
-  Duration allowance() const { return last_ && fits_pause(last_->length) ? max_blackout_ : 0s; }
+  Duration allowance() const { return last_ && rest_fits(*last_) ? max_blackout_ : 0s; }
 
  private:
-  enum class Aside : uint8_t { kNotYet, kOnTrial, kForGood, kRuledOut };
-
   // If all memory has to be compared after the pause, no pass tells how long that will take.
   bool fits_pause(Duration pass) const {
     return tracking_ != Tracking::kComparing && pass <= max_blackout_;
@@ -65,17 +86,21 @@ class Switchover {
     return fits_pause((tracking_ == Tracking::kLog ? 4 : 3) * pass);
   }
   bool still_gains(const Pass& pass, bool gains_much);
-  bool is_worth_setting_aside(const Pass& pass) const;
+  bool rest_fits(const Pass& pass) const;
+  Rewritten choose(const Pass& pass, bool gains_much) const;
   bool is_bound_by_comparing(const Pass& pass) const;
 
   const int64_t fixed_passes_;
   const Duration max_blackout_;
   std::optional<Pass> last_;
-  bool last_was_first_ = false;
+  uint64_t passes_ = 0;
   bool shrinking_ = true;
   bool converged_ = false;
-  Aside aside_ = Aside::kNotYet;
   bool ordered_ = false;
+  bool may_set_aside_;
+  Rewritten rewritten_;
+  bool lap_was_last_ = false;
+  Rate spare_rate_;  // What the rest left of the link before the lap, if it fitted the pause.
 
   Tracking tracking_ = Tracking::kPages;
   uint64_t budget_ = 0;  // The work that passes of little gain may still take.

@@ -23,14 +23,14 @@ TEST(Switchover, StopsOnceComparingAsMuchAsEverIsWhatTakesTheTime) {
   auto is_due_after = [](Switchover::Pass third) {
     Switchover switchover(-1, 20ms);
     switchover.handle_pass({6s, 16 * kGiB, 16 * kGiB});
-    switchover.handle_pass({3s, 16 * kGiB, 6 * kGiB, 0, 1s});
+    switchover.handle_pass({3s, 16 * kGiB, 6 * kGiB, 1s});
     EXPECT_FALSE(switchover.is_due(2));
     switchover.handle_pass(third);
     return switchover.is_due(3);
   };
-  EXPECT_TRUE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 0, 1s}));
-  EXPECT_FALSE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 0, 100ms}));
-  EXPECT_FALSE(is_due_after({2s, 8 * kGiB, 2 * kGiB, 0, 1s}));
+  EXPECT_TRUE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 1s}));
+  EXPECT_FALSE(is_due_after({2s, 16 * kGiB, 2 * kGiB, 100ms}));
+  EXPECT_FALSE(is_due_after({2s, 8 * kGiB, 2 * kGiB, 1s}));
 }
 
 TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
@@ -41,34 +41,112 @@ TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
   EXPECT_EQ(switchover.allowance(), 20ms);
 }
 
-Switchover after_finding_2_gib_rewritten() {
-  Switchover switchover(-1, 20ms);
-  switchover.handle_pass({5s, 16 * kGiB, 16 * kGiB});
-  EXPECT_FALSE(switchover.sets_rewritten_aside());
-  switchover.handle_pass({2s, 16 * kGiB, 5 * kGiB, 2 * kGiB});
-  EXPECT_TRUE(switchover.sets_rewritten_aside());
-  return switchover;
+using enum Switchover::Rewritten;
+
+// A VM with a log, whose writer has rewritten 2 GiB by the end of the first pass.
+class WithAWriter : public testing::Test {
+ protected:
+  static constexpr Rate kLink{3e9};
+
+  WithAWriter() { switchover_.handle_tracking(Tracking::kLog); }
+
+  // Rates are shares of the link.
+  void begin(double writer, bool suits_read_ahead, double rest) {
+    writers_ = {2 * kGiB, kLink * writer, suits_read_ahead};
+    rest_ = kLink * rest;
+    pass(5s);
+  }
+  void pass(Duration length) {
+    uint64_t bytes = kLink.bytes_in(length);
+    switchover_.handle_pass({length, bytes, bytes, 0s, kLink, rest_, writers_});
+  }
+  void converge() {
+    pass(1s);
+    ASSERT_EQ(switchover_.rewritten(), kSetAside);
+    ASSERT_FALSE(is_due());
+    pass(1ms);
+  }
+  bool is_due() const { return switchover_.is_due(0); }
+
+  Switchover switchover_{-1, 20ms};
+  Switchover::Writers writers_;
+  Rate rest_;
+};
+
+TEST_F(WithAWriter, ALogThatWouldKeepTheRestFromConvergingIsLeftForReadAhead) {
+  begin(0.6, true, 0.8);
+  converge();
+  EXPECT_TRUE(is_due());
+  EXPECT_EQ(switchover_.rewritten(), kSetAside);
+  EXPECT_EQ(switchover_.allowance(), 20ms);
 }
 
-TEST(Switchover, WhatIsAlwaysRewrittenIsSetAsideAndTheRestGoesOnShrinking) {
-  Switchover switchover = after_finding_2_gib_rewritten();
-  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
-  EXPECT_TRUE(switchover.sets_rewritten_aside());
-  EXPECT_FALSE(switchover.is_due(3));
-  EXPECT_EQ(switchover.allowance(), 0ms);
-  switchover.handle_pass({1ms, kMiB, kMiB, 2 * kGiB});
-  EXPECT_TRUE(switchover.is_due(4) && switchover.sets_rewritten_aside());
-  EXPECT_EQ(switchover.allowance(), 20ms);
+TEST_F(WithAWriter, ASlowLogIsSentAfterTheRestIfTheLinkHasRoomForBoth) {
+  begin(0.2, true, 0.1);
+  converge();
+  for (Duration length : {700ms, 200ms, 60ms}) {
+    EXPECT_EQ(switchover_.rewritten(), kSent);
+    EXPECT_FALSE(is_due());
+    pass(length);
+  }
+  pass(1ms);
+  EXPECT_TRUE(is_due());
 }
 
-TEST(Switchover, WhatATrialRuledOutIsSetAsideOnceItKeepsPassesFromShrinking) {
-  Switchover switchover = after_finding_2_gib_rewritten();
-  switchover.handle_pass({100ms, kMiB, kMiB, kGiB});
-  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
-  EXPECT_FALSE(switchover.sets_rewritten_aside());
-  switchover.handle_pass({1s, 3 * kGiB, 3 * kGiB, 2 * kGiB});
-  EXPECT_TRUE(switchover.sets_rewritten_aside());
-  EXPECT_FALSE(switchover.is_due(5));
+TEST_F(WithAWriter, ASlowWriterThatCannotBeReadAheadOfIsSentAtOnce) {
+  begin(0.2, false, 0.8);
+  EXPECT_EQ(switchover_.rewritten(), kSent);
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(WithAWriter, OneThatTheFirstPassWasTooShortToJudgeIsSetAsideLater) {
+  begin(0.2, false, 0.8);
+  writers_.suit_read_ahead = true;
+  pass(5s);
+  EXPECT_EQ(switchover_.rewritten(), kSetAside);
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(WithAWriter, OneThatOutrunsTheLinkIsFollowedForJustOneLap) {
+  begin(1.3, true, 0);
+  converge();
+  for (Duration length : {1ms, 100ms, 130ms, 170ms}) {
+    pass(length);
+    EXPECT_EQ(switchover_.rewritten(), kFollowed);
+    EXPECT_FALSE(is_due());
+  }
+  switchover_.handle_lap_over(writers_);
+  EXPECT_TRUE(is_due());
+  pass(220ms);
+  EXPECT_TRUE(is_due());
+}
+
+TEST_F(WithAWriter, AfterALapOneThatTheLinkKeepsUpWithConverges) {
+  begin(0.7, false, 0.1);
+  converge();
+  switchover_.handle_lap_over(writers_);
+  EXPECT_EQ(switchover_.rewritten(), kSent);
+  EXPECT_FALSE(is_due());
+  pass(1ms);
+  EXPECT_TRUE(is_due());
+}
+
+TEST_F(WithAWriter, WhatFitsInTheBlackoutIsNotSetAside) {
+  writers_ = {10 * kMiB, kLink, true};
+  pass(16ms);
+  EXPECT_EQ(switchover_.rewritten(), kSent);
+}
+
+TEST(Switchover, WithALogAPassMayBeLongerThanThePauseThatFollowsIt) {
+  auto allowance_after = [](Tracking tracking, Duration pass) {
+    Switchover switchover(1, 20ms);
+    switchover.handle_tracking(tracking);
+    switchover.handle_pass({pass});
+    return switchover.allowance();
+  };
+  EXPECT_EQ(allowance_after(Tracking::kLog, 30ms), 20ms);
+  EXPECT_EQ(allowance_after(Tracking::kLog, 40ms), 0ms);
+  EXPECT_EQ(allowance_after(Tracking::kPages, 30ms), 0ms);
 }
 
 // Returns the time of the last pass, if each is so much of the one before.
@@ -100,24 +178,9 @@ TEST(Switchover, WithALogEightPassesInARowThatGrowEndPrecopy) {
   }
 }
 
-TEST(Switchover, WhatIsRewrittenMoreSlowlyThanItIsSentMayStillConverge) {
-  Switchover switchover = after_finding_2_gib_rewritten();
-  switchover.handle_pass({1ms, kMiB, kMiB, kGiB});
-  for (uint64_t bytes = kGiB; bytes > 20 * kMiB; bytes /= 2) {
-    ASSERT_FALSE(switchover.is_due(3) || switchover.sets_rewritten_aside());
-    switchover.handle_pass({Rate::gbit(30).time_for(bytes), bytes, bytes, bytes});
-  }
-  EXPECT_EQ(switchover.allowance(), 20ms);
-}
-
-TEST(Switchover, WhatFitsInTheBlackoutIsNotSetAside) {
-  Switchover switchover(-1, 20ms);
-  switchover.handle_pass({16ms, 50 * kMiB, 50 * kMiB, 20 * kMiB});
-  EXPECT_FALSE(switchover.sets_rewritten_aside());
-}
-
 TEST(Switchover, AFixedCountHoldsUnlessAnOperatorSaysNow) {
   Switchover switchover(2, 20ms);
+  EXPECT_EQ(switchover.rewritten(), kSent);
   switchover.handle_pass({1ms});
   EXPECT_FALSE(switchover.is_due(1));
   EXPECT_TRUE(switchover.is_due(2));

@@ -8,6 +8,7 @@
 #include "base/throttle.h"
 #include "core/transfer/in_flight.h"
 #include "core/transfer/scan.h"
+#include "core/transfer/write_sampler.h"
 #include "driver/seam/vmm.h"
 
 namespace pageferry::driver {
@@ -86,6 +87,8 @@ class LeavingVm : public Vmm {
   // Makes a Comparison of the hash pool, on any number of threads at once. It only reads. A piece
   // that cannot be read is left as it is, and the lane that gets it will find out why.
   virtual void compare(Batch& batch) const = 0;
+  // Reads the probe of each chunk from `first` on, on any thread. One that cannot be read is zero.
+  virtual void probe(ChunkIndex first, std::span<Probe> into) const = 0;
 
   // Unless the tracker `vouches`, it is never asked for unwritten pages.
   virtual Result<std::unique_ptr<PageTracker>> start_tracking(bool vouches) = 0;

@@ -1,0 +1,83 @@
+#include "core/transfer/rewrites.h"
+
+#include <cmath>
+#include <utility>
+
+namespace pageferry {
+namespace {
+
+constexpr Duration kRecent = 500ms;
+// With more scattered writes than this for each rewritten stretch, other vCPUs use that memory too.
+constexpr double kMostScattered = 1.0 / 32;
+// What is left for read-ahead lengthens postcopy, in which the VM depends on two hosts.
+constexpr uint64_t kVmPerReadAhead = 4;
+// A small ring that comes round early does not end the lap of a large one.
+constexpr uint64_t kAsidePerTolerance = 64;
+
+}  // namespace
+
+// A writer would wait a third of a second for each page of 1 GiB.
+bool may_leave_for_read_ahead(const Layout& layout, uint64_t bytes) {
+  return bytes <= layout.bytes() / kVmPerReadAhead && !layout.has_pages_of(kGiB);
+}
+
+Rewrites::Rewrites(BlockTable& table)
+    : table_(table), was_rewritten_(stretch_count(table.layout())) {}
+
+void Rewrites::handle_sightings(const Sightings& seen) {
+  if (table_.frozen()) return;
+  for (StretchIndex stretch : seen.scattered) {
+    round_.scattered += table_.is_aside(stretch) ? 1 : 0;
+    table_.defer(stretch);
+  }
+  for (StretchIndex stretch : seen.rewritten) {
+    ++round_.rewritten;
+    round_.again += was_rewritten_[stretch.value] ? 1 : 0;
+    was_rewritten_[stretch.value] = true;
+    bool follows = lap_ && !lap_->followed[stretch.value];
+    if (follows) {
+      lap_->followed[stretch.value] = true;
+      ++lap_->lead;
+      ++round_.fresh;
+    } else if (lap_ && !table_.is_aside(stretch)) {
+      --lap_->lead;
+    }
+    table_.set_aside(stretch, !follows);
+  }
+}
+
+void Rewrites::handle_round(Instant now) {
+  round_.seconds = to_seconds(now - std::exchange(round_began_, now).value_or(now));
+  double weight = std::exp(-round_.seconds / to_seconds(kRecent));
+  for (double Tally::* count :
+       {&Tally::seconds, &Tally::rewritten, &Tally::again, &Tally::fresh, &Tally::scattered}) {
+    recent_.*count = recent_.*count * weight + std::exchange(round_.*count, 0);
+  }
+  if (lap_) lap_->best_lead = std::max(lap_->best_lead, lap_->lead);
+}
+
+Switchover::Writers Rewrites::writers() const {
+  return {.aside_bytes = table_.aside_bytes(),
+          .rate = rate_of(recent_.rewritten),
+          .suit_read_ahead = 2 * recent_.again > recent_.rewritten &&
+                             recent_.scattered <= kMostScattered * recent_.rewritten &&
+                             may_leave_for_read_ahead(table_.layout(), table_.aside_bytes())};
+}
+
+void Rewrites::begin_lap() {
+  lap_ = {.followed = std::vector<bool>(was_rewritten_.size()),
+          .tolerance =
+              static_cast<int64_t>(table_.aside_bytes() / kStretchBytes / kAsidePerTolerance)};
+  recent_.fresh = recent_.rewritten;
+}
+
+bool Rewrites::lap_is_over(Rate least) const {
+  return lap_ &&
+         (lap_->lead < lap_->best_lead - lap_->tolerance || rate_of(recent_.fresh) <= least);
+}
+
+Rate Rewrites::rate_of(double stretches) const {
+  return {recent_.seconds > 0 ? stretches * kStretchBytes / recent_.seconds : 0};
+}
+
+}  // namespace pageferry
