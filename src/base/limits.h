@@ -19,7 +19,7 @@ inline constexpr uint64_t kSliceBytes = 256;
 inline constexpr uint64_t kBlockSlices = kBlockBytes / kSliceBytes;
 
 // Where a chunk has few blocks to send, those of up to this many chunks leave together.
-inline constexpr size_t kMaxBatchChunks = 32;
+inline constexpr size_t kMaxBatchChunks = 64;
 
 // A scan of precopy covers at most this many chunks, or one page.
 inline constexpr uint64_t kWindowChunks = 512;

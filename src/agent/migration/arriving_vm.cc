@@ -138,19 +138,31 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   }
   void zero(Extent extent) override { memory_.zero(extent); }
   void apply(std::span<driver::BlockPatch> patches) override {
-    for (driver::BlockPatch& one : patches) {
-      one.matches = patcher_.apply(one.patch, memory_.at(one.block.region, one.block.offset));
+    auto block_of = [&](size_t i) {
+      return memory_.at(patches[i].block.region, patches[i].block.offset);
+    };
+    for (size_t i = 0; i < patches.size(); ++i) __builtin_prefetch(block_of(i));
+    for (size_t i = 0; i < patches.size(); ++i) {
+      const std::byte* next = i + 1 < patches.size() ? block_of(i + 1) : nullptr;
+      patches[i].matches = patcher_.apply(patches[i].patch, block_of(i), next);
     }
   }
   wire::TagReply read_tags(const wire::TagRequest& request) override {
     wire::TagReply reply{request};
+    auto extent_of = [&](ChunkIndex chunk, unsigned index) {
+      Extent whole = file_.layout().extent(ChunkRange{chunk, chunk + 1});
+      return Extent{whole.region, whole.offset + index * kBlockBytes, kBlockBytes};
+    };
+    request.for_each_block([&](ChunkIndex chunk, unsigned index) {
+      Extent extent = extent_of(chunk, index);
+      __builtin_prefetch(memory_.at(extent.region, extent.offset));
+    });
     std::array<std::byte, kBlockBytes> copy{};
     request.for_each_block([&](ChunkIndex chunk, unsigned index) {
-      Extent extent = file_.layout().extent(ChunkRange{chunk, chunk + 1});
-      uint64_t offset = extent.offset + index * kBlockBytes;
-      bool may_be_hole = memory_.has_small_pages(extent.region);
-      if (may_be_hole) std::ignore = memory_.peek(extent.region, offset, copy);
-      const std::byte* block = may_be_hole ? copy.data() : memory_.at(extent.region, offset);
+      auto [region, offset, bytes] = extent_of(chunk, index);
+      bool may_be_hole = memory_.has_small_pages(region);
+      if (may_be_hole) std::ignore = memory_.peek(region, offset, copy);
+      const std::byte* block = may_be_hole ? copy.data() : memory_.at(region, offset);
       reply.tags.push_back(tags_of(block, block_number(chunk, index)));
     });
     return reply;

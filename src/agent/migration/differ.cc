@@ -14,30 +14,39 @@ bool has(BlockMask blocks, unsigned index) { return (blocks >> index & 1) != 0; 
 }  // namespace
 
 void Differ::begin_batch() {
-  used_ = given_ = 0;
+  reached_ = used_ = given_ = 0;
+  coming_.clear();
   data_.clear();
   patches_ = {};
+}
+
+void Differ::prefetch(const Piece& piece, const std::byte* chunk,
+                      std::span<const Fingerprint, kChunkBlocks> fingerprints) {
+  for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
+    unsigned index = std::countr_zero(left);
+    coming_.push_back(chunk + index * kBlockBytes);
+    __builtin_prefetch(chunk + index * kBlockBytes);
+    __builtin_prefetch(&fingerprints[index]);
+    if (tags_ != nullptr) tags_->prefetch(block_number(piece.chunk, index));
+  }
 }
 
 Changes Differ::diff(const Piece& piece, const std::byte* chunk,
                      std::span<Fingerprint, kChunkBlocks> fingerprints) {
   Changes changes;
-  // Most blocks are seen not to be zero by their first bytes, so fetch all of those at once.
-  for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
-    __builtin_prefetch(chunk + std::countr_zero(left) * kBlockBytes);
-  }
   for (BlockMask left = piece.doubtful(); left != 0; left &= left - 1) {
     unsigned index = std::countr_zero(left);
     const std::byte* block = chunk + index * kBlockBytes;
+    const std::byte* next = ++reached_ < coming_.size() ? coming_[reached_] : block;
     std::optional<Fingerprint> fingerprint;
-    if (has(piece.to_compare(), index)) fingerprint = hash_(block);
+    if (has(piece.to_compare(), index)) fingerprint = hash_(block, next);
     // If the guest is writing the block right now, the next scan says so.
     if (fingerprint == fingerprints[index]) continue;
     if (!piece.final) {
       PF_CHECK(used_ < kChunkBlocks);
       block = static_cast<std::byte*>(std::memcpy(space().data(), block, kBlockBytes));
       ++used_;
-      fingerprint = fingerprints[index] = hash_(block);
+      fingerprint = fingerprints[index] = hash_(block, next);
     }
     note(piece, index, block, fingerprint, changes);
   }
@@ -78,7 +87,6 @@ wire::Recipe Differ::choose_recipe(const Piece& piece, unsigned index, const std
   bool stores = tags_->keeps() && !piece.final;
   if (!is_known && !stores) return {};
   uint64_t number = block_number(piece.chunk, index);
-  tags_->prefetch(number);
   Tags tags = tags_of(block, number);
   wire::Recipe recipe =
       is_known ? matcher_.match(tags_->load(number), tags, block, number) : wire::Recipe();

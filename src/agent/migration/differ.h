@@ -19,6 +19,11 @@ class Differ {
 
   void begin_batch();
 
+  // Says that diff() will be given this piece, after those that it was told of before. A database's
+  // dirty blocks lie far apart, and waiting for memory would take longer than hashing them.
+  void prefetch(const Piece& piece, const std::byte* chunk,
+                std::span<const Fingerprint, kChunkBlocks> fingerprints);
+
   // `chunk` is the guest's memory. In precopy, this brings `fingerprints` up to date, and copies
   // the blocks that have changed, so that the guest cannot write between hashing and sending.
   Changes diff(const Piece& piece, const std::byte* chunk,
@@ -52,7 +57,9 @@ class Differ {
   Matcher matcher_;
   const std::unique_ptr<Buffer> copy_ = std::make_unique_for_overwrite<Buffer>();
   const std::unique_ptr<Buffer> patch_space_ = std::make_unique_for_overwrite<Buffer>();
-  size_t used_ = 0;  // Blocks of the copy.
+  FixedVector<const std::byte*, kChunkBlocks> coming_;  // The blocks that were prefetched,
+  size_t reached_ = 0;                                  // and how many diff() has come to.
+  size_t used_ = 0;                                     // Blocks of the copy.
   FixedVector<Changed, kChunkBlocks> data_;
   size_t given_ = 0;
   std::span<const std::byte> patches_;

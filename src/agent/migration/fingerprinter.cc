@@ -37,14 +37,13 @@ NhSums nh_portable(const NhKey& key, const std::byte* block) {
 
 // It only reads, and ThreadSanitizer would make it so slow that a dry run misses its deadline.
 [[gnu::target("avx2"), gnu::no_sanitize_thread]] NhSums nh_avx2(const NhKey& key,
-                                                                const std::byte* block) {
-  // The processor's own prefetching stops at the end of each 4 KiB.
-  constexpr size_t kPrefetchBytes = 2 * kKiB;
+                                                                const std::byte* block,
+                                                                const std::byte* next) {
   const auto* keys = reinterpret_cast<const __m256i_u*>(key.data());
   const auto* halves = reinterpret_cast<const __m256i_u*>(block);
   __m256i sums[kPasses] = {};
   for (size_t at = 0; at < kBlockBytes / sizeof(__m256i); at += 2) {
-    __builtin_prefetch(block + at * sizeof(__m256i) + kPrefetchBytes);
+    __builtin_prefetch(next + at * sizeof(__m256i));
 #pragma GCC unroll 4
     for (size_t pass = 0; pass < kPasses; ++pass) {
       __m256i left = _mm256_add_epi32(_mm256_loadu_si256(&halves[at]),
@@ -103,8 +102,9 @@ Fingerprinter::Fingerprinter(const FingerprintKey& key, Code code)
 
 Fingerprinter::~Fingerprinter() = default;
 
-Fingerprint Fingerprinter::operator()(const std::byte* block) const {
-  NhSums sums = (use_avx2_ ? nh_avx2 : nh_portable)(keys_->secret.nh, block);
+Fingerprint Fingerprinter::operator()(const std::byte* block, const std::byte* next) const {
+  NhSums sums =
+      use_avx2_ ? nh_avx2(keys_->secret.nh, block, next) : nh_portable(keys_->secret.nh, block);
   Fingerprint fingerprint{};
   keys_->ghash(&keys_->ghash_powers, sums.data(), sizeof sums, fingerprint.data(),
                sizeof fingerprint);

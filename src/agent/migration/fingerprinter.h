@@ -19,7 +19,13 @@ class Fingerprinter {
   explicit Fingerprinter(const FingerprintKey& key, Code code = Code::kFastest);
   ~Fingerprinter();
 
-  Fingerprint operator()(const std::byte* block) const;
+  // Meanwhile it fetches 4 KiB from `next` on into the cache, which need not exist. The processor's
+  // own prefetching stops at the end of each 4 KiB.
+  Fingerprint operator()(const std::byte* block, const std::byte* next) const;
+  // For memory that is read from front to back.
+  Fingerprint operator()(const std::byte* block) const {
+    return (*this)(block, block + kBlockBytes / 2);
+  }
 
  private:
   struct Keys;

@@ -19,6 +19,12 @@ class MemoryReader final : public driver::BatchReader {
   Result<> diff(Batch& batch) override {
     differ_.begin_batch();
     used_mapping_ = false;
+    for (const Piece& piece : batch) {
+      Extent chunk = extent_of(piece);
+      if (memory_.has_small_pages(chunk.region)) continue;
+      differ_.prefetch(piece, memory_.at(chunk.region, chunk.offset),
+                       ledger_.fingerprints(piece.chunk));
+    }
     for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
     differ_.end_batch();
     return check_data();
@@ -34,10 +40,14 @@ class MemoryReader final : public driver::BatchReader {
   }
 
  private:
+  Extent extent_of(const Piece& piece) const {
+    return ledger_.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
+  }
+
   // The mapping breaks if the file shrinks, but also at a punched hole that the kernel has no page
   // to fill with. Reading the file is slower, but fills no hole, and fails only in the first case.
   Result<Changes> diff(const Piece& piece) {
-    Extent chunk = ledger_.layout().extent(ChunkRange{piece.chunk, piece.chunk + 1});
+    Extent chunk = extent_of(piece);
     std::span fingerprints = ledger_.fingerprints(piece.chunk);
     if (!memory_.has_small_pages(chunk.region) && memory_.intact()) {
       used_mapping_ = true;

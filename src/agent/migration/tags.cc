@@ -158,6 +158,7 @@ TagStore::TagStore(uint64_t vm_blocks, bool keeps) : keeps_(keeps) {
   void* memory = ::mmap(nullptr, slots * sizeof(Slot), PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   PF_CHECK(memory != MAP_FAILED);
+  ::madvise(memory, slots * sizeof(Slot), MADV_HUGEPAGE);
   slots_ = {static_cast<Slot*>(memory), slots};
 }
 

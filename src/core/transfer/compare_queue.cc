@@ -5,7 +5,7 @@
 namespace pageferry {
 namespace {
 
-constexpr size_t kMostPieces = 8 * kMaxBatchChunks;
+constexpr size_t kMostPieces = 4 * kMaxBatchChunks;
 constexpr uint64_t kMostReadyBlocks = 4 * kChunkBlocks;
 // Fewer blocks than this are compared sooner than another thread could wake.
 constexpr int kFewBlocks = 16;
