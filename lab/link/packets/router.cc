@@ -129,7 +129,7 @@ void Router::admit(Flow& flow, Side from, std::shared_ptr<Datagram> datagram) {
   Packet rest{.connection = flow.id,
               .channel = flow.channel,
               .bytes = datagram->payload_bytes(),
-              .at = flow.ends[from].port->polled,
+              .at = now(),
               .datagram = datagram,
               .segment = datagram->segment_bytes(),
               .goes_first = datagram->dscp() == settings_.priority_dscp};
