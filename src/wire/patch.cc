@@ -18,10 +18,9 @@ void for_each_bit(uint32_t mask, auto use) {
 }
 
 // Calls `use(offset, bytes)` for all that is sent of a slice.
-void for_sent(size_t slice, WordMask omitted, auto use) {
-  if (omitted == 0) return use(slice * kSliceBytes, kSliceBytes);
-  for_each_bit(~omitted,
-               [&](size_t word) { use(slice * kSliceBytes + word * kWordBytes, kWordBytes); });
+void for_sent(WordMask omitted, auto use) {
+  if (omitted == 0) return use(0, kSliceBytes);
+  for_each_bit(~omitted, [&](size_t word) { use(word * kWordBytes, kWordBytes); });
 }
 
 uint64_t sent_bytes(WordMask omitted) { return std::popcount(~omitted) * kWordBytes; }
@@ -45,11 +44,12 @@ void Patch::apply(const std::byte* old, std::byte* block) const {
   const std::byte* next_omitted = omitted.data();
   const std::byte* next_sent = bytes.data();
   for_each_bit(slices, [&](size_t slice) {
-    auto words = read<WordMask>(next_omitted);
-    if (words != 0) std::memset(block + slice * kSliceBytes, 0, kSliceBytes);
-    for_sent(slice, words, [&](size_t offset, size_t count) {
-      std::memcpy(block + offset, std::exchange(next_sent, next_sent + count), count);
+    // A slice is put together aside, so that the block never holds a zero that is not meant.
+    std::array<std::byte, kSliceBytes> made{};
+    for_sent(read<WordMask>(next_omitted), [&](size_t offset, size_t count) {
+      std::memcpy(&made[offset], std::exchange(next_sent, next_sent + count), count);
     });
+    std::memcpy(block + slice * kSliceBytes, made.data(), kSliceBytes);
   });
   const std::byte* next_place = places.data();
   for_each_bit(moved, [&](size_t slice) {
@@ -81,8 +81,9 @@ std::span<std::byte> put_patch(std::span<std::byte> space, const Recipe& recipe,
   for_each_bit(recipe.moved, [&](size_t slice) { put(recipe.places[slice]); });
   for_each_bit(recipe.slices, [&](size_t slice) { put(recipe.omitted[slice]); });
   for_each_bit(recipe.slices, [&](size_t slice) {
-    for_sent(slice, recipe.omitted[slice],
-             [&](size_t offset, size_t count) { copy(block + offset, count); });
+    for_sent(recipe.omitted[slice], [&](size_t offset, size_t count) {
+      copy(block + slice * kSliceBytes + offset, count);
+    });
   });
   return space.subspan(bytes);
 }

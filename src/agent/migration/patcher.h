@@ -14,8 +14,8 @@ class Patcher {
 
   // Returns true if the block is now what the source has, as it also is after a repeat.
   //
-  // It writes only where the block has changed. So applying a patch twice or in part, or to a block
-  // that was not what the source took it for, does no more harm than a whole block that is cut off.
+  // It writes only bytes of the new block. So applying a patch twice or in part, or to a block that
+  // was not what the source took it for, does no more harm than writing part of the whole would.
   // It prefetches the block at `next`, if there is one.
   bool apply(const wire::Patch& patch, std::byte* block, const std::byte* next = nullptr) const {
     if (next == nullptr) next = block;

@@ -90,6 +90,14 @@ TEST_F(MatcherTest, APatchWithMovesLeavesAnotherBaseAlone) {
   EXPECT_EQ(block, other);
 }
 
+TEST_F(MatcherTest, TagsThatAGuestHasMadeToCollideDoNotFoolTheFingerprint) {
+  Block wanted = old_;
+  for (size_t at : {7, 15, 3000}) wanted[at] ^= std::byte{0x80};
+  ASSERT_EQ(tags_of(wanted.data(), kNumber)[0], tags_of(old_.data(), kNumber)[0]);
+  Block block = old_;
+  EXPECT_FALSE(patcher_.apply(patch_for(old_, wanted), block.data()));
+}
+
 TEST_F(MatcherTest, AMoveOutOfTheBlockIsRefused) {
   for (size_t place : {wire::kLastPlace, wire::kLastPlace + 1}) {
     wire::Recipe recipe{.slices = 0, .moved = 1, .places = {static_cast<uint16_t>(place)}};
