@@ -101,10 +101,14 @@ class Contest {
   size_t diff(Parcel& parcel, std::span<std::byte> room) {
     size_t data = 0;
     differ_.begin_batch();
+    auto chunk_of = [&](const Piece& piece) {
+      return snapshots_.newer + piece.chunk.value * kChunkBytes;
+    };
+    std::array<Fingerprint, kChunkBlocks> unlike_any{};
+    for (const Piece& piece : parcel.pieces) differ_.prefetch(piece, chunk_of(piece), unlike_any);
     for (Piece& piece : parcel.pieces) {
-      std::array<Fingerprint, kChunkBlocks> unlike_any{};
-      const std::byte* chunk = snapshots_.newer + piece.chunk.value * kChunkBytes;
-      piece.changes = differ_.diff(piece, chunk, unlike_any);
+      unlike_any = {};
+      piece.changes = differ_.diff(piece, chunk_of(piece), unlike_any);
       data += std::popcount(piece.changes.data);
     }
     differ_.end_batch();
@@ -131,7 +135,8 @@ class Contest {
           } else if (!parcel.patched) {
             std::memcpy(held(i), input.data(), kBlockBytes);
             input = input.subspan(kBlockBytes);
-          } else if (!patcher_.apply(wire::take_patch(input).value(), held(i))) {
+          } else if (!patcher_.apply(wire::take_patch(input).value(), held(i),
+                                     held(i) + kBlockBytes)) {
             retry(i);
           }
         }
