@@ -1,5 +1,5 @@
 # Every build compiles the fuzzers. Only the one that `./dev fuzz` sets up links them.
-foreach(name decoder destination patch source vmm)
+foreach(name decoder destination patch proxy source vmm)
   if(PAGEFERRY_SANITIZE MATCHES fuzzer)
     add_executable(fuzz_${name} ${name}.cc)
     target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
@@ -12,3 +12,4 @@ target_sources(fuzz_vmm PRIVATE ${PROJECT_SOURCE_DIR}/src/vmm/library/dirty_log.
 set(migration ${PROJECT_SOURCE_DIR}/src/agent/migration)
 target_sources(fuzz_patch PRIVATE ${migration}/fingerprinter.cc ${migration}/tags.cc)
 target_link_libraries(fuzz_patch PRIVATE crypto ${IPSEC_MB})
+target_link_libraries(fuzz_proxy PRIVATE pf_libvirt)

@@ -49,7 +49,8 @@ Packet any_attach(Input& input, const Descriptors& own) {
   vmm::Attach attach{.name = "vm",
                      .incoming = input.flag(),
                      .has_ledger = input.flag(),
-                     .has_dirty_log = input.flag()};
+                     .has_dirty_log = input.flag(),
+                     .ticket = {input.below(2)}};
   std::vector<int> fds;
   for (unsigned i = input.rarely() ? input.below(kMaxRegions + 2) : 1; i > 0; --i) {
     attach.regions.push_back({place(), place(), place()});
@@ -152,6 +153,7 @@ void converse(Input& input, const Descriptors& own) {
   for (int turn = 0; turn < 32 && !input.empty(); ++turn) {
     if (input.flag()) command(**session, input, own);
     if (input.rarely()) say(any_lending_message(input, own));
+    if (input.rarely()) say({vmm::encode(vmm::Steer{input.below(64), input.number(), "::1"})});
     if (input.rarely()) say(any_log_command(input, own));
     if (input.flag()) say(input.rarely() ? any_attach(input, own) : any_reply(input, own));
   }
@@ -161,7 +163,10 @@ void converse(Input& input, const Descriptors& own) {
     for (pollfd end{socket.get(), POLLRDHUP}; end.revents == 0;) wait_for({&end, 1});
     (*session)->close();
   });
-  (*session)->serve();
+  (*session)->serve([&](const vmm::Steer& orders) {
+    PF_CHECK((*session)->is_managed());
+    if (!(*session)->tell_again(orders.request)) (*session)->tell({.request = orders.request});
+  });
 }
 
 // A VMM's log that fails and reports as it pleases, and holds its caller to the C API's contract.

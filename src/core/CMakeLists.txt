@@ -54,6 +54,7 @@ pageferry_test(core
     link/pacer_test.cc
     link/reconnector_test.cc
     migration/handover_test.cc
+    migration/manager_test.cc
     migration/placing_test.cc
     migration/postcopy_test.cc
     stats/change_curve_test.cc

@@ -26,6 +26,9 @@ std::vector<Sample> samples() {
           {Pause{}, 0},
           {Load{}, 1},
           {Resume{}, 0},
+          {Attach{.name = "vm", .regions = {{1, 2, 3}}, .ticket = {9}}, 3},
+          {Steer{PAGEFERRY_WANT_VM, 1, "::1", 2, 3}, 0},
+          {Progress{1, PAGEFERRY_PHASE_STAYED, true, {.faults = 2}, "why"}, 0},
           {End{PAGEFERRY_DISCARDED}, 0}};
 }
 

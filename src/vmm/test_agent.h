@@ -11,9 +11,10 @@ namespace pageferry {
 // One life of an agent, as far as one VMM can tell. Destroying it is the agent's death.
 class TestAgent {
  public:
-  explicit TestAgent(Fd socket) : session_(must(VmmSession::accept(std::move(socket), kNever))) {
+  explicit TestAgent(Fd socket, const VmmSession::Steered& steered = {})
+      : session_(must(VmmSession::accept(std::move(socket), kNever))) {
     must(session_->admit());
-    serving_ = std::jthread([this] { session_->serve(); });
+    serving_ = std::jthread([this, steered] { session_->serve(steered); });
   }
   ~TestAgent() { session_->close(); }
 

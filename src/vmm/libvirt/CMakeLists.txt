@@ -17,3 +17,6 @@ target_compile_definitions(emulator PRIVATE
 target_link_libraries(emulator PRIVATE pf_libvirt)
 add_dependencies(emulator pageferry-qemu)
 install(TARGETS emulator)
+
+pageferry_test(libvirt
+  SOURCES arrival_test.cc command_line_test.cc departure_test.cc sockets_test.cc)

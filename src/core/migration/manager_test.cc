@@ -1,0 +1,94 @@
+#include "core/migration/test_pair.h"
+
+namespace pageferry {
+namespace {
+
+using enum Stage;
+using wire::Offer;
+
+class Managed : public TestPair {
+ protected:
+  Managed() {
+    for (TestLedger* side : {&source_ledger_, &destination_ledger_}) {
+      side->ledger.update([](Record& record) { record.ticket = {1}; });
+    }
+  }
+
+  void run_to_offer() {
+    ASSERT_TRUE(run_until([&] { return destination_->offer() != Offer::kNone; }));
+  }
+  void idle() {
+    Instant until = now_ + 10ms;
+    ASSERT_TRUE(run_until([&] { return now_ >= until; }));
+  }
+  void claim() { destination_->steer({.wants_vm = true}, now_); }
+  void keep() { source_->steer({.wants_vm = true}, now_); }
+  void cut_off_source_for(Duration time) {
+    for (LaneId lane : {kUrgentLane, kBulkLane}) source_->handle_lane_down(lane, {}, now_);
+    source_->handle_time(now_ += time);
+  }
+};
+
+TEST_F(Managed, WithoutPostcopyTheOfferWaitsForAllMemoryAndTheHandoverForTheClaim) {
+  run_to_offer();
+  EXPECT_EQ(destination_->offer(), Offer::kWhole);
+  EXPECT_EQ(destination_->missing_bytes(), 0);
+  idle();
+  EXPECT_EQ(source_->stage(), kPaused);
+  claim();
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
+TEST_F(Managed, WithPostcopyTheOfferComesFirst) {
+  source_->steer({.postcopy = Terms::Postcopy::kNow}, now_);
+  run_to_offer();
+  EXPECT_EQ(destination_->offer(), Offer::kWithPostcopy);
+  EXPECT_GT(destination_->missing_bytes(), 0);
+}
+
+TEST_F(Managed, AnOfferStandsThroughRestartsAndAnySilence) {
+  run_to_offer();
+  restart_source();
+  cut_off_source_for(24h);
+  EXPECT_EQ(source_->stage(), kPaused);
+  restart_destination();
+  run_to_offer();
+}
+
+TEST_F(Managed, TheSourceKeepsAnOfferedVmWithoutAWordFromTheDestination) {
+  run_to_offer();
+  cut_off_source_for(1s);
+  keep();
+  EXPECT_EQ(source_->next_task(), Task::kResume);
+}
+
+TEST_F(Managed, AClaimThatComesTooLateLoses) {
+  run_to_offer();
+  claim();
+  keep();
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_source_);
+  EXPECT_EQ(destination_->stage(), kCancelled);
+}
+
+TEST_F(Managed, AKeepThatComesTooLateLoses) {
+  run_to_offer();
+  claim();
+  ASSERT_TRUE(run_until([&] { return source_->stage() == kHandedOver; }));
+  keep();
+  ASSERT_TRUE(run_to_end());
+  EXPECT_EQ(source_->stage(), kCompleted);
+}
+
+TEST_F(Managed, AnOperatorCannotGoBehindTheManagersBack) {
+  EXPECT_FALSE(source_->switch_over(now_));
+  run_to_offer();
+  EXPECT_FALSE(source_->cancel(now_));
+  EXPECT_FALSE(destination_->cancel(now_));
+  idle();
+  EXPECT_EQ(source_->stage(), kPaused);
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include "vmm/libvirt/test_domain.h"
+
+namespace pageferry::libvirt {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Arriving : public testing::Test, protected TestDomain {
+ protected:
+  Arriving() : TestDomain(/*incoming=*/true) {}
+
+  void listen() { command("migrate-incoming", {{"uri", "tcp:[::]:49152"}}); }
+  void run_to_offer(bool with_postcopy = false) {
+    listen();
+    agent_says(PAGEFERRY_PHASE_COPYING);
+    agent_says(PAGEFERRY_PHASE_OFFERED, with_postcopy);
+  }
+  void hand_over() {
+    dialogue.handle_resumed();
+    settle();
+  }
+};
+
+TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
+  run_to_offer();
+  EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate-incoming ok", "active", "completed"));
+  command("query-block");
+  wait(100ms);
+  EXPECT_EQ(orders.flags, 0);
+
+  command("cont");
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
+  EXPECT_THAT(to_qemu, ElementsAre("query-block"));
+  // A libvirtd that restarted now would find the domain paused, and kill it as it starts to run.
+  EXPECT_FALSE(dialogue.is_ready());
+  hand_over();
+  EXPECT_EQ(to_libvirt.back(), "cont ok");
+}
+
+TEST_F(Arriving, ADomainThatStaysPausedIsClaimedBeforeLibvirtEndsTheSource) {
+  run_to_offer();
+  set_capabilities({});
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
+  EXPECT_FALSE(dialogue.is_ready());
+  hand_over();
+  EXPECT_EQ(to_libvirt.back(), "migrate-set-capabilities ok");
+}
+
+TEST_F(Arriving, PostcopyCompletesWhenTheAgentSaysSo) {
+  run_to_offer(true);
+  command("cont");
+  hand_over();
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER, true);
+  command("query-migrate");
+  EXPECT_EQ(last_reply["return"]["status"], "postcopy-active");
+  EXPECT_TRUE(is_prepared);
+  agent_says(PAGEFERRY_PHASE_COMPLETED, true);
+  EXPECT_EQ(to_libvirt.back(), "completed");
+  EXPECT_FALSE(is_prepared);
+}
+
+TEST_F(Arriving, AVmThatCouldNotRunHereIsNotClaimed) {
+  listen();
+  command("cont");
+  EXPECT_EQ(to_libvirt.back(), "cont failed");
+  agent_says(PAGEFERRY_PHASE_OFFERED);
+  disks = fail("locked");
+  command("cont");
+  wait(100ms);
+  EXPECT_EQ(to_libvirt.back(), "cont failed");
+  EXPECT_EQ(orders.flags, 0);
+}
+
+TEST_F(Arriving, AClaimWithoutAnAnswerLeavesTheDisksToTheSource) {
+  run_to_offer();
+  command("cont");
+  EXPECT_TRUE(has_disks);
+  wait(2s);
+  EXPECT_FALSE(has_disks);
+  hand_over();
+  wait(2s);
+  EXPECT_TRUE(has_disks);
+}
+
+TEST_F(Arriving, AStreamFromTheSourceGoesToQemuWithThePostcopyThatWasKeptBack) {
+  set_capabilities({"postcopy-ram", "return-path"});
+  EXPECT_THAT(to_line(last_passed), AllOf(HasSubstr("return-path"), Not(HasSubstr("postcopy"))));
+  listen();
+  to_qemu.clear();
+  dialogue.handle_stream();
+  EXPECT_THAT(to_qemu, ElementsAre("getfd", "migrate-set-capabilities", "migrate-incoming"));
+  EXPECT_FALSE(is_prepared);
+  qemu_shows("postcopy-active");
+  EXPECT_FALSE(is_adopted);
+  qemu_shows("completed");
+  EXPECT_EQ(to_libvirt.back(), "completed");
+  EXPECT_TRUE(is_adopted);
+}
+
+TEST_F(Arriving, AStreamIsIgnoredOnceTheAgentHasBegun) {
+  listen();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  dialogue.handle_stream();
+  EXPECT_THAT(to_qemu, IsEmpty());
+}
+
+TEST_F(Arriving, QemuListensItselfForAVmThatWeCannotTake) {
+  movable = fail("private memory");
+  listen();
+  EXPECT_THAT(to_qemu, ElementsAre("migrate-incoming"));
+  EXPECT_THAT(logged, HasSubstr("private memory"));
+}
+
+TEST_F(Arriving, ARestoredVmCanLeaveByPageferry) {
+  command("migrate-incoming", {{"uri", "fd:23"}});
+  qemu_shows("completed");
+  EXPECT_TRUE(is_adopted);
+  EXPECT_THAT(logged, IsEmpty());
+}
+
+}  // namespace
+}  // namespace pageferry::libvirt

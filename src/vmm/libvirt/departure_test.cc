@@ -1,0 +1,276 @@
+#include <gmock/gmock.h>
+
+#include "vmm/libvirt/test_domain.h"
+
+namespace pageferry::libvirt {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class Leaving : public testing::Test, protected TestDomain {
+ protected:
+  Leaving() : TestDomain(/*incoming=*/false) {}
+
+  void forget() {
+    to_libvirt.clear();
+    to_qemu.clear();
+  }
+  void migrate(Lines capabilities = {}) {
+    capabilities.emplace_back("pause-before-switchover");
+    set_capabilities(capabilities);
+    command("getfd", {{"fdname", "migrate"}});
+    forget();
+    command("migrate", {{"uri", "fd:migrate"}});
+  }
+  void run_to_precopy(Lines capabilities = {}) {
+    migrate(std::move(capabilities));
+    agent_says(PAGEFERRY_PHASE_COPYING);
+    forget();
+  }
+  void pause() {
+    pause_has_begun = true;
+    for (const char* status : {"setup", "active", "pre-switchover"}) qemu_shows(status);
+  }
+  void offer(bool with_postcopy) {
+    pause();
+    command("migrate-continue");
+    for (const char* status : {"device", "completed"}) qemu_shows(status);
+    agent_says(PAGEFERRY_PHASE_OFFERED, with_postcopy);
+  }
+  void run_to_offer(bool with_postcopy = false) {
+    run_to_precopy({"postcopy-ram"});
+    offer(with_postcopy);
+    forget();
+  }
+  Json report() {
+    command("query-migrate");
+    return last_reply["return"];
+  }
+  bool wants_vm() const { return (orders.flags & PAGEFERRY_WANT_VM) != 0; }
+};
+
+TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
+  migrate();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  offer(false);
+  EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate ok", "active", "pre-switchover",
+                                      "migrate-continue ok", "device", "completed"));
+  EXPECT_THAT(to_qemu, ElementsAre("closefd", "migrate-continue"));
+  EXPECT_STREQ(orders.destination, "10.0.0.2");
+  EXPECT_EQ(orders.flags, 0);
+
+  EXPECT_TRUE(is_prepared);
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  EXPECT_FALSE(is_prepared);
+}
+
+TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
+  run_to_precopy({"postcopy-ram"});
+  EXPECT_EQ(orders.flags, PAGEFERRY_ALLOW_POSTCOPY);
+  command("migrate-start-postcopy");
+  EXPECT_EQ(orders.flags, PAGEFERRY_ALLOW_POSTCOPY | PAGEFERRY_START_POSTCOPY);
+  offer(true);
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER, true);
+  EXPECT_EQ(to_libvirt.back(), "postcopy-active");
+  command("migrate-pause");
+  EXPECT_EQ(to_libvirt.back(), "migrate-pause failed");
+  agent_says(PAGEFERRY_PHASE_COMPLETED, true);
+  EXPECT_EQ(to_libvirt.back(), "completed");
+}
+
+TEST_F(Leaving, LibvirtsLimitsAreFollowedAndNoneHoldsWhileTheVmIsStopped) {
+  run_to_precopy({"postcopy-ram", "auto-converge"});
+  command("migrate-set-parameters", {{"max-bandwidth", 1000U},
+                                     {"max-postcopy-bandwidth", 2000U},
+                                     {"downtime-limit", 7U},
+                                     {"tls-creds", "tls0"}});
+  wait(100ms);
+  EXPECT_EQ(orders.max_bytes_per_second, 1000);
+  EXPECT_EQ(orders.max_downtime_ms, 7);
+  EXPECT_EQ(orders.flags,
+            PAGEFERRY_ALLOW_POSTCOPY | PAGEFERRY_ALLOW_THROTTLE | PAGEFERRY_REQUIRE_TLS);
+  offer(true);
+  EXPECT_EQ(orders.max_bytes_per_second, 0);
+  wait(100ms);
+  EXPECT_EQ(orders.max_bytes_per_second, 2000);
+}
+
+TEST_F(Leaving, ReportsWhatLibvirtInsistsOn) {
+  progress.figures = {.memory_bytes = 9, .transferred_bytes = 4, .remaining_bytes = 5, .passes = 2};
+  run_to_precopy();
+  wait(2s);
+  Json active = report();
+  EXPECT_EQ(active["status"], "active");
+  EXPECT_EQ(active["total-time"], 2000);
+  for (auto [name, value] :
+       {std::pair("total", 9), {"transferred", 4}, {"remaining", 5}, {"dirty-sync-count", 3}}) {
+    EXPECT_EQ(active["ram"][name], value) << name;
+  }
+}
+
+TEST_F(Leaving, ASaveIsLeftToQemuInSilence) {
+  peer.reset();
+  command("getfd", {{"fdname", "migrate"}});
+  command("migrate", {{"uri", "fd:migrate"}});
+  qemu_shows("completed");
+  EXPECT_THAT(to_qemu, ElementsAre("getfd", "migrate"));
+  EXPECT_THAT(to_libvirt, Contains("completed"));
+  EXPECT_THAT(logged, IsEmpty());
+}
+
+TEST_F(Leaving, WhatStandsInTheWayLeadsToQemusOwnMigrationWithTheReason) {
+  auto expect_fallback = [&](const char* reason, Lines capabilities = {}) {
+    migrate(std::move(capabilities));
+    EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+    EXPECT_THAT(to_libvirt, ElementsAre("migrate ok"));
+    EXPECT_THAT(logged, HasSubstr(reason));
+    EXPECT_FALSE(is_prepared);
+  };
+  agent = fail("no agent");
+  expect_fallback("no agent");
+  movable = fail("vfio");
+  expect_fallback("vfio");
+  expect_fallback("xbzrle", {"xbzrle"});
+}
+
+TEST_F(Leaving, ARefusalLeadsToQemusOwnMigrationAsFarAsLibvirtHadTakenOurs) {
+  migrate({"postcopy-ram"});
+  command("migrate-start-postcopy");
+  progress.reason = "no agent there";
+  agent_says(PAGEFERRY_PHASE_REFUSED);
+  EXPECT_THAT(to_qemu, ElementsAre("migrate", "migrate-start-postcopy"));
+  EXPECT_THAT(logged, HasSubstr("no agent there"));
+  qemu_shows("active");
+  EXPECT_EQ(to_libvirt.back(), "active");
+  command("query-migrate");
+  EXPECT_EQ(to_qemu.back(), "query-migrate");
+}
+
+TEST_F(Leaving, IfQemuThenRefusesTooTheMigrationFails) {
+  migrate();
+  agent_says(PAGEFERRY_PHASE_REFUSED);
+  qemu_sends({{"error", {{"desc", "blocked"}}}, {"id", Job::kOwnId}});
+  EXPECT_EQ(to_libvirt.back(), "failed");
+  EXPECT_THAT(text_in(report(), "error-desc"), HasSubstr("blocked"));
+}
+
+TEST_F(Leaving, AnAgentThatNeverAnswersMayNotPauseTheVmLater) {
+  migrate();
+  wait(11s);
+  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+  EXPECT_FALSE(may_pause);
+  EXPECT_TRUE(wants_vm());
+  forget();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  EXPECT_THAT(to_libvirt, IsEmpty());
+}
+
+TEST_F(Leaving, PrecopyIsCancelledEvenWithoutAnAgent) {
+  run_to_precopy();
+  command("migrate_cancel");
+  EXPECT_FALSE(may_pause);
+  wait(3s);
+  EXPECT_THAT(to_libvirt, ElementsAre("cancelling", "migrate_cancel ok", "cancelled"));
+  EXPECT_FALSE(is_prepared);
+}
+
+TEST_F(Leaving, AVmThatWasOfferedWaitsForItsAgentHoweverLong) {
+  run_to_offer();
+  command("cont");
+  wait(1h);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  EXPECT_FALSE(dialogue.is_ready());
+}
+
+TEST_F(Leaving, ACancelThatCrossesThePauseEndsTheSave) {
+  run_to_precopy();
+  pause_has_begun = true;
+  command("migrate_cancel");
+  pause();
+  EXPECT_THAT(to_qemu, ElementsAre("migrate_cancel"));
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_libvirt, ElementsAre("cancelling", "migrate_cancel ok", "cancelled"));
+}
+
+TEST_F(Leaving, AFailureEndsASaveThatWaitsForLibvirt) {
+  run_to_precopy();
+  pause();
+  progress.reason = "the VMM has exited";
+  agent_says(PAGEFERRY_PHASE_FAILING);
+  EXPECT_THAT(to_qemu, ElementsAre("migrate_cancel"));
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_EQ(to_libvirt.back(), "failed");
+  EXPECT_THAT(text_in(report(), "error-desc"), HasSubstr("the VMM has exited"));
+}
+
+TEST_F(Leaving, AnOfferThatCrossesACancelIsNotPassedOn) {
+  run_to_precopy();
+  pause();
+  command("migrate_cancel");
+  agent_says(PAGEFERRY_PHASE_OFFERED);
+  EXPECT_THAT(to_libvirt, Not(Contains("completed")));
+}
+
+TEST_F(Leaving, ACancelStillCountsInPostcopyButNotOnceCompleted) {
+  run_to_offer(true);
+  command("migrate_cancel");
+  EXPECT_TRUE(wants_vm());
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_EQ(to_libvirt.back(), "cancelled");
+
+  run_to_offer(false);
+  command("migrate_cancel");
+  wait(100ms);
+  EXPECT_FALSE(wants_vm());
+}
+
+TEST_F(Leaving, LibvirtCanResumeAVmThatItHasSeenComplete) {
+  run_to_offer();
+  command("cont");
+  EXPECT_TRUE(wants_vm());
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_qemu, ElementsAre("cont"));
+  EXPECT_EQ(to_libvirt.back(), "cont ok");
+}
+
+TEST_F(Leaving, IfTheDestinationWasFirstTheResumeFailsAndThisCopyExitsOnceItIsNotNeeded) {
+  run_to_offer();
+  command("cont");
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER);
+  EXPECT_THAT(to_libvirt, ElementsAre("cont failed"));
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  EXPECT_THAT(to_qemu, ElementsAre("quit"));
+}
+
+TEST_F(Leaving, ACopyThatHasMovedExitsOnlyIfLibvirtLeavesItBehind) {
+  run_to_offer();
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  set_capabilities({});
+  EXPECT_THAT(to_qemu, ElementsAre("quit"));
+}
+
+TEST_F(Leaving, NewsOfAnEarlierMigrationIsIgnored) {
+  run_to_precopy();
+  --progress.request;
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_libvirt, IsEmpty());
+}
+
+TEST_F(Leaving, ARestartedLibvirtIsGreetedAndLearnsWhereTheMigrationStands) {
+  run_to_precopy();
+  dialogue.handle_connection();
+  EXPECT_TRUE(last_reply.contains("QMP"));
+  command("qmp_capabilities");
+  EXPECT_EQ(report()["status"], "active");
+  EXPECT_THAT(to_qemu, IsEmpty());
+}
+
+}  // namespace
+}  // namespace pageferry::libvirt

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "vmm/libvirt/dialogue.h"
+
+namespace pageferry::libvirt {
+
+// A Dialogue with nothing around it. It notes what that does, on a clock that stands still.
+class TestDomain : private Domain {
+ public:
+  using Lines = std::vector<std::string>;
+
+  // libvirt has connected, and negotiated.
+  explicit TestDomain(bool incoming) : dialogue(*this, incoming) {
+    qemu_sends({{"QMP", Json::object()}});
+    dialogue.handle_connection();
+    command("qmp_capabilities");
+    to_libvirt.clear();
+    to_qemu.clear();
+  }
+
+  // QEMU succeeds at once, if it gets the command.
+  void command(const std::string& name, Json arguments = Json::object()) {
+    dialogue.handle_libvirt_line(
+        to_line({{"execute", name}, {"arguments", std::move(arguments)}, {"id", name}}));
+    settle();
+  }
+  void set_capabilities(const Lines& names) {
+    Json list = Json::array();
+    for (const std::string& name : names) list.push_back({{"capability", name}, {"state", true}});
+    command("migrate-set-capabilities", {{"capabilities", list}});
+  }
+  void qemu_sends(const Json& message) {
+    dialogue.handle_qemu_line(to_line(message));
+    settle();
+  }
+  void qemu_shows(const std::string& status) {
+    qemu_sends({{"event", "MIGRATION"}, {"data", {{"status", status}}}});
+  }
+  void agent_says(pageferry_phase phase, bool with_postcopy = false) {
+    progress.phase = phase;
+    progress.with_postcopy = with_postcopy;
+    dialogue.handle_progress(progress);
+    settle();
+  }
+  void wait(Duration time) {
+    now_ += time;
+    settle();
+  }
+  void settle() {
+    dialogue.handle_time();
+    if (!passed_id_) return;
+    qemu_sends({{"return", Json::object()}, {"id", *std::exchange(passed_id_, {})}});
+  }
+
+  Dialogue dialogue;
+  Progress progress;
+
+  // How the world answers.
+  std::optional<std::string> peer = "10.0.0.2";
+  Result<> movable;
+  Result<> agent;
+  Result<> disks;
+  bool pause_has_begun = false;
+
+  // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
+  Lines to_libvirt;
+  Lines to_qemu;
+  Json last_reply;
+  Json last_passed;
+  std::string logged;
+  pageferry_orders orders{};
+  bool is_prepared = false;  // And not finished.
+  bool may_pause = false;
+  bool has_disks = false;
+  bool is_adopted = false;
+
+ private:
+  Instant now() override { return now_; }
+  void log(std::string_view text) override { logged += text; }
+  void send_to_libvirt(std::string_view line) override {
+    Json message = parse(line);
+    if (message.contains("event")) {
+      std::string status = text_in(member(message, "data"), "status");
+      if (!status.empty()) to_libvirt.push_back(status);
+      return;
+    }
+    to_libvirt.push_back(text_in(message, "id") + (message.contains("error") ? " failed" : " ok"));
+    last_reply = std::move(message);
+  }
+  void pass_to_qemu(std::string_view line) override {
+    send_to_qemu(line);
+    last_passed = parse(line);
+    passed_id_ = text_in(last_passed, "id");
+  }
+  void send_to_qemu(std::string_view line) override {
+    to_qemu.push_back(text_in(parse(line), "execute"));
+  }
+
+  Result<> steer(const pageferry_orders& given) override {
+    if (agent) orders = given;
+    return agent;
+  }
+  void await_settings() override {}
+  std::optional<std::string> keep_connection() override { return peer; }
+  Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
+    PF_TRY(movable);
+    is_prepared = may_pause = true;
+    return ++progress.request;
+  }
+  bool forbid_pause() override {
+    may_pause = pause_has_begun;
+    return !pause_has_begun;
+  }
+  Result<> await_vm(const std::string& /*address*/) override {
+    is_prepared = movable.has_value();
+    return movable;
+  }
+  void prepare_to_load() override {}
+  Result<> take_disks() override {
+    has_disks = disks.has_value();
+    return disks;
+  }
+  void release_disks() override { has_disks = false; }
+  void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
+  void adopt_vm() override { is_adopted = true; }
+  void finish() override { is_prepared = may_pause = false; }
+
+  Instant now_{1h};
+  std::optional<std::string> passed_id_;
+};
+
+}  // namespace pageferry::libvirt
