@@ -58,6 +58,8 @@ wrong.
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
 - [blackout](blackout.md): where the downtime goes, step by step.
+- [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
+- [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination.
 
 ## The fleet
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*

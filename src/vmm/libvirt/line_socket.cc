@@ -20,10 +20,13 @@ std::optional<LineSocket::Line> LineSocket::receive() {
     searched_ = unread_.size();
     if (!read_more()) return {};
   }
-  Line line{unread_.substr(0, end), std::move(unread_fd_)};
+  Line line{unread_.substr(0, end)};
   if (line.text.ends_with('\r')) line.text.pop_back();
   unread_.erase(0, end + 1);
   searched_ = 0;
+  // A read ends with the bytes that a descriptor came with, but may begin with earlier lines.
+  before_fd_ -= std::min(before_fd_, end + 1);
+  if (before_fd_ == 0) line.fd = std::move(unread_fd_);
   return line;
 }
 
@@ -46,6 +49,7 @@ bool LineSocket::read_more() {
     int fd = -1;
     std::memcpy(&fd, CMSG_DATA(header), sizeof fd);
     unread_fd_ = Fd(fd);
+    before_fd_ = unread_.size();
   }
   return true;
 }

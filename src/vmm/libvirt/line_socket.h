@@ -40,6 +40,7 @@ class LineSocket {
   std::string unread_;
   size_t searched_ = 0;  // This much of it has no line's end.
   Fd unread_fd_;
+  size_t before_fd_ = 0;  // This much of `unread_` had come when that did.
   std::deque<Line> unsent_;
 };
 

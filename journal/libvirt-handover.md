@@ -1,0 +1,64 @@
+# Under libvirt, the VM changes hands on libvirt's `cont`
+
+**Problem.** pageferry hands a VM over as soon as the destination has loaded it. libvirt believes that the source is whole
+until it has itself said `cont` at the destination, and whenever one of its daemons restarts, it kills the destination and
+resumes the source. An early trial lost the VM that way in 4 runs of 4.
+
+**Options.** Leave ownership to libvirt, as QEMU does. Or let the destination run the VM on its own, and have the source ask
+before it resumes. Or let the source resume on its own, and have the destination ask before it runs.
+
+**Choice.** The destination asks. The source *offers* the loaded VM, libvirt's `cont` *claims* it, and only then does the
+source hand it over. It is the same with and without postcopy. It adds one round trip to the downtime, and no stage.
+
+## The options
+These were weighed against libvirt 9.0's source, and only the chosen one was built.
+
+| who decides | the source's `cont` | the destination's `cont` | what goes wrong |
+| --- | --- | --- | --- |
+| libvirt alone | always works | always works | If the reply to its Finish call is lost, libvirt runs both. Only locks on shared disks prevent that, and `--copy-storage-all` has none |
+| The destination | needs the destination's word | always works | The usual failure is that the destination has died or is cut off. The source is then whole, and stays paused for good |
+| The same, but after a timeout the source obeys libvirt | works after the timeout | always works | A cut just after the destination's `cont` runs the VM twice |
+| The source | works unless the VM was handed over | needs the source's word | Chosen. The source is in doubt only for the one trip in which its word travels, as it is without libvirt |
+
+The price: if the source's host dies between the offer and the claim, some milliseconds, the destination has all of the VM
+and does not run it. QEMU's own migration would. `pageferry take-over` is the way out.
+
+## What counts as libvirt's decision
+| libvirt says | where | it means |
+| --- | --- | --- |
+| `cont` | destination | Claim |
+| `migrate-set-capabilities`, after the offer | destination | Claim. A domain that is to stay paused gets no `cont`, and this reset is the last thing before libvirt ends the source |
+| `cont`, or that reset | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
+| `migrate_cancel`, before "completed" | source | Keep. That includes "postcopy-active", which a restarted libvirtd cancels |
+| `migrate_cancel`, after "completed" | source | Nothing, as in QEMU. libvirt goes on to the destination, and ends the source if that succeeds |
+
+Three details close the gaps that reading libvirt's recovery code showed.
+- **Disks are taken before the claim.** A `cont` that fails on a locked disk makes libvirt kill the destination, and after
+  a handover that would lose the VM. If the claim has no answer within a second, the disks are let go again: the source may
+  want them back, and be unable to say so.
+- **One command at a time, also across connections.** A libvirtd that restarts while `cont` waits is not greeted until that
+  has ended. Otherwise it would find the domain paused, and kill it just as it starts to run.
+- **No timeout ends an offer.** libvirt ignores a failure of the reset, so a source that gave up by itself could be ended
+  in favour of a destination that never gets the VM.
+
+## Without postcopy
+The pause waits until a pass shows that the rest fits in libvirt's downtime, which is [the cap on postcopy](../docs/cli.md)
+with a cap of zero and no deadline. `--auto-converge` allows that cap's throttle. The offer then waits for the last block.
+As in QEMU, the downtime is a forecast: a guest that bursts after the last pass waits longer. If it waits
+`migration.pause_timeout` longer, the move fails and the VM stays.
+
+A QEMU whose dirty log we do not trust would have all its memory compared in the pause. Without `--postcopy`, such a domain
+goes by QEMU's own migration.
+
+## How we know
+- The model has a manager that may want the VM on both hosts. With a second attempt it had passed 40 million states and
+  3 GB when it was stopped. A manager starts one VMM, so with one attempt it takes 0.6 million. It finds both planted bugs.
+- The simulator's family `managers` passed 200,000 seeds with 682,130 mishaps, and finds three planted bugs.
+- One seed in the first 105,000 showed a limit. The rest of a paused VM's memory travels as bulk, so it yields to the faults
+  of other VMs. At 1 Gbit, one fault of 1 GiB outlasted `pause_timeout`, and the move failed with the VM safe at the source.
+  That is still so, and the simulator allows it on such links.
+
+## Wrong guesses
+- The plan was a new mode only for moves without `--postcopy`. libvirt's recovery cancels a migration in "postcopy-active"
+  too, as long as it has not called Finish, so both modes need it.
+- The first version told libvirt "completed" early for a paused domain in postcopy. libvirt refuses that combination.
