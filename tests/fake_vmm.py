@@ -13,6 +13,7 @@ import threading
 from rig.process import PATIENCE_S
 
 ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
+STEER, PROGRESS = 15, 16
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API = 0xC018AA3F
 # Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
@@ -60,12 +61,15 @@ class FakeVmm:
         state=b"state",
         file=None,
         truncates=(),
+        ticket=0,
     ):
         self.name, self.incoming, self.size = name, incoming, len(content)
         self.memory = file or memfd(content)
         self.state, self.ledger = memfd(state, sealed=True), None
         self.commands, self.hangs_at, self.loaded = [], hangs_at, None
         self.truncates = list(truncates)
+        # With a ticket it has a manager, and keeps the latest (request, phase, reason).
+        self.ticket, self.progress = ticket, None
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
         self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
         # What attach() tells the agent.
@@ -78,6 +82,7 @@ class FakeVmm:
         body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
         body += b"".join(struct.pack("=QQQ16x", *region) for region in self.regions)
         body += bytes([False, self.incoming, False, self.ledger is not None, False, 0])
+        body += struct.pack("=HQ", 0, self.ticket) if self.ticket else b""
         files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
         self.socket = connect(host)
         self._send(message(ATTACH, body), files)
@@ -87,6 +92,10 @@ class FakeVmm:
         if admitted:
             threading.Thread(target=self._serve, args=[self.socket], daemon=True).start()
         return admitted
+
+    def steer(self, flags=0, request=0, destination=""):
+        body = struct.pack("=IQH", flags, request, len(destination)) + destination.encode()
+        self.socket.send(message(STEER, body + struct.pack("=QQ", 60_000, 0)))
 
     def read(self):
         return os.pread(self.memory.fileno(), self.size, 0)
@@ -101,6 +110,10 @@ class FakeVmm:
                 if not packet:
                     return
                 files, command = [open(fd, "r+b", buffering=0) for fd in fds], packet[6]
+                if command == PROGRESS:
+                    request, phase = struct.unpack_from("=QB", packet, 8)
+                    self.progress = request, phase, packet[92:].decode()
+                    continue
                 if command == BEGIN:
                     self.ledger = files[0]
                 if command == LOAD:

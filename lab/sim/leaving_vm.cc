@@ -223,7 +223,7 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
   }
 
   void probe(ChunkIndex first, std::span<Probe> into) const override {
-    for (ChunkIndex chunk = first; Probe& probe : into) {
+    for (ChunkIndex chunk = first; Probe & probe : into) {
       uint64_t blocks = std::popcount(layout_.blocks(chunk));
       probe = vmm_.memory()[chunk.value * kChunkBlocks + probe_place(chunk, blocks)];
       ++chunk;

@@ -36,7 +36,9 @@ void Outgoing::run() {
 // This has a thread of ordinary priority, since a round over a large VM would hold scans up.
 void Outgoing::sample() {
   auto is_wanted = [&] { return !core_.stopped() && core_.lock()->wants_samples(); };
-  auto rest = [&](Duration round) { sampler_event_->wait(now() + WriteSampler::rest_after(round)); };
+  auto rest = [&](Duration round) {
+    sampler_event_->wait(now() + WriteSampler::rest_after(round));
+  };
   while (is_wanted() && core_.lock()->stage() < Stage::kCopying) rest({});
   if (!is_wanted()) return;
 

@@ -197,9 +197,9 @@ void Source::handle_tracking(Tracking tracking, std::string_view why) {
   cap_.handle_comparing(compares_all ? settings_.comparing.time_for(ledger_.layout().bytes()) : 0s);
 }
 
-// The first pass is most of precopy. Without a log of it, the second pass has to compare all memory,
-// but it does so while it sends. That takes huge pages, which are quick to read, and a second pass,
-// which an operator may have ruled out.
+// The first pass is most of precopy. Without a log of it, the second pass has to compare all
+// memory, but it does so while it sends. That takes huge pages, which are quick to read, and a
+// second pass, which an operator may have ruled out.
 bool Source::log_can_wait() const {
   const Record& record = ledger_.record();
   const Layout& layout = ledger_.layout();

@@ -51,8 +51,8 @@ class Source {
   // How scans find writes from now on, and why, if that is not as good as the VMM could do.
   void handle_tracking(Tracking tracking, std::string_view why = {});
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
-  // The log slows the guest, so it is on no longer than it pays, and is not collected where a writer
-  // would only trap on memory that is not going to be sent.
+  // The log slows the guest, so it is on no longer than it pays, and is not collected where a
+  // writer would only trap on memory that is not going to be sent.
   bool log_can_wait() const;
   std::vector<StretchIndex> to_spare(ChunkRange chunks) const { return table_.left_aside(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }

@@ -70,8 +70,8 @@ class Slice {
     Work aside{front_ * (1 - followed_), front_ * (1 - followed_)};
     if (without_rewritten) front_ = std::max(front_, rewritten_in(now));
     double data = std::max(1 - front_ - part_.zero_share, 0.0);
-    Work rest = visited_ ? work_on(front_, 1, now - *visited_)
-                         : Work{1 - front_, data, 1 - front_ - data};
+    Work rest =
+        visited_ ? work_on(front_, 1, now - *visited_) : Work{1 - front_, data, 1 - front_ - data};
     visited_ = now;
     if (without_rewritten) return rest;
     front_ = followed_ = 0;

@@ -77,7 +77,8 @@ class BlockTable {
     return frozen_ && without_aside_ && sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
   }
 
-  // The first pass leaves the stretch until it has swept all others, unless it is too late for that.
+  // The first pass leaves the stretch until it has swept all others, unless it is too late for
+  // that.
   void defer(StretchIndex stretch);
   // This takes effect at once, though the sweep does not go back for what is put back behind it.
   void set_aside(StretchIndex stretch, bool aside);

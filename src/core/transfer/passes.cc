@@ -15,10 +15,7 @@ Passes::Passes(BlockTable& table, const Sender& sender, int64_t fixed_passes, Du
 
 void Passes::begin(Instant now) {
   PF_CHECK(!under_way());
-  began_ = {now,
-            sender_.examined_bytes(),
-            sender_.sent_bytes(),
-            table_.hot_bytes(),
+  began_ = {now, sender_.examined_bytes(), sender_.sent_bytes(), table_.hot_bytes(),
             sender_.link_time()};
   Rewritten rewritten = switchover_.rewritten();
   if (rewritten != Rewritten::kFollowed) rewrites_.end_lap();

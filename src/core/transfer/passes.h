@@ -60,7 +60,7 @@ class Passes {
   Switchover switchover_;
   Rewrites rewrites_;
   DirtyRate dirty_rate_;
-  Rate aside_rate_;     // Of the writers that the latest pass left out.
+  Rate aside_rate_;       // Of the writers that the latest pass left out.
   Duration busy_time_{};  // Of the link, over all passes.
   Rate link_;
   std::optional<Mark> began_;

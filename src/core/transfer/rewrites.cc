@@ -65,9 +65,9 @@ Switchover::Writers Rewrites::writers() const {
 }
 
 void Rewrites::begin_lap() {
-  lap_ = {.followed = std::vector<bool>(was_rewritten_.size()),
-          .tolerance =
-              static_cast<int64_t>(table_.aside_bytes() / kStretchBytes / kAsidePerTolerance)};
+  lap_ = {
+      .followed = std::vector<bool>(was_rewritten_.size()),
+      .tolerance = static_cast<int64_t>(table_.aside_bytes() / kStretchBytes / kAsidePerTolerance)};
   recent_.fresh = recent_.rewritten;
 }
 

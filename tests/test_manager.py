@@ -1,0 +1,71 @@
+"""What a VMM can order when it says that it has a manager. test_libvirt.py has a real one."""
+
+import random
+
+import pytest
+from fake_vmm import PAUSE, RESUME, FakeVmm
+from rig import ApiError, wait_until
+from rig.network import loopback_address
+from rig.units import MiB
+
+CONTENT = random.Random(1).randbytes(MiB)
+# As pageferry.h has them.
+WANT_VM = 1
+REFUSED, OFFERED, COMPLETED = 1, 3, 5
+
+
+@pytest.fixture
+def b(rig):
+    """A manager names a host by its address, so its certificate has that."""
+    address = loopback_address()
+    launcher = ["touch", rig.directory / "launched"]
+    return rig.host(address, {"link.listen": address, "launcher.command": launcher})
+
+
+def attached(host, name, ticket, incoming=False):
+    vmm = FakeVmm(bytes(MiB) if incoming else CONTENT, name, incoming, ticket=ticket)
+    assert vmm.attach(host)
+    return vmm
+
+
+def steer_until(phase, vmm, flags=0, request=0, to=""):
+    """Returns the reason that comes with it."""
+
+    def has_reached():
+        vmm.steer(flags, request, to)
+        return vmm.progress and vmm.progress[:2] == (request, phase)
+
+    wait_until(has_reached, f"phase {phase} of {vmm.name}", every=0.02)
+    return vmm.progress[2]
+
+
+def test_a_vmm_steers_only_its_own_migration(a, b):
+    source, destination = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
+    with pytest.raises(ApiError, match="has a manager"):
+        a.migrate("db", b)
+    steer_until(OFFERED, source, request=1, to=b.name)
+
+    # They know the ticket and the request, and ask for the VM on either host.
+    for host in (a, b):
+        meddler = attached(host, "other", 7, incoming=host is b)
+        meddler.steer(WANT_VM, 0)
+        steer_until(REFUSED, meddler, WANT_VM, request=1, to=b.name)
+    assert RESUME not in source.commands + destination.commands
+    assert [host.status("db").phase for host in (a, b)] == ["handover"] * 2
+
+    steer_until(COMPLETED, destination, WANT_VM)
+    assert destination.read() == CONTENT
+    assert a.wait("db").outcome == "completed" and a.status("db").managed
+
+
+def test_an_order_reaches_only_a_vmm_with_the_same_ticket(rig, a, b):
+    source = attached(a, "db", 7)
+    assert "no VMM waits" in steer_until(REFUSED, source, request=1, to=b.name)
+    assert "not an IP address" in steer_until(REFUSED, source, request=2, to="localhost")
+    for request, ticket in enumerate((8, 0), 3):
+        victim = attached(b, f"db{ticket}", ticket, incoming=True)
+        source = attached(a, victim.name, 7)
+        assert "not managed as the same VM" in steer_until(REFUSED, source, 0, request, b.name)
+        assert not victim.commands and PAUSE not in source.commands
+    assert not a.migrations() and not b.migrations()
+    assert not (rig.directory / "launched").exists()
