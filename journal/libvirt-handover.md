@@ -43,7 +43,8 @@ Three details close the gaps that reading libvirt's recovery code showed.
 
 ## Without postcopy
 The pause waits until a pass shows that the rest fits in libvirt's downtime, which is [the cap on postcopy](../docs/cli.md)
-with a cap of zero and no deadline. `--auto-converge` allows that cap's throttle. The offer then waits for the last block.
+with a cap of zero and no deadline. `--auto-converge` allows that cap's throttle. QEMU pauses as soon as the rest fits. We go on while each pass
+still takes a quarter off it, since that shortens the downtime. The offer then waits for the last block.
 As in QEMU, the downtime is a forecast: a guest that bursts after the last pass waits longer. If it waits
 `migration.pause_timeout` longer, the move fails and the VM stays.
 
@@ -62,3 +63,5 @@ goes by QEMU's own migration.
 - The plan was a new mode only for moves without `--postcopy`. libvirt's recovery cancels a migration in "postcopy-active"
   too, as long as it has not called Finish, so both modes need it.
 - The first version told libvirt "completed" early for a paused domain in postcopy. libvirt refuses that combination.
+- It also resumed the VM at once when a move failed in "pre-switchover". A libvirtd that was slow to look then waited for ever
+  for the VM to stop, which the chaos runs found. The VM now stays stopped until libvirt continues or cancels, as in QEMU.

@@ -306,7 +306,10 @@ void Source::end_pass(Instant now) {
 }
 
 bool Source::is_time_to_pause(Instant now) {
-  if (!passes_.are_enough(ledger_.record().passes) && !cap_.is_holding()) return false;
+  // QEMU pauses as soon as the rest fits a manager's downtime. We go on only while that shrinks
+  // fast.
+  bool fits = !may_use_postcopy() && cap_.is_met_with_little_gain();
+  if (!passes_.are_enough(ledger_.record().passes) && !cap_.is_holding() && !fits) return false;
   if (!cap_.applies()) return true;
   if (passes_.under_way()) return false;
   if (cap_.allows_pause(now)) return true;

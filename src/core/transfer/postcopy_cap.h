@@ -39,6 +39,7 @@ class PostcopyCap {
   // "no" on, it is holding up the switchover.
   bool allows_pause(Instant now);
   bool is_holding() const { return holding_; }
+  bool is_met_with_little_gain() const { return stalled_ && work() <= limit(); }
   // An operator has ordered the switchover.
   void waive() { waived_ = true; }
 

@@ -132,7 +132,9 @@ void Departure::handle_progress(const Progress& progress) {
 }
 
 void Departure::follow_phase() {
-  if (is_in(PAGEFERRY_PHASE_FAILING)) return cancel_save();
+  // Once libvirt has heard "pre-switchover", it waits until it sees the VM stopped, however briefly
+  // that was so. As in QEMU, the VM therefore stays stopped until libvirt continues or cancels.
+  if (is_in(PAGEFERRY_PHASE_FAILING)) return;
   if (is_in(PAGEFERRY_PHASE_STAYED)) return stay(progress_->reason);
   // An offer that crosses a cancel is not passed on, so that libvirt does not take it up.
   if (is_in(PAGEFERRY_PHASE_COPYING) || (wants_vm_ && !is_handed_over())) return;

@@ -196,12 +196,22 @@ TEST_F(Leaving, ACancelThatCrossesThePauseEndsTheSave) {
   EXPECT_THAT(to_libvirt, ElementsAre("cancelling", "migrate_cancel ok", "cancelled"));
 }
 
-TEST_F(Leaving, AFailureEndsASaveThatWaitsForLibvirt) {
+TEST_F(Leaving, AFailureBeforeThePauseEndsTheSaveUnseen) {
+  run_to_precopy();
+  agent_says(PAGEFERRY_PHASE_FAILING);
+  pause();
+  EXPECT_THAT(to_qemu, ElementsAre("migrate_cancel"));
+  EXPECT_THAT(to_libvirt, IsEmpty());
+}
+
+TEST_F(Leaving, AfterAFailureTheVmStaysStoppedUntilLibvirtHasSeenItSo) {
   run_to_precopy();
   pause();
   progress.reason = "the VMM has exited";
   agent_says(PAGEFERRY_PHASE_FAILING);
-  EXPECT_THAT(to_qemu, ElementsAre("migrate_cancel"));
+  wait(1h);
+  command("migrate-continue");
+  EXPECT_THAT(to_qemu, ElementsAre("migrate-continue"));
   agent_says(PAGEFERRY_PHASE_STAYED);
   EXPECT_EQ(to_libvirt.back(), "failed");
   EXPECT_THAT(text_in(report(), "error-desc"), HasSubstr("the VMM has exited"));

@@ -10,13 +10,13 @@ namespace {
 
 using Error::Kind::kRefused;
 
-Result<> check_children(Monitor& monitor, std::string_view path, bool holds_discards) {
+Result<> check_children(Monitor& monitor, std::string_view path, bool managed) {
   constexpr std::string_view kChild = "child<";
   for (const Json& property : PF_TRY(monitor.execute("qom-list", {{"path", path}}))) {
     std::string type = property.value("type", "");
     if (!type.starts_with(kChild)) continue;
     type = type.substr(kChild.size(), type.size() - kChild.size() - 1);
-    if (holds_discards && type.starts_with("virtio-balloon")) continue;
+    if (managed && type.starts_with("virtio-balloon")) continue;
     PF_TRY(check_type(type));
     if (type != "memory-backend-file") continue;
 
@@ -43,9 +43,9 @@ Result<> check_networks(Monitor& monitor) {
 
 }  // namespace
 
-Result<std::vector<Backend>> inspect(Monitor& monitor, bool holds_discards) {
+Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
   for (const char* path : {"/objects", "/machine/peripheral", "/machine/peripheral-anon"}) {
-    PF_TRY(check_children(monitor, path, holds_discards));
+    PF_TRY(check_children(monitor, path, managed));
   }
   PF_TRY(check_networks(monitor));
 
@@ -54,9 +54,11 @@ Result<std::vector<Backend>> inspect(Monitor& monitor, bool holds_discards) {
     backends.push_back({backend.value("id", ""), backend.value("size", uint64_t{0})});
     if (!backend.value("share", false)) {
       return fail(kRefused,
-                  "the memory backend {} is private, so the agent cannot reach it. Use -object "
-                  "memory-backend-memfd,id=ram,size=SIZE,share=on -machine memory-backend=ram",
-                  backends.back().id);
+                  "the memory backend {} is private, so the agent cannot reach it. Use {}",
+                  backends.back().id,
+                  managed ? "<access mode='shared'/> in <memoryBacking>"
+                          : "-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine "
+                            "memory-backend=ram");
     }
   }
   std::ranges::sort(backends);

@@ -17,7 +17,7 @@ struct Backend {
 
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
-// is allowed only if discards will be held off during a move.
-Result<std::vector<Backend>> inspect(Monitor& monitor, bool holds_discards);
+// is allowed only under a manager, which holds off discards during a move.
+Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed);
 
 }  // namespace pageferry::qemu
