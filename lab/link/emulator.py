@@ -46,8 +46,9 @@ class Emulator:
     Clients reach them at `host` and `ports`.
     """
 
-    def __init__(self, targets, ends, gbit=25, delay_us=200, flags=()):
-        command = [PROGRAMS / "pageferry-link", f"--gbit={gbit}", f"--delay-us={delay_us}", *flags]
+    def __init__(self, targets, ends, gbit=25, delay_us=200, flags=(), wrapper=()):
+        command = [*wrapper, PROGRAMS / "pageferry-link"]
+        command += [f"--gbit={gbit}", f"--delay-us={delay_us}", *flags]
         if ends.packets is None:
             command += [f"--route={name}:127.0.0.1:0:127.0.0.1:{to}" for name, to in targets]
         else:

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 
+from bench import clock
 from link.emulator import Emulator, Ends
 
 from .common import SECOND
@@ -138,9 +139,12 @@ def measure_both(**options):
 
 def measure_packets(flags):
     print("pageferry-link", *flags, "packets")
-    measure_both(packets=[], flags=flags)
-    measure_rate("25 Gbit, 4 streams", 1, processes=4, packets=[], flags=flags)
-    measure_rate("0.1% loss, 1 stream", 1, packets=["--loss=0.001"], flags=flags)
+    cores = clock.set_link_cores_aside(5)
+    wrapper = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
+    link = dict(flags=flags, wrapper=wrapper)
+    measure_both(packets=[], **link)
+    measure_rate("25 Gbit, 4 streams", 1, processes=4, packets=[], **link)
+    measure_rate("0.1% loss, 1 stream", 1, packets=["--loss=0.001"], **link)
     tenants = ["--tenant-flows=4", "--priority=46"]
-    measure_round_trip("round trip beside 4 tenants", packets=tenants, flags=flags)
-    measure_round_trip("the same with priority", packets=tenants, dscp=46, flags=flags)
+    measure_round_trip("round trip beside 4 tenants", packets=tenants, **link)
+    measure_round_trip("the same with priority", packets=tenants, dscp=46, **link)
