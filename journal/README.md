@@ -16,6 +16,7 @@ wrong.
 - [faults-still-due](faults-still-due.md): a destination tells its sources how many urgent bytes it still waits for.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
 - [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
+- [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
 - [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
 
 ## Finding what has changed
@@ -86,6 +87,7 @@ wrong.
 - [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
 - [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.
 - [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
+- [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
 
 ## Reading the figures

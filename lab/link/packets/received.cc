@@ -1,6 +1,7 @@
 #include "link/packets/received.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace pageferry::link {
 
@@ -12,7 +13,8 @@ uint64_t Received::add(uint32_t sequence, uint64_t bytes) {
 
   int64_t known = 0;
   auto run = beyond_.upper_bound(end);
-  while (run != beyond_.begin() && (--run)->second >= start) {
+  while (run != beyond_.begin() && std::prev(run)->second >= start) {
+    --run;
     start = std::min(start, run->first);
     end = std::max(end, run->second);
     known += run->second - run->first;
