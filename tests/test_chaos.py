@@ -9,7 +9,8 @@ import pytest
 from chaos.checker import PROMISES, check, fails_only_for_a_reason
 from chaos.episode import play
 from chaos.move import Move
-from chaos.plan import Fault, Round, Trip, draw_episode, draw_lively_episode, draw_scarce_episode
+from chaos.plan import Fault, Round, Trip, draw_capped_episode, draw_episode
+from chaos.plan import draw_lively_episode, draw_scarce_episode
 from chaos.story import select, stories
 from rig.host import Host
 
@@ -39,6 +40,13 @@ def test_shortages_break_no_promise(episode, tmp_path):
     seed = next(light_episodes(random.randrange(10**9))).seed
     violations = check(play(draw_scarce_episode(seed), keep_logs=tmp_path))
     assert not violations, f"./dev chaos --scarce --seed {seed} --migrations 1; logs in {tmp_path}"
+
+
+@pytest.mark.heavy
+def test_caps_and_throttles_break_no_promise(tmp_path):
+    seed = next(light_episodes(random.randrange(10**9))).seed
+    violations = check(play(draw_capped_episode(seed), keep_logs=tmp_path))
+    assert not violations, f"./dev chaos --capped --seed {seed} --migrations 1; logs in {tmp_path}"
 
 
 def test_a_seed_always_draws_the_same_episode():
@@ -102,6 +110,11 @@ def scrape(stall_s):
     return {"kind": "scrape", "host": "a", "series": series}
 
 
+def overrule_a_cap(entries):
+    last(entries, "move").update(cap=dict(max_postcopy_s=1, no_throttle=False))
+    status(entries, "a").update(postcopy_forecast_s=2)
+
+
 LIES = {
     "scrapes_are_answered_and_counters_never_fall": lambda r: r.extend([scrape(2), scrape(1)]),
     "good_certificates_are_taken": lambda r: r.append(dict(kind="reload", host="a", verdict=None)),
@@ -122,6 +135,8 @@ LIES = {
     "accepted_cancel_keeps_the_vm": lambda r: last(r, "call", verb="cancel").update(reply={}),
     "cancel_is_refused_only_when_late": lambda r: last(r, "call", verb="cancel").update(at_ns=0),
     "leaves_nothing_behind": lambda r: last(r, "remains").update(watched=True),
+    "slows_a_guest_only_for_a_cap": lambda r: last(r, "remains").update(throttled=True),
+    "pauses_only_when_the_forecast_fits": overrule_a_cap,
     "source_lets_go_last": lambda r: event(r, "source", "ended").update(at_ns=0),
     "callbacks_come_in_order": lambda r: r.remove(event(r, "destination", "loaded")),
     "hosts_tell_the_truth": lambda r: status(r, "b").update(outcome="lost", reason="gone"),

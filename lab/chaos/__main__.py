@@ -11,7 +11,8 @@ from pathlib import Path
 from . import record
 from .checker import check
 from .episode import play
-from .plan import draw_episode, draw_lively_episode, draw_packet_episode, draw_scarce_episode
+from .plan import draw_capped_episode, draw_episode, draw_lively_episode, draw_packet_episode
+from .plan import draw_scarce_episode
 from .tally import Tally
 
 
@@ -26,6 +27,7 @@ def _parse():
     kind("--lively", action="store_true", help="with scrapes, dry runs, balloons and the like")
     kind("--scarce", action="store_true", help="with shortages, and trouble on the VMMs' sockets")
     kind("--packets", action="store_true", help="on links of packets, with loss and tenants")
+    kind("--capped", action="store_true", help="with caps on postcopy, and VMs that need throttles")
     add("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="episodes at once")
     add("--keep", type=Path, default=Path("build/chaos"), help="where failed episodes' logs go")
     add("--check", type=Path, nargs="+", metavar="RECORD", help="only check these, as one record")
@@ -70,6 +72,7 @@ def main():
     draw = draw_lively_episode if options.lively else draw_episode
     draw = draw_scarce_episode if options.scarce else draw
     draw = draw_packet_episode if options.packets else draw
+    draw = draw_capped_episode if options.capped else draw
     episodes = _episodes(draw, options.seed, options.migrations)
     jobs = [(episode, options.keep) for episode in episodes]
     tally, failed = Tally(), []
@@ -83,6 +86,7 @@ def main():
         print(f"\n{len(failed)} of {len(jobs)} episodes broke a promise; see {options.keep}")
         flag = " --lively" * options.lively + " --scarce" * options.scarce
         flag += " --packets" * options.packets
+        flag += " --capped" * options.capped
         print(f"To replay one: ./dev chaos{flag} --seed {failed[0]} --migrations 1")
     else:
         print(f"\nAll {len(jobs)} episodes kept every promise.")

@@ -10,6 +10,9 @@ from .story import SIDES, names_a_shortage, select, stories
 _PHASES = ("prepare", "precopy", "handover", "postcopy", "ended")
 _UNANSWERED = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNKNOWN")
 _TIMEOUTS = ("the handover took over", "gave up waiting")
+_CAP_UNMET = ("over the cap of", "passed in the first pass")
+# What fits into the pause meets any cap, and migration.max_blackout is no more than this.
+_PAUSE_S = 0.03
 
 
 def check(entries):
@@ -170,6 +173,7 @@ def fails_only_for_a_reason(story):
             excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
             excused |= "has no record" in status["reason"] and _cancel_was_forgotten(story)
             excused |= _names_what_it_met(story, status["reason"])
+            excused |= bool(story.cap) and any(text in status["reason"] for text in _CAP_UNMET)
             if status["outcome"] == "failed" and not excused:
                 yield f"the {side} failed where it should have recovered: {status['reason']}"
             cancels = [call.get("error") for call in story.calls("cancel")]
@@ -203,6 +207,22 @@ def leaves_nothing_behind(story):
             yield f"the memory at the {side} is still trapped or tracked"
         if remains and not remains["running"] and remains["bytes"]:
             yield f"the {side} still holds {remains['bytes']} bytes of a VM that it does not run"
+
+
+def slows_a_guest_only_for_a_cap(story):
+    if story.throttles() and (not story.cap or story.cap["no_throttle"]):
+        yield "the guest was throttled, which nobody had allowed"
+    if any((story.remains(side) or {}).get("throttled") for side in story.keepers):
+        yield "the guest is still throttled"
+
+
+def pauses_only_when_the_forecast_fits(story):
+    if not story.cap or not story.events("source", "paused") or story.calls("switch_over"):
+        return
+    late = [s for s in story.statuses("source") if s["phase"] in ("handover", "postcopy", "ended")]
+    forecast = max((status["postcopy_forecast_s"] for status in late), default=0)
+    if forecast > max(story.cap["max_postcopy_s"], _PAUSE_S):
+        yield f"it was paused with a forecast of {forecast} s, and a cap of {story.cap}"
 
 
 def source_lets_go_last(story):
@@ -296,6 +316,8 @@ _OF_MIGRATIONS = (
     accepted_cancel_keeps_the_vm,
     cancel_is_refused_only_when_late,
     leaves_nothing_behind,
+    slows_a_guest_only_for_a_cap,
+    pauses_only_when_the_forecast_fits,
     source_lets_go_last,
     callbacks_come_in_order,
     hosts_tell_the_truth,

@@ -42,7 +42,7 @@ class Move:
     def start(self, link):
         self.guests["source"].ask("start")
         lend_pages = self.vm.spec.get("lend_pages", False)
-        order = self.vm.name, link, self._trip.passes, lend_pages, self._trip.verify
+        order = self.vm.name, link, self._trip.passes, lend_pages, self._trip.verify, self._trip.cap
 
         def ask():
             call = self._record.call(self.hosts["source"], "migrate", *order)
@@ -54,7 +54,12 @@ class Move:
         self.id = call["reply"]["id"]
         hosts = {side: host.name for side, host in self.hosts.items()}
         self._record.add(
-            "move", id=self.id, vm=self.vm.name, told_to_fail=self._told_to_fail, **hosts
+            "move",
+            id=self.id,
+            vm=self.vm.name,
+            told_to_fail=self._told_to_fail,
+            cap=self._trip.cap,
+            **hosts,
         )
 
     def order(self, side, verb):
@@ -109,8 +114,8 @@ class Move:
         return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]
 
     def has_reached(self, moment):
-        side = "source" if moment in ("log_started", "paused", "saved") else "destination"
-        return bool(self.events(side, moment))
+        at_source = moment in ("log_started", "throttled", "paused", "saved")
+        return bool(self.events("source" if at_source else "destination", moment))
 
     @property
     def is_over_for_the_vm(self):
@@ -187,6 +192,9 @@ def record_ending(record, migration, side, guest, since_ns, never_began=False):
     events = [e for name in _GUEST_EVENTS for e in guest.events(name) if e["at_ns"] > since_ns]
     for event in events:
         record.add("guest", **about, **event)
+    for event in guest.events("throttled") + guest.events("throttle_lifted"):
+        if event["at_ns"] > since_ns:
+            record.add("throttle", **about, **event)
     if not guest.process.alive:
         return False
     report = guest.report()
@@ -197,5 +205,6 @@ def record_ending(record, migration, side, guest, since_ns, never_began=False):
         report = guest.verify(resume=True)
     about |= {key: report.get(key) for key in ("running", "identical", "bad_reads", "double_runs")}
     watched = probes.is_watched(guest.process.pid) or report["dirty_log"]["on"]
+    about["throttled"] = report["throttled"]
     record.add("remains", **about, bytes=_bytes_held(guest), watched=watched)
     return keeps

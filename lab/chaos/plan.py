@@ -37,6 +37,7 @@ class Trip:
     passes: int | None
     tripwires: dict
     verify: bool = False
+    cap: dict | None = None  # On postcopy.
 
 
 @dataclass
@@ -133,6 +134,28 @@ def draw_packet_episode(seed):
         "tenant_flows": rng.choice((0, 0, 1, 4)),
         "priority": rng.random() < 0.5,
     }
+    return episode
+
+
+def draw_capped_episode(seed):
+    """That seed's episode with VMs that outrun the link, and a cap on most moves' postcopy."""
+    episode, rng = draw_episode(seed), random.Random(f"capped {seed}")
+    pass_s = _pass_s(episode.vms, episode.gbit)
+    for spec, _ in episode.vms:
+        loader = {"name": "loader", "vcpus": 2, "pattern": "sequential", "record": "64KiB"}
+        spec["groups"].append(loader | {"write_fraction": 1, "ops_per_s": episode.gbit * 1500})
+        spec["throttle"] = rng.choice(("writers", "writers", "writers", "all_vcpus", "none"))
+    for plan in episode.rounds:
+        # A host is destroyed only in postcopy, which a move with a cap may never reach.
+        if any(fault.do in ("kill_vmm", "destroy") for fault in plan.faults):
+            continue
+        for vm, trip in enumerate(plan.trips):
+            trip.cap = dict(max_postcopy_s=rng.choice((0, 0.1, 0.3)) * pass_s)
+            trip.cap |= dict(no_throttle=rng.random() < 0.15, deadline_s=2 + 12 * pass_s)
+            do, details = _draw_harm(rng, may_hit_source=True)
+            if rng.random() < 0.2:
+                do, details = "cancel", {"side": rng.choice(SIDES)}
+            plan.faults.append(Fault(do, vm, "throttled", rng.uniform(0, pass_s), details))
     return episode
 
 

@@ -6,7 +6,7 @@ import time
 from rig import ApiError
 
 _FIELDS = "id vm role phase outcome reason waiting_for progress placed_twice".split()
-_FIELDS += ["tracking", "missed_blocks"]
+_FIELDS += ["tracking", "missed_blocks", "postcopy_forecast_s"]
 
 
 class Record:

@@ -24,6 +24,7 @@ class Story:
         self.id, self.vm, self.told_to_fail = move["id"], move["vm"], move["told_to_fail"]
         self.hosts = {side: move[side] for side in SIDES}
         self.impatient = entries[0]["impatient"]
+        self.cap = move.get("cap")
         self.started_ns = move["at_ns"]
         self._entries = entries
         self._own = [e for e in entries if self.id in (e.get("id"), e.get("target"))]
@@ -46,6 +47,10 @@ class Story:
 
     def first(self, side, event):
         return min((e["at_ns"] for e in self.events(side, event)), default=math.inf)
+
+    def throttles(self):
+        """Each limit that the source's VMM was given, and each lifting, in order."""
+        return sorted(select(self._own, "throttle"), key=lambda entry: entry["at_ns"])
 
     def endings(self, side):
         return [event["ending"] for event in self.events(side, "ended")]

@@ -24,6 +24,7 @@ class Tally:
             self.kinds["{page_size} on {backing}".format(**vms[story.vm])] += 1
             self.kinds["TLS" if entries[0]["tls"] else "no TLS"] += 1
             self.kinds["{source} to {destination}".format(**story.hosts)] += 1
+            self.kinds.update(["throttled"] * bool(story.throttles()))
             for way in {status["tracking"] for status in story.statuses("source")} - {None}:
                 self.kinds[f"tracked by {way}"] += 1
         for entry in entries:

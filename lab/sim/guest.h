@@ -33,6 +33,9 @@ class Guest {
   // A destination had no room for it before the pause, which is a reason to stay.
   void note_lack_of_room() { has_lacked_room_ = true; }
   bool has_lacked_room() const { return has_lacked_room_; }
+  // An operator has ordered the switchover, which overrules a cap.
+  void note_order() { was_ordered_ = true; }
+  bool was_ordered() const { return was_ordered_; }
 
   void run_on(Vmm& vmm);
   void stop_on(const Vmm& vmm);
@@ -69,6 +72,7 @@ class Guest {
   std::vector<bool> allocated_at_first_;  // By chunk.
   std::vector<std::byte> state_;
   bool has_lacked_room_ = false;
+  bool was_ordered_ = false;
   std::optional<Vcpus> vcpus_;
   Vmm* runner_ = nullptr;
   uint64_t run_ = 0;  // Counts its stops, each of which cancels the operations that were due.

@@ -66,6 +66,7 @@ void Run::strike(const Mishap& mishap) {
       return;
     case kSwitchOver:
       if (const auto& manager = fates_[mishap.vm].manager) return manager->start_postcopy();
+      guests_[mishap.vm].note_order();
       for (Migration* migration : hosts_[0].migrations_of(guest)) {
         if (hosts_[0].takes_orders()) std::ignore = migration->driver().switch_over();
         migration->note_stage();

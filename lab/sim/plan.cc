@@ -236,6 +236,19 @@ void add_managers(Dice dice, Plan& plan) {
   }
 }
 
+// Many of these cannot be met, so their deadlines are short.
+void add_caps(Dice dice, Plan& plan) {
+  using enum Throttling;
+  for (VmPlan& vm : plan.vms) {
+    vm.passes = vm.passes == 0 ? 1 : vm.passes;
+    vm.throttling = dice.pick({kWriters, kWriters, kAllVcpus, kNone});
+    vm.cap = {.max_postcopy = dice.spread(10us, 30ms),
+              .deadline = dice.spread(50ms, 2s),
+              .has_own_deadline = 1,
+              .may_throttle = !dice.one_in(5)};
+  }
+}
+
 }  // namespace
 
 Plan draw_plan(Family family, uint64_t seed) {
@@ -250,7 +263,7 @@ Plan draw_plan(Family family, uint64_t seed) {
     add_patches(Dice(guest::derive(seed, 90)), plan);
     add_managers(Dice(guest::derive(seed, 100)), plan);
   }
-  if (family != Family::kMishaps) return plan;
+  if (family != Family::kMishaps && family != Family::kCapped) return plan;
 
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
   if (!plan.saturating) draw_lending(Dice(guest::derive(seed, 77)), plan);
@@ -258,6 +271,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   if (!plan.saturating) add_patches(Dice(guest::derive(seed, 90)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   if (!plan.saturating) add_orphaned_handover(Dice(guest::derive(seed, 79)), plan);
+  if (!plan.saturating && family == Family::kCapped) add_caps(Dice(guest::derive(seed, 70)), plan);
   return plan;
 }
 

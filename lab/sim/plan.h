@@ -110,10 +110,10 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The first draws anything, and the last does so for VMs that have a manager. The others aim at the
+// The first draws anything, and the last two do so for VMs with a manager or a cap. The others aim at the
 // link: several hosts that send to one, a noisy machine, and migrations that first see their path
 // through a queue.
-enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers, kManagers };
+enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers, kManagers, kCapped };
 
 // The number of a source host. Host 1 is a destination.
 inline size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }

@@ -158,6 +158,7 @@ void Run::judge(size_t vm, Tally& tally) {
   bool may_stay =
       fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
   may_stay |= fate.manager && can_be_starved(vm);
+  may_stay |= !fate.manager && guest.plan().cap.is_set();
   may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
 
   // Whatever has befallen the destination or the link.
@@ -181,8 +182,10 @@ void Run::judge(size_t vm, Tally& tally) {
   if (runner == fate.source) {
     timeline.require(may_stay || fate.asked_to_cancel, "it completes",
                      "VM {} stayed for no good reason", vm);
-    timeline.require(runner->ending() == PAGEFERRY_STAYED && !runner->is_tracked(), "unchanged",
-                     "VM {} runs on at the source, but as if it were still leaving", vm);
+    timeline.require(runner->ending() == PAGEFERRY_STAYED && !runner->is_tracked() &&
+                         !runner->throttle().is_on(),
+                     "unchanged", "VM {} runs on at the source, but as if it were still leaving",
+                     vm);
     ++tally.stayed;
   } else {
     timeline.require(!fate.cancelled, "cancel holds", "VM {} moved all the same", vm);

@@ -98,6 +98,12 @@ groups:
         annotations:
           summary: A VM that stayed on {{ $labels.instance }} was also taken over elsewhere.
 
+      - alert: PageferryTrackingMissedWrites
+        expr: pageferry_missed_blocks_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Tracking on {{ $labels.instance }} missed writes, so unverified moves may corrupt VMs.
+
       - alert: PageferryHistoryUnwritable
         expr: increase(pageferry_history_write_errors_total[1h]) > 0
         labels: {severity: warning}

@@ -168,6 +168,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pageferry_missed_blocks_total{instance="a"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: PageferryTrackingMissedWrites, eval_time: 0m}
+      - alertname: PageferryTrackingMissedWrites
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: Tracking on a missed writes, so unverified moves may corrupt VMs.
+
+  - interval: 1m
+    input_series:
       - {series: 'pageferry_history_write_errors_total{instance="a"}', values: 0 1x70}
     alert_rule_test:
       - {alertname: PageferryHistoryUnwritable, eval_time: 65m}

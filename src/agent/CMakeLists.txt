@@ -19,6 +19,7 @@ pageferry_library(agent
     observing/recorder.cc
     observing/status.cc
     observing/thread_names.cc
+    observing/time_left.cc
     observing/timeline.cc
     migration/arriving_vm.cc
     migration/comparer.cc
@@ -68,6 +69,7 @@ pageferry_test(agent
     observing/notes_test.cc
     observing/recorder_test.cc
     observing/thread_names_test.cc
+    observing/time_left_test.cc
     migration/comparer_test.cc
     migration/connection_test.cc
     migration/differ_test.cc

@@ -26,6 +26,10 @@ void describe_under_way(std::span<const v1::Migration> migrations, Gauges& gauge
                                  "Memory left in this pass, or still missing in postcopy.");
   auto dirty = gauges.define("pageferry_migration_dirty_bytes_per_second",
                              "How fast the guest changed its memory over the last two passes.");
+  auto forecast = gauges.define("pageferry_migration_postcopy_forecast_seconds",
+                                "How long postcopy would take at most after a switchover now.");
+  auto throttled =
+      gauges.define("pageferry_migration_throttled", "1 while its guest is slowed on purpose.");
   auto vcpus = gauges.define("pageferry_migration_waiting_vcpus",
                              "Threads of the VM that wait for memory now.");
   auto longest = gauges.define("pageferry_migration_longest_wait_seconds",
@@ -48,6 +52,8 @@ void describe_under_way(std::span<const v1::Migration> migrations, Gauges& gauge
     if (migration.has_dirty_gbit()) {
       dirty(labels, Rate::gbit(migration.dirty_gbit()).bytes_per_second);
     }
+    if (migration.has_postcopy_forecast_s()) forecast(labels, migration.postcopy_forecast_s());
+    if (migration.has_postcopy_cap()) throttled(labels, migration.throttle().active());
     if (migration.role() == v1::ROLE_DESTINATION) {
       vcpus(labels, migration.waiting_vcpus());
       longest(labels, migration.longest_wait_s());

@@ -29,6 +29,7 @@ struct Options {
   std::optional<uint32_t> precopy_passes;
   bool lend_pages = false;
   bool verify = false;
+  std::optional<v1::PostcopyCap> postcopy_cap;
   Rate max_rate;  // Zero is none.
   bool detach = false;
   bool dry_run = false;

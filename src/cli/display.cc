@@ -35,6 +35,7 @@ class PlainDisplay final : public Display {
 
     std::string line = fmt::format("{:8.1f} s {:>4}  {}", m.total_s(), percent_of(m), state_of(m));
     if (!pace_of(m).empty()) line += "; " + pace_of(m);
+    if (m.throttle().active()) line += "; " + throttle_of(m);
     if (!faults_of(m).empty()) line += "; faults: " + faults_of(m);
     if (!m.waiting_for().empty()) line += "; waiting for " + m.waiting_for();
     print(line + "\n");
@@ -59,6 +60,9 @@ class TerminalDisplay final : public Display {
                                             m.total_s()))),
         fmt::format("  {:<16} {} {:>4}  {}", state_of(m), bar(m.progress()), percent_of(m),
                     pace_of(m))};
+    if (m.phase() == v1::PHASE_PRECOPY && m.has_postcopy_forecast_s())
+      lines.push_back(fmt::format("  {:<16} {}", "forecast", forecast_of(m)));
+    if (m.throttle().active()) add_folded(lines, throttle_of(m));
     if (!faults_of(m).empty()) lines.push_back(fmt::format("  {:<16} {}", "faults", faults_of(m)));
     if (!m.waiting_for().empty()) add_folded(lines, "waiting for " + m.waiting_for());
     canvas_.draw(lines);

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cli/cap_options.h"
 #include "cli/commands.h"
 #include "cli/display.h"
 #include "cli/fleet/commands.h"
@@ -117,6 +118,7 @@ class CommandLine {
         .add_option("--precopy-passes", options_.precopy_passes,
                     "Switch over after N passes; 0 is pure postcopy [the agent decides]")
         ->type_name("N");
+    add_cap_options(command, options_.postcopy_cap);
     command.add_flag("--verify", options_.verify,
                      "Compare all memory after the pause, and count what tracking missed");
     command.add_flag("--lend-pages", options_.lend_pages,

@@ -49,6 +49,7 @@ v1::MigrateRequest request_for(const Options& options) {
   if (options.precopy_passes) request.set_precopy_passes(*options.precopy_passes);
   request.set_lend_pages(options.lend_pages);
   request.set_verify(options.verify);
+  if (options.postcopy_cap) *request.mutable_postcopy_cap() = *options.postcopy_cap;
   request.set_max_rate_gbit(options.max_rate.as_gbit());
   return request;
 }

@@ -44,6 +44,14 @@ std::string postcopy_of(const v1::Prediction& p) {
   return fmt::format("{}, for {}", seconds(p.postcopy_s()), format_size(p.postcopy_bytes()));
 }
 
+std::string queries_of(const v1::Prediction& p) {
+  std::string text = p.slow_s() == 0
+                         ? "held up only by a brief pause"
+                         : fmt::format("slow for up to {}, in postcopy", seconds(p.slow_s()));
+  if (p.throttled_s() == 0) return text;
+  return fmt::format("{}; before that, writers throttled for {}", text, seconds(p.throttled_s()));
+}
+
 bool is_far_fetched(const v1::Prediction& p) {
   return !p.changes().empty() &&
          p.ideal_sample_s() > kLongStretch * p.changes().rbegin()->within_s();
@@ -66,6 +74,7 @@ std::string summary(const v1::Prediction& p) {
                               format_rate(Rate::gbit(p.link_gbit()))));
   add("precopy", fmt::format("{}, {}", seconds(p.precopy_s()), passes(p.passes())));
   add("postcopy", postcopy_of(p));
+  add("queries", queries_of(p));
   if (is_far_fetched(p)) {
     add("doubt", fmt::format("the sample is much shorter than a pass; try --sample-time {}s",
                              std::ceil(std::min(p.ideal_sample_s(), to_seconds(kMaxSampleTime)))));

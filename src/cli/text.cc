@@ -57,7 +57,8 @@ std::string precopy_of(const v1::Migration& m) {
 }
 
 std::string postcopy_of(const v1::Migration& m) {
-  if (m.postcopy_s() > 0) return seconds(m.postcopy_s());
+  if (m.postcopy_s() > 0)
+    return seconds(m.postcopy_s()) + (m.cap_overrun() ? ", OVER THE CAP" : "");
   return m.outcome() == v1::OUTCOME_COMPLETED && m.transferred_bytes() > 0 ? "not needed" : "";
 }
 
@@ -142,6 +143,27 @@ std::string faults_of(const v1::Migration& m) {
                      milliseconds(faults.max_ms()));
 }
 
+std::string forecast_of(const v1::Migration& m) {
+  if (!m.has_postcopy_forecast_s()) return "";
+  std::string text = m.postcopy_forecast_s() == 0
+                         ? "no postcopy"
+                         : fmt::format("up to {} of postcopy", seconds(m.postcopy_forecast_s()));
+  if (m.phase() == v1::PHASE_PRECOPY) text += " if it switched over now";
+  if (m.has_postcopy_cap()) text += "; the cap is " + seconds(m.postcopy_cap().max_postcopy_s());
+  return text;
+}
+
+std::string throttle_of(const v1::Migration& m) {
+  if (!m.has_throttle()) return "";
+  const v1::Throttle& throttle = m.throttle();
+  std::string limit = throttle.has_cpu_percent()
+                          ? fmt::format("all vCPUs slowed to {}%", throttle.cpu_percent())
+                          : fmt::format("the heaviest writers held to {}",
+                                        format_rate(Rate::gbit(throttle.dirty_gbit())));
+  return fmt::format("{} for {}{}", limit, seconds(throttle.throttled_s()),
+                     throttle.active() ? " so far" : ", now lifted");
+}
+
 std::string lending_of(const v1::Lending& lending) {
   return fmt::format("{} at most, {} faults over budget, {} of stall in taking back",
                      format_size(lending.peak_bytes()), lending.over_budget(),
@@ -160,9 +182,12 @@ std::string summary(const v1::Migration& m) {
   add("host's cap", format_rate(Rate::gbit(m.host_max_rate_gbit())), m.host_max_rate_gbit() > 0);
   add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);
   add("transferred", transferred_of(m));
+  add("deltas", "saved " + format_size(m.saved_bytes()), m.saved_bytes() > 0);
   add("tracking", tracking_of(m));
   add("verified", verified_of(m));
   add("precopy", precopy_of(m));
+  add("forecast", forecast_of(m), !has_ended(m) || m.has_postcopy_cap());
+  add("throttle", throttle_of(m));
   add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
   add("postcopy", postcopy_of(m));
   add("faults", faults_of(m));

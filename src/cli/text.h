@@ -23,6 +23,8 @@ std::string percent_of(const v1::Migration& migration);
 // "24.9 Gbit/s, 3.10 s left". These two are empty when there is nothing to tell.
 std::string pace_of(const v1::Migration& migration);
 std::string faults_of(const v1::Migration& migration);
+std::string forecast_of(const v1::Migration& m);
+std::string throttle_of(const v1::Migration& m);
 std::string lending_of(const v1::Lending& lending);
 std::string seconds(double time);
 // "1 pass", or "2 passes".

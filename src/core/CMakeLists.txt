@@ -64,6 +64,7 @@ pageferry_test(core
     transfer/crew_test.cc
     transfer/fault_scheduler_test.cc
     transfer/pending_faults_test.cc
+    transfer/postcopy_cap_test.cc
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
     transfer/rewrites_test.cc

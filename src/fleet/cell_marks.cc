@@ -12,8 +12,6 @@ namespace {
 
 using enum Error::Kind;
 
-constexpr double kLongestDeadlineS = 365 * 86400;
-
 Result<> check_empty(const Host& host) {
   if (!host.migrations.empty()) {
     return fail(kRefused, "{} migrations are under way on it", host.migrations.size());
@@ -75,6 +73,7 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   mark.clear_cordoned();
   mark.clear_drain();
   mark.clear_deadline_unix_ms();
+  mark.clear_postcopy_cap();
   set_mark(name, mark);
   return describe(name);
 }
@@ -82,14 +81,16 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
 Result<v1::HostStatus> Cell::drain(const v1::DrainRequest& request) {
   const std::string& name = request.host();
   PF_TRY(check_known(name));
-  if (!(request.deadline_s() >= 0 && request.deadline_s() <= kLongestDeadlineS)) {
+  if (!is_within_a_year(request.deadline_s())) {
     return fail(kInvalid, "the deadline must be within a year from now");
   }
+  PF_TRY(validate(request.postcopy_cap()));
   if (request.dry_run()) return rehearse_drain(*PF_TRY(find_present(name)));
 
   v1::Mark mark = mark_of(intent_, name);
   mark.set_cordoned(true);
   mark.set_drain(true);
+  if (request.has_postcopy_cap()) *mark.mutable_postcopy_cap() = request.postcopy_cap();
   // Repeating the command must not put the deadline off.
   int64_t deadline = unix_ms() + static_cast<int64_t>(request.deadline_s() * 1e3);
   if (request.deadline_s() > 0 &&

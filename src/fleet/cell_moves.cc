@@ -95,6 +95,8 @@ void Cell::start_move(Host& from, Move& move) {
   request.set_bulk_port(to.bulk_port());
   request.set_destination_name(move.to);
   if (move.hurried) request.set_precopy_passes(0);
+  const v1::PostcopyCap* cap = postcopy_cap_of(intent_, from.name);
+  if (cap != nullptr && !move.hurried) *request.mutable_postcopy_cap() = *cap;
   move.stage = Move::Stage::kOrdered;
   move.orders = from.ask();
 }

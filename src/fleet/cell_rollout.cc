@@ -32,6 +32,7 @@ void keep_scarce_room(Placer& placer, const Host& host) {
 
 Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
   PF_TRY(validate(plan));
+  PF_TRY(validate(plan.postcopy_cap()));
   v1::Rollout& current = *intent_.mutable_rollout();
   bool is_new = current.plan().name() != plan.name();
   if (is_new && is_active(current)) {

@@ -127,6 +127,24 @@ TEST_F(Drain, CutsPrecopyShortOnlyWhenTheDeadlineIsAtRisk) {
   EXPECT_TRUE(drain("a", false, 30).overdue());
 }
 
+TEST_F(Drain, PassesItsCapOnToEachMoveUnlessItIsInAHurry) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 200);
+  add_vm("a", "calm", 50);
+  add_vm("b", "hurried", 50);
+  elect();
+  auto order_of = [&](const char* host, double deadline_s) {
+    v1::DrainRequest request;
+    request.set_host(host);
+    request.set_deadline_s(deadline_s);
+    request.mutable_postcopy_cap()->set_max_postcopy_s(0.1);
+    EXPECT_TRUE(cell_->drain(request));
+    pass(1s);
+    return std::ranges::max(hosts_[host].received, {}, &v1::Orders::migrate_size).migrate(0);
+  };
+  EXPECT_FALSE(order_of("b", 1).has_postcopy_cap());
+  EXPECT_EQ(order_of("a", 0).postcopy_cap().max_postcopy_s(), 0.1);
+}
+
 TEST_F(Drain, WaitsUntilItsOrderIsStored) {
   for (const char* host : {"a", "b"}) add_host(host, 100);
   add_vm("a", "vm", 10);

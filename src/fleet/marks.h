@@ -32,4 +32,20 @@ inline bool awaits_rollout(const v1::Intent& intent, const std::string& host) {
   return is_active(intent.rollout()) && intent.unpatched().contains(host);
 }
 
+// A drain's cap goes before the rollout's. Null if the host's moves have none.
+inline const v1::PostcopyCap* postcopy_cap_of(const v1::Intent& intent, const std::string& host) {
+  const v1::Mark& mark = mark_of(intent, host);
+  const v1::RolloutPlan& plan = intent.rollout().plan();
+  if (mark.has_postcopy_cap()) return &mark.postcopy_cap();
+  bool by_rollout = mark.turn() && is_active(intent.rollout());
+  return by_rollout && plan.has_postcopy_cap() ? &plan.postcopy_cap() : nullptr;
+}
+
+inline bool is_within_a_year(double seconds) { return seconds >= 0 && seconds <= 365 * 86400; }
+
+inline Result<> validate(const v1::PostcopyCap& cap) {
+  if (is_within_a_year(cap.max_postcopy_s()) && is_within_a_year(cap.deadline_s())) return {};
+  return fail(Error::Kind::kInvalid, "a cap on postcopy and its deadline lie between 0 and a year");
+}
+
 }  // namespace pageferry::fleet

@@ -5,6 +5,7 @@
 
 #include "agent/dry_run/inquiry.h"
 #include "core/stats/forecast.h"
+#include "core/transfer/postcopy_cap.h"
 #include "daemon/printable.h"
 
 namespace pageferry {
@@ -64,10 +65,38 @@ void write_forecast(const Forecast& course, v1::Prediction& out) {
   out.set_passes(course.passes);
   out.set_precopy_s(to_seconds(course.precopy));
   out.set_postcopy_s(to_seconds(course.postcopy));
+  out.set_slow_s(to_seconds(course.postcopy));
   out.set_total_s(to_seconds(course.precopy + course.postcopy));
   out.set_transferred_bytes(course.transferred_bytes);
   out.set_postcopy_bytes(course.postcopy_bytes);
   out.set_ideal_sample_s(to_seconds(course.longest_age));
+}
+
+// What would be left over the cap is worked off before the pause instead, under a throttle.
+void apply_cap(const Cap& cap, Throttling throttling, const Circumstances& given, Forecast& course,
+               v1::Prediction& out) {
+  if (course.postcopy <= cap.max_postcopy) return;
+  Duration throttled = PostcopyCap::time_to_gain(course.postcopy - cap.max_postcopy);
+  std::string_view obstacle;
+  if (course.precopy + throttled > cap.deadline) obstacle = "the deadline comes too soon";
+  if (throttling == Throttling::kNone) obstacle = "the VMM cannot slow the guest";
+  if (cap.may_throttle == 0) obstacle = "the guest is not to be slowed";
+  if (given.tracking == Tracking::kComparing &&
+      given.comparing.time_for(Layout(given.shapes).bytes()) >
+          std::max(cap.max_postcopy, given.max_blackout))
+    obstacle = "all memory has to be compared after the pause";
+  if (!obstacle.empty()) {
+    out.add_obstacles(fmt::format("postcopy would take {}, over the cap of {}, and {}",
+                                  format_duration(course.postcopy),
+                                  format_duration(cap.max_postcopy), obstacle));
+    return out.set_fits(false);
+  }
+  uint64_t left = std::min(course.postcopy_bytes, given.link.bytes_in(cap.max_postcopy));
+  course.transferred_bytes += course.postcopy_bytes - left;
+  course.postcopy_bytes = left;
+  course.precopy += throttled;
+  course.postcopy = cap.max_postcopy;
+  out.set_throttled_s(to_seconds(throttled));
 }
 
 Circumstances circumstances_of(Host& host, const Record& record, const VmmSession& vm) {
@@ -102,7 +131,9 @@ Result<v1::Prediction> predict(Host& host, const Record& record, const Vm& vm, D
   prediction.set_link_gbit(circumstances.link.as_gbit());
   write_fit(inquiry, prediction);
   write_sample(sample, circumstances.shapes, prediction);
-  write_forecast(forecast(sample, circumstances), prediction);
+  Forecast course = forecast(sample, circumstances);
+  apply_cap(record.cap, vm->throttling(), circumstances, course, prediction);
+  write_forecast(course, prediction);
   return prediction;
 }
 

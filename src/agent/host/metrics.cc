@@ -36,6 +36,8 @@ Metrics::Metrics()
     : endings_(add_counters("pageferry_migrations_total", "Migrations that have ended.")),
       transferred_(add_counters("pageferry_transferred_bytes_total",
                                 "Memory and state sent or received, with framing.")),
+      saved_(add_counters("pageferry_delta_saved_bytes_total",
+                          "How much more would have been transferred without deltas.")),
       reconnects_(add_counters("pageferry_reconnects_total", "Lanes that were connected again.")),
       stall_(add_counters("pageferry_vcpu_stall_seconds_total",
                           "Time that threads of arriving VMs have waited for memory.")
@@ -46,6 +48,15 @@ Metrics::Metrics()
       double_runs_(add_counters("pageferry_double_runs_total",
                                 "VMs that stayed here, and were taken over at their destination.")
                        .Add({})),
+      missed_blocks_(add_counters("pageferry_missed_blocks_total",
+                                  "Written blocks that tracking missed, and verifying found.")
+                         .Add({})),
+      throttled_(add_counters("pageferry_throttled_seconds_total",
+                              "Time for which guests were slowed to meet a cap on postcopy.")
+                     .Add({})),
+      cap_overruns_(add_counters("pageferry_postcopy_cap_overruns_total",
+                                 "Migrations whose postcopy took longer than their cap.")
+                        .Add({})),
       disk_errors_(add_counters("pageferry_history_write_errors_total",
                                 "Records of migrations that could not be written to the disk.")
                        .Add({})),
@@ -61,6 +72,7 @@ Metrics::Metrics()
   // A series that began at 1 would show no increase.
   for (const char* role : {"source", "destination"}) {
     transferred_.Add({{"role", role}});
+    saved_.Add({{"role", role}});
     reconnects_.Add({{"role", role}});
     for (const char* result : {"completed", "cancelled", "failed", "lost", "unknown"}) {
       endings_.Add({{"role", role}, {"result", result}});
@@ -77,8 +89,14 @@ void Metrics::count_progress(const Observation& before, const Observation& after
   const Record& record = after.summary.record;
   prometheus::Labels role = {{"role", record.role == Role::kSource ? "source" : "destination"}};
   transferred_.Add(role).Increment(growth(&Summary::transferred_bytes));
+  saved_.Add(role).Increment(growth(&Summary::saved_bytes));
   reconnects_.Add(role).Increment(growth(&Summary::reconnects));
   placed_twice_.Increment(growth(&Summary::placed_twice));
+  missed_blocks_.Increment(static_cast<double>(after.summary.missed_blocks.value_or(0) -
+                                               before.summary.missed_blocks.value_or(0)));
+  // The record outlives an agent, so at the first look it may have what another has counted.
+  if (before.time != Instant())
+    throttled_.Increment(to_seconds(record.cap.throttled - before.summary.record.cap.throttled));
   stall_.Increment(to_seconds(after.stall() - before.stall()));
 
   if (after.fault_times.count() == before.fault_times.count()) return;
@@ -94,6 +112,7 @@ void Metrics::count_ending(const v1::Migration& ended) {
       .Add({{"role", word_of(v1::Role_Name(ended.role()))},
             {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
       .Increment();
+  if (ended.cap_overrun()) cap_overruns_.Increment();
   if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED) {
     blackouts_.Observe(ended.blackout_ms() / 1e3);
   }

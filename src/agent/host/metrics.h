@@ -34,10 +34,14 @@ class Metrics {
   prometheus::Registry registry_;
   Counters& endings_;
   Counters& transferred_;
+  Counters& saved_;
   Counters& reconnects_;
   prometheus::Counter& stall_;
   prometheus::Counter& placed_twice_;
   prometheus::Counter& double_runs_;
+  prometheus::Counter& missed_blocks_;
+  prometheus::Counter& throttled_;
+  prometheus::Counter& cap_overruns_;
   prometheus::Counter& disk_errors_;
   prometheus::Family<prometheus::Histogram>& fault_times_;
   prometheus::Histogram& blackouts_;

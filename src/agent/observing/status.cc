@@ -98,6 +98,7 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_passes(summary.progress.passes);
   status.set_remaining_bytes(summary.progress.remaining_bytes);
   status.set_transferred_bytes(summary.transferred_bytes);
+  status.set_saved_bytes(summary.saved_bytes);
   write_times(summary, now, status);
   write_rate(summary, now, status);
   if (record.postcopy_forecast != Cap::kNone)
@@ -136,9 +137,8 @@ void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration
     sampled_bytes_ = summary.transferred_bytes;
   }
   status.set_rate_gbit(rate_.as_gbit());
-  if (!has_ended(record.stage) && rate_.bytes_per_second > 0) {
-    status.set_time_left_s(static_cast<double>(status.remaining_bytes()) / rate_.bytes_per_second);
-  }
+  if (std::optional<Duration> left = time_left_.guess(summary, now))
+    status.set_time_left_s(to_seconds(*left));
 }
 
 void log_status(std::string_view event, const v1::Migration& status) {

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "agent/observing/time_left.h"
 #include "core/handover/admission.h"
 #include "core/migration/summary.h"
 #include "pageferry/v1/agent.pb.h"
@@ -28,6 +29,7 @@ class StatusWriter {
   Instant sampled_at_;
   uint64_t sampled_bytes_ = 0;
   Rate rate_;
+  TimeLeft time_left_;
 };
 
 void log_status(std::string_view event, const v1::Migration& status);

@@ -84,6 +84,7 @@ Exit drain(const Options& options) {
   request.set_host(options.target);
   request.set_dry_run(options.fleet.dry_run);
   request.set_deadline_s(to_seconds(options.fleet.deadline));
+  if (options.postcopy_cap) *request.mutable_postcopy_cap() = *options.postcopy_cap;
   v1::HostStatus host = PF_TRY(client.ask_about_host(&Stub::Drain, request));
   if (request.dry_run()) {
     print(options.json ? json_line(host) : describe_dry_run(host));

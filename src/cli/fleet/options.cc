@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/cap_options.h"
 #include "cli/fleet/commands.h"
 #include "cli/time_option.h"
 
@@ -64,6 +65,7 @@ void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   add(rollout, "resume", rollout_resume, "Go on after a pause");
   add(rollout, "abort", rollout_abort, "End it, and put its hosts back into service");
   for (CLI::App* command : {&emptying, &start}) {
+    add_cap_options(*command, options.postcopy_cap);
     command->add_flag("-d,--detach", options.detach, "Return at once instead of watching");
   }
 }

@@ -85,6 +85,7 @@ Exit rollout_start(const Options& options) {
   plan.set_max_out_per_rack(fleet.max_out_per_rack);
   plan.set_max_failures(fleet.max_failures);
   plan.set_max_fault_p99_ms(to_seconds(fleet.max_fault_p99) * 1e3);
+  if (options.postcopy_cap) *plan.mutable_postcopy_cap() = *options.postcopy_cap;
   FleetClient client = PF_TRY(FleetClient::open(fleet));
   Answers answers = client.ask(&Stub::StartRollout, plan);
   return options.detach ? report(options, answers) : follow(options, client, std::move(answers));

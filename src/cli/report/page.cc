@@ -28,6 +28,12 @@ Html header(const v1::MigrationReport& report) {
   if (!m.waiting_for().empty()) {
     header += html("<p class=alert>It is waiting for {}.</p>", m.waiting_for());
   }
+  if (m.cap_overrun()) header += html("<p class=alert>Postcopy has overrun its cap.</p>");
+  if (m.has_postcopy_forecast_s())
+    header += html("<p class=lead>Forecast: {}.</p>", forecast_of(m));
+  if (m.has_throttle()) header += html("<p class=lead>Throttle: {}.</p>", throttle_of(m));
+  if (m.saved_bytes() > 0)
+    header += html("<p class=lead>Deltas saved {}.</p>", format_size(m.saved_bytes()));
   if (m.has_lending()) header += html("<p class=lead>Lent: {}.</p>", lending_of(m.lending()));
   return header;
 }

@@ -28,6 +28,10 @@ double ratio(uint64_t bytes, uint64_t before) {
 
 }  // namespace
 
+Duration PostcopyCap::time_to_gain(Duration gain) {
+  return from_seconds(to_seconds(gain) / (1 - kDirtyShare));
+}
+
 void PostcopyCap::handle_pass(const Backlog& backlog, Instant now) {
   stalled_ =
       backlog_ && backlog_->was_cleared && ratio(backlog.bytes, backlog_->bytes) > kLeastGain;

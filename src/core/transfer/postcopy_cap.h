@@ -21,6 +21,9 @@ class PostcopyCap {
   PostcopyCap(const Cap& cap, Instant started, Duration max_blackout)
       : cap_(cap), started_(started), max_blackout_(max_blackout) {}
 
+  // For how long a throttle has to last to shorten a backlog by this much.
+  static Duration time_to_gain(Duration gain);
+
   // For the ledger.
   const Cap& record() const { return cap_; }
 

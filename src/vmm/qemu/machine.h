@@ -8,6 +8,7 @@
 #include "vmm/qemu/hints.h"
 #include "vmm/qemu/run_state.h"
 #include "vmm/qemu/settings.h"
+#include "vmm/qemu/throttle.h"
 
 namespace pageferry::qemu {
 
@@ -35,6 +36,7 @@ class Machine {
   const Ram& ram() const { return ram_; }
   DirtyLog& dirty_log() { return dirty_log_; }
   RunState& run_state() { return run_state_; }
+  Throttle& throttle() { return throttle_; }
 
   // Stops the VM, and lets go of its disks.
   Result<> pause();
@@ -71,6 +73,7 @@ class Machine {
   Ram ram_;
   Settings settings_{qemu_, monitor_, ram_};
   DirtyLog dirty_log_{qemu_, monitor_, ram_};
+  Throttle throttle_{qemu_, monitor_};
   Fd stream_;
   Hints hints_;
   OnResume on_resume_ = OnResume::kRun;

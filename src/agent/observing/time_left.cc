@@ -1,0 +1,49 @@
+#include "agent/observing/time_left.h"
+
+namespace pageferry {
+namespace {
+
+constexpr double kLeastProgress = 0.05;
+constexpr double kLongestGuessS = 1e7;
+
+// So long, if `done` has taken `spent`.
+Duration extrapolate(Duration spent, double done, double left) {
+  return from_seconds(std::min(to_seconds(spent) * left / done, kLongestGuessS));
+}
+
+// Progress allows for the passes to come, and moves on smoothly from one to the next.
+std::optional<Duration> in_precopy(const Summary& summary, Instant now) {
+  double progress = summary.progress.millionths / 1e6;
+  if (progress < kLeastProgress) return {};
+  const Record& record = summary.record;
+  Duration left = extrapolate(now - record.started, progress, 1 - progress);
+  // The first pass takes all memory, and so says nothing of postcopy.
+  bool has_forecast = record.passes > 1 && record.postcopy_forecast != Cap::kNone;
+  return has_forecast ? std::max(left, record.postcopy_forecast) : left;
+}
+
+}  // namespace
+
+std::optional<Duration> TimeLeft::guess(const Summary& summary, Instant now) {
+  if (has_ended(summary.record.stage)) return {};
+  std::optional<Duration> left =
+      summary.record.paused == kNever ? in_precopy(summary, now) : in_postcopy(summary, now);
+  if (!left) return shown_;
+  shown_ = shown_ ? std::min(*left, *shown_ + (now - shown_at_)) : *left;
+  shown_at_ = now;
+  return shown_;
+}
+
+// Memory is settled faster than it is sent, so its own pace counts as soon as that is known.
+std::optional<Duration> TimeLeft::in_postcopy(const Summary& summary, Instant now) {
+  uint64_t remaining = summary.progress.remaining_bytes;
+  if (summary.record.handed_over == kNever) return {};
+  if (!since_) since_ = {now, remaining};
+  bool has_pace = remaining < since_->remaining_bytes;
+  uint64_t done = has_pace ? since_->remaining_bytes - remaining : summary.transferred_bytes;
+  if (done == 0) return {};
+  return extrapolate(now - (has_pace ? since_->time : summary.record.started),
+                     static_cast<double>(done), static_cast<double>(remaining));
+}
+
+}  // namespace pageferry

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "core/migration/summary.h"
+
+namespace pageferry {
+
+// Guesses how long a migration has yet to go, postcopy included. Nobody knows how many passes there
+// will be, so the guess is rough, but it is steady: it never rises faster than the clock runs.
+class TimeLeft {
+ public:
+  // Empty until there is something to go by, and once the migration has ended.
+  std::optional<Duration> guess(const Summary& summary, Instant now);
+
+ private:
+  struct Sample {
+    Instant time;
+    uint64_t remaining_bytes;
+  };
+
+  std::optional<Duration> in_postcopy(const Summary& summary, Instant now);
+
+  std::optional<Sample> since_;  // The first of postcopy.
+  std::optional<Duration> shown_;
+  Instant shown_at_;
+};
+
+}  // namespace pageferry
