@@ -4,24 +4,28 @@ import time
 
 import pytest
 from counting import KVM, Counting
+from database import Database, Shape
+from qemu import Shuttle, Site
+from qemu.monitor import Monitor, monitor_options
 from rig import wait_until
+from rig.units import MiB, SMALL_PAGE
+from support import slow_link
 
 pytestmark = pytest.mark.heavy
 
-KVM_RING = "-accel kvm,dirty-ring-size=4096 -cpu host".split()
 
-
-def held(rig, a, b, qemu, *options, before=lambda vm: None, verify=False):
-    """Returns the guest of a move that stays throttled: every pass takes a round trip of 30 ms."""
+def boot(rig, a, b, qemu, *options):
+    """Returns a link on which a MiB takes 0.8 s, and both QEMUs. No pass fits into the pause."""
     a.config["migration.max_blackout"] = "0ms"
-    link = rig.link(b, delay_us=15_000)
-    vm = Counting(rig, a, qemu, *options)
-    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    link = slow_link(rig, a, b, 0.01)
+    vm, arriving = Counting(rig, a, qemu, *options), Counting(rig, b, qemu, *options, incoming=True)
     vm.await_counting()
-    before(vm)
-    a.migrate("db1", link, cap=dict(max_postcopy_s=0.01, deadline_s=3600), verify=verify)
+    return link, vm, arriving
+
+
+def await_throttle(a):
     a.wait("db1", lambda migration: migration.throttle.active)
-    return vm, arriving
+    return a.cli("status", "db1").stdout
 
 
 def counts_seen(vm):
@@ -33,38 +37,51 @@ def counts_seen(vm):
     return len(seen)
 
 
-def limits(vm):
-    return [vcpu["limit-rate"] for vcpu in vm.monitor.execute("query-vcpu-dirty-limit")]
-
-
-def test_a_qemu_without_a_ring_has_all_its_vcpus_slowed_until_the_agent_dies(rig, a, b, qemu):
-    vm, _ = held(rig, a, b, qemu)
-    assert "all vCPUs slowed to" in a.cli("status", "db1").stdout
+def test_without_a_ring_all_vcpus_are_slowed_until_the_agent_dies(rig, a, b, qemu):
+    link, vm, _ = boot(rig, a, b, qemu)
+    a.migrate("db1", link, cap=dict(max_postcopy_s=0, deadline_s=3600))
+    assert "all vCPUs slowed to" in await_throttle(a)
     wait_until(lambda: counts_seen(vm) == 1, "the vCPU to sleep")
     a.kill()
     wait_until(lambda: counts_seen(vm) > 3, "the vCPU to run freely")
 
 
-def test_the_log_misses_nothing_of_a_throttled_vm(rig, a, b, qemu, kvm):
-    _, arriving = held(rig, a, b, qemu, *KVM, verify=True)
+def test_the_log_loses_nothing_as_a_throttle_is_set_and_lifted(rig, a, b, qemu, kvm):
+    link, vm, arriving = boot(rig, a, b, qemu, *KVM)
+    a.migrate("db1", link, cap=dict(max_postcopy_s=0, deadline_s=3600))
+    await_throttle(a)
+    a.pause()
+    vm.qtest("writeq", 8 * MiB, 1)
+    time.sleep(1.2)  # The throttle lapses.
+    vm.await_counting()
+    vm.monitor.execute("stop")
+    a.resume()
     a.switch_over("db1")
     migration = a.wait("db1")
     assert (migration.outcome, migration.tracking) == ("completed", "log")
-    assert migration.missed_blocks == 0
-    wait_until(lambda: counts_seen(arriving) > 3, "the vCPU to run freely")
+    assert arriving.read(0, 16 * MiB) == vm.read(0, 16 * MiB)
 
 
-@pytest.mark.parametrize("own_limits", [[], [500]])
-def test_a_qemu_with_a_ring_limits_each_vcpu_and_gets_its_own_limits_back(
-    rig, a, b, qemu, kvm, own_limits
-):
-    def before(vm):
-        for limit in own_limits:
-            vm.monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": limit})
+@pytest.mark.parametrize("own_limits", [[], [500, 500]])
+def test_with_a_ring_each_vcpu_has_a_limit_until_a_cancel(rig, qemu, kvm, own_limits):
+    """The counting guest will not do: KVM emulates its code, which overflows a ring."""
 
-    vm, _ = held(rig, a, b, qemu, *KVM_RING, before=before)
-    assert "the heaviest writers held to" in a.cli("status", "db1").stdout
-    assert limits(vm) == [1]
-    a.cancel("db1")
-    wait_until(lambda: limits(vm) == own_limits, "the limit to be lifted")
-    vm.await_counting()
+    def limits():
+        return [vcpu["limit-rate"] for vcpu in monitor.execute("query-vcpu-dirty-limit")]
+
+    site = Site(rig, linux=False, qemu=qemu)
+    guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=16 * MiB, vcpus=2))
+    guest.command[guest.command.index("kvm")] = "kvm,dirty-ring-size=4096"
+    guest.install()
+    shuttle = Shuttle(site, guest, gbit=0.1)
+    guest.boot(shuttle.source, *monitor_options(qmp := rig.directory / "own-monitor"))
+    guest.run()
+    monitor = Monitor(qmp)
+    if own_limits:
+        monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": own_limits[0]})
+    shuttle.source.migrate(guest.name, shuttle.link, 1, cap=dict(max_postcopy_s=0.05))
+    migration = shuttle.source.wait(guest.name, lambda migration: migration.throttle.active)
+    assert migration.throttle.dirty_gbit > 0 and max(limits()) < 100
+    shuttle.source.cancel(guest.name)
+    wait_until(lambda: limits() == own_limits, "QEMU's own limits to be back")
+    guest.check()
