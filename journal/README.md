@@ -30,6 +30,7 @@ wrong.
 ## Precopy, and when to switch over
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused.
+- [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
 
 ## Serving faults in postcopy

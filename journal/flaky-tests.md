@@ -38,7 +38,7 @@ Every step of CI was run again, side by side on a busy machine. Three of the fai
 
 | symptom | cause | cure |
 | --- | --- | --- |
-| `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why is not known; this machine is itself a VM | The adapter keeps no log with a ring, so all memory is hashed |
+| `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why was not known then: [the ring overflows](postcopy-cap.md#why-kvms-dirty-ring-missed-writes) | The adapter keeps no log with a ring, so all memory is hashed |
 | A move failed with "no VMM is waiting", just after one that was refused for want of threads | A late `Hello` of the refused move came when the shortage had passed. It began a migration that failed at once, and used up the waiting VMM | The destination remembers its latest refusals |
 | The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had seen enough late frames to slow down | No bulk is sent while the last frame is overdue and earlier ones still arrive. This has not been timed on a real link |
 | ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | [The agent's own wrapper](running-out.md) of `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |

@@ -13,9 +13,11 @@ from support import slow_link
 
 pytestmark = pytest.mark.heavy
 
+RING = "kvm,dirty-ring-size=4096"
+
 
 def boot(rig, a, b, qemu, *options):
-    """Returns a link on which a MiB takes 0.8 s, and both QEMUs. No pass fits into the pause."""
+    """Returns a slow link and both QEMUs. No pass fits into the pause, so none meets a cap of 0."""
     a.config["migration.max_blackout"] = "0ms"
     link = slow_link(rig, a, b, 0.01)
     vm, arriving = Counting(rig, a, qemu, *options), Counting(rig, b, qemu, *options, incoming=True)
@@ -62,26 +64,43 @@ def test_the_log_loses_nothing_as_a_throttle_is_set_and_lifted(rig, a, b, qemu, 
     assert arriving.read(0, 16 * MiB) == vm.read(0, 16 * MiB)
 
 
-@pytest.mark.parametrize("own_limits", [[], [500, 500]])
-def test_with_a_ring_each_vcpu_has_a_limit_until_a_cancel(rig, qemu, kvm, own_limits):
-    """The counting guest will not do: KVM emulates its code, which overflows a ring."""
+def limits_of(monitor):
+    return [vcpu["limit-rate"] for vcpu in monitor.execute("query-vcpu-dirty-limit")]
 
-    def limits():
-        return [vcpu["limit-rate"] for vcpu in monitor.execute("query-vcpu-dirty-limit")]
 
+@pytest.mark.parametrize("own_limits", [[], [500]])
+def test_with_a_ring_each_vcpu_has_a_limit_until_a_cancel(rig, a, b, qemu, kvm, own_limits):
+    """The vCPU halts, since KVM would emulate its counting, and that overflows a ring."""
+    link, halt = slow_link(rig, a, b, 0.01), bytes.fromhex("faf4")
+    vm = Counting(rig, a, qemu, "-accel", RING, first=halt)
+    Counting(rig, b, qemu, "-accel", RING, first=halt, incoming=True)
+    for limit in own_limits:
+        vm.monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": limit})
+    # The first pass is held back until the second has 12 s of work.
+    vm.qtest("memset", MiB, MiB, 1)
+    a.set_max_rate(0.001)
+    a.migrate("db1", link, precopy_passes=1, cap=dict(max_postcopy_s=0.1))
+    a.wait("db1", lambda migration: migration.transferred_bytes > 0)
+    vm.qtest("memset", 2 * MiB, 14 * MiB, 1)
+    a.set_max_rate(0)
+    assert "the heaviest writers held to" in await_throttle(a)
+    assert limits_of(vm.monitor) == [160]
+    a.cancel("db1")
+    wait_until(lambda: limits_of(vm.monitor) == own_limits, "QEMU's own limits to be back")
+
+
+def test_a_limit_too_low_for_the_ring_gives_way_to_slowing_all_vcpus(rig, qemu, kvm):
     site = Site(rig, linux=False, qemu=qemu)
     guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=16 * MiB, vcpus=2))
-    guest.command[guest.command.index("kvm")] = "kvm,dirty-ring-size=4096"
+    guest.command[guest.command.index("kvm")] = RING
     guest.install()
     shuttle = Shuttle(site, guest, gbit=0.1)
     guest.boot(shuttle.source, *monitor_options(qmp := rig.directory / "own-monitor"))
     guest.run()
-    monitor = Monitor(qmp)
-    if own_limits:
-        monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": own_limits[0]})
-    shuttle.source.migrate(guest.name, shuttle.link, 1, cap=dict(max_postcopy_s=0.05))
-    migration = shuttle.source.wait(guest.name, lambda migration: migration.throttle.active)
-    assert migration.throttle.dirty_gbit > 0 and max(limits()) < 100
+    # No pass that finds anything meets the cap, since it takes a round trip.
+    link = site.link(shuttle.destination, gbit=0.1, delay_us=150_000)
+    shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.1, deadline_s=3600))
+    shuttle.source.wait(guest.name, lambda migration: migration.throttle.cpu_percent)
+    assert limits_of(Monitor(qmp)) == []
     shuttle.source.cancel(guest.name)
-    wait_until(lambda: limits() == own_limits, "QEMU's own limits to be back")
     guest.check()

@@ -92,11 +92,11 @@ void Vmm::set_throttle(const Throttle& throttle, Done done) {
   const VmPlan& plan = guest_.plan();
   world_.timeline.require(plan.cap.is_set() && plan.cap.may_throttle != 0, "no throttle unasked",
                           "VM {} is slowed, which its operator has not allowed", guest_.number());
-  auto set = [this, throttle, &plan]() -> Result<> {
+  auto set = [this, throttle]() -> Result<> {
     PF_TRY(unless_failing());
     if (ending_) return {};
     Instant now = world_.timeline.now();
-    if (plan.throttling == Throttling::kWriters) {
+    if (throttle.dirty_bytes_per_s != 0) {
       throttle_.limit_dirty_rate({static_cast<double>(throttle.dirty_bytes_per_s)}, now);
     } else {
       throttle_.limit_cpu(throttle.cpu_percent);

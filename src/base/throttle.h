@@ -12,9 +12,10 @@ enum class Throttling : uint8_t {
   kNone,
   kWriters,   // It limits how fast memory is dirtied, and holds back only the heaviest writers.
   kAllVcpus,  // It takes time from every vCPU alike.
+  kEither,    // The first way while that works, and then the second.
 };
 
-// What a VMM is asked to hold its guest to. Each uses the limit that suits its Throttling.
+// What a VMM is asked to hold its guest to. One limit applies: the rate, unless that is 0.
 struct Throttle {
   uint64_t dirty_bytes_per_s = 0;  // Of all vCPUs together.
   uint64_t cpu_percent = 100;      // Of its time, that each vCPU may run.

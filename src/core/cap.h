@@ -15,8 +15,7 @@ struct Cap {
   uint8_t has_own_deadline = 0;
   uint8_t may_throttle = 1;
 
-  // The latest throttle that the VMM has confirmed, and for how long it has had any.
-  Throttling throttling = Throttling::kNone;
+  // The latest throttle that the VMM has confirmed, if any, and for how long it has had one.
   Throttle throttle;
   Duration throttled{};
 

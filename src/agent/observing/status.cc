@@ -45,12 +45,12 @@ void write_cap(const Summary& summary, v1::Migration& status) {
   if (cap.deadline != Cap::kNone)
     status.mutable_postcopy_cap()->set_deadline_s(to_seconds(cap.deadline));
   status.set_cap_overrun(status.postcopy_s() > to_seconds(cap.max_postcopy));
-  if (cap.throttling == Throttling::kNone) return;
+  if (cap.throttle == Throttle{}) return;
 
   v1::Throttle& throttle = *status.mutable_throttle();
   throttle.set_active(summary.throttled);
   throttle.set_throttled_s(to_seconds(cap.throttled));
-  if (cap.throttling == Throttling::kWriters) {
+  if (cap.throttle.dirty_bytes_per_s != 0) {
     throttle.set_dirty_gbit(Rate{static_cast<double>(cap.throttle.dirty_bytes_per_s)}.as_gbit());
   } else {
     throttle.set_cpu_percent(cap.throttle.cpu_percent);

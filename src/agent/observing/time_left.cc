@@ -5,6 +5,8 @@ namespace {
 
 constexpr double kLeastProgress = 0.05;
 constexpr double kLongestGuessS = 1e7;
+// Passes go on only while they shrink, so all that are left take a few times as long as the last.
+constexpr int kMostForecasts = 3;
 
 // So long, if `done` has taken `spent`.
 Duration extrapolate(Duration spent, double done, double left) {
@@ -18,8 +20,9 @@ std::optional<Duration> in_precopy(const Summary& summary, Instant now) {
   const Record& record = summary.record;
   Duration left = extrapolate(now - record.started, progress, 1 - progress);
   // The first pass takes all memory, and so says nothing of postcopy.
-  bool has_forecast = record.passes > 1 && record.postcopy_forecast != Cap::kNone;
-  return has_forecast ? std::max(left, record.postcopy_forecast) : left;
+  bool has_forecast = record.passes > 1 && is_plausible(Instant(record.postcopy_forecast));
+  if (!has_forecast) return left;
+  return std::clamp(left, record.postcopy_forecast, kMostForecasts * record.postcopy_forecast);
 }
 
 }  // namespace

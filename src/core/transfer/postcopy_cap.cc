@@ -90,17 +90,18 @@ bool PostcopyCap::can_throttle() const {
 
 std::optional<Throttle> PostcopyCap::throttle() const {
   if (!holding_ || !can_throttle()) return {};
-  if (throttling_ == Throttling::kAllVcpus && cpu_share_ == 1) return {};
-  return Throttle{std::max(dirty_limit_.bytes_in(1s), kMiB),
-                  static_cast<uint64_t>(std::lround(cpu_share_ * 100))};
+  if (throttling_ != Throttling::kAllVcpus)
+    return Throttle{.dirty_bytes_per_s = std::max(dirty_limit_.bytes_in(1s), kMiB)};
+  if (cpu_share_ == 1) return {};
+  return Throttle{.cpu_percent = static_cast<uint64_t>(std::lround(cpu_share_ * 100))};
 }
 
 void PostcopyCap::handle_throttled(const Throttle& throttle, const Result<>& answer, Instant now) {
   vmm_failure_ = answer ? "" : answer.error().message;
+  if (!answer && throttling_ == Throttling::kEither) throttling_ = Throttling::kAllVcpus;
   if (!answer) return;
   if (is_throttled(now)) cap_.throttled += now - (throttled_until_ - kThrottleLease);
   throttled_until_ = now + kThrottleLease;
-  cap_.throttling = throttling_;
   cap_.throttle = throttle;
 }
 

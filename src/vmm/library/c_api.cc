@@ -43,8 +43,8 @@ Result<> validate(const pageferry_options* options) {
   if ((start || collect || stop) && !(start && collect && stop))
     return fail(kInvalid, "set all three functions of dirty_log, or none");
   const auto& [limit_dirty_rate, limit_cpu, lift] = options->throttle;
-  if ((limit_dirty_rate ? 1 : 0) + (limit_cpu ? 1 : 0) != (lift ? 1 : 0))
-    return fail(kInvalid, "set lift and one limit of throttle, or nothing");
+  if ((limit_dirty_rate || limit_cpu) != (lift != nullptr))
+    return fail(kInvalid, "set lift and a limit of throttle, or nothing");
   if ((options->manager.ticket != 0) != (options->manager.progress != nullptr))
     return fail(kInvalid, "set both fields of manager, or neither");
   return validate_vm_name(options->name != nullptr ? options->name : "");

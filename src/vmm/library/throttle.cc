@@ -5,20 +5,25 @@
 namespace pageferry::vmm {
 
 Throttling GuestThrottle::kind() const {
-  if (functions_.limit_dirty_rate != nullptr) return Throttling::kWriters;
-  return functions_.limit_cpu != nullptr ? Throttling::kAllVcpus : Throttling::kNone;
+  using enum Throttling;
+  bool limits_cpu = functions_.limit_cpu != nullptr;
+  if (functions_.limit_dirty_rate != nullptr) return limits_cpu ? kEither : kWriters;
+  return limits_cpu ? kAllVcpus : kNone;
 }
 
 Result<> GuestThrottle::set(const Throttle& throttle) {
-  if (kind() == Throttling::kNone) return fail(Error::Kind::kRefused, "the VMM has no throttle");
-  if (throttle.dirty_bytes_per_s == 0 || throttle.cpu_percent == 0 || throttle.cpu_percent > 100)
+  bool by_rate = throttle.dirty_bytes_per_s != 0;
+  if (by_rate ? functions_.limit_dirty_rate == nullptr : functions_.limit_cpu == nullptr)
+    return fail(Error::Kind::kRefused, "the VMM has no such throttle");
+  if (!by_rate && (throttle.cpu_percent == 0 || throttle.cpu_percent >= 100))
     return fail(Error::Kind::kInvalid, "the throttle is out of range");
-  on_ = true;  // Even a call that fails may have slowed something.
-  int status = kind() == Throttling::kWriters
+  on_ = true;
+  int status = by_rate
                    ? functions_.limit_dirty_rate(context_, throttle.dirty_bytes_per_s)
                    : functions_.limit_cpu(context_, static_cast<unsigned>(throttle.cpu_percent));
-  if (status != 0) return fail("the VMM could not slow the guest; see the VMM's log");
-  return {};
+  if (status == 0) return {};
+  lift();
+  return fail("the VMM could not slow the guest; see the VMM's log");
 }
 
 void GuestThrottle::lift() {

@@ -133,7 +133,7 @@ pageferry_throttle throttle_of(Throttling kind) {
   auto lift = [](void* context) {
     take_step(context, [](Machine& machine) { return machine.throttle().lift(); });
   };
-  if (kind == Throttling::kWriters) return {limit_dirty_rate, nullptr, lift};
+  if (kind == Throttling::kEither) return {limit_dirty_rate, limit_cpu, lift};
   if (kind == Throttling::kAllVcpus) return {nullptr, limit_cpu, lift};
   return {};
 }

@@ -3,11 +3,20 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/layout.h"
+
 namespace pageferry::qemu {
+namespace {
+
+// QEMU keeps to a limit by having a vCPU sleep each time its ring is full, and QEMU 10 cannot wake
+// it for the pause.
+constexpr Duration kLongestSleep = 100ms;
+
+}  // namespace
 
 Throttling Throttle::kind() const {
   if (!link_.check()) return Throttling::kNone;
-  return *uses_kvm_ && uses_dirty_ring_() ? Throttling::kWriters : Throttling::kAllVcpus;
+  return *uses_kvm_ && uses_dirty_ring_() ? Throttling::kEither : Throttling::kAllVcpus;
 }
 
 // QEMU measures each vCPU's rate, once a second, but only while it has a limit.
@@ -16,8 +25,13 @@ Result<> Throttle::limit_dirty_rate(Rate total) {
   if (!own_limits_) own_limits_ = vcpus;
   std::vector<Rate> lately;
   for (const Json& vcpu : vcpus) lately.push_back({vcpu.value("current-rate", 0.0) * kMiB});
-  // To QEMU, 0 means no limit.
-  uint64_t limit = std::max<uint64_t>(limit_for_each(lately, total).bytes_in(1s) / kMiB, 1);
+  Rate wanted = limit_for_each(lately, total);
+  Rate least{static_cast<double>(ring_entries_() * kBlockBytes) / to_seconds(kLongestSleep)};
+  if (wanted < least && std::ranges::any_of(lately, [&](Rate rate) { return rate > wanted; })) {
+    return fail("all vCPUs will be slowed, as a ring of this size allows no limit below {}",
+                format_rate(least));
+  }
+  uint64_t limit = std::max(wanted, least).bytes_in(1s) / kMiB;
   if (std::exchange(limit_, limit) == limit) return {};
   PF_TRY(set_limit(limit));
   for (const Json& own : *own_limits_) {
@@ -29,14 +43,14 @@ Result<> Throttle::limit_dirty_rate(Rate total) {
 Result<> Throttle::limit_cpu(unsigned percent) {
   BigLock lock(qemu_);
   set_sleep_(static_cast<int>(100 - percent));
+  slows_all_ = true;
   return {};
 }
 
 Result<> Throttle::lift() {
-  if (kind() == Throttling::kAllVcpus) {
+  if (std::exchange(slows_all_, false)) {
     BigLock lock(qemu_);
     stop_sleeping_();
-    return {};
   }
   std::optional<Json> own_limits = std::exchange(own_limits_, {});
   limit_ = 0;

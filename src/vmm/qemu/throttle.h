@@ -16,6 +16,7 @@ class Throttle {
 
   Throttling kind() const;
 
+  // Fails if the limit for each vCPU would be too low for QEMU to keep to it smoothly.
   Result<> limit_dirty_rate(Rate total);
   Result<> limit_cpu(unsigned percent);
   Result<> lift();
@@ -27,6 +28,7 @@ class Throttle {
   void (*set_sleep_)(int percent) = link_("cpu_throttle_set");
   void (*stop_sleeping_)() = link_("cpu_throttle_stop");
   bool (*uses_dirty_ring_)() = link_("kvm_dirty_ring_enabled");
+  uint32_t (*ring_entries_)() = link_("kvm_dirty_ring_size");
   const bool* uses_kvm_ = link_("kvm_allowed");
 
   const Exports& qemu_;
@@ -34,6 +36,7 @@ class Throttle {
   // The limits that QEMU's user had set. It is empty unless ours are in force.
   std::optional<Json> own_limits_;
   uint64_t limit_ = 0;  // For each vCPU, in MiB a second.
+  bool slows_all_ = false;
 };
 
 }  // namespace pageferry::qemu
