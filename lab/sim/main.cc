@@ -165,12 +165,10 @@ int main(int argc, char** argv) {
   auto* seed = app.add_option("--seed", options.first, "The first seed; otherwise a fresh one");
   app.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1U, kMostJobs));
   app.add_option("--failures", options.most_failures, "Stop after this many: 10");
-  const std::map<std::string, Family> families = {{"mishaps", Family::kMishaps},
-                                                  {"sources", Family::kSources},
-                                                  {"hiccups", Family::kHiccups},
-                                                  {"latecomers", Family::kLatecomers},
-                                                  {"managers", Family::kManagers},
-{"capped", Family::kCapped}};
+  const std::map<std::string, Family> families = {
+      {"mishaps", Family::kMishaps},   {"sources", Family::kSources},
+      {"hiccups", Family::kHiccups},   {"latecomers", Family::kLatecomers},
+      {"managers", Family::kManagers}, {"capped", Family::kCapped}};
   app.add_option("--family", options.family,
                  "What the seeds draw: mishaps, sources, hiccups, latecomers, managers or capped")
       ->transform(CLI::CheckedTransformer(families).description(""));

@@ -110,9 +110,9 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The first draws anything, and the last two do so for VMs with a manager or a cap. The others aim at the
-// link: several hosts that send to one, a noisy machine, and migrations that first see their path
-// through a queue.
+// The first draws anything, and the last two do so for VMs with a manager or a cap. The others aim
+// at the link: several hosts that send to one, a noisy machine, and migrations that first see their
+// path through a queue.
 enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers, kManagers, kCapped };
 
 // The number of a source host. Host 1 is a destination.

@@ -32,7 +32,8 @@ void Vmm::begin(const LedgerFile& ledger, Done done) {
 }
 
 void Vmm::pause(driver::LeavingVm::Saved saved) {
-  if (guest_.plan().cap.is_set() && !guest_.plan().manager && !guest_.was_ordered() && ledger_file_) {
+  if (guest_.plan().cap.is_set() && !guest_.plan().manager && !guest_.was_ordered() &&
+      ledger_file_) {
     Duration forecast = ledger_file_->open().record().postcopy_forecast;
     world_.timeline.require(
         forecast <= std::max(guest_.plan().cap.max_postcopy, world_.plan.settings.max_blackout),
