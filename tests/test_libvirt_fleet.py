@@ -1,4 +1,4 @@
-"""pageferry's own commands never move a domain behind libvirt's back, nor reboot a host under it."""
+"""Our own commands never move a domain behind libvirt's back, or reboot a host under it."""
 
 import pytest
 from fleet.control_plane import ControlPlane
@@ -10,6 +10,8 @@ pytestmark = pytest.mark.heavy
 
 VIRSH_MIGRATE = [
     *("sh", "-c"),
+    # However slow the machine is, the move then ends.
+    'virsh -c qemu:///system migrate-setmaxdowntime "$PAGEFERRY_VM" 60000;'
     'exec virsh -c qemu:///system migrate --live --p2p --unsafe "$PAGEFERRY_VM"'
     ' "qemu+tcp://$PAGEFERRY_DESTINATION/system"',
 ]
@@ -49,8 +51,8 @@ def test_a_drain_moves_every_domain_and_each_blocks_the_reboot(rig):
     fleet["fleet.memory"] = ["2GiB:4KiB", "2GiB:2MiB"]
     alpha, beta = cloud.hosts("alpha", "beta", config=fleet)
     domains = [
-        LoadedDomain(cloud, "ours-1", emulator=NATIVE),
-        LoadedDomain(cloud, "ours-2", emulator=NATIVE, memory="small"),
+        LoadedDomain(cloud, "ours-1"),
+        LoadedDomain(cloud, "ours-2", memory="small"),
         LoadedDomain(cloud, "unwrapped", emulator=NATIVE, memory="private"),
     ]
     for domain in domains:
@@ -87,4 +89,7 @@ def test_a_drain_moves_every_domain_and_each_blocks_the_reboot(rig):
         assert beta.state(domain.name).startswith("running")
         domain.audit()
     arrived = {m.vm for m in beta.agent.migrations() if m.outcome == "completed"}
-    assert arrived == {domain.name for domain in domains if domain.fields["emulator"] != NATIVE}
+    assert arrived == {"ours-1", "ours-2"}
+    assert sorted((m.vm, m.outcome) for m in alpha.agent.migrations()) == [
+        (domain.name, "completed") for domain in domains
+    ]

@@ -85,10 +85,11 @@ class Database(Machine):
         room = 2 * min(shape.memory, shape.data * 3 // 2 + GiB)
         folder = site.memory_folder(shape.page_bytes, room)
         backend = f"memory-backend-file,id=ram,size={shape.memory},mem-path={folder},share=on"
+        self.image = image.build(shape, self._rig.directory / "database.bin")
         self.command = [
             *(site.qemu, *_KVM, "-smp", str(shape.vcpus), "-m", f"{shape.memory // MiB}M"),
             *("-object", backend, "-machine", "q35,smm=off,memory-backend=ram"),
-            *("-kernel", str(image.build(shape, self._rig.directory / "database.bin"))),
+            *("-kernel", str(self.image)),
         ]
         self.install()
 
@@ -97,12 +98,18 @@ class Database(Machine):
         self._pid = pid
 
     def await_boot(self, process):
-        """Returns once the databases are loaded."""
-        self.follow(child_of(process))
+        try:
+            self.await_load(child_of(process))
+        except WrongData as error:
+            raise WrongData(process.failure(f"did not boot: {error}")) from None
+
+    def await_load(self, pid):
+        """Returns once the guest in the QEMU `pid` has loaded its databases."""
+        self.follow(pid)
 
         def has_memory():
-            if not process.alive:
-                raise process.failure(f"exited with {process.wait()} as it booted")
+            if not procfs.identity(pid):
+                raise WrongData("QEMU has exited")
             with contextlib.suppress(OSError):
                 return allocated(self.memory_file()) > board.ARENAS_ADDRESS
 

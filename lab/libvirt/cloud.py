@@ -9,17 +9,27 @@ from rig import network
 
 from .host import QEMU_UID, LibvirtHost
 
+# Settings for the agents of a test, which shares the machine.
+PATIENCE = {
+    "threads.realtime": False,
+    "link.silence": "5s",
+    "migration.peer_timeout": "60s",
+    "migration.pause_timeout": "60s",
+}
+
 
 class Cloud(Site):
     """A site whose hosts run libvirtd. Its bridge br0 joins the guests, and br1 the hosts.
 
     `storage` is a folder that all hosts see at the same path, as they would over NFS.
     QEMU 7.2's own postcopy needs `qemu_user` to be root, or a sysctl that the whole machine shares.
+    libvirt gives a silent peer up after six times `keepalive_s`.
     """
 
-    def __init__(self, rig, qemu_user="libvirt-qemu"):
+    def __init__(self, rig, qemu_user="libvirt-qemu", keepalive_s=30):
         super().__init__(rig)
         self.qemu_user, self.domains, self.members = qemu_user, [], []
+        self.keepalive_s = keepalive_s
         self._free_addresses = iter(range(100, 255))
         network.ip(
             "link add br1 address 02:00:00:00:00:02 type bridge",

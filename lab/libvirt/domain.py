@@ -34,6 +34,8 @@ class Domain:
     `devices` is more XML. A subclass makes the disk, and has is_up().
     """
 
+    template = Path(__file__).with_name("domain.xml")
+
     def __init__(
         self, cloud, name="db1", mib=256, memory="huge", vcpus=2, emulator=EMULATOR, devices=""
     ):
@@ -45,7 +47,7 @@ class Domain:
         if memory == "huge" and not cloud.rig.reserve(2 * MiB, 2 * mib * MiB):
             memory = "small"
         self.memory, self.disk = memory, cloud.storage / f"{name}.qcow2"
-        # What goes into domain.xml.
+        # What goes into the template.
         self.fields = dict(
             type="qemu",
             name=name,
@@ -66,11 +68,21 @@ class Domain:
         shutil.chown(self.disk, QEMU_UID)
         raw.unlink()
 
-    def xml(self, **fields):
-        """Writes the XML, with some `fields` changed, and returns its file."""
-        template = string.Template(Path(__file__).with_name("domain.xml").read_text())
+    def xml(self):
+        """Writes the XML, and returns its file."""
+        template = string.Template(self.template.read_text())
         file = self.cloud.storage / f"{self.name}.xml"
-        file.write_text(template.substitute(self.fields | fields))
+        file.write_text(template.substitute(self.fields))
+        return file
+
+    def changed_xml(self, changes):
+        """Writes the running domain's XML with some texts replaced, for `virsh migrate --xml`."""
+        (host,) = (host for host in self.cloud.members if host.qemu(self.name))
+        text = host.virsh("dumpxml", "--migratable", self.name)
+        for old, new in changes.items():
+            text = text.replace(str(old), str(new))
+        file = self.cloud.storage / f"{self.name}-changed.xml"
+        file.write_text(text)
         return file
 
     def boot(self, host):
@@ -92,11 +104,13 @@ class LoadedDomain(Domain):
     """The guest of lab/qemu: Redis, and a load that checks all that it reads.
 
     One thread rewrites `load_mib` of memory, and others read the disk into `disk_mib` more.
+    Every two seconds it also uses and frees `churn_mib`, if that is not 0.
     """
 
-    def __init__(self, cloud, name="db1", load_mib=32, disk_mib=8, **options):
+    def __init__(self, cloud, name="db1", load_mib=32, disk_mib=8, churn_mib=0, **options):
         super().__init__(cloud, name, **options)
         self.fields["kernel_line"] += f" threads=1 load_mib={load_mib} disk_mib={disk_mib}"
+        self.fields["kernel_line"] += f" churn_mib={churn_mib}" * bool(churn_mib)
         raw = cloud.storage / f"{name}.raw"
         raw.write_bytes(array.array("Q", range(DISK_BYTES // 8)))
         self.make_disk(raw)

@@ -22,7 +22,8 @@
     <emulator>$emulator</emulator>
     <disk type='file' device='disk'>
       <driver name='qemu' type='qcow2' cache='none' discard='unmap'/>
-      <source file='$disk'/>
+      <!-- On storage that it knows to be shared, libvirt leaves the owner alone by itself. -->
+      <source file='$disk'><seclabel model='dac' relabel='no'/></source>
       <target dev='vda' bus='virtio'/>
     </disk>
     <controller type='usb' model='qemu-xhci'/>
@@ -40,8 +41,9 @@
     <rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>
     $devices
   </devices>
-  <!-- Has QEMU itself log when its vCPUs start and stop, whether or not libvirtd is there. -->
+  <!-- For tests: a log of when vCPUs start and stop, and a monitor that does not need libvirtd. -->
   <qemu:commandline>
     <qemu:arg value='-trace'/><qemu:arg value='vm_state_notify'/>
+    <qemu:arg value='-qmp'/><qemu:arg value='unix:/var/lib/libvirt/qemu/$name.qmp,server=on,wait=off'/>
   </qemu:commandline>
 </domain>

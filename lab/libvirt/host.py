@@ -9,6 +9,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
+from qemu.monitor import Monitor
 from qemu.site import PidNamespace, child_of
 from rig import Endpoint, RigError, network, procfs, wait_until
 from rig.process import PATIENCE_S, Process
@@ -22,6 +23,7 @@ listen_tcp = 1
 auth_tcp = "none"
 auth_unix_ro = "none"
 auth_unix_rw = "none"
+{keepalive}
 host_uuid = "{uuid}"
 log_filters = "2:qemu.qemu_monitor"
 log_outputs = "2:file:/var/log/libvirt/monitors.log 3:file:{log}"
@@ -30,6 +32,7 @@ log_outputs = "2:file:/var/log/libvirt/monitors.log 3:file:{log}"
 # There is neither AppArmor nor a tree of cgroups to be had in these namespaces.
 _QEMU_CONF = """
 user = "{user}"
+{keepalive}
 security_driver = "none"
 cgroup_controllers = []
 remember_owner = 0
@@ -88,13 +91,17 @@ class LibvirtHost:
     def _write_files(self, addresses):
         for folder in ("dev", "etc/libvirt", "etc/pageferry"):
             (self.folder / folder).mkdir(parents=True)
+        keepalive = f"keepalive_interval = {self._cloud.keepalive_s}"
         files = {
             "passwd": f"root:x:0:0::/root:/bin/sh\nlibvirt-qemu:x:{QEMU_UID}:{QEMU_UID}::/:\n",
             "group": f"root:x:0:\nlibvirt-qemu:x:{QEMU_UID}:\n",
             "hosts": "127.0.0.1 localhost\n" + "".join(f"{a} {n}\n" for n, a in addresses.items()),
             "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
-            "libvirt/libvirtd.conf": _LIBVIRTD_CONF.format(uuid=uuid.uuid4(), log=self.log),
-            "libvirt/qemu.conf": _QEMU_CONF.format(user=self._cloud.qemu_user),
+            "libvirt/libvirtd.conf": _LIBVIRTD_CONF.format(
+                uuid=uuid.uuid4(), log=self.log, keepalive=keepalive
+            ),
+            "libvirt/virtlogd.conf": "max_size = 0\n",
+            "libvirt/qemu.conf": _QEMU_CONF.format(user=self._cloud.qemu_user, keepalive=keepalive),
         }
         for name, text in files.items():
             (self.folder / "etc" / name).write_text(text)
@@ -171,6 +178,20 @@ class LibvirtHost:
             if "qemu-system" in words[0] and any(w.startswith(f"guest={domain},") for w in words):
                 return pid
 
+    def kill_qemu(self, domain):
+        if pid := self.qemu(domain):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def monitor(self, domain):
+        """A Monitor of the domain's QEMU, behind libvirt's back. There can be one at a time."""
+        return Monitor(self.folder / f"lib/qemu/{domain}.qmp")
+
+    def allocated(self, domain):
+        """The bytes that the domain's memory takes here, if it is a memfd."""
+        (file, *_) = procfs.descriptors(self.qemu(domain), "memory-backend-memfd")
+        return file.stat().st_blocks * 512
+
     def keep_log(self, domain):
         """Makes the domain's log here one of the rig's."""
         file = self.folder / f"log/qemu/{domain}.log"
@@ -183,15 +204,17 @@ class LibvirtHost:
         lines = re.findall(r"^\S+ ([\d:.]+).*_(?:SEND_MSG|RECV_\w+): \S+ \w+=(.*?)\s*$", text, re.M)
         return [" ".join(line) for line in lines]
 
-    def domain_log(self, domain):
-        """What all QEMUs of the domain have said here."""
-        file = self.folder / f"log/qemu/{domain}.log"
-        return file.read_text(errors="replace") if file.exists() else ""
+    def domain_log(self, domain, start=0):
+        """What all QEMUs of the domain have said here, from the letter `start` on."""
+        with open(self.folder / f"log/qemu/{domain}.log", "a+b") as file:
+            file.seek(start)
+            return file.read().decode("latin-1")
 
     # virsh.
 
     def virsh_command(self, *arguments):
-        return [*self.wrapper, "virsh", "-q", "-c", "qemu:///system", *map(str, arguments)]
+        options = ["-q", "-c", "qemu:///system", "--keepalive-interval", self._cloud.keepalive_s]
+        return [*self.wrapper, "virsh", *map(str, [*options, *arguments])]
 
     def virsh(self, *arguments):
         """Returns what it prints. Raises VirshError."""

@@ -1,6 +1,8 @@
 """One run of `virsh migrate`."""
 
+import re
 import tempfile
+import time
 from pathlib import Path
 
 from rig import RigError, wait_until
@@ -13,6 +15,8 @@ class Move:
     def __init__(self, domain, source, destination, *flags):
         self.domain, self.source, self.destination = domain, source, destination
         rig = domain.cloud.rig
+        self._began_ms = int(time.time() * 1000)
+        self._log_starts = {h: len(h.domain_log(domain.name)) for h in (source, destination)}
         with tempfile.NamedTemporaryFile(dir=rig.directory, prefix="virsh-", delete=False) as file:
             self._output = Path(file.name)
         # libvirt cannot tell that the hosts share the storage's folder, so it has to be told.
@@ -46,6 +50,29 @@ class Move:
             raise RigError("virsh migrate succeeded, and should not have")
         self._await_only(self.source, self.destination)
         return self.said()
+
+    def migrations(self, host):
+        """Those that the host's agent has begun for this move."""
+        role = "source" if host is self.source else "destination"
+        ours = (m for m in host.agent.migrations() if (m.vm, m.role) == (self.domain.name, role))
+        return [migration for migration in ours if migration.started_unix_ms >= self._began_ms]
+
+    def by_pageferry(self):
+        """Returns the source's migration, once both agents have completed it under TLS."""
+        for host in (self.destination, self.source):
+            if not (migrations := self.migrations(host)):
+                raise RigError(f"QEMU's own migration was used: {self.why_native()}")
+            migration = host.agent.wait(migrations[-1].id)
+            if migration.outcome != "completed" or not migration.tls:
+                raise RigError(f"the agent of {host.name} says {migration}")
+        return migration
+
+    def why_native(self):
+        """The reason that the domain's logs give for using QEMU's own migration, or None."""
+        for host, start in self._log_starts.items():
+            log = host.domain_log(self.domain.name, start)
+            if said := re.search(r"pageferry: QEMU's own migration is used, because (.*)", log):
+                return said[1]
 
     def _await_only(self, owner, other):
         name = self.domain.name

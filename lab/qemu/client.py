@@ -44,7 +44,7 @@ class Client:
         if kind is None:
             self._thread.join()
             self._check()
-        self._redis.disconnect()
+            self._redis.disconnect()
 
     @property
     def writes(self):

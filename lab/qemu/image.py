@@ -18,17 +18,21 @@ def output(*command, **options):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
 
 
-def _download(folder):
-    def download():
-        needs = output("apt-cache", "depends", "linux-image-cloud-amd64", text=True)
-        packages = [*re.findall(r"Depends: (linux-image-\S+)", needs), "busybox-static"]
-        output(*APT, "download", *packages, cwd=folder)
-
+def fetch(packages, folder):
+    """Downloads the packages that packages() names, with fresh lists if that fails."""
     try:
-        download()
+        output(*APT, "download", *packages(), cwd=folder)
     except subprocess.CalledProcessError:
         output(*APT, "update")
-        download()
+        output(*APT, "download", *packages(), cwd=folder)
+
+
+def _download(folder):
+    def packages():
+        needs = output("apt-cache", "depends", "linux-image-cloud-amd64", text=True)
+        return [*re.findall(r"Depends: (linux-image-\S+)", needs), "busybox-static"]
+
+    fetch(packages, folder)
 
 
 def unpacked(cache, download):
@@ -52,6 +56,12 @@ def _copy(file, to):
     shutil.copy(file, to)
 
 
+def copy_libraries(program, root):
+    """Copies this machine's libraries that the program needs into a guest's `root`."""
+    for library in re.findall(r"\s/(\S+)", output("ldd", program, text=True)):
+        _copy(f"/{library}", root / library)
+
+
 def build(programs, directory):
     """Returns a kernel and an initramfs. Downloads are kept beside `programs`."""
     debian, root = unpacked(programs.parent / "debian-guest", _download), directory / "root"
@@ -65,9 +75,8 @@ def build(programs, directory):
         ("pageferry-load", programs / "pageferry-load"),
     ):
         _copy(program, root / "bin" / name)
-        for library in re.findall(r"\s/(\S+)", output("ldd", program, text=True)):
-            _copy(f"/{library}", root / library)
-    for folder in ("dev", "proc", "sys"):
+        copy_libraries(program, root)
+    for folder in ("dev", "mnt", "proc", "sys"):
         (root / folder).mkdir()
 
     initramfs = directory / "initramfs"

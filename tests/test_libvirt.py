@@ -1,0 +1,273 @@
+"""`virsh migrate` between two real libvirtds: each thing that docs/libvirt.md promises."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from libvirt import NATIVE, Cloud, LoadedDomain, Move, VirshError, chaos, demo
+from qemu import Client
+from rig import wait_until
+from rig.units import MiB
+
+pytestmark = pytest.mark.heavy
+
+# In MiB a second: the guest's memory would take minutes.
+CRAWL = ("--bandwidth", "1")
+FLAT_OUT = 100_000
+A_MINUTE_MS = 60_000
+
+
+@pytest.fixture
+def cloud(rig):
+    return Cloud(rig)
+
+
+@pytest.fixture
+def hosts(cloud):
+    return cloud.hosts("alpha", "beta")
+
+
+def booted(cloud, **options):
+    domain = LoadedDomain(cloud, **options)
+    domain.boot(cloud.members[0])
+    return domain
+
+
+def let_converge(move):
+    """However slow the machine is, a crawling move without postcopy then ends."""
+    move.source.virsh("migrate-setmaxdowntime", move.domain.name, A_MINUTE_MS)
+    move.source.virsh("migrate-setspeed", move.domain.name, FLAT_OUT)
+    move.succeed()
+
+
+def moved(domain, source, destination, *flags):
+    source.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
+    move = Move(domain, source, destination, "--bandwidth", FLAT_OUT, *flags)
+    move.succeed()
+    return move
+
+
+def switched_over(domain, source, destination, *flags):
+    move = Move(domain, source, destination, "--postcopy", *CRAWL, *flags)
+    move.await_progress()
+    source.virsh("migrate-postcopy", domain.name)
+    return move
+
+
+def aborted(domain, source, destination):
+    move = Move(domain, source, destination, *CRAWL)
+    move.await_progress()
+    source.virsh("domjobabort", domain.name)
+    assert "canceled by client" in move.fail()
+    return move
+
+
+def test_the_demo(capsys):
+    demo.run(small=True)
+    assert "the balances agree" in capsys.readouterr().out
+
+
+def test_libvirts_events_are_those_of_qemus_own_migration(rig):
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, beta = hosts = cloud.hosts("alpha", "beta")
+    domains = [LoadedDomain(cloud, "ours"), LoadedDomain(cloud, "theirs", emulator=NATIVE)]
+    for domain in domains:
+        alpha.virsh("create", domain.xml())
+    for domain in domains:
+        domain.await_boot(alpha)
+    watchers = [host.watch_events() for host in hosts]
+
+    for domain in domains:
+        aborted(domain, alpha, beta)
+        plain = moved(domain, alpha, beta)
+        early = switched_over(domain, beta, alpha, "--p2p")
+        early.succeed()
+        if domain.name == "ours":
+            assert plain.by_pageferry().postcopy_s == 0
+            assert early.by_pageferry().postcopy_s > 0
+        domain.audit()
+        alpha.virsh("destroy", domain.name)
+
+    def events_of(name):
+        told = rf"event '(lifecycle|job-completed)' for domain '{name}':(.*)"
+        return [re.findall(told, "\n".join(events())) for events in watchers]
+
+    def have_ended():
+        return all(("lifecycle", " Stopped Destroyed") in events_of(d.name)[0] for d in domains)
+
+    wait_until(have_ended, "the last events")
+    assert ("lifecycle", " Suspended Post-copy") in events_of("ours")[1]
+    assert events_of("ours") == events_of("theirs")
+
+
+def test_libvirt_steers_the_job_and_postcopy_is_only_permitted(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    with Client(cloud) as client:
+        alpha.virsh("migrate-setmaxdowntime", "db1", 1)
+        move = Move(domain, alpha, beta, "--postcopy", "--auto-converge", *CRAWL)
+        first = move.await_progress()
+        job = move.await_progress(lambda job: job["memory_remaining"] < first["memory_remaining"])
+        assert job["memory_total"] >= 256 * MiB and job["time_elapsed"] > first["time_elapsed"]
+        assert job["memory_processed"] < 8 * MiB + 2 * MiB * job["time_elapsed"] / 1000
+        assert "precopy" in alpha.agent.cli("status", "db1").stdout
+
+        # The guest rewrites more than fits in the downtime, so passes go on, and it is slowed.
+        alpha.virsh("migrate-setspeed", "db1", 100)
+        job = move.await_progress(lambda job: job["memory_iteration"] >= 5)
+        assert job["memory_dirty_rate"] > 0 and alpha.state("db1").startswith("running")
+        move.await_progress(lambda job: job.get("auto_converge_throttle"))
+
+        let_converge(move)
+        assert move.by_pageferry().postcopy_s == 0
+        assert 0 < beta.job("db1", "--completed")["downtime"] < A_MINUTE_MS
+        page = cloud.rig.directory / "report.html"
+        beta.agent.cli("report", "db1", "-o", page).check_returncode()
+        assert "db1" in page.read_text()
+
+        assert aborted(domain, beta, alpha).migrations(beta)[-1].outcome == "cancelled"
+        # As natively, this limit makes postcopy last.
+        move = switched_over(domain, beta, alpha, "--postcopy-bandwidth", "1")
+        wait_until(lambda: alpha.state("db1") == "running (post-copy)", "postcopy")
+        assert beta.state("db1") == "paused (post-copy)"
+        with pytest.raises(VirshError, match="cannot abort migration in post-copy"):
+            beta.virsh("domjobabort", "db1")
+        beta.virsh("migrate-setspeed", "db1", FLAT_OUT, "--postcopy")
+        move.succeed()
+        move.by_pageferry()
+        client.await_writes()
+    domain.audit()
+
+
+def test_the_disk_is_copied_along(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+
+    def to_new_disk(name):
+        disk = cloud.storage / name
+        subprocess.run(["qemu-img", "create", "-qf", "qcow2", disk, "32M"], check=True)
+        shutil.chown(disk, domain.disk.stat().st_uid)
+        return "--copy-storage-all", "--xml", domain.changed_xml({domain.disk: disk}), disk
+
+    for source, destination in (hosts, hosts[::-1]):
+        *flags, disk = to_new_disk(f"on-{destination.name}.qcow2")
+        if destination is beta:
+            move = moved(domain, source, destination, *flags)
+        else:
+            source.virsh("migrate-setmaxdowntime", "db1", 1)
+            move = Move(
+                domain, source, destination, "--postcopy", "--postcopy-after-precopy", *flags
+            )
+            move.succeed()
+        move.by_pageferry()
+        domain.disk.write_bytes(b"")
+        domain.disk = disk
+        reads = domain.audit()["disk_reads"]
+        wait_until(lambda: domain.audit()["disk_reads"] > reads + 200, "reads of the new disk")
+
+
+def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
+    alpha, beta = hosts
+    private = LoadedDomain(cloud, "private", memory="private")
+    alpha.virsh("create", private.xml())
+    domain = booted(cloud)
+
+    def went_natively(domain, source, destination, *flags):
+        move = moved(domain, source, destination, *flags)
+        assert all(migration.outcome != "completed" for migration in move.migrations(source))
+        domain.audit()
+        return move.why_native()
+
+    private.await_boot(alpha)
+    assert "shared" in went_natively(private, alpha, beta)
+    beta.virsh("destroy", "private")
+
+    beta.agent.kill()
+    assert "agent" in went_natively(domain, alpha, beta)
+    move = moved(domain, beta, alpha)
+    assert "agent" in move.why_native()
+    beta.agent.start()
+    assert went_natively(domain, alpha, beta, "--parallel")
+
+    # To a host without pageferry, and back from it.
+    wrapper = domain.fields["emulator"]
+    assert went_natively(domain, beta, alpha, "--xml", domain.changed_xml({wrapper: NATIVE}))
+    went_natively(domain, alpha, beta, "--xml", domain.changed_xml({NATIVE: wrapper}))
+    moved(domain, beta, alpha).by_pageferry()
+    domain.audit()
+
+
+def test_it_boots_without_an_agent_and_is_saved_before_and_after_a_move(cloud, hosts):
+    alpha, beta = hosts
+    alpha.agent.kill()
+    domain = booted(cloud)
+    alpha.agent.start()
+
+    def save_and_snapshot(host):
+        image = cloud.storage / "saved"
+        host.virsh("save", "db1", image)
+        host.virsh("restore", image)
+        host.virsh("snapshot-create-as", "db1", "before")
+        host.virsh("snapshot-revert", "db1", "before")
+        host.virsh("snapshot-delete", "db1", "before")
+        domain.audit()
+
+    save_and_snapshot(alpha)
+    move = switched_over(domain, alpha, beta)
+    move.succeed()
+    move.by_pageferry()
+    aborted(domain, beta, alpha)
+    save_and_snapshot(beta)
+
+
+def test_discards_are_held_off_during_a_move_and_allowed_after_every_ending(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud, memory="small", mib=384)
+    with Client(cloud):
+        redis = cloud.connect(6379).makefile("rwb", buffering=0)
+
+    def balloon_frees_memory(host, monitor):
+        """The guest hands over pages that it has just used. QEMU answers each before the next."""
+
+        def resize(mib):
+            monitor.execute("balloon", {"value": mib * MiB})
+            wait_until(
+                lambda: monitor.execute("query-balloon")["actual"] == mib * MiB, "the balloon"
+            )
+
+        redis.write(b"SETRANGE big 16777216 x\r\n")
+        redis.readline()
+        before = host.allocated("db1")
+        redis.write(b"DEL big\r\nMEMORY PURGE\r\n")
+        redis.readline(), redis.readline()
+        resize(384 - 32)
+        freed = before - host.allocated("db1")
+        resize(384)
+        return freed > 0
+
+    source = alpha, alpha.monitor("db1")
+    assert balloon_frees_memory(*source)
+    for end in (lambda: alpha.virsh("domjobabort", "db1"), lambda: beta.kill_qemu("db1")):
+        move = Move(domain, alpha, beta, *CRAWL)
+        move.await_progress()
+        assert not balloon_frees_memory(*source)
+        end()
+        move.fail()
+        assert balloon_frees_memory(*source)
+
+    move = switched_over(domain, alpha, beta, "--postcopy-bandwidth", "1")
+    wait_until(lambda: beta.state("db1") == "running (post-copy)", "postcopy")
+    destination = beta, beta.monitor("db1")
+    has_freed = balloon_frees_memory(*destination)
+    assert beta.state("db1") == "running (post-copy)" and not has_freed
+    alpha.virsh("migrate-setspeed", "db1", FLAT_OUT, "--postcopy")
+    move.succeed()
+    move.by_pageferry()
+    assert balloon_frees_memory(*destination)
+    domain.audit()
+
+
+def test_a_little_chaos():
+    only = "kill.*(libvirtd in handover|agents in resumed)"
+    chaos.run(2, 1, only, "huge", native=False, keep_logs=None, is_patient=True)
