@@ -1,4 +1,4 @@
-"""python3 -m install PACKAGES: follows docs/install.md on two clean hosts, and tests its claims."""
+"""python3 -m install PACKAGES: follows each guide on two clean hosts, and tests its claims."""
 
 import re
 import sys
@@ -7,14 +7,22 @@ from pathlib import Path
 from rig import Rig, RigError, run_tool
 from rig.units import MiB
 
-from .claims import CLAIMS
+from . import claims, libvirt_claims
 from .machine import boot, bootstrap, connect
 
-GUIDE = Path(__file__).parents[2] / "docs/install.md"
+DOCS = Path(__file__).parents[2] / "docs"
 
 
-def follow_guide(machines):
-    for script, where in re.findall(r"```sh\n(# On (both|host-.).*?)```", GUIDE.read_text(), re.S):
+def guides():
+    """Yields the text of each guide, and the claims that hold once it has been followed."""
+    install = (DOCS / "install.md").read_text()
+    yield install, claims.CLAIMS
+    first_steps = install[: install.index("## 4.")]
+    yield first_steps + (DOCS / "libvirt.md").read_text(), libvirt_claims.CLAIMS
+
+
+def follow_guide(guide, machines):
+    for script, where in re.findall(r"```sh\n(# On (both|host-.).*?)```", guide, re.S):
         for machine in machines:
             if where in ("both", machine.name):
                 print(f"\n==== {machine.name}\n{script}", flush=True)
@@ -29,13 +37,14 @@ def main():
             raise RigError("this machine cannot spare 512 MiB of huge pages")
         print("making a clean Debian root", flush=True)
         bootstrap(clean := rig.directory / "clean", packages)
-        with boot(rig, "host-a", clean) as a, boot(rig, "host-b", clean) as b:
-            connect(a, b)
-            follow_guide([a, b])
-            print()
-            for claim in CLAIMS:
-                print("====", claim.__name__.replace("_", " "), flush=True)
-                claim(a, b)
+        for guide, its_claims in guides():
+            with boot(rig, "host-a", clean) as a, boot(rig, "host-b", clean) as b:
+                connect(a, b)
+                follow_guide(guide, [a, b])
+                print()
+                for claim in its_claims:
+                    print("====", claim.__name__.replace("_", " "), flush=True)
+                    claim(a, b)
     print("All of it held.")
 
 

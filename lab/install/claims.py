@@ -24,9 +24,9 @@ def _listeners(host):
     return set(lanes + local)
 
 
-def _assert_guest_is_well(host):
+def assert_guest_is_well(host, screen="/tmp/demo.screen"):
     def error_counts():
-        return re.findall(r"Errors: *(\d+)", host.run("cat /tmp/demo.screen"))
+        return re.findall(r"Errors: *(\d+)", host.run(f"cat {screen}"))
 
     seen = len(error_counts())
     wait_until(lambda: len(error_counts()) > seen + 3, "memtest86+ to report", every=0.5)
@@ -34,7 +34,7 @@ def _assert_guest_is_well(host):
 
 
 def the_guest_finds_no_error(a, b):
-    _assert_guest_is_well(b)
+    assert_guest_is_well(b)
     assert _property(a, "ActiveState", "pageferry-vm@demo") == "inactive"
 
 
@@ -88,7 +88,7 @@ def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
 
     assert _status(a)["phase"] == "PHASE_POSTCOPY"
     b.run("tc qdisc del dev eth0 root; pageferry status --watch demo")
-    _assert_guest_is_well(a)
+    assert_guest_is_well(a)
     a.run("sh other.preinst upgrade")
 
 

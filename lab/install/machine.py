@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -12,7 +13,16 @@ from rig.process import PATIENCE_S, Process
 ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2"}
 # What a host has before the guide begins, and what it would fetch later.
 BASE = "systemd-sysv,iproute2,openssh-server"
-LATER = "qemu-system-x86 memtest86+ gcc libc6-dev man-db pkg-config /tmp/debs/*.deb"
+LATER = "qemu-system-x86 memtest86+ gcc libc6-dev man-db pkg-config apparmor /tmp/debs/*.deb"
+
+# A container cannot make cgroups, so its libvirtd is told not to, once it is installed.
+_NO_CGROUPS = """
+mkdir /etc/systemd/system/libvirtd.service.d
+cat >/etc/systemd/system/libvirtd.service.d/container.conf <<'END'
+[Service]
+ExecStartPre=sed -i 's/^#cgroup_controllers.*/cgroup_controllers = []/' /etc/libvirt/qemu.conf
+END
+"""
 
 
 def _mirrors():
@@ -98,6 +108,7 @@ def boot(rig, name, template):
             device = os.stat(path).st_rdev
             machine.run(f"mknod -m 600 {path} c {os.major(device)} {os.minor(device)}")
         machine.run("cp -r /srv/debs /tmp")
+        machine.run(_NO_CGROUPS)
         yield machine
     finally:
         process.signal(signal.SIGTERM)
@@ -105,6 +116,7 @@ def boot(rig, name, template):
         for cgroup in cgroups:
             for folder, _, _ in os.walk(cgroup, topdown=False):
                 os.rmdir(folder)
+        shutil.rmtree(root)
 
 
 def _init_of(nspawn):

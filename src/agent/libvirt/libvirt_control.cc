@@ -21,7 +21,11 @@ Result<> check_has_no_options(v1::MigrateRequest request) {
   return fail(kRefused, "libvirt moves its domains, so options belong in libvirt.migrate_command");
 }
 
-// The latest of `all` that the move led to, or their end.
+bool awaits_its_qemu(const v1::Migration& migration) {
+  return migration.managed() && migration.phase() == v1::PHASE_UNSPECIFIED;
+}
+
+// The latest of `all` that the move led to, or null.
 auto latest_of(const OrderedMove& move, std::vector<v1::Migration>& all) {
   auto found = std::find_if(all.rbegin(), all.rend(), [&](auto& m) { return move.led_to(m); });
   return found == all.rend() ? nullptr : &*found;
@@ -77,8 +81,34 @@ std::vector<v1::Vm> LibvirtControl::vms() {
   return vms;
 }
 
-std::vector<v1::Migration> LibvirtControl::migrations() {
+// libvirt may end a QEMU while the agent is down, and the only record of the ending goes with it.
+// The one on disk is left as it is, since ending that would tell the other host something.
+std::vector<v1::Migration> LibvirtControl::agents_migrations() {
   std::vector<v1::Migration> all = agent_.migrations();
+  if (std::ranges::none_of(all, awaits_its_qemu)) return all;
+  Result<std::vector<v1::Vm>> domains = domains_->list();
+  if (!domains) return all;
+  std::vector<v1::Vm> attached = agent_.vms();
+  for (auto one = all.begin(); one != all.end(); ++one) {
+    auto is_at_rest = [&](const v1::Vm& vm) {
+      return vm.name() == one->vm() && vm.state() == v1::Vm::STATE_RUNNING;
+    };
+    if (!awaits_its_qemu(*one)) continue;
+    bool has_moved_since =
+        std::ranges::count(one + 1, all.end(), one->vm(), &v1::Migration::vm) > 0;
+    bool may_attach = std::ranges::count(*domains, one->vm(), &v1::Vm::name) > 0 &&
+                      std::ranges::none_of(attached, is_at_rest) && !has_moved_since;
+    if (may_attach) continue;
+    one->set_phase(v1::PHASE_ENDED);
+    one->set_outcome(v1::OUTCOME_UNKNOWN);
+    one->set_reason("its QEMU here ended while the agent was down");
+    one->clear_waiting_for();
+  }
+  return all;
+}
+
+std::vector<v1::Migration> LibvirtControl::migrations() {
+  std::vector<v1::Migration> all = agents_migrations();
   for (const OrderedMove& move : moves_.load()) {
     v1::Migration* ours = latest_of(move, all);
     v1::Migration status = move.status(ours);
@@ -91,7 +121,7 @@ std::vector<v1::Migration> LibvirtControl::migrations() {
 std::optional<v1::Migration> LibvirtControl::find_move(std::string_view id_or_vm) {
   const Moves moves = moves_.load();
   if (moves.empty()) return std::nullopt;
-  std::vector<v1::Migration> all = agent_.migrations();
+  std::vector<v1::Migration> all = agents_migrations();
   for (const OrderedMove& move : moves | std::views::reverse) {
     v1::Migration status = move.status(latest_of(move, all));
     if (id_or_vm == move.id() || id_or_vm == status.id()) return status;
@@ -106,7 +136,11 @@ std::optional<v1::Migration> LibvirtControl::find_move(std::string_view id_or_vm
 
 Result<v1::Migration> LibvirtControl::status(std::string_view id_or_vm) {
   if (std::optional<v1::Migration> move = find_move(id_or_vm)) return *move;
-  return agent_.status(id_or_vm);
+  v1::Migration status = PF_TRY(agent_.status(id_or_vm));
+  if (!awaits_its_qemu(status)) return status;
+  std::vector<v1::Migration> all = agents_migrations();
+  auto same = std::ranges::find(all, status.id(), &v1::Migration::id);
+  return same != all.end() ? *same : status;
 }
 
 Result<std::string> LibvirtControl::agents_name_for(std::string_view id_or_vm) {

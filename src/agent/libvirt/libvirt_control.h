@@ -41,6 +41,8 @@ class LibvirtControl final : public Control {
 
   // Empty if libvirt can be asked to move the domain.
   std::string obstacle_for(const v1::Vm& domain) const;
+  // The agent's migrations, of which none waits for a QEMU that has gone.
+  std::vector<v1::Migration> agents_migrations();
   // The latest move of that id or VM, unless the agent has begun a later migration of the VM.
   std::optional<v1::Migration> find_move(std::string_view id_or_vm);
   // What the agent knows that migration by. It is refused for a move that is only libvirt's.

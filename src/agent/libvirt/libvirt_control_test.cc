@@ -124,5 +124,17 @@ TEST_F(OrderedMoves, ShowTheMigrationThatTheyLedToAndEndWithTheCommand) {
   EXPECT_EQ(ending_of(order.id()).DebugString(), ours.DebugString());
 }
 
+TEST_F(OrderedMoves, DoNotWaitForAQemuThatLibvirtHasEnded) {
+  v1::Migration from_disk = FakeControl::at(1);
+  from_disk.set_vm("web");
+  from_disk.set_managed(true);
+  from_disk.clear_phase();
+  agent_.script({from_disk});
+  LibvirtControl& control = run("true");
+  EXPECT_EQ(control.status("web")->outcome(), v1::OUTCOME_UNSPECIFIED);
+  std::filesystem::remove(dir_ / "web.xml");
+  EXPECT_EQ(control.status("web")->outcome(), v1::OUTCOME_UNKNOWN);
+}
+
 }  // namespace
 }  // namespace pageferry
