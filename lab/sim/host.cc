@@ -27,7 +27,7 @@ std::optional<Past> to_past(const Summary* stored) {
 
 Host::Agent::Agent(Host& host, Duration reattach_time)
     : driver(host.runtime_, {.settings = host.world_.plan.settings,
-                             .rate = host.world_.plan.rate,
+                             .rate = host.world_.plan.told_rate.value_or(host.world_.plan.rate),
                              .bulk_ahead = Plan::kBulkBound,
                              .urgent_lanes = host.world_.plan.urgent_lanes,
                              .bulk_lanes = host.world_.plan.bulk_lanes,

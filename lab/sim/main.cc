@@ -168,9 +168,11 @@ int main(int argc, char** argv) {
   const std::map<std::string, Family> families = {
       {"mishaps", Family::kMishaps},   {"sources", Family::kSources},
       {"hiccups", Family::kHiccups},   {"latecomers", Family::kLatecomers},
-      {"managers", Family::kManagers}, {"capped", Family::kCapped}};
-  app.add_option("--family", options.family,
-                 "What the seeds draw: mishaps, sources, hiccups, latecomers, managers or capped")
+      {"managers", Family::kManagers}, {"capped", Family::kCapped},
+      {"packets", Family::kPackets}};
+  app.add_option(
+         "--family", options.family,
+         "What the seeds draw: mishaps, sources, packets, hiccups, latecomers, managers or capped")
       ->transform(CLI::CheckedTransformer(families).description(""));
   app.add_flag("--figures", options.figures, "Print how each run used the link");
   app.add_flag("--trace", options.trace, "Print all that happens");

@@ -69,11 +69,35 @@ void Network::apply(const Outage& outage, Pipe& pipe) {
 }
 
 void Network::carry(const std::shared_ptr<Pipe>& pipe, Segment segment) {
-  Instant sent = pipe->forward ? pace_.enqueue(segment.link_bytes, segment.bulk) : timeline_.now();
-  segment.due = sent + plan_.delay;
+  segment.number = pipe->sent++;
+  segment.due = kNever;
   pipe->unread_bytes += segment.link_bytes;
-  timeline_.at(segment.due, [this, pipe] { deliver(pipe); });
-  pipe->segments.push_back(std::move(segment));
+  const Segment& queued = pipe->segments.emplace_back(std::move(segment));
+  transmit(pipe, queued.number, queued.link_bytes, queued.bulk);
+}
+
+// TCP sends again what was lost, and all that follows in the connection waits for it. Later packets
+// show it the loss after a round trip. With none, it takes the agent's probe, after two and a half.
+// Its congestion window is taken to be no limit, as BBR's hardly is.
+void Network::transmit(const std::shared_ptr<Pipe>& pipe, uint64_t number, uint64_t bytes,
+                       bool bulk) {
+  auto [left, dropped] =
+      pipe->forward ? pace_.enqueue(bytes, bulk, pipe->channel) : Pace::Enqueued{timeline_.now()};
+  if (uint64_t lost = dropped + draw_lost_bytes(bytes - dropped); lost > 0) {
+    bool tail = dropped > 0 || bytes <= Plan::Packets::kBytes;
+    return timeline_.at(left + (tail ? 5 : 2) * plan_.delay,
+                        [=, this] { transmit(pipe, number, lost, false); });
+  }
+  auto segment = std::ranges::lower_bound(pipe->segments, number, {}, &Segment::number);
+  if (segment != pipe->segments.end() && segment->number == number)
+    segment->due = left + plan_.delay;
+  timeline_.at(left + plan_.delay, [this, pipe] { deliver(pipe); });
+}
+
+uint64_t Network::draw_lost_bytes(uint64_t bytes) {
+  if (!plan_.packets || plan_.packets->loss == 0) return 0;
+  double kept = std::pow(1 - plan_.packets->loss, divide_up(bytes, Plan::Packets::kBytes));
+  return dice_.fraction() < kept ? 0 : std::min(bytes, Plan::Packets::kBytes);
 }
 
 void Network::deliver(const std::shared_ptr<Pipe>& pipe) {

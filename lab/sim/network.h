@@ -23,6 +23,7 @@ struct Segment {
   bool bulk = false;
   bool closes = false;  // Nothing follows it.
   bool damaged = false;
+  uint64_t number = 0;
   Instant due;
 };
 
@@ -35,6 +36,7 @@ struct Pipe {
   std::deque<Segment> segments;
   size_t arrived = 0;  // Of those.
   uint64_t unread_bytes = 0;
+  uint64_t sent = 0;  // Segments, ever.
   std::shared_ptr<Signal> reader;
   std::shared_ptr<Signal> writer;
 
@@ -83,6 +85,8 @@ class Network {
   };
 
   void apply(const Outage& outage, Pipe& pipe);
+  void transmit(const std::shared_ptr<Pipe>& pipe, uint64_t number, uint64_t bytes, bool bulk);
+  uint64_t draw_lost_bytes(uint64_t bytes);
   void deliver(const std::shared_ptr<Pipe>& pipe);
 
   Timeline& timeline_;

@@ -21,10 +21,15 @@ class Pace {
     uint64_t urgent_bytes = 0;  // That had left the queue by then.
   };
 
-  Pace(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan), rate_(plan.rate) {}
+  struct Enqueued {
+    Instant left;  // When the last byte that fitted will have left the queue.
+    uint64_t dropped = 0;
+  };
 
-  // Returns when the last byte will have left the queue.
-  Instant enqueue(uint64_t bytes, bool bulk);
+  Pace(Timeline& timeline, const Plan& plan);
+
+  Enqueued enqueue(uint64_t bytes, bool bulk, Channel channel);
+  Enqueued enqueue_for_tenant(uint64_t bytes);
   void set_rate(Rate rate);
   // The link stands still, once it is done with what it has.
   void hold_link(Duration length);
@@ -42,6 +47,10 @@ class Pace {
   void check_wait(Mark since, uint64_t page_bytes);
   void check_whole_run() const;
   std::string figures() const;
+  // From the first payload to the last.
+  Rate mover_rate() const { return rate_of(mover_bytes_); }
+  Rate tenant_rate() const { return rate_of(tenant_bytes_by_last_payload_); }
+  uint64_t dropped_bytes() const { return dropped_bytes_; }
 
   void disturb(Instant until);
   // A lane that should be up is not, or is so again.
@@ -58,6 +67,10 @@ class Pace {
   bool steady_since(Instant time) const;
   uint64_t queued(bool bulk) const;
   double busy_share() const;
+  bool has_tenants() const { return plan_.packets && plan_.packets->tenant_flows > 0; }
+  uint64_t room(Instant idle_at) const;
+  Rate rate_of(uint64_t bytes) const;
+  void check_packets() const;
 
   Timeline& timeline_;
   const Plan& plan_;
@@ -65,6 +78,13 @@ class Pace {
   bool throttled_ = false;  // Ever.
   std::deque<Queued> queue_;
   Instant idle_at_;
+  Instant urgent_idle_at_;  // Of a queue of its own, where there is priority.
+
+  std::optional<Instant> first_payload_;
+  uint64_t mover_bytes_ = 0;
+  uint64_t tenant_bytes_ = 0;
+  uint64_t tenant_bytes_by_last_payload_ = 0;
+  uint64_t dropped_bytes_ = 0;  // Of the mover's.
 
   Instant steady_from_;
   int missing_lanes_ = 0;

@@ -148,6 +148,24 @@ void draw_latecomers(Dice& dice, Plan& plan) {
                    .calls = 101}};
 }
 
+// A small buffer, loss, tenants, or agents that are told the wrong rate.
+void draw_packets(Dice& dice, Plan& plan) {
+  draw_crowd(dice, plan, 1, dice.pick({1, 1, 2}));
+  Plan::Packets& packets = plan.packets.emplace();
+  uint64_t kind = dice.below(4);
+  if (kind == 0) packets.buffer = kMiB;
+  if (kind == 1) packets.loss = dice.pick({1e-5, 1e-4, 1e-3});
+  if (kind == 2) plan.told_rate = plan.rate * dice.pick({0.1, 0.4, 0.9, 1.1, 1.6, 4.0});
+  if (kind == 2) packets.buffer = 16 * kMiB;
+  if (kind == 3) packets.tenant_flows = dice.pick({1, 4, 16});
+  if (kind == 3) packets.priority = dice.one_in(2);
+  if (kind < 2) return;
+  for (VmPlan& vm : plan.vms) {
+    vm.shapes[0].bytes *= 3;
+    vm.think *= 2;
+  }
+}
+
 // Budgets and counts of mappings are small enough to be reached.
 void draw_lending(Dice dice, Plan& plan) {
   plan.settings.lending = {.budget_percent = 0,
@@ -263,6 +281,7 @@ Plan draw_plan(Family family, uint64_t seed) {
     add_patches(Dice(guest::derive(seed, 90)), plan);
     add_managers(Dice(guest::derive(seed, 100)), plan);
   }
+  if (family == Family::kPackets) draw_packets(dice, plan);
   if (family != Family::kMishaps && family != Family::kCapped) return plan;
 
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
@@ -288,6 +307,12 @@ std::string describe(const Plan& plan) {
                                  plan.urgent_lanes, plan.bulk_lanes, plan.tls ? "TLS" : "no TLS",
                                  plan.punctual ? "punctual" : "tardy");
   if (plan.hiccup_gap) text += fmt::format(", a hiccup in {}", format_duration(*plan.hiccup_gap));
+  if (plan.told_rate) text += fmt::format(", told {}", format_rate(*plan.told_rate));
+  if (const auto& packets = plan.packets) {
+    text +=
+        fmt::format(", a buffer of {}, loss {}, {} tenants{}", format_size(packets->buffer),
+                    packets->loss, packets->tenant_flows, packets->priority ? ", priority" : "");
+  }
   for (const VmPlan& vm : plan.vms) {
     text += fmt::format("\n  from host {} to {}: {}, {} vCPUs, {} passes{}{}{}", vm.from, vm.host,
                         pageferry::describe(vm.shapes), vm.vcpus, vm.passes,

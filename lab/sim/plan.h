@@ -93,10 +93,22 @@ struct Plan {
   // What operators are promised, and the agent's default.
   static constexpr uint64_t kBulkBound = 512 * kKiB;
 
+  // As in a scenario file. Without these, the queue has no end and nothing is lost.
+  struct Packets {
+    static constexpr uint64_t kBytes = 1448;
+
+    uint64_t buffer = 4 * kMiB;
+    double loss = 0;
+    unsigned tenant_flows = 0;
+    bool priority = false;
+  };
+
   uint64_t seed = 0;
   Settings settings;
   Rate rate = Rate::gbit(25);
   Duration delay = 200us;
+  std::optional<Rate> told_rate;  // If the agents are told another.
+  std::optional<Packets> packets;
   unsigned urgent_lanes = 4;
   unsigned bulk_lanes = 3;
   unsigned hash_threads = 8;
@@ -111,9 +123,17 @@ struct Plan {
 };
 
 // The first draws anything, and the last two do so for VMs with a manager or a cap. The others aim
-// at the link: several hosts that send to one, a noisy machine, and migrations that first see their
-// path through a queue.
-enum class Family : uint8_t { kMishaps, kSources, kHiccups, kLatecomers, kManagers, kCapped };
+// at the link: several hosts that send to one, a noisy machine, a link of packets, and migrations
+// that first see their path through a queue.
+enum class Family : uint8_t {
+  kMishaps,
+  kSources,
+  kHiccups,
+  kLatecomers,
+  kPackets,
+  kManagers,
+  kCapped
+};
 
 // The number of a source host. Host 1 is a destination.
 inline size_t source_host(size_t number) { return number == 0 ? 0 : number + 1; }

@@ -23,6 +23,7 @@ class Run {
   // Adds to the tally. A broken promise ends the process.
   void play(Tally& tally);
   std::string figures() const { return world_.pace.figures(); }
+  const Pace& pace() const { return world_.pace; }
   // Lets the guests run on.
   void linger(Duration time);
 

@@ -34,16 +34,19 @@ Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
 
 Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uint64_t seed) {
   Json link = scenario.value("link", Json::object());
-  if (link.contains("packets") || !scenario.value("events", Json::array()).empty()) {
-    return fail(Error::Kind::kInvalid,
-                "events and links of packets are not simulated; use ./dev bench");
-  }
+  if (!scenario.value("events", Json::array()).empty())
+    return fail(Error::Kind::kInvalid, "events are not simulated; use ./dev bench");
   Plan plan{.seed = seed,
             .rate = Rate::gbit(link.value("gbit", 25.0)),
             .delay = from_seconds(link.value("delay_us", 200.0) / 1e6),
             .urgent_lanes = 8,
             .bulk_lanes = 6,
             .costs = Costs()};
+  if (link.contains("packets")) {
+    const Json& packets = link["packets"];
+    plan.packets = {PF_TRY(parse_size(packets.value("buffer", "4MiB"))), packets.value("loss", 0.0),
+                    packets.value("tenant_flows", 0U), packets.value("priority", false)};
+  }
   size_t sources = std::max<size_t>(scenario.value("sources", 1), 1);
   for (const Json& vm : scenario.at("vms")) {
     size_t number = plan.vms.size();
@@ -119,6 +122,10 @@ std::string play_scenario(const Plan& plan, bool tracing) {
       {"seed", plan.seed},
       {"agents",
        {{"source_cores", cores(Role::kSource)}, {"destination_cores", cores(Role::kDestination)}}}};
+  const Pace& pace = run.pace();
+  report["link"] = {{"mover_gbit", rounded(pace.mover_rate().as_gbit())},
+                    {"tenant_gbit", rounded(pace.tenant_rate().as_gbit())},
+                    {"dropped", divide_up(pace.dropped_bytes(), Plan::Packets::kBytes)}};
   run.linger(kMargin);
   for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
     const Guest& guest = run.guest(vm);

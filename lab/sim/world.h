@@ -4,6 +4,7 @@
 
 #include "sim/network.h"
 #include "sim/stopwatch.h"
+#include "sim/tenants.h"
 
 namespace pageferry::sim {
 
@@ -17,6 +18,7 @@ struct World {
   Scheduler scheduler{timeline, dice, plan};
   Pace pace{timeline, plan};
   Network network{timeline, dice, pace, plan};
+  Tenants tenants{timeline, dice, pace, plan};
 
   // Hears of the stage that each call leaves a core in.
   std::function<void(size_t vm, Role side, Stage stage)> after_call;
