@@ -128,7 +128,8 @@ MALFORMED = {
     "too much state": StatePart(1, wire.MAX_STATE + 1),
     "a part beyond its state": StatePart(1, CHUNK, CHUNK),
     "no waiters": Request(0, waiters=0),
-    "a time before time": Ack(1, arrival=-1),
+    "a time before time": Ack(1, delay=-1),
+    "a grant of nothing": Ack(1, grant=bytes(32)),
 }
 
 

@@ -51,7 +51,7 @@ class Status(NamedTuple):
     stage: int
     attempt: int = 0
     reason: bytes = b""
-    figures: bytes = bytes(56)
+    figures: bytes = bytes(48)
     asks_to_keep: bool = False
     lending: bytes = b""
     version: int = VERSION
@@ -84,8 +84,8 @@ class StatePart(NamedTuple):
 
 class Ack(NamedTuple):
     sequence: int
-    arrival: int = 0
-    rivals: bytes = b""
+    delay: int = 0
+    grant: bytes = struct.pack("<qIIqQ", 0, 1_000_000, 1, 0, 0)
 
 
 class Request(NamedTuple):
@@ -152,11 +152,11 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", "Q"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "56s", "B", _Items(32, "B"), "H", _TEXT, "B", "B"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, "B", "B"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",
-    Ack: ("Q", "q", _Items(24, "B")),
+    Ack: ("Q", "q", "32s"),
     Request: "QI",
     Borrow: "QQ",
     Prefetch: "QQQ",

@@ -98,7 +98,7 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       case 3:
         return wire::StatePart{{input.number()}, input.number(), input.below(4) * kChunkBytes};
       case 4:
-        return wire::Ack{{input.number()}, Instant(Duration(input.number()))};
+        return wire::Ack{{input.number()}, Duration(input.number())};
       case 5:
         return wire::Request{{input.number()}, static_cast<uint32_t>(input.number())};
       case 6:

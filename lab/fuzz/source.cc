@@ -125,7 +125,12 @@ class SourceFuzzer {
     std::vector<Sequence>& sent = lanes_[id.value].unacknowledged;
     if (sent.empty()) return;
     auto last = sent.begin() + input_.below(256) % sent.size();
-    wire::Ack ack{*last, input_.flag() ? now_ : Instant(Duration(input_.number()))};
+    wire::Ack ack{*last, input_.flag() ? 0s : Duration(input_.number())};
+    if (input_.flag()) {
+      ack.grant = {now_, static_cast<uint32_t>(input_.number()),
+                   static_cast<uint32_t>(input_.below(4)), Duration(input_.number()),
+                   input_.number()};
+    }
     sent.erase(sent.begin(), last + 1);
     receive(id, transmit(ack, decoder_));
   }
@@ -270,7 +275,7 @@ class SourceFuzzer {
   void check_link_is_not_held() {
     LinkScheduler link = link_;
     Slot first = link.bid(kBystander, now_ + 24h).value();
-    PF_CHECK(link.bid(kBystander, first.ends).has_value());
+    PF_CHECK(link.bid(kBystander, first.booking.ends()).has_value());
   }
 
   // Whatever the peer has reported, the next migration has the whole link at once.

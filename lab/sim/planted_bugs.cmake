@@ -64,8 +64,8 @@ plant(spinning_lane "no spinning" transfer/sender.cc
       "if (more_bulk) return Wait{now};" "return Wait{now};")
 plant(unpaced_bulk "bulk ahead" link/link_scheduler.cc
       "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
-plant(idle_link "busy link" link/pacer.cc
-      "nominal * kHeadroom" "nominal * 0.8")
+plant(idle_link "busy link" link/capacity.cc
+      "rate_ = std::min(faster(), nominal_);" "")
 plant(loan_after_recall "no loan after recall" lending/lending.cc
       "if (!waiter.account->lends()) {"
       "if (!waiter.account->lends()) { if (++closed_loans_, ++waiter.account->loans, loans_.push({chunk, 1ULL << waiter.block}), false)")
@@ -82,12 +82,16 @@ plant(held_loan_after_recall "no loan after recall" lending/lending.cc
       "if (!account.lends() && round_.holds_until == Instant()) ++closed_loans_" 11439)
 plant(seals_forgotten_by_a_new_agent "it ends" lending/lending.cc
       "note_seals(account, {})" "")
-plant(endless_window "bulk ahead" link/bulk_window.cc
-      "taken < 1 && own * senders < 1" "true" 1 1 --family hiccups)
-plant(rivals_not_told "bulk ahead" link/intake.cc
-      "other.destination.tell(*news)" "(void)news" 1 1 --family sources)
-plant(hidden_queue "bulk ahead" transfer/sender.cc
-      "clock_.poll_doubt(now)" "false" 1 1 --family latecomers)
+plant(endless_window "bulk ahead" link/pacer.cc
+      "bulk_in_flight() < window" "true" 1 1 --family hiccups)
+plant(grants_not_told "bulk ahead" link/grantor.cc
+      "member.destination.tell(grant);" "" 1 1 --family sources)
+plant(tenants_taken_for_a_slow_link "set share" link/capacity.cc
+      "bulk && round.alone" "false" 1 1 --family packets)
+plant(urgent_overflow "no overflow|bulk ahead" link/link_scheduler.cc
+      "long_page ? kLongPageLead" "true ? kLongPageLead" 1 1 --family packets)
+plant(hidden_queue "bulk ahead" link/flow.cc
+      "!round_trip_.has_bare_sample(bytes, now)" "false" 1 1 --family latecomers)
 plant(writes_before_the_log "right memory" driver/scanner.cc
       "? logged : kAllBlocks" "? logged : logged")
 plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc

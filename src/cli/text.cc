@@ -178,6 +178,8 @@ std::string summary(const v1::Migration& m) {
   add("reason", m.reason());
   add("waiting for", m.waiting_for());
   add("pace", pace_of(m));
+  add("link", "contended: others keep its queue full, so this host takes a set share",
+      m.contended());
   add("capped at", format_rate(Rate::gbit(m.max_rate_gbit())), m.max_rate_gbit() > 0);
   add("host's cap", format_rate(Rate::gbit(m.host_max_rate_gbit())), m.host_max_rate_gbit() > 0);
   add("memory", format_size(m.memory_bytes()), m.memory_bytes() > 0);

@@ -8,14 +8,15 @@ pageferry_library(core
     handover/source_handover.cc
     lending/lending.cc
     lending/spans.cc
-    link/bulk_share.cc
-    link/bulk_window.cc
+    link/capacity.cc
     link/cuts.cc
-    link/intake.cc
+    link/flow.cc
+    link/grantor.cc
     link/lane_status.cc
     link/link_scheduler.cc
     link/pacer.cc
     link/reconnector.cc
+    link/round_trip.cc
     migration/destination.cc
     migration/observation.cc
     migration/source.cc
@@ -46,12 +47,10 @@ pageferry_test(core
     handover/stages_test.cc
     last_scan_test.cc
     lending/lending_test.cc
-    link/bulk_share_test.cc
-    link/bulk_window_test.cc
     link/cuts_test.cc
-    link/intake_test.cc
+    link/flow_test.cc
+    link/grantor_test.cc
     link/link_scheduler_test.cc
-    link/pacer_test.cc
     link/reconnector_test.cc
     migration/handover_test.cc
     migration/manager_test.cc

@@ -3,7 +3,7 @@
 #include <memory>
 #include <mutex>
 
-#include "core/link/intake.h"
+#include "core/link/grantor.h"
 #include "core/link/link_scheduler.h"
 #include "core/settings.h"
 #include "driver/hash_pool.h"
@@ -20,6 +20,7 @@ class Host {
     Rate rate;
     Rate max_rate;
     uint64_t bulk_ahead = 0;
+    double contended_share = 0.5;
     unsigned urgent_lanes = 0;
     unsigned bulk_lanes = 0;
     unsigned hash_threads = 0;
@@ -29,16 +30,17 @@ class Host {
   Host(Runtime& runtime, const Options& its_options)
       : options(its_options),
         link_mutex(runtime.make_mutex()),
-        link(options.rate, options.bulk_ahead),
+        link(options.rate, options.bulk_ahead, options.contended_share),
         hash_pool(runtime, options.hash_threads),
-        intake_mutex_(runtime.make_mutex()) {
+        grantor_mutex_(runtime.make_mutex()),
+        grantor_(options.rate) {
     if (options.max_rate > Rate()) link.limit().set(options.max_rate);
   }
 
-  // Returns `use(Intake&)`. The intake calls Destinations, so hold none of their locks.
-  auto with_intake(auto use) {
-    std::scoped_lock lock(*intake_mutex_);
-    return use(intake_);
+  // Returns `use(Grantor&)`. The grantor calls Destinations, so hold none of their locks.
+  auto with_grantor(auto use) {
+    std::scoped_lock lock(*grantor_mutex_);
+    return use(grantor_);
   }
 
   const Options options;
@@ -47,8 +49,8 @@ class Host {
   HashPool hash_pool;
 
  private:
-  const std::unique_ptr<Mutex> intake_mutex_;
-  Intake intake_;
+  const std::unique_ptr<Mutex> grantor_mutex_;
+  Grantor grantor_;
 };
 
 }  // namespace pageferry::driver

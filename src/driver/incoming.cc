@@ -18,15 +18,16 @@ Incoming::Incoming(Host& host, DestinationEnvironment& environment, std::shared_
   const Record& record = environment.ledger().record();
   if (record.lend_pages != 0)
     lane_context_.placement = std::make_unique<Lender>(environment, core_, vm_);
-  host.with_intake([&](Intake& intake) {
-    intake.join(lane_context_.attempt, record.peer.view(),
-                {[this] { return core_.lock()->waiting_pages(); },
-                 [this](const wire::Rivals& news) { core_.lock()->handle_rivals(news); }});
+  host.with_grantor([&](Grantor& grantor) {
+    grantor.join(lane_context_.attempt, record.peer.view(),
+                 {[this] { return core_.lock()->waiting_pages(); },
+                  [this](const wire::Grant& grant) { core_.lock()->handle_grant(grant); }},
+                 now());
   });
 }
 
 Incoming::~Incoming() {
-  host_.with_intake([&](Intake& intake) { intake.leave(lane_context_.attempt); });
+  host_.with_grantor([&](Grantor& grantor) { grantor.leave(lane_context_.attempt, now()); });
 }
 
 void Incoming::run() {
@@ -235,8 +236,8 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
   }
   if (after == before) return;
   uint64_t bytes = layout_.footprint(page).bytes();
-  host_.with_intake(
-      [&](Intake& intake) { intake.handle_fault(lane_context_.attempt, bytes, now()); });
+  host_.with_grantor(
+      [&](Grantor& grantor) { grantor.handle_fault(lane_context_.attempt, bytes, now()); });
 }
 
 }  // namespace pageferry::driver

@@ -58,7 +58,7 @@ Result<> ReceiveLane::serve(Connection& connection) {
     // A peer that does not read is sent nothing more.
     DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
-      PF_TRY(send(connection, std::get<wire::Frame>(step)));
+      PF_TRY(connection.send(std::get<wire::Frame>(step)));
     }
     if (std::holds_alternative<HangUp>(step)) {
       connection.close(settings.patience());
@@ -76,14 +76,6 @@ Result<> ReceiveLane::serve(Connection& connection) {
     for (int i = 1; more && i < frames_per_ack; ++i) more = PF_TRY(receive(connection));
   }
   return {};
-}
-
-Result<> ReceiveLane::send(Connection& connection, wire::Frame& frame) {
-  if (auto* ack = std::get_if<wire::Ack>(&frame)) {
-    ack->rivals = context_.host.with_intake(
-        [&](Intake& intake) { return intake.rivals(context_.attempt, now()); });
-  }
-  return connection.send(frame);
 }
 
 // Reads up to the end of one frame. Returns false if it has run out of input.
@@ -262,8 +254,8 @@ Result<int64_t> ReceiveLane::finish() {
     PF_TRY(core->finish_frame(lane_, frame, sealed_, now()));
     settled_bytes = missing - core->missing_bytes();
   }
-  context_.host.with_intake([&](Intake& intake) {
-    intake.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
+  context_.host.with_grantor([&](Grantor& grantor) {
+    grantor.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
   });
   for (PageRange pages : sealed_) context_.place(pages);
   context_.placement->handle_frame();

@@ -54,7 +54,6 @@ class ReceiveLane {
  private:
   std::optional<Greeted> take_successor();
   Result<> serve(Connection& connection);
-  Result<> send(Connection& connection, wire::Frame& frame);
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame, Instant arrival);
   Writable begin_write();

@@ -86,7 +86,9 @@ Result<> SendLane::receive(Connection& connection) {
     const auto* tags = std::get_if<wire::TagReply>(frame);
     if (tags != nullptr && vm_) vm_->note_tags(*tags);
     if (!std::holds_alternative<wire::Filler>(*frame)) {
-      PF_TRY(core_.lock(lane_)->handle_frame(lane_, *frame, now()));
+      auto core = core_.lock(lane_);
+      Instant time = now();
+      PF_TRY(core->handle_frame(lane_, *frame, time, time - connection.arrived_by()));
     }
     reconnector_.handle_frame(now());
     if (core_.stopped()) break;

@@ -23,15 +23,15 @@ void fields(auto& io, Hello& f) {
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
-  io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.greeted, f.asks_to_keep, f.lending,
-     f.version, f.notes, f.offer, f.claims);
+  io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.asks_to_keep, f.lending, f.version,
+     f.notes, f.offer, f.claims);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);
 }
 void fields(auto& io, CleanBitmap& f) { io(f.sequence, f.first, f.masks); }
 void fields(auto& io, StatePart& f) { io(f.sequence, f.state_bytes, f.offset); }
-void fields(auto& io, Ack& f) { io(f.sequence, f.arrival, f.rivals); }
+void fields(auto& io, Ack& f) { io(f.sequence, f.delay, f.grant); }
 void fields(auto& io, Request& f) { io(f.page, f.waiters); }
 void fields(auto& io, Borrow& f) { io(f.chunk, f.blocks); }
 void fields(auto& io, Prefetch& f) { io(f.chunks, f.weight); }
@@ -174,8 +174,7 @@ bool is_sound(const Hello& f) {
 bool is_sound(const Reject&) { return true; }
 bool is_sound(const Filler&) { return true; }
 bool is_sound(const Status& f) {
-  return f.version >= kOldestVersion && f.stage <= Stage::kLost && is_plausible(f.greeted) &&
-         f.offer <= Offer::kWithPostcopy;
+  return f.version >= kOldestVersion && f.stage <= Stage::kLost && f.offer <= Offer::kWithPostcopy;
 }
 bool is_sound(const Update& f) {
   return f.blocks != 0 && (f.data & f.zeros) == 0 && ((f.data | f.zeros) & ~f.blocks) == 0;
@@ -199,8 +198,11 @@ bool is_sound(const TagReply& f) { return count_blocks(f.request) == f.tags.size
 bool is_sound(const Mismatch& f) { return f.blocks != 0; }
 bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
 bool is_sound(const Ack& f) {
-  uint64_t senders = f.rivals ? f.rivals->senders : 1;
-  return is_plausible(f.arrival) && senders >= 1 && senders <= kMaxMigrations;
+  const Grant& grant = f.grant;
+  return is_plausible(Instant(f.delay)) && is_plausible(Instant(grant.hold)) &&
+         grant.bulk_millionths >= Grant::kWhole / 10'000 &&
+         grant.bulk_millionths <= Grant::kWhole && grant.storms >= 1 &&
+         grant.storms <= kMaxMigrations;
 }
 bool is_sound(const Request& f) { return f.waiters > 0; }
 bool is_sound(const Borrow& f) { return f.blocks != 0; }

@@ -72,8 +72,8 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       CleanBitmap{{1}, {2}, masks},
       StatePart{{1}, 0, 0},
       StatePart{{1}, kMaxStateBytes, kChunkBytes},
-      Ack{{1}, Instant(2s)},
-      Ack{.rivals = Rivals{2, 3, 4}},
+      Ack{{1}, 2s},
+      Ack{.grant = {Instant(1s), 2000, 3, 4ms, 5}},
       Request{{1}, 2}};
   Decoder decoder;
   for (const Frame& frame : frames) {
@@ -109,7 +109,9 @@ TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
       StatePart{.state_bytes = kMaxStateBytes + 1},
       StatePart{.state_bytes = kChunkBytes, .offset = kChunkBytes},
       StatePart{.state_bytes = kChunkBytes, .offset = 1},
-      Ack{.arrival = kNever},
+      Ack{.delay = -1ns},
+      Ack{.grant = {.bulk_millionths = 0}},
+      Ack{.grant = {.storms = 0}},
       Request{.waiters = 0}};
   for (const Frame& frame : frames) EXPECT_TRUE(is_refused(bytes_for(frame))) << &frame - frames;
 }

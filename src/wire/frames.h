@@ -113,7 +113,6 @@ struct Status {
   // The destination asks the source to keep the VM, which that does if it still can. A reason says
   // what has failed. Without one, an operator has cancelled.
   bool asks_to_keep = false;
-  Instant greeted;  // When the lane's Hello came, by the destination's clock, if that is known.
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
   uint16_t version = kVersion;            // The latest that the sender speaks.
   // For the peer's report, and opaque here. They lie in memory that the frame does not own.
@@ -226,21 +225,28 @@ struct StatePart {
   bool operator==(const StatePart&) const = default;
 };
 
-// Who else is sending to the destination.
-struct Rivals {
-  uint64_t senders = 1;       // Migrations, this one included.
-  uint64_t urgent_bytes = 0;  // That the faults of all of them have asked for, ever.
-  uint64_t due_bytes = 0;     // That they still wait for.
+// How much of the link into the destination this migration may use, until the next grant. By
+// default it has all of it.
+struct Grant {
+  static constexpr uint32_t kWhole = 1'000'000;
 
-  bool operator==(const Rivals&) const = default;
+  Instant issued;  // By the destination's clock. Of two grants, the later one holds.
+  uint32_t bulk_millionths = kWhole;
+  uint32_t storms = 1;  // Its urgent frames share the link with so many storms, its own included.
+  Duration hold{};      // No bulk is to be sent for this long, since faults will have the link.
+  uint64_t due_bytes = 0;  // That the faults of all migrations still wait for.
+
+  bool is_shared() const { return bulk_millionths < kWhole; }
+  double bulk_share() const { return 1.0 * bulk_millionths / kWhole; }
+  bool operator==(const Grant&) const = default;
 };
 
-// The destination has dealt with this lane's frames up to `sequence`, whose first bytes came at
-// `arrival` by its own clock. With no sequence, it only brings news of rivals.
+// The destination has dealt with this lane's frames up to `sequence`, whose first bytes reached its
+// kernel `delay` ago. With no sequence, it only brings a grant.
 struct Ack {
   Sequence sequence;
-  Instant arrival;
-  std::optional<Rivals> rivals;
+  Duration delay{};
+  Grant grant;
 
   bool operator==(const Ack&) const = default;
 };

@@ -25,6 +25,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.rate("link.rate", config.link.rate, Rate::gbit(0.01), Rate::gbit(1000));
   in.rate("link.max_rate", config.link.max_rate, kSlowestRate, kFastestRate);
   in.size("link.bulk_ahead", config.link.bulk_ahead, 260 * kKiB, 64 * kMiB);
+  in.number("link.contended_percent", config.link.contended_percent, 1, 100);
   in.number("link.urgent_lanes", config.link.urgent_lanes, 1, kMaxLanesPerChannel);
   in.number("link.bulk_lanes", config.link.bulk_lanes, 1, kMaxLanesPerChannel);
   in.time("link.silence", config.link.silence, 10ms, 1min);

@@ -45,6 +45,8 @@ struct Config {
     Rate rate = Rate::gbit(25);
     // A cap on all that this host sends, until an operator sets another. Zero is none.
     Rate max_rate;
+    // What this host takes of `rate` while others keep the link's queue full.
+    unsigned contended_percent = 50;
     // The most bulk that may be queued on the link ahead of a fault.
     uint64_t bulk_ahead = 512 * kKiB;
     // Connections for each migration, from 1 to 8.

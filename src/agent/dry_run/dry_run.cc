@@ -105,7 +105,7 @@ Circumstances circumstances_of(Host& host, const Record& record, const VmmSessio
   if (vm.has_dirty_log()) tracking = Tracking::kLog;
   if (record.verify != 0) tracking = Tracking::kComparing;
   std::scoped_lock lock(*host.driver.link_mutex);
-  Rate link = host.driver.link.limit().applied_to(host.driver.link.rate());
+  Rate link = host.driver.link.rate();
   return {.shapes = vm.memory().shapes(),
           .hole_bytes = vm.memory().hole_bytes(),
           .tracking = tracking,

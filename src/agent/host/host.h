@@ -61,6 +61,7 @@ struct Host {
                        .rate = config.link.rate,
                        .max_rate = config.link.max_rate,
                        .bulk_ahead = config.link.bulk_ahead,
+                       .contended_share = config.link.contended_percent / 100.0,
                        .urgent_lanes = config.link.urgent_lanes,
                        .bulk_lanes = config.link.bulk_lanes,
                        .hash_threads = hash_threads(),

@@ -113,6 +113,7 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_reconnects(summary.reconnects);
   status.set_placed_twice(summary.placed_twice);
   if (summary.dirty_rate) status.set_dirty_gbit(summary.dirty_rate->as_gbit());
+  status.set_contended(summary.contended);
   status.set_max_rate_gbit(record.max_rate.as_gbit());
   status.set_host_max_rate_gbit(summary.host_max_rate.value_or(Rate()).as_gbit());
   if (summary.tracking) status.set_tracking(to_proto(*summary.tracking));

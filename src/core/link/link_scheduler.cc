@@ -5,19 +5,14 @@
 namespace pageferry {
 namespace {
 
-// Urgent frames may queue deeper than bulk. That keeps bulk out between them and the link busy
-// while a thread is late, and is short enough for a newer fault to be put first. With no other VM
-// to be fair to, it can be longer.
-constexpr Duration kUrgentLead = 500us;
-constexpr Duration kLoneUrgentLead = 1500us;
-constexpr Duration kBulkLead = 70us;
-// A link that was slow may have recovered. So this much of a fault goes as if it had, which costs
-// little if it has not, and otherwise proves it.
-constexpr uint64_t kUrgentProbe = kMiB;
+// An urgent frame may join a longer queue than bulk, which keeps bulk out between two of them. At
+// 25 Gbit, that queue and the frame fit a switch's buffer of 1 MiB.
+constexpr Duration kUrgentLead = 200us;
+// A fault on a 1 GiB page outlasts many late threads, and loses by every gap.
+constexpr Duration kLongPageLead = 800us;
 
-// The queue that is reckoned may be of frames that were lost, and only a new frame's report can
-// show that. So a fault waits for it no longer than this, once nothing has been sent.
-constexpr Duration kLongestLull = 50ms;
+// A queue that reports show is waited out, all but this much.
+constexpr uint64_t kIgnoredBytes = 32 * kKiB;
 
 // No room is left for a lane that is this late for its turn, as when its peer has stopped reading.
 constexpr Duration kAbsence = 10ms;
@@ -30,43 +25,77 @@ constexpr int64_t kPrecopyCost = 4;
 
 }  // namespace
 
-LinkScheduler::LinkScheduler(Rate nominal, uint64_t bulk_bound)
-    : bulk_bound_(bulk_bound), pacer_(nominal, bulk_bound / 8) {
+LinkScheduler::LinkScheduler(Rate nominal, uint64_t bulk_bound, double contended_share)
+    : bulk_bound_(bulk_bound),
+      nominal_(nominal),
+      contended_share_(contended_share),
+      capacity_(nominal) {
   waiters_.reserve(kMaxMigrations * LaneId::kCount);
 }
 
 std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   auto waiter = find(bid.migration, bid.lane);
   if (waiter == waiters_.end()) waiter = enqueue(bid);
-
-  uint64_t ahead = 0;
-  for (auto other = waiters_.begin(); other != waiter; ++other) {
-    if (now < other->expected + kAbsence) ahead += other->bid.bytes;
-  }
-  if (waiter->channel == Channel::kBulk && window_.is_reserved_for(bid.migration, now)) ahead = 0;
-  Instant turn = pacer_.idle_at() + rate().time_for(ahead) - lead(*waiter);
-  if (waiter->channel == Channel::kBulk) {
-    std::optional<Wait> full = window_.poll(bid.migration, bid.senders, now);
-    if (full) turn = std::max(turn, full->until + rate().time_for(ahead));
-    turn = std::max(turn, limit_.next_turn(ahead));
-  } else {
-    turn = std::min(turn, last_sent_ + kLongestLull + rate().time_for(ahead + 2 * kChunkBytes));
-  }
-  waiter->expected = turn;
+  waiter->bid = bid;
+  Instant turn = waiter->expected = turn_of(waiter, now);
   if (now < turn) return std::unexpected(Wait{turn});
 
   int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
   turn_now = std::max(turn_now, waiter->turn);
-  Slot slot = pacer_.send(bid.bytes, now);
-  busy_time_ += limit_.applied_to(rate()).time_for(bid.bytes);
-  last_sent_ = now;
+  Slot slot{.channel = waiter->channel,
+            .sent = now,
+            .rate = capacity_.rate(),
+            .position = std::exchange(position_, position_ + bid.bytes),
+            .bytes = bid.bytes,
+            .alone = pacer_.bulk_in_flight() == 0 && now >= pacer_.idle_at()};
+  slot.booking = pacer_.book(slot.rate.time_for(bid.bytes), slot.is_bulk() ? bid.bytes : 0, now);
+  slot.at_best = urgent_pacer_.book((best_rate() * bid.share).time_for(bid.bytes), 0, now);
+  best_idle_at_ = std::max(best_idle_at_, now) + best_rate().time_for(bid.bytes);
   limit_.handle_sent(bid.bytes, now);
-  if (waiter->channel == Channel::kBulk) {
-    size_t own_senders = fairness_[std::to_underlying(Channel::kBulk)].next_turn.size();
-    slot.crowding = std::max(1.0, 1.0 * bid.senders / own_senders);
-  }
+  contention_.handle_sent(bid.bytes, now);
+  busy_time_ += rate().time_for(bid.bytes);
   waiters_.erase(waiter);
   return slot;
+}
+
+Instant LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
+  const Bid& bid = waiter->bid;
+  bool alone = bid.alone || capacity_.needs_lone_frames();
+  uint64_t ahead = 0;
+  uint64_t window = alone ? 1 : bid.window;
+  bool long_page = bid.long_page;
+  // The strictest terms of any waiter hold for all, or it would never find the queue short enough.
+  for (auto other = waiters_.begin(); other != waiters_.end(); ++other) {
+    if (other == waiter || now >= other->expected + kAbsence) continue;
+    bool urgent = other->channel == Channel::kUrgent;
+    if (other < waiter && (urgent || other->bid.alone || !bid.alone)) ahead += other->bid.bytes;
+    if (urgent) long_page &= other->bid.long_page;
+    window = std::min(window, other->bid.alone && !bid.alone ? 0 : other->bid.window);
+  }
+  if (waiter->channel == Channel::kUrgent) {
+    return urgent_pacer_.idle_at() + best_rate().time_for(ahead) -
+           (long_page ? kLongPageLead : kUrgentLead);
+  }
+  Duration wait = capacity_.rate().time_for(ahead);
+  Instant turn =
+      std::max(pacer_.idle_at(), best_idle_at_) + wait - (alone ? 0s : bulk_lead(bid.bytes));
+  if (auto full = pacer_.poll_window(window, bid.timeout, now))
+    turn = std::max(turn, full->until + wait);
+  return std::max({turn, limit_.next_turn(ahead), contention_.next_turn(ahead)});
+}
+
+void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now) {
+  bool was_contended = capacity_.is_contended();
+  capacity_.handle_report({slot.channel, slot.sent, slot.rate, slot.position,
+                           slot.booking.starts - slot.sent, queue, slot.alone},
+                          now);
+  if (capacity_.is_contended() != was_contended)
+    contention_.set(was_contended ? std::nullopt : std::optional(nominal_ * contended_share_));
+  // The queue of others cannot be waited out.
+  Instant started = capacity_.is_contended() ? slot.sent : slot.sent + queue;
+  started -= std::min(kPrecision, capacity_.rate().time_for(kIgnoredBytes));
+  pacer_.handle_report(slot.booking, started, now);
+  urgent_pacer_.handle_report(slot.at_best, started, now);
 }
 
 void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
@@ -76,26 +105,39 @@ void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
 
 void LinkScheduler::forget(MigrationId migration) {
   std::erase_if(waiters_, [&](const Waiter& w) { return w.bid.migration == migration; });
-  window_.forget(migration);
   for (Fairness& fairness : fairness_) fairness.next_turn.erase(migration);
   // What a slow or lying peer has reported must not hold back the migrations that come after it.
   auto is_unused = [](const Fairness& fairness) { return fairness.next_turn.empty(); };
-  if (std::ranges::all_of(fairness_, is_unused)) pacer_.reset();
+  if (!std::ranges::all_of(fairness_, is_unused)) return;
+  capacity_ = Capacity(nominal_);
+  pacer_ = urgent_pacer_ = {};
+  best_idle_at_ = {};
+  contention_.set({});
 }
 
-// On a link that is slower than it should be, smaller frames leave room for errors in its rate.
+// Where the rate is a measured one, smaller frames leave room for its errors.
 uint64_t LinkScheduler::bulk_blocks() const {
-  double share = pacer_.share();
-  return share > 0.75 ? kChunkBlocks : share > 0.25 ? kChunkBlocks / 2 : kChunkBlocks / 4;
+  if (capacity_.rate() == capacity_.nominal()) return kChunkBlocks;
+  return capacity_.rate() > nominal_ * 0.5 ? kChunkBlocks / 2 : kChunkBlocks / 4;
 }
 
-auto LinkScheduler::find(MigrationId migration, LaneId lane) -> std::vector<Waiter>::iterator {
+// Heartbeats and handshakes are not paced, and take a little of the room too, as does the queue
+// that is ignored.
+Duration LinkScheduler::bulk_lead(uint64_t bytes) const {
+  uint64_t room = bulk_bound_ - std::min(bulk_bound_, bytes);
+  room = capacity_.rate() == capacity_.nominal()
+             ? room - std::min<uint64_t>(room, kIgnoredBytes * 3 / 2)
+             : room / 2;
+  return std::min(kBulkLead, capacity_.rate().time_for(room));
+}
+
+auto LinkScheduler::find(MigrationId migration, LaneId lane) -> Waiters::iterator {
   return std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
     return waiter.bid.migration == migration && waiter.bid.lane == lane;
   });
 }
 
-auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
+auto LinkScheduler::enqueue(const Bid& bid) -> Waiters::iterator {
   bool urgent = bid.priority == Priority::kUrgent;
   Channel channel = channel_of(bid.priority);
   Fairness& fairness = fairness_[std::to_underlying(channel)];
@@ -107,21 +149,6 @@ auto LinkScheduler::enqueue(const Bid& bid) -> std::vector<Waiter>::iterator {
 
   auto order = [](const Waiter& w) { return std::pair(w.channel, w.turn); };
   return waiters_.insert(std::ranges::upper_bound(waiters_, order(waiter), {}, order), waiter);
-}
-
-// How long the queue may still be when the frame joins it.
-Duration LinkScheduler::lead(const Waiter& waiter) const {
-  if (waiter.channel == Channel::kUrgent) {
-    bool alone = waiter.bid.senders == 1 &&
-                 fairness_[std::to_underlying(Channel::kUrgent)].next_turn.size() == 1;
-    Duration doubt = rate().time_for(kUrgentProbe) - pacer_.nominal().time_for(kUrgentProbe);
-    return (alone ? kLoneUrgentLead : kUrgentLead) + doubt;
-  }
-  uint64_t room = bulk_bound_ - std::min(bulk_bound_, waiter.bid.bytes);
-  // Heartbeats and handshakes are not paced, and take a little of the room. On a link that is
-  // slower than it should be, errors in the estimate of its rate need most of it.
-  Duration lead = std::min(kBulkLead, rate().time_for(room - room / 16));
-  return from_seconds(to_seconds(lead) * pacer_.share() * pacer_.share());
 }
 
 }  // namespace pageferry

@@ -5,8 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "core/driving.h"
-#include "core/link/bulk_window.h"
+#include "core/link/capacity.h"
 #include "core/link/last_answers.h"
 #include "core/link/pacer.h"
 #include "core/link/rate_limit.h"
@@ -18,6 +17,22 @@ enum class Priority : uint8_t { kUrgent, kPostcopy, kPrecopy };
 constexpr Channel channel_of(Priority priority) {
   return priority == Priority::kUrgent ? Channel::kUrgent : Channel::kBulk;
 }
+
+// A frame's turn on the link.
+struct Slot {
+  Channel channel = Channel::kBulk;
+  Instant sent;
+  Rate rate;              // That the link was thought to have.
+  uint64_t position = 0;  // All bytes that were sent before it.
+  uint64_t bytes = 0;
+  bool alone = false;  // No bulk was in flight, and nothing else should have been queued.
+  // In the schedules of the link as it was measured, of the link at its best, and of the grant.
+  Pacer::Booking booking;
+  Pacer::Booking at_best;
+  Pacer::Booking in_grant;
+
+  bool is_bulk() const { return channel == Channel::kBulk; }
+};
 
 // Decides which frame of which migration goes on this host's link next, and when.
 //
@@ -32,11 +47,19 @@ class LinkScheduler {
     LaneId lane;
     Priority priority;
     uint64_t bytes;
-    uint64_t senders = 1;  // That share its destination, if other hosts do.
+
+    // For an urgent frame: it is part of a 1 GiB page, and how much of the link is granted to it.
+    bool long_page = false;
+    double share = 1;
+    // For bulk: how much may be in flight, as in Pacer::poll_window().
+    uint64_t window = UINT64_MAX;
+    Duration timeout{};
+    bool alone = false;  // It is to go when the link is empty.
   };
 
-  // No more than `bulk_bound` bytes of bulk are ever queued ahead of an urgent frame.
-  LinkScheduler(Rate nominal, uint64_t bulk_bound);
+  // No more than `bulk_bound` bytes of bulk are queued ahead of an urgent frame, unless others keep
+  // the queue full. Then the host takes `contended_share` of the nominal rate.
+  LinkScheduler(Rate nominal, uint64_t bulk_bound, double contended_share = 0.5);
 
   // Either the frame must be sent now, or the lane should bid again at the time given. It keeps its
   // turn until it has won or withdrawn, but the link is not left idle for a lane that is late.
@@ -44,20 +67,20 @@ class LinkScheduler {
   void withdraw(MigrationId migration, LaneId lane);
   void forget(MigrationId migration);
 
-  void handle_report(const Slot& slot, Passage passage, Instant now) {
-    pacer_.handle_report(slot, passage, now);
-  }
+  // The frame has arrived, and was queued for this long.
+  void handle_report(const Slot& slot, Duration queue, Instant now);
+  void handle_lost(const Slot& slot) { pacer_.handle_lost(slot.booking); }
+
   // How long the link will be busy with what it has. Negative if it has been idle.
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
   // A running total of how long all frames have held it.
   Duration busy_time() const { return busy_time_; }
   // The most blocks that a frame of bulk should have.
   uint64_t bulk_blocks() const;
-  Rate rate() const { return pacer_.rate(); }
-  Rate nominal() const { return pacer_.nominal(); }
-  // No bulk wins while this is full. Senders tell it what becomes of their frames.
-  BulkWindow& window() { return window_; }
-  // On all migrations together.
+  const Capacity& capacity() const { return capacity_; }
+  // What this host may send in the long run.
+  Rate rate() const { return limit_.applied_to(contention_.applied_to(capacity_.rate())); }
+  // An operator's cap on all migrations together.
   RateLimit& limit() { return limit_; }
   LastAnswers& last_answers() { return last_answers_; }
 
@@ -73,20 +96,30 @@ class LinkScheduler {
     int64_t turn;
     Instant expected;  // When it was told to bid again.
   };
+  using Waiters = std::vector<Waiter>;
 
-  std::vector<Waiter>::iterator find(MigrationId migration, LaneId lane);
-  std::vector<Waiter>::iterator enqueue(const Bid& bid);
-  Duration lead(const Waiter& waiter) const;
+  Waiters::iterator find(MigrationId migration, LaneId lane);
+  Waiters::iterator enqueue(const Bid& bid);
+  Instant turn_of(Waiters::iterator waiter, Instant now);
+  Duration bulk_lead(uint64_t bytes) const;
+  Rate best_rate() const { return std::max(capacity_.rate(), capacity_.nominal()); }
 
   const uint64_t bulk_bound_;
+  const Rate nominal_;
+  const double contended_share_;
+  Capacity capacity_;
+  // Bulk goes by the rate that was measured. Urgent frames go as if the link were at its best,
+  // which costs little if it is not, and never leaves a fault waiting for an old estimate.
   Pacer pacer_;
-  BulkWindow window_;
+  Pacer urgent_pacer_;
+  Instant best_idle_at_;  // Early reports let faults pass even that rate, but not bulk.
   RateLimit limit_;
+  RateLimit contention_;
+  uint64_t position_ = 0;
   Duration busy_time_{};
-  Instant last_sent_;
   LastAnswers last_answers_;
   std::array<Fairness, 2> fairness_;  // By channel.
-  std::vector<Waiter> waiters_;       // In the order in which they should go.
+  Waiters waiters_;                   // In the order in which they should go.
 };
 
 }  // namespace pageferry

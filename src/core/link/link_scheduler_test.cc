@@ -50,7 +50,7 @@ TEST_F(LinkSchedulerTest, SendsNoBulkWhileAnyVmHasUrgentFrames) {
 TEST_F(LinkSchedulerTest, LetsAQuietVmSendAPageAheadOfAStorm) {
   contend({bid_of(1, 0, kUrgent)}, 50ms);
   link_.withdraw({1}, {0});
-  auto wins = contend({bid_of(2, 0, kUrgent), bid_of(1, 0, kUrgent)}, 1600us);
+  auto wins = contend({bid_of(2, 0, kUrgent), bid_of(1, 0, kUrgent)}, 700us);
   EXPECT_GE(wins[0], 6);
   EXPECT_LE(wins[1], 1);
 }

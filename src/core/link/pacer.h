@@ -3,112 +3,56 @@
 #include <array>
 #include <cstdint>
 #include <optional>
-#include <span>
 
-#include "base/units.h"
+#include "core/driving.h"
 
 namespace pageferry {
 
-// A frame's place in the stream of all bytes that this host has put on its link.
-struct Slot {
-  uint64_t position = 0;
-  uint64_t bytes = 0;
-  Instant sent;
-  Instant starts;  // When the link should get to its first byte,
-  Instant ends;    // and be done with its last.
-  // The link carries about this many bytes for each of ours, if other hosts send on it too.
-  double crowding = 1;
-};
+// A late thread or a lost packet delays the frames of one lane, while a queue delays all. So of
+// this many reports in a row, only the most punctual is believed.
+inline constexpr int kWitnesses = 6;
+// Even on a quiet host, reports of a queue are no more exact than this.
+inline constexpr Duration kPrecision = 25us;
+// A frame of bulk joins the queue this long before the link needs it, so that a late thread leaves
+// no gap. At 25 Gbit, that and a chunk just fit the bound.
+inline constexpr Duration kBulkLead = 70us;
 
-// What an acknowledgement tells of a frame, on this host's clock.
-struct Passage {
-  Instant started;  // The link got to its first byte,
-  Instant ended;    // and was done with its last by this time at the latest.
-};
-
-// Estimates how long the link's queue is, which no socket can tell us.
+// A schedule of the link, which says when its queue will be empty. No socket can tell us that.
 //
-// It counts what was sent and assumes that the link drains it at its rate. Receivers report when
-// the link really got to each frame. Late frames lengthen the estimate at once. If they stay
-// late, the assumed rate falls to what the link was seen to carry. Punctual ones raise it again,
-// gently, and frames that crossed faster than it allows raise it at once.
+// Each frame books the time that it should take. If the link is then reported to have got to the
+// frames late, the schedule slips by as much, so that the queue is waited out.
 class Pacer {
  public:
-  // A frame counts as late when the queue before it was `tolerance_bytes` longer than estimated.
-  Pacer(Rate nominal, uint64_t tolerance_bytes);
+  struct Booking {
+    Duration place{};  // The time that was booked before it.
+    Duration time{};
+    uint64_t bulk_bytes = 0;  // In all, with its own.
+    Instant starts;
 
-  Rate rate() const { return rate_; }
-  Rate nominal() const { return nominal_; }
-  // How much of the nominal rate that is.
-  double share() const { return rate_.bytes_per_second / nominal_.bytes_per_second; }
-  // When all that was sent will have left the queue.
+    Instant ends() const { return starts + time; }
+  };
+
   Instant idle_at() const;
+  // The bulk that was sent after the furthest frame that has arrived. What a frame has overtaken
+  // may be stuck in its lane, but is no longer in the queue.
+  uint64_t bulk_in_flight() const { return bulk_bytes_ - furthest_.bulk_bytes; }
+  // Nothing if less than `window` is in flight, and otherwise how long to wait. That bounds what
+  // piles up when the link stops. All of it may be stuck, so one more frame goes after `timeout`.
+  std::optional<Wait> poll_window(uint64_t window, Duration timeout, Instant now) const;
 
-  Slot send(uint64_t bytes, Instant now);
-  void handle_report(const Slot& slot, Passage passage, Instant now);
-  // Forgets all that was sent and reported.
-  void reset();
+  // Time may also be given back.
+  Booking book(Duration time, uint64_t bulk_bytes, Instant earliest);
+  void handle_report(const Booking& booking, Instant started, Instant now);
+  void handle_lost(const Booking& booking);
 
  private:
-  // One slow thread makes one lane's frames late, while a queue delays all. So only what the most
-  // punctual of the latest reports says is believed.
-  static constexpr size_t kWitnesses = 6;
-
-  struct Report {
-    Slot slot;
-    Passage passage;
-    Instant heard;
-
-    Duration lateness() const { return passage.started - slot.starts; }
-  };
-
-  void speed_up(Duration frame_time);
-  void slow_down(Duration lateness);
-  Rate carried_rate(std::span<const Report> stretch) const;
-  Rate proven_rate() const;
-  Instant latest_idle_at(const Report& witness) const;
-  const Report& report(size_t age) const;
-  Duration tolerance() const;
-
-  const Rate nominal_;
-  const uint64_t tolerance_bytes_;
-  Rate rate_;
-  uint64_t position_ = 0;
+  Duration booked_{};
   Instant counted_idle_at_;
-  Instant earliest_idle_at_;  // At the nominal rate, which is a limit even if the link is faster.
-  std::array<Report, 3 * kWitnesses + 1> reports_;
-  Report furthest_{};  // Of the frame that was sent last, among those reported.
-  size_t report_count_ = 0;
-  size_t late_streak_ = 0;
-  double punctual_chunks_ = 0;  // Since the last sign of a queue.
-};
-
-// Turns times on a peer's clock into ours, less the time that the bare path takes. The quickest
-// frame so far sets the offset between the two, which creeps so as to follow the clocks' drift.
-class PathClock {
- public:
-  // When the link got to a frame that was sent at `sent`, and began to arrive at `arrival`.
-  Instant started(uint64_t bytes, Instant sent, Instant arrival, Instant now);
-  // True once, after the path has turned out clearly shorter than was thought. It was then measured
-  // through a queue, which may still stand, and which no report will show.
-  // A queue that stands quite still gives no such sign. So it is also true a few times soon after
-  // handle_busy_path(), which counts if it comes before the first measurement.
-  bool poll_doubt(Instant now);
-  void handle_busy_path(Instant now);
-
- private:
-  struct Least {
-    Duration value{};
-    Instant at = kNever;
-
-    Duration add(Duration sample, Instant taken);
-  };
-
-  Least any_;
-  Least large_;
-  int checks_left_ = 0;
-  Instant next_check_;
-  std::optional<Duration> trusted_;  // The highest that the offset has been since the last doubt.
+  std::array<Instant, kWitnesses> origins_{};  // When the schedule began, by each report.
+  int64_t reports_ = 0;
+  uint64_t bulk_bytes_ = 0;
+  Instant last_bulk_;
+  Booking furthest_;
 };
 
 }  // namespace pageferry

@@ -43,7 +43,8 @@ Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
   lane_status_.handle_up(hello.lane, now);
   faults_.handle_lane_up(hello.lane);
   placement_->handle_lane_up(hello.lane);
-  lanes_[hello.lane.value] = {.greeted = now};
+  lanes_[hello.lane.value] = {};
+  has_news_ |= grant_.is_shared();
   return {};
 }
 
@@ -63,7 +64,7 @@ void Destination::drop(LaneId lane, Instant now) {
 DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (!lane_status_.up().contains(lane)) return HangUp{};
   Stage told = handover_.stage_to_tell();
-  if (lane_status_.take_status_turn(lane, told, now)) return status_for(lane);
+  if (lane_status_.take_status_turn(lane, told, now)) return take_status();
   if (handover_.is_cleaned_up()) return HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
@@ -75,15 +76,17 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
     mismatches.pop_back();
     return mismatch;
   }
-  if (std::optional<wire::Ack> ack = std::exchange(lanes_[lane.value].ack, {})) return *ack;
-  if (news_ && told >= kCopying) return wire::Ack{.rivals = std::exchange(news_, {})};
+  if (Lane& state = lanes_[lane.value]; state.unacknowledged) {
+    auto [sequence, arrival] = *std::exchange(state.unacknowledged, {});
+    return wire::Ack{sequence, std::max<Duration>(now - arrival, 0s), grant_};
+  }
+  if (told >= kCopying && std::exchange(has_news_, false)) return wire::Ack{.grant = grant_};
   return Wait{lane_status_.next_heartbeat(lane)};
 }
 
-wire::Status Destination::status_for(LaneId lane) {
+wire::Status Destination::take_status() {
   wire::Status status = handover_.take_status();
   status.faults = faults_.times();
-  status.greeted = lanes_[lane.value].greeted;
   status.lending = placement_->figures();
   return status;
 }
@@ -191,7 +194,8 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else {
     return {};
   }
-  if (Lane& state = lanes_[lane.value]; !state.in_batch) state.ack = {sequence, state.arrival};
+  if (Lane& state = lanes_[lane.value]; !state.in_batch)
+    state.unacknowledged = {sequence, state.arrival};
   for (PageRange pages : sealed) {
     for (PageIndex page = pages.first; page < pages.limit; ++page) {
       placed_twice_ += mapped_[page.value] ? 1 : 0;
@@ -233,10 +237,9 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   return handover_.handle_status(status, arrival(), now);
 }
 
-void Destination::handle_rivals(const wire::Rivals& rivals) {
-  if (lane_status_.up().empty()) return;
-  news_ = rivals;
-  wakeups_.lanes.add(*lane_status_.up());
+void Destination::handle_grant(const wire::Grant& grant) {
+  has_news_ |= std::exchange(grant_, grant).is_shared() || grant.is_shared();
+  if (has_news_ && !lane_status_.up().empty()) wakeups_.lanes.add(*lane_status_.up());
 }
 
 bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {

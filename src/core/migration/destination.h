@@ -54,8 +54,8 @@ class Destination {
   Result<> finish_frame(LaneId lane, const wire::Frame& frame, std::vector<PageRange>& sealed,
                         Instant now);
 
-  // News from Intake, which goes to the source at once.
-  void handle_rivals(const wire::Rivals& rivals);
+  // From the Grantor. It goes to the source at once, and again with every Ack.
+  void handle_grant(const wire::Grant& grant);
 
   // Returns true if the page is sealed already. Then it only has to be placed.
   bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
@@ -108,15 +108,14 @@ class Destination {
 
  private:
   struct Lane {
-    Instant greeted;
     Instant arrival;  // Of the frame that has begun, or of the first of its batch.
     bool in_batch = false;
     std::vector<wire::Mismatch> mismatches;  // They go before the acknowledgement.
-    std::optional<wire::Ack> ack;
+    std::optional<std::pair<Sequence, Instant>> unacknowledged;  // With its arrival.
   };
 
   Result<> handle_status(const wire::Status& status, Instant now);
-  wire::Status status_for(LaneId lane);
+  wire::Status take_status();
   Result<> admit(LaneId lane, const wire::TagRequest& request);
   void finish_updates(LaneId lane, std::span<const wire::Update> updates,
                       std::vector<PageRange>& sealed, Instant now);
@@ -140,7 +139,8 @@ class Destination {
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;
 
-  std::optional<wire::Rivals> news_;
+  wire::Grant grant_;
+  bool has_news_ = false;
   ArrivingState state_parts_;
   bool has_state_ = false;
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;

@@ -30,7 +30,7 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
   Rate cap = ledger_.record().max_rate;
-  if (cap >= kSlowestRate) sender_.limit().set(cap);
+  if (cap >= kSlowestRate) sender_.flow().limit().set(cap);
 }
 
 wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
@@ -49,7 +49,8 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .ticket = record.ticket};
 }
 
-Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now) {
+Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now,
+                              Duration unread_for) {
   const auto* ack = std::get_if<wire::Ack>(&frame);
   const auto* request = std::get_if<wire::Request>(&frame);
   const auto* mismatch = std::get_if<wire::Mismatch>(&frame);
@@ -63,7 +64,7 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
   } else if (has_ended(stage())) {
     return {};
   } else if (ack != nullptr && carrying) {
-    PF_TRY(sender_.handle_ack(lane, *ack, now));
+    PF_TRY(sender_.handle_ack(lane, *ack, now, unread_for));
   } else if (mismatch != nullptr && carrying) {
     PF_TRY(sender_.handle_mismatch(lane, *mismatch));
   } else if (tags != nullptr && carrying) {
@@ -101,7 +102,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
     wakeups_.tasks |= lane_status_.up().empty();
     lane_status_.handle_up(lane, now);
     link_.last_answers().handle_answer(peer(), lane.channel(), settings_.peer_timeout, now);
-    sender_.handle_greeting(state.greeted, status.greeted, now);
+    sender_.flow().handle_greeting(now - state.greeted);
   }
   bool ready = status.stage >= kCopying && !has_ended(status.stage);
   if (ready && !state.carrying && !has_ended(stage())) {
@@ -353,7 +354,7 @@ Result<> Source::switch_over(Instant now) {
 Result<> Source::set_max_rate(std::optional<Rate> rate) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   ledger_.update([&](Record& record) { record.max_rate = rate.value_or(Rate()); });
-  sender_.limit().set(rate);
+  sender_.flow().limit().set(rate);
   wakeups_.everyone();
   return {};
 }
@@ -385,6 +386,7 @@ Summary Source::summary(Instant now) const {
           .reconnects = lane_status_.reconnects(),
           .dirty_rate = passes_.dirty_rate(),
           .host_max_rate = link_.limit().rate(),
+          .contended = link_.capacity().is_contended(),
           .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking_),
           .tracking_note = tracking_note_,
           .missed_blocks =

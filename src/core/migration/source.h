@@ -27,7 +27,8 @@ class Source {
 
   // Lanes. An error ends the lane's connection, which is then reported as down like any other.
   wire::Hello hello(LaneId lane, std::string_view vm, Instant now);
-  Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now);
+  Result<> handle_frame(LaneId lane, const wire::Frame& frame, Instant now,
+                        Duration unread_for = {});
   // Also for an attempt to connect that failed. kInvalid means that trying again will not help.
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
   Reconnector::Need need_for(LaneId lane) const;

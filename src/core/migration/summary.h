@@ -26,6 +26,7 @@ struct Summary {
   uint64_t placed_twice = 0;
   std::optional<Rate> dirty_rate;
   std::optional<Rate> host_max_rate;
+  bool contended = false;
   std::optional<Tracking> tracking;
   std::string tracking_note;
   std::optional<uint64_t> missed_blocks;

@@ -34,6 +34,7 @@ class Crew {
   bool may_take_bulk(LaneId lane, Instant now) const;
   // Enough of the channel's frames wait for the link already.
   bool is_crowded(Channel channel) const;
+  LaneSet held(Channel channel) const;
 
   // The others can do without this lane.
   bool is_spare(LaneId lane, Instant now) const;

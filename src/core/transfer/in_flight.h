@@ -31,7 +31,6 @@ struct InFlight {
   Sequence first;              // Of its frames,
   Sequence sequence;           // and the last.
   Slot slot;
-  Duration place{};  // In the schedule of BulkShare.
   Instant overdue;
 };
 

@@ -12,10 +12,6 @@ constexpr Duration kBulkBacklog = 100us;
 constexpr Duration kUrgentBacklog = 200us;
 // A 1 GiB page takes far longer than any thread is late, so it loses whenever the link idles.
 constexpr Duration kLongPageBacklog = 2ms;
-// A frame is sent about this much before the link gets to it.
-constexpr Duration kWindowSlack = 100us;
-// A link that was last used longer ago than this has no queue of ours.
-constexpr Duration kLongestHiddenQueue = 100ms;
 // The hash pool takes this many lanes' batches at a time. A job costs two turns at the lock.
 constexpr uint64_t kComparisonBatches = 4;
 // A batch whose tags are this late goes whole. Bulk can afford to wait out a thread that is held
@@ -47,9 +43,8 @@ uint64_t link_bytes(const SourceStep& step) {
 
 Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups,
                bool keeps_tags)
-    : id_(id),
-      table_(table),
-      link_(link),
+    : table_(table),
+      flow_(id, link),
       wakeups_(wakeups),
       fault_scheduler_(table),
       bulk_order_(table, fault_scheduler_),
@@ -74,14 +69,6 @@ void Sender::release_asking_bulk(auto is_meant) {
     for (const Piece& piece : batch) release(piece);
     return true;
   });
-}
-
-// The path is measured before it is loaded, or a queue that is already there would pass for delay.
-void Sender::handle_greeting(Instant sent, Instant arrival, Instant now) {
-  retransmit_timer_.handle_round_trip(now - sent);
-  if (arrival == Instant()) return;
-  if (link_.backlog(sent) > -kLongestHiddenQueue) clock_.handle_busy_path(now);
-  clock_.started(0, sent, arrival, now);
 }
 
 void Sender::handle_lane_up(LaneId lane) {
@@ -122,13 +109,15 @@ void Sender::stop() {
   if (std::exchange(stopped_, true)) return;
   for (LaneLoad& lane : lanes_) lane.next.reset();
   crew_.dismiss();
-  link_.forget(id_);
+  flow_.leave();
 }
 
 void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now) {
-  if (!fault_scheduler_.handle_request(page, waiters, link_.rate(), now)) return;
+  if (!fault_scheduler_.handle_request(page, waiters, flow_.link_rate(), now)) return;
   bulk_order_.handle_fault(page);
   release_bulk(page);
+  // The request may have come on the very lane that is stuck, which cannot rescue anything.
+  retransmit_timed_out(now);
   if (page.bytes() == kBlockBytes) overtake_bulk(page);
 }
 
@@ -163,9 +152,10 @@ void Sender::release_bulk(const Footprint& page) {
   }
 }
 
-Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
-  // Faults come at the link's full rate, whatever part of it this host has been getting.
-  share_.handle_rivals(ack.rivals, link_.nominal(), retransmit_timer_.usual(), now);
+Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Duration unread_for) {
+  Instant turn = flow_.next_turn();
+  flow_.handle_grant(ack.grant, now);
+  if (flow_.next_turn() < turn) wakeups_.add(crew_.held(Channel::kBulk));
   if (ack.sequence == Sequence{}) return {};
 
   std::vector<InFlight>& flights = lanes_[lane.value].flights;
@@ -174,35 +164,14 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now) {
     return fail("the peer acknowledged a frame that is not in flight");
   if (ack.sequence != last->sequence) return {};  // The rest of its batch is still to come.
 
-  learn(*last, ack, now);
+  flow_.handle_ack(last->slot, ack.delay + unread_for, now);
   crew_.handle_ack(lane, ack.sequence);
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
-    link_.window().handle_delivered(flight.slot, now);
     lanes_[lane.value].empty_frames -= flight.empty_frames;
     deliver(flight.payload);
   }
   flights.erase(flights.begin(), last + 1);
   return {};
-}
-
-void Sender::learn(const InFlight& flight, const wire::Ack& ack, Instant now) {
-  const Slot& slot = flight.slot;
-  retransmit_timer_.handle_round_trip(now - slot.sent);
-  retransmit_timer_.handle_ack(now - slot.ends);
-  Instant started = clock_.started(flight.payload_bytes, slot.sent, ack.arrival, now);
-  if (flight.priority != Priority::kUrgent)
-    retransmit_timer_.handle_bulk_ack(now - started - (slot.ends - slot.starts));
-  Instant ended = std::max(started, now - retransmit_timer_.round_trip());
-  if (share_.is_scouting()) wakeups_.add(crew_.up() & LaneSet::of(Channel::kBulk));
-  if (flight.priority != Priority::kUrgent) share_.handle_report(flight.place, started, now);
-  // Waiting for the frames of rivals is no sign of a slow link.
-  if (share_.has_rivals()) started -= link_.rate().time_for(2 * kChunkBytes);
-  link_.handle_report(slot, {started, ended}, now);
-  // No queue that hides in the path is longer than the round trip.
-  if (!link_.window().is_draining(now) && clock_.poll_doubt(now)) {
-    Duration known = std::max<Duration>(link_.backlog(now), 0s);
-    link_.window().drain_for(id_, known + retransmit_timer_.round_trip(), now);
-  }
 }
 
 // A block without a fingerprint is sent whole. That has to hold even if the flight has been taken
@@ -348,9 +317,9 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
 std::optional<wire::TagRequest> Sender::ask_for_tags(const InFlight& taken, Instant now) {
   const auto* batch = std::get_if<Batch>(&taken.payload);
   if (keeps_tags_ || batch == nullptr) return {};
-  Duration patience = kTagPatience + 2 * round_trip();
+  Duration patience = kTagPatience + 2 * std::min(round_trip(), RoundTrip::kLongest);
   if (taken.priority == Priority::kUrgent) {
-    if (link_.rate().time_for(fault_scheduler_.open_bytes()) <= 2 * round_trip()) return {};
+    if (flow_.link_rate().time_for(fault_scheduler_.open_bytes()) <= 2 * round_trip()) return {};
   } else {
     patience *= kBulkPatienceFactor;
   }
@@ -406,44 +375,29 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   SourceStep frames = frames_of(flight);
   uint64_t bytes = link_bytes(frames);
   Channel channel = channel_of(flight.priority);
-  Instant turn = std::max(share_.next_turn(), limit_.next_turn());
-  if (channel == Channel::kBulk && now < turn) {
-    flight.held = true;
-    link_.withdraw(id_, lane);
-    return Wait{turn};
-  }
-  std::expected<Slot, Wait> slot =
-      link_.bid({id_, lane, flight.priority, bytes, share_.senders()}, now);
+  const auto* batch = std::get_if<Batch>(&flight.payload);
+  bool long_page = batch != nullptr && table_.layout().page_bytes(batch->begin()->chunk) == kGiB;
+  std::expected<Slot, Wait> slot = flow_.bid(lane, flight.priority, bytes, long_page, now);
   flight.held = !slot;
   if (!slot) return slot.error();
 
-  if (channel == Channel::kBulk) flight.place = share_.handle_sent(bytes, link_.rate(), now);
   sequence_ = flight.sequence;
   sent_bytes_ += bytes;
-  limit_.handle_sent(bytes, now);
-  limited_time_ +=
-      link_rate().time_for(bytes) - link_.limit().applied_to(link_.rate()).time_for(bytes);
   if (flight.patched)
     saved_bytes_ += std::get<wire::Patches>(std::get<wire::Frame>(frames)).saved_bytes();
-  bool long_page = false;
-  if (const auto* batch = std::get_if<Batch>(&flight.payload)) {
+  if (batch != nullptr) {
     for (const Piece& piece : *batch) {
       examined_bytes_ += bytes_of(piece.blocks);
       table_.handle_sent(piece);
     }
-    long_page = table_.layout().page_bytes(batch->begin()->chunk) == kGiB;
   }
   flight.slot = *slot;
-  // The faults of other hosts may be ahead of it. Sending it again would only add to them.
-  flight.overdue =
-      std::max(slot->ends, share_.clear_at()) + retransmit_timer_.timeout(link_.rate());
-  if (channel == Channel::kBulk)
-    link_.window().handle_sent(id_, *slot, bulk_round_trip(), flight.overdue);
+  flight.overdue = flow_.overdue(*slot);
   state.flights.push_back(flight);
   state.empty_frames += flight.empty_frames;
   state.next.reset();
 
-  Duration backlog = slot->ends - now;
+  Duration backlog = slot->booking.ends() - now;
   if (!needs_more_lanes(channel)) return frames;
   if (channel == Channel::kUrgent) {
     if (backlog < (long_page ? kLongPageBacklog : kUrgentBacklog) && has_urgent_work())
@@ -505,7 +459,7 @@ void Sender::release(const Piece& piece) {
 
 void Sender::release_lane(LaneId lane) {
   for (InFlight& flight : lanes_[lane.value].flights) {
-    link_.window().handle_lost(flight.slot);
+    flow_.handle_lost(flight.slot);
     release(flight.payload);
   }
   lanes_[lane.value].flights.clear();
@@ -517,7 +471,7 @@ void Sender::release_next(LaneId lane) {
   if (!next) return;
   release(next->payload);
   next.reset();
-  link_.withdraw(id_, lane);
+  flow_.withdraw(lane);
   wakeups_.lanes.add(lane);
 }
 
@@ -577,14 +531,6 @@ bool Sender::has_urgent_work() const {
 
 bool Sender::has_bulk_work(LaneId lane, Instant now) const {
   return has_lane_work(Channel::kBulk) && crew_.may_take_bulk(lane, now);
-}
-
-uint64_t Sender::bulk_blocks() const { return std::min(link_.bulk_blocks(), share_.most_blocks()); }
-
-// From sending a frame of bulk to hearing of it.
-Duration Sender::bulk_round_trip() const {
-  Duration frame = link_.rate().time_for(bulk_blocks() * kBlockBytes);
-  return kWindowSlack + frame + retransmit_timer_.usual();
 }
 
 }  // namespace pageferry

@@ -3,9 +3,7 @@
 #include <optional>
 #include <variant>
 
-#include "core/link/bulk_share.h"
-#include "core/link/link_scheduler.h"
-#include "core/link/retransmit_timer.h"
+#include "core/link/flow.h"
 #include "core/transfer/block_table.h"
 #include "core/transfer/bulk_order.h"
 #include "core/transfer/compare_queue.h"
@@ -36,7 +34,6 @@ class Sender {
   Sender(const Sender&) = delete;
   ~Sender();
 
-  void handle_greeting(Instant sent, Instant arrival, Instant now);
   void handle_lane_up(LaneId lane);
   void handle_lane_down(LaneId lane);
   // The VM is paused: what precopy still has in flight no longer counts.
@@ -51,7 +48,7 @@ class Sender {
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
   void handle_prefetch(const wire::Prefetch& prefetch) { bulk_order_.handle_prefetch(prefetch); }
   void handle_borrow(const Footprint& blocks, Instant now);
-  Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now);
+  Result<> handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Duration unread_for = {});
   Result<> handle_mismatch(LaneId lane, const wire::Mismatch& mismatch);
   void handle_tags(uint64_t serial, Instant now);
   // With `patch_bytes`, the batch's blocks of data travel as patches of that size in all.
@@ -64,15 +61,13 @@ class Sender {
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
   uint64_t saved_bytes() const { return saved_bytes_; }
-  RateLimit& limit() { return limit_; }
-  // The most that bulk can get, and a running total of how long it could not have gone faster.
-  Rate link_rate() const { return limit_.applied_to(link_.limit().applied_to(link_.rate())); }
-  Duration link_time() const { return link_.busy_time() + limited_time_; }
+  Flow& flow() { return flow_; }
+  Rate link_rate() const { return flow_.rate(); }
+  Duration link_time() const { return flow_.link_time(); }
   // The shortest, or zero until one is known.
-  Duration round_trip() const { return retransmit_timer_.shortest_round_trip().value_or(0s); }
+  Duration round_trip() const { return flow_.round_trip(); }
 
  private:
-  void learn(const InFlight& flight, const wire::Ack& ack, Instant now);
   void make_way(LaneId lane, Instant now);
   std::optional<InFlight> take(LaneId lane, Instant now);
   std::optional<wire::TagRequest> ask_for_tags(const InFlight& taken, Instant now);
@@ -108,20 +103,13 @@ class Sender {
   bool has_urgent_bitmap() const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
-  uint64_t bulk_blocks() const;
-  Duration bulk_round_trip() const;
+  uint64_t bulk_blocks() const { return flow_.bulk_blocks(); }
 
-  const MigrationId id_;
   BlockTable& table_;
-  LinkScheduler& link_;
+  Flow flow_;
   Wakeups& wakeups_;
   FaultScheduler fault_scheduler_;
   BulkOrder bulk_order_;
-  BulkShare share_;
-  RateLimit limit_;
-  Duration limited_time_{};
-  PathClock clock_;
-  RetransmitTimer retransmit_timer_;
 
   LaneLoads lanes_;
   Crew crew_;

@@ -1,0 +1,118 @@
+#include "core/link/capacity.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/link/pacer.h"
+
+namespace pageferry {
+namespace {
+
+// A little under the link's rate, so that a queue too short to be measured drains too.
+constexpr double kHeadroom = 0.998;
+// Writing a frame to its socket can take this long, so a later one can overtake it by as much, and
+// any more jitter is a stall.
+constexpr Duration kMostJitter = 300us;
+// A round carries about this much more than the last, so it builds up no longer a queue. Steps
+// begin small, since the limit is likely to be near, and are whole after so many calm rounds.
+constexpr double kStepBytes = 32 * kKiB;
+constexpr double kRoundsToWholeStep = 48;
+// After this many late rounds a slower link would have been caught up with.
+constexpr int kRoundsToSuspect = 4;
+// How long it is believed that the link is contended, or no faster than its nominal rate. Finding
+// out again costs some round trips.
+constexpr Duration kBelief = 1s;
+
+}  // namespace
+
+Capacity::Capacity(Rate nominal)
+    : nominal_(nominal * kHeadroom), rate_(nominal_), jitter_(2 * kPrecision) {}
+
+bool Capacity::needs_lone_frames() const { return bulk_.late_before >= kRoundsToSuspect; }
+
+// So the later a host's threads run, the longer a queue has to be to count.
+Duration Capacity::tolerance() const { return kPrecision + jitter_; }
+
+void Capacity::handle_report(const Report& report, Instant now) {
+  bool bulk = report.channel == Channel::kBulk;
+  if (is_contended() && !needs_lone_frames() && now >= contended_until_)
+    bulk_ = {.late_before = kRoundsToSuspect};
+  if (is_contended() && !(bulk && needs_lone_frames())) return;
+  prove_rate(report);
+
+  Round& round = bulk ? bulk_ : urgent_;
+  Duration lateness = report.queue - report.expected_queue;
+  if (lateness <= tolerance()) {
+    round.late_before = 0;
+    contended_until_ = {};
+  }
+  if (round.reports++ == 0) round.began = now;
+  round.rate = std::max(round.rate, report.rate);
+  round.paced += report.expected_queue > 0s ? 1 : 0;
+  round.alone &= report.alone;
+  round.lateness += lateness;
+  round.least_lateness = std::min(round.least_lateness, lateness);
+  round.least_queue = std::min(round.least_queue, report.queue);
+  if (round.reports < kWitnesses || report.sent < round.began || now == round.began) return;
+  anchor_ = report;
+  judge(std::exchange(round, {}), bulk, now);
+}
+
+// All that was sent between two frames has crossed by the time that the link gets to the second.
+// Late threads can only lower this. Faults go at the full rate, so one shows that a link is back.
+void Capacity::prove_rate(const Report& report) {
+  Duration time = report.sent + report.queue + kMostJitter - anchor_.sent;
+  if (report.position <= anchor_.position || time <= 0s) return;
+  Rate proven{(report.position - anchor_.position) / to_seconds(time)};
+  rate_ = std::max(rate_, std::min(proven, kFastestRate));
+}
+
+void Capacity::judge(const Round& round, bool bulk, Instant now) {
+  Duration spread = round.lateness / round.reports - round.least_lateness;
+  if (bulk) jitter_ += (std::min(spread, kMostJitter) - jitter_) / 16;
+  if (round.least_lateness <= tolerance()) {
+    if (bulk) speed_up(round, now);
+  } else if (bulk && round.alone && round.late_before > kRoundsToSuspect + 1) {
+    contended_until_ = now + kBelief;
+    urgent_ = {};
+    rate_ = nominal_;
+  } else {
+    (bulk ? bulk_ : urgent_).late_before = round.late_before + 1;
+    // One late round may be a stall.
+    if (round.late_before > 0 || rate_ > nominal_) slow_down(round, now);
+  }
+}
+
+// The round would have been on time at a rate that makes it longer by its lateness.
+void Capacity::slow_down(const Round& round, Instant now) {
+  Duration lateness = std::max(round.least_lateness, round.lateness / round.reports - jitter_);
+  double share = to_seconds(now - round.began) / to_seconds(now - round.began + lateness);
+  // Two late rounds may still be two stalls.
+  share = std::max(share, round.late_before > 1 ? 0.5 : 0.75);
+  rate_ = std::clamp(round.rate * share, std::min(kSlowestRate, rate_), rate_);
+  calm_rounds_ = 0;
+  next_probe_ = now + kBelief;
+}
+
+// Past the nominal rate, the first sign of a queue is enough to turn back. It then goes a little
+// under that rate, so that the queue is gone before frames have their full size again.
+void Capacity::speed_up(const Round& round, Instant now) {
+  double step = std::min(kStepBytes / to_seconds(now - round.began), rate_.bytes_per_second / 16);
+  auto after = [&](double steps) { return Rate{rate_.bytes_per_second + steps * step}; };
+  auto faster = [&] { return after(std::min(2.0, ++calm_rounds_ / kRoundsToWholeStep)); };
+  Duration sign = jitter_ / 2 + std::min(kBulkLead, rate_.time_for(kChunkBytes / 2));
+
+  if (rate_ < nominal_) {
+    rate_ = std::min(faster(), nominal_);
+    if (rate_ == nominal_) calm_rounds_ = 0;
+  } else if (round.least_queue > sign) {
+    calm_rounds_ = 0;
+    if (rate_ == nominal_) return;
+    rate_ = after(after(-1) > nominal_ ? -1 : -3);
+    next_probe_ = now + kBelief;
+  } else if (5 * round.paced > 4 * round.reports && (rate_ > nominal_ || now >= next_probe_)) {
+    rate_ = std::min(faster(), kFastestRate);
+  }
+}
+
+}  // namespace pageferry

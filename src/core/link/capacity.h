@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/limits.h"
+
+namespace pageferry {
+
+// Finds out what the link carries, and whether others keep its queue full.
+//
+// It begins at the nominal rate, and judges frames in rounds of at least a round trip. A queue that
+// comes back though it is waited out means a slower link, and the rate falls by what explains it.
+// Otherwise the rate rises, and now and then past the nominal one. A queue that stays even with
+// none of our frames in it is not ours, and the link is contended.
+class Capacity {
+ public:
+  struct Report {
+    Channel channel = Channel::kBulk;
+    Instant sent;
+    Rate rate;              // At that time.
+    uint64_t position = 0;  // All bytes that were sent before it.
+    Duration expected_queue{};
+    Duration queue{};
+    bool alone = false;  // Nothing of ours should have been in the queue.
+  };
+
+  explicit Capacity(Rate nominal);
+
+  void handle_report(const Report& report, Instant now);
+
+  Rate rate() const { return rate_; }
+  Rate nominal() const { return nominal_; }
+  bool is_contended() const { return contended_until_ != Instant(); }
+  // Frames of bulk should go one at a time, to show whose the queue is.
+  bool needs_lone_frames() const;
+
+ private:
+  struct Round {
+    int late_before = 0;  // Rounds in a row.
+    Instant began;
+    Rate rate;  // The highest that its frames were sent at.
+    int reports = 0;
+    int paced = 0;  // Of those, the frames that were ready before the link was.
+    bool alone = true;
+    Duration lateness{};  // Summed.
+    Duration least_lateness = Duration::max();
+    Duration least_queue = Duration::max();
+  };
+
+  void prove_rate(const Report& report);
+  void judge(const Round& round, bool bulk, Instant now);
+  void slow_down(const Round& round, Instant now);
+  void speed_up(const Round& round, Instant now);
+  Duration tolerance() const;
+
+  Rate nominal_;
+  Rate rate_;
+  // A network that gives faults priority has a queue for each.
+  Round urgent_;
+  Round bulk_;
+  Report anchor_;  // That ended the latest round.
+  // How much later than the most punctual of its round a frame usually is.
+  Duration jitter_;
+  int calm_rounds_ = 0;  // Since the last sign of a queue.
+  Instant next_probe_;
+  Instant contended_until_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,96 @@
+#include "core/link/flow.h"
+
+namespace pageferry {
+namespace {
+
+// Several hosts cannot take exact turns. A lane that wakes this late for its own does not lose it,
+constexpr Duration kLeeway = 50us;
+// and this much of a queue may stand, to fill their gaps.
+constexpr Duration kSharedQueue = 35us;
+// What is due may be a guess, so one grant holds bulk back for no more than this much.
+constexpr uint64_t kLongestHold = 4 * kMiB;
+
+}  // namespace
+
+std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t bytes, bool long_page,
+                                    Instant now) {
+  LinkScheduler::Bid bid{id_, lane, priority, bytes, long_page};
+  bool bulk = priority != Priority::kUrgent;
+  if (bulk) {
+    bid.alone = !round_trip_.has_bare_sample(bytes, now);
+    bid.window = window();
+    bid.timeout = round_trip_.timeout(link_rate());
+    Instant turn = limit_.next_turn();
+    if (grant_.is_shared()) {
+      auto full = granted_.poll_window(window() * grant_.bulk_share(), bid.timeout, now);
+      turn = std::max({turn, next_turn(), full ? full->until : now});
+    }
+    if (now < turn) {
+      withdraw(lane);
+      return std::unexpected(Wait{turn});
+    }
+  } else {
+    bid.share = 1.0 / grant_.storms;
+  }
+  std::expected<Slot, Wait> slot = link_.bid(bid, now);
+  if (!slot) return slot;
+  if (slot->alone) round_trip_.handle_sent_alone(bytes, now);
+  if (bulk) {
+    Rate whole = link_.capacity().is_contended() ? link_.rate() : link_rate();
+    Duration time = (whole * grant_.bulk_share()).time_for(bytes);
+    slot->in_grant = granted_.book(grant_.is_shared() ? time : 0s, bytes, now - kLeeway);
+  }
+  limit_.handle_sent(bytes, now);
+  limited_time_ += rate().time_for(bytes) - link_.rate().time_for(bytes);
+  return slot;
+}
+
+// The faults of other hosts may be ahead of it, and sending it again would only add to them.
+Instant Flow::overdue(const Slot& slot) const {
+  return std::max({slot.booking.ends(), slot.at_best.ends(), due_until_}) +
+         round_trip_.timeout(link_rate());
+}
+
+// The destination can only reckon how long faults will take, and their source may be late or the
+// link slow. But of what it still waits for, no more than a round trip's worth has left the queue.
+void Flow::handle_grant(const wire::Grant& grant, Instant now) {
+  if (grant.issued <= grant_.issued) return;
+  grant_ = grant;
+  Duration due = link_rate().time_for(std::min(grant.due_bytes, 4 * kLongestHold));
+  due_until_ = now + due;
+  Duration hold = std::max(grant.hold, due - round_trip_.usual());
+  Instant until = now + std::min({hold, due, link_rate().time_for(kLongestHold)});
+  Duration more = until - std::max(now, std::exchange(faults_until_, until));
+  if (more != 0s) granted_.book(more, 0, now);
+}
+
+void Flow::handle_ack(const Slot& slot, Duration in_hosts, Instant now) {
+  Duration queue =
+      round_trip_.measure_queue(slot.bytes, std::max<Duration>(now - slot.sent - in_hosts, 1us));
+  if (grant_.is_shared()) queue -= kSharedQueue;
+  link_.handle_report(slot, queue, now);
+  round_trip_.handle_ack(now - slot.booking.ends());
+  if (!slot.is_bulk()) return;
+  Instant started = link_.capacity().is_contended() ? slot.sent : slot.sent + queue;
+  round_trip_.handle_bulk_ack(now - started - slot.booking.time);
+  granted_.handle_report(slot.in_grant, started - kPrecision, now);
+}
+
+void Flow::handle_lost(const Slot& slot) {
+  link_.handle_lost(slot);
+  if (slot.is_bulk()) granted_.handle_lost(slot.in_grant);
+}
+
+// One frame from each source may reach the queue at the same time.
+uint64_t Flow::bulk_blocks() const {
+  double share = std::clamp(1.25 * grant_.bulk_share(), 1.0 / 16, 1.0);
+  return std::min<uint64_t>(link_.bulk_blocks(), share * kChunkBlocks);
+}
+
+// From sending a frame, a little before the link gets to it, to hearing of it.
+uint64_t Flow::window() const {
+  return link_rate().bytes_in(round_trip_.usual() + kBulkLead + kPrecision) +
+         link_.bulk_blocks() * kBlockBytes;
+}
+
+}  // namespace pageferry

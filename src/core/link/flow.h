@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/link/link_scheduler.h"
+#include "core/link/round_trip.h"
+#include "wire/frames.h"
+
+namespace pageferry {
+
+// One migration's way onto the link. It keeps bulk to what the destination has granted and an
+// operator allows, and then bids at the host's scheduler.
+//
+// A grant is a share of the link, and is treated as a slower link of our own. Its schedule stands
+// still while faults have the real one.
+class Flow {
+ public:
+  Flow(MigrationId id, LinkScheduler& link) : id_(id), link_(link) {}
+
+  // As for LinkScheduler. A frame that has won is overdue at overdue().
+  std::expected<Slot, Wait> bid(LaneId lane, Priority priority, uint64_t bytes, bool long_page,
+                                Instant now);
+  Instant overdue(const Slot& slot) const;
+  // No bulk goes before this. A grant may bring it forward.
+  Instant next_turn() const { return grant_.is_shared() ? granted_.idle_at() : Instant(); }
+  void withdraw(LaneId lane) { link_.withdraw(id_, lane); }
+  void leave() { link_.forget(id_); }
+
+  void handle_greeting(Duration round_trip) { round_trip_.handle_greeting(round_trip); }
+  void handle_grant(const wire::Grant& grant, Instant now);
+  // Of the time since the frame was sent, it and its acknowledgement spent `in_hosts` off the path.
+  void handle_ack(const Slot& slot, Duration in_hosts, Instant now);
+  void handle_lost(const Slot& slot);
+
+  RateLimit& limit() { return limit_; }
+  // The most that bulk can get, and a running total of how long it could not have gone faster.
+  Rate rate() const { return limit_.applied_to(link_.rate() * grant_.bulk_share()); }
+  Duration link_time() const { return link_.busy_time() + limited_time_; }
+  // At which faults are served.
+  Rate link_rate() const { return link_.capacity().rate(); }
+  uint64_t bulk_blocks() const;
+  Duration round_trip() const { return round_trip_.bare(); }
+
+ private:
+  uint64_t window() const;
+
+  const MigrationId id_;
+  LinkScheduler& link_;
+  RoundTrip round_trip_;
+  wire::Grant grant_;
+  Pacer granted_;
+  Instant faults_until_;
+  Instant due_until_;
+  RateLimit limit_;
+  Duration limited_time_{};
+};
+
+}  // namespace pageferry

@@ -1,0 +1,164 @@
+#include "core/link/flow.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace pageferry {
+namespace {
+
+constexpr Rate kNominal = Rate::gbit(25);
+constexpr uint64_t kBound = 512 * kKiB;
+constexpr Duration kRoundTrip = 400us;
+
+// One migration that always has bulk to send, on a link with one queue.
+class FlowTest : public testing::Test {
+ protected:
+  struct Figures {
+    double gbit = 0;
+    uint64_t most_queued = 0;
+  };
+
+  FlowTest() { flow_.handle_greeting(kRoundTrip); }
+
+  Figures run(Duration length, Priority priority = Priority::kPostcopy) {
+    uint64_t sent = 0, most = 0;
+    LaneId lane = LaneId::of(channel_of(priority), 0);
+    for (Instant end = now_ + length; now_ < end; now_ += 2us) {
+      for (; !acks_.empty() && acks_.front().due <= now_; acks_.pop_front())
+        flow_.handle_ack(acks_.front().slot, acks_.front().in_hosts, now_);
+      if (!acks_.empty() && now_ > acks_.front().overdue) continue;  // As a Crew would.
+      uint64_t bytes =
+          priority == Priority::kUrgent ? kChunkBytes : flow_.bulk_blocks() * kBlockBytes;
+      std::expected<Slot, Wait> slot = flow_.bid(lane, priority, bytes, false, now_);
+      if (!slot) continue;
+      Instant starts = std::max(now_, idle_at_);
+      idle_at_ = starts + rate_.time_for(bytes);
+      Duration in_hosts = idle_at_ - starts + unread_for_;
+      acks_.push_back(
+          {starts + others_ + kRoundTrip + in_hosts, in_hosts, *slot, flow_.overdue(*slot)});
+      sent += bytes;
+      most = std::max(most, rate_.bytes_in(idle_at_ - now_));
+    }
+    flow_.withdraw(lane);
+    return {Rate{sent / to_seconds(length)}.as_gbit(), most};
+  }
+
+  void expect_fills(double gbit) {
+    Figures figures = run(200ms);
+    EXPECT_NEAR(figures.gbit, 0.95 * gbit, 0.06 * gbit);
+    EXPECT_LE(figures.most_queued, kBound);
+  }
+
+  Rate rate_ = kNominal;
+  Duration others_{};  // Their queue.
+  Duration unread_for_{};
+  Instant now_{1h};
+  Instant idle_at_;
+  LinkScheduler link_{kNominal, kBound, 0.4};
+  Flow flow_{{1}, link_};
+
+ private:
+  struct Ack {
+    Instant due;
+    Duration in_hosts;
+    Slot slot;
+    Instant overdue;
+  };
+
+  std::deque<Ack> acks_;
+};
+
+TEST_F(FlowTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
+  for (double gbit : {23.0, 9.0, 1.0}) {
+    rate_ = Rate::gbit(gbit);
+    run(150ms);
+    expect_fills(gbit);
+    EXPECT_FALSE(link_.capacity().is_contended());
+  }
+}
+
+TEST_F(FlowTest, FindsTheRateOfAFasterLink) {
+  rate_ = Rate::gbit(60);
+  run(200ms);
+  expect_fills(60);
+}
+
+TEST_F(FlowTest, ComesBackFromAVerySlowLink) {
+  rate_ = Rate::gbit(0.2);
+  run(3s);
+  EXPECT_LT(link_.rate(), Rate::gbit(0.4));
+  rate_ = kNominal;
+  run(500ms);
+  expect_fills(25);
+}
+
+TEST_F(FlowTest, LearnsFromAFaultThatALinkHasRecovered) {
+  rate_ = Rate::gbit(1);
+  run(200ms);
+  rate_ = kNominal;
+  idle_at_ = now_;
+  run(5ms, Priority::kUrgent);
+  EXPECT_GT(link_.rate(), Rate::gbit(15));
+}
+
+TEST_F(FlowTest, DoesNotTakeOneStallForASlowerLink) {
+  run(50ms);
+  idle_at_ += 5ms;
+  EXPECT_LE(run(10ms).most_queued, rate_.bytes_in(5ms) + 3 * kMiB);
+  EXPECT_GT(run(10ms).gbit, 24);
+}
+
+TEST_F(FlowTest, DoesNotTakeALateReaderForASlowerLink) {
+  run(10ms);
+  unread_for_ = 3ms;
+  run(200ms);
+  expect_fills(25);
+}
+
+TEST_F(FlowTest, TakesItsSetShareForAsLongAsOthersKeepTheQueueFull) {
+  run(10ms);
+  others_ = 1ms;
+  run(200ms);
+  EXPECT_TRUE(link_.capacity().is_contended());
+  EXPECT_NEAR(run(3s).gbit, 10, 0.5);
+  EXPECT_TRUE(link_.capacity().is_contended());
+
+  others_ = 0ms;
+  run(1200ms);
+  EXPECT_FALSE(link_.capacity().is_contended());
+  expect_fills(25);
+}
+
+TEST_F(FlowTest, HoldsBulkToItsGrantAndBehindTheFaultsOfOthers) {
+  flow_.handle_grant({now_, wire::Grant::kWhole / 4}, now_);
+  EXPECT_NEAR(run(100ms).gbit, 25.0 / 4, 0.2);
+
+  wire::Grant held{now_, wire::Grant::kWhole / 4, 1, 600us, 2 * kMiB};
+  flow_.handle_grant(held, now_);
+  EXPECT_EQ(run(590us).gbit, 0);
+  // It comes again with every acknowledgement, and an older one may come after it.
+  flow_.handle_grant(held, now_);
+  flow_.handle_grant({now_ - 1s}, now_);
+  EXPECT_NEAR(run(1ms).gbit, 25.0 / 4, 1.5);
+}
+
+TEST_F(FlowTest, WaitsForFaultsThatComeLateAndThenSendsNoFasterThanItsShare) {
+  flow_.handle_grant({now_, wire::Grant::kWhole / 4}, now_);
+  run(10ms);
+  for (int news = 0; news < 10; ++news) {
+    flow_.handle_grant({now_, wire::Grant::kWhole / 4, 1, 0s, 4 * kMiB}, now_);
+    EXPECT_EQ(run(500us).gbit, 0);
+  }
+  EXPECT_LT(run(2ms).gbit, 25.0 / 4);
+}
+
+TEST_F(FlowTest, ACapHoldsBulkAndNotFaults) {
+  flow_.limit().set(Rate::gbit(2));
+  EXPECT_NEAR(run(100ms).gbit, 2, 0.1);
+  EXPECT_GT(run(2ms, Priority::kUrgent).gbit, 24);
+  EXPECT_EQ(run(20ms).gbit, 0) << "the faults are made up for";
+}
+
+}  // namespace
+}  // namespace pageferry

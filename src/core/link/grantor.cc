@@ -1,0 +1,114 @@
+#include "core/link/grantor.h"
+
+#include <algorithm>
+
+namespace pageferry {
+namespace {
+
+// Shares are reviewed when some migration has used its share of this much. So they stand still
+// while faults fill the link.
+constexpr uint64_t kPeriodBytes = 8 * kMiB;
+// An idle migration keeps this weight, and can begin without a round trip.
+constexpr double kLeastWeight = 1.0 / 32;
+// Fewer urgent bytes cannot pile up much bulk, and are not worth a frame to every source.
+constexpr uint64_t kLeastNews = kChunkBytes / 2;
+// Migrations with more than this due divide the link among their faults, or they would overflow
+// its buffer. One page goes at the full rate.
+constexpr uint64_t kStormBytes = 2 * kMiB;
+// Faults that have got nothing for this long no longer hold others back.
+constexpr Duration kStuckAfter = 20ms;
+
+}  // namespace
+
+void Grantor::join(AttemptId id, std::string_view peer, Hooks destination, Instant now) {
+  members_[id] = {std::string(peer), std::move(destination)};
+  issue(now);
+}
+
+void Grantor::leave(AttemptId id, Instant now) {
+  members_.erase(id);
+  issue(now);
+}
+
+void Grantor::handle_fault(AttemptId id, uint64_t page_bytes, Instant now) {
+  if (!is_shared_ || !members_.contains(id)) return;
+  Member& member = members_[id];
+  if (member.destination.waiting_pages() <= 1 && member.page_bytes > 0) {
+    member.need +=
+        (std::min(1.0, 1.0 * member.received_bytes / member.page_bytes) - member.need) / 8;
+    member.page_bytes = member.largest_page = member.received_bytes = member.due_bytes = 0;
+  }
+  member.page_bytes += page_bytes;
+  member.largest_page = std::max(member.largest_page, page_bytes);
+  handle_urgent(member, now);
+}
+
+void Grantor::handle_data(AttemptId id, Channel channel, uint64_t bytes, Instant now) {
+  if (!is_shared_ || !members_.contains(id)) return;
+  Member& member = members_[id];
+  if (channel == Channel::kUrgent) member.received_bytes += bytes;
+  if (channel == Channel::kUrgent && bytes > 0) return handle_urgent(member, now);
+  if (member.due_bytes > 0 && member.destination.waiting_pages() == 0) handle_urgent(member, now);
+  member.bulk_bytes += bytes;
+  if (member.bulk_bytes < kPeriodBytes * member.weight / total_weight()) return;
+  end_period();
+  issue(now);
+}
+
+// A page that only has to be patched needs few of its bytes. Too high a guess leaves the link idle,
+// but too low a one puts bulk ahead of a fault, so it errs on the high side.
+void Grantor::handle_urgent(Member& member, Instant now) {
+  auto guess = static_cast<uint64_t>(std::min(1.0, 2 * member.need) * member.page_bytes);
+  uint64_t due = guess - std::min(guess, member.received_bytes);
+  // Asking takes the Destination's lock, which a storm of loans has no time for.
+  if (due > 0) due = std::min(due, member.destination.waiting_pages() * member.largest_page);
+  uint64_t before = std::exchange(member.due_bytes, due);
+  if (due > before) faults_until_ = std::max(faults_until_, now) + link_.time_for(due - before);
+  member.stuck_at = now + kStuckAfter;
+  untold_bytes_ += std::max(due, before) - std::min(due, before);
+  if (untold_bytes_ >= kLeastNews) issue(now);
+}
+
+// Those that keep up with their shares soon have equal ones. The others slowly give up what they
+// do not use, so that one with short pauses between its passes loses little.
+void Grantor::end_period() {
+  double total = total_weight();
+  for (auto& [id, member] : members_) {
+    bool keeps_up =
+        std::exchange(member.bulk_bytes, 0) >= 0.7 * kPeriodBytes * member.weight / total;
+    member.weight = std::clamp(member.weight * (keeps_up ? 1.5 : 0.8), kLeastWeight, 1.0);
+  }
+}
+
+void Grantor::issue(Instant now) {
+  uint64_t due_bytes = 0;
+  uint32_t storms = 0;
+  auto is_storming = [&](const Member& m) { return now < m.stuck_at && m.due_bytes > kStormBytes; };
+  is_shared_ = false;
+  for (const auto& [id, member] : members_) {
+    if (now < member.stuck_at) due_bytes += member.due_bytes;
+    storms += is_storming(member) ? 1 : 0;
+    is_shared_ |= member.peer != members_.begin()->second.peer;
+  }
+  faults_until_ = std::clamp(faults_until_, now, now + link_.time_for(due_bytes));
+  untold_bytes_ = 0;
+  issued_ = std::max(now, issued_ + 1ns);
+  double total = total_weight();
+  for (const auto& [id, member] : members_) {
+    // One host's own scheduler does better than any grant.
+    wire::Grant grant{.issued = issued_};
+    if (is_shared_) {
+      grant = {issued_, static_cast<uint32_t>(wire::Grant::kWhole * member.weight / total),
+               is_storming(member) ? storms : 1, faults_until_ - now, due_bytes};
+    }
+    member.destination.tell(grant);
+  }
+}
+
+double Grantor::total_weight() const {
+  double total = 0;
+  for (const auto& [id, member] : members_) total += member.weight;
+  return total;
+}
+
+}  // namespace pageferry

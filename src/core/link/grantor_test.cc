@@ -1,0 +1,94 @@
+#include "core/link/grantor.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace pageferry {
+namespace {
+
+constexpr Rate kLink = Rate::gbit(25);
+constexpr uint64_t kPage = 2 * kMiB;
+
+class GrantorTest : public testing::Test {
+ protected:
+  void join(size_t vm, std::string_view peer) {
+    grantor_.join({vm}, peer,
+                  {[this, vm] { return waiting_[vm]; },
+                   [this, vm](const wire::Grant& grant) { grants_[vm] = grant; }},
+                  now_);
+  }
+  void join_three() {
+    for (size_t vm = 0; vm < 3; ++vm) join(vm, std::to_string(vm));
+  }
+  void fault(size_t vm) {
+    ++waiting_[vm];
+    grantor_.handle_fault({vm}, kPage, now_);
+  }
+  void receive(size_t vm, Channel channel, uint64_t bytes) {
+    now_ += kLink.time_for(bytes);
+    grantor_.handle_data({vm}, channel, bytes, now_);
+  }
+  // Each sends what it is granted, or this share of the link if that is less.
+  void send_bulk(std::array<double, 3> most) {
+    for (int step = 0; step < 1000; ++step) {
+      for (size_t vm = 0; vm < 3; ++vm)
+        receive(vm, Channel::kBulk, kChunkBytes * std::min(most[vm], grants_[vm].bulk_share()));
+      ASSERT_LE(grants_[0].bulk_share() + grants_[1].bulk_share() + grants_[2].bulk_share(), 1);
+    }
+  }
+
+  Instant now_{1h};
+  std::array<size_t, 3> waiting_{};
+  std::array<wire::Grant, 3> grants_;
+  Grantor grantor_{kLink};
+};
+
+TEST_F(GrantorTest, LeavesTheLinkToOneHostsOwnScheduler) {
+  join(0, "a");
+  join(1, "a");
+  fault(0);
+  EXPECT_FALSE(grants_[1].is_shared());
+  join(2, "b");
+  EXPECT_TRUE(grants_[1].is_shared());
+  grantor_.leave({2}, now_);
+  EXPECT_FALSE(grants_[1].is_shared());
+}
+
+TEST_F(GrantorTest, GivesOthersWhatOneDoesNotUseAndGivesItBack) {
+  join_three();
+  send_bulk({1, 0.05, 0});
+  EXPECT_GT(grants_[0].bulk_share(), 0.8);
+  EXPECT_GT(grants_[1].bulk_share(), 0.045);
+  EXPECT_GT(grants_[2].bulk_share(), 0.02) << "it can begin without asking";
+  send_bulk({1, 1, 1});
+  for (const wire::Grant& grant : grants_) EXPECT_NEAR(grant.bulk_share(), 1.0 / 3, 0.01);
+}
+
+TEST_F(GrantorTest, HoldsAllBulkForAFaultUntilItIsServed) {
+  join_three();
+  fault(0);
+  EXPECT_EQ(grants_[1].hold, kLink.time_for(kPage));
+  EXPECT_EQ(grants_[1].due_bytes, kPage);
+  // The page only had to be patched.
+  waiting_[0] = 0;
+  receive(0, Channel::kUrgent, kBlockBytes);
+  EXPECT_EQ(grants_[1].hold, 0s);
+}
+
+TEST_F(GrantorTest, StormsDivideTheLinkAndSharesOutlastThem) {
+  join_three();
+  for (int faults = 0; faults < 50; ++faults) {
+    fault(0);
+    fault(1);
+  }
+  fault(2);
+  EXPECT_EQ(grants_[0].storms, 2);
+  EXPECT_EQ(grants_[2].storms, 1);
+  for (int frames = 0; frames < 400; ++frames) receive(0, Channel::kUrgent, kChunkBytes);
+  EXPECT_NEAR(grants_[2].bulk_share(), 1.0 / 3, 0.01);
+  EXPECT_EQ(grants_[2].due_bytes, 0) << "faults that get nothing hold nobody back for long";
+}
+
+}  // namespace
+}  // namespace pageferry

@@ -1,0 +1,54 @@
+#include "core/link/round_trip.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pageferry {
+namespace {
+
+// The first bytes of a large frame leave only once this many are encrypted, which takes a moment.
+constexpr uint64_t kLargeFrameBytes = 64 * kKiB;
+constexpr Duration kLongestStart = 60us;
+// For threads to wake at both ends.
+constexpr Duration kGrace = 500us;
+
+}  // namespace
+
+bool RoundTrip::has_bare_sample(uint64_t bytes, Instant now) const {
+  return is_measured_ && now < sample_expires_ &&
+         largest_alone_ >= (bytes < kLargeFrameBytes ? 1 : kLargeFrameBytes);
+}
+
+// The first sample may have met the queue of others, which shrinks once we have taken a share. So
+// it is taken again, ever more rarely.
+void RoundTrip::handle_sent_alone(uint64_t bytes, Instant now) {
+  largest_alone_ = std::max(largest_alone_, bytes);
+  if (now >= sample_expires_) sample_expires_ = now + std::exchange(sample_life_, 4 * sample_life_);
+}
+
+Duration RoundTrip::measure_queue(uint64_t bytes, Duration on_path) {
+  is_measured_ = true;
+  bare_ = std::min(bare_, on_path);
+  if (bytes < kLargeFrameBytes) return on_path - bare_;
+  bare_for_large_ = std::min({bare_for_large_, on_path, bare_ + kLongestStart});
+  return on_path - bare_for_large_;
+}
+
+void RoundTrip::handle_ack(Duration after) {
+  Duration lateness = std::clamp<Duration>(after - bare(), 0s, kLongest);
+  high_lateness_ += (lateness - high_lateness_) / (lateness > high_lateness_ ? 4 : 32);
+}
+
+void RoundTrip::handle_bulk_ack(Duration after) {
+  Duration lateness = std::clamp<Duration>(after - bare(), 0s, kLongest);
+  Duration step = usual() / 256;
+  usual_lateness_ += std::clamp(lateness - usual_lateness_, -step, 2 * step);
+}
+
+// The frames of other lanes may be mixed in with it.
+Duration RoundTrip::timeout(Rate rate) const {
+  return 2 * std::min(bare_, kLongest) + kGrace + 3 * high_lateness_ +
+         rate.time_for(2 * kChunkBytes);
+}
+
+}  // namespace pageferry
