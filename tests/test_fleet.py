@@ -63,6 +63,18 @@ def test_a_rollout_reboots_each_host_empty_though_its_planner_is_paused(rig):
     assert not mistakes(machines.values(), ["db.1", "db.2", "web"], 1, 1)
 
 
+@pytest.mark.parametrize("order", [["drain", "a"], ["rollout", "start"]], ids=["drain", "rollout"])
+def test_a_cap_on_postcopy_reaches_each_move(rig, order):
+    plane, machines = start_fleet(rig, {"a": ["db"], "b": ["web"]})
+    plane.ask(*order, "--detach", "--max-postcopy", "90s", "--no-throttle")
+
+    def moves():
+        return [m for it in machines.values() for m in it.host.migrations() if m.role == "source"]
+
+    cap = wait_until(moves, "a move")[0].postcopy_cap
+    assert (cap.max_postcopy_s, cap.no_throttle) == (90, True)
+
+
 def test_etcd_is_corrected_before_anything_is_granted_when_it_is_empty_or_old(rig):
     plane, machines = start_fleet(rig, {"a": [], "b": [], "c": []})
     (etcd,), snapshot = plane.etcd, rig.directory / "snapshot"

@@ -139,6 +139,36 @@ def test_the_dirty_rate_shows_while_precopy_lasts(rig, a, b):
     assert after['pageferry_migrations_total{result="cancelled",role="source"}'] == 1
 
 
+def test_the_forecast_a_throttle_deltas_and_missed_writes_are_counted(rig, a, b):
+    a.stop()
+    a.config["migration.max_blackout"] = "0ms"  # So no pass meets a cap of 0.
+    a.start()
+    rows = dict(vcpus=1, record="64B", write_fraction=1, ops_per_s=2000, range=[0, 0.5])
+    vm = rig.vm(spec("16MiB", "4KiB", [rows], dirty_log=True))
+    leaving = vm.boot(a)
+    vm.expect(b)
+
+    def total(name):
+        return sum(v for series, v in scrape(a.endpoint.address).items() if series.startswith(name))
+
+    a.migrate(vm.name, b, cap=dict(max_postcopy_s=0, deadline_s=3600))
+    wait_until(lambda: total("pageferry_throttled_seconds_total"), "a throttle")
+    wait_until(lambda: total("pageferry_migration_throttled") == 1, "its gauge")
+    assert total("pageferry_migration_postcopy_forecast_seconds") > 0
+    wait_until(lambda: total("pageferry_delta_saved_bytes_total"), "deltas")
+    assert "saved" in a.cli("status", vm.name).stdout
+    a.cli("report", vm.name, "-o", page := rig.directory / "report.html")
+    assert "Deltas saved" in page.read_text()
+    a.cancel(vm.name), a.wait(vm.name), vm.guests[1].process.wait()
+
+    vm.expect(b)
+    a.migrate(vm.name, b, ENDLESS, verify=True)
+    a.wait(vm.name, lambda migration: migration.passes > 1)
+    leaving.ask("miss", offset=12 << 20, admit="never")
+    a.switch_over(vm.name), a.wait(vm.name)
+    wait_until(lambda: total("pageferry_missed_blocks_total") == 1, "the missed block")
+
+
 def test_strangers_hold_up_neither_scrapes_nor_migrations(rig, a, b):
     address = (a.endpoint.address, AGENT_PORT)
     with socket.create_connection(address), socket.create_connection(address) as endless:
