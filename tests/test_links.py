@@ -12,7 +12,7 @@ from support import assert_moved, spec
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, CleanBitmap, Lane, Status
 
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
-LANES = {"urgent": 8, "bulk": 6, "all": 14}  # The defaults.
+LANES = {"urgent": 8, "bulk": 8, "all": 16}  # The defaults.
 GARBAGE = b"\xa5" * CHUNK
 # It writes all over the lower half of its memory, and leaves the rest alone.
 LOWER_HALF = dict(vcpus=1, range=[0, 0.5], pattern="sequential", record="64KiB", write_fraction=1)

@@ -186,7 +186,7 @@ class Contest {
   const Way& way_;
   const Snapshots& snapshots_;
   const FingerprintKey key_ = draw_random<FingerprintKey>();
-  TagStore tags_{snapshots_.blocks, /*keeps=*/true};
+  TagStore tags_{snapshots_.blocks, snapshots_.blocks};
   Differ differ_{key_, way_.patches ? &tags_ : nullptr};
   const Patcher patcher_{key_};
   Score score_;

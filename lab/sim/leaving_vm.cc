@@ -66,7 +66,7 @@ class Reader final : public driver::BatchReader {
   };
 
   PatchPlan plan_patch(const Piece& piece, unsigned index, Content content) const {
-    bool keeps_tags = migration_.world().plan.settings.keeps_tags(vmm_.guest().layout().bytes());
+    bool keeps_tags = piece.chunk < migration_.world().plan.settings.kept_tags_limit();
     if ((piece.comparable >> index & 1) == 0 || !(keeps_tags || piece.answered)) return {};
     auto held = static_cast<Content>(migration_.ledger().fingerprints(piece.chunk)[index][0]);
     uint64_t block = piece.chunk.value * kChunkBlocks + index;

@@ -219,7 +219,7 @@ void add_orphaned_handover(Dice dice, Plan& plan) {
 
 void add_patches(Dice dice, Plan& plan) {
   for (VmPlan& vm : plan.vms) vm.patch_share = dice.pick({0.0, 0.5, 1.0});
-  if (dice.one_in(2)) plan.settings.tag_memory = 0;
+  if (dice.one_in(2)) plan.settings.tag_memory = dice.pick({0 * kKiB, 16 * kKiB});
 }
 
 // Dirty logs and holes for some VMs, and the mishaps that come with a real kernel and VMM.

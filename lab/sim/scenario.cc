@@ -40,7 +40,7 @@ Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uin
             .rate = Rate::gbit(link.value("gbit", 25.0)),
             .delay = from_seconds(link.value("delay_us", 200.0) / 1e6),
             .urgent_lanes = 8,
-            .bulk_lanes = 6,
+            .bulk_lanes = 8,
             .costs = Costs()};
   if (link.contains("packets")) {
     const Json& packets = link["packets"];

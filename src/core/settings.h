@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fingerprint.h"
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace pageferry {
@@ -28,11 +29,8 @@ struct Settings {
 
   Rate comparing{24e9};  // Of the whole hash pool, for forecasts.
 
-  // Whether the source of such a VM keeps the tags of all that it sends, or asks for those it
-  // needs.
-  bool keeps_tags(uint64_t vm_bytes) const {
-    return vm_bytes / kBlockBytes * sizeof(Tags) <= tag_memory;
-  }
+  // The source keeps the tags of what it sends of the chunks before this, and asks for the others'.
+  ChunkIndex kept_tags_limit() const { return {tag_memory / (kChunkBlocks * sizeof(Tags))}; }
   Duration heartbeat() const { return silence / 5; }
   // A wait this long is reported. It comes before any timeout, whose reason has to name the wait.
   Duration notable_wait() const { return std::min({silence, peer_timeout, pause_timeout}); }

@@ -51,7 +51,7 @@ struct Config {
     uint64_t bulk_ahead = 512 * kKiB;
     // Connections for each migration, from 1 to 8.
     unsigned urgent_lanes = 8;
-    unsigned bulk_lanes = 6;
+    unsigned bulk_lanes = 8;
     // A silent lane is noticed within this time.
     Duration silence = 250ms;
 
@@ -70,7 +70,7 @@ struct Config {
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 30ms;
     Duration long_first_pass = 1s;
-    // A VM's tags are kept if they take no more than this, and otherwise asked for.
+    // For each leaving VM's tags. Those that do not fit are asked for.
     uint64_t tag_memory = Settings().tag_memory;
     // Before the handover, a migration fails when the other host is out of reach for this long.
     Duration peer_timeout = 15s;

@@ -19,7 +19,7 @@ TEST(Config, ReadsValuesAndKeepsDefaults) {
     [link]
     rate = "9Gbit"
     silence = "1s"
-    bulk_lanes = 8
+    bulk_lanes = 7
     [threads]
     cpus = "0-2,8"
     realtime = false)"))
@@ -29,7 +29,7 @@ TEST(Config, ReadsValuesAndKeepsDefaults) {
   EXPECT_THAT(config.launcher.command, ElementsAre("vmm", "--incoming"));
   EXPECT_EQ(config.link.rate, Rate::gbit(9));
   EXPECT_EQ(config.link.silence, 1s);
-  EXPECT_EQ(config.link.bulk_lanes, 8);
+  EXPECT_EQ(config.link.bulk_lanes, 7);
   EXPECT_THAT(config.threads.cpus, ElementsAre(0, 1, 2, 8));
   EXPECT_FALSE(config.threads.realtime);
   EXPECT_EQ(config.link.urgent_port, 7420);

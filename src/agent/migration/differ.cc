@@ -38,15 +38,22 @@ Changes Differ::diff(const Piece& piece, const std::byte* chunk,
     unsigned index = std::countr_zero(left);
     const std::byte* block = chunk + index * kBlockBytes;
     const std::byte* next = ++reached_ < coming_.size() ? coming_[reached_] : block;
-    std::optional<Fingerprint> fingerprint;
-    if (has(piece.to_compare(), index)) fingerprint = hash_(block, next);
-    // If the guest is writing the block right now, the next scan says so.
-    if (fingerprint == fingerprints[index]) continue;
+    bool comparable = has(piece.to_compare(), index);
+    // If the guest is writing the block right now, the next scan says so. A block that is likely to
+    // have changed is copied at once, since it would otherwise be hashed twice.
+    bool looks_first = comparable && !piece.final && !latest_had_changed_;
+    if (looks_first && hash_(block, next) == fingerprints[index]) continue;
     if (!piece.final) {
       PF_CHECK(used_ < kChunkBlocks);
       block = static_cast<std::byte*>(std::memcpy(space().data(), block, kBlockBytes));
+    }
+    std::optional<Fingerprint> fingerprint;
+    if (comparable || !piece.final) fingerprint = hash_(block, next);
+    latest_had_changed_ = !comparable || fingerprint != fingerprints[index];
+    if (!latest_had_changed_) continue;
+    if (!piece.final) {
       ++used_;
-      fingerprint = fingerprints[index] = hash_(block, next);
+      fingerprints[index] = *fingerprint;
     }
     note(piece, index, block, fingerprint, changes);
   }
@@ -83,10 +90,10 @@ void Differ::note(const Piece& piece, unsigned index, const std::byte* block,
 // A block without a fingerprint may hold anything at the destination.
 wire::Recipe Differ::choose_recipe(const Piece& piece, unsigned index, const std::byte* block) {
   if (tags_ == nullptr) return {};
-  bool is_known = has(piece.comparable, index) && (tags_->keeps() || piece.answered);
-  bool stores = tags_->keeps() && !piece.final;
-  if (!is_known && !stores) return {};
   uint64_t number = block_number(piece.chunk, index);
+  bool is_known = has(piece.comparable, index) && (tags_->keeps(number) || piece.answered);
+  bool stores = tags_->keeps(number) && !piece.final;
+  if (!is_known && !stores) return {};
   Tags tags = tags_of(block, number);
   wire::Recipe recipe =
       is_known ? matcher_.match(tags_->load(number), tags, block, number) : wire::Recipe();

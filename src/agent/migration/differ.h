@@ -59,7 +59,8 @@ class Differ {
   const std::unique_ptr<Buffer> patch_space_ = std::make_unique_for_overwrite<Buffer>();
   FixedVector<const std::byte*, kChunkBlocks> coming_;  // The blocks that were prefetched,
   size_t reached_ = 0;                                  // and how many diff() has come to.
-  size_t used_ = 0;                                     // Blocks of the copy.
+  bool latest_had_changed_ = false;
+  size_t used_ = 0;  // Blocks of the copy.
   FixedVector<Changed, kChunkBlocks> data_;
   size_t given_ = 0;
   std::span<const std::byte> patches_;

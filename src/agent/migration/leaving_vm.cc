@@ -177,7 +177,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
  private:
   const FingerprintKey key_ = file_.ledger().record().key;
   TagStore tags_{file_.layout().chunk_limit().value * kChunkBlocks,
-                 host_.driver.options.settings.keeps_tags(file_.layout().bytes())};
+                 host_.driver.options.settings.kept_tags_limit().value* kChunkBlocks};
   const Comparer comparer_{file_.ledger()};
 };
 

@@ -150,19 +150,23 @@ wire::Recipe Matcher::match(const Tags& held, const Tags& wanted, const std::byt
   return recipe;
 }
 
-TagStore::TagStore(uint64_t vm_blocks, bool keeps) : keeps_(keeps) {
+TagStore::TagStore(uint64_t vm_blocks, uint64_t kept_blocks) {
   // Some thousands of answers wait at a time, and seldom meet in a slot. It is prime, for the sake
   // of guests that write at a stride.
   constexpr uint64_t kSlotsForAnswers = 262'139;
-  uint64_t slots = keeps ? vm_blocks : std::min(vm_blocks, kSlotsForAnswers);
+  kept_blocks = std::min(kept_blocks, vm_blocks);
+  uint64_t slots = kept_blocks + std::min(vm_blocks - kept_blocks + 1, kSlotsForAnswers);
   void* memory = ::mmap(nullptr, slots * sizeof(Slot), PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PF_CHECK(memory != MAP_FAILED);
+  if (memory == MAP_FAILED) return;
+  kept_ = kept_blocks;
   ::madvise(memory, slots * sizeof(Slot), MADV_HUGEPAGE);
   slots_ = {static_cast<Slot*>(memory), slots};
 }
 
-TagStore::~TagStore() { ::munmap(slots_.data(), slots_.size_bytes()); }
+TagStore::~TagStore() {
+  if (slots_.data() != &spare_) ::munmap(slots_.data(), slots_.size_bytes());
+}
 
 Tags TagStore::load(uint64_t number) const {
   Slot& shared = slot(number);

@@ -35,17 +35,17 @@ class Matcher {
   unsigned to_skip_ = 0;
 };
 
-// Tags of what the destination holds. Blocks share its slots, and threads need no lock, since tags
+// Tags of what the destination holds. Threads need no lock, since tags
 // that are stale, torn or another block's cost no more than the block's bytes.
 class TagStore {
  public:
-  // One that `keeps` has a slot for each of the VM's blocks, and is given the tags of all that is
-  // sent. Any other holds only the destination's latest answers. It takes memory as it is filled.
-  TagStore(uint64_t vm_blocks, bool keeps);
+  // The first `kept_blocks` have a slot each, and the others share a few for the destination's
+  // latest answers. It takes memory as it is filled, and remembers nothing if there is none.
+  TagStore(uint64_t vm_blocks, uint64_t kept_blocks);
   TagStore(const TagStore&) = delete;
   ~TagStore();
 
-  bool keeps() const { return keeps_; }
+  bool keeps(uint64_t number) const { return number < kept_; }
   Tags load(uint64_t number) const;
   void store(uint64_t number, const Tags& tags);
   void prefetch(uint64_t number) const { __builtin_prefetch(&slot(number)); }
@@ -53,10 +53,13 @@ class TagStore {
  private:
   using Slot = std::array<uint64_t, sizeof(Tags) / sizeof(uint64_t)>;
 
-  Slot& slot(uint64_t number) const { return slots_[number % slots_.size()]; }
+  Slot& slot(uint64_t number) const {
+    return slots_[keeps(number) ? number : kept_ + number % (slots_.size() - kept_)];
+  }
 
-  const bool keeps_;
-  std::span<Slot> slots_;
+  uint64_t kept_ = 0;
+  Slot spare_{};
+  std::span<Slot> slots_{&spare_, 1};
 };
 
 }  // namespace pageferry

@@ -23,8 +23,7 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       link_(link),
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
-      sender_(ledger.record().id, table_, link, wakeups_,
-              settings.keeps_tags(ledger.layout().bytes())),
+      sender_(ledger.record().id, table_, link, wakeups_, settings.kept_tags_limit()),
       passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
       cap_(ledger.record().cap, ledger.record().started, settings.max_blackout) {
   ledger_.update([](Record& record) { ++record.epoch; });

@@ -42,14 +42,14 @@ uint64_t link_bytes(const SourceStep& step) {
 }  // namespace
 
 Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups,
-               bool keeps_tags)
+               ChunkIndex kept_tags_limit)
     : table_(table),
       flow_(id, link),
       wakeups_(wakeups),
       fault_scheduler_(table),
       bulk_order_(table, fault_scheduler_),
       crew_(lanes_, wakeups),
-      keeps_tags_(keeps_tags) {
+      tag_queues_{TagQueue(kept_tags_limit), TagQueue(kept_tags_limit)} {
   for (LaneLoad& lane : lanes_) lane.flights.reserve(kMaxFlights);
 }
 
@@ -316,14 +316,16 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
 // asked for would take over two round trips to send whole.
 std::optional<wire::TagRequest> Sender::ask_for_tags(const InFlight& taken, Instant now) {
   const auto* batch = std::get_if<Batch>(&taken.payload);
-  if (keeps_tags_ || batch == nullptr) return {};
+  if (batch == nullptr) return {};
+  TagQueue& asking = tag_queue(channel_of(taken.priority));
+  if (!asking.lacks_tags(*batch)) return {};
   Duration patience = kTagPatience + 2 * std::min(round_trip(), RoundTrip::kLongest);
   if (taken.priority == Priority::kUrgent) {
     if (flow_.link_rate().time_for(fault_scheduler_.open_bytes()) <= 2 * round_trip()) return {};
   } else {
     patience *= kBulkPatienceFactor;
   }
-  return tag_queue(channel_of(taken.priority)).ask(*batch, ++tag_requests_, now + patience);
+  return asking.ask(*batch, ++tag_requests_, now + patience);
 }
 
 Batch Sender::take_for_lane(Channel channel) {

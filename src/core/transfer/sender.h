@@ -25,12 +25,12 @@ using SourceStep = std::variant<Wait, HangUp, Batch, ChunkFrames, wire::Frame>;
 // A lane takes a batch of pieces, examines it, bids for the link, sends it, and takes the next.
 // Until it is acknowledged the batch is in flight. It goes back into the block table if its lane
 // goes down, or if a vCPU waits for it while it is held up. Where few blocks have changed,
-// pieces go through the host's hash pool first, which leaves the lanes only those blocks. Unless
-// the source keeps tags, a batch also waits for the destination's before it is examined.
+// pieces go through the host's hash pool first, which leaves the lanes only those blocks. Where
+// the source keeps no tags, a batch also waits for the destination's before it is examined.
 class Sender {
  public:
   Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& wakeups,
-         bool keeps_tags = true);
+         ChunkIndex kept_tags_limit = {UINT64_MAX});
   Sender(const Sender&) = delete;
   ~Sender();
 
@@ -115,7 +115,6 @@ class Sender {
   Crew crew_;
   std::array<CompareQueue, 2> queues_{CompareQueue(Channel::kUrgent), CompareQueue(Channel::kBulk)};
   std::array<bool, 2> pool_is_woken_{};  // By channel.
-  const bool keeps_tags_;
   std::array<TagQueue, 2> tag_queues_;
   uint64_t tag_requests_ = 0;
   bool stopped_ = false;

@@ -10,21 +10,27 @@ constexpr unsigned kLongestBackoff = 127;
 
 }  // namespace
 
+BlockMask TagQueue::untagged(const Piece& piece) const {
+  return piece.asked || piece.chunk < kept_limit_ ? 0 : piece.comparable & piece.doubtful();
+}
+
+bool TagQueue::lacks_tags(const Batch& batch) const {
+  return std::ranges::any_of(batch, [&](const Piece& piece) { return untagged(piece) != 0; });
+}
+
 std::optional<wire::TagRequest> TagQueue::ask(const Batch& batch, uint64_t serial,
                                               Instant deadline) {
-  if (batch[0].asked || !has_room()) return {};
-  wire::TagRequest request{serial};
-  for (const Piece& piece : batch) {
-    if (BlockMask blocks = piece.comparable & piece.doubtful(); blocks != 0)
-      request.chunks.push_back({piece.chunk, blocks});
-  }
-  if (request.chunks.empty()) return {};
+  if (!has_room() || !lacks_tags(batch)) return {};
   if (to_skip_ > 0) {
     --to_skip_;
     return {};
   }
   to_skip_ = backoff_;
 
+  wire::TagRequest request{serial};
+  for (const Piece& piece : batch) {
+    if (untagged(piece) != 0) request.chunks.push_back({piece.chunk, untagged(piece)});
+  }
   unsigned slot = std::countr_one(used_slots_);
   used_slots_ |= uint64_t{1} << slot;
   batches_[slot] = batch;

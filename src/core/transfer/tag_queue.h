@@ -11,8 +11,12 @@ namespace pageferry {
 // that they can go as patches. Many wait at once, which hides the round trip.
 class TagQueue {
  public:
-  TagQueue() { entries_.reserve(kMostBatches); }
+  // The source has the tags of the chunks before `kept_limit`.
+  explicit TagQueue(ChunkIndex kept_limit = {}) : kept_limit_(kept_limit) {
+    entries_.reserve(kMostBatches);
+  }
 
+  bool lacks_tags(const Batch& batch) const;
   bool has_room() const { return entries_.size() < kMostBatches; }
   // Keeps the batch until it is answered or it is `deadline`, unless asking seems not worth it.
   std::optional<wire::TagRequest> ask(const Batch& batch, uint64_t serial, Instant deadline);
@@ -44,9 +48,11 @@ class TagQueue {
     unsigned slot;
   };
 
+  BlockMask untagged(const Piece& piece) const;
   void make_ready(Entry& entry);
   void forget(const Entry& entry);
 
+  const ChunkIndex kept_limit_;
   std::vector<Entry> entries_;  // Oldest first.
   std::vector<Batch> batches_{kMostBatches};
   uint64_t used_slots_ = 0;
