@@ -98,8 +98,8 @@ def test_a_limit_too_low_for_the_ring_gives_way_to_slowing_all_vcpus(rig, qemu, 
     guest.boot(shuttle.source, *monitor_options(qmp := rig.directory / "own-monitor"))
     guest.run()
     # No pass that finds anything meets the cap, since it takes a round trip.
-    link = site.link(shuttle.destination, gbit=0.1, delay_us=150_000)
-    shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.1, deadline_s=3600))
+    link = site.link(shuttle.destination, gbit=0.1, delay_us=40_000)
+    shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.05, deadline_s=3600))
     shuttle.source.wait(guest.name, lambda migration: migration.throttle.cpu_percent)
     assert limits_of(Monitor(qmp)) == []
     shuttle.source.cancel(guest.name)
