@@ -179,8 +179,8 @@ def send_and_wait(host, migration, lane, part_of_a_chunk):
 @pytest.mark.parametrize("page_size", ["4KiB", "2MiB"])
 @pytest.mark.parametrize("bulk", ["down", "stuck"])
 def test_faults_are_served_without_bulk_though_a_chunk_is_stuck_halfway(rig, bulk, page_size):
-    # No lane is ever given up for its silence, so none of this rests on that.
-    a, b = (rig.host(name, {"link.silence": "1min"}) for name in "ab")
+    # No lane is ever given up for its silence, so none of this rests on that. Lane 15 is left free.
+    a, b = (rig.host(name, {"link.silence": "1min", "link.bulk_lanes": 6}) for name in "ab")
     with Staged(rig, a, b, spec("16MiB", page_size, [LOWER_HALF]), passes=0) as move:
         relay = move.reach("resume").relay
         stuck = Lane.dial(b, a.config, wire.hello_for(move.vm, b.status(move.id), lane=15))

@@ -126,7 +126,9 @@ Result<> Destination::admit(LaneId lane, const wire::TagRequest& request) {
   auto exists = [&](wire::ChunkBlocks c) { return ledger_.layout().contains(c.chunk, c.blocks); };
   if (stage() == kPreparing || !std::ranges::all_of(request.chunks, exists))
     return fail("a request for tags is out of place or out of range");
-  if (!has_ended(stage())) reading_.add(lane);
+  // What the guest writes here is none of the source's business.
+  auto is_final = [&](wire::ChunkBlocks c) { return (ledger_.settled()[c.chunk] & c.blocks) != 0; };
+  if (!has_ended(stage()) && std::ranges::none_of(request.chunks, is_final)) reading_.add(lane);
   return {};
 }
 
