@@ -30,6 +30,7 @@ def the_profile_of_a_domain_has_the_rules_and_compiles(a, b):
 
 
 def removing_the_package_leaves_libvirts_profile_as_it_was(a, b):
+    a.run("virsh destroy demo")  # libvirt would hold the host's shutdown up for it.
     b.run("apt-get purge -y pageferry-libvirt")
     assert not b.run("cat /etc/apparmor.d/local/abstractions/libvirt-qemu")
 

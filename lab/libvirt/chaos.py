@@ -83,7 +83,8 @@ def _shuttle(domain, hosts, referee, troubles, moves, tally):
             if is_calm := stays == _MOST_STAYS:
                 trouble = trouble._replace(phase="start", fault=NO_FAULT, length_s=0)
             print(f"{tally['moved']:3}  {trouble}: ", end="", flush=True)
-            verdict = referee.judge(_move(domain, source, destination, referee, trouble))
+            move = _move(domain, source, destination, referee, trouble)
+            verdict = referee.judge(move)
             print(f"{verdict} ({time.monotonic() - began:.1f} s)", flush=True)
             tally.update(verdict.words)
             if not verdict.owner:
@@ -91,7 +92,7 @@ def _shuttle(domain, hosts, referee, troubles, moves, tally):
             if verdict.owner is destination:
                 source, destination, stays = destination, source, 0
             elif is_calm:
-                raise RigError("a move without a fault has failed")
+                raise RigError(f"a move without a fault has failed: {move.said()}")
             else:
                 stays += 1
             client.await_writes()

@@ -51,13 +51,12 @@ class Referee:
         """libvirt's word for the domain on each host that has it, and what is still going on."""
         name, states, afoot = self._domain.name, {}, []
         for host in self._hosts:
-            state = host.state(name) or "shut off"
-            if has_it := not state.startswith("shut off"):
+            if state := host.state(name):
                 states[host] = state
                 with contextlib.suppress(VirshError):
                     if "post-copy failed" not in state and host.job(name)["Job type"]:
                         afoot.append(f"libvirt has a job on {host.name}")
-            if has_it != bool(host.qemu(name)):
+            if bool(state and not state.startswith("shut off")) != bool(host.qemu(name)):
                 afoot.append(f"libvirt is wrong about the QEMU on {host.name}")
             under_way = [m for m in host.agent.migrations() if not m.outcome]
             afoot += [
@@ -97,6 +96,10 @@ class Referee:
     def _intervene(self, move, states):
         """Does what libvirt's manual or docs/libvirt.md asks of an operator."""
         name, source, destination = self._domain.name, move.source, move.destination
+        for host in (host for host, state in states.items() if state.startswith("shut off")):
+            host.kill_libvirtd()
+            host.start_libvirtd()
+            return "after a restart of a libvirtd that still listed it as shut off"
         if len(states) == 2 and "post-copy failed" in str(states.values()):
             Move(
                 self._domain, source, destination, "--postcopy", "--postcopy-resume"
