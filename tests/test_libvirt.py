@@ -194,6 +194,12 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     wrapper = domain.fields["emulator"]
     assert went_natively(domain, beta, alpha, "--xml", domain.changed_xml({wrapper: NATIVE}))
     went_natively(domain, alpha, beta, "--xml", domain.changed_xml({NATIVE: wrapper}))
+
+    # A failure of QEMU's own migration leaves traces in the next stream that it writes.
+    move = Move(domain, beta, alpha, "--compressed", *CRAWL)
+    move.await_progress()
+    alpha.kill_qemu("db1")
+    move.fail()
     moved(domain, beta, alpha).by_pageferry()
     domain.audit()
 

@@ -1,5 +1,6 @@
 #include "vmm/qemu/machine.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -48,7 +49,7 @@ Result<> Machine::hold_discards(bool held) {
 
 Result<> Machine::prepare_stream(Settings::Side side) {
   PF_TRY(settings_.apply(side, managed_));
-  stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC));
+  stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!stream_) return fail_errno("making a file for QEMU's device state");
   PF_TRY(monitor_.execute("getfd", {{"fdname", kStreamName}}, stream_.get()));
   return {};
@@ -119,6 +120,11 @@ Result<> Machine::load(std::span<const char> state) {
   state = state.subspan(sizeof preamble);
   if (::pwrite(stream.get(), state.data(), state.size(), 0) != std::ssize(state)) {
     return fail_errno("writing QEMU's device state");
+  }
+  // After a migration of its own has failed, the source's QEMU 7.2 asks for a ping to be answered.
+  // The answer would be written over the state.
+  if (::fcntl(stream.get(), F_ADD_SEALS, F_SEAL_WRITE) != 0) {
+    return fail_errno("sealing QEMU's device state");
   }
   // QEMU remembers a `cont` that it got while it waited, and would run the VM before the handover.
   PF_TRY(monitor_.execute("stop"));
