@@ -25,11 +25,12 @@ _MOST_STAYS = 3
 _SETTINGS = {"link.rate": f"{_MBIT}Mbit", "migration.peer_timeout": "5s", "log_level": "debug"}
 
 
-def _switch_over_soon(move):
-    with contextlib.suppress(RigError):
-        move.await_progress()
-        time.sleep(0.5)
-        move.source.virsh("migrate-postcopy", move.domain.name)
+def _switch_over_soon(source, name, is_over):
+    """Keeps trying, since the fault may hit this too, and a move can outlive its virsh."""
+    while not is_over.wait(0.02):
+        with contextlib.suppress(VirshError):
+            if source.job(name).get("memory_processed") and not is_over.wait(0.5):
+                return source.virsh("migrate-postcopy", name)
 
 
 def _await_phase(move, referee, phase):
@@ -54,16 +55,20 @@ def _move(domain, source, destination, referee, trouble):
     source.virsh("migrate-setmaxdowntime", domain.name, 1 if trouble.postcopy else _DOWNTIME_MS)
     flags = ["--postcopy"] * trouble.postcopy + ["--p2p"] * trouble.p2p
     move = Move(domain, source, destination, *flags)
-    operator = threading.Thread(target=_switch_over_soon, args=[move])
+    is_over = threading.Event()
+    operator = threading.Thread(target=_switch_over_soon, args=[source, domain.name, is_over])
     if trouble.postcopy:
         operator.start()
-    _await_phase(move, referee, trouble.phase)
-    time.sleep(trouble.delay_s)
-    trouble.strike(move)
-    move.process.wait()
-    if trouble.postcopy:
-        operator.join()
-    return move
+    try:
+        _await_phase(move, referee, trouble.phase)
+        time.sleep(trouble.delay_s)
+        trouble.strike(move)
+        move.process.wait()
+        return move, referee.judge(move)
+    finally:
+        is_over.set()
+        if trouble.postcopy:
+            operator.join()
 
 
 def _boot(domain, host, referee):
@@ -83,8 +88,7 @@ def _shuttle(domain, hosts, referee, troubles, moves, tally):
             if is_calm := stays == _MOST_STAYS:
                 trouble = trouble._replace(phase="start", fault=NO_FAULT, length_s=0)
             print(f"{tally['moved']:3}  {trouble}: ", end="", flush=True)
-            move = _move(domain, source, destination, referee, trouble)
-            verdict = referee.judge(move)
+            move, verdict = _move(domain, source, destination, referee, trouble)
             print(f"{verdict} ({time.monotonic() - began:.1f} s)", flush=True)
             tally.update(verdict.words)
             if not verdict.owner:
