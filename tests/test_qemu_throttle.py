@@ -89,6 +89,7 @@ def test_with_a_ring_each_vcpu_has_a_limit_until_a_cancel(rig, a, b, qemu, kvm, 
     wait_until(lambda: limits_of(vm.monitor) == own_limits, "QEMU's own limits to be back")
 
 
+@pytest.mark.parametrize("qemu", ["10"], indirect=True)  # Only that one sleeps through a pause.
 def test_a_limit_too_low_for_the_ring_gives_way_to_slowing_all_vcpus(rig, qemu, kvm):
     site = Site(rig, linux=False, qemu=qemu)
     guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=16 * MiB, vcpus=2))
