@@ -23,6 +23,7 @@ wrong.
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
 - [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
+- [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.

@@ -154,4 +154,4 @@ in their top bytes collides more often than one time in 65,536, but the database
 - Sizes now tell an observer how many slices changed, moved or are zero, and not only how many blocks. A process in the guest
   that inherits a block and watches the link can test a few guesses at 256 bytes of its old contents, once.
 - Until the migration ends, a source may ask for the tags of any block, also of those that the VM has written at the
-  destination since. It is trusted with that VM's memory anyway. Answering only for blocks that are not settled would close this.
+  destination since. It is trusted with that VM's memory anyway. The destination has since stopped answering for settled blocks.
