@@ -65,3 +65,6 @@ goes by QEMU's own migration.
 - The first version told libvirt "completed" early for a paused domain in postcopy. libvirt refuses that combination.
 - It also resumed the VM at once when a move failed in "pre-switchover". A libvirtd that was slow to look then waited for ever
   for the VM to stop, which the chaos runs found. The VM now stays stopped until libvirt continues or cancels, as in QEMU.
+- With `--auto-converge` under TCG, 1.2 MB of dirty memory was forecast at 917 ms. The dirty log there waits for every vCPU, and
+  the throttle had them asleep. That wait no longer counts. A limit of 20 ms at 50 MiB/s is still not met by that guest, whose
+  passes stay at 3 to 9 MB under the tightest throttle (one run, on a very busy machine).

@@ -56,6 +56,7 @@ def test_a_vmm_steers_only_its_own_migration(a, b):
     steer_until(COMPLETED, destination, WANT_VM)
     assert destination.read() == CONTENT
     assert a.wait("db").outcome == "completed" and a.status("db").managed
+    assert "cap" not in a.cli("status", "db").stdout
 
 
 def test_an_order_reaches_only_a_vmm_with_the_same_ticket(rig, a, b):

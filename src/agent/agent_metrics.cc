@@ -53,7 +53,8 @@ void describe_under_way(std::span<const v1::Migration> migrations, Gauges& gauge
       dirty(labels, Rate::gbit(migration.dirty_gbit()).bytes_per_second);
     }
     if (migration.has_postcopy_forecast_s()) forecast(labels, migration.postcopy_forecast_s());
-    if (migration.has_postcopy_cap()) throttled(labels, migration.throttle().active());
+    if (migration.has_postcopy_cap() || migration.managed())
+      throttled(labels, migration.throttle().active());
     if (migration.role() == v1::ROLE_DESTINATION) {
       vcpus(labels, migration.waiting_vcpus());
       longest(labels, migration.longest_wait_s());

@@ -189,7 +189,9 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
   Instant deadline =
       scan.last ? now() + std::min(kLastCollection, host_.options.settings.pause_timeout / 4)
                 : kNever;
+  Instant asked = now();
   auto collected = ask_vmm(task, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
+  if (!scan.last) core_.lock()->handle_log_wait(now() - asked);
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");

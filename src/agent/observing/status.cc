@@ -40,11 +40,14 @@ void write_times(const Summary& summary, Instant now, v1::Migration& status) {
 
 void write_cap(const Summary& summary, v1::Migration& status) {
   const Cap& cap = summary.record.cap;
-  status.mutable_postcopy_cap()->set_max_postcopy_s(to_seconds(cap.max_postcopy));
-  status.mutable_postcopy_cap()->set_no_throttle(cap.may_throttle == 0);
-  if (cap.deadline != Cap::kNone)
-    status.mutable_postcopy_cap()->set_deadline_s(to_seconds(cap.deadline));
-  status.set_cap_overrun(status.postcopy_s() > to_seconds(cap.max_postcopy));
+  // A manager's cap only holds up the pause until it orders postcopy.
+  if (!summary.record.is_managed()) {
+    status.mutable_postcopy_cap()->set_max_postcopy_s(to_seconds(cap.max_postcopy));
+    status.mutable_postcopy_cap()->set_no_throttle(cap.may_throttle == 0);
+    if (cap.deadline != Cap::kNone)
+      status.mutable_postcopy_cap()->set_deadline_s(to_seconds(cap.deadline));
+    status.set_cap_overrun(status.postcopy_s() > to_seconds(cap.max_postcopy));
+  }
   if (cap.throttle == Throttle{}) return;
 
   v1::Throttle& throttle = *status.mutable_throttle();

@@ -298,7 +298,11 @@ void Source::step_precopy(Instant now) {
 }
 
 void Source::end_pass(Instant now) {
-  cap_.handle_pass(passes_.backlog(), now);
+  // QEMU's log may wait for vCPUs that its throttle has put to sleep, but not once they are paused.
+  Backlog backlog = passes_.backlog();
+  Duration least = std::min(backlog.time, sender_.link_rate().time_for(backlog.bytes));
+  backlog.time = std::max(least, backlog.time - std::exchange(throttled_log_wait_, {}));
+  cap_.handle_pass(backlog, now);
   ledger_.update([&](Record& record) {
     ++record.passes;
     record.postcopy_forecast = *cap_.forecast();
@@ -374,8 +378,7 @@ Summary Source::summary(Instant now) const {
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .offer = offer(),
-          .backlog =
-              !table_.frozen() && cap_.forecast() ? std::optional(passes_.backlog()) : std::nullopt,
+          .backlog = table_.frozen() ? std::nullopt : cap_.backlog(),
           .progress = progress(),
           .faults = faults_,
           .lending = lending_,

@@ -58,6 +58,8 @@ class Source {
   std::vector<StretchIndex> to_spare(ChunkRange chunks) const { return table_.left_aside(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
+  // The VMM took this long to hand in its dirty log, in precopy.
+  void handle_log_wait(Duration time) { throttled_log_wait_ += cap_.throttle() ? time : 0s; }
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
   void handle_resumed(const Result<>& result) { handover_.handle_resumed(result); }
@@ -131,6 +133,7 @@ class Source {
   PostcopyCap cap_;
   std::array<Lane, LaneId::kCount> lanes_;
   Terms terms_;
+  Duration throttled_log_wait_{};  // In this pass.
 
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;

@@ -32,6 +32,7 @@ class PostcopyCap {
   // Work after the pause that no pass shows and no throttle shortens: comparing all memory.
   void handle_comparing(Duration time) { comparing_ = time; }
   void handle_pass(const Backlog& backlog, Instant now);
+  const std::optional<Backlog>& backlog() const { return backlog_; }
 
   // How long postcopy would take after a pause at the end of the latest pass. It errs on the long
   // side, since a pass finds what was written over a whole pass, and a pause about half of that.
