@@ -51,3 +51,8 @@ mirrors are finished and leases released as they are natively. All other statuse
   QEMU's own migration needs it, so `--postcopy` works for an ordinary user where it natively does not.
 - `domjobabort --postcopy` gets an error. pageferry's postcopy recovers from a cut by itself, and has no paused state.
 - `--dname` leads to QEMU's own migration, since the agents know a VM by one name.
+
+## A stream that answered itself
+After a native migration had failed, the next move failed once in the destination's load. QEMU 7.2 had kept its return path,
+and so began our stream of device state with a ping. The destination wrote its answer into the file that it was reading.
+Stale dirty bitmaps and multifd were both suspected first; a dump of the two streams showed the 14 extra bytes. The file is now sealed.
