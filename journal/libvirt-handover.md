@@ -41,6 +41,11 @@ Three details close the gaps that reading libvirt's recovery code showed.
 - **No timeout ends an offer.** libvirt ignores a failure of the reset, so a source that gave up by itself could be ended
   in favour of a destination that never gets the VM.
 
+Two gaps are known from reading, and neither has been seen in a run.
+- A domain that stays paused is killed by a destination's libvirtd that dies after its claim and before it has noted the end
+  of the job. If the VM was handed over by then, it is lost, where natively it would stay at the source.
+- Once the VM is offered, the source's `cont` waits for the source's agent, however long that is down.
+
 ## Without postcopy
 The pause waits until a pass shows that the rest fits in libvirt's downtime, which is [the cap on postcopy](../docs/cli.md)
 with a cap of zero and no deadline. `--auto-converge` allows that cap's throttle. QEMU pauses as soon as the rest fits. We go on while each pass
