@@ -58,6 +58,7 @@ class Status(NamedTuple):
     notes: bytes = b""
     offer: int = 0
     claims: bool = False
+    other_postcopy: bool = False
 
 
 class Chunk(NamedTuple):
@@ -152,7 +153,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", "Q"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, "B", "B"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, "B", "B", "B"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

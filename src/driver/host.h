@@ -32,6 +32,7 @@ class Host {
         link_mutex(runtime.make_mutex()),
         link(options.rate, options.bulk_ahead, options.contended_share),
         hash_pool(runtime, options.hash_threads),
+        postcopies_mutex_(runtime.make_mutex()),
         grantor_mutex_(runtime.make_mutex()),
         grantor_(options.rate) {
     if (options.max_rate > Rate()) link.limit().set(options.max_rate);
@@ -43,12 +44,20 @@ class Host {
     return use(grantor_);
   }
 
+  // Returns `use(Postcopies&)`, which knows the VMs that are arriving.
+  auto with_postcopies(auto use) {
+    std::scoped_lock lock(*postcopies_mutex_);
+    return use(postcopies_);
+  }
+
   const Options options;
   const std::unique_ptr<Mutex> link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
   HashPool hash_pool;
 
  private:
+  const std::unique_ptr<Mutex> postcopies_mutex_;
+  Postcopies<AttemptId> postcopies_;
   const std::unique_ptr<Mutex> grantor_mutex_;
   Grantor grantor_;
 };

@@ -28,6 +28,7 @@ Incoming::Incoming(Host& host, DestinationEnvironment& environment, std::shared_
 
 Incoming::~Incoming() {
   host_.with_grantor([&](Grantor& grantor) { grantor.leave(lane_context_.attempt, now()); });
+  host_.with_postcopies([&](auto& postcopies) { postcopies.forget(lane_context_.attempt); });
 }
 
 void Incoming::run() {

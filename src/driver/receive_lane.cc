@@ -58,7 +58,9 @@ Result<> ReceiveLane::serve(Connection& connection) {
     // A peer that does not read is sent nothing more.
     DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
-      PF_TRY(connection.send(std::get<wire::Frame>(step)));
+      auto& frame = std::get<wire::Frame>(step);
+      if (auto* status = std::get_if<wire::Status>(&frame)) exchange_news_of_postcopy(*status);
+      PF_TRY(connection.send(frame));
     }
     if (std::holds_alternative<HangUp>(step)) {
       connection.close(settings.patience());
@@ -76,6 +78,16 @@ Result<> ReceiveLane::serve(Connection& connection) {
     for (int i = 1; more && i < frames_per_ack; ++i) more = PF_TRY(receive(connection));
   }
   return {};
+}
+
+// Sources on other hosts know nothing of each other, so the heartbeat tells them.
+void ReceiveLane::exchange_news_of_postcopy(wire::Status& status) {
+  bool in_postcopy = status.stage >= Stage::kPaused && !has_ended(status.stage);
+  uint64_t missing = in_postcopy ? core_.lock(lane_)->missing_bytes() : 0;
+  status.other_postcopy = context_.host.with_postcopies([&](auto& postcopies) {
+    postcopies.handle_progress(context_.attempt, missing, now());
+    return postcopies.has_other_than(context_.attempt, now());
+  });
 }
 
 // Reads up to the end of one frame. Returns false if it has run out of input.

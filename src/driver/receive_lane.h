@@ -54,6 +54,7 @@ class ReceiveLane {
  private:
   std::optional<Greeted> take_successor();
   Result<> serve(Connection& connection);
+  void exchange_news_of_postcopy(wire::Status& status);
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame, Instant arrival);
   Writable begin_write();

@@ -24,7 +24,7 @@ void fields(auto& io, Hello& f) {
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.asks_to_keep, f.lending, f.version,
-     f.notes, f.offer, f.claims);
+     f.notes, f.offer, f.claims, f.other_postcopy);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);

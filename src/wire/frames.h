@@ -119,6 +119,8 @@ struct Status {
   std::string_view notes;
   Offer offer = Offer::kNone;  // From the source.
   bool claims = false;         // The destination's manager wants the VM that was offered.
+  // Another VM is in postcopy into the destination, and gets on. It is only a hint.
+  bool other_postcopy = false;
 
   bool operator==(const Status&) const = default;
 };

@@ -8,6 +8,7 @@
 #include "core/link/capacity.h"
 #include "core/link/last_answers.h"
 #include "core/link/pacer.h"
+#include "core/link/postcopies.h"
 #include "core/link/rate_limit.h"
 
 namespace pageferry {
@@ -83,6 +84,7 @@ class LinkScheduler {
   // An operator's cap on all migrations together.
   RateLimit& limit() { return limit_; }
   LastAnswers& last_answers() { return last_answers_; }
+  Postcopies<MigrationId>& postcopies() { return postcopies_; }
 
  private:
   // Start-time fair queueing: a frame's turn is the count of bytes that its migration has sent.
@@ -118,6 +120,7 @@ class LinkScheduler {
   uint64_t position_ = 0;
   Duration busy_time_{};
   LastAnswers last_answers_;
+  Postcopies<MigrationId> postcopies_;
   std::array<Fairness, 2> fairness_;  // By channel.
   Waiters waiters_;                   // In the order in which they should go.
 };

@@ -14,12 +14,14 @@ constexpr unsigned kRefusalsToBelieve = 8;
 // A destination may have to launch a VMM, and has to allocate all memory.
 constexpr Duration kUsualPreparation = 2s;
 
+constexpr Duration kLongestWaitForOthers = 10s;
+
 }  // namespace
 
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
     : ledger_(ledger),
       settings_(settings),
-      handover_(ledger, settings_, wakeups_, [this] { sender_.stop(); }),
+      handover_(ledger, settings_, wakeups_, [this] { leave_link(); }),
       link_(link),
       lane_status_(settings, now),
       table_(ledger, ledger.record().verify != 0),
@@ -108,6 +110,7 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
     state.carrying = true;
     sender_.handle_lane_up(lane);
   }
+  other_postcopy_there_ = status.other_postcopy;
   if (status.faults.count >= faults_.count) faults_ = status.faults;
   if (status.lending && !has_ended(handover_.peer_stage())) lending_ = status.lending;
   handover_.handle_status(status, now);
@@ -263,6 +266,10 @@ Instant Source::handle_time(Instant now) {
 void Source::step(Instant now) {
   if (handover_.may_start_copying()) handover_.start_copying(now);
   if (handover_.may_pause()) step_precopy(now);
+  if (stage() >= kPausing && !has_ended(stage())) {
+    uint64_t remaining = table_.frozen() ? table_.remaining_bytes() : ledger_.layout().bytes();
+    link_.postcopies().handle_progress(ledger_.record().id, remaining, now);
+  }
   if (handover_.may_let_go() && now >= handover_due()) {
     PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
@@ -314,12 +321,31 @@ bool Source::is_time_to_pause(Instant now) {
   // fast.
   bool fits = !may_use_postcopy() && cap_.is_met_with_little_gain();
   if (!passes_.are_enough(ledger_.record().passes) && !cap_.is_holding() && !fits) return false;
-  if (!cap_.applies()) return true;
+  if (!cap_.applies()) return !puts_off_for_others(now);
   if (passes_.under_way()) return false;
-  if (cap_.allows_pause(now)) return true;
+  if (cap_.allows_pause(now)) return !puts_off_for_others(now);
   passes_.leave_nothing_out();
   ledger_.update([&](Record& record) { record.cap = cap_.record(); });
   return false;
+}
+
+// Passes go on meanwhile.
+bool Source::puts_off_for_others(Instant now) {
+  if (passes_.is_told() || !may_use_postcopy() || !passes_.leave_postcopy()) return false;
+  if (!must_wait_for_others(now)) return false;
+  waiting_since_ = std::min(waiting_since_, now);
+  passes_.handle_delay();
+  return true;
+}
+
+bool Source::must_wait_for_others(Instant now) const {
+  return (waiting_since_ == kNever || now < waiting_since_ + kLongestWaitForOthers) &&
+         (other_postcopy_there_ || link_.postcopies().has_other_than(ledger_.record().id, now));
+}
+
+void Source::leave_link() {
+  sender_.stop();
+  link_.postcopies().forget(ledger_.record().id);
 }
 
 std::optional<Throttle> Source::throttle() const {
@@ -431,6 +457,8 @@ std::string Source::waiting_for(Instant now) const {
       ledger_.record().started < now - kUsualPreparation - settings_.notable_wait()) {
     return fmt::format("{} to prepare a VMM and its memory", peer());
   }
+  if (stage() == kCopying && waiting_since_ != kNever && must_wait_for_others(now))
+    return "the postcopy of another VM on the same link";
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
   if (handover_.is_offered()) return "the VM's manager to say where it is to run";

@@ -87,7 +87,7 @@ class Source {
   wire::Offer offer() const { return ledger_.record().offer; }
 
   // This is the last call. After it, the source may be destroyed without the lock.
-  void leave_link() { sender_.stop(); }
+  void leave_link();
 
   Wakeups poll_wakeups() { return std::exchange(wakeups_, {}); }
   Stage stage() const { return ledger_.stage(); }
@@ -116,6 +116,8 @@ class Source {
   void step_precopy(Instant now);
   void end_pass(Instant now);
   bool is_time_to_pause(Instant now);
+  bool puts_off_for_others(Instant now);
+  bool must_wait_for_others(Instant now) const;
   Instant unreachable_at() const;
   wire::Progress progress() const;
   std::string waiting_for(Instant now) const;
@@ -138,6 +140,8 @@ class Source {
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;
   Instant last_scanned_;
+  bool other_postcopy_there_ = false;  // As the destination last said.
+  Instant waiting_since_ = kNever;     // For the postcopy of others.
   LaneSet state_offered_on_;  // Up ever since the state was last offered.
 
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;

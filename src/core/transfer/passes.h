@@ -30,8 +30,12 @@ class Passes {
   void leave_nothing_out();
 
   bool is_told() const { return switchover_.is_told(); }
-  // The pause has been put off, and what was dirty then will have grown.
-  void handle_delay() { switchover_.begin_anew(); }
+  // Whether a pause now is expected to be followed by postcopy.
+  bool leave_postcopy() const { return allowance() == 0s || what_can_wait() == Later::kAside; }
+  // The pause has been put off. If the rest would have fitted in it, that has to be shown again.
+  void handle_delay() {
+    if (allowance() > 0s) switchover_.begin_anew();
+  }
 
   bool wants_samples() const { return switchover_.may_set_aside(); }
   void handle_sightings(const Sightings& seen);

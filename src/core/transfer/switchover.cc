@@ -42,7 +42,7 @@ uint64_t work_of(const Switchover::Pass& pass) {
 
 void Switchover::handle_pass(const Pass& pass) {
   using enum Rewritten;
-  if (++passes_ == 1) budget_ = work_of(pass) / kBudgetDivisor;
+  if (++passes_ == 1) budget_ = whole_budget_ = work_of(pass) / kBudgetDivisor;
   if (rewritten_ == kFollowed || lap_was_last_) {
     last_ = pass;
     return;
@@ -92,6 +92,7 @@ void Switchover::begin_anew() {
   shrinking_ = true;
   converged_ = gains_little_ = lap_was_last_ = false;
   least_work_ = UINT64_MAX;
+  budget_ = whole_budget_;
 }
 
 void Switchover::stop_setting_aside() {

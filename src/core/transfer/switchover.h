@@ -104,6 +104,7 @@ class Switchover {
 
   Tracking tracking_ = Tracking::kPages;
   uint64_t budget_ = 0;  // The work that passes of little gain may still take.
+  uint64_t whole_budget_ = 0;
   uint64_t least_work_ = UINT64_MAX;
   bool gains_little_ = false;
   int passes_since_least_ = 0;
