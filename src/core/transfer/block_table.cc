@@ -27,7 +27,8 @@ BlockTable::BlockTable(BlockLedger& ledger, bool verify)
       settled_bytes_(ledger.settled().bytes()) {}
 
 void BlockTable::begin_pass(bool without_aside, bool without_hot) {
-  PF_CHECK(pieces_taken_ == 0 && !frozen_);
+  PF_CHECK(!frozen_);
+  earlier_pieces_ = pieces_taken_;
   if (std::exchange(sweeping_, true)) stop_deferring();
   if (!without_aside && std::exchange(aside_count_, 0) > 0) aside_.assign(aside_.size(), false);
   without_aside_ = without_aside;
@@ -37,6 +38,7 @@ void BlockTable::begin_pass(bool without_aside, bool without_hot) {
 }
 
 void BlockTable::begin_last_pass(Later later) {
+  PF_CHECK(pieces_taken_ == 0);
   begin_pass(later == Later::kAside);
   stop_deferring();
   deferring_ = later == Later::kHeavy;
@@ -176,6 +178,8 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
   Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
   // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
   if (!frozen_) fingerprinted &= ~blocks;
+  // They are read after this, so a scan that comes while they are on their way can still doubt them.
+  if (!frozen_) clean_[chunk] |= blocks;
   ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;
   ++pieces_taken_;
@@ -211,18 +215,23 @@ void BlockTable::handle_delivered(const Piece& piece) {
   // What was read before the pause never counts after it.
   PF_CHECK(is_taken(piece) && piece.final == frozen_);
   taken_[piece.chunk] &= ~piece.blocks;
-  --pieces_taken_;
+  count_off_piece();
   if (piece.final) return settle(piece.chunk, piece.blocks);
   ledger_.fingerprinted()[piece.chunk] |= piece.blocks;
-  clean_[piece.chunk] |= piece.blocks;
   any_clean_ = true;
 }
 
 void BlockTable::release(const Piece& piece) {
   PF_CHECK(is_taken(piece));
   taken_[piece.chunk] &= ~piece.blocks;
-  --pieces_taken_;
+  count_off_piece();
+  if (!piece.final) clean_[piece.chunk] &= ~piece.blocks;
   sweep_ = std::min(sweep_, piece.chunk);
+}
+
+void BlockTable::count_off_piece() {
+  --pieces_taken_;
+  if (earlier_pieces_ > 0) --earlier_pieces_;
 }
 
 void BlockTable::release_part(Piece& piece, BlockMask blocks) {

@@ -54,7 +54,7 @@ enum class Later : uint8_t {
 // A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
 // VM is paused, and only what it delivers is final.
 //
-// A block is clean if precopy delivered it and no scan since has doubted it. So is a hole that was
+// A block is clean if precopy took it, did not release it, and no scan since has doubted it. So is a hole that was
 // never sent, since the destination begins with zeros. Only the last scan's word makes a clean
 // block final. Cleanness is not in the ledger, so a restarted agent, which may have missed a scan's
 // result, starts with none.
@@ -90,6 +90,9 @@ class BlockTable {
 
   bool frozen() const { return frozen_; }
   bool pass_is_done() const;
+  // All has been taken, and as much has arrived as was on its way when this pass began. The next
+  // pass of precopy may then begin, so that the link does not idle while this one drains.
+  bool pass_is_draining() const { return sweep_ == layout_.chunk_limit() && earlier_pieces_ == 0; }
 
   std::optional<Scan> next_scan() const;
   // Whether it is worth looking for holes in the chunks of a scan. A log remembers those it has
@@ -175,6 +178,7 @@ class BlockTable {
   void mark_heavy(ChunkRange chunks);
   void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
+  void count_off_piece();
   void skip_idle_chunks();
   void settle(ChunkIndex chunk, BlockMask blocks);
 
@@ -191,6 +195,7 @@ class BlockTable {
   std::vector<Heat> heat_;  // By chunk.
   uint64_t hot_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
+  uint64_t earlier_pieces_ = 0;
   uint64_t clean_bitmaps_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
   bool found_little_ = false;       // In the latest scan.

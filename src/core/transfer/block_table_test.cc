@@ -85,6 +85,22 @@ TEST_F(BlockTableTest, APieceThatMayHaveHalfArrivedIsSentAgainWithoutComparing) 
   EXPECT_EQ(again.comparable, 0);
 }
 
+TEST_F(BlockTableTest, ABlockThatTheNextPassFindsWrittenWhileItIsOnItsWayIsSentAgain) {
+  precopy({});
+  table_->begin_pass();
+  scan({{0, 0, 2 * kBlockBytes}});
+  Piece on_its_way = take_next().value();
+  EXPECT_FALSE(take_next());
+  ASSERT_TRUE(table_->pass_is_draining() && !table_->pass_is_done());
+
+  table_->begin_pass();
+  scan({{0, 0, kBlockBytes}});
+  EXPECT_FALSE(take_next() || table_->pass_is_draining());
+  table_->handle_delivered(on_its_way);
+  EXPECT_TRUE(table_->pass_is_draining());
+  EXPECT_EQ(precopy({}).at(0).blocks, 0b1);
+}
+
 class TwoPagesTest : public BlockTableTest {
  protected:
   TwoPagesTest() : BlockTableTest({4 * kMiB, 2 * kMiB}) {}

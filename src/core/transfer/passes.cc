@@ -24,7 +24,7 @@ void Passes::begin(Instant now) {
 }
 
 bool Passes::end_if_done(Instant now) {
-  if (!began_ || !table_.pass_is_done()) return false;
+  if (!began_ || !(overlap() ? table_.pass_is_draining() : table_.pass_is_done())) return false;
   Mark began = *std::exchange(began_, {});
   Switchover::Pass pass{.length = now - began.time,
                         .examined_bytes = sender_.examined_bytes() - began.examined_bytes,

@@ -57,6 +57,8 @@ class Passes {
     Duration link_time;
   };
 
+  // Only passes that are short gain by it.
+  bool overlap() const { return leaves_out_hot(); }
   Rate share_of_link(const Switchover::Pass& pass);
 
   BlockTable& table_;
