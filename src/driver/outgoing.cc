@@ -36,10 +36,9 @@ void Outgoing::run() {
 // This has a thread of ordinary priority, since a round over a large VM would hold scans up.
 void Outgoing::sample() {
   auto is_wanted = [&] { return !core_.stopped() && core_.lock()->wants_samples(); };
-  auto rest = [&](Duration round) {
-    sampler_event_->wait(now() + WriteSampler::rest_after(round));
-  };
-  while (is_wanted() && core_.lock()->stage() < Stage::kCopying) rest({});
+  while (is_wanted() && core_.lock()->stage() < Stage::kCopying) {
+    sampler_event_->wait(now() + WriteSampler::kShortestRound);
+  }
   if (!is_wanted()) return;
 
   WriteSampler sampler(layout_);
@@ -54,7 +53,8 @@ void Outgoing::sample() {
       core_.lock()->handle_sightings(seen);
     } else {
       core_.lock()->handle_sampling_round(now());
-      rest(now() - began);
+      bool in_lap = core_.lock()->is_in_lap();
+      sampler_event_->wait(now() + sampler.rest_after(now() - began, in_lap));
       began = now();
     }
   }

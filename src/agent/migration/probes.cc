@@ -28,7 +28,11 @@ void read_in_place(const GuestMemory& memory, ChunkIndex first, Extent chunks,
                    std::span<Probe> into) {
   auto at = [&](size_t i) { return memory.at(chunks.region, probe_offset(first, chunks, i)); };
   for (size_t i = 0; i < into.size(); ++i) {
-    if (i + kFetchedAhead < into.size()) __builtin_prefetch(at(i + kFetchedAhead));
+    if (i + kFetchedAhead < into.size()) {
+      const std::byte* later = at(i + kFetchedAhead);
+      __builtin_prefetch(later);
+      __builtin_prefetch(later + kProbeBytes - 1);
+    }
     into[i] = digest(at(i));
   }
 }

@@ -40,6 +40,7 @@ class Passes {
   bool wants_samples() const { return switchover_.may_set_aside(); }
   void handle_sightings(const Sightings& seen);
   void handle_sampling_round(Instant now);
+  bool is_in_lap() const { return rewrites_.in_lap(); }
 
   Later what_can_wait() const;
   Duration allowance() const { return switchover_.allowance(); }

@@ -82,6 +82,7 @@ void Switchover::handle_lap_over(const Writers& writers) {
   rewritten_ = Rewritten::kSetAside;
   shrinking_ = false;
   lap_was_last_ = true;
+  last_.reset();  // Passes grow during a lap, and the one under way may be far longer.
   if (writers.rate > spare_rate_) return;
   stop_setting_aside();
   begin_anew();

@@ -46,4 +46,10 @@ Sightings WriteSampler::handle_probes(std::span<const Probe> probes) {
   return seen;
 }
 
+// The quickest round is what one costs. Others were held up, which is no reason to rest longer.
+Duration WriteSampler::rest_after(Duration round, bool in_lap) {
+  quickest_round_ = std::min(quickest_round_, round);
+  return std::max(kShortestRound - round, quickest_round_ * (in_lap ? 1 : 9));
+}
+
 }  // namespace pageferry

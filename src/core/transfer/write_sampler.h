@@ -33,8 +33,7 @@ struct Sightings {
 // Random writes hardly ever do that.
 class WriteSampler {
  public:
-  // How long to rest after a round over all memory that took so long.
-  static Duration rest_after(Duration round) { return std::max<Duration>(20ms - round, 9 * round); }
+  static constexpr Duration kShortestRound = 10ms;
 
   explicit WriteSampler(const Layout& layout);
 
@@ -44,11 +43,16 @@ class WriteSampler {
   // `probes` are those of the chunks that next() last gave.
   Sightings handle_probes(std::span<const Probe> probes);
 
+  // How long to rest after a round that took so long. A lap needs to know more exactly where its
+  // writers are, and gets half a core where otherwise a tenth will do.
+  Duration rest_after(Duration round, bool in_lap);
+
  private:
   std::vector<Probe> probes_;     // By chunk.
   std::vector<uint8_t> covered_;  // By stretch: the first chunks, which have changed in order.
   ChunkRange chunks_;
   bool first_round_ = true;
+  Duration quickest_round_ = Duration::max();
 };
 
 }  // namespace pageferry
