@@ -46,6 +46,8 @@ plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!can_vouch) scanned_ = announced_ =" "scanned_ =")
 plant(forgotten_scan "right memory" transfer/block_table.cc
       "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
+plant(released_block_stays_clean "right memory" transfer/block_table.cc
+      "if (!piece.final) clean_[piece.chunk]" "if (false) clean_[piece.chunk]")
 plant(stale_fingerprint "right memory" transfer/block_table.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" handover/source_handover.cc

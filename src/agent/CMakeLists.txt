@@ -71,6 +71,7 @@ pageferry_test(agent
     observing/thread_names_test.cc
     observing/time_left_test.cc
     migration/comparer_test.cc
+    migration/probes_test.cc
     migration/connection_test.cc
     migration/differ_test.cc
     migration/fillers_test.cc

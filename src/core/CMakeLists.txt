@@ -56,6 +56,7 @@ pageferry_test(core
     migration/manager_test.cc
     migration/placing_test.cc
     migration/postcopy_test.cc
+    migration/waiting_test.cc
     stats/change_curve_test.cc
     stats/forecast_test.cc
     stats/stalls_test.cc

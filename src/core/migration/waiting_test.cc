@@ -1,0 +1,41 @@
+#include "core/migration/test_pair.h"
+
+namespace pageferry {
+namespace {
+
+// A VM that rewrites everything, while another on its link is in postcopy.
+class BesideAPostcopy : public TestPair {
+ protected:
+  BesideAPostcopy() {
+    source_ledger_.ledger.update([](Record& record) { record.fixed_passes = -1; });
+    restart_source();
+    source_->handle_tracking(Tracking::kComparing);
+  }
+
+  // Returns how long it took for the VM to be paused.
+  Duration run(Duration other_gets_on_for) {
+    Instant began = now_;
+    for (uint64_t remaining = kGiB; runs_at_source_ && now_ < began + 1min; now_ += 100ms) {
+      if (now_ < began + other_gets_on_for) --remaining;
+      link_.postcopies().handle_progress({2}, remaining, now_);
+      Instant until = now_ + 10ms;
+      EXPECT_TRUE(run_until([&] {
+        if (auto scan = source_->next_scan()) source_->handle_scanned(*scan, Findings(*scan), now_);
+        return now_ >= until || !runs_at_source_;
+      }));
+    }
+    return now_ - began;
+  }
+};
+
+TEST_F(BesideAPostcopy, ItWaitsOnlyWhileThatGetsOn) { EXPECT_NEAR(to_seconds(run(3s)), 3.5, 0.4); }
+
+TEST_F(BesideAPostcopy, ItWaitsTenSecondsAtMost) { EXPECT_NEAR(to_seconds(run(1min)), 10.2, 0.3); }
+
+TEST_F(BesideAPostcopy, ItDoesNotWaitIfAnOperatorSaysNow) {
+  ASSERT_TRUE(source_->switch_over(now_));
+  EXPECT_LT(run(1min), 1s);
+}
+
+}  // namespace
+}  // namespace pageferry
