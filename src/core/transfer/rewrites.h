@@ -22,7 +22,8 @@ class Rewrites {
  public:
   explicit Rewrites(BlockTable& table);
 
-  void handle_sightings(const Sightings& seen);
+  // Returns the stretches that a lap has put back.
+  std::vector<StretchIndex> handle_sightings(const Sightings& seen);
   // The sampler has been over all memory.
   void handle_round(Instant now);
 
