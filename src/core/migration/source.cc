@@ -210,12 +210,6 @@ bool Source::log_can_wait() const {
          sender_.link_rate().time_for(layout.bytes()) > settings_.long_first_pass;
 }
 
-void Source::handle_sightings(const Sightings& seen) {
-  for (StretchIndex stretch : passes_.handle_sightings(seen)) {
-    sender_.handle_prefetch({{first_chunk_of(stretch), first_chunk_of(stretch + 1)}});
-  }
-}
-
 void Source::handle_sampling_round(Instant now) {
   passes_.handle_sampling_round(now);
   step(now);

@@ -43,7 +43,7 @@ class Source {
 
   // One more thread drives a WriteSampler, from when memory is copied until this is false.
   bool wants_samples() const { return stage() < Stage::kPausing && passes_.wants_samples(); }
-  void handle_sightings(const Sightings& seen);
+  void handle_sightings(const Sightings& seen) { passes_.handle_sightings(seen); }
   void handle_sampling_round(Instant now);
   bool is_in_lap() const { return passes_.is_in_lap(); }
 

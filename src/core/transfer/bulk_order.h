@@ -10,7 +10,7 @@
 
 namespace pageferry {
 
-// Decides what bulk sends next: what is to be prefetched, for the destination or a lap, then what follows
+// Decides what bulk sends next: what the destination has asked to be prefetched, then what follows
 // recent faults, and otherwise the sweep. The first two are only hints. Whatever they drop is left
 // to the sweep.
 class BulkOrder {

@@ -61,13 +61,8 @@ void Passes::leave_nothing_out() {
   switchover_.stop_setting_aside();
 }
 
-// What a writer has just passed is sure to stay clean, and the rest is not. But if that alone fills
-// the link, the sweep has to take it, or no scan would come by to vouch for it.
-std::vector<StretchIndex> Passes::handle_sightings(const Sightings& seen) {
-  if (!wants_samples()) return {};
-  std::vector<StretchIndex> put_back = rewrites_.handle_sightings(seen);
-  if (rewrites_.writers().rate > link_ * Switchover::kMostLoad) put_back.clear();
-  return put_back;
+void Passes::handle_sightings(const Sightings& seen) {
+  if (wants_samples()) rewrites_.handle_sightings(seen);
 }
 
 void Passes::handle_sampling_round(Instant now) {

@@ -38,8 +38,7 @@ class Passes {
   }
 
   bool wants_samples() const { return switchover_.may_set_aside(); }
-  // Returns the stretches that should go ahead of the sweep.
-  std::vector<StretchIndex> handle_sightings(const Sightings& seen);
+  void handle_sightings(const Sightings& seen);
   void handle_sampling_round(Instant now);
   bool is_in_lap() const { return rewrites_.in_lap(); }
 

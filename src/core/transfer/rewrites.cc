@@ -24,9 +24,8 @@ bool may_leave_for_read_ahead(const Layout& layout, uint64_t bytes) {
 Rewrites::Rewrites(BlockTable& table)
     : table_(table), was_rewritten_(stretch_count(table.layout())) {}
 
-std::vector<StretchIndex> Rewrites::handle_sightings(const Sightings& seen) {
-  std::vector<StretchIndex> put_back;
-  if (table_.frozen()) return put_back;
+void Rewrites::handle_sightings(const Sightings& seen) {
+  if (table_.frozen()) return;
   for (StretchIndex stretch : seen.scattered) {
     round_.scattered += table_.is_aside(stretch) ? 1 : 0;
     table_.defer(stretch);
@@ -40,13 +39,11 @@ std::vector<StretchIndex> Rewrites::handle_sightings(const Sightings& seen) {
       lap_->followed[stretch.value] = true;
       ++lap_->lead;
       ++round_.fresh;
-      put_back.push_back(stretch);
     } else if (lap_ && !table_.is_aside(stretch)) {
       --lap_->lead;
     }
     table_.set_aside(stretch, !follows);
   }
-  return put_back;
 }
 
 void Rewrites::handle_round(Instant now) {

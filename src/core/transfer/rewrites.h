@@ -22,8 +22,7 @@ class Rewrites {
  public:
   explicit Rewrites(BlockTable& table);
 
-  // Returns the stretches that a lap has put back.
-  std::vector<StretchIndex> handle_sightings(const Sightings& seen);
+  void handle_sightings(const Sightings& seen);
   // The sampler has been over all memory.
   void handle_round(Instant now);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr double kLeastGain = 0.75;
 // Comparing this many bytes takes about as long as sending one.
 constexpr uint64_t kExaminedPerSent = 8;
+// Writers that together take more of the link than this leave passes no room to shrink.
+constexpr double kMostLoad = 0.9;
 // Ordinary passes catch up with a writer in the time of S / (link - writer), and a lap in that of
 // S / writer. So a lap is sooner over if the writer takes more of the link than this.
 constexpr double kLeastToFollow = 0.5;

@@ -22,9 +22,6 @@ namespace pageferry {
 // time. So then passes that gain little go on too, within a budget.
 class Switchover {
  public:
-  // Writers that together take more of the link than this leave passes no room to shrink.
-  static constexpr double kMostLoad = 0.9;
-
   // Those that rewrite memory whole; see Rewrites.
   struct Writers {
     uint64_t aside_bytes = 0;
