@@ -10,7 +10,7 @@ of passes or go on while they shrink, and either resend memory that is always re
 hashing was faster.
 
 > **Partly replaced.** With a dirty log, passes go on for longer, and the test for rewritten memory is stricter. See
-> [short-passes](short-passes.md).
+> [short-passes](short-passes.md) and [precopy-order](precopy-order.md).
 
 Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae, "Remove
 the rival designs that lost", took the losers out. The machine was a 32-core AMD EPYC (CPU family 25, no AVX-512; Linux

@@ -8,6 +8,9 @@ waited for them page by page.
 
 **Choice.** Go on, within a budget, and waste as little as we can in each short pass.
 
+> **Partly replaced.** What is set aside is now found by sampling, and the pause waits for the rest more readily. See
+> [precopy-order](precopy-order.md).
+
 Figures are single runs on a 32-core EPYC VM, with TLS and without page lending. Its host was often busy, and these
 figures are very sensitive to that: see the last section.
 

@@ -16,8 +16,14 @@ def writer(share_of_link, **more):
 
 
 def database(share_of_link, **more):
-    return dict(name="database", vcpus=16, record="8KiB", write_fraction=1,
-                ops_per_s=share_of_link * LINK / 2**17, **more)
+    return dict(
+        name="database",
+        vcpus=16,
+        record="8KiB",
+        write_fraction=1,
+        ops_per_s=share_of_link * LINK / 2**17,
+        **more
+    )
 
 
 @pytest.fixture
@@ -52,7 +58,8 @@ def test_a_vm_that_cannot_converge_is_not_sent_twice(simulate, dirty_log):
 def test_where_the_busy_memory_lies_hardly_matters(simulate):
     front, back = (
         simulate(spec("8GiB", groups=[database(0.8, range=part)], dirty_log=True))[0]["bytes"]
-        for part in ([0, 0.25], [0.75, 1]))
+        for part in ([0, 0.25], [0.75, 1])
+    )
     assert front < 1.12 * back
 
 
@@ -61,8 +68,10 @@ def test_where_the_busy_memory_lies_hardly_matters(simulate):
 def test_a_vm_waits_for_the_postcopy_of_another_unless_it_is_told_when(simulate, sources):
     def paused_after(**more):
         first, second = simulate(
-            spec("4GiB", precopy_passes=0),
-            spec("128MiB", groups=[database(2)], start_after_ms=400, **more), sources=sources)
+            spec("12GiB", precopy_passes=0),
+            spec("256MiB", groups=[database(2)], start_after_ms=400, **more),
+            sources=sources,
+        )
         return 0.4 + second["precopy_s"] >= first["total_s"] - 0.01
 
     assert paused_after()

@@ -143,7 +143,7 @@ class Source {
   Instant last_scanned_;
   bool other_postcopy_there_ = false;  // As the destination last said.
   Instant waiting_since_ = kNever;     // For the postcopy of others.
-  LaneSet state_offered_on_;  // Up ever since the state was last offered.
+  LaneSet state_offered_on_;           // Up ever since the state was last offered.
 
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
   wire::FaultTimes faults_;

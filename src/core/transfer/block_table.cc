@@ -178,7 +178,8 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
   Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
   // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
   if (!frozen_) fingerprinted &= ~blocks;
-  // They are read after this, so a scan that comes while they are on their way can still doubt them.
+  // They are read after this, so a scan that comes while they are on their way can still doubt
+  // them.
   if (!frozen_) clean_[chunk] |= blocks;
   ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;

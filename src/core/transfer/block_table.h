@@ -54,10 +54,10 @@ enum class Later : uint8_t {
 // A pass sweeps all memory once, with scans running a little ahead. The last pass begins when the
 // VM is paused, and only what it delivers is final.
 //
-// A block is clean if precopy took it, did not release it, and no scan since has doubted it. So is a hole that was
-// never sent, since the destination begins with zeros. Only the last scan's word makes a clean
-// block final. Cleanness is not in the ledger, so a restarted agent, which may have missed a scan's
-// result, starts with none.
+// A block is clean if precopy took it, did not release it, and no scan since has doubted it. So is
+// a hole that was never sent, since the destination begins with zeros. Only the last scan's word
+// makes a clean block final. Cleanness is not in the ledger, so a restarted agent, which may have
+// missed a scan's result, starts with none.
 class BlockTable {
  public:
   // Faults wait for the lock while the sweep passes over chunks, so one call passes over no more.

@@ -64,7 +64,7 @@ class Switchover {
   bool is_told() const { return ordered_ || fixed_passes_ >= 0; }
   // Once passes gain little, the dirty rate is close to the link's. What is saved by not sending
   // the hottest blocks again and again then decides how short passes get.
-  bool leaves_out_hot() const { 
+  bool leaves_out_hot() const {
     return gains_little_ || (rewritten_ == Rewritten::kFollowed && tracking_ == Tracking::kLog);
   }
   Rewritten rewritten() const { return rewritten_; }
