@@ -65,8 +65,10 @@ wrong.
 - [blackout](blackout.md): where the downtime goes, step by step.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination.
+- [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, and a move without postcopy against QEMU's own.
 
 ## The fleet
+- [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
 - [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
 - [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
