@@ -47,14 +47,17 @@ class Referee:
             words += self._check_agents(move, owner)
         return Verdict(owner, list(dict.fromkeys(words)))
 
-    def _look(self):
+    def _look(self, source):
         """libvirt's word for the domain on each host that has it, and what is still going on."""
         name, states, afoot = self._domain.name, {}, []
         for host in self._hosts:
             if state := host.state(name):
                 states[host] = state
+                is_wedged = "post-copy failed" in state or (
+                    host is source and state == "running (post-copy)"
+                )
                 with contextlib.suppress(VirshError):
-                    if "post-copy failed" not in state and host.job(name)["Job type"]:
+                    if not is_wedged and host.job(name)["Job type"]:
                         afoot.append(f"libvirt has a job on {host.name}")
             if bool(state and not state.startswith("shut off")) != bool(host.qemu(name)):
                 afoot.append(f"libvirt is wrong about the QEMU on {host.name}")
@@ -70,7 +73,7 @@ class Referee:
         def is_settled():
             nonlocal seen, since, afoot
             with contextlib.suppress(VirshError, ApiError):
-                states, afoot = self._look()
+                states, afoot = self._look(move.source)
                 if states != seen or afoot:
                     seen, since = states, time.monotonic()
                 if not afoot and len(states) <= 1 and all(map(_is_well, states.values())):
@@ -105,7 +108,7 @@ class Referee:
                 self._domain, source, destination, "--postcopy", "--postcopy-resume"
             ).process.wait()
             return "after --postcopy-resume"
-        if states == {source: "running (post-copy failed)"}:
+        if states.keys() == {source} and states[source].startswith("running (post-copy"):
             source.kill_libvirtd()
             status = f"/run/libvirt/qemu/{name}.xml"
             subprocess.run(
@@ -114,9 +117,6 @@ class Referee:
             source.start_libvirtd()
             source.virsh(f"suspend {name}; resume {name}")
             return "after libvirt was made to forget its job"
-        if states == {source: "running (post-copy)"}:
-            source.virsh(f"suspend {name}; resume {name}")
-            return "after `virsh suspend` and `resume`"
         if running := [host for host, state in states.items() if state.startswith("running")]:
             (source if running[-1] is destination else destination).virsh("destroy", name)
             return "after `virsh destroy` of the copy that did not run"
