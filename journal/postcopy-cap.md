@@ -7,7 +7,7 @@ An operator should be able to choose the other way.
 **Options.** The VMM can slow all vCPUs alike, as QEMU's auto-converge does, or limit how fast each dirties memory. The agent can
 name a limit for each vCPU, or one for all together. And the throttle can be gentle and long, or hard and short.
 
-**Choice.** The agent names one budget for the whole VM: half the rate at which passes have been cleaning memory. The VMM shares
+**Choice.** The agent names one budget for the whole VM: a quarter of the rate at which passes have been cleaning memory. The VMM shares
 it out, so that only the heaviest writers feel it. A VMM that cannot tell writers apart slows all vCPUs. The throttle is a lease of one
 second, so that it cannot outlive a dead or stopped agent.
 
@@ -23,7 +23,7 @@ thread, which is a guess. If it alone is over the cap, no throttle can help, so 
 The agent does not know how many vCPUs write. It would have to search for their limit, at two passes a step, and a pass of 768 GiB
 takes minutes. The VMM sees each vCPU's rate within milliseconds. A budget also costs nothing to a guest that stays under it, so it can be set at
 once, with no trial. This was reasoned, and the other way not built. Slowing all vCPUs does need that search, and shows its cost.
-In the simulator, outrun-capped, one seed:
+In the simulator, outrun-capped, one seed, with the budget at a half:
 
 | | throttled, s | loader late, s | queries late, s | postcopy, s | total, s |
 | --- | --- | --- | --- | --- | --- |
@@ -36,15 +36,24 @@ The same, with the budget at three shares of the rate of cleaning. The second wo
 
 | share | outrun-capped: throttled, s | loader late, s | sent, GB | random loader: throttled, s | late, s | sent, GB |
 | --- | --- | --- | --- | --- | --- | --- |
-| 0.25 | 1.7 | 2.1 | 25 | 2.9 | 3.7 | 32 |
-| **0.5** | 2.8 | 3.3 | 29 | 5.1 | 5.5 | 39 |
+| **0.25** | 1.7 | 2.1 | 25 | 2.9 | 3.7 | 32 |
+| 0.5 | 2.8 | 3.3 | 29 | 5.1 | 5.5 | 39 |
 | 0.7 | 6.4 | 7.2 | 40 | 8.4 | 8.7 | 50 |
 
 We expected a gentler throttle to be kinder, and it is not: a writer that is faster than the link loses least if it is stopped dead. But
-where all vCPUs write alike, that is an outage as long as the postcopy, and with no page served at all. A half keeps the guest working,
-leaves more of its vCPUs untouched, and takes about twice as long as the postcopy that it replaces.
+where all vCPUs write alike, that is an outage as long as the postcopy, and with no page served at all. We first took a half, which keeps more
+of the guest working. The runs below showed that to be too slow, and a quarter was better on both workloads above, so it is a quarter now.
 
 ## Measured
+**All of this and the next section is with a half. A quarter has been timed only in the simulator.** outrun-capped, six runs on a quiet machine:
+
+| | postcopy, s | queries late, s | loader late, s | blackout, ms | total, s | source cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| limit | 0.15 | 0.2 | 5 | 50 | 13 | |
+| range | 0.024 to 0.036 | under 0.001 | **5.1 to 6.3** | 6.6 to 12.7 | 11.4 to **13.5** | 4.5 to 4.8 |
+
+The simulator had foretold 2.8 to 3.5 s for the loader, and 9.0 to 9.9 s in all. We have not found where the other 3 s go.
+
 Under random faults on a busy machine, 41 capped moves whose VMM could limit writers ran to an end without a cancel. 38 met their cap, and 3 stayed.
 
 On a machine with a load of 60 to 115 on 32 cores, three runs met the limits on postcopy and blackout, but the link carried only 7.5 to 18.7 Gbit in

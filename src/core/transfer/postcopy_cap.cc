@@ -7,7 +7,9 @@ namespace {
 
 // The guest may dirty memory at this share of the rate at which passes clean it. See
 // journal/postcopy-cap.md.
-constexpr double kDirtyShare = 0.5;
+constexpr double kDirtyShare = 0.25;
+// Each step of tightening leaves the guest this much of what it had.
+constexpr double kStep = 0.5;
 // A trial lasts a pass, and at least this long, since short passes vary by more than they gain and
 // a VMM takes time to act. The throttle is tightened unless the backlog falls to this share.
 constexpr Duration kShortestTrial = 500ms;
@@ -17,8 +19,8 @@ constexpr double kLeastCpuShare = 0.01;
 constexpr int kMostFutileTrials = 2;
 constexpr double kAnyGain = 0.95;
 
-// By default the switchover is held up for at most so many times the first forecast. Halving takes
-// twice that forecast, and so does each step of the search for a throttle that is tight enough.
+// By default the switchover is held up for at most so many times the first forecast. Each step of
+// the search for a throttle that is tight enough takes twice that forecast.
 constexpr int kPatience = 10;
 constexpr Duration kLeastPatience = 1min;
 
@@ -59,7 +61,7 @@ void PostcopyCap::hold(Instant now) {
   holding_ = true;
   double seconds = to_seconds(std::max(backlog_->time, 1ns));
   dirty_limit_ = {kDirtyShare * static_cast<double>(backlog_->bytes) / seconds};
-  if (stalled_) cpu_share_ = kDirtyShare;
+  if (stalled_) cpu_share_ = kStep;
   if (cap_.deadline == Cap::kNone) {
     cap_.deadline = now - started_ + std::max(kLeastPatience, kPatience * work());
   }
@@ -79,8 +81,8 @@ void PostcopyCap::judge(Instant now) {
 }
 
 void PostcopyCap::tighten() {
-  dirty_limit_ = dirty_limit_ * kDirtyShare;
-  cpu_share_ = std::max(cpu_share_ * kDirtyShare, kLeastCpuShare);
+  dirty_limit_ = dirty_limit_ * kStep;
+  cpu_share_ = std::max(cpu_share_ * kStep, kLeastCpuShare);
   baseline_.reset();
 }
 

@@ -12,9 +12,9 @@ namespace pageferry {
 //
 // It does nothing until precopy has gained what it can. If the forecast is then over the cap, it
 // holds up the switchover: passes go on and leave nothing out, and the guest may dirty memory only
-// half as fast as they clean it, so that each takes half as long as the last. Whenever the backlog
-// fails to shrink, the throttle is tightened. Once it can be tightened no more, or the deadline has
-// passed, the VM is to stay where it is.
+// a quarter as fast as they clean it, so that each is much shorter than the last. Whenever the
+// backlog fails to shrink, the throttle is tightened. Once it can be tightened no more, or the
+// deadline has passed, the VM is to stay where it is.
 class PostcopyCap {
  public:
   // A backlog of up to `max_blackout` is sent during the pause, and so meets any cap.

@@ -57,10 +57,10 @@ class PostcopyCapTest : public testing::Test {
   std::string reason_;
 };
 
-TEST_F(PostcopyCapTest, HoldsWritersToHalfTheLinkAndNoLess) {
+TEST_F(PostcopyCapTest, HoldsWritersToAQuarterOfTheLinkAndNoLess) {
   ASSERT_EQ(play(Throttling::kWriters, obeying_the_rate(kLink * 8)), End::kPaused);
   EXPECT_LE(forecast_, 100ms);
-  EXPECT_NEAR(throttle_->dirty_bytes_per_s, 0.5e9, 1e6);
+  EXPECT_NEAR(throttle_->dirty_bytes_per_s, 0.25e9, 1e6);
 }
 
 TEST_F(PostcopyCapTest, SearchesForTheShareOfTimeThatIsEnough) {
@@ -109,7 +109,7 @@ TEST(PostcopyCap, SlowsAllVcpusOnceTheVmmCannotLimitWriters) {
   cap.handle_throttling(Throttling::kEither);
   for (Duration time : {1s, 2s}) cap.handle_pass({kGiB, 1s}, Instant(time));
   ASSERT_FALSE(cap.allows_pause(Instant(2s)));
-  ASSERT_EQ(cap.throttle(), Throttle{.dirty_bytes_per_s = kGiB / 2});
+  ASSERT_EQ(cap.throttle(), Throttle{.dirty_bytes_per_s = kGiB / 4});
   cap.handle_throttled(*cap.throttle(), fail("no"), Instant(2s));
   EXPECT_EQ(cap.throttle(), Throttle{.cpu_percent = 50});
 }
