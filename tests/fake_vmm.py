@@ -82,7 +82,7 @@ class FakeVmm:
         body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
         body += b"".join(struct.pack("=QQQ16x", *region) for region in self.regions)
         body += bytes([False, self.incoming, False, self.ledger is not None, False, 0])
-        body += struct.pack("=HQ", 0, self.ticket) if self.ticket else b""
+        body += struct.pack("=HQ", 0, self.ticket)
         files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
         self.socket = connect(host)
         self._send(message(ATTACH, body), files)

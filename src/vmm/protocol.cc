@@ -43,11 +43,6 @@ class Writer {
     (*this)(static_cast<uint8_t>(regions.size()));
     for (const Attach::Region& region : regions) append(&region, sizeof(region));
   }
-  // The last two fields. What is empty at the end is left out.
-  void trailing(const std::string& text, uint64_t number) {
-    if (!text.empty() || number != 0) (*this)(text);
-    if (number != 0) (*this)(number);
-  }
 
   std::vector<std::byte> take() { return std::move(bytes_); }
 
@@ -90,12 +85,6 @@ class Reader {
     regions.resize(number<uint8_t>(1, kMaxRegions));
     for (Attach::Region& region : regions) take(&region, sizeof(region));
   }
-  void trailing(std::string& text, uint64_t& last) {
-    if (bytes_.empty()) return;
-    (*this)(text);
-    if (!bytes_.empty()) last = number<uint64_t>(1);
-    good_ &= !text.empty() || last != 0;
-  }
 
   template <typename T>
   T number(T least = 0, T most = std::numeric_limits<T>::max()) {
@@ -128,7 +117,8 @@ void fields(auto& io, Attach& attach) {
   io(attach.has_ledger);
   io(attach.has_dirty_log);
   io(attach.throttling);
-  io.trailing(attach.source, attach.ticket.value);
+  io(attach.source);
+  io(attach.ticket.value);
 }
 void fields(auto& io, Reply& reply) {
   io(reply.failure);
