@@ -11,9 +11,10 @@ wrong.
 
 ## Sharing the link between faults and background transfer
 - [preemption](preemption.md): two channels with a bound on queued bulk, against one channel sent flat out.
-- [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window. *Partly replaced.*
-- [pacing-in-noise](pacing-in-noise.md): pacing with several VMs, several sources and late threads. *Partly replaced.*
-- [faults-still-due](faults-still-due.md): a destination tells its sources how many urgent bytes it still waits for.
+- [bounding-bulk](bounding-bulk.md): bulk is paced, corrected by the receiver, and held to a window. *Replaced.*
+- [pacing-in-noise](pacing-in-noise.md): pacing with several VMs, several sources and late threads. *Replaced.*
+- [faults-still-due](faults-still-due.md): a destination tells its sources how many urgent bytes it still waits for. *Replaced.*
+- [grants](grants.md): a destination grants shares of its link, and one measure tells a slow link from a contended one.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
 - [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.

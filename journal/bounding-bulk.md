@@ -12,6 +12,8 @@ receiver corrects, together with a window.
 > **Partly replaced.** The window became one for the whole host, and several sources came to share a link in another
 > way. See [pacing-in-noise](pacing-in-noise.md).
 
+> **Replaced.** The control that this led to has given way to [grants](grants.md).
+
 ## The options (`bound`)
 Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae, "Remove
 the rival designs that lost", took the losers out. The machine was a 32-core AMD EPYC (CPU family 25, no AVX-512; Linux

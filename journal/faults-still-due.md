@@ -9,6 +9,8 @@ say how many urgent bytes it still waits for.
 
 **Choice.** The last. A source then knows until when the link is taken, and no longer guesses.
 
+> **Replaced.** The control that this led to has given way to [grants](grants.md).
+
 ## The causes
 The traces of four such seeds showed two causes.
 

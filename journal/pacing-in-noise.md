@@ -16,6 +16,8 @@ The simulator was taught to show three of the cases: `--family hiccups` has brie
 that begin behind a queue, and `sources` has several hosts. Real runs had 16 cores of a shared machine, on whose other
 cores builds ran, and the link emulator was often 5 ms late or more. They are single runs.
 
+> **Replaced.** The control that this led to has given way to [grants](grants.md).
+
 ## One window for the host
 Each migration had a window of its own, so a stall of the link piled up one window for each migration. The window's size
 also followed the latest acknowledgements, so one stall widened it for the next.

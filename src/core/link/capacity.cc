@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/link/pacer.h"
-
 namespace pageferry {
 namespace {
 
@@ -13,6 +11,10 @@ constexpr double kHeadroom = 0.998;
 // Writing a frame to its socket can take this long, so a later one can overtake it by as much, and
 // any more jitter is a stall.
 constexpr Duration kMostJitter = 300us;
+// Frames that are on average this much later than the first have met more than a late thread.
+constexpr Duration kLongestStall = 50ms;
+// A rate is proven over this time at most, as the link may have changed since.
+constexpr Duration kProofTime = 5ms;
 // A round carries about this much more than the last, so it builds up no longer a queue. Steps
 // begin small, since the limit is likely to be near, and are whole after so many calm rounds.
 constexpr double kStepBytes = 32 * kKiB;
@@ -39,6 +41,7 @@ void Capacity::handle_report(const Report& report, Instant now) {
     bulk_ = {.late_before = kRoundsToSuspect};
   if (is_contended() && !(bulk && needs_lone_frames())) return;
   prove_rate(report);
+  if (report.sent > anchor_.sent + kProofTime) anchor_ = report;
 
   Round& round = bulk ? bulk_ : urgent_;
   Duration lateness = report.queue - report.expected_queue;
@@ -48,29 +51,49 @@ void Capacity::handle_report(const Report& report, Instant now) {
   }
   if (round.reports++ == 0) round.began = now;
   round.rate = std::max(round.rate, report.rate);
+  latest_[reports_++ % latest_.size()] = report;
+  round.carried = std::max(round.carried, latest_carried());
   round.paced += report.expected_queue > 0s ? 1 : 0;
   round.alone &= report.alone;
   round.lateness += lateness;
   round.least_lateness = std::min(round.least_lateness, lateness);
   round.least_queue = std::min(round.least_queue, report.queue);
   if (round.reports < kWitnesses || report.sent < round.began || now == round.began) return;
-  anchor_ = report;
   judge(std::exchange(round, {}), bulk, now);
 }
 
 // All that was sent between two frames has crossed by the time that the link gets to the second.
 // Late threads can only lower this. Faults go at the full rate, so one shows that a link is back.
 void Capacity::prove_rate(const Report& report) {
-  Duration time = report.sent + report.queue + kMostJitter - anchor_.sent;
+  Duration time = report.sent + report.queue - anchor_.sent;
   if (report.position <= anchor_.position || time <= 0s) return;
-  Rate proven{(report.position - anchor_.position) / to_seconds(time)};
-  rate_ = std::max(rate_, std::min(proven, kFastestRate));
+  auto proven = [&](Duration doubt) {
+    return Rate{(report.position - anchor_.position) / to_seconds(time + doubt)};
+  };
+  rate_ = std::max(rate_, std::min(proven(kPrecision + tolerance()), nominal_));
+  // Too high a rate does more harm past the nominal one, so that takes more proof.
+  if (time > kProofTime / 2) rate_ = std::max(rate_, std::min(proven(kMostJitter), kFastestRate));
+}
+
+// From when the link got to the first of the latest frames until it got to the last.
+Rate Capacity::latest_carried() const {
+  if (reports_ < latest_.size()) return {};
+  auto [least, most] = std::ranges::minmax_element(latest_, {}, &Report::position);
+  auto started = [](const Report& report) { return report.sent + report.queue; };
+  auto [first, last] = std::ranges::minmax_element(latest_, {}, started);
+  uint64_t bytes = most->position - least->position;
+  Duration time = std::max(started(*last) - started(*first), kPrecision);
+  return {bytes / (most->channel == Channel::kBulk ? most->share : 1) / to_seconds(time)};
 }
 
 void Capacity::judge(const Round& round, bool bulk, Instant now) {
   Duration spread = round.lateness / round.reports - round.least_lateness;
   if (bulk) jitter_ += (std::min(spread, kMostJitter) - jitter_) / 16;
-  if (round.least_lateness <= tolerance()) {
+  // On a link that is far slower, every lane is soon overdue, and each burst finds it empty again.
+  if (spread > kLongestStall && round.carried > Rate() && round.carried < rate_ * (1.0 / 16)) {
+    rate_ = std::max(round.carried, std::min(kSlowestRate, rate_));
+    calm_rounds_ = 0;
+  } else if (round.least_lateness <= tolerance()) {
     if (bulk) speed_up(round, now);
   } else if (bulk && round.alone && round.late_before > kRoundsToSuspect + 1) {
     contended_until_ = now + kBelief;
@@ -83,13 +106,16 @@ void Capacity::judge(const Round& round, bool bulk, Instant now) {
   }
 }
 
-// The round would have been on time at a rate that makes it longer by its lateness.
+// The round would have been on time at a rate that makes it longer by its lateness. But a slow link
+// also spaces frames out, while late threads, lost packets and the queues of others do not.
 void Capacity::slow_down(const Round& round, Instant now) {
+  if (round.carried >= round.rate && rate_ <= nominal_) return;
   Duration lateness = std::max(round.least_lateness, round.lateness / round.reports - jitter_);
   double share = to_seconds(now - round.began) / to_seconds(now - round.began + lateness);
   // Two late rounds may still be two stalls.
   share = std::max(share, round.late_before > 1 ? 0.5 : 0.75);
-  rate_ = std::clamp(round.rate * share, std::min(kSlowestRate, rate_), rate_);
+  rate_ = std::clamp(std::max(round.rate * share, std::min(round.carried, round.rate) * 0.9),
+                     std::min(kSlowestRate, rate_), rate_);
   calm_rounds_ = 0;
   next_probe_ = now + kBelief;
 }

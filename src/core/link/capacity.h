@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
+
 #include "base/ids.h"
 #include "base/limits.h"
+#include "core/link/pacer.h"
 
 namespace pageferry {
 
@@ -21,6 +24,7 @@ class Capacity {
     Duration expected_queue{};
     Duration queue{};
     bool alone = false;  // Nothing of ours should have been in the queue.
+    double share = 1;    // Of the link, that was granted to it.
   };
 
   explicit Capacity(Rate nominal);
@@ -37,7 +41,8 @@ class Capacity {
   struct Round {
     int late_before = 0;  // Rounds in a row.
     Instant began;
-    Rate rate;  // The highest that its frames were sent at.
+    Rate rate;     // The highest that its frames were sent at.
+    Rate carried;  // Over its fastest stretch of frames.
     int reports = 0;
     int paced = 0;  // Of those, the frames that were ready before the link was.
     bool alone = true;
@@ -47,6 +52,7 @@ class Capacity {
   };
 
   void prove_rate(const Report& report);
+  Rate latest_carried() const;
   void judge(const Round& round, bool bulk, Instant now);
   void slow_down(const Round& round, Instant now);
   void speed_up(const Round& round, Instant now);
@@ -57,7 +63,9 @@ class Capacity {
   // A network that gives faults priority has a queue for each.
   Round urgent_;
   Round bulk_;
-  Report anchor_;  // That ended the latest round.
+  std::array<Report, kWitnesses> latest_;
+  size_t reports_ = 0;
+  Report anchor_;  // From which a rate is proven.
   // How much later than the most punctual of its round a frame usually is.
   Duration jitter_;
   int calm_rounds_ = 0;  // Since the last sign of a queue.

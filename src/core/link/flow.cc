@@ -19,7 +19,7 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
   if (bulk) {
     bid.alone = !round_trip_.has_bare_sample(bytes, now);
     bid.window = window();
-    bid.timeout = round_trip_.timeout(link_rate());
+    bid.timeout = 2 * round_trip_.timeout(link_rate());
     Instant turn = limit_.next_turn();
     if (grant_.is_shared()) {
       auto full = granted_.poll_window(window() * grant_.bulk_share(), bid.timeout, now);
@@ -36,6 +36,7 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
   if (!slot) return slot;
   if (slot->alone) round_trip_.handle_sent_alone(bytes, now);
   if (bulk) {
+    slot->share = grant_.bulk_share();
     Rate whole = link_.capacity().is_contended() ? link_.rate() : link_rate();
     Duration time = (whole * grant_.bulk_share()).time_for(bytes);
     slot->in_grant = granted_.book(grant_.is_shared() ? time : 0s, bytes, now - kLeeway);

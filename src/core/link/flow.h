@@ -38,6 +38,7 @@ class Flow {
   Rate link_rate() const { return link_.capacity().rate(); }
   uint64_t bulk_blocks() const;
   Duration round_trip() const { return round_trip_.bare(); }
+  bool is_contended() const { return link_.capacity().is_contended(); }
 
  private:
   uint64_t window() const;

@@ -72,7 +72,7 @@ class FlowTest : public testing::Test {
 TEST_F(FlowTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
   for (double gbit : {23.0, 9.0, 1.0}) {
     rate_ = Rate::gbit(gbit);
-    run(150ms);
+    run(gbit > 1 ? 50ms : 150ms);
     expect_fills(gbit);
     EXPECT_FALSE(link_.capacity().is_contended());
   }
@@ -85,27 +85,30 @@ TEST_F(FlowTest, FindsTheRateOfAFasterLink) {
 }
 
 TEST_F(FlowTest, ComesBackFromAVerySlowLink) {
-  rate_ = Rate::gbit(0.2);
-  run(3s);
-  EXPECT_LT(link_.rate(), Rate::gbit(0.4));
+  rate_ = Rate::gbit(0.05);
+  run(5s);
+  EXPECT_LT(link_.rate(), Rate::gbit(0.1));
   rate_ = kNominal;
   run(500ms);
   expect_fills(25);
 }
 
 TEST_F(FlowTest, LearnsFromAFaultThatALinkHasRecovered) {
-  rate_ = Rate::gbit(1);
+  rate_ = Rate::gbit(2);
   run(200ms);
+  run(5ms, Priority::kUrgent);
+  EXPECT_LT(link_.rate(), Rate::gbit(2.2)) << "a burst alone proves nothing";
+  run(50ms);
   rate_ = kNominal;
   idle_at_ = now_;
-  run(5ms, Priority::kUrgent);
-  EXPECT_GT(link_.rate(), Rate::gbit(15));
+  run(15ms, Priority::kUrgent);
+  EXPECT_GT(link_.rate(), Rate::gbit(22));
 }
 
 TEST_F(FlowTest, DoesNotTakeOneStallForASlowerLink) {
   run(50ms);
-  idle_at_ += 5ms;
-  EXPECT_LE(run(10ms).most_queued, rate_.bytes_in(5ms) + 3 * kMiB);
+  idle_at_ += 20ms;
+  EXPECT_LE(run(25ms).most_queued, rate_.bytes_in(20ms) + 3 * kMiB);
   EXPECT_GT(run(10ms).gbit, 24);
 }
 

@@ -87,7 +87,7 @@ Instant LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
 void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now) {
   bool was_contended = capacity_.is_contended();
   capacity_.handle_report({slot.channel, slot.sent, slot.rate, slot.position,
-                           slot.booking.starts - slot.sent, queue, slot.alone},
+                           slot.booking.starts - slot.sent, queue, slot.alone, slot.share},
                           now);
   if (capacity_.is_contended() != was_contended)
     contention_.set(was_contended ? std::nullopt : std::optional(nominal_ * contended_share_));

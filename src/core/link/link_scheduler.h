@@ -26,6 +26,7 @@ struct Slot {
   Rate rate;              // That the link was thought to have.
   uint64_t position = 0;  // All bytes that were sent before it.
   uint64_t bytes = 0;
+  double share = 1;
   bool alone = false;  // No bulk was in flight, and nothing else should have been queued.
   // In the schedules of the link as it was measured, of the link at its best, and of the grant.
   Pacer::Booking booking;

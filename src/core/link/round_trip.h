@@ -26,7 +26,7 @@ class RoundTrip {
   // With no queue. It is zero until one is known.
   Duration bare() const { return bare_ == Duration::max() ? 0s : bare_; }
   // Two in three acknowledgements of bulk come this long after their frames have left the link.
-  Duration usual() const { return std::min(bare(), kLongest) + usual_lateness_; }
+  Duration usual() const { return bare() + usual_lateness_; }
   // Counted from when the frame should have left a link of this rate. Too short, and a slow host
   // or link is sent everything twice, which makes it slower still.
   Duration timeout(Rate rate) const;

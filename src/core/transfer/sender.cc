@@ -118,11 +118,12 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
   release_bulk(page);
   // The request may have come on the very lane that is stuck, which cannot rescue anything.
   retransmit_timed_out(now);
-  if (page.bytes() == kBlockBytes) overtake_bulk(page);
+  if (page.bytes() == kBlockBytes || flow_.is_contended()) overtake_bulk(page);
 }
 
 // Bulk on small pages can queue at the destination for tens of milliseconds, since each is
-// allocated and mapped by itself. Sending one again costs next to nothing.
+// allocated and mapped by itself. Sending one again costs next to nothing. On a contended link any
+// bulk may be held up for as long.
 void Sender::overtake_bulk(const Footprint& page) {
   for (LaneLoad& lane : lanes_) {
     for (InFlight& flight : lane.flights) {
