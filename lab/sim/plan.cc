@@ -151,7 +151,7 @@ void draw_latecomers(Dice& dice, Plan& plan) {
 // A small buffer, loss, tenants, or agents that are told the wrong rate.
 void draw_packets(Dice& dice, Plan& plan) {
   draw_crowd(dice, plan, 1, dice.pick({1, 1, 2}));
-  Plan::Packets& packets = plan.packets.emplace();
+  Plan::Packets& packets = plan.packets.emplace(Plan::Packets{});
   uint64_t kind = dice.below(4);
   if (kind == 0) packets.buffer = kMiB;
   if (kind == 1) packets.loss = dice.pick({1e-5, 1e-4, 1e-3});
