@@ -53,6 +53,8 @@ still takes a quarter off it, since that shortens the downtime. The offer then w
 As in QEMU, the downtime is a forecast: a guest that bursts after the last pass waits longer. If it waits
 `migration.pause_timeout` longer, the move fails and the VM stays.
 
+[The comparison with QEMU's own precopy](libvirt-evidence.md#without-postcopy-against-qemus-precopy) is on SQLite.
+
 A QEMU whose dirty log we do not trust would have all its memory compared in the pause. Without `--postcopy`, such a domain
 goes by QEMU's own migration.
 

@@ -1,0 +1,53 @@
+# Judging moves under real libvirtds
+
+**Problem.** libvirt has its own ideas of what to kill and what to resume when a daemon dies. A test has to tell what pageferry
+did wrong from what libvirt does to any migration.
+
+**Options.** The judge can believe libvirt's events, or ask QEMU. It can demand a tidy ending from each move, or do what an operator would
+and count that.
+
+**Choice.** Where the vCPUs ran comes from QEMU's own trace, which goes on while libvirtd is dead. The judge does a few listed
+things that libvirt leaves to an operator, and prints each. The same troubles run on QEMU's own migration, as a control.
+[The lab's page](../lab/libvirt/README.md) has the checks.
+
+## 100 moves
+One run each, with different seeds, on a machine with a load of 60 to 240 on 32 cores. A guest of 256 MiB on huge pages, over 1 Gbit.
+
+| | tries | ran twice | lost | never settled | needed an operator |
+| --- | --- | --- | --- | --- | --- |
+| pageferry, seed 3 | 162 | 0 | 0 | 0 | 2 |
+| QEMU's own, seed 1 | 162 | 0 | 2 | 6 | 1 |
+
+All eight of QEMU's were with `--postcopy`, at or just after the handover. Those that never settled got `--postcopy-resume` or `virsh resume` for 40 s.
+Where the destination's libvirtd died at that moment, its successor ended the destination's QEMU, for both movers. pageferry's source had not
+given the VM up yet, and ran on. libvirt does not expect that, and keeps its job even over a restart. Nothing that we can say on the monitor
+ends the job without ending the domain, so [the guide](../docs/libvirt.md#when-a-daemon-dies) has the operator delete it.
+
+## What it found
+| in | what | now |
+| --- | --- | --- |
+| the proxy | A move that failed in "pre-switchover" resumed the VM at once, and a slow libvirtd waited for ever for it to stop | [It stays stopped](libvirt-handover.md#wrong-guesses) |
+| the adapter | After a native migration had failed, the next move failed in the destination's load. QEMU 7.2 then puts a ping in its stream, and the destination wrote the answer into the memfd that it was reading | The memfd is sealed |
+| the agent | It waited for ever for a QEMU that libvirt had ended while it was down | [It shows the move as ended](libvirt-drains.md#what-the-chaos-added) |
+| libvirt | A source that lost its peer in postcopy lists the domain as shut off, and will not take it back. It did so in 4 of 4 native moves too | The judge restarts that libvirtd |
+| libvirt | Killed between its fork and the emulator's start, it lists a domain that is "starting up" for good. That ended a run on small pages after 72 moves | **Open:** the judge has no cure, and fails |
+
+Two things were seen and not explained. Before patches learnt to find shifted slices, one guest could no longer be moved: the destination reset each lane
+at some point of every precopy. It has not come back. And one move with `--auto-converge` had not ended after 40 s, where three others like it took 9 s, and QEMU's own 21 and 24 s.
+
+The judge was wrong too. It took the trace's thread ids for QEMUs, and so saw every VM run twice. It gave `migrate-postcopy` up when a fault hit
+virsh, and then waited for a move that could not converge. And libvirt took the disk away from a running source, since it cannot tell
+that a local folder is shared.
+
+## Without postcopy, against QEMU's precopy
+`./dev bench libvirt --memory 4GiB --vcpus 4`: SQLite on KVM, flat out, over 25 Gbit without TLS, with 300 ms allowed. Both runs of each are given.
+**The machine was busy,** with a load of 60 to 190, and normal throughput ranged from 230,000 to 700,000 transactions a second. It has not been run at 12 GiB or on quiet cores.
+
+| | vCPUs stopped, ms | under a tenth of normal, s | work lost, s | total, s | GB sent |
+| --- | --- | --- | --- | --- | --- |
+| pageferry | 41, 72 | 0.07, 0.15 | 0.9, 2.6 | 6.3, 5.4 | 3.2, 3.2 |
+| QEMU | 291, 190 | 0.30, 0.19 | 1.8, 2.1 | 6.5, 9.7 | 4.3, 6.5 |
+| pageferry, `--auto-converge` | 35, 24 | 0.06, 0.12 | 0.3, 0.8 | 3.3, 3.3 | 3.2, 3.2 |
+| QEMU, `--auto-converge` | 298, 252 | 0.30, 0.27 | 1.8, 1.4 | 3.6, 7.0 | 4.5, 7.3 |
+
+pageferry's stop is shorter, and it sends less. The work lost is within this noise. The last two rows were taken while the machine was less busy, so do not compare them with the first two.
