@@ -6,7 +6,7 @@ About 1 simulated run in 200,000 also broke the bound on bulk.
 
 **Options.** Keep it; grant bytes from the receiver, as Homa does; or grant *shares* from the receiver, and keep pacing at the source.
 
-**Choice.** Shares. Where both were run, fault p99 was lower in most cases, and it finishes beside tenants. But it is **no smaller**, which was the aim,
+**Choice.** Shares. Where both were run, fault p99 was lower in most cases, and it finishes beside tenants. But it is **no smaller** (1,033 lines against 991, and 31 named constants where the aim was 15),
 and **on a slow machine it leaves more of a link of packets idle**. The old control was removed by "Replace the control of the link with standing grants and one measure of capacity".
 
 ## Why not bytes
@@ -53,3 +53,5 @@ own delay under load is waited out as a queue.
 - **That frames that come early prove a faster link.** Time that was booked at an older rate made 9 Gbit look like 12. Only bytes over time prove it.
 - **That a longer queue for 1 GiB pages harms nobody.** Their frames always went before another VM's state, whose handover timed out. The strictest waiter now sets the terms for all.
 - **That one tolerance suits all hosts.** 80 µs broke the bound on a link 10% slower than told, while a busy host's frames are often later than that. It now follows the jitter.
+
+Two episodes of chaos on links of packets (seeds 3 and 8) had starved on a crowded machine. With those changes both kept every promise at a load of over 100, in one run each.

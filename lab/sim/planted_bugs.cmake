@@ -92,7 +92,7 @@ plant(tenants_taken_for_a_slow_link "set share" link/capacity.cc
       "bulk && round.alone" "false" 1 1 --family packets)
 plant(urgent_overflow "no overflow|bulk ahead" link/link_scheduler.cc
       "long_page ? kLongPageLead" "true ? kLongPageLead" 1 1 --family packets)
-plant(hidden_queue "bulk ahead|set share" link/flow.cc
+plant(hidden_queue "bulk ahead|no overflow|set share" link/flow.cc
       "!round_trip_.has_bare_sample(bytes, now)" "false" 1 1 --family packets)
 plant(writes_before_the_log "right memory" driver/scanner.cc
       "? logged : kAllBlocks" "? logged : logged")
