@@ -55,3 +55,5 @@ own delay under load is waited out as a queue.
 - **That one tolerance suits all hosts.** 80 µs broke the bound on a link 10% slower than told, while a busy host's frames are often later than that. It now follows the jitter.
 
 Two episodes of chaos on links of packets (seeds 3 and 8) had starved on a crowded machine. With those changes both kept every promise at a load of over 100, in one run each.
+
+The control as it stands passed 330,000 fresh seeds of the simulator, and 1,000 of `packets`, 1,500 of `hiccups`, 500 of `sources` and 3,000 of `latecomers`. It has not been timed on a quiet machine.
