@@ -63,7 +63,7 @@ TEST_F(MatcherTest, AChangedByteCostsItsSlice) {
 
 TEST_F(MatcherTest, WordsThatAreZeroAreNotSent) {
   Block wanted = old_;
-  std::fill_n(&wanted[kSliceBytes + 4], 100, std::byte{0});
+  std::fill_n(&wanted.at(kSliceBytes + 4), 100, std::byte{0});
   EXPECT_EQ(send(old_, wanted), kSliceBytes - 96);
 }
 
