@@ -30,7 +30,7 @@ ends the job without ending the domain, so [the guide](../docs/libvirt.md#when-a
 | the adapter | After a native migration had failed, the next move failed in the destination's load. QEMU 7.2 then puts a ping in its stream, and the destination wrote the answer into the memfd that it was reading | The memfd is sealed |
 | the agent | It waited for ever for a QEMU that libvirt had ended while it was down | [It shows the move as ended](libvirt-drains.md#what-the-chaos-added) |
 | libvirt | A source that lost its peer in postcopy lists the domain as shut off, and will not take it back. It did so in 4 of 4 native moves too | The judge restarts that libvirtd |
-| libvirt | Killed between its fork and the emulator's start, it lists a domain that is "starting up" for good. That ended a run on small pages after 72 moves | **Open:** the judge has no cure, and fails |
+| libvirt | Killed between its fork and the emulator's start, it lists a domain that is "starting up" for good. It did so in 4 of 4 native tries too. That ended two of our runs, after 72 and 84 moves | The judge deletes its status file. Those runs have not been repeated |
 
 Two things were seen and not explained. Before patches learnt to find shifted slices, one guest could no longer be moved: the destination reset each lane
 at some point of every precopy. It has not come back. And one move with `--auto-converge` had not ended after 40 s, where three others like it took 9 s, and QEMU's own 21 and 24 s.

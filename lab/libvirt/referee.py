@@ -13,6 +13,8 @@ from .vcpu_log import VcpuLog
 
 # What stays as it is for this long, with no job and no migration, waits for an operator.
 _STUCK_S = 3
+# libvirt says so for good if it was killed just before it ran the emulator.
+_NEVER_STARTED = "paused (starting up)"
 
 
 class Verdict(NamedTuple):
@@ -53,6 +55,8 @@ class Referee:
         for host in self._hosts:
             if state := host.state(name):
                 states[host] = state
+                if state == _NEVER_STARTED and not host.qemu(name):
+                    continue
                 is_wedged = "post-copy failed" in state or (
                     host is source and state == "running (post-copy)"
                 )
@@ -103,6 +107,13 @@ class Referee:
             host.kill_libvirtd()
             host.start_libvirtd()
             return "after a restart of a libvirtd that still listed it as shut off"
+        if states.get(destination) == _NEVER_STARTED and not destination.qemu(name):
+            destination.kill_libvirtd()
+            subprocess.run(
+                [*destination.wrapper, "rm", f"/run/libvirt/qemu/{name}.xml"], check=True
+            )
+            destination.start_libvirtd()
+            return "after libvirt was made to forget a QEMU that never started"
         if len(states) == 2 and "post-copy failed" in str(states.values()):
             Move(
                 self._domain, source, destination, "--postcopy", "--postcopy-resume"
