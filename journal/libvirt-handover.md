@@ -38,8 +38,9 @@ Three details close the gaps that reading libvirt's recovery code showed.
   want them back, and be unable to say so.
 - **One command at a time, also across connections.** A libvirtd that restarts while `cont` waits is not greeted until that
   has ended. Otherwise it would find the domain paused, and kill it just as it starts to run.
-- **No timeout ends an offer.** libvirt ignores a failure of the reset, so a source that gave up by itself could be ended
-  in favour of a destination that never gets the VM.
+- **No timeout ends the offer of a whole VM.** libvirt ignores a failure of the reset, so a source that gave up by itself could be ended
+  in favour of a destination that never gets the VM. At first that held with postcopy too, and [the audit](audit.md#the-audit-of-deltas-the-throttle-the-new-link-and-libvirt)
+  found a VM that stayed paused for ever. There libvirt waits for the move to complete, so giving up is safe.
 
 Two gaps are known from reading, and neither has been seen in a run.
 - A domain that stays paused is killed by a destination's libvirtd that dies after its claim and before it has noted the end

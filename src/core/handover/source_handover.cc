@@ -154,6 +154,8 @@ void SourceHandover::give_up(std::string_view reason, Instant now) {
 Instant SourceHandover::give_up_at(Instant unreachable_at, Duration max_downtime) const {
   if (stage() >= kHandedOver || vmm_gone_) return kNever;
   if (stage() < kPausing) return unreachable_at;
+  // libvirt never takes a VM back once it has heard of postcopy, so it would stay paused for ever.
+  if (ledger_.record().offer == wire::Offer::kWithPostcopy) return unreachable_at;
   // A manager takes its time, to finish copying disks as the VM stops and to decide on an offer.
   if (ledger_.record().is_managed()) {
     return is_offered() || saved_ == kNever ? kNever

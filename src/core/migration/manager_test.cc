@@ -56,6 +56,18 @@ TEST_F(Managed, AnOfferStandsThroughRestartsAndAnySilence) {
   run_to_offer();
 }
 
+TEST_F(Managed, AnOfferWithPostcopyEndsWhenTheDestinationIsLongOutOfReach) {
+  source_->steer({.postcopy = Terms::Postcopy::kNow}, now_);
+  run_to_offer();
+  source_->handle_time(now_ += 1h);
+  EXPECT_EQ(source_->stage(), kPaused) << "the manager may take its time";
+  cut_off_source_for(1s);
+  EXPECT_EQ(source_->stage(), kPaused);
+  cut_off_source_for(1min);
+  EXPECT_EQ(source_->stage(), kFailed);
+  EXPECT_EQ(source_->next_task(), Task::kResume);
+}
+
 TEST_F(Managed, TheSourceKeepsAnOfferedVmWithoutAWordFromTheDestination) {
   run_to_offer();
   cut_off_source_for(1s);

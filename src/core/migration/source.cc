@@ -243,7 +243,7 @@ Instant Source::handle_time(Instant now) {
   handover_.keep_if_asked(now);
   if (now >= give_up_at()) {
     handover_.give_up(
-        stage() >= kPausing
+        stage() >= kPausing && !handover_.is_offered()
             ? fmt::format("the handover took over {}, waiting for {}",
                           format_duration(settings_.pause_timeout), waiting_for(now))
             : fmt::format("gave up waiting for {}; check that its agent runs, and that both "
