@@ -33,9 +33,12 @@ void Grantor::leave(AttemptId id, Instant now) {
 void Grantor::handle_fault(AttemptId id, uint64_t page_bytes, Instant now) {
   if (!is_shared_ || !members_.contains(id)) return;
   Member& member = members_[id];
-  if (member.destination.waiting_pages() <= 1 && member.page_bytes > 0) {
-    member.need +=
-        (std::min(1.0, 1.0 * member.received_bytes / member.page_bytes) - member.need) / 8;
+  if (member.destination.waiting_pages() <= 1) {
+    // Bytes may have come for no fault that was counted, such as one before the link was shared.
+    if (member.page_bytes > 0) {
+      member.need +=
+          (std::min(1.0, 1.0 * member.received_bytes / member.page_bytes) - member.need) / 8;
+    }
     member.page_bytes = member.largest_page = member.received_bytes = member.due_bytes = 0;
   }
   member.page_bytes += page_bytes;

@@ -76,6 +76,16 @@ TEST_F(GrantorTest, HoldsAllBulkForAFaultUntilItIsServed) {
   EXPECT_EQ(grants_[1].hold, 0s);
 }
 
+TEST_F(GrantorTest, APageThatWasAskedForBeforeOthersCameDoesNotHideTheNext) {
+  join(0, "a");
+  fault(0);
+  join(1, "b");
+  waiting_[0] = 0;
+  receive(0, Channel::kUrgent, kPage);
+  fault(0);
+  EXPECT_EQ(grants_[1].due_bytes, kPage);
+}
+
 TEST_F(GrantorTest, StormsDivideTheLinkAndSharesOutlastThem) {
   join_three();
   for (int faults = 0; faults < 50; ++faults) {
