@@ -85,6 +85,7 @@ Instant LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
 }
 
 void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now) {
+  if (slot.position < first_position_) return;
   bool was_contended = capacity_.is_contended();
   capacity_.handle_report({slot.channel, slot.sent, slot.rate, slot.position,
                            slot.booking.starts - slot.sent, queue, slot.alone, slot.share},
@@ -96,6 +97,10 @@ void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now)
   started -= std::min(kPrecision, capacity_.rate().time_for(kIgnoredBytes));
   pacer_.handle_report(slot.booking, started, now);
   urgent_pacer_.handle_report(slot.at_best, started, now);
+}
+
+void LinkScheduler::handle_lost(const Slot& slot) {
+  if (slot.position >= first_position_) pacer_.handle_lost(slot.booking);
 }
 
 void LinkScheduler::withdraw(MigrationId migration, LaneId lane) {
@@ -111,6 +116,7 @@ void LinkScheduler::forget(MigrationId migration) {
   if (!std::ranges::all_of(fairness_, is_unused)) return;
   capacity_ = Capacity(nominal_);
   pacer_ = urgent_pacer_ = {};
+  first_position_ = position_;
   best_idle_at_ = {};
   contention_.set({});
 }

@@ -71,7 +71,7 @@ class LinkScheduler {
 
   // The frame has arrived, and was queued for this long.
   void handle_report(const Slot& slot, Duration queue, Instant now);
-  void handle_lost(const Slot& slot) { pacer_.handle_lost(slot.booking); }
+  void handle_lost(const Slot& slot);
 
   // How long the link will be busy with what it has. Negative if it has been idle.
   Duration backlog(Instant now) const { return pacer_.idle_at() - now; }
@@ -119,6 +119,7 @@ class LinkScheduler {
   RateLimit limit_;
   RateLimit contention_;
   uint64_t position_ = 0;
+  uint64_t first_position_ = 0;  // Earlier slots are in schedules that have been forgotten.
   Duration busy_time_{};
   LastAnswers last_answers_;
   Postcopies<MigrationId> postcopies_;

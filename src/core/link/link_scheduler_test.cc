@@ -55,6 +55,25 @@ TEST_F(LinkSchedulerTest, LetsAQuietVmSendAPageAheadOfAStorm) {
   EXPECT_LE(wins[1], 1);
 }
 
+TEST_F(LinkSchedulerTest, LateNewsOfAMigrationThatHasEndedDoesNotCloseTheWindowOfTheNext) {
+  for (bool lost : {true, false}) {
+    contend({bid_of(1, 8, kPrecopy)}, 10ms);
+    Slot old = link_.bid(bid_of(1, 8, kPrecopy), now_ += 1ms).value();
+    link_.forget({1});
+    lost ? link_.handle_lost(old) : link_.handle_report(old, 0s, now_ += 1ms);
+
+    Bid next = bid_of(2, 8, kPrecopy);
+    next.window = kBound;
+    next.timeout = 1s;
+    for (int i = 0; i < 10; ++i) {
+      std::expected<Slot, Wait> slot = link_.bid(next, now_);
+      ASSERT_TRUE(slot) << lost << " " << i;
+      link_.handle_report(*slot, 0s, now_ += 1ms);
+    }
+    link_.forget({2});
+  }
+}
+
 TEST_F(LinkSchedulerTest, GivesPostcopyMoreThanPrecopy) {
   auto wins = contend({bid_of(1, 8, kPostcopy), bid_of(2, 8, kPrecopy)}, 100ms);
   EXPECT_NEAR(1.0 * wins[0] / wins[1], 4, 0.2);
