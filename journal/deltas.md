@@ -62,6 +62,21 @@ passes stopped shrinking at 80 to 200 ms. A block costs about 3 µs of a lane on
 | Copy a block that has probably changed before hashing it | It was hashed in place, copied, and hashed again | Measured together with the next |
 | Eight bulk lanes, not six | Those that are not needed sleep | See [performance](../docs/performance.md) |
 
+## When to pause, now that passes converge
+With eight lanes, small-updates' passes settled at about 45 ms, and the pause ran out with 11,000 blocks left, some 5 ms of work. The 322 faults that
+followed had a p99 of 19 ms on an idle link. We think that they waited for a core, as 64 vCPUs caught up on 32; so did local faults. One run each on a quiet machine:
+
+| `max_blackout` | precopy ends on a pass of | blackout ms | faults | p99 ms | late s |
+| --- | --- | --- | --- | --- | --- |
+| 30 ms | 7.5 ms | 31 | 322 | 19.4 | 0.21 |
+| 40 ms | 10 ms | 46 | 44 | 5.0 | 0.27 |
+| 40 ms | 27 ms | 43 | 0 | | 0.15 |
+
+So the default is now 40 ms. That is close to the scenarios' limit of 50, and a VM that converges easily does not use it.
+
+SQLite with skewed keys had an outage of 0.29, 0.26 and 0.20 s when precopy ended on a pass of 7.5, 20 and 43 ms, with the same blackout. A larger threshold for all would lengthen the pause of
+VMs whose passes shrink slowly. So precopy ends early only after a pass that fits the pause and is at most a quarter of the one before.
+
 ## What is left of SQLite's outage
 In one run, the pause was 18 ms of an outage of 100 ms. The rest was the last passes. The shorter a pass, the more of the guest's writes trap for the dirty log,
-and throughput fell from half of normal when the log came on to a tenth just before the pause. That is probably also why asking, whose passes are slower, has the shorter outage.
+and throughput fell from half of normal when the log came on to a tenth just before the pause. On another machine the guest was near a tenth for much of the second pass, in which the log comes on. That is probably also why asking, whose passes are slower, has the shorter outage.

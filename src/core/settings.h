@@ -11,7 +11,7 @@ namespace pageferry {
 // What an operator may set of the core's decisions. docs/configuration.md explains each.
 struct Settings {
   Duration silence = 250ms;
-  Duration max_blackout = 30ms;
+  Duration max_blackout = 40ms;
   Duration long_first_pass = 1s;
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;

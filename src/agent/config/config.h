@@ -68,7 +68,7 @@ struct Config {
     // The hosts that may send VMs here, as patterns of fnmatch(3).
     std::vector<std::string> sources = {"*"};
     // A VM that can be copied whole in a pause this long needs no postcopy.
-    Duration max_blackout = 30ms;
+    Duration max_blackout = 40ms;
     Duration long_first_pass = 1s;
     // For each leaving VM's tags. Those that do not fit are asked for.
     uint64_t tag_memory = Settings().tag_memory;

@@ -47,7 +47,7 @@ void Switchover::handle_pass(const Pass& pass) {
     last_ = pass;
     return;
   }
-  converged_ = is_short(pass.length);
+  converged_ = is_short(pass.length) || next_will_be_short(pass);
   bool gains_much =
       !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
   shrinking_ = still_gains(pass, gains_much);
@@ -99,6 +99,13 @@ void Switchover::begin_anew() {
 void Switchover::stop_setting_aside() {
   may_set_aside_ = false;
   rewritten_ = Rewritten::kSent;
+}
+
+// The shorter a pass, the more of the guest's writes trap for the log. So where passes shrink fast,
+// the pause had better take the place of the next.
+bool Switchover::next_will_be_short(const Pass& pass) const {
+  return tracking_ == Tracking::kLog && passes_ > 2 && last_ && fits_pause(pass.length) &&
+         4 * work_of(pass) <= work_of(*last_);
 }
 
 bool Switchover::rest_fits(const Pass& pass) const {

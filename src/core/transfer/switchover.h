@@ -88,6 +88,7 @@ class Switchover {
     return fits_pause((tracking_ == Tracking::kLog ? 4 : 3) * pass);
   }
   bool still_gains(const Pass& pass, bool gains_much);
+  bool next_will_be_short(const Pass& pass) const;
   bool rest_fits(const Pass& pass) const;
   Rewritten choose(const Pass& pass, bool gains_much) const;
   bool is_bound_by_comparing(const Pass& pass) const;

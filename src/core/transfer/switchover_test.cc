@@ -41,6 +41,19 @@ TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
   EXPECT_EQ(switchover.allowance(), 20ms);
 }
 
+TEST(Switchover, WithALogThePauseTakesThePlaceOfAPassThatWouldBeShort) {
+  auto is_due_after = [](uint64_t second_bytes) {
+    Switchover switchover(-1, 20ms);
+    switchover.handle_tracking(Tracking::kLog);
+    switchover.handle_pass({6s, 16 * kGiB, 16 * kGiB});
+    switchover.handle_pass({100ms, second_bytes, second_bytes});
+    switchover.handle_pass({15ms, 40 * kMiB, 40 * kMiB});
+    return switchover.is_due(3);
+  };
+  EXPECT_TRUE(is_due_after(300 * kMiB));
+  EXPECT_FALSE(is_due_after(60 * kMiB));
+}
+
 using enum Switchover::Rewritten;
 
 // A VM with a log, whose writer has rewritten 2 GiB by the end of the first pass.
