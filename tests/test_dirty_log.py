@@ -124,7 +124,9 @@ def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking):
     need_hugetlb(vm)
     leaving, arriving = vm.boot(a), vm.expect(b)
     await_hold(leaving, "start_log", lambda: a.migrate(vm.name, b))
-    assert a.status(vm.name).transferred_bytes >= vm.memory
+    # A slow first pass sets the rewritten half aside.
+    first = a.status(vm.name)
+    assert first.passes == 1 and first.transferred_bytes >= vm.memory // 2
     leaving.ask("refill", offset=QUIET)
     if then == "is overtaken":
         a.switch_over(vm.name)

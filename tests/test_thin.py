@@ -60,6 +60,7 @@ def test_holes_that_come_and_go_in_precopy_arrive(rig, a, b, restart):
     if restart:
         a.start()
         assert leaving.attach(a)
+        a.wait("fake", lambda migration: migration.phase == "precopy")
     a.switch_over("fake")
     assert a.wait("fake").outcome == "completed"
     assert arriving.read() == leaving.read()
