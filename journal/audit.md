@@ -441,3 +441,58 @@ machines.
 is not mended. The source was out of descriptors when the move completed, could not save the ending, and was killed
 before it had. The VM runs at the destination, but the source lists the move as waiting for its VMM until an operator
 abandons it. That is the case left open above. The cure would be for the source to ask the destination.
+
+# The audit of deltas, the throttle, the new link and libvirt
+An independent audit of all that changed after 8cf4a75, with two guests and a checker of its own. The machine had up to nine times more work
+than cores, so **promise 3 and other times were not judged**. No run showed a wrong byte, a lost VM, or a VM in two places.
+
+- **A guest on the C API** keeps a checksum of each block, and checks it before each write. It updates rows, shifts them by words, zeroes words,
+  restores earlier contents, and crafts slices whose tags collide. Tags were kept, asked for, or both. Agents were killed, stopped, made short of
+  resources, and restarted on old or empty disks, and links were reset, silenced, stalled, corrupted, slowed, lossy and shared with tenants.
+- **A guest on one KVM vCPU**, moved by `virsh migrate`, checks its memory likewise. All its copies append a count to one file, so a second run shows as a repeat.
+
+| promise | what the record had to show |
+| --- | --- |
+| 1, 2 | Each block is right whenever it is read, and all are after each move. No page is placed twice |
+| 4 | Each move ends within 90 s of its last fault, and none fails without a fault or a cap |
+| 5 | After an accepted cancel the VM runs on at the source, and the destination never runs it |
+| 6 | Runs never overlap, each begins at the write where the last one ended, and no agent dies by itself |
+| The throttle and the log | No limit unasked or while paused. Both are off after each ending, and a limit lapses with its agent |
+| Caps and status | No pause on a forecast over the cap, no more bytes than a rate cap allows, and progress never falls |
+
+The checker caught a flipped bit, a log that drops writes, a throttle that stays on, and a second `resume`.
+
+| runs | moves before the last fix | after it |
+| --- | --- | --- |
+| 4 KiB, 2 MiB and mixed pages, on both kinds of link | 1,855 | 720 |
+| 1 GiB pages | 6 | 18 |
+| `virsh migrate`, half with `--postcopy` | 416 | 101 |
+| 3 separate machines, with partitions, loss and killed agents | 241 | |
+
+| what was wrong | how we knew | the fix |
+| --- | --- | --- |
+| After a move had ended with frames in flight, the host's next one crawled at about 20 Mbit, until it had sent as much as those before it. The link's schedule is reset when the last move ends, and late news of an old frame then lay in its future, which closed the window | A move of 32 MiB took over 98 s. We first blamed the measured rate, BBR and the rate cap. A trace showed negative bytes in flight, in 5 of 8 slow moves, and two more had the same crawl | Slots from before the reset are ignored: `LateNewsOfAMigrationThatHasEndedDoesNotCloseTheWindowOfTheNext` failed first |
+| With `--postcopy`, a destination that lost its QEMU and its record between the offer and `cont` left the whole VM paused for ever. libvirt, `cancel` and `abandon` all refused | One move under libvirt, then a script | That offer ends after `migration.peer_timeout`: `AnOfferWithPostcopyEndsWhenTheDestinationIsLongOutOfReach` failed first |
+| On a link of 50 Mbit the new control never found the rate, and its queue grew to 7.7 MiB in 10 s. After a slow spell it came back to 16 Gbit, not 22 | The replaced tests, run with their old figures | Their author mended the control, and restored the figures |
+| A source whose libvirtd dies in postcopy may keep its paused copy, which the guide did not say | 4 moves. `virsh resume` did not run it | The guide says to destroy it |
+
+With the limit of 90 s cut to 12 to look for the crawl, 12 episodes exceeded it before that fix and 3 after. Those three were on their sixth to twelfth pass,
+at 145 to 416 Mbit. The checker was itself wrong twice. It expected a throttle to be lifted in a paused VM, where the API makes no such call. And it flagged a
+VM that stayed because loading it needed a 1 GiB page, which takes longer at 1 Gbit than `migration.pause_timeout`.
+
+Reading the patches, the tags, the differ and the destination's writing of patches found no way to a wrong byte or a memory error.
+Not tried: the fleet, hostile peers, killed VMMs, disks under libvirt, and a Linux guest.
+
+## Changes to tests since 8cf4a75
+| change | as strict? |
+| --- | --- |
+| `PacerTest` became `FlowTest` | **Not at first:** a link of 0.2 Gbit for 0.05, 15 Gbit for 22, a stall of 5 ms for 20, and 150 ms to settle for 50. All are restored |
+| The tests of `BulkWindow`, `BulkShare`, `Intake` and `PathClock`, and two of the pacer's, went with their classes | **In part.** Grants have new unit tests. The window, overtaken frames and reports out of turn are left to the simulator, which missed the crawl above |
+| The planted bug `hidden_queue` moved from the family `latecomers` to `packets`, and any of three checks may catch it | **No.** Nothing now shows that `latecomers` can fail |
+| `LetsAQuietVmSendAPageAheadOfAStorm` watches 0.7 ms, not 1.6 | Yes in meaning. It fails at 1.6, but urgent frames now wait behind less, and 0.7 ms is the whole page that the quiet VM is owed |
+| The tests of `Switchover` on rewritten memory were replaced | They follow a new design, and cannot be compared |
+| The simulator's old seeds and half of chaos's now also draw patches or asked tags | The checks are the same or more, but a seed that once showed a defect may no longer meet it |
+| An `Ack` with an endless time became one with a negative delay | Slightly less: the upper bound is not tried |
+| Eight bulk lanes by default, new frames and fields, and chaos's excuse for an unmet cap | Yes. The excuse needs a cap |
+
+The two fixes above and their tests have been read by nobody else.
