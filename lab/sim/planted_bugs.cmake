@@ -94,6 +94,9 @@ plant(urgent_overflow "no overflow|bulk ahead" link/link_scheduler.cc
       "long_page ? kLongPageLead" "true ? kLongPageLead" 1 1 --family packets)
 plant(hidden_queue "bulk ahead|no overflow|set share" link/flow.cc
       "!round_trip_.has_bare_sample(bytes, now)" "false" 1 1 --family packets)
+plant(queue_taken_for_the_path "bulk ahead" link/round_trip.cc
+      "bare_ = std::min(bare_, on_path)" "if (bare_ == Duration::max()) bare_ = on_path"
+      1 3 --family latecomers)
 plant(writes_before_the_log "right memory" driver/scanner.cc
       "? logged : kAllBlocks" "? logged : logged")
 plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc

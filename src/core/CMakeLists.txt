@@ -51,6 +51,7 @@ pageferry_test(core
     link/flow_test.cc
     link/grantor_test.cc
     link/link_scheduler_test.cc
+    link/pacer_test.cc
     link/reconnector_test.cc
     migration/handover_test.cc
     migration/manager_test.cc

@@ -110,8 +110,13 @@ TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
       StatePart{.state_bytes = kChunkBytes, .offset = kChunkBytes},
       StatePart{.state_bytes = kChunkBytes, .offset = 1},
       Ack{.delay = -1ns},
+      Ack{.delay = Duration::max()},
+      Ack{.grant = {.hold = -1ns}},
+      Ack{.grant = {.hold = Duration::max()}},
       Ack{.grant = {.bulk_millionths = 0}},
+      Ack{.grant = {.bulk_millionths = Grant::kWhole + 1}},
       Ack{.grant = {.storms = 0}},
+      Ack{.grant = {.storms = kMaxMigrations + 1}},
       Request{.waiters = 0}};
   for (const Frame& frame : frames) EXPECT_TRUE(is_refused(bytes_for(frame))) << &frame - frames;
 }

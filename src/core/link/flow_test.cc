@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 
 namespace pageferry {
 namespace {
@@ -37,6 +38,7 @@ class FlowTest : public testing::Test {
       Duration in_hosts = idle_at_ - starts + unread_for_;
       acks_.push_back(
           {starts + others_ + kRoundTrip + in_hosts, in_hosts, *slot, flow_.overdue(*slot)});
+      if (out_of_turn_ && ++frames_ % 7 == 0 && acks_.size() > 2) overtake();
       sent += bytes;
       most = std::max(most, rate_.bytes_in(idle_at_ - now_));
     }
@@ -53,6 +55,7 @@ class FlowTest : public testing::Test {
   Rate rate_ = kNominal;
   Duration others_{};  // Their queue.
   Duration unread_for_{};
+  bool out_of_turn_ = false;
   Instant now_{1h};
   Instant idle_at_;
   LinkScheduler link_{kNominal, kBound, 0.4};
@@ -66,7 +69,15 @@ class FlowTest : public testing::Test {
     Instant overdue;
   };
 
+  // The last acknowledgement comes ahead of the two before it, which were read late.
+  void overtake() {
+    for (Ack& late : std::ranges::subrange(acks_.end() - 3, acks_.end() - 1))
+      late.in_hosts += acks_.back().due - std::exchange(late.due, acks_.back().due);
+    std::swap(acks_.back(), acks_.end()[-3]);
+  }
+
   std::deque<Ack> acks_;
+  int frames_ = 0;
 };
 
 TEST_F(FlowTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
@@ -76,6 +87,13 @@ TEST_F(FlowTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
     expect_fills(gbit);
     EXPECT_FALSE(link_.capacity().is_contended());
   }
+}
+
+TEST_F(FlowTest, ReportsThatComeOutOfTurnDoNotHideASlowerLink) {
+  rate_ = Rate::gbit(9);
+  out_of_turn_ = true;
+  run(50ms);
+  expect_fills(9);
 }
 
 TEST_F(FlowTest, FindsTheRateOfAFasterLink) {
