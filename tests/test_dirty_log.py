@@ -7,7 +7,7 @@ from rig.units import SMALL_PAGE, MiB
 from staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, need_hugetlb
 from support import slow_link, spec
-from wire import Chunk, CleanBitmap
+from wire import CHUNK, Chunk, CleanBitmap
 
 PAGE_SIZES = ["4KiB", "2MiB"]
 # No vCPU of logged() writes here, so nothing makes up for a write that the mover loses.
@@ -27,6 +27,14 @@ def kept_blocks(relay):
     for keep in relay.delivered(CleanBitmap):
         masks.update(enumerate(memoryview(keep.masks).cast("Q"), keep.first))
     return sum(mask.bit_count() for mask in masks.values())
+
+
+def delivered_blocks(relay, offset):
+    """How many different blocks from that offset on have reached the destination."""
+    masks = {}
+    for frame in relay.delivered(Chunk):
+        masks[frame.chunk] = masks.get(frame.chunk, 0) | frame.blocks
+    return sum(mask.bit_count() for chunk, mask in masks.items() if chunk * CHUNK >= offset)
 
 
 def is_logging(guest):
@@ -117,16 +125,18 @@ def test_pure_postcopy_leaves_the_log_off(rig, a, b):
     "then, tracking",
     [("starts", "log"), ("fails", "comparing"), ("is overtaken", "comparing")],
 )
-def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking):
+def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking, request):
     # However quick the first pass is, it counts as long, and is too long for a blackout.
     a = rig.host("a", {"migration.long_first_pass": "0s", "migration.max_blackout": "0s"})
     vm = rig.vm(logged("2MiB"))
     need_hugetlb(vm)
     leaving, arriving = vm.boot(a), vm.expect(b)
-    await_hold(leaving, "start_log", lambda: a.migrate(vm.name, b))
-    # A slow first pass sets the rewritten half aside.
-    first = a.status(vm.name)
-    assert first.passes == 1 and first.transferred_bytes >= vm.memory // 2
+    relay = Relay(a, b)
+    request.addfinalizer(relay.close)
+    await_hold(leaving, "start_log", lambda: a.migrate(vm.name, relay))
+    # A slow first pass sets the rewritten half aside, but the quiet one must be there to go stale.
+    assert a.status(vm.name).passes == 1
+    assert delivered_blocks(relay, vm.memory // 2) == vm.memory // 2 // SMALL_PAGE
     leaving.ask("refill", offset=QUIET)
     if then == "is overtaken":
         a.switch_over(vm.name)
