@@ -495,4 +495,28 @@ Not tried: the fleet, hostile peers, killed VMMs, disks under libvirt, and a Lin
 | An `Ack` with an endless time became one with a negative delay | Slightly less: the upper bound is not tried |
 | Eight bulk lanes by default, new frames and fields, and chaos's excuse for an unmet cap | Yes. The excuse needs a cap |
 
-The two fixes above and their tests have been read by nobody else.
+## What was restored
+Someone who had written neither the code nor the tests then went through that table.
+
+| what was lost | what checks it now |
+| --- | --- |
+| The window closes when the link stops, and holds one round trip of the granted share | `WindowTest` and `Window`, in `pacer_test.cc` |
+| Stuck frames count only until they are overtaken | `StuckFramesCountOnlyUntilTheyAreOvertaken`, `FramesThatWereLongOvertakenHoldNothingBack` |
+| Reports out of turn | `NewsOfAnOvertakenFrameNeitherOpensNorClosesIt`, `ReportsThatComeOutOfTurnDoNotHideASlowerLink` |
+| The upper bound on an `Ack`'s time | `RefusesFramesThatAreWrongInThemselves`, which now tries the grant's bounds too |
+| A bug for `latecomers` to catch | `queue_taken_for_the_path`: a greeting that came through a queue is believed for good. 10 of the first 130 seeds fail. `hidden_queue` fails none of the first 200 there |
+| `test_writes_of_a_first_pass_without_the_log_arrive` had come to expect half of memory sent, and either half would do | It checks that each block of the quiet half has arrived. All of memory would be wrong to expect, as a slow first pass sets the other half aside |
+
+The new unit tests passed at once, and caught each of six bugs that were planted by hand in `Pacer`, `Flow` and `Capacity`.
+**Two behaviours of `BulkWindow` are gone, and so have no test.** It waited longer after each frame with which it tried a stopped link, where
+`Pacer` does not back off. And it added nothing to overdue frames while those ahead of them arrived, where each acknowledgement now makes room.
+The seed that called for the latter still runs, as `sim_lost_queue`.
+
+The same reader found no fault in the two fixes above.
+- **The reset.** `position_` outlives it, so it tells old slots from new. The schedule of a grant belongs to one migration, and is never reset.
+- **The timeout cannot run a VM twice.** It acts only before `HandedOver`, and writes `Failed` to the source's ledger, after which a late claim is
+  ignored. A destination runs the VM only on the source's `HandedOver`, or on an operator's `take-over`. The model has no such timeout, but it has the manager
+  take an offered VM back at any moment, which is the same step.
+
+`./dev chaos --packets --seed 3 --migrations 1`, which had hung on a crowded machine before the first fix, was run once at a load of 107 on 32 cores.
+It kept every promise, in about 13 s.

@@ -40,7 +40,7 @@ Every step of CI was run again, side by side on a busy machine. Three of the fai
 | --- | --- | --- |
 | `--verify` counted one missed block too many under QEMU | With KVM's dirty ring, the log lacked the page that the vCPU keeps writing: in 8 of 48 moves, on 7.2 and 10. With KVM's bitmap, in 0 of 40. Why was not known then: [the ring overflows](postcopy-cap.md#why-kvms-dirty-ring-missed-writes) | The adapter keeps no log with a ring, so all memory is hashed |
 | A move failed with "no VMM is waiting", just after one that was refused for want of threads | A late `Hello` of the refused move came when the shortage had passed. It began a migration that failed at once, and used up the waiting VMM | The destination remembers its latest refusals |
-| The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had seen enough late frames to slow down | No bulk is sent while the last frame is overdue and earlier ones still arrive. This has not been timed on a real link |
+| The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had seen enough late frames to slow down | No bulk was sent while the last frame was overdue and earlier ones still arrived. That rule [went with the old window](audit.md#what-was-restored), and the seed is still a test |
 | ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | [The agent's own wrapper](running-out.md) of `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |
 | Under ThreadSanitizer an agent took 40 s to stop, and once over 120 s | Lanes discard their last input into a null buffer. Each word of that was a race, suppressed after a search of all those before | The system call is made directly |
 | A VM was paused before its log had started | Its first pass took under half of `max_blackout`, so it needed no second | The test sets that to 0 |
