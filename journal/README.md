@@ -33,7 +33,7 @@ wrong.
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
-- [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused.
+- [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
 

@@ -53,7 +53,7 @@ before), though its postcopy fell from 0.38 to 0.41 s to 0.26 to 0.28 s. Fourtee
 31 GB/s together, which looked like the limit of the memory ([it was not](hash-pool.md#wrong-guesses)), and six of them
 were doing so for background transfer. See [threads-and-polling.md](threads-and-polling.md) for what came of that.
 
-Fingerprints are taken at the source from the very copy that is sent, so they never cross the link.
+Fingerprints are taken at the source from the very copy that is sent, so they did not cross the link until [deltas](deltas.md) came to need them.
 
 ## The wrong guess
 We first copied every block and then hashed it, since the guest may write between hashing and sending. But only a block
