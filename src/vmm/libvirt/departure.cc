@@ -96,10 +96,13 @@ void Departure::handle_qemu_status(const std::string& status) {
 Result<> Departure::steer() {
   next_steer_ = domain_.now() + kSteerInterval;
   auto flag = [](bool is_set, unsigned bit) { return is_set ? bit : 0; };
-  // As in QEMU, no limit holds while the VM is stopped, and postcopy has one of its own.
-  uint64_t max_rate = status_ == "postcopy-active" ? preferences_.max_postcopy_bandwidth
-                      : stopped_ != kNever         ? 0
-                                                   : preferences_.max_bandwidth;
+  // As in QEMU, no limit holds while the VM is stopped, unless that is for postcopy, which has one
+  // of its own.
+  bool is_stopped = stopped_ != kNever;
+  bool in_postcopy = status_ == "postcopy-active" || (is_stopped && starts_postcopy_);
+  uint64_t max_rate = in_postcopy  ? preferences_.max_postcopy_bandwidth
+                      : is_stopped ? 0
+                                   : preferences_.max_bandwidth;
   return domain_.steer({.flags = flag(wants_vm_, PAGEFERRY_WANT_VM) |
                                  flag(preferences_.has("postcopy-ram"), PAGEFERRY_ALLOW_POSTCOPY) |
                                  flag(starts_postcopy_, PAGEFERRY_START_POSTCOPY) |

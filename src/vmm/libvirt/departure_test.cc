@@ -99,6 +99,15 @@ TEST_F(Leaving, LibvirtsLimitsAreFollowedAndNoneHoldsWhileTheVmIsStopped) {
   EXPECT_EQ(orders.max_bytes_per_second, 2000);
 }
 
+TEST_F(Leaving, APauseForPostcopyHasPostcopysLimit) {
+  run_to_precopy({"postcopy-ram"});
+  command("migrate-set-parameters", {{"max-bandwidth", 1000U}, {"max-postcopy-bandwidth", 2000U}});
+  command("migrate-start-postcopy");
+  EXPECT_EQ(orders.max_bytes_per_second, 1000);
+  offer(true);
+  EXPECT_EQ(orders.max_bytes_per_second, 2000);
+}
+
 TEST_F(Leaving, ReportsWhatLibvirtInsistsOn) {
   progress.figures = {.memory_bytes = 9, .transferred_bytes = 4, .remaining_bytes = 5, .passes = 2};
   run_to_precopy();
