@@ -34,13 +34,6 @@ def booted(cloud, **options):
     return domain
 
 
-def let_converge(move):
-    """However slow the machine is, a crawling move without postcopy then ends."""
-    move.source.virsh("migrate-setmaxdowntime", move.domain.name, A_MINUTE_MS)
-    move.source.virsh("migrate-setspeed", move.domain.name, FLAT_OUT)
-    move.succeed()
-
-
 def moved(domain, source, destination, *flags):
     source.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
     move = Move(domain, source, destination, "--bandwidth", FLAT_OUT, *flags)
@@ -119,7 +112,8 @@ def test_libvirt_steers_the_job_and_postcopy_is_only_permitted(cloud, hosts):
         assert job["memory_dirty_rate"] > 0 and alpha.state("db1").startswith("running")
         move.await_progress(lambda job: job.get("auto_converge_throttle"))
 
-        let_converge(move)
+        alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+        move.succeed()
         assert move.by_pageferry().postcopy_s == 0
         assert 0 < beta.job("db1", "--completed")["downtime"] < A_MINUTE_MS
         page = cloud.rig.directory / "report.html"
