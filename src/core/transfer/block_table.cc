@@ -237,7 +237,9 @@ void BlockTable::count_off_piece() {
 
 void BlockTable::release_part(Piece& piece, BlockMask blocks) {
   ++pieces_taken_;
-  release({piece.chunk, piece.blocks & blocks});
+  Piece part = piece;
+  part.blocks &= blocks;
+  release(part);
   piece.blocks &= ~blocks;
 }
 
