@@ -36,6 +36,7 @@ def urgent_windows(host):
     return [int(segments) for segments in re.findall(r"\bcwnd:(\d+)", listing)]
 
 
+@pytest.mark.heavy
 def test_urgent_lanes_are_warm_in_precopy_and_carry_little_else(rig, a, b):
     link, vm = rig.packet_link(b, delay_us=2000), rig.vm(spec())
     leaving, arriving = vm.boot(a), vm.expect(b)
