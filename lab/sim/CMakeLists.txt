@@ -15,7 +15,7 @@ else()
   add_test(NAME sim COMMAND pageferry-sim --seeds 5000)
   add_test(NAME sim_sources COMMAND pageferry-sim --family sources --seeds 60)
   # Each of these once put more than the bound ahead of a fault.
-  foreach(seed 71006413 760490814 1872904355 1872907446 1872907624)
+  foreach(seed 71006413 355140905 355141112 760490814 1872904355 1872907446 1872907624)
     add_test(NAME sim_sources_${seed} COMMAND pageferry-sim --family sources --seed ${seed})
   endforeach()
   add_test(NAME sim_hiccups COMMAND pageferry-sim --family hiccups --seeds 200)

@@ -41,17 +41,20 @@ void Grantor::handle_fault(AttemptId id, uint64_t page_bytes, Instant now) {
     }
     member.page_bytes = member.largest_page = member.received_bytes = member.due_bytes = 0;
   }
+  // What was sent twice does not pay for the next page.
+  member.received_bytes = std::min(member.received_bytes, member.page_bytes);
   member.page_bytes += page_bytes;
   member.largest_page = std::max(member.largest_page, page_bytes);
-  handle_urgent(member, now);
+  handle_urgent(member, 0, now);
 }
 
 void Grantor::handle_data(AttemptId id, Channel channel, uint64_t bytes, Instant now) {
   if (!is_shared_ || !members_.contains(id)) return;
   Member& member = members_[id];
   if (channel == Channel::kUrgent) member.received_bytes += bytes;
-  if (channel == Channel::kUrgent && bytes > 0) return handle_urgent(member, now);
-  if (member.due_bytes > 0 && member.destination.waiting_pages() == 0) handle_urgent(member, now);
+  if (channel == Channel::kUrgent && bytes > 0) return handle_urgent(member, bytes, now);
+  if (member.due_bytes > 0 && member.destination.waiting_pages() == 0)
+    handle_urgent(member, 0, now);
   member.bulk_bytes += bytes;
   if (member.bulk_bytes < kPeriodBytes * member.weight / total_weight()) return;
   end_period();
@@ -60,7 +63,7 @@ void Grantor::handle_data(AttemptId id, Channel channel, uint64_t bytes, Instant
 
 // A page that only has to be patched needs few of its bytes. Too high a guess leaves the link idle,
 // but too low a one puts bulk ahead of a fault, so it errs on the high side.
-void Grantor::handle_urgent(Member& member, Instant now) {
+void Grantor::handle_urgent(Member& member, uint64_t arrived, Instant now) {
   auto guess = static_cast<uint64_t>(std::min(1.0, 2 * member.need) * member.page_bytes);
   uint64_t due = guess - std::min(guess, member.received_bytes);
   // Asking takes the Destination's lock, which a storm of loans has no time for.
@@ -68,7 +71,8 @@ void Grantor::handle_urgent(Member& member, Instant now) {
   uint64_t before = std::exchange(member.due_bytes, due);
   if (due > before) faults_until_ = std::max(faults_until_, now) + link_.time_for(due - before);
   member.stuck_at = now + kStuckAfter;
-  untold_bytes_ += std::max(due, before) - std::min(due, before);
+  // Holds run out, so they are renewed as bytes arrive, even if what is due stays the same.
+  untold_bytes_ += std::max(std::max(due, before) - std::min(due, before), std::min(due, arrived));
   if (untold_bytes_ >= kLeastNews) issue(now);
 }
 

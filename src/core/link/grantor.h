@@ -45,7 +45,7 @@ class Grantor {
     double need = 1;   // The share of their pages' bytes that its faults have lately needed.
   };
 
-  void handle_urgent(Member& member, Instant now);
+  void handle_urgent(Member& member, uint64_t arrived, Instant now);
   void end_period();
   void issue(Instant now);
   double total_weight() const;
