@@ -9,6 +9,10 @@ namespace {
 
 // Enough for the default buffer and delay, with small packets among the large.
 constexpr size_t kReadyDatagrams = 1024;
+// Devices take turns by bytes. By packets, a reader that falls behind would give a host's
+// acknowledgements no more turns than a tenant's trains, and they would queue in their device.
+constexpr uint64_t kTurnBytes = 60'000;
+constexpr uint64_t kBytesPerRead = 2000;  // What the call itself costs.
 
 uint64_t count_segments(const Packet& packet) {
   return std::max<uint64_t>((packet.bytes + packet.segment - 1) / packet.segment, 1);
@@ -63,7 +67,7 @@ Link::Losses Router::losses() {
 
 void Router::run() {
   if (spin_) take_core(0);
-  for (Port& port : ports_) port.polled = now();
+  for (Port& port : ports_) port.found_empty = now();
   while (!stopped_) {
     bool idle = true;
     for (Port& port : ports_) {
@@ -79,18 +83,25 @@ void Router::sleep() {
   std::vector<pollfd> fds = {{mailbox_.fd(), POLLIN}};
   for (const Port& port : ports_) fds.push_back({port.tun.get(), POLLIN});
   wait_for(fds, std::min({wires_[0].next_event(), wires_[1].next_event(), next_release_}));
-  for (Port& port : ports_) port.polled = now();
+  for (Port& port : ports_) port.found_empty = now();
 }
 
-// A TUN device does not say when a packet came, only that it was after the last look.
+// A TUN device does not say when a packet came, only that it was after it was last found empty.
 bool Router::read(Port& port) {
-  Instant before = std::exchange(port.polled, now());
-  if (!next_->read_from(port.tun)) return false;
-  reading_.record(port.polled - before);
-  if (Flow* flow = find_flow(port, *next_)) {
-    admit(*flow, port.side, std::exchange(next_, pool_.take()));
+  uint64_t bytes = 0;
+  while (bytes < kTurnBytes) {
+    Instant at = now();
+    if (!next_->read_from(port.tun)) {
+      port.found_empty = at;
+      break;
+    }
+    reading_.record(at - port.found_empty);
+    bytes += kBytesPerRead + next_->payload_bytes();
+    if (Flow* flow = find_flow(port, *next_)) {
+      admit(*flow, port.side, std::exchange(next_, pool_.take()));
+    }
   }
-  return true;
+  return bytes > 0;
 }
 
 Router::Flow* Router::find_flow(const Port& from, const Datagram& datagram) {

@@ -27,7 +27,7 @@ class Router : public Link {
     uint32_t address = 0;  // In the network's byte order.
     Side side = kClient;
     bool is_tenant = false;
-    Instant polled;
+    Instant found_empty;
   };
 
   struct Settings {
