@@ -44,16 +44,66 @@ On a shared machine at a calm moment, an earlier draft had 2.83 ms at 96.3% on p
 and 2.2 to 3.1 ms at 96.5% with three sources. The cause of the gap between the two machines was not traced. Our guess is that the emulator's
 own delay under load is waited out as a queue.
 
+## Why it misses on links of packets at 25 Gbit
+At full size on a quiet machine, packet-priority had a p99 of 695 ms, and packet-busy-2m left the link 82% busy. **The first is mostly the emulator's doing,
+and the second is not explained.** The control was left as it is.
+
+A trace showed urgent frames on urgent lanes taking as long as bulk, 100 to 200 ms, of which the destination held them for 2 to 4.
+The emulator's one reader managed some 30,000 turns a second there, and took one packet from each device in a turn. The destination's device, which holds only
+acknowledgements and requests, was not found empty for 2.5 s. That is a hidden queue, where nothing has priority, and `read_late_max_us` could not show it.
+Devices now take turns by bytes, and that figure counts from when a device was last empty.
+
+| packet-priority, full size, one run each | fault p99, ms | Gbit |
+| --- | --- | --- |
+| A packet in a turn | 535 | 7.9 |
+| The same, with faults never moved to bulk lanes | 250 | 7.3 |
+| The same, with cubic | 160 | 7.3 |
+| 60 kB in a turn (kept) | 116 | 10.2 |
+| 250 kB in a turn, which lets a host's burst hold up deliveries | 61 | 10.1 |
+
+The reader still falls behind at 25 Gbit. So these were run at 10 Gbit too, where it keeps up, with 3 GiB in all and the faults scaled to the rate.
+There a page needs 2.1 ms, not 1.1. Each figure is one run on a quiet machine.
+
+| | fault p99, ms | link busy | Gbit, ours + tenants' | read late, p99 |
+| --- | --- | --- | --- | --- |
+| priority | 6.0, 6.0, 6.3 | 100% | 4.7 + 5.3 | 94 to 132 µs |
+| tenants | 16.6 | 100% | 4.7 + 5.3 | 125 µs |
+| busy-2m | 6.3, 6.1 | 93.8%, **78.4%** | 8.5, 7.6 | 58, 95 µs |
+| shallow | 5.9 | 91.1% | 8.7 | 79 µs |
+| lossy | 5.8 | 93.5% | 9.0 | 50 µs |
+| three-sources | 5.4 | 92.3% | 9.0 | 92 µs |
+| priority, at 25 Gbit | 8.4 | 99.7% | 11.5 + 13.4 | over 10 ms |
+| busy-2m, at 25 Gbit | 4.3 | **80.3%** | 16.3 | over 10 ms |
+
+So with priority, faults beside tenants are as fast as on an empty link. The run at 78.4% shows that the control can leave the link idle even when the reader keeps up.
+
+These were tried against the idle link on packet-busy-2m at 25 Gbit, once each, on a machine whose host held it up at times. None clearly helped.
+
+| | link busy, 16 GiB | 8 GiB, no precopy |
+| --- | --- | --- |
+| As it is | 88% | 76% |
+| A window longer by 200 or 500 µs | 90% (500) | 67% (200) |
+| Ignoring a queue as long as the jitter | 84% | |
+| Ignoring 100 µs of queue; also with the longer window; 200 µs with it | | 63%, 65%, 73% |
+| Ignoring 2 ms, with the window longer by 500 µs | 96%, but 149,000 drops, 772 KiB ahead and a p99 of 55 ms | |
+| An urgent lead of 600 µs | 84% | |
+| Cubic | 80% | 72% |
+| 6 bulk lanes | 68% (emulator 2.5 ms late) | |
+
+On packet-lone-fault-1g, a lead of 2.5 ms in place of 0.8 dropped 47,000 packets, and the slowest fault went from 371 to 402 ms.
+One lead remains. Bulk's round trip was 620 µs at p10 and 780 at the median, against a bare 440, while the link's own queue was under 60 µs at p99. The control waits that difference out.
+How much of it is the reader's, and how much the source's time from booking a frame to writing it, is not known. An emulator with a reader for each device would tell.
+
 ## Wrong guesses
 - **That lateness alone shows a slower link.** On a crowded machine beside tenants, chance rounds of late frames cut the rate faster than it came back, and a move got 1.3 Gbit.
   The old control had also asked what the link carried, and that is back: a slow link spaces frames out, and noise does not.
 - **That a link 500 times too slow looks like any slow link.** Every lane is soon overdue, so each burst finds it empty, and no round is wholly late.
   The test was first eased to fit; an independent audit caught that, and it has its old figures again.
-- **That priority alone serves a fault.** We think that its page waited in bulk that was stuck among the tenants. On a contended link a fault now takes such bulk over at once. This has not been timed.
+- **That priority alone serves a fault.** We think that its page waited in bulk that was stuck among the tenants. On a contended link a fault now takes such bulk over at once. That did not cure packet-priority, whose cause is above.
 - **That frames that come early prove a faster link.** Time that was booked at an older rate made 9 Gbit look like 12. Only bytes over time prove it.
 - **That a longer queue for 1 GiB pages harms nobody.** Their frames always went before another VM's state, whose handover timed out. The strictest waiter now sets the terms for all.
 - **That one tolerance suits all hosts.** 80 µs broke the bound on a link 10% slower than told, while a busy host's frames are often later than that. It now follows the jitter.
 
 Two episodes of chaos on links of packets (seeds 3 and 8) had starved on a crowded machine. With those changes both kept every promise at a load of over 100, in one run each.
 
-The control as it stands passed 330,000 fresh seeds of the simulator, and 1,000 of `packets`, 1,500 of `hiccups`, 500 of `sources` and 3,000 of `latecomers`. It has not been timed on a quiet machine.
+The control as it stands passed 330,000 fresh seeds of the simulator, and 1,000 of `packets`, 1,500 of `hiccups`, 500 of `sources` and 3,000 of `latecomers`.

@@ -42,6 +42,8 @@ The link's own count of bytes agreed with iperf3's within 0.3% in every row.
   cannot be shared without reordering. The mover uses three lanes or more, but a lone tenant flow may be too gentle.
 - **It needs quiet cores.** At a load of 60 to 115 on 32 cores it was 1 to 9 ms late at p99, and four streams carried
   12 Gbit. Look at `link.late_p99_us` before believing a run.
+- **Its one reader cannot keep up with 25 Gbit on slow cores**, and packets then queue in the devices, without priority.
+  `link.read_late_p99_us` shows it. [Grants](grants.md#why-it-misses-on-links-of-packets-at-25-gbit) has the figures.
 
 ## What it showed of the mover
 This is the mover as it was: cubic, no warm-up, and the control of [bounding-bulk](bounding-bulk.md). One run each on 32
