@@ -107,3 +107,13 @@ How much of it is the reader's, and how much the source's time from booking a fr
 Two episodes of chaos on links of packets (seeds 3 and 8) had starved on a crowded machine. With those changes both kept every promise at a load of over 100, in one run each.
 
 The control as it stands passed 330,000 fresh seeds of the simulator, and 1,000 of `packets`, 1,500 of `hiccups`, 500 of `sources` and 3,000 of `latecomers`.
+
+## What more seeds found
+`sources` then broke "bulk ahead" in 4 of 5,600 seeds, after a first cure in 3 of 13,400, and now in none of 12,000. All three causes were in the `Grantor`'s count of what is due:
+- The bytes of a page that was asked for before the link was shared were never written off, and paid for the next fault.
+- So did pages that had been sent twice.
+- In a long storm what is due can stay the same. No new grant went out, and the last hold ran out.
+
+Two failures are open, each seen once in 650,000 seeds of the default family:
+- Seed 1215987094 puts 637 KiB ahead of a fault. Probing past the nominal rate raises the jitter, and with it the queue that is needed to turn back.
+- In seed 3128007512 a fault waits 62 ms. Its page is in bulk that a black hole has taken, and whose timeout a stopped agent had stretched.
