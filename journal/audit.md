@@ -520,3 +520,10 @@ The same reader found no fault in the two fixes above.
 
 `./dev chaos --packets --seed 3 --migrations 1`, which had hung on a crowded machine before the first fix, was run once at a load of 107 on 32 cores.
 It kept every promise, in about 13 s.
+
+### Repeated on the final code
+The same checker ran again on commit 823406f, after the round's last fixes: 448 moves under 381 faults, 288 of them with deltas, and no promise was broken.
+`./dev chaos libvirt --seed 1` kept every promise in 100 moves, on a commit from before those fixes.
+
+One thing is unexplained. On c119f54, the commit that first asked for tags, one guest under libvirt could no longer be moved, and the destination reset every lane.
+It was seen once, no log was kept, and it has not come back.

@@ -60,7 +60,7 @@ passes stopped shrinking at 80 to 200 ms. A block costs about 3 µs of a lane on
 | One frame for a whole batch | In a short pass a chunk has one dirty block, and a `Chunk` takes the destination's lock five times | Built so from the start, and not measured |
 | Prefetch the batch's blocks, fingerprints and tags; 64 chunks in a batch, not 32 | Dirty blocks lie far apart | Little. In turn, two runs each on a somewhat busy host: postcopy 0.19 and 0.14 s before, 0.16 and 0.09 after |
 | Copy a block that has probably changed before hashing it | It was hashed in place, copied, and hashed again | Measured together with the next |
-| Eight bulk lanes, not six | Those that are not needed sleep | See [performance](../docs/performance.md) |
+| Eight bulk lanes, not six | Those that are not needed sleep | With both, passes settled at about 45 ms |
 
 ## When to pause, now that passes converge
 With eight lanes, small-updates' passes settled at about 45 ms, and the pause ran out with 11,000 blocks left, some 5 ms of work. The 322 faults that
