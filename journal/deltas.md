@@ -14,7 +14,7 @@ the rest. Keeping is clearly better where dirty blocks come by the million a sec
 [delta-trial](delta-trial.md) has the size of slices and tags, rows that shift, compression and the review of the cryptography.
 
 ## Kept against asked
-On a quiet machine of 32 cores, in turn, three runs each; the host held the machine up for at most 3.6 s in a run of 80 s. This was the first build: six
+SQLite ran without TLS and small-updates with it, and no page was lent. On a quiet machine of 32 cores, in turn, three runs each; the host held the machine up for at most 3.6 s in a run of 80 s. This was the first build: six
 bulk lanes, no prefetching and no search for shifted rows. Each cell is the median and the worst. "Before" is from single earlier runs on another machine.
 
 | SQLite | | outage s | slow s | lost s | total s |
