@@ -153,6 +153,15 @@ def test_every_check_catches_a_record_that_breaks_it(sound_record):
 
 
 @pytest.mark.heavy
+@pytest.mark.parametrize("max_blackout_s, fits", [(2.5, True), (1.5, False)])
+def test_a_forecast_is_held_to_the_pause_that_the_move_ran_with(sound_record, max_blackout_s, fits):
+    entries = copy.deepcopy(sound_record)
+    overrule_a_cap(entries)
+    last(entries, "episode").update(max_blackout_s=max_blackout_s)
+    assert (check(entries) == []) == fits
+
+
+@pytest.mark.heavy
 @pytest.mark.parametrize("host", ["a", "b"])
 def test_a_host_that_saw_the_vm_arrive_may_not_call_it_lost(sound_record, host):
     entries = copy.deepcopy(sound_record)

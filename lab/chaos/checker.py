@@ -11,8 +11,6 @@ _PHASES = ("prepare", "precopy", "handover", "postcopy", "ended")
 _UNANSWERED = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNKNOWN")
 _TIMEOUTS = ("the handover took over", "gave up waiting")
 _CAP_UNMET = ("over the cap of", "passed in the first pass")
-# What fits into the pause meets any cap, and migration.max_blackout is no more than this.
-_PAUSE_S = 0.03
 
 
 def check(entries):
@@ -221,7 +219,8 @@ def pauses_only_when_the_forecast_fits(story):
         return
     late = [s for s in story.statuses("source") if s["phase"] in ("handover", "postcopy", "ended")]
     forecast = max((status["postcopy_forecast_s"] for status in late), default=0)
-    if forecast > max(story.cap["max_postcopy_s"], _PAUSE_S):
+    # What fits into the pause meets any cap.
+    if forecast > max(story.cap["max_postcopy_s"], story.settings["max_blackout_s"]):
         yield f"it was paused with a forecast of {forecast} s, and a cap of {story.cap}"
 
 

@@ -18,14 +18,18 @@ from .victim import Victim
 HANG_S = 60
 # An operator gives a VM up once its VMM was killed, and a host has been waiting for this long.
 ABANDON_S = 3
+# The checker needs this, so agents are told it and the record has it, whatever their default is.
+MAX_BLACKOUT_MS = 40
 IMPATIENT = {"migration.pause_timeout": "300ms", "migration.peer_timeout": "400ms"}
 
 
 def play(episode, keep_logs=None):
     """Returns the record's entries, oldest first."""
     record = Record()
-    record.add("episode", seed=episode.seed, tls=episode.tls, impatient=episode.impatient)
-    config = {"link.rate": f"{episode.gbit}Gbit", **(IMPATIENT if episode.impatient else {})}
+    settings = dict(seed=episode.seed, tls=episode.tls, impatient=episode.impatient)
+    record.add("episode", **settings, max_blackout_s=MAX_BLACKOUT_MS / 1000)
+    config = {"link.rate": f"{episode.gbit}Gbit", "migration.max_blackout": f"{MAX_BLACKOUT_MS}ms"}
+    config |= IMPATIENT if episode.impatient else {}
     if episode.seed % 2:
         config["migration.long_first_pass"] = "0s"
     if episode.seed // 2 % 2:

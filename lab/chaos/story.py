@@ -23,7 +23,7 @@ class Story:
     def __init__(self, entries, move):
         self.id, self.vm, self.told_to_fail = move["id"], move["vm"], move["told_to_fail"]
         self.hosts = {side: move[side] for side in SIDES}
-        self.impatient = entries[0]["impatient"]
+        self.settings, self.impatient = entries[0], entries[0]["impatient"]
         self.cap = move.get("cap")
         self.started_ns = move["at_ns"]
         self._entries = entries
