@@ -1,7 +1,7 @@
 pageferry_library(guest
   SOURCES arrivals.cc checker.cc commands.cc console.cc content.cc dirty_log.cc fault_timer.cc
           gate.cc latencies.cc machine.cc memory.cc pattern.cc random.cc report.cc saved_state.cc
-          throttle.cc timeline.cc tripwires.cc truth.cc vcpu.cc workload.cc
+          throttle.cc throttle_meter.cc timeline.cc tripwires.cc truth.cc vcpu.cc workload.cc
   LINKS pf_os nlohmann_json::nlohmann_json)
 
 add_executable(pageferry-guest main.cc options.cc vmm.cc)

@@ -6,6 +6,7 @@
 #include "guest/gate.h"
 #include "guest/memory.h"
 #include "guest/throttle.h"
+#include "guest/throttle_meter.h"
 #include "guest/truth.h"
 #include "guest/workload.h"
 #include "os/wait.h"
@@ -21,6 +22,7 @@ struct Board {
         checker(workload, memory, truth),
         dirty_log(memory, workload.dirty_log, workload.log_starts_empty),
         throttle(workload.vcpus()),
+        throttle_meter(workload.vcpus()),
         fault_timer(memory, std::move(page_is_here)),
         gate(workload.vcpus()) {}
 
@@ -34,6 +36,7 @@ struct Board {
   Checker checker;
   DirtyLog dirty_log;
   Throttle throttle;
+  ThrottleMeter throttle_meter;
   FaultTimer fault_timer;
   Gate gate;
   Duration clock_offset{};

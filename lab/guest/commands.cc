@@ -7,9 +7,21 @@ namespace {
 
 using nlohmann::json;
 
-enum class Verb { kStart, kReport, kVerify, kPlant, kPunch, kRefill, kMiss, kOn, kRelease, kQuit };
-constexpr std::array kVerbNames = {"start",  "report", "verify", "plant",   "punch",
-                                   "refill", "miss",   "on",     "release", "quit"};
+enum class Verb {
+  kStart,
+  kReport,
+  kVerify,
+  kPlant,
+  kPunch,
+  kRefill,
+  kMiss,
+  kOn,
+  kRelease,
+  kSteer,
+  kQuit
+};
+constexpr std::array kVerbNames = {"start", "report", "verify",  "plant", "punch", "refill",
+                                   "miss",  "on",     "release", "steer", "quit"};
 
 struct Answer {
   const char* event = "ok";
@@ -17,7 +29,8 @@ struct Answer {
   bool quit = false;
 };
 
-Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwires) {
+Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwires,
+                       const Steer& steer) {
   auto text = [&](const char* key) { return command.at(key).get<std::string>(); };
   switch (PF_TRY(parse_name<Verb>(text("do"), kVerbNames))) {
     case Verb::kStart:
@@ -51,15 +64,26 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
     case Verb::kRelease:
       PF_TRY(tripwires.release(!command.value("fail", false)));
       break;
+    case Verb::kSteer: {
+      if (!steer) return fail(Error::Kind::kRefused, "this guest has no manager; give it --ticket");
+      std::string destination = command.value("destination", "");
+      PF_TRY(steer({.flags = command.value("flags", 0U),
+                    .request = command.value("request", uint64_t{}),
+                    .destination = destination.c_str(),
+                    .max_downtime_ms = command.value("max_downtime_ms", uint64_t{}),
+                    .max_bytes_per_second = command.value("max_bytes_per_second", uint64_t{})}));
+      break;
+    }
     case Verb::kQuit:
       return Answer{.quit = true};
   }
   return Answer{};
 }
 
-Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwires& tripwires) {
+Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwires& tripwires,
+                                 const Steer& steer) {
   try {
-    return execute(json::parse(line), machine, tripwires);
+    return execute(json::parse(line), machine, tripwires, steer);
   } catch (const json::exception& error) {
     return fail(Error::Kind::kInvalid, "reading the command: {}", error.what());
   }
@@ -67,8 +91,9 @@ Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwi
 
 }  // namespace
 
-bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console) {
-  Result<Answer> answer = parse_and_execute(line, machine, tripwires);
+bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console,
+          const Steer& steer) {
+  Result<Answer> answer = parse_and_execute(line, machine, tripwires, steer);
   if (!answer) answer = Answer{"error", {{"message", answer.error().message}}};
   console.send(answer->event, std::move(answer->fields));
   return !answer->quit;

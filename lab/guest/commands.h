@@ -1,5 +1,8 @@
 #pragma once
 
+#include <pageferry.h>
+
+#include <functional>
 #include <string_view>
 
 #include "guest/console.h"
@@ -8,7 +11,10 @@
 
 namespace pageferry::guest {
 
+using Steer = std::function<Result<>(const pageferry_orders&)>;
+
 // Carries out one command, and sends exactly one answer. Returns false if the command was to quit.
-bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console);
+bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console,
+          const Steer& steer = {});
 
 }  // namespace pageferry::guest

@@ -20,6 +20,7 @@ class Machine {
   const Memory& memory() const { return board_.memory; }
   DirtyLog& dirty_log() { return board_.dirty_log; }
   Throttle& throttle() { return board_.throttle; }
+  ThrottleMeter& throttle_meter() { return board_.throttle_meter; }
 
   // Fills memory and runs the VM.
   void boot();

@@ -33,6 +33,8 @@ void declare(CLI::App& app, Options& options, Texts& texts) {
   app.add_option("--on", texts.tripwires, "POINT=ACTION, such as load=fail or paused=hold");
   app.add_option("--load-touches", options.load_touches, "How many places load reads");
   app.add_option("--state-bytes", texts.state_bytes, "Pad the saved state to this size");
+  app.add_option("--ticket", options.ticket, "Have a manager, which gives orders by `steer`");
+  app.add_flag("--ignore-throttle", options.ignores_throttle, "Accept limits, and keep to none");
 }
 
 }  // namespace

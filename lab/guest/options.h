@@ -19,6 +19,8 @@ struct Options {
   std::vector<std::pair<std::string, std::string>> tripwires;
   size_t load_touches = 0;
   size_t state_bytes = 0;
+  uint64_t ticket = 0;
+  bool ignores_throttle = false;
   bool outlives_input = false;
 };
 

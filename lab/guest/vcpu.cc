@@ -66,6 +66,7 @@ bool Vcpu::touch(Instant time) {
                        : board_.checker.read(*offset, group_.record_bytes);
     uint64_t dirtied = writes ? board_.dirty_log.note_write(*offset, group_.record_bytes) : 0;
     board_.throttle.note_dirtied(index_, dirtied, time);
+    board_.throttle_meter.note_touch(index_, dirtied, time);
     if (!good) ++board_.truth.ledger().bad_reads;
   };
   if (std::optional<Fault> fault = board_.fault_timer.touch(*offset, group_.record_bytes, access)) {

@@ -8,6 +8,8 @@ namespace pageferry::guest {
 namespace {
 
 constexpr std::array kEndingNames = {"", "moved", "stayed", "arrived", "discarded"};
+constexpr std::array kPhaseNames = {"",          "refused", "copying", "offered", "handed_over",
+                                    "completed", "failing", "stayed"};
 
 Vmm& self(void* context) { return *static_cast<Vmm*>(context); }
 
@@ -110,6 +112,11 @@ Result<> Vmm::attach() {
                             .context = this,
                             .throttle = throttle(options_.workload.throttling)};
   if (options_.workload.dirty_log) options.dirty_log = dirty_log();
+  if (options_.ticket != 0) {
+    options.manager = {options_.ticket, [](void* context, const pageferry_progress* progress) {
+                         self(context).tell_progress(*progress);
+                       }};
+  }
   if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
   // A second mapping would write past the pages that are lent.
   options.flags |=
@@ -120,8 +127,10 @@ Result<> Vmm::attach() {
 }
 
 void Vmm::serve() {
+  Steer manager;
+  if (options_.ticket != 0) manager = std::bind_front(&Vmm::steer, this);
   while (std::optional<std::string> line = console_.read_line(moved_)) {
-    if (!obey(*line, machine_, tripwires_, console_)) return;
+    if (!obey(*line, machine_, tripwires_, console_, manager)) return;
   }
   for (pollfd moved{moved_.fd(), POLLIN}; options_.outlives_input && !moved.revents;) {
     wait_for({&moved, 1});
@@ -171,15 +180,35 @@ void Vmm::stop_log() {
 }
 
 int Vmm::limit(const char* name, uint64_t value, const std::function<void(Throttle&)>& set) {
-  set(machine_.throttle());
-  if (std::exchange(limit_, value) != value) console_.send("throttled", {{name, value}});
+  if (value != limit_) end_limit();
+  if (!options_.ignores_throttle) set(machine_.throttle());
+  if (std::exchange(limit_, value) == value) return 0;
+  machine_.throttle_meter().start();
+  console_.send("throttled", {{name, value}});
   return 0;
 }
 
 void Vmm::lift_throttle() {
+  end_limit();
   machine_.throttle().lift();
-  limit_ = 0;
   console_.send("throttle_lifted");
+}
+
+void Vmm::end_limit() {
+  if (std::exchange(limit_, 0) != 0) console_.send("limit_ended", machine_.throttle_meter().read());
+}
+
+Result<> Vmm::steer(const pageferry_orders& orders) {
+  if (pageferry_steer(vm_, &orders) != 0) return fail("steering: {}", pageferry_last_error());
+  return {};
+}
+
+void Vmm::tell_progress(const pageferry_progress& progress) {
+  nlohmann::json fields = {{"request", progress.request},
+                           {"phase", kPhaseNames[progress.phase]},
+                           {"reason", progress.reason}};
+  std::lock_guard lock(progress_mutex_);
+  if (std::exchange(progress_, fields) != fields) console_.send("progress", fields);
 }
 
 void Vmm::ended(pageferry_ending ending) {

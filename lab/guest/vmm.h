@@ -40,6 +40,9 @@ class Vmm {
   void stop_log();
   int limit(const char* name, uint64_t value, const std::function<void(Throttle&)>& set);
   void lift_throttle();
+  void end_limit();
+  Result<> steer(const pageferry_orders& orders);
+  void tell_progress(const pageferry_progress& progress);
   void ended(pageferry_ending ending);
 
   const Options& options_;
@@ -51,6 +54,8 @@ class Vmm {
   std::mutex starting_;  // Keeps callbacks back until vm_ is set and `ready` is sent.
   EventFd moved_;
   uint64_t limit_ = 0;  // Of the throttle, as the console has last been told.
+  std::mutex progress_mutex_;
+  nlohmann::json progress_;  // Likewise.
 };
 
 }  // namespace pageferry::guest
