@@ -40,6 +40,17 @@ def report_of(runner):
     return json.loads(runner.log.with_name("report.json").read_text())
 
 
+def with_guest(tmp_path, script):
+    """Makes a folder of the programs, in which a shell script stands for the guest."""
+    programs = tmp_path / "bin"
+    programs.mkdir()
+    for name in ("pageferry", "pageferry-agent", "pageferry-link"):
+        (programs / name).symlink_to(PROGRAMS / name)
+    (programs / "pageferry-guest").write_text(f"#!/bin/sh\n{script}\n")
+    (programs / "pageferry-guest").chmod(0o755)
+    return programs
+
+
 def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
     vms = [
         spec(precopy_passes=0, must={"faults.count": "> 0"}, aim={"total_s": "< 0"}),
@@ -83,6 +94,21 @@ def test_vms_are_dealt_out_among_sources_and_queries_held_up_by_one_are_late(ben
     assert 0 < report["link"]["mover_gbit"] <= 0.5
 
 
+@pytest.mark.parametrize("link", [{}, {"packets": {}}], ids=["proxy", "packets"])
+def test_bulk_ahead_is_sampled_from_a_pause_on_and_not_before(bench, tmp_path, link):
+    cancel = {"at": "start", "after_ms": 500, "do": "cancel"}
+    runner = bench(link={**link, "gbit": 1}, vms=[spec(precopy_passes=ENDLESS)], events=[cancel])
+    assert runner.wait() == 0
+    assert report_of(runner)["link"]["bulk_ahead_samples"] == 0
+
+    # This guest sends its state and then refuses to load it, so no vCPU resumes at the destination.
+    programs = with_guest(tmp_path, f'exec {PROGRAMS}/pageferry-guest "$@" --on load=fail')
+    runner = bench("--bin", programs, link={**link, "gbit": 1}, vms=[spec(precopy_passes=1)])
+    assert runner.wait() == 1
+    report = report_of(runner)
+    assert report["vms"][0]["postcopy_s"] == 0 and report["link"]["bulk_ahead_samples"] > 0
+
+
 def test_a_cancelled_migration_ends_as_it_should(bench):
     events = [{"at": "start", "after_ms": 100, "do": "cancel"}]
     runner = bench(vms=[spec(precopy_passes=ENDLESS)], events=events)
@@ -101,17 +127,13 @@ def test_a_migration_that_fails_fails_the_run(bench):
 
 
 def test_a_wrong_answer_fails_the_run(bench, tmp_path):
-    programs = tmp_path / "bin"
-    programs.mkdir()
-    for name in ("pageferry", "pageferry-agent", "pageferry-link"):
-        (programs / name).symlink_to(PROGRAMS / name)
     # This guest damages its memory just before it is compared. The extra answer is dropped.
     plant = json.dumps({"do": "plant", "damage": "torn", "offset": 60 << 20})
-    (programs / "pageferry-guest").write_text(
-        f"#!/bin/sh\nsed -u '/verify/i {plant}' | {PROGRAMS}/pageferry-guest \"$@\" |\n"
-        """sed -u '/"arrived"/{n;d}'\n"""
+    programs = with_guest(
+        tmp_path,
+        f"sed -u '/verify/i {plant}' | {PROGRAMS}/pageferry-guest \"$@\" |\n"
+        """sed -u '/"arrived"/{n;d}'""",
     )
-    (programs / "pageferry-guest").chmod(0o755)
     runner = bench("--bin", programs, vms=[spec(groups=[{**QUERIES, "range": [0, 0.5]}])])
     assert runner.wait() == 1
     (vm,) = report_of(runner)["vms"]

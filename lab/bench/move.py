@@ -87,6 +87,12 @@ class Move:
         return status and (status.phase, status.passes, status.progress, status.remaining_bytes)
 
     @property
+    def pause_began_ns(self):
+        """When the guest first set about stopping its vCPUs, or None if it never has."""
+        pauses = self.leaving.events("paused")
+        return pauses[0]["began_ns"] if pauses else None
+
+    @property
     def resumed_ns(self):
         return _at(self.arriving.events("resumed"))
 

@@ -131,18 +131,25 @@ class Run:
         }
 
     def _link_report(self):
-        moved = (move for move in self._moves if move.resumed_ns)
-        windows = [[move.resumed_ns, move.ended_ns or self._over_ns] for move in moved]
-        whole, postcopy = self._link.stats(), self._link.stats(windows=windows)
+        whole = self._link.stats()
+        postcopy = self._link_stats_from(lambda move: move.resumed_ns)
+        paused = self._link_stats_from(lambda move: move.pause_began_ns)
         del whole["busy_share"], whole["window_bytes"], whole["window_tenant_bytes"]
         first, last = self._span_ns
         moving = self._link.stats(windows=[self._span_ns])
         return {
             **whole,
+            **{name: value for name, value in paused.items() if name.startswith("bulk_ahead_")},
             "postcopy_busy_share": postcopy["busy_share"],
             "mover_gbit": 8 * moving["window_bytes"] / (last - first),
             "tenant_gbit": 8 * moving["window_tenant_bytes"] / (last - first),
         }
+
+    def _link_stats_from(self, moment):
+        """The link's statistics of the time when any VM was between `moment(move)` and its end."""
+        moves = filter(moment, self._moves)
+        windows = [[moment(move), move.ended_ns or time.monotonic_ns()] for move in moves]
+        return self._link.stats(windows=windows)
 
     def _vm_report(self, move):
         guest = move.guest_report()

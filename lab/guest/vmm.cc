@@ -141,8 +141,11 @@ int Vmm::step(Point before, Point after, const std::function<Result<>()>& work) 
   await_start();
   Result<> result = [&]() -> Result<> {
     PF_TRY(tripwires_.pass(before));
+    int64_t began_ns = now().time_since_epoch() / 1ns;
     PF_TRY(work());
-    if (after != Point::kCollected) console_.send(kPointNames[std::to_underlying(after)]);
+    if (after != Point::kCollected) {
+      console_.send(kPointNames[std::to_underlying(after)], {{"began_ns", began_ns}});
+    }
     return tripwires_.pass(after);
   }();
   if (!result) fmt::print(stderr, "pageferry-guest: {}\n", result.error().message);

@@ -30,7 +30,6 @@ class Cover {
     return sum;
   }
 
-  bool contains(Instant at) const { return overlap(at, at + 1ns) > 0ns; }
   Duration length() const { return overlap(Instant::min(), Instant::max()); }
 
  private:
@@ -79,7 +78,7 @@ void Meter::record_queue(Instant at, uint64_t bytes) {
 
 void Meter::record_bulk_ahead(Instant at, uint64_t bytes) {
   if (bulk_ahead_.size() == kMaxEntries) bulk_ahead_.pop_front();
-  bulk_ahead_.push_back({at, bytes});
+  bulk_ahead_.push_back({.at = at, .last_joined = at, .bytes = bytes});
 }
 
 Meter::Summary Meter::summarise(std::vector<Window> windows) const {
@@ -98,7 +97,7 @@ Meter::Summary Meter::summarise(std::vector<Window> windows) const {
 
   std::vector<uint64_t> ahead;
   for (const Sample& sample : bulk_ahead_) {
-    if (cover.contains(sample.at)) ahead.push_back(sample.bytes);
+    if (cover.overlap(sample.at, sample.last_joined + 1ns) > 0ns) ahead.push_back(sample.bytes);
   }
   if (ahead.empty()) return summary;
   std::ranges::sort(ahead);

@@ -44,7 +44,11 @@ class Meter {
   // Some of what was recorded as sent had crossed before.
   void record_repeated(Window busy, uint64_t bytes, Channel channel);
   void record_queue(Instant at, uint64_t bytes);
+  // Urgent data has joined a queue that held none, behind so many bytes of bulk.
   void record_bulk_ahead(Instant at, uint64_t bytes);
+  // More has joined while some still waited. The latest sample stands for it too, and so counts in
+  // a window that opened in between.
+  void extend_bulk_ahead(Instant at) { bulk_ahead_.back().last_joined = at; }
 
   // The mover's bytes since the start: all of them, those that were repeats, and the urgent ones.
   uint64_t total_bytes() const { return total_bytes_; }
@@ -68,6 +72,7 @@ class Meter {
 
   struct Sample {
     Instant at;
+    Instant last_joined;
     uint64_t bytes = 0;
   };
 

@@ -119,7 +119,10 @@ void Wire::enqueue(Packet packet) {
   Queue& queue = queues_[packet.goes_first];
   if (packet.goes_first && queue.packets.empty()) interrupt();
   uint64_t leaving = idle() ? 0 : slice_progress();
-  if (packet.channel == Channel::kUrgent && packet.bytes > 0 && queued(Channel::kUrgent) == 0) {
+  bool is_urgent_data = packet.channel == Channel::kUrgent && packet.bytes > 0;
+  if (is_urgent_data && queued(Channel::kUrgent) > 0) {
+    meter_.extend_bulk_ahead(clock_);
+  } else if (is_urgent_data) {
     bool bulk_leaving = leaving > 0 && head().channel == Channel::kBulk;
     uint64_t bulk = queued(Channel::kBulk) - (bulk_leaving ? leaving : 0);
     meter_.record_bulk_ahead(clock_, packet.goes_first ? 0 : bulk);

@@ -128,6 +128,24 @@ TEST_F(WireTest, BulkAheadIsSampledOnlyWhenTheQueueHoldsNoUrgentData) {
   EXPECT_EQ(summary().bulk_ahead_max, 0);
 }
 
+TEST_F(WireTest, BulkAheadCountsJustInsideAWindowAndNotJustOutside) {
+  push(1, kBulk, 500'000, 0s);
+  push(2, kUrgent, 10, 100us);
+  finish();
+  EXPECT_EQ(summary(100us, 100us + 1ns).bulk_ahead_samples, 1);
+  EXPECT_EQ(summary(0s, 100us).bulk_ahead_samples, 0);
+  EXPECT_EQ(summary(100us + 1ns, 1s).bulk_ahead_samples, 0);
+}
+
+TEST_F(WireTest, AHeartbeatFromBeforeAWindowDoesNotHideTheBulkAheadOfAFault) {
+  push(1, kBulk, 500'000, 0s);
+  push(2, kUrgent, 10, 100us);
+  push(3, kUrgent, 4096, 200us);
+  finish();
+  EXPECT_NEAR(summary(200us, 1s).bulk_ahead_max, 400'000, 1);
+  EXPECT_EQ(summary(200us + 1ns, 1s).bulk_ahead_samples, 0);
+}
+
 // A train of segments of 1000 bytes.
 Packet train(Channel channel, uint64_t bytes, Duration at, bool goes_first = false) {
   return {.channel = channel,
