@@ -118,8 +118,7 @@ enum {
 enum {
   PAGEFERRY_WANT_VM = 1 << 0,
   /* Without this, the VM is offered only when all its memory is at the destination. With it, that
-   * is still so until PAGEFERRY_START_POSTCOPY, unless the host has set migration.early_postcopy.
-   */
+   * is still so until PAGEFERRY_START_POSTCOPY. */
   PAGEFERRY_ALLOW_POSTCOPY = 1 << 1,
   PAGEFERRY_START_POSTCOPY = 1 << 2,
   /* The guest may be slowed down until the rest of its memory fits in the downtime. */

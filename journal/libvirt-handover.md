@@ -59,6 +59,11 @@ As in QEMU, the downtime is a forecast: a guest that bursts after the last pass 
 A QEMU whose dirty log we do not trust would have all its memory compared in the pause. Without `--postcopy`, such a domain
 goes by QEMU's own migration.
 
+## Postcopy only on the manager's order
+A setting, `early_postcopy`, once let pageferry begin a permitted postcopy by itself. Nova knows of a postcopy only if it has ordered it. In a trial its
+timeout fell within one, it recorded the instance as failed at the source, and the usual hard reboot started a second copy. A warning would have left
+that one line of configuration away, so the setting is gone.
+
 ## How we know
 - The model has a manager that may want the VM on both hosts. With a second attempt it had passed 40 million states and
   3 GB when it was stopped. A manager starts one VMM, so with one attempt it takes 0.6 million. It finds both planted bugs.

@@ -2,16 +2,13 @@
 
 namespace pageferry::sim {
 
-using enum Terms::Postcopy;
-
 Manager::Manager(World& world, Guest& guest, Host& source, Host& destination)
     : world_(world), guest_(guest), source_(source), destination_(destination) {
-  if (guest.plan().manager->early_postcopy) terms_.postcopy = kWhenItPays;
   world_.timeline.after({}, [this] { steer(); });
 }
 
 void Manager::start_postcopy() {
-  if (guest_.plan().manager->allows_postcopy) terms_.postcopy = kNow;
+  if (guest_.plan().manager->allows_postcopy) terms_.starts_postcopy = true;
 }
 
 void Manager::give_up() {
@@ -25,6 +22,10 @@ void Manager::steer() {
   // Like OpenStack, it allows more downtime the longer precopy takes.
   Duration most = 1s + 5 * world_.plan.rate.time_for(guest_.layout().bytes());
   terms_.max_downtime = std::min(now.time_since_epoch(), most);
+  for (const Migration* migration : source_.migrations_of(guest_)) {
+    if (guest_.plan().manager->postcopy_after_precopy && migration->record().passes > 0)
+      start_postcopy();
+  }
   steer(source_, terms_);
 
   for (Migration* migration : destination_.migrations_of(guest_)) {
@@ -53,7 +54,7 @@ void Manager::check() const {
                             "VM {} is handed over, and was never claimed", guest_.number());
   }
   const Vmm* runner = guest_.runner();
-  if (runner == nullptr || runner->role() == Role::kSource || terms_.postcopy != kForbidden) return;
+  if (runner == nullptr || runner->role() == Role::kSource || terms_.starts_postcopy) return;
   const Layout& layout = guest_.layout();
   Ledger ledger = runner->ledger()->open();
   for (PageIndex page; page < layout.page_limit() && !has_ended(ledger.stage()); ++page) {

@@ -13,7 +13,7 @@ namespace pageferry::sim {
 
 struct ManagerPlan {
   bool allows_postcopy = false;
-  bool early_postcopy = false;  // The host's setting, where it is allowed.
+  bool postcopy_after_precopy = false;  // As virsh's flag: it orders that after the first pass.
 };
 
 struct VmPlan {

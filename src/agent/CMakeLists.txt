@@ -76,6 +76,7 @@ pageferry_test(agent
     migration/differ_test.cc
     migration/fillers_test.cc
     migration/fingerprinter_test.cc
+    migration/steering_test.cc
     migration/tags_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc

@@ -41,7 +41,12 @@ void read_keys(ConfigReader& in, Config& config) {
   in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);
-  in.flag("migration.early_postcopy", config.migration.early_postcopy);
+  if (constexpr std::string_view kRemoved = "migration.early_postcopy"; in.has(kRemoved)) {
+    in.reject(kRemoved,
+              "has been removed, since a manager may start a second copy of a VM after a postcopy "
+              "that it did not order. Delete this line, and have the manager order postcopy: see "
+              "docs/libvirt.md");
+  }
 
   in.number("lending.budget_percent", config.lending.budget_percent, 0, 100);
   in.size("lending.least_budget", config.lending.least_budget, 0, 1024 * kGiB);

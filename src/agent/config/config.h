@@ -76,8 +76,6 @@ struct Config {
     Duration peer_timeout = 15s;
     // Before the handover, it also fails when the VM has been paused for this long.
     Duration pause_timeout = 5s;
-    // Where libvirt permits postcopy, it begins when it pays, and not only when libvirt says so.
-    bool early_postcopy = false;
   } migration;
 
   Settings::Lending lending;

@@ -61,6 +61,7 @@ TEST(Config, AMistakeNamesTheFileTheLineAndTheKey) {
       {"threads.cpus = '3-1'", "threads.cpus: must be"},
       {"threads.cpus = '0-99999'", "threads.cpus: must be"},
       {"threads.realtime = 1", "threads.realtime: must be true or false"},
+      {"migration.early_postcopy = true", "early_postcopy: has been removed"},
       {"\n\n= broken", "a.toml:3: "},
   };
   ScratchDir dir;

@@ -53,7 +53,7 @@ void Migration::steer(const vmm::Steer& orders) {
   if (std::exchange(ordered_rate_, orders.max_bytes_per_second) != orders.max_bytes_per_second) {
     std::ignore = driver().set_max_rate(max_rate_of(orders));
   }
-  driver().steer(terms_of(orders, host_.config.migration));
+  driver().steer(terms_of(orders));
   tell_manager();
 }
 

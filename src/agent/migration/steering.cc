@@ -36,13 +36,10 @@ uint64_t throttle_percent(const v1::Throttle& throttle) {
 
 }  // namespace
 
-Terms terms_of(const vmm::Steer& orders, const Config::Migration& config) {
-  using enum Terms::Postcopy;
-  bool allowed = orders.has(PAGEFERRY_ALLOW_POSTCOPY);
+Terms terms_of(const vmm::Steer& orders) {
   return {.wants_vm = orders.has(PAGEFERRY_WANT_VM),
-          .postcopy = allowed && orders.has(PAGEFERRY_START_POSTCOPY) ? kNow
-                      : allowed && config.early_postcopy              ? kWhenItPays
-                                                                      : kForbidden,
+          .starts_postcopy =
+              orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
           .max_downtime = std::chrono::milliseconds(
               std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
 }

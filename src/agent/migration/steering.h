@@ -1,6 +1,5 @@
 #pragma once
 
-#include "agent/config/config.h"
 #include "core/migration/summary.h"
 #include "core/terms.h"
 #include "pageferry/v1/agent.pb.h"
@@ -9,7 +8,7 @@
 // Translates between the core and a VMM whose manager, such as libvirt, orders its migrations.
 namespace pageferry {
 
-Terms terms_of(const vmm::Steer& orders, const Config::Migration& config);
+Terms terms_of(const vmm::Steer& orders);
 
 // The nearest cap that the link can keep to, or none if it is more than any link carries.
 std::optional<Rate> max_rate_of(const vmm::Steer& orders);

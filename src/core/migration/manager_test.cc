@@ -41,7 +41,7 @@ TEST_F(Managed, WithoutPostcopyTheOfferWaitsForAllMemoryAndTheHandoverForTheClai
 }
 
 TEST_F(Managed, WithPostcopyTheOfferComesFirst) {
-  source_->steer({.postcopy = Terms::Postcopy::kNow}, now_);
+  source_->steer({.starts_postcopy = true}, now_);
   run_to_offer();
   EXPECT_EQ(destination_->offer(), Offer::kWithPostcopy);
   EXPECT_GT(destination_->missing_bytes(), 0);
@@ -57,7 +57,7 @@ TEST_F(Managed, AnOfferStandsThroughRestartsAndAnySilence) {
 }
 
 TEST_F(Managed, AnOfferWithPostcopyEndsWhenTheDestinationIsLongOutOfReach) {
-  source_->steer({.postcopy = Terms::Postcopy::kNow}, now_);
+  source_->steer({.starts_postcopy = true}, now_);
   run_to_offer();
   source_->handle_time(now_ += 1h);
   EXPECT_EQ(source_->stage(), kPaused) << "the manager may take its time";

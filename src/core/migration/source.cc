@@ -391,10 +391,10 @@ Result<> Source::set_max_rate(std::optional<Rate> rate) {
 void Source::steer(const Terms& terms, Instant now) {
   if (terms == std::exchange(terms_, terms)) return;
   if (terms.wants_vm) handover_.keep(now);
-  // Until postcopy is permitted, the ledger's cap of zero holds up the pause.
+  // Until postcopy is ordered, the ledger's cap of zero holds up the pause.
   cap_.set_max_blackout(terms.max_downtime);
   if (may_use_postcopy()) cap_.waive();
-  if (terms.postcopy == Terms::Postcopy::kNow) passes_.handle_order();
+  if (terms.starts_postcopy) passes_.handle_order();
   wakeups_.tasks = true;
   step(now);
 }

@@ -109,9 +109,7 @@ class Source {
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   void step(Instant now);
-  bool may_use_postcopy() const {
-    return !ledger_.record().is_managed() || terms_.postcopy != Terms::Postcopy::kForbidden;
-  }
+  bool may_use_postcopy() const { return !ledger_.record().is_managed() || terms_.starts_postcopy; }
   Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }
   Instant handover_due() const;
   void step_precopy(Instant now);
