@@ -170,9 +170,9 @@ typedef struct pageferry_progress {
 } pageferry_progress;
 
 typedef struct pageferry_manager {
-  /* Not 0, the same in both VMMs, and unknown to those of other VMs. Only orders move such a VM. If
-   * it is incoming, its regions are left alone until a migration begins, and until then it may be
-   * detached and filled by other means. */
+  /* Not 0, and the same in both VMMs. It tells VMs of one name apart, and is no secret. Only orders
+   * move such a VM. If it is incoming, its regions are left alone until a migration begins, and
+   * until then it may be detached and filled by other means. */
   uint64_t ticket;
   /* Answers orders, and tells of each new phase. It may overlap the callbacks, and must not wait.
    */

@@ -52,6 +52,7 @@ wrong.
 - [slow-destination](slow-destination.md): reconnecting to a destination that is short of CPU, without swamping it.
 
 ## The agent as a service
+- [who-stands-for-a-vm](who-stands-for-a-vm.md): a VMM may use a name only if the host vouches for its process.
 - [who-may-send](who-may-send.md): named sources, routes that a VMM cannot forge, and revoked certificates.
 - [control-api](control-api.md): what an idle gRPC server costs, and why the CLI polls.
 - [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.

@@ -24,6 +24,15 @@ def _listeners(host):
     return set(lanes + local)
 
 
+def _assert_thief_fails(host, script, why):
+    """Runs the script as the VM `thief`, which must fail and say `why`."""
+    host.run(f"cat >/etc/pageferry/vms/thief <<'END'\n{script}\nEND")
+    cursor = host.run("journalctl -n 0 --show-cursor").split()[-1]
+    host.run("chmod +x /etc/pageferry/vms/thief; systemctl start pageferry-vm@thief || true")
+    host.wait_for("systemctl is-failed pageferry-vm@thief")
+    host.wait_for(f"journalctl --after-cursor '{cursor}' | grep '{why}'")
+
+
 def assert_guest_is_well(host, screen="/tmp/demo.screen"):
     def error_counts():
         return re.findall(r"Errors: *(\d+)", host.run(f"cat {screen}"))
@@ -49,6 +58,17 @@ def nothing_runs_as_root(a, b):
     for order in ("stop pageferry-incoming@demo", "start pageferry-vm@demo"):
         refusal = b.attempt(f"runuser -u pageferry -- systemctl {order}")
         assert refusal.returncode != 0 and "authentication" in refusal.stdout, refusal.stdout
+
+
+def no_vm_can_take_the_name_or_open_the_memory_of_another(a, b):
+    pid = _property(b, "MainPID", "pageferry-incoming@demo")
+    _assert_thief_fails(b, f"#!/bin/sh\nexec 3</proc/{pid}/mem", "Permission denied")
+    _assert_thief_fails(b, f"#!/bin/sh\nreadlink -v /proc/{pid}/fd/0", "Permission denied")
+    demo = a.run("cat /etc/pageferry/vms/demo")
+    for flag in ("", "--incoming"):
+        _assert_thief_fails(
+            a, demo.replace("pageferry run", f"pageferry run {flag}"), "nothing shows that"
+        )
 
 
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
@@ -155,6 +175,7 @@ def removing_the_packages_stops_the_daemons(a, b):
 CLAIMS = [
     the_guest_finds_no_error,
     nothing_runs_as_root,
+    no_vm_can_take_the_name_or_open_the_memory_of_another,
     a_postcopy_survives_upgrades_kills_and_new_certificates,
     a_host_that_is_not_listed_can_start_no_vm,
     a_new_address_replaces_the_sockets_that_were_kept,

@@ -74,7 +74,7 @@ class _Inside(Process):
 class LibvirtHost:
     """`agent` is the rig's Host. Sockets, logs and users are where Debian's packages put them.
 
-    Commands run there under `wrapper`.
+    Commands run there under `wrapper`, and under `among_processes` where its daemons see them.
     """
 
     def __init__(self, cloud, name, addresses, config):
@@ -136,6 +136,7 @@ class LibvirtHost:
 
         # The daemons and their QEMUs leave their parents, and end with this namespace.
         self._init = self._rig.adopt(PidNamespace(self.log, "--mount-proc", self.wrapper)).init
+        self.among_processes = ["nsenter", "-t", self._init, "--pid"]
         self._daemonize("virtlogd")
         self.start_libvirtd()
         self.agent.launch = functools.partial(_Inside, self._init)

@@ -50,6 +50,7 @@ pageferry_library(agent
     membership/uplink.cc
     agent.cc
     agent_metrics.cc
+    authenticator.cc
     descriptor_store.cc
     sockets.cc
   LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})

@@ -85,7 +85,9 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 
 Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmms,
              std::vector<Listener> lanes, Fd own_pagemap)
-    : host_(config, std::move(tls)), vmm_listener_(std::move(vmms)) {
+    : host_(config, std::move(tls),
+            [this](const VmmSession& vmm) { return authenticator_.check(vmm); }),
+      vmm_listener_(std::move(vmms)) {
   host_.pagemap = std::move(own_pagemap);
   // The host may hold a grant to reboot. A disk that shows none may be old or have been emptied.
   door_.store(config.fleet.planners.empty() ? Door::kOpen : Door::kAwaitingPlanner);
@@ -409,6 +411,7 @@ Result<> Agent::check_room_for_idle(const Vm& vm) {
 }
 
 Result<> Agent::attach(const Vm& vm) {
+  PF_TRY(authenticator_.check(*vm));
   vm->memory().forbid_writes();  // Only an arriving migration allows them again.
   Fd memfd = vm->take_ledger();
   std::unique_ptr<LedgerFile> file;

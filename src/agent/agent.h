@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/api/control.h"
+#include "agent/authenticator.h"
 #include "agent/host/host.h"
 #include "agent/migration/acceptor.h"
 #include "agent/migration/farewells.h"
@@ -81,6 +82,7 @@ class Agent : public Control {
   Result<v1::Migration> order(std::string_view id_or_vm, Command command);
 
   Host host_;
+  Authenticator authenticator_{host_.config, host_.launcher};
   Farewells farewells_{host_};
   const UnixListener vmm_listener_;
 

@@ -17,13 +17,7 @@ namespace {
 using enum Error::Kind;
 
 std::optional<uid_t> user_of(const toml::node& node) {
-  if (node.is_integer()) return node.value<uid_t>();
-  passwd entry{};
-  passwd* found = nullptr;
-  char buffer[16 * kKiB];
-  ::getpwnam_r(node.value_or(""), &entry, buffer, sizeof buffer, &found);
-  if (found == nullptr) return std::nullopt;
-  return entry.pw_uid;
+  return node.is_integer() ? node.value<uid_t>() : find_user(node.value_or(""));
 }
 
 std::optional<unsigned> parse_cpu(std::string_view text) {
@@ -47,6 +41,18 @@ std::optional<std::vector<unsigned>> parse_cpus(std::string_view text) {
 }
 
 }  // namespace
+
+std::optional<uid_t> find_user(const std::string& name) {
+  uid_t number = 0;
+  auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
+  if (error == std::errc() && *end == '\0') return number;
+  passwd entry{};
+  passwd* found = nullptr;
+  char buffer[16 * kKiB];
+  ::getpwnam_r(name.c_str(), &entry, buffer, sizeof buffer, &found);
+  if (found == nullptr) return std::nullopt;
+  return entry.pw_uid;
+}
 
 Result<ConfigReader> ConfigReader::open(const std::filesystem::path& file) {
   std::ifstream stream(file);

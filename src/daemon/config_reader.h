@@ -15,6 +15,9 @@
 
 namespace pageferry {
 
+// By name or by number.
+std::optional<uid_t> find_user(const std::string& name);
+
 // Reads checked values from a TOML file. A key is written "table.key". Each method leaves `value`
 // alone when the key is absent or its value is bad, and finish() reports the first mistake.
 class ConfigReader {

@@ -74,7 +74,7 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   std::unique_ptr<VmmSession> session(
       new VmmSession(*attach, std::move(memory), std::move(faults), std::move(writes)));
   session->ledger_ = std::move(ledger);
-  session->pid_ = peer.pid;
+  session->peer_ = peer;
   session->process_ = std::move(process);
   session->userfaultfd_ = PF_TRY(FileId::of(userfaultfd));
   return session;
@@ -92,8 +92,15 @@ void VmmSession::refuse(std::string_view reason) {
   close();
 }
 
+bool VmmSession::has_exited() const {
+  pollfd process{.fd = process_.get(), .events = POLLIN};
+  wait_for({&process, 1}, now());
+  return process.revents != 0;
+}
+
 bool VmmSession::is_same_vmm(const VmmSession& other) const {
-  return pid_ == other.pid_ && userfaultfd_ == other.userfaultfd_ && name() == other.name();
+  return pid() == other.pid() && user() == other.user() && userfaultfd_ == other.userfaultfd_ &&
+         name() == other.name();
 }
 
 Result<> VmmSession::reconnect(VmmSession& other) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
+#include <sys/socket.h>
 
 #include <atomic>
 #include <deque>
@@ -53,6 +53,12 @@ class VmmSession {
   // True until there is proof that the VMM has gone: its process has exited, or it has sent Detach.
   bool alive() const { return alive_; }
 
+  // The kernel's word on the process that connected. Its id is 0 if our namespace has none for it,
+  // and may be another's once it has exited.
+  pid_t pid() const { return peer_.pid; }
+  uid_t user() const { return peer_.uid; }
+  bool has_exited() const;
+
   const GuestMemory& memory() const { return memory_; }
   const FaultQueue& faults() const { return faults_; }
   const WriteTracker& writes() const { return writes_; }
@@ -60,7 +66,6 @@ class VmmSession {
   // What the VMM said when it attached. Later commands do not change these.
   const std::string& name() const { return attach_.name; }
   const std::string& source() const { return attach_.source; }
-  pid_t pid() const { return pid_; }
   Ticket ticket() const { return attach_.ticket; }
   bool is_managed() const { return ticket() != Ticket{}; }
   vmm::PresenceId presence_id() const { return vmm::presence_id(userfaultfd_); }
@@ -131,7 +136,7 @@ class VmmSession {
   const FaultQueue faults_;
   const WriteTracker writes_;
   Fd ledger_;
-  pid_t pid_ = 0;
+  ucred peer_{};
   Fd process_;          // A pidfd.
   FileId userfaultfd_;  // Each attachment has one of its own.
 

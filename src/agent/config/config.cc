@@ -80,6 +80,18 @@ void read_pools(ConfigReader& in, std::string_view key, std::vector<RegionShape>
   }
 }
 
+void read_owners(ConfigReader& in, std::string_view key, std::vector<Config::Owner>& owners) {
+  std::vector<std::string> words;
+  in.words(key, words);
+  for (const std::string& word : words) {
+    size_t colon = word.rfind(':');
+    auto user = colon == word.npos ? std::nullopt : find_user(word.substr(colon + 1));
+    if (!user)
+      return in.reject(key, "must list VMs with a user of this host, as in \"db-*:alice\"");
+    owners.push_back({word.substr(0, colon), *user});
+  }
+}
+
 void read_fleet(ConfigReader& in, Config::Fleet& fleet) {
   in.words("fleet.planners", fleet.planners);
   in.text("fleet.cell", fleet.cell);
@@ -105,6 +117,7 @@ Result<Config> load_config(const std::filesystem::path& file) {
   ConfigReader in = PF_TRY(ConfigReader::open(file));
   Config config;
   read_keys(in, config);
+  read_owners(in, "local.vm_owners", config.local.vm_owners);
   read_fleet(in, config.fleet);
   require_different(in, config.link.bulk_port != config.link.urgent_port, "link.bulk_port",
                     "link.urgent_port");

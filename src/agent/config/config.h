@@ -23,12 +23,19 @@ struct Config {
   std::filesystem::path state_dir = "/var/lib/pageferry";
   std::string log_level = "info";
 
+  // Written "vms:user". That user's VMMs may stand for the VMs that match, as in fnmatch(3).
+  struct Owner {
+    std::string vms;
+    uid_t user = 0;
+  };
+
   struct Local {
     std::filesystem::path api_socket = "/run/pageferry/api.sock";
     std::filesystem::path vmm_socket = "/run/pageferry/vmm.sock";
     // Who may connect, by name or number, besides root and the agent's own user.
     std::vector<uid_t> api_users;
     std::vector<uid_t> vmm_users;
+    std::vector<Owner> vm_owners;
     // For this long after it starts, an agent expects the VMMs of its predecessor to come back.
     Duration reattach_time = 1s;
   } local;

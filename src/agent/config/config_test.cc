@@ -56,6 +56,8 @@ TEST(Config, AMistakeNamesTheFileTheLineAndTheKey) {
       {"\nlink.urgent_port = 7421", "a.toml:2: link.urgent_port: must differ from link.bulk_port"},
       {"log_level = 'loud'", "log_level: must be one of"},
       {"local.vmm_users = [0, 'no such user']", "local.vmm_users: entry 2"},
+      {"local.vm_owners = ['db']", "local.vm_owners: must list VMs with a user"},
+      {"local.vm_owners = ['db:no such user']", "local.vm_owners: must list VMs with a user"},
       {"local.vmm_users = [-1]", "local.vmm_users: entry 1"},
       {"launcher.command = 'vmm'", "launcher.command: must be a list"},
       {"threads.cpus = '3-1'", "threads.cpus: must be"},

@@ -49,7 +49,7 @@ void become_ordinary_thread() {
   ::setpriority(PRIO_PROCESS, 0, 0);
 }
 
-Result<pid_t> spawn(Command command) {
+Result<pid_t> spawn(Command& command) {
   Strings environment = environment_with(command.variables);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
@@ -101,7 +101,8 @@ Result<> start_command(Command command, ExitHandler on_exit) {
   std::thread([command = std::move(command), started = std::move(started),
                on_exit = std::move(on_exit)]() mutable {
     become_ordinary_thread();
-    Result<pid_t> pid = spawn(std::move(command));
+    Result<pid_t> pid = spawn(command);
+    if (pid && command.on_start) command.on_start(*pid);
     started.set_value(pid);
     if (pid) on_exit(reap(*pid));
   }).detach();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -17,6 +19,8 @@ struct Command {
   std::vector<std::string> variables;
   // Its stderr, which is /dev/null if this is null.
   const Fd* errors = nullptr;
+  // If set, it gets the process's id while that can be no other's, before start_command() returns.
+  std::function<void(pid_t)> on_start;
 };
 
 // Gets nothing after an exit with status 0, and otherwise a phrase such as "exited with status 1".

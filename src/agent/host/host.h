@@ -8,6 +8,7 @@
 
 #include "agent/config/config.h"
 #include "agent/host/history.h"
+#include "agent/host/launcher.h"
 #include "agent/host/metrics.h"
 #include "agent/host/system_runtime.h"
 #include "agent/host/vm_registry.h"
@@ -20,8 +21,12 @@ namespace pageferry {
 
 // What all of an agent's migrations share.
 struct Host {
-  Host(const Config& configuration, std::optional<TlsContext> identity)
-      : config(configuration), tls(std::move(identity)), history(History::open(config.state_dir)) {}
+  Host(const Config& configuration, std::optional<TlsContext> identity,
+       VmRegistry::Authenticate authenticate)
+      : config(configuration),
+        tls(std::move(identity)),
+        history(History::open(config.state_dir)),
+        vms(std::move(authenticate)) {}
 
   // Beside others that share the memory's bandwidth.
   static constexpr Rate kComparingPerThread{3e9};
@@ -50,6 +55,7 @@ struct Host {
   const Instant reattached_by = now() + config.local.reattach_time;
   const std::unique_ptr<History> history;
   VmRegistry vms;
+  Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Metrics metrics;
   mutable Watchdog watchdog;
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.

@@ -1,37 +1,90 @@
 #include "agent/host/launcher.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "agent/host/command.h"
 #include "base/units.h"
+#include "daemon/log.h"
 
 namespace pageferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Enough for a script that runs the VMM under a few wrappers that fork, such as sudo.
+constexpr int kMostGenerations = 16;
+
+}  // namespace
 
 std::optional<Error> Child::failure() const {
   if (end_.wait_for(0s) != std::future_status::ready) return std::nullopt;
   return end_.get();
 }
 
-Result<Child> launch(std::span<const std::string> command, std::string_view vm,
-                     std::string_view source, const std::filesystem::path& vmm_socket,
-                     std::span<const RegionShape> regions) {
+Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
+                               std::span<const RegionShape> regions) {
   std::string shapes;
   for (auto [bytes, page_bytes] : regions) {
     shapes += fmt::format("{}{}:{}", shapes.empty() ? "" : ",", bytes, page_bytes);
   }
+  auto file = std::make_shared<fs::path>();
+  // Without the record, a VMM that has no other right to its name is refused, and the VM stays.
+  auto on_start = [&](pid_t process) {
+    Result<fs::path> recorded = record(vm, process);
+    if (!recorded) log::warn("cannot record a launch", {{"error", recorded.error().message}});
+    *file = recorded.value_or("");
+  };
   std::promise<std::optional<Error>> ended;
   Child child(ended.get_future());
+  auto on_exit = [ended = std::move(ended), file,
+                  program = command_[0]](std::optional<std::string> how) mutable {
+    ::unlink(file->c_str());
+    if (!how) return ended.set_value(std::nullopt);
+    ended.set_value(
+        fail("the launcher {} {}: run it by hand on the destination to see why", program, *how)
+            .error());
+  };
+  std::scoped_lock lock(starting_);
   Result<> started = start_command(
-      {.words = {command.begin(), command.end()},
+      {.words = command_,
        .variables = {fmt::format("PAGEFERRY_VM={}", vm), fmt::format("PAGEFERRY_SOURCE={}", source),
-                     "PAGEFERRY_VMM_SOCKET=" + vmm_socket.native(), "PAGEFERRY_REGIONS=" + shapes}},
-      [ended = std::move(ended), program = command[0]](std::optional<std::string> how) mutable {
-        if (!how) return ended.set_value(std::nullopt);
-        ended.set_value(
-            fail("the launcher {} {}: run it by hand on the destination to see why", program, *how)
-                .error());
-      });
+                     "PAGEFERRY_VMM_SOCKET=" + vmm_socket_.native(), "PAGEFERRY_REGIONS=" + shapes},
+       .on_start = on_start},
+      std::move(on_exit));
   if (!started)
     return fail("{}; check the destination's launcher.command", started.error().message);
   return child;
+}
+
+Result<bool> Launcher::has_started(pid_t process, std::string_view vm) const {
+  std::scoped_lock lock(starting_);
+  uint64_t childs_birth = UINT64_MAX;
+  for (int generation = 0; generation < kMostGenerations && process > 1; ++generation) {
+    Birth birth = PF_TRY(birth_of(process));
+    if (birth.ticks_since_boot > childs_birth) break;  // The parent's id has been used again.
+    struct stat file{};
+    if (::lstat(record_of(vm, process, birth).c_str(), &file) == 0)
+      return file.st_uid == ::geteuid();
+    if (errno != ENOENT) return fail_errno("looking for the launch of {}", vm);
+    process = birth.parent;
+    childs_birth = birth.ticks_since_boot;
+  }
+  return false;
+}
+
+fs::path Launcher::record_of(std::string_view vm, pid_t process, const Birth& birth) const {
+  return fmt::format("{}.launched/{}:{}:{}", vmm_socket_.native(), vm, process,
+                     birth.ticks_since_boot);
+}
+
+Result<fs::path> Launcher::record(std::string_view vm, pid_t process) const {
+  fs::path file = record_of(vm, process, PF_TRY(birth_of(process)));
+  if ((::mkdir(file.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
+      ::mknod(file.c_str(), S_IFREG | S_IRUSR, 0) != 0) {
+    return fail_errno("making {}", file.native());
+  }
+  return file;
 }
 
 }  // namespace pageferry

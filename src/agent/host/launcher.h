@@ -2,13 +2,16 @@
 
 #include <filesystem>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/vm_spec.h"
+#include "os/process.h"
 
 namespace pageferry {
 
@@ -25,10 +28,31 @@ class Child {
   std::shared_future<std::optional<Error>> end_;
 };
 
-// Starts `command` as start_command() does. PAGEFERRY_VM, PAGEFERRY_SOURCE, PAGEFERRY_VMM_SOCKET
-// and PAGEFERRY_REGIONS ("bytes:page_bytes,...") are added to its environment.
-Result<Child> launch(std::span<const std::string> command, std::string_view vm,
-                     std::string_view source, const std::filesystem::path& vmm_socket,
-                     std::span<const RegionShape> regions);
+// Starts the VMMs of arriving VMs, and knows them again, also after the agent has restarted. For
+// that it keeps an empty file for each process that it started, in a folder beside the socket.
+// Any thread may use it.
+class Launcher {
+ public:
+  Launcher(std::vector<std::string> command, std::filesystem::path vmm_socket)
+      : command_(std::move(command)), vmm_socket_(std::move(vmm_socket)) {}
+
+  // Starts the command as start_command() does. PAGEFERRY_VM, PAGEFERRY_SOURCE,
+  // PAGEFERRY_VMM_SOCKET and PAGEFERRY_REGIONS ("bytes:page_bytes,...") are added to its
+  // environment.
+  Result<Child> launch(std::string_view vm, std::string_view source,
+                       std::span<const RegionShape> regions);
+
+  // Whether the process was started for this VM, or descends from one that was and still lives.
+  Result<bool> has_started(pid_t process, std::string_view vm) const;
+
+ private:
+  std::filesystem::path record_of(std::string_view vm, pid_t process, const Birth& birth) const;
+  Result<std::filesystem::path> record(std::string_view vm, pid_t process) const;
+
+  const std::vector<std::string> command_;
+  const std::filesystem::path vmm_socket_;
+  // Held from a start until it is recorded, since the VMM may attach sooner.
+  mutable std::mutex starting_;
+};
 
 }  // namespace pageferry

@@ -16,9 +16,11 @@ namespace {
 
 using testing::HasSubstr;
 
+const ScratchDir kRunDir;
+
 Result<Child> launch_words(const std::vector<std::string>& command) {
   const RegionShape regions[] = {{4 * kMiB, 2 * kMiB}, {8192, 4096}};
-  return launch(command, "db", "host-a", "/run/vmm.sock", regions);
+  return Launcher(command, kRunDir / "vmm.sock").launch("db", "host-a", regions);
 }
 
 std::string failure_of(const std::string& script) {
@@ -46,7 +48,7 @@ TEST(Launcher, DescribesTheVm) {
   ::setenv("PAGEFERRY_VM", "stale", 1);
   EXPECT_THAT(
       failure_of("[[ $PAGEFERRY_VM/$PAGEFERRY_SOURCE/$PAGEFERRY_VMM_SOCKET/$PAGEFERRY_REGIONS == "
-                 "db/host-a//run/vmm.sock/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
+                 "db/host-a//*/vmm.sock/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
       HasSubstr("status 40"));
 }
 

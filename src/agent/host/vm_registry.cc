@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "daemon/log.h"
+
 namespace pageferry {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
 }  // namespace
 
 Result<> VmRegistry::admit(Vm vm, State state) {
+  // Whatever else has its name, a VMM that a migration depends on has to get in.
+  if (state == kRunning || state == kWaiting) PF_TRY(drop_impostors(vm->name()));
   ScopedLock lock(mutex_);
   if (closed_) return fail(kRefused, "the agent is stopping");
   auto expected = expected_.find(vm->name());
@@ -54,6 +58,7 @@ void VmRegistry::remove(const Vm& vm) {
 }
 
 Result<> VmRegistry::claim_leaving(const Vm& vm) {
+  PF_TRY(drop_impostors(vm->name()));
   ScopedLock lock(mutex_);
   Entry* entry = PF_TRY(running(vm->name()));
   if (entry->vm != vm) return fail(kRefused, "another VMM runs {} now", vm->name());
@@ -63,6 +68,7 @@ Result<> VmRegistry::claim_leaving(const Vm& vm) {
 
 Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
                                       std::span<const RegionShape> shapes, Ticket ticket) {
+  PF_TRY(drop_impostors(name));
   ScopedLock lock(mutex_);
   Entry* entry = PF_TRY(waiting(name, source, shapes, ticket));
   entry->state = kArriving;
@@ -71,12 +77,14 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view so
 }
 
 Result<Vm> VmRegistry::find_running(std::string_view name) {
+  PF_TRY(drop_impostors(name));
   ScopedLock lock(mutex_);
   return PF_TRY(running(name))->vm;
 }
 
 Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
                                     std::span<const RegionShape> shapes, Ticket ticket) {
+  PF_TRY(drop_impostors(name));
   ScopedLock lock(mutex_);
   return PF_TRY(waiting(name, source, shapes, ticket))->vm;
 }
@@ -165,6 +173,30 @@ void VmRegistry::close_all() {
   ScopedLock lock(mutex_);
   closed_ = true;
   for (const Entry& entry : entries_) entry.vm->close();
+}
+
+// Authenticating reads files, which a VMM may be able to delay, so it is done without the lock.
+Result<> VmRegistry::drop_impostors(std::string_view name) {
+  auto is_idle = [&](const Entry& entry) {
+    return entry.vm->name() == name && (entry.state == kRunning || entry.state == kWaiting);
+  };
+  std::vector<Entry> idle;
+  ScopedLock lock(mutex_);
+  std::ranges::copy_if(entries_, std::back_inserter(idle), is_idle);
+  lock.unlock();
+
+  for (const Entry& suspect : idle) {
+    Result<> right = authenticate_(*suspect.vm);
+    if (right) continue;
+    if (right.error().kind != kRefused && !suspect.vm->has_exited()) return right;
+    ScopedLock drop_lock(mutex_);
+    auto is_it = [&](const Entry& entry) { return entry.vm == suspect.vm && is_idle(entry); };
+    if (std::erase_if(entries_, is_it) == 0) continue;
+    suspect.vm->close();
+    drop_lock.unlock();
+    log::warn("dropped a VMM", {{"vm", name}, {"error", right.error().message}});
+  }
+  return {};
 }
 
 VmRegistry::Entry* VmRegistry::find(std::string_view name, std::initializer_list<State> states) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -13,9 +14,16 @@ namespace pageferry {
 using Vm = std::shared_ptr<VmmSession>;
 
 // The VMMs that are attached, and which of them a migration may take. Any thread may use it.
+//
+// A VMM can lose the right to its name, as when libvirt starts a domain of that name. So whatever
+// admits, claims or finds a VMM first drops those of its name that are idle and have lost it.
 class VmRegistry {
  public:
   using State = v1::Vm::State;
+  // Fails with kRefused if the VMM may not stand for its VM, and otherwise if that cannot be told.
+  using Authenticate = std::function<Result<>(const VmmSession&)>;
+
+  explicit VmRegistry(Authenticate authenticate) : authenticate_(std::move(authenticate)) {}
 
   // Tells the VMM that it is admitted, before any migration can find it and give it a command.
   // Fails for a second running VM of one name, and for a second VMM that waits for one.
@@ -49,11 +57,13 @@ class VmRegistry {
     State state;
   };
 
+  Result<> drop_impostors(std::string_view name);
   Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
   Result<Entry*> running(std::string_view name) PF_REQUIRES(mutex_);
   Result<Entry*> waiting(std::string_view name, std::string_view source,
                          std::span<const RegionShape> shapes, Ticket ticket) PF_REQUIRES(mutex_);
 
+  const Authenticate authenticate_;
   mutable CheckedMutex mutex_;
   std::vector<Entry> entries_ PF_GUARDED_BY(mutex_);
   std::map<std::string, Instant, std::less<>> expected_ PF_GUARDED_BY(mutex_);

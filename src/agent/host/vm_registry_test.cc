@@ -18,7 +18,7 @@ TEST(VmRegistry, AVmmHearsThatItIsAdmittedBeforeItHearsFromAMigration) {
   vmm::Attach attach{"db", {{region->file().vmm_address, region->bytes(), 0}}};
   must(vmm::send(vmm, attach, std::array{region->fd(), userfaultfd.fd(), pagemap.get()}));
 
-  VmRegistry vms;
+  VmRegistry vms([](const VmmSession&) { return Result<>(); });
   must(vms.admit(must(VmmSession::accept(Fd(ends[1]), kNever)), v1::Vm::STATE_RUNNING));
   must(vms.find_running("db"))->pause([](auto) {});
   EXPECT_EQ(must(vmm::receive(vmm).message), vmm::Message(vmm::Reply{}));

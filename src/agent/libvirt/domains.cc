@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "daemon/printable.h"
+#include "os/process.h"
 
 namespace pageferry {
 namespace {
@@ -65,9 +66,46 @@ void read_command_line(const fs::path& file, v1::Vm& vm) {
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
 }
 
+bool is_uuid(std::string_view name) {
+  auto fits = [](char letter, char form) {
+    return form == '-' ? letter == '-' : std::isxdigit(static_cast<unsigned char>(letter)) != 0;
+  };
+  return std::ranges::equal(name, std::string_view("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"), fits);
+}
+
 }  // namespace
 
 Result<std::vector<v1::Vm>> Domains::list() {
+  std::vector<v1::Vm> domains;
+  for (const auto& [name, vm] : PF_TRY(scan())) domains.push_back(vm);
+  return domains;
+}
+
+// The number in the file will not do: it outlasts its process, and QEMU can write another.
+Result<std::optional<pid_t>> Domains::qemu_of(const std::string& vm) {
+  std::error_code error;
+  if (fs::exists(run_dir_ / (vm + ".xml"), error)) return writer_of(run_dir_ / (vm + ".pid"));
+  if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
+  return is_uuid(vm) ? qemu_of_uuid(vm) : std::nullopt;
+}
+
+// Only root can read a domain's UUID in libvirt's files, and a QEMU can rewrite its command line.
+// So a UUID counts only if no other domain may have it.
+Result<std::optional<pid_t>> Domains::qemu_of_uuid(const std::string& uuid) {
+  std::vector<std::string> claimants;
+  size_t unread = 0;
+  for (const auto& [name, vm] : PF_TRY(scan())) {
+    if (vm.name() == uuid) claimants.push_back(name);
+    if (!validate_vm_name(vm.name())) ++unread;
+  }
+  if (claimants.empty()) return std::nullopt;
+  if (claimants.size() + unread > 1) {
+    return fail("another domain may have the UUID {} too; give each domain a plain name", uuid);
+  }
+  return writer_of(run_dir_ / (claimants[0] + ".pid"));
+}
+
+Result<Domains::Known> Domains::scan() {
   const Known before = known_.load();
   Known found;
   std::error_code error;
@@ -79,10 +117,8 @@ Result<std::vector<v1::Vm>> Domains::list() {
   if (error && error != std::errc::no_such_file_or_directory) {
     return fail("looking for libvirt's domains in {}: {}", run_dir_.native(), error.message());
   }
-  std::vector<v1::Vm> domains;
-  for (const auto& [name, vm] : found) domains.push_back(vm);
-  known_.store(std::move(found));
-  return domains;
+  known_.store(found);
+  return found;
 }
 
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,12 +25,18 @@ class Domains {
   // regions. A host without the folder has no domains.
   Result<std::vector<v1::Vm>> list();
 
+  // The QEMU that libvirt has started for the VM of that name, which holds the lock on its pid
+  // file, or 0 if none does. It returns nothing if libvirt has no such domain.
+  Result<std::optional<pid_t>> qemu_of(const std::string& vm);
+
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
   Result<> check_all_among(std::span<const v1::Vm> vms);
 
  private:
   using Known = std::map<std::string, v1::Vm>;
 
+  Result<Known> scan();
+  Result<std::optional<pid_t>> qemu_of_uuid(const std::string& uuid);
   v1::Vm describe(const std::string& name, const Known& known) const;
 
   const std::filesystem::path run_dir_;

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "agent/host/launcher.h"
 #include "agent/migration/dial.h"
 #include "agent/migration/farewells.h"
 #include "agent/migration/session_vm.h"
@@ -134,8 +133,8 @@ Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
   const Config::Launcher& launcher = host_.config.launcher;
   if (launcher.command.empty() || first_record_.is_managed()) return {};
   host_.vms.expect(vm_name_, now() + launcher.timeout);
-  Child child = PF_TRY(launch(launcher.command, vm_name_, first_record_.peer.view(),
-                              host_.config.local.vmm_socket, file_->layout().shapes()));
+  Child child =
+      PF_TRY(host_.launcher.launch(vm_name_, first_record_.peer.view(), file_->layout().shapes()));
   return Launch{launcher.timeout, [child] { return child.failure(); }};
 }
 

@@ -16,7 +16,7 @@ std::string name_in(std::string_view option) {
   return std::string(option.substr(kGuest.size(), option.find(',') - kGuest.size()));
 }
 
-// FNV-1a. Both QEMUs of a migration know the domain's UUID, and those of other domains do not.
+// FNV-1a. It keeps two domains of one name from being mixed up, and is no secret.
 uint64_t ticket_of(std::string_view uuid) {
   uint64_t hash = 14695981039346656037U;
   for (unsigned char letter : uuid) hash = (hash ^ letter) * 1099511628211U;
