@@ -42,18 +42,41 @@ the callbacks. These are the ranges of three runs, or six for the old adapter, i
 ## What may spoil it
 | cause | how it is known |
 | --- | --- |
-| Another migration, or `savevm` | QEMU's precopy notifier |
+| Another migration, or `savevm` | They are [kept out](#sharing-it-with-qemus-own-migration). QEMU's precopy notifier covers the thread of one that has just failed |
 | `loadvm`, which writes memory with no mark | The reset that it begins with |
-| A slot is removed, or the log is turned off | A memory listener. Checking QEMU's flag alone would miss a log that was turned off and on again |
+| A slot is removed | A memory listener |
 | `write()` or a hole in a backend's file | inotify |
 | A balloon that is plugged in and out again | It leaves no sign, so QEMU is told to discard nothing while the log is on |
 
 Before each cause, the tests write to memory through a second mapping, which the log cannot see. With no cause the log
 is believed, and `--verify` counts that write as the one missed block.
 
+We also watched for the log being turned off, since its flag is that of `set-vcpu-dirty-limit`. That command needs a dirty ring, with which we keep no log,
+and nothing else in 7.2 or 10.0 clears the flag. So the check could not fire, and went. A test gives the other commands that stop a log, and ours stays right.
+
 Under TCG a vCPU marks a block dirty, sees the mark, and then stops trapping writes to it. If we clear the mark in
 between, later writes would go unseen. We read that in the source and never saw it. So the traps are set a second time,
 once every vCPU has left its translated code.
+
+## Sharing it with QEMU's own migration
+At first we asked only whether another migration had spoiled *our* log. An independent audit showed the reverse: we took marks that QEMU's
+migration needed, and it completed with old bytes. Our test had sent its stream to /dev/null. With the stream loaded into a second QEMU, the copy
+was stale in both orders, on 7.2 and 10, under KVM and TCG.
+
+| option | |
+| --- | --- |
+| Look for another migration before each read | A read takes no big lock, so one can start in between |
+| Put the marks back once we notice | Its last sync may have come first |
+| **Hold the migration blocker while the log is on** | QEMU decides under its big lock, both ways: it takes no blocker while it migrates, and starts nothing while it has one |
+
+The price is that a snapshot is refused during precopy, and so the blocker has to be down when anyone hears of the ending. The agent's `End` had
+no one waiting for its answer; now the agent waits, for up to 2 s. Under libvirt the proxy can end a job without the agent, so it turns the log off
+itself, and lets no late order turn it on again. Without that, `virsh save` after an abort with a stopped agent was refused.
+
+Two more holes were found by reading, and have no test:
+- `loadvm` lets go of the big lock after its reset. A log that started just then would miss both the reset and the writes. So `start` ends with
+  a monitor command, which QEMU answers only when `loadvm` has finished.
+- If the settings could not be put back, the backends stayed marked as not migratable, and the next move's log would have been empty. They are now unmarked first.
 
 ## KVM's clock pages
 KVM touches them as each vCPU's registers are loaded, so they would fault one after another. The source asks each vCPU

@@ -22,7 +22,8 @@ def _firmware(code):
 
 class Counting:
     """The guest runs the 16-bit code `first`, and then counts in its memory. A reset sets the
-    counter to 0. `options` are for QEMU, and `backend` is the kind of its memory."""
+    counter to 0. `options` are for QEMU, and `backend` is the kind of its memory. A QEMU that
+    is `alone` runs without pageferry."""
 
     def __init__(
         self,
@@ -34,6 +35,7 @@ class Counting:
         backend="memfd",
         first=b"",
         attaches=True,
+        alone=False,
     ):
         firmware, zero = host.directory / "firmware", host.directory / "zero"
         firmware.write_bytes(_firmware(first + COUNT))
@@ -47,8 +49,8 @@ class Counting:
         self.log = rig.directory / f"qemu-on-{host.name}.log"
         command = host.cli_command("run", "--name", "db1", *["--incoming"] * incoming, "--", *qemu)
         variables = {**os.environ, "PAGEFERRY_VMM_SOCKET": host.vmm_socket}
-        self.process = rig.adopt(Process(command, self.log, env=variables))
-        if attaches:
+        self.process = rig.adopt(Process(qemu if alone else command, self.log, env=variables))
+        if attaches and not alone:
             wait_until(lambda: host.vms() or not self.process.alive, "QEMU to attach")
         assert self.process.alive
         self.monitor = Monitor(qmp)
@@ -70,6 +72,13 @@ class Counting:
 
     def status(self):
         return self.monitor.execute("query-status")["status"]
+
+    def settings(self):
+        """QEMU's settings for migrations, and what blocks one."""
+        ask = self.monitor.execute
+        found = {entry["capability"]: entry["state"] for entry in ask("query-migrate-capabilities")}
+        found["blockers"] = ask("query-migrate").get("blocked-reasons")
+        return found | ask("query-migrate-parameters")
 
     def human(self, command_line):
         return self.monitor.execute("human-monitor-command", {"command-line": command_line})

@@ -221,6 +221,22 @@ def test_it_boots_without_an_agent_and_is_saved_before_and_after_a_move(cloud, h
     save_and_snapshot(beta)
 
 
+def test_a_domain_can_be_saved_at_once_after_an_abort_that_its_agent_has_missed(cloud, hosts):
+    """QEMU refuses that while our dirty log is on, and no agent is there to turn it off."""
+    alpha, beta = hosts
+    domain = booted(cloud, memory="small")
+    move = Move(domain, alpha, beta, *CRAWL)
+    move.await_progress()
+    assert alpha.agent.status("db1").tracking == "log"
+    alpha.agent.pause()
+    alpha.virsh("domjobabort", "db1")
+    assert "canceled by client" in move.fail()
+    alpha.virsh("save", "db1", cloud.storage / "saved")
+    alpha.agent.resume()
+    alpha.virsh("restore", cloud.storage / "saved")
+    domain.audit()
+
+
 def test_discards_are_held_off_during_a_move_and_allowed_after_every_ending(cloud, hosts):
     alpha, beta = hosts
     domain = booted(cloud, memory="small", mib=384)

@@ -3,8 +3,11 @@
 import contextlib
 import ctypes
 import mmap
+import os
 import shutil
+import signal
 import struct
+import time
 import zlib
 from pathlib import Path
 
@@ -12,8 +15,9 @@ import pytest
 from counting import KVM, Counting
 from database import Database, Shape
 from qemu import Client, Guest, Shuttle, Site
+from qemu.versions import QEMU
 from relay import Relay, final_memory
-from rig import wait_until
+from rig import RigError, wait_until
 from rig.units import MiB, SMALL_PAGE
 from wire import Stage
 
@@ -31,6 +35,16 @@ def accelerator(request):
     return KVM
 
 
+def write_unlogged(vm, data, address=SPOT):
+    """Neither QEMU nor KVM can know of a write through another process's mapping."""
+    with mmap.mmap(vm.memory.fileno(), 0) as memory:
+        memory[address : address + len(data)] = data
+
+
+def write_as_a_device(vm, data):
+    vm.qtest("writel", SPOT, int.from_bytes(data, "little"))
+
+
 class Move:
     """A move whose precopy lasts until finish(). Once it is made, it has sent what is at SPOT."""
 
@@ -39,7 +53,7 @@ class Move:
         self.vm = Counting(rig, a, program, *options, **flags)
         self._arriving = Counting(rig, b, program, *options, incoming=True, **flags)
         self.vm.await_counting()
-        self.write_unlogged(OLD)
+        write_unlogged(self.vm, OLD)
         if before:
             before(self.vm)
         a.migrate("db1", b, precopy_passes=1_000_000_000, verify=verify)
@@ -52,11 +66,6 @@ class Move:
 
     def tracking(self):
         return self._a.status("db1").tracking
-
-    def write_unlogged(self, data):
-        """Neither QEMU nor KVM can know of a write through another process's mapping."""
-        with mmap.mmap(self.vm.memory.fileno(), 0) as memory:
-            memory[SPOT : SPOT + len(data)] = data
 
     def finish(self):
         """Returns the migration, once all memory but the counter is the same on both hosts."""
@@ -76,23 +85,144 @@ class Move:
 def test_the_log_has_what_vcpus_and_devices_write_and_nothing_else(rig, a, b, qemu, accelerator):
     """The write that is planted here is the one that the tests below plant."""
     move = Move(rig, a, b, qemu, *accelerator, verify=True)
-    move.write_unlogged(NEW)
+    write_unlogged(move.vm, NEW)
     for block in range(300, 4096, 97):
         move.vm.qtest("writeq", block * SMALL_PAGE, block)
     migration = move.finish()
     assert (migration.tracking, migration.missed_blocks) == ("log", 1)
 
 
-def take_a_snapshot(vm):
-    assert vm.human("savevm two") == ""
+class OwnMigration:
+    """QEMU's own. From start() until finish() it stands still, having sent what is at SPOT."""
+
+    FILLING = b"filling!" * (4 * MiB // 8)
+
+    def __init__(self, rig, host, program, *options):
+        self._folder = rig.directory
+        self._start_copy = lambda *more: Counting(rig, host, program, *options, *more, alone=True)
+        os.mkfifo(self._folder / "stream")
+
+    def start(self, vm):
+        self._vm = vm
+        write_unlogged(vm, self.FILLING, SPOT + MiB)
+        vm.monitor.execute("migrate-set-parameters", {"downtime-limit": 0})
+        vm.monitor.execute("migrate", {"uri": f"exec:cat >{self._folder}/stream"})
+        self._stream = open(self._folder / "stream", "rb")
+        self._sent = self._stream.read(MiB)
+        assert self.FILLING[:SMALL_PAGE] in self._sent
+
+    def finish(self):
+        """Loads QEMU's copy into a second QEMU, which must then have the same memory."""
+        self._vm.monitor.execute("migrate-set-parameters", {"downtime-limit": 60_000})
+        with self._stream:
+            (self._folder / "copy").write_bytes(self._sent + self._stream.read())
+        assert self._vm.monitor.execute("query-migrate")["status"] == "completed"
+        copy = self._start_copy("-S", "-incoming", f"exec:cat {self._folder}/copy")
+        wait_until(lambda: copy.status() == "paused", "QEMU to load its copy")
+        assert copy.read(SPOT, 3) == self._vm.read(SPOT, 3)
+        assert zlib.crc32(copy.read(0, 16 * MiB)) == zlib.crc32(self._vm.read(0, 16 * MiB))
+
+
+@pytest.mark.parametrize("order, outcome", [("cancel", "cancelled"), ("switch_over", "failed")])
+def test_a_vm_stays_while_qemu_is_migrating_it_and_qemus_copy_is_right(
+    rig, a, b, qemu, accelerator, order, outcome
+):
+    own, found = OwnMigration(rig, b, qemu, *accelerator), {}
+
+    def before(vm):
+        own.start(vm)
+        write_as_a_device(vm, NEW)
+        found.update(vm.settings())
+
+    move = Move(rig, a, b, qemu, *accelerator, before=before)
+    getattr(a, order)("db1")
+    assert a.wait("db1").outcome == outcome
+    assert move.vm.monitor.execute("query-migrate")["status"] == "active"
+    assert move.vm.settings() == found
+    own.finish()
+    assert move.vm.log.read_text().count("cannot be used: QEMU is busy with a migration") == 1
+
+
+def cancel(move, a):
+    a.cancel("db1")
+    a.wait("db1")
+
+
+def kill_the_agent(move, a):
+    a.kill()
+    wait_until(lambda: not move.vm.settings()["blockers"], "QEMU to see that its agent has gone")
+
+
+@pytest.mark.parametrize("end", [cancel, kill_the_agent])
+def test_qemus_own_migration_is_refused_while_the_log_is_on_and_its_copy_is_right(
+    rig, a, b, qemu, accelerator, end
+):
+    own, move = OwnMigration(rig, b, qemu, *accelerator), Move(rig, a, b, qemu, *accelerator)
+    a.pause()  # The log is to be read just after the write.
+    refusal = ""
+    try:
+        own.start(move.vm)
+    except RigError as error:
+        refusal = str(error)
+    write_as_a_device(move.vm, NEW)
+    a.resume()
+    move.await_passes()
+    assert not refusal or move.tracking() == "log"
+    end(move, a)
+    if refusal:
+        own.start(move.vm)
+        write_as_a_device(move.vm, OLD)
+    own.finish()
+    assert "pageferry is moving this VM" in refusal
+
+
+def test_a_snapshot_is_refused_while_the_log_is_on_and_is_right_at_once_afterwards(
+    rig, a, b, qemu, accelerator, disk
+):
+    move = Move(rig, a, b, qemu, *accelerator, *disk)
+    assert "pageferry is moving this VM" in move.vm.human("savevm one")
+    write_as_a_device(move.vm, NEW)
+    move.await_passes()
+    assert move.tracking() == "log"
+    cancel(move, a)
+    assert move.vm.human("savevm one") == ""
+    write_as_a_device(move.vm, OLD)
+    assert move.vm.human("loadvm one") == ""
+    assert move.vm.read(SPOT, 3) == NEW
+
+
+def test_an_ending_is_told_only_once_qemu_has_had_its_time_to_turn_the_log_off(rig, a, b):
+    move = Move(rig, a, b, QEMU)
+    move.vm.process.signal(signal.SIGSTOP)
+    began = time.monotonic()
+    cancel(move, a)
+    assert time.monotonic() - began >= 2
+    move.vm.process.signal(signal.SIGCONT)
+    wait_until(lambda: not move.vm.settings()["blockers"], "QEMU to turn the log off")
+
+
+def test_other_users_of_qemus_log_cannot_turn_ours_off(rig, a, b, qemu, kvm):
+    """These are all the commands that end in memory_global_dirty_log_stop() while it is on."""
+    move = Move(rig, a, b, qemu, *KVM, verify=True)
+    ask = move.vm.monitor.execute
+    with pytest.raises(RigError, match="dirty-ring-size"):
+        ask("set-vcpu-dirty-limit", {"dirty-rate": 1000})
+    ask("cancel-vcpu-dirty-limit")
+    ask("calc-dirty-rate", {"calc-time": 1, "mode": "dirty-bitmap"})
+    wait_until(lambda: ask("query-dirty-rate")["status"] == "measured", "QEMU's measurement")
+    move.await_passes()
+    write_as_a_device(move.vm, NEW)
+    migration = move.finish()
+    assert (migration.tracking, migration.missed_blocks) == ("log", 0)
 
 
 def load_a_snapshot(vm):
     assert vm.human("loadvm one") == ""
 
 
-def migrate_elsewhere(vm):
-    vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+def migrate_past_the_blocker(vm):
+    """The adapter's own command stands for a migration that has failed, and has yet to notice."""
+    vm.monitor.execute("x-pageferry-migrate", {"uri": "exec:cat >/dev/null"})
     wait_until(lambda: vm.status() == "postmigrate", "QEMU's own migration")
     vm.monitor.execute("cont")
 
@@ -107,8 +237,7 @@ def remap_low_memory(vm):
 @pytest.mark.parametrize(
     "disturb, reason",
     [
-        (take_a_snapshot, "another migration or a snapshot"),
-        (migrate_elsewhere, "another migration or a snapshot"),
+        (migrate_past_the_blocker, "another migration or a snapshot"),
         (load_a_snapshot, "the VM was reset, or a snapshot was loaded"),
         (remap_low_memory, "a memory slot has changed"),
     ],
@@ -120,7 +249,7 @@ def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, distur
 
     move = Move(rig, a, b, qemu, *accelerator, *disk, before=before)
     assert move.tracking() == "log"
-    move.write_unlogged(NEW)
+    write_unlogged(move.vm, NEW)
     disturb(move.vm)
     move.finish_by_comparing(reason)
 
@@ -129,7 +258,7 @@ def test_a_missed_write_arrives_with_kvms_dirty_ring_and_a_dirty_limit(rig, a, b
     move = Move(rig, a, b, qemu, *KVM_RING)
     assert move.tracking() == "comparing"
     move.vm.monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": 1000})
-    move.write_unlogged(NEW)
+    write_unlogged(move.vm, NEW)
     move.vm.monitor.execute("cancel-vcpu-dirty-limit")
     move.finish_by_comparing("KVM's dirty ring")
 
@@ -195,7 +324,7 @@ def test_a_qemu_that_lacks_a_symbol_moves_without_its_log(rig, a, b):
     program.write_bytes(original.read_bytes().replace(name, name.upper()))
     program.chmod(0o755)
     move = Move(rig, a, b, program, "-L", original.parent.parent / "share/qemu")
-    move.write_unlogged(NEW)
+    write_unlogged(move.vm, NEW)
     move.finish_by_comparing("this QEMU does not export precopy_add_notifier")
 
 
@@ -215,6 +344,8 @@ def test_an_agent_can_die_while_a_cont_is_held(rig, a, b, qemu, accelerator):
         wait_until(a.migrations, "the agent to find its migration")
         a.cancel("db1")
     leaving.await_counting()
+    leaving.monitor.answer("cont")
+    assert a.wait("db1").outcome == "cancelled" and not leaving.settings()["blockers"]
 
 
 def move_by_the_log(shuttle, verify):

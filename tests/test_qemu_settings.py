@@ -24,14 +24,8 @@ def start(rig, qemu, disk):
     return lambda host, *more, **flags: Counting(rig, host, qemu, *options, *more, **flags)
 
 
-def settings(vm):
-    found = {e["capability"]: e["state"] for e in vm.monitor.execute("query-migrate-capabilities")}
-    found["blockers"] = vm.monitor.execute("query-migrate").get("blocked-reasons")
-    return found | vm.monitor.execute("query-migrate-parameters")
-
-
 def assert_is_as_found(vm, found):
-    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back", timeout=30)
+    wait_until(lambda: vm.settings() == found, "QEMU's settings to be put back", timeout=30)
     os.pwrite(vm.memory.fileno(), b"saved", SPOT)
     assert vm.human("savevm one") == ""
     os.pwrite(vm.memory.fileno(), b"later", SPOT)
@@ -55,7 +49,7 @@ def held_before_the_handover(a, b, passes=1):
 def test_a_snapshot_holds_memory_after_every_ending(a, b, start, ending):
     leaving = start(a)
     leaving.await_counting()
-    found = settings(leaving)
+    found = leaving.settings()
     if ending == "failed":
         start(b, "-device", "virtio-rng,addr=2", "-machine", "pc-i440fx-6.0", incoming=True)
         a.migrate("db1", b)
@@ -83,26 +77,13 @@ def test_qemu_refuses_its_own_migration_and_snapshots_while_they_would_hold_no_m
                 vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
 
 
-def test_a_vm_stays_while_qemu_is_migrating_it(a, b, start):
-    leaving, _ = start(a), start(b, incoming=True)
-    hold = {"capability": "pause-before-switchover", "state": True}
-    leaving.monitor.execute("migrate-set-capabilities", {"capabilities": [hold]})
-    leaving.monitor.execute("migrate-set-parameters", {"max-bandwidth": 1, "downtime-limit": 0})
-    found = settings(leaving)
-    leaving.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
-    a.migrate("db1", b)
-    assert a.wait("db1").outcome == "failed"
-    assert leaving.monitor.execute("query-migrate")["status"] in ("active", "pre-switchover")
-    assert settings(leaving) == found
-
-
 @pytest.mark.parametrize("how", ["stop", "-S"])
 def test_a_paused_vm_moves_and_stays_paused(a, b, start, how):
     vm = start(a, *["-S"] * (how == "-S"))
     if how == "stop":
         vm.await_counting()
         vm.monitor.execute("stop")
-    found, count = settings(vm), vm.count()
+    found, count = vm.settings(), vm.count()
 
     def assert_is_paused():
         assert_is_as_found(vm, found)
@@ -126,13 +107,13 @@ def test_a_paused_vm_moves_and_stays_paused(a, b, start, how):
 def test_a_vm_that_has_panicked_stays(a, b, start):
     options = "-device pvpanic -action panic=pause".split()
     vm, _ = start(a, *options), start(b, *options, incoming=True)
-    found = settings(vm)
+    found = vm.settings()
     vm.qtest("outb", 0x505, 1)
     wait_until(lambda: vm.status() == "guest-panicked", "QEMU to see the panic")
     a.migrate("db1", b)
     assert a.wait("db1").outcome == "failed"
     assert "guest-panicked; only a running or paused VM can move" in vm.log.read_text()
-    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back")
+    wait_until(lambda: vm.settings() == found, "QEMU's settings to be put back")
     assert vm.status() == "guest-panicked"
 
 
@@ -141,10 +122,10 @@ def test_qemus_own_migration_sees_writes_after_a_paused_move_was_cancelled(rig, 
     vm, _ = start(a, *KVM), start(b, *KVM, incoming=True)
     vm.await_counting()
     vm.monitor.execute("stop")
-    found = settings(vm)
+    found = vm.settings()
     with held_before_the_handover(a, b, passes=0):
         a.cancel("db1")
-    wait_until(lambda: settings(vm) == found, "QEMU's settings to be put back")
+    wait_until(lambda: vm.settings() == found, "QEMU's settings to be put back")
 
     os.pwrite(vm.memory.fileno(), b"filling!" * (1 << 19), SPOT)
     vm.human("migrate_set_capability xbzrle off")

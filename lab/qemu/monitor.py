@@ -20,17 +20,21 @@ class Monitor:
         wait_until(lambda: self._socket.connect_ex(str(path)) == 0, "QEMU's monitor")
         self._socket.settimeout(PATIENCE_S)
         self._lines = self._socket.makefile()
-        self._receive()
+        while "QMP" not in self._receive():  # A QEMU that is starting may send an event first.
+            pass
         self.execute("qmp_capabilities")
 
     def send(self, command, arguments=None):
-        """Does not wait for the answer, so execute() must not follow."""
+        """Does not wait for the answer, so answer() must come before execute()."""
         self._socket.sendall(
             json.dumps({"execute": command, "arguments": arguments or {}}).encode()
         )
 
     def execute(self, command, arguments=None):
         self.send(command, arguments)
+        return self.answer(command)
+
+    def answer(self, command):
         while "event" in (message := self._receive()):
             pass
         if "error" in message:

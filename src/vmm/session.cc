@@ -170,8 +170,8 @@ void VmmSession::load(std::span<const std::byte> state, Done done) {
 
 void VmmSession::resume(Done done) { send(vmm::Resume{}, {}, without_state(std::move(done))); }
 
-void VmmSession::end(pageferry_ending ending) {
-  send(vmm::End{ending}, {}, [](Result<Fd>) {});
+void VmmSession::end(pageferry_ending ending, Done done) {
+  send(vmm::End{ending}, {}, without_state(std::move(done)));
 }
 
 void VmmSession::start_log(const Fd& masks, Done done) {

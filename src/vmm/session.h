@@ -94,7 +94,7 @@ class VmmSession {
   void pause(Saved saved);
   void load(std::span<const std::byte> state, Done done);
   void resume(Done done);
-  void end(pageferry_ending ending);
+  void end(pageferry_ending ending, Done done = [](const Result<>&) {});
   // These follow begin(). `masks` comes from create_memfd().
   void start_log(const Fd& masks, Done done);
   void collect_log(ChunkRange chunks, Done done);

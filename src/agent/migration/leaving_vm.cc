@@ -1,3 +1,5 @@
+#include <future>
+
 #include "agent/migration/comparer.h"
 #include "agent/migration/differ.h"
 #include "agent/migration/probes.h"
@@ -122,6 +124,9 @@ class SharedLog final : public driver::DirtyLog {
   const GuardedMapping mapping_;
 };
 
+// QEMU takes 350 ms to turn off the log of 768 GiB. A VMM that hangs must not hold up the ending.
+constexpr Duration kPatienceForEnding = 2s;
+
 class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
  public:
   using SessionVm::SessionVm;
@@ -131,6 +136,15 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
   void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
   void pause(Saved saved) override { vm_->pause(std::move(saved)); }
+
+  // Whoever hears that the VM has stayed may snapshot it at once, which QEMU refuses until it has
+  // turned its dirty log off.
+  void end(pageferry_ending ending) override {
+    auto answer = std::make_shared<std::promise<void>>();
+    std::future<void> answered = answer->get_future();
+    vm_->end(ending, [answer = std::move(answer)](const Result<>&) { answer->set_value(); });
+    if (ending == PAGEFERRY_STAYED) answered.wait_for(kPatienceForEnding);
+  }
 
   Throttling throttling() const override { return vm_->throttling(); }
   void throttle(const Throttle& throttle, Done done) override {

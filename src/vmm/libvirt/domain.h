@@ -59,7 +59,7 @@ class Domain {
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
 
-  // A migration on pageferry is over.
+  // A migration on pageferry is over. If the VM has stayed, QEMU can migrate or save it at once.
   virtual void finish() = 0;
 };
 

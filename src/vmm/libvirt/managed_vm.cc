@@ -92,6 +92,11 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   return ++requests_;
 }
 
+bool ManagedVm::may_start_log() {
+  ScopedLock lock(mutex_);
+  return pause_ == Pause::kAllowed;
+}
+
 bool ManagedVm::may_pause() {
   ScopedLock lock(mutex_);
   if (pause_ == Pause::kAllowed) pause_ = Pause::kBegun;
@@ -142,8 +147,11 @@ void ManagedVm::finish() {
     pause_ = Pause::kForbidden;
   }
   if (!std::exchange(holds_discards_, false)) return;
-  std::ignore =
-      with_machine(*adapter_, [](Machine& machine) { return machine.hold_discards(false); });
+  std::ignore = with_machine(*adapter_, [](Machine& machine) {
+    // The log blocks QEMU's own migration, which may come next, and the agent may be hung.
+    machine.dirty_log().stop();
+    return machine.hold_discards(false);
+  });
 }
 
 }  // namespace pageferry::libvirt

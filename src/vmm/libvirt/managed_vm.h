@@ -43,6 +43,7 @@ class ManagedVm final : private qemu::Manager {
  private:
   enum class Pause { kForbidden, kAllowed, kBegun };
 
+  bool may_start_log() override;
   bool may_pause() override;
   void handle_resumed() override;
   void handle_progress(const pageferry_progress& progress) override;

@@ -90,27 +90,39 @@ void ended(void* context, pageferry_ending ending) {
     ::_exit(kExitError);
   }
   adapter_of(context).arriving = false;
+  adapter_of(context).log_failure.clear();
   take_step(context, [&](Machine& machine) {
     return ending == PAGEFERRY_MOVED ? machine.quit() : Result<>();
   });
 }
 
-// The agent goes on without the log, so a failure here only says why it will.
-Result<> or_compare(Result<> result) {
-  if (result) return result;
-  return fail("memory will be compared, as QEMU's dirty log cannot be used: {}",
-              result.error().message);
+// After a failure the agent compares memory, and tries the log again at each pass. So a reason that
+// stays the same is told only once.
+int use_log(void* context, auto step) {
+  Adapter& adapter = adapter_of(context);
+  Result<> result =
+      with_machine(adapter, [&](Machine& machine) { return step(machine.dirty_log()); });
+  if (result) return 0;
+  const std::string& why = result.error().message;
+  if (std::exchange(adapter.log_failure, why) != why) {
+    say(fmt::format("memory will be compared, as QEMU's dirty log cannot be used: {}", why));
+  }
+  return -1;
 }
 
 int start_log(void* context) {
-  return take_step(context,
-                   [](Machine& machine) { return or_compare(machine.dirty_log().start()); });
+  Manager* manager = adapter_of(context).manager;
+  return use_log(context, [&](DirtyLog& log) -> Result<> {
+    // This is asked with the machine in hand, so a manager that stops the log has the last word.
+    if (manager != nullptr && !manager->may_start_log())
+      return fail("the move has been called off");
+    return log.start();
+  });
 }
 
 int collect_log(void* context, size_t region, uint64_t offset, uint64_t length, uint64_t* bitmap) {
-  return take_step(context, [&](Machine& machine) {
-    return or_compare(machine.dirty_log().collect({region, offset}, length, bitmap));
-  });
+  return use_log(context,
+                 [&](DirtyLog& log) { return log.collect({region, offset}, length, bitmap); });
 }
 
 void stop_log(void* context) {

@@ -14,7 +14,8 @@ class Manager {
  public:
   virtual ~Manager() = default;
 
-  // False if the manager has not ordered the migration, or has called it off.
+  // Both are false if the manager has not ordered the migration, or has called it off.
+  virtual bool may_start_log() = 0;
   virtual bool may_pause() = 0;
   // The VM is this host's again, or at last, and QEMU's `cont` is no longer held back.
   virtual void handle_resumed() = 0;
@@ -28,6 +29,7 @@ struct Adapter {
   bool arriving = false;
   std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
+  std::string log_failure;  // The latest that has been told of in this move.
 };
 
 // Writes a line to QEMU's stderr.

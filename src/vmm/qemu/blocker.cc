@@ -20,17 +20,17 @@ Result<> Blocker::install() {
   return {};
 }
 
-Result<> Blocker::raise() {
-  wanted_ = true;
+Result<> Blocker::raise(Holder holder) {
+  unsigned before = std::exchange(holders_, holders_ | holder);
   add_if_wanted();
-  wanted_ = added_;
   if (added_) return {};
+  holders_ = before;
   return fail(Error::Kind::kRefused, "QEMU is busy with a migration or a snapshot of its own");
 }
 
-void Blocker::lower() {
-  wanted_ = false;
-  lift();
+void Blocker::lower(Holder holder) {
+  holders_ &= ~holder;
+  if (holders_ == 0) lift();
 }
 
 void Blocker::migrate(void* arguments, void* answer, QemuError** error) {
@@ -40,10 +40,10 @@ void Blocker::migrate(void* arguments, void* answer, QemuError** error) {
 }
 
 void Blocker::add_if_wanted() {
-  if (!wanted_ || added_) return;
+  if (holders_ == 0 || added_) return;
   if (reason_ == nullptr) {
     make_error_(&reason_, __FILE__, __LINE__, "Blocker",
-                "pageferry is moving this VM; try again once it runs");
+                "pageferry is moving this VM; try again when the move has ended");
   }
   added_ = add_(handle(), nullptr) == 0;
 }

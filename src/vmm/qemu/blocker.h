@@ -4,19 +4,25 @@
 
 namespace pageferry::qemu {
 
-// While it is raised, QEMU refuses `savevm` and `migrate`, and says why. Only kMigrate gets past
-// it. There is one in a process, and it lasts until QEMU exits. Its methods need a BigLock.
+// While anything holds it raised, QEMU refuses `savevm` and `migrate`, and says why. Only kMigrate
+// gets past it. There is one in a process, and it lasts until QEMU exits. Its methods need a
+// BigLock.
 class Blocker {
  public:
   // A QMP command like `migrate`. QEMU runs one command at a time and one migration at a time, so
   // no other can start between the moment that this lifts the blocker and the migration's end.
   static constexpr const char* kMigrate = "x-pageferry-migrate";
 
+  enum Holder : unsigned {
+    kSettings = 1 << 0,  // Under ours, QEMU's copy would hold no RAM.
+    kDirtyLog = 1 << 1,  // QEMU's copy would lack the writes whose marks we have taken.
+  };
+
   Result<> install();
 
-  // Fails while QEMU is migrating or taking a snapshot.
-  Result<> raise();
-  void lower();
+  // Fails while QEMU is migrating or taking a snapshot. A holder may repeat either call.
+  Result<> raise(Holder holder);
+  void lower(Holder holder);
 
  private:
   static void migrate(void* arguments, void* answer, QemuError** error);
@@ -42,7 +48,7 @@ class Blocker {
 
   Notifier notifier_;
   QemuError* reason_ = nullptr;
-  bool wanted_ = false;
+  unsigned holders_ = 0;
   bool added_ = false;
 };
 

@@ -13,7 +13,7 @@ namespace {
 
 // QEMU has three users of its log, each with a flag. The end of any migration clears one, and
 // calc-dirty-rate another. This one is set-vcpu-dirty-limit's, which needs KVM's dirty ring, and
-// with that we keep no log.
+// with that we keep no log. So nothing else can turn our log off.
 constexpr unsigned kOurFlag = 1 << 2;
 
 // QEMU has a bitmap for displays, one for TCG's code, and one for migration.
@@ -54,15 +54,29 @@ Result<> DirtyLog::check_usable() {
 Result<> DirtyLog::start() {
   if (saved_) return fail("the VM has been saved already");
   PF_TRY(check_usable());
-  BigLock lock(qemu_);
-  PF_TRY(find_bitmap());
-  start_(kOurFlag, nullptr);
-  on_ = true;
-  Result<> guarded = guard_.start();
-  wanted_ = guarded.has_value();
-  if (!wanted_) turn_off();
+  if (Result<> turned_on = turn_on(); !turned_on) {
+    stop();
+    return turned_on;
+  }
+  wanted_ = true;
   next_sync_ = {};
-  return guarded;
+  return {};
+}
+
+Result<> DirtyLog::turn_on() {
+  {
+    BigLock lock(qemu_);
+    PF_TRY(find_bitmap());
+    PF_TRY(blocker_.raise(Blocker::kDirtyLog));
+    on_ = true;
+    start_(kOurFlag, nullptr);
+    if ((*qemu_.global_dirty_tracking & kOurFlag) == 0) return fail("a device cannot log writes");
+    PF_TRY(guard_.start());
+  }
+  // `loadvm` lets go of the big lock between its reset, which the guard may just have missed, and
+  // its writes, which leave no mark. QEMU answers no command until it has finished.
+  PF_TRY(monitor_.execute("query-status"));
+  return {};
 }
 
 // What the adapter does with the log was read in the sources of these versions, and tested on them.
@@ -96,14 +110,13 @@ Result<> DirtyLog::find_bitmap() {
 }
 
 Result<> DirtyLog::collect(Spot start, uint64_t length, uint64_t* bitmap) {
+  if (!wanted_) return fail("the move has been called off");
   if (!saved_) sync_if_due(start);
   // QEMU starts each block at a word of the bitmap.
   uint64_t address = offset_of_(ram_.blocks()[start.region].block) + start.offset;
   std::span words(bitmap, divide_up(length, kBytesPerWord));
   if (read(address / kBytesPerWord, words) && !saved_) take(start, length, words);
   if (uint64_t rest = length % kBytesPerWord / kBlockBytes) words.back() &= (1ULL << rest) - 1;
-
-  if ((*qemu_.global_dirty_tracking & kOurFlag) == 0) return fail("the log was turned off");
   return guard_.check();
 }
 
@@ -154,9 +167,7 @@ void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) cons
 
 void DirtyLog::stop() {
   wanted_ = false;
-  if (saved_ || !on_) return;
-  BigLock lock(qemu_);
-  turn_off();
+  if (on_ && !saved_) turn_off();
 }
 
 void DirtyLog::after_resume() {
@@ -166,10 +177,12 @@ void DirtyLog::after_resume() {
 }
 
 void DirtyLog::turn_off() {
+  BigLock lock(qemu_);
   on_ = false;
   guard_.stop();
-  // QEMU aborts if a flag is cleared twice.
+  // QEMU aborts if a flag is cleared that it could not set.
   if ((*qemu_.global_dirty_tracking & kOurFlag) != 0) stop_(kOurFlag);
+  blocker_.lower(Blocker::kDirtyLog);
 }
 
 }  // namespace pageferry::qemu

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "vmm/qemu/blocker.h"
 #include "vmm/qemu/log_guard.h"
 
 namespace pageferry::qemu {
@@ -12,15 +13,19 @@ namespace pageferry::qemu {
 // stop() are as pageferry_dirty_log has them. It lasts until QEMU exits.
 //
 // KVM and vhost each keep a log, which a sync merges into one bitmap in QEMU. TCG and emulated
-// devices mark that bitmap themselves.
+// devices mark that bitmap themselves. QEMU's own migrations and snapshots clear the same marks as
+// collect() does, so the log is never on while one of those runs: whichever comes second is
+// refused.
 class DirtyLog {
  public:
-  DirtyLog(const Exports& qemu, Monitor& monitor, const Ram& ram)
-      : qemu_(qemu), monitor_(monitor), ram_(ram) {}
+  DirtyLog(const Exports& qemu, Monitor& monitor, const Ram& ram, Blocker& blocker)
+      : qemu_(qemu), monitor_(monitor), ram_(ram), blocker_(blocker) {}
 
   // Fails for a QEMU whose log cannot be trusted.
   Result<> check_usable();
 
+  // The log may be started again after stop(), whatever had made it fail. stop() may be called at
+  // any time, and collect() then fails.
   Result<> start();
   Result<> collect(Spot start, uint64_t length, uint64_t* bitmap);
   void stop();
@@ -35,6 +40,7 @@ class DirtyLog {
 
  private:
   Result<> check_version();
+  Result<> turn_on();
   Result<> find_bitmap();
   void sync_if_due(Spot start);
   bool read(uint64_t first_word, std::span<uint64_t> words) const;
@@ -67,6 +73,7 @@ class DirtyLog {
   const Exports& qemu_;
   Monitor& monitor_;
   const Ram& ram_;
+  Blocker& blocker_;
   LogGuard guard_{ram_};
   std::vector<uint64_t*> pieces_;  // Of QEMU's bitmap, which never move.
   bool wanted_ = false;

@@ -56,13 +56,15 @@ void LogGuard::add_hooks() {
   listener_.guard = this;
   // vCPUs may write between QEMU's last read of a KVM slot's log and the slot's removal.
   listener_.region_del = [](Listener* self, Section* section) {
-    self->guard->distrust_if_backend(*section, "a memory slot has changed");
-  };
-  listener_.log_stop = [](Listener* self, Section* section, int, int) {
-    self->guard->distrust_if_backend(*section, "the log was turned off");
+    LogGuard& guard = *self->guard;
+    if (std::ranges::count(guard.ram_.blocks(), section->region, &Ram::Block::region) > 0) {
+      guard.distrust("a memory slot has changed");
+    }
   };
   add_listener_(&listener_, guest_address_space_);
 
+  // The blocker keeps other migrations out. But QEMU already accepts one when a migration has been
+  // marked as failed, and its thread may then still be running.
   notifier_.context = this;
   notifier_.notify = [](Notifier* self, void* step) {
     auto& guard = *static_cast<LogGuard*>(self->context);
@@ -84,10 +86,6 @@ void LogGuard::add_hooks() {
 void LogGuard::distrust(const char* reason) {
   const char* none = nullptr;
   reason_.compare_exchange_strong(none, reason);
-}
-
-void LogGuard::distrust_if_backend(const Section& section, const char* reason) {
-  if (std::ranges::count(ram_.blocks(), section.region, &Ram::Block::region) > 0) distrust(reason);
 }
 
 }  // namespace pageferry::qemu

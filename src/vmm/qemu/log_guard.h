@@ -35,15 +35,12 @@ class LogGuard {
   struct Listener {
     void* begin_commit_region_add[3] = {};
     void (*region_del)(Listener* self, Section* section) = nullptr;
-    void* region_nop_log_start[2] = {};
-    void (*log_stop)(Listener* self, Section* section, int before, int after) = nullptr;
     void* rest[32] = {};
     LogGuard* guard = nullptr;
   };
 
   void add_hooks();
   void distrust(const char* reason);
-  void distrust_if_backend(const Section& section, const char* reason);
 
   Linker link_;
   void* guest_address_space_ = link_("address_space_memory");

@@ -26,7 +26,9 @@ Result<> Machine::open() {
   PF_TRY(qemu_.link.check());
   ram_ = PF_TRY(Ram::find(qemu_, monitor_, backends_));
   PF_TRY(run_state_.install());
-  return settings_.install();
+  PF_TRY(settings_.install());
+  BigLock lock(qemu_);
+  return blocker_.install();
 }
 
 Result<> Machine::check_movable() {

@@ -71,8 +71,9 @@ class Machine {
   RunState run_state_{qemu_};
   std::vector<Backend> backends_;
   Ram ram_;
-  Settings settings_{qemu_, monitor_, ram_};
-  DirtyLog dirty_log_{qemu_, monitor_, ram_};
+  Blocker blocker_;
+  Settings settings_{qemu_, monitor_, ram_, blocker_};
+  DirtyLog dirty_log_{qemu_, monitor_, ram_, blocker_};
   Throttle throttle_{qemu_, monitor_};
   Fd stream_;
   Hints hints_;

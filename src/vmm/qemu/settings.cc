@@ -15,7 +15,7 @@ Result<> Settings::install() {
   PF_TRY(link_.check());
   BigLock lock(qemu_);
   for (const Ram::Block& backend : ram_.blocks()) PF_TRY(note_if_memfd(backend.block));
-  return blocker_.install();
+  return {};
 }
 
 Result<> Settings::note_if_memfd(RamBlock* block) {
@@ -40,7 +40,7 @@ Result<> Settings::note_if_memfd(RamBlock* block) {
 Result<> Settings::apply(Side side, bool managed) {
   {
     BigLock lock(qemu_);
-    PF_TRY(blocker_.raise());
+    PF_TRY(blocker_.raise(Blocker::kSettings));
     applied_ = true;
     mark_blocks(side == Side::kSource && *qemu_.global_dirty_tracking == 0);
   }
@@ -50,14 +50,18 @@ Result<> Settings::apply(Side side, bool managed) {
 
 Result<> Settings::restore() {
   if (!applied_) return {};
+  {
+    // This comes first, since the next move's dirty log would miss all writes to a hidden block.
+    BigLock lock(qemu_);
+    unmark_blocks();
+  }
   // If either fails, the blocker stays: a refusal is better than a snapshot without RAM.
   PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", capabilities_}}));
   capabilities_.clear();
   PF_TRY(monitor_.execute("migrate-set-parameters", parameters_));
   parameters_.clear();
   BigLock lock(qemu_);
-  unmark_blocks();
-  blocker_.lower();
+  blocker_.lower(Blocker::kSettings);
   applied_ = false;
   return {};
 }

@@ -14,8 +14,8 @@ class Settings {
  public:
   enum class Side { kSource, kDestination };
 
-  Settings(const Exports& qemu, Monitor& monitor, const Ram& ram)
-      : qemu_(qemu), monitor_(monitor), ram_(ram) {}
+  Settings(const Exports& qemu, Monitor& monitor, const Ram& ram, Blocker& blocker)
+      : qemu_(qemu), monitor_(monitor), ram_(ram), blocker_(blocker) {}
 
   Result<> install();
 
@@ -44,7 +44,7 @@ class Settings {
   const Exports& qemu_;
   Monitor& monitor_;
   const Ram& ram_;
-  Blocker blocker_;
+  Blocker& blocker_;
   std::vector<uint32_t*> memfd_flags_;  // In a QEMU that tells a memfd from a named file.
   bool applied_ = false;
   bool hidden_ = false;
