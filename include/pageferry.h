@@ -82,15 +82,15 @@ typedef struct pageferry_dirty_log {
 } pageferry_dirty_log;
 
 /* How a VMM slows its guest, which it is asked to do only if an operator has capped postcopy. Set
- * `lift` and one or both limits, or nothing. They are called like the callbacks above, one at a
+ * `lift` and one of the limits, or nothing. They are called like the callbacks above, one at a
  * time with them, and never while the VM is paused. A limit is called again about every 50 ms, and
  * replaces the one before. */
 typedef struct pageferry_throttle {
   /* The better way: keeps all vCPUs together from dirtying more than this, by holding back only
    * those that dirty most. A block counts when it enters the dirty log. */
   int (*limit_dirty_rate)(void* context, uint64_t bytes_per_second);
-  /* Lets every vCPU run for only this share of the time, from 1 to 99. A VMM that has both is
-   * asked for this once the other has failed. */
+  /* Lets every vCPU run for only this share of the time, from 1 to 99. It is not called if the
+   * other is set. */
   int (*limit_cpu)(void* context, unsigned percent);
   /* Follows a limit: when that has failed, when the migration ends or the VM is resumed here, when
    * the agent has gone, and when it has not renewed the limit for a second. */

@@ -69,8 +69,17 @@ SQLite on two KVM vCPUs, with 128 MiB of rows, a link of 0.15 Gbit and a cap of 
 | the same, QEMU 10 | 5.4 | **13,938** | 707 |
 
 The last was a surprise. QEMU keeps to a limit by having a vCPU sleep whenever its ring is full, and 16 MiB at 2.4 MB/s is 7 s. The forecast fitted
-because the vCPUs slept. We infer that QEMU 10 cannot wake them for the pause, and that 7.2 can. So the adapter now sets no limit that means over
-100 ms of sleep. If a lower one is needed, it fails the call, and the agent has all vCPUs slowed instead. A whole move under a limit above that floor has not been run.
+because the vCPUs slept. We infer that QEMU 10 cannot wake them for the pause, and that 7.2 can. At first the adapter then set no limit that meant over
+100 ms of sleep, which is 160 MiB/s for each vCPU, and below that the agent fell back to slowing all vCPUs.
+
+An independent audit noted that no test held a running guest to such a limit. We removed it, with the fallback. It worked only with a ring, which
+[costs the dirty log](#why-kvms-dirty-ring-missed-writes) and can hang a vCPU, and only above that floor. All vCPUs are now slowed alike, ring or not.
+With a ring, 16 MiB of rows, 0.1 Gbit and a cap of 100 ms, one move each on a busy machine:
+
+| | throttled, s | down to | blackout, ms | postcopy, ms |
+| --- | --- | --- | --- | --- |
+| QEMU 7.2 | 18 | 6% | 95 | 0 |
+| QEMU 10 | 19 | 3% | 454 | 69 |
 
 ## Why KVM's dirty ring missed writes
 QEMU's log [had missed writes](flaky-tests.md#after-many-changes-at-once) with a ring. With the log allowed again, `--verify` counted a missed block in 3 of 24

@@ -64,44 +64,34 @@ def test_the_log_loses_nothing_as_a_throttle_is_set_and_lifted(rig, a, b, qemu, 
     assert arriving.read(0, 16 * MiB) == vm.read(0, 16 * MiB)
 
 
-def limits_of(monitor):
-    return [vcpu["limit-rate"] for vcpu in monitor.execute("query-vcpu-dirty-limit")]
-
-
-@pytest.mark.parametrize("own_limits", [[], [500]])
-def test_with_a_ring_each_vcpu_has_a_limit_until_a_cancel(rig, a, b, qemu, kvm, own_limits):
-    """The vCPU halts, since KVM would emulate its counting, and that overflows a ring."""
-    link, halt = slow_link(rig, a, b, 0.01), bytes.fromhex("faf4")
-    vm = Counting(rig, a, qemu, "-accel", RING, first=halt)
-    Counting(rig, b, qemu, "-accel", RING, first=halt, incoming=True)
-    for limit in own_limits:
-        vm.monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": limit})
-    # The first pass is held back until the second has 12 s of work.
-    vm.qtest("memset", MiB, MiB, 1)
-    a.set_max_rate(0.001)
-    a.migrate("db1", link, precopy_passes=1, cap=dict(max_postcopy_s=0.1))
-    a.wait("db1", lambda migration: migration.transferred_bytes > 0)
-    vm.qtest("memset", 2 * MiB, 14 * MiB, 1)
-    a.set_max_rate(0)
-    assert "the heaviest writers held to" in await_throttle(a)
-    assert limits_of(vm.monitor) == [160]
-    a.cancel("db1")
-    wait_until(lambda: limits_of(vm.monitor) == own_limits, "QEMU's own limits to be back")
-
-
-@pytest.mark.parametrize("qemu", ["10"], indirect=True)  # Only that one sleeps through a pause.
-def test_a_limit_too_low_for_the_ring_gives_way_to_slowing_all_vcpus(rig, qemu, kvm):
+def boot_a_database_with_a_ring(rig, qemu, data):
+    """The counting guest will not do: KVM emulates its code, which overflows a ring."""
     site = Site(rig, linux=False, qemu=qemu)
-    guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=16 * MiB, vcpus=2))
+    guest = Database(site, Shape(memory=128 * MiB, page_bytes=SMALL_PAGE, data=data, vcpus=2))
     guest.command[guest.command.index("kvm")] = RING
     guest.install()
     shuttle = Shuttle(site, guest, gbit=0.1)
     guest.boot(shuttle.source, *monitor_options(qmp := rig.directory / "own-monitor"))
     guest.run()
+    return site, guest, shuttle, Monitor(qmp)
+
+
+def test_with_a_ring_all_vcpus_are_slowed_on_a_long_link_until_a_cancel(rig, qemu, kvm):
+    site, guest, shuttle, monitor = boot_a_database_with_a_ring(rig, qemu, 16 * MiB)
     # No pass that finds anything meets the cap, since it takes a round trip.
-    link = site.link(shuttle.destination, gbit=0.1, delay_us=40_000)
-    shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.05, deadline_s=3600))
+    link = site.link(shuttle.destination, gbit=0.1, delay_us=150_000)
+    shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.1, deadline_s=3600))
     shuttle.source.wait(guest.name, lambda migration: migration.throttle.cpu_percent)
-    assert limits_of(Monitor(qmp)) == []
+    assert monitor.execute("query-vcpu-dirty-limit") == []
     shuttle.source.cancel(guest.name)
+    guest.check()
+
+
+def test_with_a_ring_a_busy_database_is_slowed_until_it_moves_within_its_cap(rig, qemu, kvm):
+    _, guest, shuttle, _ = boot_a_database_with_a_ring(rig, qemu, 4 * MiB)
+    shuttle.begin(cap=dict(max_postcopy_s=0.1, deadline_s=3600))
+    migration = shuttle.finish()
+    assert migration.postcopy_forecast_s <= 0.1
+    assert migration.throttle.cpu_percent and not migration.throttle.active
+    guest.follow(shuttle.source.vms()[guest.name].pid)
     guest.check()

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "base/throttle.h"
 
 namespace pageferry::guest {
+
+// The one limit for every vCPU under which they would together dirty memory at `total`, given how
+// fast each has done so lately. Those that stay under it are not held back at all.
+Rate limit_for_each(std::span<const Rate> lately, Rate total);
 
 // Slows vCPUs in either of the ways of pageferry_throttle. One thread at a time sets and lifts it,
 // and each vCPU's own thread does the rest. It reads no clock, so the simulator uses it too.

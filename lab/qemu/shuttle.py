@@ -67,8 +67,8 @@ class Shuttle:
         self._link_back = site.link(self.source, gbit=gbit)
         self._id = None
 
-    def begin(self, passes=1, verify=False):
-        self._id = self.source.migrate(self.guest.name, self.link, passes, verify=verify).id
+    def begin(self, passes=1, **options):
+        self._id = self.source.migrate(self.guest.name, self.link, passes, **options).id
 
     def await_phase(self, phase):
         """Returns the phase that the move is in, once that is `phase` or a later one."""

@@ -259,7 +259,7 @@ void add_caps(Dice dice, Plan& plan) {
   using enum Throttling;
   for (VmPlan& vm : plan.vms) {
     vm.passes = vm.passes == 0 ? 1 : vm.passes;
-    vm.throttling = dice.pick({kWriters, kEither, kAllVcpus, kNone});
+    vm.throttling = dice.pick({kWriters, kWriters, kAllVcpus, kNone});
     vm.cap = {.max_postcopy = dice.spread(10us, 30ms),
               .deadline = dice.spread(50ms, 2s),
               .has_own_deadline = 1,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "base/units.h"
 
@@ -12,7 +11,6 @@ enum class Throttling : uint8_t {
   kNone,
   kWriters,   // It limits how fast memory is dirtied, and holds back only the heaviest writers.
   kAllVcpus,  // It takes time from every vCPU alike.
-  kEither,    // The first way while that works, and then the second.
 };
 
 // What a VMM is asked to hold its guest to. One limit applies: the rate, unless that is 0.
@@ -25,9 +23,5 @@ struct Throttle {
 
 // A VMM's library lifts a throttle that has not been renewed for this long.
 inline constexpr Duration kThrottleLease = 1s;
-
-// The one limit for every vCPU under which they would together dirty memory at `total`, given how
-// fast each has done so lately. Those that stay under it are not held back at all.
-Rate limit_for_each(std::span<const Rate> lately, Rate total);
 
 }  // namespace pageferry

@@ -100,7 +100,6 @@ std::optional<Throttle> PostcopyCap::throttle() const {
 
 void PostcopyCap::handle_throttled(const Throttle& throttle, const Result<>& answer, Instant now) {
   vmm_failure_ = answer ? "" : answer.error().message;
-  if (!answer && throttling_ == Throttling::kEither) throttling_ = Throttling::kAllVcpus;
   if (!answer) return;
   if (is_throttled(now)) cap_.throttled += now - (throttled_until_ - kThrottleLease);
   throttled_until_ = now + kThrottleLease;

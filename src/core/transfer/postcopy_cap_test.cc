@@ -104,16 +104,6 @@ TEST_F(PostcopyCapTest, KeepsTryingUntilAnOperatorsDeadline) {
   EXPECT_GE(now_, Instant(1h));
 }
 
-TEST(PostcopyCap, SlowsAllVcpusOnceTheVmmCannotLimitWriters) {
-  PostcopyCap cap({.max_postcopy = 100ms}, Instant(), 30ms);
-  cap.handle_throttling(Throttling::kEither);
-  for (Duration time : {1s, 2s}) cap.handle_pass({kGiB, 1s}, Instant(time));
-  ASSERT_FALSE(cap.allows_pause(Instant(2s)));
-  ASSERT_EQ(cap.throttle(), Throttle{.dirty_bytes_per_s = kGiB / 4});
-  cap.handle_throttled(*cap.throttle(), fail("no"), Instant(2s));
-  EXPECT_EQ(cap.throttle(), Throttle{.cpu_percent = 50});
-}
-
 TEST(PostcopyCap, DoesNotPauseOnAnOldForecast) {
   PostcopyCap cap({.max_postcopy = 100ms}, Instant(), 30ms);
   cap.handle_pass({kMiB, 50ms}, Instant(1s));

@@ -6,9 +6,8 @@ namespace pageferry::vmm {
 
 Throttling GuestThrottle::kind() const {
   using enum Throttling;
-  bool limits_cpu = functions_.limit_cpu != nullptr;
-  if (functions_.limit_dirty_rate != nullptr) return limits_cpu ? kEither : kWriters;
-  return limits_cpu ? kAllVcpus : kNone;
+  if (functions_.limit_dirty_rate != nullptr) return kWriters;
+  return functions_.limit_cpu != nullptr ? kAllVcpus : kNone;
 }
 
 Result<> GuestThrottle::set(const Throttle& throttle) {

@@ -132,22 +132,18 @@ void stop_log(void* context) {
   });
 }
 
-pageferry_throttle throttle_of(Throttling kind) {
-  auto limit_dirty_rate = [](void* context, uint64_t bytes_per_second) {
-    return take_step(context, [&](Machine& machine) {
-      return machine.throttle().limit_dirty_rate({static_cast<double>(bytes_per_second)});
-    });
-  };
-  auto limit_cpu = [](void* context, unsigned percent) {
-    return take_step(context,
-                     [&](Machine& machine) { return machine.throttle().limit_cpu(percent); });
-  };
-  auto lift = [](void* context) {
-    take_step(context, [](Machine& machine) { return machine.throttle().lift(); });
-  };
-  if (kind == Throttling::kEither) return {limit_dirty_rate, limit_cpu, lift};
-  if (kind == Throttling::kAllVcpus) return {nullptr, limit_cpu, lift};
-  return {};
+int limit_cpu(void* context, unsigned percent) {
+  return take_step(context, [&](Machine& machine) {
+    machine.throttle().limit_cpu(percent);
+    return Result<>();
+  });
+}
+
+void lift_throttle(void* context) {
+  take_step(context, [](Machine& machine) {
+    machine.throttle().lift();
+    return Result<>();
+  });
 }
 
 void pass_on_progress(void* context, const pageferry_progress* progress) {
@@ -200,8 +196,10 @@ Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool inc
       .callbacks = {pause, save, load, resume, ended},
       .context = &adapter,
       .dirty_log = {start_log, collect_log, stop_log},
-      .throttle = throttle_of(adapter.machine.throttle().kind()),
       .manager = {ticket, ticket != 0 ? pass_on_progress : nullptr}};
+  if (adapter.machine.throttle().is_available()) {
+    options.throttle = {nullptr, limit_cpu, lift_throttle};
+  }
   adapter.arriving = incoming;
   pageferry_vm* vm = pageferry_attach(&options);
   if (vm == nullptr) return fail("{}", pageferry_last_error());

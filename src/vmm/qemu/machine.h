@@ -74,7 +74,7 @@ class Machine {
   Blocker blocker_;
   Settings settings_{qemu_, monitor_, ram_, blocker_};
   DirtyLog dirty_log_{qemu_, monitor_, ram_, blocker_};
-  Throttle throttle_{qemu_, monitor_};
+  Throttle throttle_{qemu_};
   Fd stream_;
   Hints hints_;
   OnResume on_resume_ = OnResume::kRun;

@@ -1,8 +1,8 @@
-#include "base/throttle.h"
+#include "guest/throttle.h"
 
 #include <gtest/gtest.h>
 
-namespace pageferry {
+namespace pageferry::guest {
 namespace {
 
 double limit(std::vector<Rate> lately, double total) {
@@ -22,4 +22,4 @@ TEST(LimitForEach, RisesWhenAHeavyWriterStops) { EXPECT_EQ(limit({{200}, {0}, {1
 TEST(LimitForEach, SharesAlikeUntilAnythingIsKnown) { EXPECT_EQ(limit({{0}, {0}}, 100), 50); }
 
 }  // namespace
-}  // namespace pageferry
+}  // namespace pageferry::guest
