@@ -67,7 +67,8 @@ typedef struct pageferry_callbacks {
  * one, only those blocks are looked at again, and a VM on huge pages has far less left for
  * postcopy. These are called like the callbacks above, and one at a time with them. */
 typedef struct pageferry_dirty_log {
-  /* Turns the log on. If this fails, the migration does without. */
+  /* Turns the log on. It need know nothing of earlier writes. If this or collect fails, the
+   * migration does without the log for a while, and then calls this again. */
   int (*start)(void* context);
   /* Sets bit i of `bitmap`, which comes zeroed, if the block at `offset` + i * 4096 of the region
    * was written since start or since it was last reported. Later writes to those blocks must be
@@ -75,7 +76,7 @@ typedef struct pageferry_dirty_log {
    * runs it may leave blocks for a later call, but once it is paused it must report all. `offset`
    * is a multiple of 256 KiB, and `length` is at most 1 GiB.
    *
-   * Fail if the log may have missed a write since start. All memory is then compared instead. */
+   * Fail if the log may have missed a write since start. All memory is then compared again. */
   int (*collect)(void* context, size_t region, uint64_t offset, uint64_t length, uint64_t* bitmap);
   /* Turns it off: when collect has failed, the agent has gone, or the migration ends. */
   void (*stop)(void* context);

@@ -26,6 +26,7 @@ wrong.
 - [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
 - [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
+- [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults.

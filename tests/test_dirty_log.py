@@ -141,6 +141,8 @@ def test_writes_of_a_first_pass_without_the_log_arrive(rig, b, then, tracking, r
     if then == "is overtaken":
         a.switch_over(vm.name)
         a.wait(vm.name, lambda now: now.phase == "handover")
+    if then == "fails":
+        leaving.ask("on", point="start_log", action="fail")
     leaving.ask("release", fail=then == "fails")
     assert_moved(vm, a, b, leaving, arriving)
     assert a.status(vm.name).tracking == tracking
@@ -183,14 +185,51 @@ def test_without_its_log_a_vm_is_tracked_by_pages(rig, a, b, relay, page_size):
 @pytest.mark.parametrize("admit", ["at_once", "after_pause"])
 def test_a_log_that_may_have_missed_a_write_vouches_for_nothing(rig, a, b, relay, admit, page_size):
     move = Precopy(rig, a, b, relay, logged(page_size))
+    move.leaving.ask("on", point="start_log", action="fail")
     move.leaving.ask("miss", offset=QUIET, admit=admit)
     assert (move.make_passes().tracking == "log") == (admit == "after_pause")
     assert is_logging(move.leaving) == (admit == "after_pause")
     move.switch_over()
     status = move.assert_moves()
-    assert status.tracking == "comparing" and "may have missed a write" in status.tracking_note
-    assert "may have missed a write" in a.cli("status", move.id).stdout
+    why = "may have missed a write" if admit == "after_pause" else "could not turn its dirty log on"
+    assert status.tracking == "comparing" and why in status.tracking_note
+    assert why in a.cli("status", move.id).stdout
     assert kept_blocks(relay) == 0
+
+
+@pytest.mark.parametrize("page_size", PAGE_SIZES)
+@pytest.mark.parametrize("refuses", [False, True], ids=["at once", "after refusals"])
+def test_a_failed_log_starts_again_and_vouches_for_nothing_from_before(
+    rig, a, b, relay, refuses, page_size
+):
+    move = Precopy(rig, a, b, relay, logged(page_size))
+    guest = move.leaving
+    for starts, offset in enumerate([QUIET, QUIET + 2 * MiB], 2):
+        guest.ask("on", point="start_log", action="fail" if refuses else "none")
+        guest.ask("miss", offset=offset, admit="at_once")
+        if refuses:
+            a.wait(move.id, lambda now: "could not turn its dirty log on" in now.tracking_note)
+            guest.ask("refill", offset=offset - 4 * MiB)
+            guest.ask("on", point="start_log", action="none")
+        guest.wait("log_started", starts)
+        move.make_passes()
+    move.switch_over()
+    status = move.assert_moves()
+    assert (status.tracking, status.tracking_note) == ("log", "")
+    assert kept_blocks(relay) >= 6 * MiB // SMALL_PAGE
+
+
+def test_a_cap_that_is_lifted_in_a_first_pass_without_the_log_loses_no_write(rig, a, b):
+    # Scans run ahead of the link, so it takes a VM this large to leave some behind and have more.
+    vm = rig.vm(spec("512MiB", "2MiB", [{**QUERIES, "range": [0.9, 1]}], **LOG))
+    need_hugetlb(vm)
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    flags = [*b.endpoint.cli_flags(), "--max-rate", "10Mbit", "--detach"]
+    assert a.cli("migrate", vm.name, *flags).returncode == 0
+    a.wait(vm.name, lambda now: now.transferred_bytes > MiB)
+    leaving.ask("refill", offset=0)
+    assert a.cli("max-rate", "none", vm.name).returncode == 0
+    assert_moved(vm, a, b, leaving, arriving)
 
 
 def test_a_write_that_is_missed_in_silence_arrives_stale(rig, a, b, relay):

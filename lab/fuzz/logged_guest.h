@@ -21,8 +21,8 @@ class LoggedGuest {
     stale_[chunk] |= blocks;
   }
 
-  void start_log() {
-    scanner_.emplace(std::make_unique<Masks>(logged_.size()));
+  void start_log(WatchId watch) {
+    scanner_.emplace(std::make_unique<Masks>(logged_.size()), watch);
     std::ranges::fill(logged_, 0);
   }
   void stop_log() { scanner_.reset(); }

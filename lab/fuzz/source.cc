@@ -184,10 +184,8 @@ class SourceFuzzer {
   void finish_task() {
     Task task = std::exchange(task_, Task::kNone);
     Result<> result = any_result(input_);
-    if (task == Task::kPrepare && guest_ && !input_.rarely()) {
-      guest_->start_log();
-      source_->handle_tracking(Tracking::kLog);
-    }
+    if (task == Task::kPrepare) watch_ = source_->handle_tracking(Tracking::kComparing);
+    if (task == Task::kPrepare && guest_ && !input_.rarely()) start_log();
     if (task == Task::kPrepare) source_->handle_prepared(result, now_);
     if (task == Task::kResume) source_->handle_resumed(result);
     if (task >= Task::kRelease) source_->handle_done(task);
@@ -200,9 +198,12 @@ class SourceFuzzer {
       if (guest_ && source_->next_task() != task) return;
       if (guest_ && (!result || input_.rarely())) {
         guest_->stop_log();
-        source_->handle_tracking(Tracking::kComparing, "the log has failed");
+        watch_ = source_->handle_tracking(Tracking::kComparing, "the log has failed");
+        return;
       }
+      if (guest_ && !scan_.last && input_.rarely()) return start_log();
       Findings found(scan_);
+      found.watch = watch_;
       for (Extent pages : any_pages_of(scan_.chunks)) found.mark(layout_, pages, false);
       BlockMask holes = input_.mask();
       for (size_t i = 0; i < found.hole.size(); ++i) found.hole[i] = (holes >> i % 64 & 1) != 0;
@@ -210,6 +211,8 @@ class SourceFuzzer {
       source_->handle_scanned(scan_, result ? Result<Findings>(found) : fail("no"), now_);
     }
   }
+
+  void start_log() { guest_->start_log(source_->handle_tracking(Tracking::kLog)); }
 
   std::vector<Extent> any_pages_of(ChunkRange chunks) {
     PF_CHECK(layout_.contains(chunks));
@@ -295,6 +298,7 @@ class SourceFuzzer {
   std::array<std::optional<Comparison>, 4> comparisons_;
   Task task_ = Task::kNone;
   Scan scan_;
+  WatchId watch_;
 
   Stage stage_ = Stage::kPreparing;
   bool refused_ = false;  // Our attempt has promised never to run the VM.

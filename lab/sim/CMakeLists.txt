@@ -28,6 +28,7 @@ else()
   add_test(NAME sim_latecomers COMMAND pageferry-sim --family latecomers --seeds 500)
   add_test(NAME sim_managers COMMAND pageferry-sim --family managers --seeds 2000)
   add_test(NAME sim_capped COMMAND pageferry-sim --family capped --seeds 500)
+  add_test(NAME sim_changes COMMAND pageferry-sim --family changes --seeds 2000)
   foreach(name database-2m logged-database-2m)
     add_test(NAME sim_scenario_${name} COMMAND pageferry-sim --memory 1GiB
              --scenario ${PROJECT_SOURCE_DIR}/lab/scenarios/${name}.json)

@@ -72,6 +72,8 @@ bool Host::migrate(Vmm& vmm) {
                                    .ticket = {guest.plan().manager ? 1U : 0U},
                                    .fixed_passes = guest.plan().passes,
                                    .cap = guest.plan().cap});
+  file.open().update(
+      [&](Record& record) { record.max_rate = guest.plan().max_rate.value_or(Rate()); });
   vmm.begin(file, [](const Result<>&) {});
   run<Outgoing>(file, vmm);
   return true;

@@ -4,11 +4,21 @@ namespace pageferry::sim {
 
 Manager::Manager(World& world, Guest& guest, Host& source, Host& destination)
     : world_(world), guest_(guest), source_(source), destination_(destination) {
+  terms_.allows_postcopy = guest.plan().manager->allows_postcopy;
   world_.timeline.after({}, [this] { steer(); });
 }
 
 void Manager::start_postcopy() {
   if (guest_.plan().manager->allows_postcopy) terms_.starts_postcopy = true;
+}
+
+void Manager::change_downtime(Instant until) {
+  terms_.max_downtime = world_.dice.spread(1us, 10s);
+  downtime_changed_until_ = until;
+}
+
+bool Manager::may_refuse_comparing() const {
+  return least_downtime_ < world_.plan.settings.comparing.time_for(guest_.layout().bytes());
 }
 
 void Manager::give_up() {
@@ -21,11 +31,12 @@ void Manager::steer() {
   Instant now = world_.timeline.now();
   // Like OpenStack, it allows more downtime the longer precopy takes.
   Duration most = 1s + 5 * world_.plan.rate.time_for(guest_.layout().bytes());
-  terms_.max_downtime = std::min(now.time_since_epoch(), most);
   for (const Migration* migration : source_.migrations_of(guest_)) {
     if (guest_.plan().manager->postcopy_after_precopy && migration->record().passes > 0)
       start_postcopy();
   }
+  if (now >= downtime_changed_until_) terms_.max_downtime = std::min(now.time_since_epoch(), most);
+  if (terms_.max_downtime > 0s) least_downtime_ = std::min(least_downtime_, terms_.max_downtime);
   steer(source_, terms_);
 
   for (Migration* migration : destination_.migrations_of(guest_)) {

@@ -14,7 +14,11 @@ class Manager {
 
   // This does nothing unless postcopy is allowed.
   void start_postcopy();
+  // Until then it allows some other downtime, which may be far too little.
+  void change_downtime(Instant until);
   void give_up();
+  // It has at some time allowed less downtime than it takes to compare all memory.
+  bool may_refuse_comparing() const;
   bool has_claimed() const { return has_claimed_; }
 
  private:
@@ -27,6 +31,8 @@ class Manager {
   Host& source_;
   Host& destination_;
   Terms terms_;  // The source's.
+  Duration least_downtime_ = Duration::max();
+  Instant downtime_changed_until_;
   Instant claims_from_ = kNever;
   bool has_claimed_ = false;
 };

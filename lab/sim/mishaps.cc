@@ -88,7 +88,28 @@ void Run::strike(const Mishap& mishap) {
       return fates_[mishap.vm].source->miss_writes(until);
     case kExhaustResources:
       return host.exhaust_resources(until);
+    case kBreakLog:
+      return fates_[mishap.vm].source->break_log(until);
+    case kSetMaxRate:
+    case kSetHostMaxRate:
+      return set_max_rate(mishap);
+    case kSetDowntime:
+      healed_ = std::max(healed_, until);
+      if (const auto& manager = fates_[mishap.vm].manager) manager->change_downtime(until);
+      return;
   }
+}
+
+void Run::set_max_rate(const Mishap& mishap) {
+  Host& host = host_of(mishap.vm, Role::kSource);
+  if (!host.takes_orders()) return;
+  std::optional<Rate> cap;
+  if (!mishap.lifts) cap = world_.plan.rate * mishap.rate_share;
+  for (size_t vm = 0; cap && vm < fates_.size(); ++vm)
+    patience_ += 10 * cap->time_for(guests_[vm].layout().bytes());
+  if (mishap.kind == kSetHostMaxRate) return host.driver().link.limit().set(cap);
+  for (Migration* migration : host.migrations_of(guests_[mishap.vm]))
+    std::ignore = migration->driver().set_max_rate(cap);
 }
 
 void Run::hiccup() {

@@ -267,6 +267,43 @@ void add_caps(Dice dice, Plan& plan) {
   }
 }
 
+// Every input of precopy's decisions changes while it runs. The first pass is near the length at
+// which the log is put off, and some VMs are far larger than a scan, so that it matters where in a
+// pass a change falls.
+void add_changes(Dice dice, Plan& plan) {
+  for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
+    VmPlan& changing = plan.vms[vm];
+    if (dice.one_in(4)) changing.shapes = {{dice.between(130, 400) * 2 * kMiB, 2 * kMiB}};
+    if (dice.one_in(2)) changing.passes = -1;
+    changing.dirty_log = true;
+    changing.log_starts_full = dice.one_in(4);
+    if (dice.one_in(2)) changing.max_rate = plan.rate * (0.05 + 0.5 * dice.fraction());
+    if (changing.max_rate && dice.one_in(2)) {
+      plan.mishaps.push_back({.kind = kSetMaxRate,
+                              .vm = vm,
+                              .stage = Stage::kCopying,
+                              .calls = dice.below(5000),
+                              .lifts = true});
+    }
+    for (uint64_t left = dice.between(1, 6); left > 0; --left) {
+      Mishap change =
+          draw_mishap(dice,
+                      dice.pick({kBreakLog, kBreakLog, kMissWrites, kThrottle, kSetMaxRate,
+                                 kSetMaxRate, kSetHostMaxRate, kSetDowntime}),
+                      1);
+      change.vm = vm;
+      change.lifts = dice.one_in(2);
+      change.calls = dice.spread(1, 20'000) - 1;
+      if (!dice.one_in(4)) change.stage = Stage::kCopying;
+      plan.mishaps.push_back(change);
+    }
+  }
+  plan.settings.long_first_pass =
+      plan.rate.time_for(Layout(plan.vms[0].shapes).bytes() * dice.pick({0, 1, 2, 2, 50}));
+  // As in a large VM, no downtime that its manager allows is enough to compare it all.
+  if (plan.vms[0].manager && dice.one_in(2)) plan.settings.comparing = {1e3};
+}
+
 }  // namespace
 
 Plan draw_plan(Family family, uint64_t seed) {
@@ -275,12 +312,17 @@ Plan draw_plan(Family family, uint64_t seed) {
   if (family == Family::kSources) draw_sources(dice, plan);
   if (family == Family::kHiccups) draw_hiccups(dice, plan);
   if (family == Family::kLatecomers) draw_latecomers(dice, plan);
-  if (family == Family::kManagers) {
+  if (family == Family::kManagers || family == Family::kChanges) {
     draw_storm(dice, plan);
     add_logs_and_shortages(Dice(guest::derive(seed, 80)), plan);
     add_patches(Dice(guest::derive(seed, 90)), plan);
-    add_managers(Dice(guest::derive(seed, 100)), plan);
+    if (family == Family::kManagers || dice.one_in(2)) {
+      add_managers(Dice(guest::derive(seed, 100)), plan);
+    } else if (dice.one_in(3)) {
+      add_caps(Dice(guest::derive(seed, 70)), plan);
+    }
   }
+  if (family == Family::kChanges) add_changes(Dice(guest::derive(seed, 110)), plan);
   if (family == Family::kPackets) draw_packets(dice, plan);
   if (family != Family::kMishaps && family != Family::kCapped) return plan;
 
@@ -323,11 +365,29 @@ std::string describe(const Plan& plan) {
 }
 
 std::string describe(const Mishap& mishap) {
-  constexpr std::array kKinds = {
-      "reset",        "blackhole",        "stall",       "corrupt",          "throttle",
-      "kill agent",   "kill both agents", "stop agent",  "stop both agents", "hang VMM",
-      "switch over",  "cancel",           "abandon",     "kill VMM",         "fail a VMM's step",
-      "destroy host", "truncate",         "miss writes", "exhaust resources"};
+  constexpr std::array kKinds = {"reset",
+                                 "blackhole",
+                                 "stall",
+                                 "corrupt",
+                                 "throttle",
+                                 "kill agent",
+                                 "kill both agents",
+                                 "stop agent",
+                                 "stop both agents",
+                                 "hang VMM",
+                                 "switch over",
+                                 "cancel",
+                                 "abandon",
+                                 "kill VMM",
+                                 "fail a VMM's step",
+                                 "destroy host",
+                                 "truncate",
+                                 "miss writes",
+                                 "exhaust resources",
+                                 "break the log",
+                                 "set the rate's cap",
+                                 "set the host's cap",
+                                 "set the downtime"};
   constexpr std::array kDisks = {"kept", "old", "empty", "full"};
   return fmt::format("{}: {} of VM {}, for {},{}{} disk {}",
                      kKinds[std::to_underlying(mishap.kind)], name_of(mishap.side), mishap.vm,

@@ -31,8 +31,10 @@ struct VmPlan {
   bool lend_pages = false;
   uint64_t state_bytes = 4 * kKiB;
   bool dirty_log = false;
-  double hole_share = 0;   // Of its small pages, at the start.
-  double patch_share = 0;  // Of its changed blocks, those that have changed only in part.
+  bool log_starts_full = false;  // As KVM's does. An empty start hides less.
+  std::optional<Rate> max_rate;  // Its cap at the start.
+  double hole_share = 0;         // Of its small pages, at the start.
+  double patch_share = 0;        // Of its changed blocks, those that have changed only in part.
   // Of a scenario. Its vCPUs replace those above.
   std::optional<guest::Workload> workload;
   Cap cap;
@@ -64,6 +66,12 @@ struct Mishap {
     kTruncate,
     kMissWrites,
     kExhaustResources,
+    // The log fails, and for a while refuses to start again.
+    kBreakLog,
+    // These are no harm at all, but change what decisions rest on.
+    kSetMaxRate,
+    kSetHostMaxRate,
+    kSetDowntime,
   };
   enum class Disk : uint8_t { kKept, kOld, kEmpty, kFull };
 
@@ -83,9 +91,12 @@ struct Mishap {
   bool bulk = true;
   double rate_share = 1;
   Disk disk = Disk::kKept;
+  bool lifts = false;  // The cap, which is otherwise set to `rate_share` of the link.
 
   // Whether it lasts for its length, and then passes.
-  bool passes() const { return kind < Kind::kSwitchOver || kind > Kind::kDestroyHost; }
+  bool passes() const {
+    return kind < Kind::kSwitchOver || (kind > Kind::kDestroyHost && kind <= Kind::kBreakLog);
+  }
 };
 
 // All that is decided before a run starts.
@@ -122,9 +133,9 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The first draws anything, and the last two do so for VMs with a manager or a cap. The others aim
-// at the link: several hosts that send to one, a noisy machine, a link of packets, and migrations
-// that first see their path through a queue.
+// The first draws anything, and the last three do so for VMs with a manager, with a cap, or with
+// inputs that keep changing. The others aim at the link: several hosts that send to one, a noisy
+// machine, a link of packets, and migrations that first see their path through a queue.
 enum class Family : uint8_t {
   kMishaps,
   kSources,
@@ -132,7 +143,8 @@ enum class Family : uint8_t {
   kLatecomers,
   kPackets,
   kManagers,
-  kCapped
+  kCapped,
+  kChanges
 };
 
 // The number of a source host. Host 1 is a destination.

@@ -1,19 +1,27 @@
-# plant(NAME PROMISE FILE RIGHT WRONG [SEED [FAILURES [OPTIONS...]]]) builds a simulator whose copy
-# of FILE, of the core or the driver, has a bug, and a test that passes only if that simulator finds
-# PROMISE broken. The texts hold no semicolon. A bug that shows in few seeds names one of them, and
-# the search goes on from there if that one no longer does, until so many seeds have failed.
-function(plant name promise file right wrong)
+# spoil(NAME FILE RIGHT WRONG) gives the simulator sim_NAME a copy of FILE with RIGHT replaced, and
+# without assertions. After plant(), it is for a bug that a second file would still catch.
+function(spoil name file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/core/${file})
   if(file MATCHES "^driver/")
     set(original ${PROJECT_SOURCE_DIR}/src/${file})
   endif()
   set(script ${CMAKE_CURRENT_LIST_DIR}/plant.cmake)
-  set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  get_filename_component(stem ${file} NAME_WE)
+  set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}_${stem}.cpp)
   add_custom_command(OUTPUT ${copy} DEPENDS ${original} ${script} VERBATIM
     COMMAND ${CMAKE_COMMAND} -DFILE=${original} -DRIGHT=${right} -DWRONG=${wrong} -DOUT=${copy}
             -P ${script})
   # The copy defines all that the original does, so the linker leaves that one in the library.
-  add_executable(sim_${name} ${copy})
+  target_sources(sim_${name} PRIVATE ${copy})
+endfunction()
+
+# plant(NAME PROMISE FILE RIGHT WRONG [SEED [FAILURES [OPTIONS...]]]) builds a simulator whose copy
+# of FILE, of the core or the driver, has a bug, and a test that passes only if that simulator finds
+# PROMISE broken. The texts hold no semicolon. A bug that shows in few seeds names one of them, and
+# the search goes on from there if that one no longer does, until so many seeds have failed.
+function(plant name promise file right wrong)
+  add_executable(sim_${name})
+  spoil(${name} ${file} "${right}" "${wrong}")
   target_compile_options(sim_${name} PRIVATE -w)
   target_link_libraries(sim_${name} PRIVATE sim)
   set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
@@ -44,10 +52,11 @@ plant(lost_wakeup "fault service" migration/destination.cc
       "if (!lane_status_.up().empty()) wakeups_" "if (false) wakeups_" 270)
 plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!can_vouch) scanned_ = announced_ =" "scanned_ =")
-plant(forgotten_scan "right memory" transfer/block_table.cc
-      "clean_[chunk] &= ~found.written[i]" "if (scan.last) clean_[chunk] &= ~found.written[i]")
+spoil(skipped_last_scan transfer/clean_blocks.cc "blocks == 0 || chunk < proven_" "true")
+plant(forgotten_scan "right memory" transfer/clean_blocks.cc
+      "doubt(chunk, found.written[i])" "if (scan.last) doubt(chunk, found.written[i])")
 plant(released_block_stays_clean "right memory" transfer/block_table.cc
-      "if (!piece.final) clean_[piece.chunk]" "if (false) clean_[piece.chunk]")
+      "if (!piece.final) clean_.doubt" "if (false) clean_.doubt")
 plant(stale_fingerprint "right memory" transfer/block_table.cc
       "if (!frozen_) fingerprinted" "if (false) fingerprinted")
 plant(resume_after_handover "one runner" handover/source_handover.cc
@@ -92,17 +101,33 @@ plant(tenants_taken_for_a_slow_link "set share" link/capacity.cc
       "bulk && round.alone" "false" 1 1 --family packets)
 plant(urgent_overflow "no overflow|bulk ahead" link/link_scheduler.cc
       "long_page ? kLongPageLead" "true ? kLongPageLead" 1 1 --family packets)
-plant(hidden_queue "bulk ahead|no overflow|set share" link/flow.cc
-      "!round_trip_.has_bare_sample(bytes, now)" "false" 1 1 --family packets)
+plant(hidden_queue "bulk ahead" link/flow.cc
+      "!round_trip_.has_bare_sample(bytes, now)" "false" 55 3 --family packets)
 plant(queue_taken_for_the_path "bulk ahead" link/round_trip.cc
       "bare_ = std::min(bare_, on_path)" "if (bare_ == Duration::max()) bare_ = on_path"
       1 3 --family latecomers)
-plant(writes_before_the_log "right memory" driver/scanner.cc
-      "? logged : kAllBlocks" "? logged : logged")
+plant(writes_before_the_log "right memory" transfer/clean_blocks.cc
+      "!is_ours || !is_watched(chunk)" "!is_ours")
+plant(gap_in_the_log "right memory" transfer/clean_blocks.cc
+      "watched_ = {}" "" 1 3 --family changes)
+# It takes all three: the log comes on when a cap is lifted, the pass goes on from where it is, and
+# the log is believed for all that the pass has left behind. It is never started again, which would
+# show the last two in another way.
+plant(log_comes_on_in_mid_pass "right memory" migration/source.cc
+      "(!log_is_put_off_ || ledger_.record().passes > 0)"
+      "!log_can_wait() && !log_restarts_.any_failed()" 8 1 --family changes --jobs 1)
+spoil(log_comes_on_in_mid_pass transfer/block_table.cc
+      "if (!frozen_) {" "if (false) {")
+spoil(log_comes_on_in_mid_pass transfer/clean_blocks.cc
+      "is_ours && scan.chunks.first <= watched_" "is_ours")
+plant(log_never_restarted "it ends" migration/source.cc
+      "log_restarts_.is_due(now)" "!log_restarts_.any_failed()"
+      139 1 --family changes --jobs 1)
 plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc
       "return collected_last_ ?" "return true ?")
 plant(failed_log_believed "right memory" driver/outgoing.cc
-      "track_pages(false, ready->error().message)" "Result<>()")
+      "if (answer && !*answer) do_without_log(answer->error().message)" "if (answer && !starts_log) answer = Result<>()")
+spoil(failed_log_believed driver/scanner.cc "collected_.first == found.first &&" "")
 plant(data_taken_for_a_hole "right memory" driver/scanner.cc
       "(data - whole.offset) / kChunkBytes" "(data - whole.offset) / kChunkBytes + 1")
 plant(truncated_chunk_believed "right memory" driver/receive_lane.cc

@@ -28,7 +28,7 @@ Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
                                                      host_of(vm, Role::kDestination));
       patience_ += 10s;
     }
-    patience_ += 10 * plan.rate.time_for(guest.layout().bytes());
+    patience_ += 10 * guest.plan().max_rate.value_or(plan.rate).time_for(guest.layout().bytes());
     world_.timeline.after(guest.plan().start, [this, vm] { start(vm); });
   }
   if (plan.hiccup_gap) hiccup();
@@ -158,6 +158,8 @@ void Run::judge(size_t vm, Tally& tally) {
   bool may_stay =
       fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
   may_stay |= fate.manager && can_be_starved(vm);
+  may_stay |=
+      fate.manager && fate.manager->may_refuse_comparing() && fate.source->has_lost_log_in_pause();
   may_stay |= !fate.manager && guest.plan().cap.is_set();
   may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
 

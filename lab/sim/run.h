@@ -58,6 +58,7 @@ class Run {
   // In mishaps.cc.
   void count_call(size_t vm, Role side, Stage stage);
   void strike(const Mishap& mishap);
+  void set_max_rate(const Mishap& mishap);
   void hiccup();
   void kill_agent(Host& host, const Mishap& mishap);
   void kill_vmm(size_t vm, Role side);

@@ -77,8 +77,9 @@ void Vmm::start_log(std::shared_ptr<Masks> masks, Done done) {
   auto start = [this, masks = std::move(masks)]() -> Result<> {
     log_.reset();
     PF_TRY(unless_failing());
+    if (world_.timeline.now() < log_refuses_until_) return fail("the dirty log does not start");
     if (!ending_) log_ = masks;
-    logged_.assign(masks->size(), 0);
+    logged_.assign(masks->size(), guest_.plan().log_starts_full ? kAllBlocks : 0);
     log_has_missed_ = false;
     return {};
   };
@@ -86,7 +87,18 @@ void Vmm::start_log(std::shared_ptr<Masks> masks, Done done) {
 }
 
 void Vmm::collect_log(ChunkRange chunks, Done done) {
-  post({}, [this, chunks] { return collect(chunks); }, std::move(done));
+  auto step = [this, chunks] {
+    Result<> collected = collect(chunks);
+    lost_log_in_pause_ |= !collected && guest_.runner() != this;
+    return collected;
+  };
+  post({}, step, std::move(done));
+}
+
+void Vmm::break_log(Instant until) {
+  std::ranges::fill(logged_, 0);
+  log_has_missed_ = true;
+  log_refuses_until_ = until;
 }
 
 void Vmm::set_throttle(const Throttle& throttle, Done done) {

@@ -48,6 +48,9 @@ class Vmm {
   void fail_a_step() { failing_ = true; }
   // Until then the dirty log misses writes, and it admits to that no later than it must.
   void miss_writes(Instant until) { log_misses_until_ = until; }
+  // The log misses a write, as at a reset, and until then it does not start again.
+  void break_log(Instant until);
+  bool has_lost_log_in_pause() const { return lost_log_in_pause_; }
   bool has_failed_to_load() const { return loaded_ && !*loaded_; }
   bool has_failed_to_resume() const { return failed_to_resume_; }
 
@@ -137,7 +140,9 @@ class Vmm {
   std::shared_ptr<Masks> log_;  // The agent's masks, while the log is on.
   Masks logged_;
   Instant log_misses_until_;
+  Instant log_refuses_until_;
   bool log_has_missed_ = false;
+  bool lost_log_in_pause_ = false;
 
   guest::Throttle throttle_{guest_.plan().vcpus};
   Instant throttle_lapses_;

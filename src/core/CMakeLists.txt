@@ -25,6 +25,7 @@ pageferry_library(core
     stats/stalls.cc
     transfer/block_table.cc
     transfer/bulk_order.cc
+    transfer/clean_blocks.cc
     transfer/compare_queue.cc
     transfer/crew.cc
     transfer/fault_scheduler.cc
@@ -54,6 +55,7 @@ pageferry_test(core
     link/pacer_test.cc
     link/reconnector_test.cc
     migration/handover_test.cc
+    migration/log_test.cc
     migration/manager_test.cc
     migration/placing_test.cc
     migration/postcopy_test.cc
@@ -62,6 +64,7 @@ pageferry_test(core
     stats/forecast_test.cc
     stats/stalls_test.cc
     transfer/block_table_test.cc
+    transfer/clean_blocks_test.cc
     transfer/crew_test.cc
     transfer/fault_scheduler_test.cc
     transfer/pending_faults_test.cc

@@ -14,7 +14,8 @@ struct Terms {
   // Switch to postcopy now. Until then, the VM is offered only with all its memory: a manager knows
   // of no postcopy but one that it has ordered, and takes any other failed move to have stayed.
   bool starts_postcopy = false;
-  Duration max_downtime{};  // Without postcopy, the VM is paused once the rest fits in this.
+  bool allows_postcopy = false;  // It may yet order that.
+  Duration max_downtime{};       // Without postcopy, the VM is paused once the rest fits in this.
 
   bool operator==(const Terms&) const = default;
 };

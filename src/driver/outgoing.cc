@@ -94,13 +94,14 @@ void Outgoing::prepare() {
   if (*result) {
     result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
-  log_is_put_off_ = logs && core_.lock()->log_can_wait();
-  if (log_is_put_off_)
-    core_.lock()->handle_tracking(Tracking::kComparing,
-                                  "the dirty log comes on with the second pass");
-  if (result && *result && logs && !log_is_put_off_) {
+  if (logs) core_.lock()->handle_log_offered();
+  if (result && *result && core_.lock()->wants_log(now())) {
     result = start_log(Task::kPrepare);
-    if (result && !*result) result = track_pages(true, result->error().message);
+    if (result && !*result) {
+      warn("doing without the dirty log", result->error().message);
+      core_.lock()->handle_log_failure(result->error().message, now());
+      result = track_pages(true, result->error().message);
+    }
   }
   if (result && *result) result = map_memory();
   if (result) core_.lock()->handle_prepared(*result, now());
@@ -135,42 +136,45 @@ std::optional<Result<>> Outgoing::prefault() {
 
 // Tracking can be trusted only if it began before the first block was read.
 Result<> Outgoing::track_pages(bool trusted, std::string_view why) {
-  log_.reset();
-  log_is_put_off_ = false;
-  if (!why.empty()) warn("doing without the dirty log", why);
   trusted &= !vm_->untracked_writes();
-  core_.lock()->handle_tracking(trusted ? Tracking::kPages : Tracking::kComparing, why);
+  WatchId watch =
+      core_.lock()->handle_tracking(trusted ? Tracking::kPages : Tracking::kComparing, why);
   if (core_.lock()->stage() >= Stage::kPaused) return {};
-  pages_ = PF_TRY(PageScanner::start(*vm_, layout_, trusted));
+  pages_ = PF_TRY(PageScanner::start(*vm_, layout_, watch, trusted));
   return {};
 }
 
 std::optional<Result<>> Outgoing::start_log(Task task) {
   Result<std::unique_ptr<DirtyLog>> log = vm_->make_log();
   if (!log) return std::unexpected(log.error());
-  LogScanner scanner(*std::move(log));
-  auto started = ask_vmm(task, [&](auto done) { scanner.log().start(done); });
+  auto started = ask_vmm(task, [&](auto done) { (*log)->start(done); });
   if (!started || !*started) return started;
-  log_ = std::move(scanner);
-  log_is_put_off_ = false;
-  core_.lock()->handle_tracking(Tracking::kLog);
+  pages_.reset();
+  log_.emplace(*std::move(log), core_.lock()->handle_tracking(Tracking::kLog));
   return started;
 }
 
+// Until the log is back, the kernel's tracking spares passes most of their comparing.
+void Outgoing::do_without_log(std::string_view why) {
+  warn("doing without the dirty log", why);
+  log_.reset();
+  Result<> tracking = pages_ ? Result<>() : track_pages(false, why);
+  if (!tracking) warn("each pass compares all memory", tracking.error().message);
+  core_.lock()->handle_log_failure(why, now());
+}
+
+// Whenever tracking changes, so does the next scan, and the core asks for this task again.
 void Outgoing::scan() {
   std::optional<Scan> scan = core_.lock()->next_scan();
   if (!scan) return;
-  std::optional<Result<>> ready = Result<>();
-  if (log_is_put_off_ && scan->last) {
-    ready = fail("the VM was paused before a second pass had turned the log on");
-  } else if (log_is_put_off_ && !core_.lock()->log_can_wait()) {
-    ready = start_log(Task::kScan);
+  bool starts_log = core_.lock()->wants_log(now());
+  if (starts_log || log_) {
+    auto answer = starts_log ? start_log(Task::kScan) : collect_log(*scan, Task::kScan);
+    if (answer && !*answer) do_without_log(answer->error().message);
+    if (!answer || !*answer || starts_log) return;
   }
-  if (ready && *ready && log_) ready = collect_log(*scan, Task::kScan);
-  if (!ready) return;
-  if (!*ready) ready = track_pages(false, ready->error().message);
-  Result<Findings> found = *ready ? find_written(*scan) : std::unexpected(ready->error());
-  core_.lock()->handle_scanned(*scan, found, now());
+  Result<Findings> found = find_written(*scan);
+  core_.lock()->handle_scanned(*scan, std::move(found), now());
   if (log_ && !scan->last && scan->chunks.limit == layout_.chunk_limit()) collect_ahead();
 }
 

@@ -30,6 +30,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<Result<>> prefault();
   Result<> track_pages(bool trusted, std::string_view why = {});
   std::optional<Result<>> start_log(Task task);
+  void do_without_log(std::string_view why);
   void scan();
   std::optional<Result<>> collect_log(const Scan& scan, Task task);
   void collect_ahead();
@@ -47,7 +48,6 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<LogScanner> log_;
   std::optional<Throttler> throttler_;
   const std::unique_ptr<Event> sampler_event_ = runtime_.make_event();
-  bool log_is_put_off_ = false;  // Until the second pass.
   HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
 };
 

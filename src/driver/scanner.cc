@@ -21,12 +21,15 @@ void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found) {
   }
 }
 
-Result<PageScanner> PageScanner::start(LeavingVm& vm, const Layout& layout, bool vouches) {
+Result<PageScanner> PageScanner::start(LeavingVm& vm, const Layout& layout, WatchId watch,
+                                       bool vouches) {
   std::unique_ptr<PageTracker> tracker = PF_TRY(vm.start_tracking(vouches));
-  return PageScanner(std::move(tracker), layout, vouches);
+  return PageScanner(std::move(tracker), layout, watch, vouches);
 }
 
 Result<> PageScanner::scan(const Scan& scan, Findings& found) const {
+  if (scan.last && !vouches_) return {};
+  found.watch = watch_;
   auto chunk_at = [&](auto place) { return found.first + (place - found.hole.begin()); };
   for (auto from = found.hole.begin(), end = found.hole.end(); from != end;) {
     auto limit = std::find(from, end, true);
@@ -45,7 +48,6 @@ Result<> PageScanner::protect(Extent pages, Findings& found) const {
 }
 
 Result<> PageScanner::vouch(Extent pages, Findings& found) const {
-  if (!vouches_) return {};
   return tracker_->unwritten(pages, [&](Extent run) { found.mark(*layout_, run, false); });
 }
 
@@ -73,15 +75,16 @@ void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {
 }
 
 void LogScanner::scan(Findings& found) {
+  PF_CHECK(collected_.first == found.first && found.written.size() <= collected_.size());
+  found.watch = watch_;
   std::span masks = log_->masks().subspan(found.first.value, found.written.size());
   for (size_t i = 0; i < found.written.size(); ++i) {
-    BlockMask logged = masks[i];
-    found.written[i] = found.first + i < unseen_ ? logged : kAllBlocks;
-    if (logged != 0) masks[i] = 0;
-    found_bytes_ += bytes_of(found.written[i]);
+    found.written[i] = masks[i];
+    if (found.written[i] != 0) masks[i] = 0;
+    found_bytes_ += bytes_of(in_first_pass_ ? kAllBlocks : found.written[i]);
   }
   collected_.first = found.first + found.written.size();
-  unseen_ = std::max(unseen_, collected_.first);
+  in_first_pass_ &= collected_.first.value < log_->masks().size();
 }
 
 }  // namespace pageferry::driver

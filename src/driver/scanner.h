@@ -17,7 +17,8 @@ class PageScanner {
  public:
   // Starts tracking. The arguments outlive the scanner. Unless it `vouches`, it only steers
   // precopy, and the last scan finds everything written.
-  static Result<PageScanner> start(LeavingVm& vm, const Layout& layout, bool vouches);
+  static Result<PageScanner> start(LeavingVm& vm, const Layout& layout, WatchId watch,
+                                   bool vouches);
 
   // Call this before any page is copied. It takes long on small pages, unless it is stopped.
   void watch_for_punches(const std::stop_token& stop) const { tracker_->watch_for_punches(stop); }
@@ -26,14 +27,16 @@ class PageScanner {
   Result<> scan(const Scan& scan, Findings& found) const;
 
  private:
-  PageScanner(std::unique_ptr<PageTracker> tracker, const Layout& layout, bool vouches)
-      : tracker_(std::move(tracker)), layout_(&layout), vouches_(vouches) {}
+  PageScanner(std::unique_ptr<PageTracker> tracker, const Layout& layout, WatchId watch,
+              bool vouches)
+      : tracker_(std::move(tracker)), layout_(&layout), watch_(watch), vouches_(vouches) {}
 
   Result<> protect(Extent pages, Findings& found) const;
   Result<> vouch(Extent pages, Findings& found) const;
 
   std::unique_ptr<PageTracker> tracker_;
   const Layout* layout_;
+  WatchId watch_;
   bool vouches_;
 };
 
@@ -44,8 +47,8 @@ class PageScanner {
 // for as many windows at once as held a few MiB of dirty blocks lately.
 class LogScanner {
  public:
-  // At first every block counts as written.
-  explicit LogScanner(std::unique_ptr<DirtyLog> log) : log_(std::move(log)) {}
+  // The log has just been started. A scanner serves for one start, and ends with its first failure.
+  LogScanner(std::unique_ptr<DirtyLog> log, WatchId watch) : log_(std::move(log)), watch_(watch) {}
 
   DirtyLog& log() const { return *log_; }
 
@@ -61,8 +64,9 @@ class LogScanner {
 
  private:
   std::unique_ptr<DirtyLog> log_;
-  ChunkRange collected_;  // And yet to be scanned.
-  ChunkIndex unseen_;     // From here on, nothing has been scanned since the log began.
+  WatchId watch_;
+  ChunkRange collected_;       // And yet to be scanned.
+  bool in_first_pass_ = true;  // Of this log. It looks at every block, whatever is logged.
   bool collected_last_ = false;
   uint64_t reach_ = kWindowChunks;
   uint64_t found_bytes_ = 0;  // Since the VMM was last asked.

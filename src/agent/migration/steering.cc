@@ -30,6 +30,12 @@ uint64_t remaining_bytes(const Summary& summary) {
   return summary.backlog && summary.record.passes > 1 ? summary.backlog->bytes : unswept;
 }
 
+// The forecast also knows when all memory has to be compared, which no pass shows.
+uint64_t expected_downtime_ms(const Summary& summary) {
+  if (!summary.backlog) return 0;
+  return std::max(summary.backlog->time, summary.record.postcopy_forecast) / 1ms;
+}
+
 uint64_t throttle_percent(const v1::Throttle& throttle) {
   return throttle.active() && throttle.has_cpu_percent() ? 100 - throttle.cpu_percent() : 0;
 }
@@ -40,6 +46,7 @@ Terms terms_of(const vmm::Steer& orders) {
   return {.wants_vm = orders.has(PAGEFERRY_WANT_VM),
           .starts_postcopy =
               orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
+          .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),
           .max_downtime = std::chrono::milliseconds(
               std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
 }
@@ -57,8 +64,7 @@ vmm::Progress progress_of(const Summary& summary, const v1::Migration& status) {
           .figures = {.memory_bytes = status.memory_bytes(),
                       .transferred_bytes = status.transferred_bytes(),
                       .remaining_bytes = remaining_bytes(summary),
-                      .expected_downtime_ms =
-                          summary.backlog ? static_cast<uint64_t>(summary.backlog->time / 1ms) : 0,
+                      .expected_downtime_ms = expected_downtime_ms(summary),
                       .passes = status.passes(),
                       .bytes_per_second = bytes_per_second(status.rate_gbit()),
                       .dirty_bytes_per_second = bytes_per_second(status.dirty_gbit()),

@@ -63,6 +63,8 @@ class SourceHandover {
   // Ends the migration if the destination has asked for that, and the VM can still run here. The
   // caller has just looked whether the VMM is alive.
   void keep_if_asked(Instant now);
+  // The VM can still stay here, and its manager has not been offered it.
+  bool may_give_up() const { return stage() < Stage::kHandedOver && !vmm_gone_ && !is_offered(); }
   // Ends the migration, unless the VM has been handed over.
   void give_up(std::string_view reason, Instant now);
   // When to give up, if the destination's silence will be too long at `unreachable_at`.

@@ -192,17 +192,60 @@ void Source::handle_prepared(const Result<>& result, Instant now) {
   step(now);
 }
 
-void Source::handle_tracking(Tracking tracking, std::string_view why) {
+WatchId Source::handle_tracking(Tracking tracking, std::string_view why) {
+  bool restarts_log = tracking == Tracking::kLog && log_restarts_.any_failed();
+  bool loses_log = tracking_ == Tracking::kLog && tracking != Tracking::kLog;
+  if (stage() == kCopying && (restarts_log || loses_log)) passes_.handle_log_broken();
   tracking_ = tracking;
   tracking_note_ = why;
   passes_.handle_tracking(tracking);
   bool compares_all = tracking == Tracking::kComparing || ledger_.record().verify != 0;
-  cap_.handle_comparing(compares_all ? settings_.comparing.time_for(ledger_.layout().bytes()) : 0s);
+  cap_.handle_comparing(compares_all ? time_to_compare() : 0s);
+  return table_.begin_watch();
 }
 
-// The first pass is most of precopy. Without a log of it, the second pass has to compare all
-// memory, but it does so while it sends. That takes huge pages, which are quick to read, and a
-// second pass, which an operator may have ruled out.
+// This is decided once, since the link's rate may change.
+void Source::handle_log_offered() {
+  has_log_ = true;
+  log_is_put_off_ = log_can_wait();
+  if (log_is_put_off_) tracking_note_ = "the dirty log comes on with the second pass";
+}
+
+bool Source::wants_log(Instant now) const {
+  return has_log_ && tracking_ == Tracking::kComparing && stage() <= kCopying &&
+         (!log_is_put_off_ || ledger_.record().passes > 0) && log_restarts_.is_due(now);
+}
+
+void Source::handle_log_failure(std::string_view why, Instant now) {
+  tracking_note_ = why;
+  log_restarts_.handle_failure(now);
+  log_failed_in_pause_ = table_.frozen();
+}
+
+// Whether all memory will have to be compared while the VM stands still. A manager may allow more
+// downtime as time goes by, so even a VM that has no log is given some.
+bool Source::must_compare_in_pause(Instant now) const {
+  if (tracking_ != Tracking::kComparing || may_use_postcopy()) return false;
+  if (stage() != kCopying) return log_failed_in_pause_ && handover_.may_give_up();
+  if (terms_.allows_postcopy) return false;
+  return has_log_ ? log_restarts_.are_futile()
+                  : now > ledger_.record().started + LogRestarts::kPatience;
+}
+
+// A restarted agent knows of no downtime until the manager has repeated its orders.
+void Source::give_up_unless_comparing_fits(Instant now) {
+  if (terms_.max_downtime == 0s || time_to_compare() <= terms_.max_downtime) return;
+  handover_.give_up(
+      fmt::format("without a dirty log the pause would take {}, over the allowed downtime of {}; "
+                  "try again, or allow more downtime or postcopy ({})",
+                  format_duration(time_to_compare()), format_duration(terms_.max_downtime),
+                  has_log_ ? tracking_note_ : "the VMM has none"),
+      now);
+}
+
+// The log slows the guest, and the first pass is most of precopy. Without a log of it, the second
+// pass has to compare all memory, but it does so while it sends. That takes huge pages, which are
+// quick to read, and a second pass, which an operator may have ruled out.
 bool Source::log_can_wait() const {
   const Record& record = ledger_.record();
   const Layout& layout = ledger_.layout();
@@ -215,10 +258,9 @@ void Source::handle_sampling_round(Instant now) {
   step(now);
 }
 
-void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now) {
+void Source::handle_scanned(const Scan& scan, Result<Findings> found, Instant now) {
   if (!found && !scan.last) return handover_.give_up(found.error().message, now);
-  if (found) table_.handle_scanned(scan, *found);
-  if (!found) table_.handle_scanned(scan, Findings(scan));
+  table_.handle_scanned(scan, found ? *std::move(found) : Findings(scan));
   last_scanned_ = now;
   sender_.handle_scanned(now);
   offer_state();
@@ -232,6 +274,8 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
   handover_.handle_paused(state_bytes, now);
   if (stage() != kPaused) return;
   if (!table_.frozen()) {
+    if (log_is_put_off_ && tracking_ != Tracking::kLog && !log_restarts_.any_failed())
+      tracking_note_ = "the VM was paused before a second pass had turned the log on";
     sender_.freeze(may_use_postcopy() ? passes_.what_can_wait() : Later::kNothing);
   }
   offer_state();
@@ -252,6 +296,7 @@ Instant Source::handle_time(Instant now) {
         now);
   }
   step(now);
+  if (must_compare_in_pause(now)) give_up_unless_comparing_fits(now);
   if (std::optional<std::string> reason =
           stage() < kPausing ? cap_.reason_to_stay(now) : std::nullopt)
     handover_.give_up(*reason, now);

@@ -9,6 +9,7 @@
 #include "core/migration/observation.h"
 #include "core/migration/summary.h"
 #include "core/terms.h"
+#include "core/transfer/log_restarts.h"
 #include "core/transfer/passes.h"
 #include "core/transfer/postcopy_cap.h"
 #include "core/transfer/sender.h"
@@ -50,18 +51,22 @@ class Source {
   // Tasks.
   Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
-  // How scans find writes from now on, and why, if that is not as good as the VMM could do.
-  void handle_tracking(Tracking tracking, std::string_view why = {});
+  // How scans find writes from now on, and why, if that is not as good as the VMM could do. Their
+  // findings are to name the watch that it returns.
+  WatchId handle_tracking(Tracking tracking, std::string_view why = {});
+  // The VMM has a dirty log. It is to be started whenever wants_log(), also after a failure.
+  void handle_log_offered();
+  bool wants_log(Instant now) const;
+  void handle_log_failure(std::string_view why, Instant now);
   std::optional<Scan> next_scan() const { return table_.next_scan(); }
-  // The log slows the guest, so it is on no longer than it pays, and is not collected where a
-  // writer would only trap on memory that is not going to be sent.
-  bool log_can_wait() const;
+  // The log slows the guest, so it is not collected where a writer would only trap on memory that
+  // is not going to be sent.
   std::vector<StretchIndex> to_spare(ChunkRange chunks) const { return table_.left_aside(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   // The VMM took this long to hand in its dirty log, in precopy.
   void handle_log_wait(Duration time) { throttled_log_wait_ += cap_.throttle() ? time : 0s; }
-  void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now);
+  void handle_scanned(const Scan& scan, Result<Findings> found, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
   void handle_resumed(const Result<>& result) { handover_.handle_resumed(result); }
   void handle_done(Task task) { handover_.handle_done(task); }
@@ -105,6 +110,12 @@ class Source {
     bool carrying = false;  // It leads to our attempt, and that has its memory ready.
   };
 
+  bool log_can_wait() const;
+  bool must_compare_in_pause(Instant now) const;
+  void give_up_unless_comparing_fits(Instant now);
+  Duration time_to_compare() const {
+    return settings_.comparing.time_for(ledger_.layout().bytes());
+  }
   void offer_state();
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
@@ -138,6 +149,10 @@ class Source {
 
   Tracking tracking_ = Tracking::kComparing;
   std::string tracking_note_;
+  bool has_log_ = false;
+  bool log_is_put_off_ = false;  // Until the first pass has ended.
+  bool log_failed_in_pause_ = false;
+  LogRestarts log_restarts_;
   Instant last_scanned_;
   bool other_postcopy_there_ = false;  // As the destination last said.
   Instant waiting_since_ = kNever;     // For the postcopy of others.

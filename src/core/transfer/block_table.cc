@@ -16,9 +16,8 @@ constexpr uint64_t kLightBytes = kStretchBytes / 4;
 BlockTable::BlockTable(BlockLedger& ledger, bool verify)
     : ledger_(ledger),
       layout_(ledger.layout()),
-      clean_masks_(layout_.chunk_limit().value),
+      clean_(layout_),
       taken_masks_(layout_.chunk_limit().value),
-      clean_(clean_masks_),
       taken_(taken_masks_),
       aside_(stretch_count(layout_)),
       deferred_(aside_.size()),
@@ -89,6 +88,14 @@ bool BlockTable::pass_is_done() const {
   return frozen_ ? remaining_bytes() == 0 : sweep_ == layout_.chunk_limit() && pieces_taken_ == 0;
 }
 
+WatchId BlockTable::begin_watch() {
+  if (!frozen_) {
+    scanned_ = sweep_ = {};
+    bytes_ahead_ = 0;
+  }
+  return clean_.begin_watch();
+}
+
 std::optional<Scan> BlockTable::next_scan() const {
   if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
   if (frozen_) return Scan{layout_.clip(scanned_, kBitmapChunks), true};
@@ -101,20 +108,21 @@ std::optional<Scan> BlockTable::next_scan() const {
 
 bool BlockTable::may_find_holes(ChunkRange chunks, Tracking tracking) const {
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
-    if (tracking == Tracking::kLog && clean_[chunk] != 0) continue;
+    if (tracking == Tracking::kLog && clean_.is_watched(chunk) && clean_[chunk] != 0) continue;
     if (!ledger_.may_have_sent(chunk)) return true;
   }
   return false;
 }
 
-void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
+void BlockTable::handle_scanned(const Scan& scan, Findings findings) {
+  const Findings found = clean_.handle_scanned(scan, std::move(findings));
   for (size_t i = 0; i < scan.chunks.size(); ++i) {
     ChunkIndex chunk = scan.chunks.first + i;
-    clean_[chunk] &= ~found.written[i];
     if (!verified_.empty() && scan.last) doubt(chunk, kAllBlocks);
     if (!verified_.empty()) verified_[chunk.value].vouched &= ~found.written[i];
     if (!verified_.empty() && scan.last) count_missed(chunk);
-    if (found.hole[i] && !ledger_.may_have_sent(chunk)) clean_[chunk] = layout_.blocks(chunk);
+    if (found.hole[i] && !ledger_.may_have_sent(chunk))
+      clean_.handle_read(chunk, layout_.blocks(chunk));
   }
   if (scan.last != frozen_) return;
   if (without_hot_) note_heat(scan, found);
@@ -175,12 +183,12 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
   // Out of turn, before the last scan has come by, nothing vouches for a clean block.
   if (chunk >= scanned_) doubt(chunk, blocks);
   BlockMask& fingerprinted = ledger_.fingerprinted()[chunk];
-  Piece piece{chunk, blocks, fingerprinted & blocks, clean_[chunk] & blocks, frozen_};
+  Piece piece{chunk, blocks, fingerprinted & blocks, clean_.proven(chunk, blocks), frozen_};
   // Until precopy hears that a piece has arrived, the destination may hold any mix of old and new.
   if (!frozen_) fingerprinted &= ~blocks;
   // They are read after this, so a scan that comes while they are on their way can still doubt
   // them.
-  if (!frozen_) clean_[chunk] |= blocks;
+  if (!frozen_) clean_.handle_read(chunk, blocks);
   ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;
   ++pieces_taken_;
@@ -202,7 +210,7 @@ void BlockTable::handle_sent(const Piece& piece) {
 // The blocks have to be compared though they may be clean.
 void BlockTable::doubt(ChunkIndex chunk, BlockMask blocks) {
   if (!verified_.empty()) verified_[chunk.value].vouched |= clean_[chunk] & blocks;
-  clean_[chunk] &= ~blocks;
+  clean_.doubt(chunk, blocks);
 }
 
 // A fault may have a chunk compared before the last scan has come by, so either can be first.
@@ -226,7 +234,7 @@ void BlockTable::release(const Piece& piece) {
   PF_CHECK(is_taken(piece));
   taken_[piece.chunk] &= ~piece.blocks;
   count_off_piece();
-  if (!piece.final) clean_[piece.chunk] &= ~piece.blocks;
+  if (!piece.final) clean_.doubt(piece.chunk, piece.blocks);
   sweep_ = std::min(sweep_, piece.chunk);
 }
 
@@ -252,14 +260,10 @@ std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
   return chunks;
 }
 
-std::span<const BlockMask> BlockTable::clean_masks(ChunkRange chunks) const {
-  return std::span(clean_masks_).subspan(chunks.first.value, chunks.size());
-}
-
 void BlockTable::handle_clean_bitmap_delivered(ChunkRange chunks) {
-  // Only the last scan's word makes a clean block final.
-  PF_CHECK(clean_bitmaps_taken_ > 0 && frozen_ && chunks.limit <= scanned_);
-  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean_[chunk]);
+  PF_CHECK(clean_bitmaps_taken_ > 0 && frozen_);
+  std::span masks = clean_masks(chunks);
+  for (size_t i = 0; i < masks.size(); ++i) settle(chunks.first + i, masks[i]);
   --clean_bitmaps_taken_;
 }
 
@@ -295,7 +299,7 @@ ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
 void BlockTable::skip_idle_chunks() {
   sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kLongestWalk));
   // The sweep goes through memory twice, and the second time is for the deferred share.
-  double swept = static_cast<double>(sweep_.value) / static_cast<double>(clean_masks_.size());
+  double swept = static_cast<double>(sweep_.value) / static_cast<double>(taken_masks_.size());
   double deferred = static_cast<double>(deferred_count_) / static_cast<double>(deferred_.size());
   double done = deferring_ ? swept * (1 - deferred) : 1 - deferred * (1 - swept);
   swept_bytes_ =

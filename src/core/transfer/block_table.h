@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/block_ledger.h"
-#include "core/transfer/scan.h"
+#include "core/transfer/clean_blocks.h"
 
 namespace pageferry {
 
@@ -56,8 +56,8 @@ enum class Later : uint8_t {
 //
 // A block is clean if precopy took it, did not release it, and no scan since has doubted it. So is
 // a hole that was never sent, since the destination begins with zeros. Only the last scan's word
-// makes a clean block final. Cleanness is not in the ledger, so a restarted agent, which may have
-// missed a scan's result, starts with none.
+// makes a clean block final: see CleanBlocks. Cleanness is not in the ledger, so a restarted agent,
+// which may have missed a scan's result, starts with none.
 class BlockTable {
  public:
   // Faults wait for the lock while the sweep passes over chunks, so one call passes over no more.
@@ -94,11 +94,14 @@ class BlockTable {
   // pass of precopy may then begin, so that the link does not idle while this one drains.
   bool pass_is_draining() const { return sweep_ == layout_.chunk_limit() && earlier_pieces_ == 0; }
 
+  // Writes are tracked anew. A pass of precopy goes back to its start, so that when it ends, the
+  // new watch has seen all memory.
+  WatchId begin_watch();
   std::optional<Scan> next_scan() const;
   // Whether it is worth looking for holes in the chunks of a scan. A log remembers those it has
   // seen.
   bool may_find_holes(ChunkRange chunks, Tracking tracking) const;
-  void handle_scanned(const Scan& scan, const Findings& found);
+  void handle_scanned(const Scan& scan, Findings findings);
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
   // caller sees to. It may give none although can_sweep(), to keep each call short.
@@ -140,7 +143,7 @@ class BlockTable {
   // The next chunks that the last scan has clean blocks in, and the same two ends for them. It may
   // give none although has_clean_bitmap(), to keep each call short.
   std::optional<ChunkRange> take_clean_bitmap();
-  std::span<const BlockMask> clean_masks(ChunkRange chunks) const;
+  std::span<const BlockMask> clean_masks(ChunkRange chunks) const { return clean_.proven(chunks); }
   void handle_clean_bitmap_delivered(ChunkRange chunks);
   void release_clean_bitmap(ChunkRange chunks);
   bool has_clean_bitmap() const { return frozen_ && announced_ < scanned_; }
@@ -184,9 +187,8 @@ class BlockTable {
 
   BlockLedger& ledger_;
   const Layout& layout_;
-  std::vector<BlockMask> clean_masks_;
+  CleanBlocks clean_;
   std::vector<BlockMask> taken_masks_;
-  BlockMap clean_;
   BlockMap taken_;
   std::vector<bool> aside_;  // Both by stretch.
   std::vector<bool> deferred_;

@@ -15,6 +15,7 @@ class BlockTableTest : public testing::Test {
   // A scan of precopy reports written pages, and the last one unwritten pages.
   Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
     Findings found(scan);
+    found.watch = watch_;
     found.mark(table_->layout(), table_->layout().extent(scan.chunks), scan.last);
     for (Extent extent : reported) found.mark(table_->layout(), extent, !scan.last);
     return found;
@@ -31,6 +32,8 @@ class BlockTableTest : public testing::Test {
     found.hole.flip();
     table_->handle_scanned(next, found);
   }
+
+  void restart_agent() { watch_ = table_.emplace(test_.ledger).begin_watch(); }
 
   std::optional<Piece> take_next() {
     return table_->take_next({{table_->sweep(), table_->sweep() + 1}});
@@ -54,6 +57,7 @@ class BlockTableTest : public testing::Test {
 
   TestLedger test_;
   std::optional<BlockTable> table_{test_.ledger};
+  WatchId watch_ = table_->begin_watch();
 };
 
 TEST_F(BlockTableTest, NothingIsSentBeforeItsScanHasProtectedIt) {
@@ -231,7 +235,7 @@ TEST_F(BlockTableTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
   table_->begin_pass();
   scan({});
   table_->release(take_next().value());
-  table_.emplace(test_.ledger);
+  restart_agent();
   table_->begin_pass();
   scan_and_find_only_holes();
   EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
@@ -244,7 +248,7 @@ TEST_F(BlockTableTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
 
 TEST_F(BlockTableTest, ARestartedAgentComparesEverything) {
   precopy({});
-  table_.emplace(test_.ledger);
+  restart_agent();
   table_->begin_last_pass();
   scan({kEverything});
   EXPECT_FALSE(table_->take_clean_bitmap());

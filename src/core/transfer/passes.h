@@ -25,6 +25,8 @@ class Passes {
   bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
   bool leaves_out_hot() const { return !takes_all_ && switchover_.leaves_out_hot(); }
+  // The pass under way has to compare all memory, so it shows nothing of what the next will take.
+  void handle_log_broken() { switchover_.begin_anew(); }
   void handle_order() { switchover_.handle_order(); }
   // From now on each pass takes all that is dirty.
   void leave_nothing_out();

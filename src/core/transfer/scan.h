@@ -29,6 +29,9 @@ enum class Tracking : uint8_t {
   kComparing,  // Nothing can be trusted, so all memory is compared after the pause.
 };
 
+// One run of a dirty log, or of the kernel's write tracking, without a gap. Zero is "none".
+using WatchId = Id<struct WatchTag>;
+
 // A look at which blocks of some chunks have been written. A scan of precopy also has later writes
 // to those blocks tracked anew. The last scan is of the paused VM.
 struct Scan {
@@ -50,6 +53,7 @@ struct Findings {
   }
 
   ChunkIndex first;
+  WatchId watch;                   // Whose word this is. CleanBlocks says how far it is believed.
   std::vector<BlockMask> written;  // The blocks that may have changed since the last scan.
   std::vector<bool> hole;          // None of it is allocated, and any later write will be found.
 };

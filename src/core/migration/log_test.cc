@@ -1,0 +1,118 @@
+#include "core/migration/test_pair.h"
+
+namespace pageferry {
+namespace {
+
+using enum Stage;
+using testing::HasSubstr;
+
+// A VM that takes 45 ms to compare, and whose first pass is under way. No scan is ever made.
+class Precopying : public TestPair {
+ protected:
+  Precopying() : TestPair({{kGiB, 2 * kMiB}}) {
+    source_ledger_.ledger.update([&](Record& record) {
+      record.fixed_passes = -1;
+      record.started = now_;
+    });
+    restart_source();
+  }
+
+  void manage(const Terms& terms) {
+    source_ledger_.ledger.update([](Record& record) { record.ticket = {1}; });
+    source_->steer(terms, now_);
+  }
+  void start_copying() {
+    ASSERT_TRUE(run_until([&] { return source_->stage() == kCopying; }));
+  }
+  // Every try to start the log fails for so long. Returns how many were made.
+  int refuse_log_for(Duration time) {
+    int tries = 0;
+    for (Instant end = now_ + time; now_ < end; source_->handle_time(now_ += 10ms)) {
+      if (!source_->wants_log(now_)) continue;
+      source_->handle_log_failure("a memory slot has changed", now_);
+      ++tries;
+    }
+    return tries;
+  }
+  std::string reason() { return std::string(source_ledger_.ledger.record().reason.view()); }
+};
+
+TEST_F(Precopying, ALogThatWasPutOffStaysOffWhenTheCapIsLifted) {
+  ASSERT_TRUE(source_->set_max_rate(Rate::gbit(1)));
+  source_->handle_log_offered();
+  start_copying();
+  ASSERT_TRUE(source_->set_max_rate({}));
+  EXPECT_FALSE(source_->wants_log(now_));
+}
+
+TEST_F(Precopying, ALogThatHasFailedIsTriedAtOnceAndThenEverLessOften) {
+  source_->handle_log_offered();
+  source_->handle_tracking(Tracking::kLog);
+  start_copying();
+  EXPECT_FALSE(source_->wants_log(now_));
+  source_->handle_tracking(Tracking::kComparing);
+  source_->handle_log_failure("the VM was reset", now_);
+  EXPECT_TRUE(source_->wants_log(now_));
+  EXPECT_EQ(refuse_log_for(1s), 7);
+  EXPECT_EQ(refuse_log_for(1min), 6);
+  EXPECT_EQ(source_->stage(), kCopying) << "postcopy needs no log";
+}
+
+TEST_F(Precopying, TheVmStaysIfItsLogIsLostAndComparingCannotFitTheDowntime) {
+  manage({.max_downtime = 30ms});
+  source_->handle_log_offered();
+  start_copying();
+  refuse_log_for(15s);
+  EXPECT_EQ(source_->stage(), kCopying);
+  refuse_log_for(10s);
+  EXPECT_EQ(source_->stage(), kFailed);
+  EXPECT_THAT(reason(), AllOf(HasSubstr("over the allowed downtime"), HasSubstr("memory slot")));
+}
+
+TEST_F(Precopying, SoDoesOneThatHasNoLog) {
+  manage({.max_downtime = 30ms});
+  start_copying();
+  refuse_log_for(15s);
+  EXPECT_EQ(source_->stage(), kCopying);
+  refuse_log_for(10s);
+  EXPECT_THAT(reason(), HasSubstr("the VMM has none"));
+}
+
+TEST_F(Precopying, ItGoesOnWhileTheManagerMayOrderPostcopyOrAllowsEnoughDowntime) {
+  manage({.allows_postcopy = true, .max_downtime = 30ms});
+  source_->handle_log_offered();
+  start_copying();
+  refuse_log_for(1min);
+  manage({.max_downtime = 50ms});
+  refuse_log_for(1min);
+  EXPECT_EQ(source_->stage(), kCopying);
+}
+
+class LogFailsInThePause : public TestPair {
+ protected:
+  LogFailsInThePause() : TestPair({{kGiB, 2 * kMiB}}) {
+    source_ledger_.ledger.update([](Record& record) { record.ticket = {1}; });
+    EXPECT_TRUE(run_until([&] { return source_->stage() == kPaused; }));
+    source_->handle_log_failure("the VM was reset", now_);
+  }
+
+  Stage stage_under(const Terms& terms) {
+    source_->steer(terms, now_);
+    source_->handle_time(now_);
+    return source_->stage();
+  }
+};
+
+TEST_F(LogFailsInThePause, TheVmRunsOnAtTheSourceIfComparingCannotFitTheDowntime) {
+  EXPECT_EQ(stage_under({.max_downtime = 50ms}), kPaused);
+  EXPECT_EQ(stage_under({.max_downtime = 30ms}), kFailed);
+  EXPECT_EQ(source_->next_task(), Task::kResume);
+}
+
+TEST_F(LogFailsInThePause, AVmThatHasLostItsVmmMovesHoweverLongThatTakes) {
+  source_->handle_vmm_gone(now_);
+  EXPECT_EQ(stage_under({.max_downtime = 30ms}), kPaused);
+}
+
+}  // namespace
+}  // namespace pageferry
