@@ -185,7 +185,7 @@ typedef struct pageferry_options {
   const char* socket; /* NULL: $PAGEFERRY_VMM_SOCKET, or else /run/pageferry/vmm.sock. */
   const char* name;   /* Up to 63 of [A-Za-z0-9._-], starting with a letter or digit. */
   const pageferry_region* regions;
-  size_t region_count; /* 1 to 32. */
+  size_t region_count; /* 1 to 128. */
   unsigned flags;
   pageferry_callbacks callbacks;
   void* context;

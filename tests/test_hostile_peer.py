@@ -209,7 +209,7 @@ def test_a_bad_first_frame_begins_nothing(rig, a, b):
         "a lane out of range": hello._replace(lane=16),
         "a name that is a path": hello._replace(vm=b"../vm"),
         "no regions": hello._replace(shapes=b""),
-        "too many regions": hello._replace(shapes=hello.shapes * 33),
+        "too many regions": hello._replace(shapes=hello.shapes * 129),
         "an odd page size": hello._replace(shapes=struct.pack("<QQ", 8192, 8192)),
         "a size that wraps": hello._replace(shapes=struct.pack("<QQ", 2**63, 4096) * 2),
         "a version to come": hello._replace(version=999, oldest_version=999),

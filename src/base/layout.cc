@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace pageferry {
+namespace {
+
+constexpr uint64_t kChunksInGiB = kGiB / kChunkBytes;
+
+}  // namespace
 
 Layout::Layout(std::span<const RegionShape> shapes) : shapes_(shapes.begin(), shapes.end()) {
   PF_CHECK(validate_shapes(shapes));
@@ -13,6 +18,7 @@ Layout::Layout(std::span<const RegionShape> shapes) : shapes_(shapes.begin(), sh
   for (RegionShape shape : shapes) {
     ChunkRange chunks{chunk, chunk + divide_up(shape.bytes, kChunkBytes)};
     PageRange pages{page, page + shape.bytes / shape.page_bytes};
+    region_at_gib_.resize(divide_up(chunks.limit.value, kChunksInGiB), regions_.size());
     regions_.push_back({regions_.size(), shape, chunks, pages});
     bytes_ += shape.bytes;
     chunk = chunks.limit;
@@ -25,7 +31,9 @@ bool Layout::has_pages_of(uint64_t page_bytes) const {
 }
 
 bool Layout::contains(PageIndex page) const {
-  return std::ranges::any_of(regions_, [&](const Region& r) { return r.pages.contains(page); });
+  auto found =
+      std::ranges::partition_point(regions_, [&](auto& r) { return r.pages.limit <= page; });
+  return found != regions_.end() && found->pages.contains(page);
 }
 
 bool Layout::contains(ChunkIndex chunk, BlockMask mask) const {
@@ -80,14 +88,16 @@ PageIndex Layout::page_at(size_t region, uint64_t offset) const {
 }
 
 const Layout::Region& Layout::region_of(ChunkIndex chunk) const {
-  auto found = std::ranges::find_if(regions_, [&](auto& r) { return r.chunks.contains(chunk); });
-  PF_CHECK(found != regions_.end());
-  return *found;
+  PF_CHECK(chunk < chunk_limit());
+  const Region* region = &regions_[region_at_gib_[chunk.value / kChunksInGiB]];
+  while (region->chunks.limit <= chunk) ++region;
+  return *region;
 }
 
 const Layout::Region& Layout::region_of(PageIndex page) const {
-  auto found = std::ranges::find_if(regions_, [&](auto& r) { return r.pages.contains(page); });
-  PF_CHECK(found != regions_.end());
+  auto found =
+      std::ranges::partition_point(regions_, [&](auto& r) { return r.pages.limit <= page; });
+  PF_CHECK(found != regions_.end() && found->pages.contains(page));
   return *found;
 }
 

@@ -82,6 +82,8 @@ class Layout {
 
   std::vector<RegionShape> shapes_;
   std::vector<Region> regions_;
+  // Where each GiB of chunks begins. Scans look up every chunk, so that must not be a search.
+  std::vector<uint16_t> region_at_gib_;
   uint64_t bytes_ = 0;
 };
 

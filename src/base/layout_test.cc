@@ -66,6 +66,24 @@ TEST_F(LayoutTest, SplitsAnExtentIntoChunks) {
   EXPECT_THAT(seen, ElementsAre(Pair(2, 1ULL << 63), Pair(3, kAllBlocks), Pair(4, 0b11)));
 }
 
+TEST(Layout, FindsEveryChunkAndPageAmongTheMostRegions) {
+  std::vector<RegionShape> shapes;
+  for (uint64_t i = 0; i < kMaxRegions; ++i) {
+    shapes.push_back({(i % 5 == 0 ? 512 * (i % 3) + 509 + i % 4 : i) * 2 * kMiB, 2 * kMiB});
+  }
+  Layout layout(shapes);
+  ChunkIndex chunk;
+  for (size_t region = 0; region < shapes.size(); ++region) {
+    for (uint64_t offset = 0; offset < shapes[region].bytes; offset += kChunkBytes, ++chunk) {
+      ASSERT_EQ(layout.extent(ChunkRange{chunk, chunk + 1}), (Extent{region, offset, kChunkBytes}));
+      PageIndex page = layout.page_at(region, offset);
+      ASSERT_TRUE(layout.contains(page) && layout.footprint(page).chunks.contains(chunk));
+    }
+    PageIndex next = layout.page_at(region, shapes[region].bytes);
+    EXPECT_EQ(layout.contains(next), next.value % 64 == 0 && next < layout.page_limit());
+  }
+}
+
 TEST(BlockRun, IsTheLowestNeighbouringBlocks) {
   EXPECT_EQ(first_run(0b1101100).mask(), 0b1100);
   EXPECT_EQ(first_run(kAllBlocks).bytes(), kChunkBytes);

@@ -27,7 +27,8 @@ inline constexpr uint64_t kWindowChunks = 512;
 // tens of microseconds whatever its size, and a large VM waits for all of them.
 inline constexpr uint64_t kBitmapChunks = kGiB / kChunkBytes;
 
-inline constexpr size_t kMaxRegions = 32;
+// A VMM sends a descriptor for each region, and three more, in one message, which can carry 253.
+inline constexpr size_t kMaxRegions = 128;
 inline constexpr uint64_t kMaxVmBytes = 16 * 1024 * kGiB;
 inline constexpr uint64_t kMaxStateBytes = 64 * kMiB;
 inline constexpr size_t kMaxNameBytes = 63;

@@ -20,7 +20,7 @@
 namespace pageferry::vmm {
 
 inline constexpr uint16_t kVersion = 3;
-inline constexpr size_t kMaxMessageBytes = 2048;
+inline constexpr size_t kMaxMessageBytes = 6144;  // Enough for the largest Attach.
 
 // The library's first message. It carries the regions' files, the userfaultfd, the pagemap, and
 // the ledger if there is one, in that order.

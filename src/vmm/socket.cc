@@ -11,6 +11,7 @@ namespace pageferry::vmm {
 namespace {
 
 constexpr size_t kMaxDescriptors = kMaxRegions + 3;
+static_assert(kMaxDescriptors <= 253, "SCM_RIGHTS takes no more");
 constexpr int kPeerPidfd = 77;  // SO_PEERPIDFD, from Linux 6.5.
 
 struct alignas(cmsghdr) Control {

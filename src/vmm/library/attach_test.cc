@@ -39,7 +39,7 @@ TEST_F(AttachTest, ExplainsBadOptions) {
   EXPECT_THAT(refusal([](auto& o) { o.size = 0; }), HasSubstr("options.size"));
   EXPECT_THAT(refusal([](auto& o) { o.flags = 1 << 20; }), HasSubstr("upgrade"));
   EXPECT_THAT(refusal([](auto& o) { o.name = nullptr; }), HasSubstr("name"));
-  EXPECT_THAT(refusal([](auto& o) { o.region_count = 33; }), HasSubstr("1 to 32"));
+  EXPECT_THAT(refusal([](auto& o) { o.region_count = 129; }), HasSubstr("1 to 128"));
   EXPECT_THAT(refusal([](auto& o) { o.callbacks.save = nullptr; }), HasSubstr("callbacks"));
 }
 
