@@ -4,6 +4,7 @@ include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
 add_subdirectory(link)
 add_subdirectory(guest)
+add_subdirectory(ballast)
 add_subdirectory(qemu)
 add_subdirectory(sim)
 add_subdirectory(fleet/hosts)

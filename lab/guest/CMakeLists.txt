@@ -9,4 +9,4 @@ target_link_libraries(pageferry-guest PRIVATE pf_guest pageferry CLI11::CLI11)
 
 pageferry_test(guest
   SOURCES checker_test.cc commands_test.cc dirty_log_test.cc gate_test.cc machine_test.cc
-          pattern_test.cc throttle_test.cc timing_test.cc)
+          memory_test.cc pattern_test.cc throttle_test.cc timing_test.cc)

@@ -20,7 +20,7 @@ struct Board {
         memory(std::move(memory_in)),
         truth(std::move(truth_in)),
         checker(workload, memory, truth),
-        dirty_log(memory, workload.dirty_log, workload.log_starts_empty),
+        dirty_log(memory, workload.dirty_log, workload.trap, workload.log_starts_empty),
         throttle(workload.vcpus()),
         throttle_meter(workload.vcpus()),
         fault_timer(memory, std::move(page_is_here)),

@@ -122,6 +122,13 @@ uint64_t Checker::verify() {
   for_each_unit_in_parallel(memory_.bytes(), unit_bytes_, [&](uint64_t offset) {
     if (!read_unit(offset)) ++bad_units;
   });
+  std::span ballast = memory_.ballast();
+  for_each_unit_in_parallel(ballast.size(), unit_bytes_, [&](uint64_t offset) {
+    if (has_content(ballast.subspan(offset, unit_bytes_), 0)) return;
+    ++bad_units;
+    if (complaints_++ >= kMaxComplaints) return;
+    fmt::print(stderr, "pageferry-guest: the ballast is not zeros at {:#x} of its file\n", offset);
+  });
   return bad_units;
 }
 

@@ -25,7 +25,8 @@ class Checker {
   bool read(uint64_t offset, uint64_t bytes);
   bool rewrite(uint64_t offset, uint64_t bytes);
 
-  // Compares all memory, on every core, and returns how many units are wrong.
+  // Compares all memory, on every core, and returns how many units are wrong. Ballast must be
+  // zeros.
   uint64_t verify();
 
   // These units are zeros from now on. No vCPU may be using them.

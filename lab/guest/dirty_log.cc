@@ -18,12 +18,13 @@ void spin_for(Duration time) {
 
 }  // namespace
 
-DirtyLog::DirtyLog(const Memory& memory, bool offered, bool starts_empty)
-    : memory_(memory), starts_empty_(starts_empty) {
+DirtyLog::DirtyLog(const Memory& memory, bool offered, Duration trap, bool starts_empty)
+    : memory_(memory), trap_(trap), starts_empty_(starts_empty) {
   if (!offered) return;
   for (const Memory::Region& region : memory.regions()) {
     words_.emplace_back((region.bytes + kWordBytes - 1) / kWordBytes);
   }
+  words_.emplace_back(memory.ballast_bytes() / kWordBytes);
   stop();
 }
 
@@ -38,7 +39,7 @@ uint64_t DirtyLog::mark(uint64_t offset, uint64_t bytes) {
     uint64_t bit = uint64_t{1} << block % 64;
     if (word.load() & bit) continue;
     word.fetch_or(bit);
-    spin_for(kTrap);
+    spin_for(trap_);
     marked += kBlockBytes;
   }
   return marked;
@@ -54,15 +55,16 @@ void DirtyLog::start() {
   ++starts_;
 }
 
-Result<> DirtyLog::collect(size_t region, uint64_t offset, uint64_t bytes, uint64_t* bitmap) {
-  PF_CHECK(on_ && region < words_.size());
-  uint64_t end = memory_.regions()[region].bytes;
+Result<> DirtyLog::collect(size_t part, uint64_t offset, uint64_t bytes, uint64_t* bitmap) {
+  PF_CHECK(on_ && part < memory_.parts().size());
+  const Memory::Part& where = memory_.parts()[part];
+  uint64_t end = where.bytes;
   PF_CHECK(offset % kWordBytes == 0 && offset <= end && bytes <= end - offset);
   PF_CHECK(bytes % kWordBytes == 0 || offset + bytes == end);
   if (admission_ == Admission::kAtOnce) return fail("the dirty log has missed a write, as told");
   uint64_t blocks = 0;
   for (uint64_t i = 0; i * kWordBytes < bytes; ++i) {
-    std::atomic<uint64_t>& word = words_[region][offset / kWordBytes + i];
+    std::atomic<uint64_t>& word = words_[where.region][(where.offset + offset) / kWordBytes + i];
     if (word.load() == 0) continue;
     bitmap[i] = word.exchange(0);
     blocks += std::popcount(bitmap[i]);

@@ -20,14 +20,13 @@ inline constexpr std::array kAdmissionNames = {"never", "after_pause", "at_once"
 class DirtyLog {
  public:
   static constexpr uint64_t kBlockBytes = 4 * kKiB;
-  static constexpr Duration kTrap = 2us;
 
   // Unless the log is `offered`, it takes no memory and costs writers nothing. It starts with every
   // bit set, as KVM's does, or empty, which is all that the contract asks and so tests more.
-  DirtyLog(const Memory& memory, bool offered, bool starts_empty = false);
+  DirtyLog(const Memory& memory, bool offered, Duration trap, bool starts_empty = false);
 
   // A writer calls this after it has written: a mark made before could be collected, and the block
-  // copied, before the write. It spins for kTrap on each block that was clean, and returns the
+  // copied, before the write. It spins for `trap` on each block that was clean, and returns the
   // size of those. Without a log, it returns `bytes`.
   uint64_t note_write(uint64_t offset, uint64_t bytes) {
     uint64_t marked = words_.empty() ? 0 : mark(offset, bytes);
@@ -35,7 +34,8 @@ class DirtyLog {
   }
 
   void start();
-  Result<> collect(size_t region, uint64_t offset, uint64_t bytes, uint64_t* bitmap);
+  // `part` is one of Memory::parts().
+  Result<> collect(size_t part, uint64_t offset, uint64_t bytes, uint64_t* bitmap);
   void stop();
 
   // Records that a write was kept from the log. It is forgotten at the next start().
@@ -52,8 +52,10 @@ class DirtyLog {
   uint64_t mark(uint64_t offset, uint64_t bytes);
 
   const Memory& memory_;
+  const Duration trap_;
   const bool starts_empty_;
-  // For each region, a bit for each block. While the log is off all are set, so no write traps.
+  // For each region and for the ballast, a bit for each block. While the log is off all are set, so
+  // no write traps.
   std::vector<std::vector<std::atomic<uint64_t>>> words_;
   alignas(64) std::atomic<bool> on_ = false;
   std::atomic<Admission> admission_ = Admission::kNever;

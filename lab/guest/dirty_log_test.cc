@@ -8,6 +8,7 @@ namespace pageferry::guest {
 namespace {
 
 constexpr uint64_t kBlock = DirtyLog::kBlockBytes;
+constexpr Duration kTrap = 20us;
 using Blocks = std::vector<uint64_t>;
 
 class DirtyLogTest : public testing::Test {
@@ -26,7 +27,7 @@ class DirtyLogTest : public testing::Test {
   }
 
   Memory memory_ = Memory::create(kShapes, {}).value();
-  DirtyLog log_{memory_, true};
+  DirtyLog log_{memory_, true, kTrap};
 };
 
 TEST_F(DirtyLogTest, ReportsEverythingAtFirstAndThenEachWrittenBlockOnce) {
@@ -50,7 +51,7 @@ TEST_F(DirtyLogTest, ReportsEverythingAtFirstAndThenEachWrittenBlockOnce) {
 }
 
 TEST_F(DirtyLogTest, OneThatStartsEmptyReportsNothingFromBeforeTheStart) {
-  DirtyLog log(memory_, true, /*starts_empty=*/true);
+  DirtyLog log(memory_, true, kTrap, /*starts_empty=*/true);
   for (int round = 0; round < 2; ++round) {
     log.note_write(0, kBlock);
     log.start();
@@ -67,7 +68,7 @@ TEST_F(DirtyLogTest, AFirstWriteToABlockSpins) {
   ASSERT_TRUE(collect(0) && collect(1));
   Instant start = now();
   log_.note_write(0, 300 * kBlock);
-  EXPECT_GE(now() - start, 300 * DirtyLog::kTrap);
+  EXPECT_GE(now() - start, 300 * kTrap);
 }
 
 TEST_F(DirtyLogTest, AMissIsAdmittedWhenToldAndUntilTheNextStart) {

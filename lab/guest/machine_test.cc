@@ -220,5 +220,17 @@ TEST_P(MachineTest, OnlyASharedTruthShowsTwoCopiesRunning) {
 
 INSTANTIATE_TEST_SUITE_P(SharedTruth, MachineTest, testing::Bool());
 
+TEST(Machine, AFirstWriteUnderTheLogCostsWhatTheScenarioSays) {
+  const char* json_text = R"({"memory":"1MiB","page_size":"4KiB","dirty_log":true,
+                              "log_starts_empty":true,"trap_us":20000})";
+  Workload vm = parse_workload(json_text, "", 1).value();
+  Machine machine(vm, Memory::create(vm.regions, {}).value(), Truth::open("", vm).value(),
+                  always_here);
+  machine.dirty_log().start();
+  Instant start = now();
+  machine.dirty_log().note_write(0, 1);
+  EXPECT_GE(now() - start, 20ms);
+}
+
 }  // namespace
 }  // namespace pageferry::guest

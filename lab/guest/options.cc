@@ -53,6 +53,7 @@ Result<Options> parse_options(int argc, char** argv) {
   }
 
   options.workload = PF_TRY(parse_workload(texts.vm, texts.regions, texts.seed));
+  options.memory.ballast_bytes = options.workload.ballast_bytes;
   options.memory.backing = PF_TRY(parse_name<Backing>(texts.backing, kBackingNames));
   options.state_bytes = PF_TRY(parse_bytes(texts.state_bytes));
   for (const std::string& text : texts.tripwires) {

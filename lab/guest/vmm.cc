@@ -100,8 +100,8 @@ Result<> Vmm::start() {
 
 Result<> Vmm::attach() {
   std::vector<pageferry_region> regions;
-  for (const Memory::Region& region : machine_.memory().regions()) {
-    regions.push_back({region.mapping.get(), region.bytes, region.file.get(), 0});
+  for (const Memory::Part& part : machine_.memory().parts()) {
+    regions.push_back({part.address, part.bytes, part.file, part.file_offset});
   }
   pageferry_options options{.size = sizeof options,
                             .socket = options_.socket.empty() ? nullptr : options_.socket.c_str(),

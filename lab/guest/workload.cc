@@ -51,6 +51,14 @@ Result<> validate(const Group& group, uint64_t memory_bytes) {
                  "ops_per_s, burst_every_ms and shift_every_ms must not be negative");
 }
 
+Result<> validate_ballast(const Workload& workload) {
+  if (workload.ballast_bytes == 0) return {};
+  uint64_t page_bytes = workload.regions.front().page_bytes;
+  return require(workload.regions.size() == 1 && page_bytes > 4 * kKiB &&
+                     workload.ballast_bytes % page_bytes == 0,
+                 "ballast must be whole huge pages, beside one region of memory");
+}
+
 Result<Group> parse_group(const json& object, size_t index) {
   Group group;
   group.name = get(object, "name", fmt::format("group{}", index));
@@ -93,9 +101,13 @@ Result<Workload> parse_vm(const json& vm, std::string_view regions, uint64_t see
     workload.regions.push_back({bytes, page_bytes});
   }
   PF_TRY(validate_shapes(workload.regions));
+  workload.ballast_bytes = PF_TRY(get_size(vm, "ballast", 0));
+  PF_TRY(validate_ballast(workload));
   workload.lend_pages = get(vm, "lend_pages", false);
   workload.dirty_log = get(vm, "dirty_log", false);
   workload.log_starts_empty = get(vm, "log_starts_empty", false);
+  workload.trap = from_seconds(get(vm, "trap_us", to_seconds(workload.trap) * 1e6) / 1e6);
+  PF_TRY(require(workload.trap >= 0s, "trap_us must not be negative"));
   constexpr std::array kThrottlingNames = {"none", "writers", "all_vcpus"};
   workload.throttling =
       PF_TRY(parse_name<Throttling>(get<std::string>(vm, "throttle", "writers"), kThrottlingNames));

@@ -46,10 +46,12 @@ enum class Draw { kData, kZeroPages, kPattern, kWalk, kArrivals };
 struct Workload {
   uint64_t seed = 1;
   std::vector<RegionShape> regions;
+  uint64_t ballast_bytes = 0;
   double zero_fraction = 0;
   bool lend_pages = false;  // It only changes how traps are looked for.
   bool dirty_log = false;
   bool log_starts_empty = false;
+  Duration trap = 2us;  // What the log costs a first write to a block.
   Throttling throttling = Throttling::kWriters;
   std::vector<Group> groups;
 

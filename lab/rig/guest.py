@@ -1,6 +1,7 @@
 """The stand-in guest; see lab/guest/README.md."""
 
 import json
+import math
 import queue
 import threading
 
@@ -8,6 +9,15 @@ from .process import PATIENCE_S, JsonProcess
 from .units import parse_size
 
 _ANSWERS = ("ok", "report", "error")
+# As in guest/memory.cc. They all map one file.
+_BALLAST_PARTS = 97
+
+
+def real_bytes(spec):
+    """How much of the machine's memory one guest of this VM takes."""
+    page_bytes = parse_size(spec["page_size"])
+    ballast_pages = parse_size(spec["ballast"]) // page_bytes if "ballast" in spec else 0
+    return parse_size(spec["memory"]) + math.ceil(ballast_pages / _BALLAST_PARTS) * page_bytes
 
 
 class Guest:
@@ -99,6 +109,7 @@ class Vm:
         truth = rig.truths / str(len(rig.vms))
         # What starts a guest of this VM, once it is told its name and its agent.
         self.command = [
+            *("env", f"LD_LIBRARY_PATH={rig.ballast_programs}") * ("ballast" in spec),
             rig.programs / "pageferry-guest",
             *("--vm", json.dumps(spec), "--seed", str(seed)),
             *("--truth", truth) * shared_truth,

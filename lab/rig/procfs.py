@@ -47,6 +47,12 @@ def cpu_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def stolen_seconds():
+    """How long all cores together have waited for this machine's own host, since it booted."""
+    with open("/proc/stat") as file:
+        return int(file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def extra_memory(pid):
     """An agent's resident bytes, guest memory aside.
 

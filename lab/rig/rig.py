@@ -8,7 +8,7 @@ from pathlib import Path
 
 from . import hugepages
 from .certificates import Authority
-from .guest import Vm
+from .guest import Vm, real_bytes
 from .host import Host
 from .janitor import Janitor
 from .link import Link, PacketLink
@@ -23,11 +23,14 @@ class Rig:
     """Use it in a `with`. Its processes, files and huge pages go when that ends, or when we die.
 
     `config` holds settings for every agent, by dotted key. `keep_logs` is a directory that gets a
-    copy of all logs at the end.
+    copy of all logs at the end. With `pages_held`, the caller has set all huge pages aside.
     """
 
-    def __init__(self, programs=PROGRAMS, tls=True, config=None, keep_logs=None):
+    def __init__(self, programs=PROGRAMS, tls=True, config=None, keep_logs=None, pages_held=False):
         self.programs, self.tls, self.config = Path(programs), tls, config or {}
+        # An agent and a libpageferry that accept a VM with ballast.
+        self.ballast_programs = self.programs / "ballast"
+        self._pages_held = pages_held
         self.hosts, self.links, self.vms = [], [], []
         self._adopted, self._keep_logs = [], keep_logs
         self._janitor = Janitor()
@@ -99,14 +102,14 @@ class Rig:
 
     def reserve(self, page_bytes, size):
         """Sets `size` bytes of huge pages aside. Returns False if they cannot be had."""
-        return self._janitor.claim(page_bytes, size // page_bytes)
+        return self._pages_held or self._janitor.claim(page_bytes, size // page_bytes)
 
     def vm(self, spec, name=None, seed=1, flags=(), copies=2, shared_truth=True):
         """Defines a VM, with huge pages for that many `copies` of it if they can be had.
 
         `flags` go to each of its guests. Without `shared_truth`, they may be on separate machines.
         """
-        size, page_bytes = copies * parse_size(spec["memory"]), parse_size(spec["page_size"])
+        size, page_bytes = copies * real_bytes(spec), parse_size(spec["page_size"])
         is_huge = page_bytes > SMALL_PAGE and self.reserve(page_bytes, size)
         if not is_huge and size > hugepages.available_memory():
             raise RigError(f"this machine lacks the {format_size(size)} that both hosts need")
@@ -119,7 +122,11 @@ class Rig:
         """Touches the free memory that two copies of each VM will take; see hugepages.warm()."""
         sizes = Counter()
         for vm in self.vms:
-            sizes[vm.page_bytes if vm.backing == "hugetlb" else SMALL_PAGE] += 2 * vm.memory
+            sizes[vm.page_bytes if vm.backing == "hugetlb" else SMALL_PAGE] += 2 * real_bytes(
+                vm.spec
+            )
         for page_bytes, size in sizes.items():
+            if page_bytes > SMALL_PAGE and self._pages_held:
+                continue
             with contextlib.suppress(OSError):
                 hugepages.warm(page_bytes, size)

@@ -16,6 +16,8 @@ constexpr Duration kMargin = 1s;
 Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
   if (memory) vm["memory"] = *memory;
   guest::Workload workload = PF_TRY(guest::parse_workload(vm.dump(), "", seed));
+  if (workload.ballast_bytes > 0)
+    return fail(Error::Kind::kInvalid, "ballast is not simulated; use ./dev bench");
   Cap cap;
   if (vm.contains("max_postcopy_ms"))
     cap.max_postcopy = from_seconds(vm["max_postcopy_ms"].get<double>() / 1e3);
@@ -32,10 +34,23 @@ Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
                 .throttling = workload.throttling};
 }
 
+Result<Duration> common_trap(std::span<const VmPlan> vms) {
+  std::optional<Duration> trap;
+  for (const VmPlan& vm : vms) {
+    if (!vm.dirty_log) continue;
+    if (trap && *trap != vm.workload->trap)
+      return fail(Error::Kind::kInvalid, "all VMs need the same trap_us; use ./dev bench");
+    trap = vm.workload->trap;
+  }
+  return trap.value_or(Costs().logged_write);
+}
+
 Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uint64_t seed) {
   Json link = scenario.value("link", Json::object());
   if (!scenario.value("events", Json::array()).empty())
     return fail(Error::Kind::kInvalid, "events are not simulated; use ./dev bench");
+  if (!scenario.value("host", Json::object()).empty())
+    return fail(Error::Kind::kInvalid, "the cores of a host are not simulated; use ./dev bench");
   Plan plan{.seed = seed,
             .rate = Rate::gbit(link.value("gbit", 25.0)),
             .delay = from_seconds(link.value("delay_us", 200.0) / 1e6),
@@ -54,6 +69,7 @@ Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uin
     plan.vms.back().from = source_host(number % sources);
   }
   if (plan.vms.empty()) return fail(Error::Kind::kInvalid, "the scenario has no VM");
+  plan.costs->logged_write = PF_TRY(common_trap(plan.vms));
   return plan;
 }
 

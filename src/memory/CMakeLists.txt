@@ -1,6 +1,6 @@
 pageferry_library(memory
   SOURCES fault_queue.cc guarded_mapping.cc guest_memory.cc hole_detector.cc layout.cc numa.cc
-          pagemap.cc probe.cc region_file.cc userfaultfd.cc write_tracker.cc
+          pagemap.cc probe.cc region_file.cc shared_backing.cc userfaultfd.cc write_tracker.cc
   LINKS pf_os)
 
 pageferry_library(test_region SOURCES test_region.cc LINKS pf_memory GTest::gmock)

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "memory/shared_backing.h"
 #include "os/descriptor.h"
 
 namespace pageferry {
@@ -48,24 +49,25 @@ Result<RegionShape> shape_of(const RegionFile& region) {
   return shape;
 }
 
-Result<bool> overlap(const RegionFile& a, const RegionFile& b) {
+bool overlap(const RegionFile& a, const RegionFile& b, bool same_file) {
   auto meet = [&](uint64_t a_start, uint64_t b_start) {
     return a_start < b_start + b.bytes && b_start < a_start + a.bytes;
   };
-  FileId a_file = PF_TRY(FileId::of(a.fd));
-  FileId b_file = PF_TRY(FileId::of(b.fd));
-  return meet(a.vmm_address, b.vmm_address) || (a_file == b_file && meet(a.offset, b.offset));
+  return meet(a.vmm_address, b.vmm_address) ||
+         (same_file && meet(a.offset, b.offset) && !regions_may_share_backing());
 }
 
 }  // namespace
 
 Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
   VmmLayout layout;
+  std::vector<FileId> files;
   for (size_t i = 0; i < regions.size(); ++i) {
     auto shape = shape_of(regions[i]);
     if (!shape) return fail(shape.error().kind, "region {}: {}", i, shape.error().message);
+    files.push_back(PF_TRY(FileId::of(regions[i].fd)));
     for (size_t earlier = 0; earlier < i; ++earlier) {
-      if (PF_TRY(overlap(regions[earlier], regions[i]))) {
+      if (overlap(regions[earlier], regions[i], files[earlier] == files[i])) {
         return fail(kInvalid, "regions {} and {} overlap, in memory or in a file", earlier, i);
       }
     }
