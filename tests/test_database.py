@@ -142,6 +142,14 @@ def test_the_benchmark_reports_and_draws_each_mover(kvm, tmp_path, mover):
     assert f"thin: {mover}" in (tmp_path / "report.svg").read_text()
 
 
+def test_in_the_control_the_database_stays_and_an_idle_vm_of_its_size_moves(kvm, tmp_path):
+    code, output, case = bench(tmp_path, "--mover", "idle_neighbour")
+    medians = case["idle_neighbour"]
+    assert code == 0 and medians["correct"] and "\nneighbour " in output
+    assert 48 << 20 < medians["link_gb"] * 1e9 < 96 << 20
+    assert "lost_s" in medians and "blackout_ms" not in medians
+
+
 def test_the_benchmark_gives_up_on_a_move_that_does_not_finish(kvm, tmp_path):
     code, output, case = bench(tmp_path, "--set", "link.rate=10Mbit", "--give-up", "0.5")
     assert code == 1 and "1 unfinished" in output and "MISSED" in output

@@ -16,7 +16,7 @@ from rig.tool import add_settings_option
 from rig.units import GiB, MiB, SMALL_PAGE, format_size, parse_size
 
 from . import Shape, plot, report, why_no_kvm
-from .movers import MOVERS, NO_MOVE
+from .movers import ALL, IDLE_NEIGHBOUR, NO_MOVE
 from .run import Setup, run_once
 
 _THIN = "thin"
@@ -38,7 +38,7 @@ def _parse_arguments():
         "--plot", type=Path, metavar="FILE", help="an .svg or .png [OUT.svg, or build/database.svg]"
     )
     add("--case", action="append", choices=_CASES, help="may be repeated [all but thin]")
-    add("--mover", action="append", choices=[*MOVERS, NO_MOVE], help="may be repeated [all]")
+    add("--mover", action="append", choices=ALL, help="may be repeated [all]")
     add("--runs", type=int, metavar="N", help="of each mover in each case [5, and no_move once]")
     add("--thin", action="store_true", help="short for --case thin --mover pageferry --runs 1")
     add("--memory", type=parse_size, metavar="SIZE", help="of the guest [12GiB; thin: 768GiB]")
@@ -55,7 +55,7 @@ def _parse_arguments():
         parser.error("--runs and --vcpus must be at least 1")
     thin = arguments.thin
     arguments.case = arguments.case or [name for name in _CASES if (name == _THIN) == thin]
-    arguments.mover = arguments.mover or (["pageferry"] if thin else [*MOVERS, NO_MOVE])
+    arguments.mover = arguments.mover or (["pageferry"] if thin else ALL)
     arguments.runs = arguments.runs or (1 if thin else 5)
     beside = arguments.report or PROGRAMS.parents[1] / "database"
     arguments.plot = arguments.plot or beside.with_suffix(".svg")
@@ -70,11 +70,11 @@ def _shape(case, arguments):
 
 
 @contextlib.contextmanager
-def _huge_pages(shape):
+def _huge_pages(shape, copies):
     """Sets pages aside once for all runs of a case, since that takes as long as a move."""
     with contextlib.closing(Janitor()) as janitor:
         if shape.page_bytes > SMALL_PAGE:
-            size, page = 2 * shape.memory, shape.page_bytes
+            size, page = copies * shape.memory, shape.page_bytes
             if not janitor.claim(page, size // page):
                 raise RigError(
                     f"this machine lacks {format_size(size)} of {format_size(page)} pages"
@@ -96,7 +96,7 @@ def _turns(arguments):
 def _run_case(case, shape, setup, arguments):
     """Returns the runs by mover."""
     runs = {}
-    with _huge_pages(shape):
+    with _huge_pages(shape, 3 if IDLE_NEIGHBOUR in arguments.mover else 2):
         for mover, number in _turns(arguments):
             logs = arguments.keep_logs and arguments.keep_logs / f"{case}-{mover}-{number}"
             began, run = time.monotonic(), run_once(shape, mover, setup, logs)
@@ -107,9 +107,10 @@ def _run_case(case, shape, setup, arguments):
 
 
 def _passed(case):
-    runs = [run for mover in (*MOVERS, NO_MOVE) for run in case.get(mover, {}).get("runs", [])]
+    runs = [run for mover in ALL for run in case.get(mover, {}).get("runs", [])]
     wrong = any(run["correct"] is False for run in runs)
-    return not wrong and not case.get("pageferry", {}).get("unfinished")
+    ours = (case.get(mover, {}) for mover in ("pageferry", IDLE_NEIGHBOUR))
+    return not wrong and not any(mover.get("unfinished") for mover in ours)
 
 
 def main():

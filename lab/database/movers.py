@@ -15,4 +15,6 @@ class QemuAutoConverge(Qemu):
 
 
 MOVERS = {"pageferry": Pageferry, "qemu_postcopy": Qemu, "qemu_auto_converge": QemuAutoConverge}
-NO_MOVE = "no_move"
+# In these two controls the database stays where it is.
+NO_MOVE, IDLE_NEIGHBOUR = "no_move", "idle_neighbour"
+ALL = (*MOVERS, IDLE_NEIGHBOUR, NO_MOVE)

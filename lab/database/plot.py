@@ -30,7 +30,7 @@ def _draw_run(axes, run, color):
     times = [index * WINDOW_S - BEFORE_S for index in range(len(run.curve))]
     axes.plot(times, run.curve, color=color, linewidth=0.7)
     axes.axvline(0, color="#8a8a8a", linewidth=0.7, linestyle=":")
-    if "total_s" in run.figures:
+    if "precopy_s" in run.figures:
         axes.axvspan(run.figures["precopy_s"], run.figures["total_s"], color="#e4e4e4")
     axes.set_ylim(0, 1.5)
     axes.spines[["top", "right"]].set_visible(False)

@@ -3,12 +3,12 @@
 import itertools
 import statistics
 
-from .movers import MOVERS, NO_MOVE
+from .movers import ALL
 
 # The figures that are printed, and their decimals.
 _DECIMALS = dict(outage_s=2, slow_s=2, lost_s=1, slowest_ms=0, blackout_ms=0, postcopy_s=2)
 _DECIMALS |= dict(total_s=1, link_gb=1, precopy_share=2, fault_p99_ms=1)
-_LABELS = dict(zip([*MOVERS, NO_MOVE], ["pageferry", "postcopy", "converge", "no move"]))
+_LABELS = dict(zip(ALL, ["pageferry", "postcopy", "converge", "neighbour", "no move"]))
 
 
 def sum_up(runs):
@@ -45,7 +45,7 @@ def _verdict(mover):
 
 
 def table(cases):
-    """Returns lines with a row for each case and mover. Three full cases take 1,700 characters."""
+    """Returns lines with a row for each case and mover. Three full cases take 2,000 characters."""
     rows = [["", *(name.partition("_")[0] for name in _DECIMALS), "runs"]]
     for case in cases:
         rows.append([case["name"]])

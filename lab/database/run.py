@@ -9,11 +9,11 @@ from typing import NamedTuple
 from qemu import Site
 from qemu.site import child_of
 from rig import Rig, RigError
-from rig.units import GiB
+from rig.units import SMALL_PAGE, GiB, format_size
 
 from . import figures
 from .guest import Database, allocated
-from .movers import MOVERS, NO_MOVE
+from .movers import IDLE_NEIGHBOUR, MOVERS, NO_MOVE
 
 _WARM_UP_S = 1
 # A run with no move pretends to one of about the usual length.
@@ -73,6 +73,28 @@ def _stay(guest):
     return (began, ended, ended), {}
 
 
+def _idle_twin(shape):
+    """A stand-in guest with no vCPUs, and with as much memory and data as the database has."""
+    # It fills all its memory, which the thin case's is too large for.
+    memory = shape.memory if shape.page_bytes > SMALL_PAGE else shape.data - shape.data % SMALL_PAGE
+    spec = dict(memory=format_size(memory), page_size=format_size(shape.page_bytes))
+    return dict(spec, zero_fraction=max(0, 1 - shape.data / memory), dirty_log=True)
+
+
+def _stay_beside_a_move(site, guest, setup):
+    """What the database loses here is the cost of sharing a machine with the hosts and the link."""
+    guest.await_boot(guest.start_alone())
+    alpha, beta = site.host("alpha"), site.host("beta")
+    twin, link = site.rig.vm(_idle_twin(guest.shape)), site.link(beta, **setup.link)
+    twin.boot(alpha)
+    twin.expect(beta)
+    began = _warm_up(guest)
+    alpha.migrate(twin.name, link, setup.passes)
+    _within(setup.give_up_s, alpha.wait, twin.name, lambda move: move.outcome == "completed")
+    ended = time.time()
+    return (began, ended, ended), dict(total_s=ended - began, link_gb=link.stats()["bytes"] / 1e9)
+
+
 def _move(site, guest, name, setup):
     """Returns when the move began, stopped the guest and ended, and the figures of the mover."""
     mover = MOVERS[name](site, guest, setup.link)
@@ -102,13 +124,18 @@ def _move(site, guest, name, setup):
 
 
 def run_once(shape, name, setup, keep_logs=None):
-    """`name` is one of MOVERS, or NO_MOVE. The caller sets huge pages aside for two guests."""
+    """`name` is one of movers.ALL. The caller sets huge pages aside for all the guests."""
     config = {"link.rate": f"{setup.link['gbit']}Gbit", **setup.settings}
-    with Rig(setup.programs, tls=False, config=config, keep_logs=keep_logs) as rig:
+    with Rig(setup.programs, tls=False, config=config, keep_logs=keep_logs, pages_held=True) as rig:
         site = Site(rig, linux=False)
         guest = Database(site, shape)
         try:
-            times, measured = _stay(guest) if name == NO_MOVE else _move(site, guest, name, setup)
+            if name == NO_MOVE:
+                times, measured = _stay(guest)
+            elif name == IDLE_NEIGHBOUR:
+                times, measured = _stay_beside_a_move(site, guest, setup)
+            else:
+                times, measured = _move(site, guest, name, setup)
         except (RigError, OSError) as error:
             return Run(dict(finished=False, correct=None, problem=str(error)))
         *_, ended = times
