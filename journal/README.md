@@ -92,6 +92,7 @@ wrong.
 - [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
 
 ## The lab's instruments
+- [how-we-measure](how-we-measure.md): ballast for 768 GiB on one machine, void runs, and telling a change from noise.
 - [guest-check-and-timing](guest-check-and-timing.md): how the stand-in guest checks every read and times every fault.
 - [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
 - [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.

@@ -1,8 +1,11 @@
 """The scenario runner, as ./dev bench starts it."""
 
+import contextlib
 import json
+import os
 import signal
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -74,7 +77,7 @@ def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
     assert report["link"]["bytes"] > 80 << 20
     assert 0 < report["link"]["postcopy_busy_share"] <= 1
     assert min(report["agents"].values()) > 0
-    assert "missed vms[0].total_s" in runner.log.read_text()
+    assert f"{'void  ' if report['void'] else 'missed'} vms[0].total_s" in runner.log.read_text()
 
 
 def test_vms_are_dealt_out_among_sources_and_queries_held_up_by_one_are_late(bench, tmp_path):
@@ -107,6 +110,33 @@ def test_bulk_ahead_is_sampled_from_a_pause_on_and_not_before(bench, tmp_path, l
     assert runner.wait() == 1
     report = report_of(runner)
     assert report["vms"][0]["postcopy_s"] == 0 and report["link"]["bulk_ahead_samples"] > 0
+
+
+def test_a_vm_with_ballast_is_moved_whole_and_its_zeros_stay_off_the_link(bench):
+    runner = bench(vms=[spec(ballast="1GiB", dirty_log=True, trap_us=0.5, precopy_passes=2)])
+    assert runner.wait() == 0
+    assert report_of(runner)["link"]["bytes"] < 512 << 20
+
+
+def test_agents_share_their_cores_with_their_spinners_and_nothing_else(bench):
+    runner = bench(host={"agent_cores": 1, "spinners": 2}, vms=[spec(precopy_passes=ENDLESS)])
+
+    def cores_of(word):
+        named = (pid for pid in procfs.children(runner.pid) if word == command_of(pid))
+        return [frozenset(os.sched_getaffinity(pid)) for pid in named]
+
+    def command_of(pid):
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[0].rpartition("/")[2]
+        return ""
+
+    wait_until(lambda: len(cores_of("pageferry-guest")) == 2, "both guests")
+    agents = cores_of("pageferry-agent")
+    assert Counter(cores_of("sh")) == Counter(agents * 2)
+    if len(os.sched_getaffinity(0)) > 2:
+        assert [len(cores) for cores in set(agents)] == [1, 1]
+        for cores in cores_of("pageferry-guest") + cores_of("pageferry-link"):
+            assert all(cores.isdisjoint(own) for own in agents)
 
 
 def test_a_cancelled_migration_ends_as_it_should(bench):

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 import pytest
-from bench import limits
+from bench import limits, void
 from bench.scenario import ScenarioError, load
 
 SCENARIOS = Path(__file__).parents[1] / "lab/scenarios"
@@ -43,6 +43,11 @@ def test_all_our_scenarios_load():
         ("", {"sources": 0}, "sources"),
         ("", {"must": {"link.speed": "> 1"}}, "must.link.speed"),
         ("", {"aim": {"link.bytes": "small"}}, "aim.link.bytes"),
+        ("", {"host": {"agent_cores": 0}}, "host.agent_cores"),
+        ("", {"host": {"daemons": 1}}, "host.daemons"),
+        ("vms[0]", {"ballast": "3MiB"}, "vms[0].ballast"),
+        ("vms[0]", {"ballast": "4MiB", "page_size": "4KiB"}, "vms[0].ballast"),
+        ("vms[0]", {"trap_us": -1}, "vms[0].trap_us"),
         ("link", {"gbit": 0}, "link.gbit"),
         ("link", {"delay_us": True}, "link.delay_us"),
         ("vms[0]", {"memory": 4096}, "vms[0].memory"),
@@ -77,6 +82,7 @@ def test_a_mistake_is_an_error_that_names_the_key(load_with, place, changes, key
         ("", {}, [True, False]),
         ("vms[0]", {"stall_s": 5}, [False, False]),
         ("vms[0]", {"outcome": "cancelled"}, [True, True]),
+        ("", {"void": "steal"}, [None, False]),
         ("", {"tls": False}, [False, False]),
         ("vms[0]", {"backing": "shmem"}, [False, False]),
         ("events[0]", {"fired": False}, [False, False]),
@@ -85,6 +91,29 @@ def test_a_mistake_is_an_error_that_names_the_key(load_with, place, changes, key
 def test_a_limit_is_met_only_with_tls_hugetlb_and_every_event(load_with, place, changes, met):
     scenario = load_with("vms[0]", {"must": {"stall_s": "< 5"}, "aim": {"outcome": "== cancelled"}})
     vm = dict(name="vm0", backing="hugetlb", stall_s=4.9, outcome="completed")
-    report = dict(tls=True, vms=[vm], events=[{"fired": True}])
+    report = dict(tls=True, void=None, vms=[vm], events=[{"fired": True}])
     limits.look_up(report, place).update(changes)
     assert [verdict["met"] for verdict in limits.judge(scenario, report)] == met
+
+
+def test_no_limit_is_met_if_the_agents_could_not_have_their_cores(load_with):
+    scenario = load_with("", {"host": {"agent_cores": 4}, "must": {"link.bytes": "> 0"}})
+    vms = [dict(name="vm0", backing="hugetlb")]
+    report = dict(tls=True, void=None, vms=vms, events=[], link={"bytes": 1})
+    for had in (True, False):
+        report["machine"] = {"agents_have_own_cores": had}
+        assert [verdict["met"] for verdict in limits.judge(scenario, report)] == [had]
+
+
+@pytest.mark.parametrize(
+    "steal, late_us, own_cores, reason",
+    [
+        (0.01, 250, True, None),
+        (0.011, 0, False, "steal took 1.1% of all cores' time"),
+        (0, 251, True, "the emulator was 251 µs late at p99"),
+        (0, 9000, False, None),
+    ],
+)
+def test_only_steal_or_a_late_link_on_its_own_cores_voids_a_run(steal, late_us, own_cores, reason):
+    machine = dict(steal_share=steal, link_has_own_cores=own_cores)
+    assert void.reason(machine, {"late_p99_us": late_us}) == reason

@@ -1,5 +1,6 @@
 """Runs a scenario file. Exits 0 if every answer was right and every migration ended as it should
-have, 1 if not, and 2 if the file is wrong. Limits do not change the exit code."""
+have, 1 if not, and 2 if the file is wrong. Limits do not change the exit code.
+For many runs, see the --help of `./dev bench all`, `scorecard` and `--against COMMIT`."""
 
 import argparse
 import json
@@ -10,7 +11,7 @@ from pathlib import Path
 from rig import PROGRAMS, Rig, RigError, run_tool
 from rig.tool import add_settings_option
 
-from . import display, limits
+from . import against, display, limits, suite
 from .run import Run
 from .scenario import ScenarioError, load
 
@@ -27,6 +28,7 @@ def _parse_arguments():
     add("--brief", action="store_true", help="print one line for each run")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
+    add("--pages-held", action="store_true", help="the caller has set the huge pages aside")
     arguments = parser.parse_args()
     if arguments.runs < 1:
         parser.error("--runs must be at least 1")
@@ -41,16 +43,19 @@ def _run_once(scenario, arguments, number):
     logs = arguments.keep_logs
     if logs and arguments.runs > 1:
         logs /= f"run{number}"
-    with Rig(arguments.bin.resolve(), not arguments.no_tls, config, logs) as rig:
+    with Rig(
+        arguments.bin.resolve(), not arguments.no_tls, config, logs, arguments.pages_held
+    ) as rig:
         try:
             report = Run(rig, scenario, seed).execute()
         except RigError as error:
             sys.exit(f"FAILED: {scenario['name']}, seed {seed}: {error}")
-    report["limits"] = limits.judge(scenario, report)
+        report["limits"] = limits.judge(scenario, report)
+        report["disqualified"] = limits.disqualifications(scenario, report)
     return report
 
 
-def main():
+def _run_file():
     arguments = _parse_arguments()
     try:
         scenario = load(arguments.file)
@@ -68,6 +73,17 @@ def main():
     if arguments.runs > 1 and not arguments.brief:
         print("", *display.summary_lines(reports), sep="\n")
     return 1 if any(report["problems"] for report in reports) else 0
+
+
+def main():
+    words = sys.argv[1:]
+    if words[:1] == ["all"]:
+        return suite.main(words[1:])
+    if words[:1] == ["scorecard"]:
+        return suite.print_scorecard(words[1:])
+    if any(word.partition("=")[0] == "--against" for word in words):
+        return against.main(words)
+    return _run_file()
 
 
 if __name__ == "__main__":

@@ -17,9 +17,30 @@ def set_link_cores_aside(count=4):
     """
     if len(_CORES) < 16:
         return None
-    for thread in threading.enumerate():
-        os.sched_setaffinity(thread.native_id, _CORES[:-count])
+    _keep_to(_CORES[:-count])
     return _CORES[-count - 1 :]
+
+
+def set_agent_cores_aside(agents, count):
+    """Returns `count` cores for each agent, and keeps this process and its later children off them.
+
+    Call it after set_link_cores_aside(). It returns None if no core would be left for the vCPUs.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) <= agents * count:
+        return None
+    _keep_to(cores[agents * count :])
+    return [cores[count * agent : count * (agent + 1)] for agent in range(agents)]
+
+
+def take_all_cores_back():
+    _keep_to(_CORES)
+
+
+def _keep_to(cores):
+    for thread in threading.enumerate():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.native_id, cores)
 
 
 def hurry():

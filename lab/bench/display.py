@@ -5,6 +5,9 @@ import statistics
 from . import limits
 
 
+_VERDICTS = {True: "met", False: "missed", None: "void"}
+
+
 def _figure(value):
     if isinstance(value, bool):
         return str(value).lower()
@@ -60,11 +63,13 @@ def report_lines(scenario, report):
     )
     for verdict in report["limits"]:
         yield (
-            f"{verdict['kind']:4} {'met' if verdict['met'] else 'missed':6} "
+            f"{verdict['kind']:4} {_VERDICTS[verdict['met']]:6} "
             f"{verdict['field']} = {_figure(verdict['value'])} ({verdict['limit']})"
         )
-    for reason in limits.disqualifications(scenario, report):
+    for reason in report["disqualified"]:
         yield f"no limit counts as met: {reason}"
+    if report["void"]:
+        yield f"VOID: {report['void']}"
     for problem in report["problems"]:
         yield f"FAILED: {problem}"
     if not report["problems"]:
@@ -76,10 +81,10 @@ def brief_lines(scenario, report):
     vm, link, agents = report["vms"][0], report["link"], report["agents"]
     faults = "/".join(f"{vm['faults'][name + '_ms']:.2f}" for name in ("p50", "p99", "max"))
     packets = f"gbit {link['mover_gbit']:.1f}+{link['tenant_gbit']:.1f} drop {link['dropped']}"
-    missed = (v for v in report["limits"] if v["kind"] == "must" and not v["met"])
     yield " ".join(
         [
-            f"{report['scenario']} {faults}ms stall {vm['stall_s']:.1f}",
+            f"{report['scenario']} {faults}ms of {vm['faults']['count']}",
+            f"stall {vm['stall_s']:.1f}",
             f"late_s {vm['late_s']:.3f}",
             f"out {vm['blackout_ms']:.1f}ms post {vm['postcopy_s']:.2f}/{vm['total_s']:.1f}s",
             f"busy {100 * link['postcopy_busy_share']:.1f}",
@@ -87,7 +92,8 @@ def brief_lines(scenario, report):
             f"late {link['late_max_us'] / 1000:.1f}",
             *[packets] * ("packets" in scenario["link"]),
             f"cores {agents['source_cores']:.1f}/{agents['destination_cores']:.1f}",
-            *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in missed),
+            *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in limits.missed_musts(report)),
+            *[f"VOID: {report['void']}"] * bool(report["void"]),
             *(f"FAILED: {problem}" for problem in report["problems"]),
         ]
     )
@@ -96,7 +102,8 @@ def brief_lines(scenario, report):
 def summary_lines(reports):
     """Each limit over all runs."""
     right = sum(not report["problems"] for report in reports)
-    yield f"{reports[0]['scenario']}: {right} of {len(reports)} runs were right"
+    void = sum(bool(report["void"]) for report in reports)
+    yield f"{reports[0]['scenario']}: {right} of {len(reports)} runs were right, and {void} void"
     for verdicts in zip(*(report["limits"] for report in reports)):
         first, values = verdicts[0], [verdict["value"] for verdict in verdicts]
         if isinstance(values[0], (str, bool)):
@@ -104,5 +111,6 @@ def summary_lines(reports):
         else:
             points = (min(values), statistics.median(values), max(values))
             spread = "min {} median {} max {}".format(*map(_figure, points))
-        met = f"{sum(verdict['met'] for verdict in verdicts)}/{len(reports)}"
+        judged = [verdict["met"] for verdict in verdicts if verdict["met"] is not None]
+        met = f"{sum(judged)}/{len(judged)}"
         yield f"{first['kind']:4} met {met} {first['field']} {first['limit']}: {spread}"

@@ -17,6 +17,11 @@ _OPERATORS = {
     ">": operator.gt,
 }
 _NOT_NUMBERS = ("scenario", "tls", "fired", "backing", "outcome", "identical")
+# The numbers that no clock measures. Limits on them hold in a void run too.
+_COUNTS = (
+    *("seed", "bad_reads", "placed_twice", "double_runs", "passes", "reconnects", ".count"),
+    *("link.bytes", "link.dropped", "extra_memory_mib"),
+)
 
 _VM_FIELDS = {
     *("backing", "outcome", "identical", "bad_reads", "placed_twice", "stall_s", "blackout_ms"),
@@ -93,12 +98,17 @@ def disqualifications(scenario, report):
     for spec, vm in zip(scenario["vms"], report["vms"]):
         if parse_size(spec["page_size"]) > SMALL_PAGE and vm["backing"] != "hugetlb":
             reasons.append(f"{vm['name']} was not on hugetlb")
+    if "agent_cores" in scenario["host"] and not report["machine"]["agents_have_own_cores"]:
+        reasons.append("this machine has too few cores to give the agents their own")
     unfired = [index for index, event in enumerate(report["events"]) if not event["fired"]]
     return reasons + [f"events[{index}] was not fired" for index in unfired]
 
 
 def judge(scenario, report):
-    """Returns one verdict for each limit, the musts first."""
+    """Returns one verdict for each limit, the musts first.
+
+    Its `met` is None for a limit on time in a void run, which is neither met nor missed.
+    """
     counts = not disqualifications(scenario, report)
     owners = [(f"vms[{index}].", vm) for index, vm in enumerate(scenario["vms"])] + [("", scenario)]
     verdicts = []
@@ -107,7 +117,18 @@ def judge(scenario, report):
             for field, limit in owner[kind].items():
                 value, (sign, bound) = look_up(report, prefix + field), _parse(limit)
                 met = counts and _OPERATORS[sign](value, bound)
+                if report["void"] and not field.endswith(_NOT_NUMBERS + _COUNTS):
+                    met = None
                 verdicts.append(
                     dict(kind=kind, field=prefix + field, limit=limit, value=value, met=met)
                 )
     return verdicts
+
+
+def missed_musts(report):
+    return [v for v in report["limits"] if v["kind"] == "must" and v["met"] is False]
+
+
+def wants_more(limit):
+    """Whether a limit such as ">= 0.9" is one from below."""
+    return _parse(limit)[0].startswith(">")

@@ -1,15 +1,17 @@
 """One run of a scenario, from empty hosts to its report."""
 
 import functools
+import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
+from itertools import cycle, repeat
 
-from rig import ApiError
+from rig import ApiError, procfs
+from rig.process import Process
 from rig.units import SMALL_PAGE, MiB
 
-from . import clock
+from . import clock, void
 from .events import Event, Saboteur
 from .move import Move
 
@@ -18,6 +20,7 @@ _LEAD_IN_S = 1
 _LEAD_OUT_S = 1.02
 _STALL_S = 60
 _POLL_S = 0.05
+_SPINNER = ("sh", "-c", "while :; do :; done")
 
 
 class Run:
@@ -26,7 +29,7 @@ class Run:
         self._timeline = clock.Timeline()
         self._problems = []
         self._peak_memory = 0
-        self._cores = {}
+        self._cpu = {}
 
     def execute(self):
         """Returns the report. Its `problems` list says why the run failed, if it did."""
@@ -44,6 +47,7 @@ class Run:
 
     def _set_up(self):
         rig, scenario = self._rig, self._scenario
+        clock.take_all_cores_back()
         vms = [
             rig.vm(spec, seed=(self._seed * 1000 + index) % 2**63)
             for index, spec in enumerate(scenario["vms"])
@@ -53,13 +57,18 @@ class Run:
                 print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
         rig.warm()
         has_packets = "packets" in scenario["link"]
-        link_cores = clock.set_link_cores_aside(5 if has_packets else 4)
+        self._link_cores = clock.set_link_cores_aside(5 if has_packets else 4)
         names = ("destination", "source", *(f"source{n}" for n in range(1, scenario["sources"])))
-        self._hosts = {name: rig.host(name, own_network=has_packets) for name in names}
+        count = scenario["host"].get("agent_cores")
+        self._agent_cores = count and clock.set_agent_cores_aside(len(names), count)
+        self._hosts = {
+            name: self._start_host(name, cores, has_packets)
+            for name, cores in zip(names, self._agent_cores or repeat(None))
+        }
         self._saboteurs = {name: Saboteur(host) for name, host in self._hosts.items()}
         destination, *sources = self._hosts.values()
         join = functools.partial(rig.packet_link, seed=self._seed) if has_packets else rig.link
-        self._link = join(destination, cores=link_cores, **scenario["link"])
+        self._link = join(destination, cores=self._link_cores, **scenario["link"])
         self._moves = [Move(vm, host, destination) for vm, host in zip(vms, cycle(sources))]
         for move in self._moves:
             move.wait_until_ready()
@@ -68,23 +77,36 @@ class Run:
             for spec in scenario["events"]
         ]
 
+    def _start_host(self, name, cores, own_network):
+        host = self._rig.host(name, start=False, own_network=own_network)
+        if any("ballast" in vm for vm in self._scenario["vms"]):
+            host.agent = self._rig.ballast_programs / "pageferry-agent"
+        if cores:
+            host.config["threads.cpus"] = ",".join(map(str, cores))
+            host.agent_wrapper = ["taskset", "-c", host.config["threads.cpus"]]
+        for _ in range(self._scenario["host"]["spinners"]):
+            self._rig.adopt(Process([*host.agent_wrapper, *_SPINNER], os.devnull))
+        host.start()
+        return host
+
     def _migrate(self):
         for event in self._events:
             self._timeline.launch(event.run)
-        origin = time.monotonic_ns()
+        origin, stolen_before = time.monotonic_ns(), procfs.stolen_seconds()
         cpu_before = {host: host.cpu_seconds() for host in self._hosts.values()}
         for move in self._moves:
             self._timeline.launch(self._start, move, origin + move.vm.spec["start_after_ms"] * 1e6)
         self._supervise()
         self._over_ns = time.monotonic_ns()
+        all_cores_s = os.cpu_count() * (self._over_ns - origin) / 1e9
+        self._steal_share = (procfs.stolen_seconds() - stolen_before) / all_cores_s
         first = min(move.started_ns or self._over_ns for move in self._moves)
         last = max(move.ended_ns or self._over_ns for move in self._moves)
         self._span_ns = [first, max(last, first + 1)]
-        destination, *sources = (
-            (host.cpu_seconds() - before) * 1e9 / (self._span_ns[1] - first)
-            for host, before in cpu_before.items()
-        )
-        self._cores = {"source_cores": max(sources), "destination_cores": destination}
+        destination, *sources = (host.cpu_seconds() - before for host, before in cpu_before.items())
+        for side, cpu_s in (("source", max(sources)), ("destination", destination)):
+            self._cpu[f"{side}_cores"] = cpu_s * 1e9 / (self._span_ns[1] - first)
+            self._cpu[f"{side}_cpu_s"] = cpu_s
 
     def _start(self, move, when):
         if self._timeline.sleep_until(when):
@@ -119,12 +141,20 @@ class Run:
         link = self._link_report()
         with ThreadPoolExecutor(len(self._moves)) as threads:
             vms = list(threads.map(self._vm_report, self._moves))
+        machine = {
+            "cores": os.cpu_count(),
+            "steal_share": self._steal_share,
+            "link_has_own_cores": bool(self._link_cores),
+            "agents_have_own_cores": bool(self._agent_cores),
+        }
         return {
             "scenario": self._scenario["name"],
             "seed": self._seed,
             "tls": self._rig.tls,
+            "void": void.reason(machine, link),
+            "machine": machine,
             "link": link,
-            "agents": {**self._cores, "extra_memory_mib": self._peak_memory / MiB},
+            "agents": {**self._cpu, "extra_memory_mib": self._peak_memory / MiB},
             "events": [event.report() for event in self._events],
             "vms": vms,
             "problems": self._problems or list(map(str, self._crashes())),

@@ -2,7 +2,7 @@
 
 import json
 
-from rig.units import GiB, KiB, MiB, parse_size
+from rig.units import SMALL_PAGE, GiB, KiB, MiB, parse_size
 
 from . import limits
 from .schema import OPTIONAL, REQUIRED, ScenarioError
@@ -46,6 +46,10 @@ _GROUP = table(
 def _check_vm(vm, at):
     memory = parse_size(vm["memory"])
     require(memory % parse_size(vm["page_size"]) == 0, at + "memory", "must be whole pages")
+    if "ballast" in vm:
+        page_bytes = parse_size(vm["page_size"])
+        fits = page_bytes > SMALL_PAGE and parse_size(vm["ballast"]) % page_bytes == 0
+        require(fits, at + "ballast", "must be whole huge pages")
     for index, group in enumerate(vm["groups"]):
         fits = (group["range"][1] - group["range"][0]) * memory >= parse_size(group["record"])
         require(fits, f"{at}groups[{index}].range", "is smaller than one record")
@@ -57,11 +61,13 @@ _VM = table(
     _check_vm,
     memory=(size(), REQUIRED),
     page_size=(size(lambda n: n in (4 * KiB, 2 * MiB, GiB), '"4KiB", "2MiB" or "1GiB"'), REQUIRED),
+    ballast=(size(), OPTIONAL),
     zero_fraction=(fraction, 0),
     start_after_ms=(not_negative, 0),
     precopy_passes=(integer(0), OPTIONAL),
     lend_pages=(boolean, False),
     dirty_log=(boolean, False),
+    trap_us=(not_negative, OPTIONAL),
     max_postcopy_ms=(not_negative, OPTIONAL),
     groups=(list_of(_GROUP), []),
     must=(mapping, {}),
@@ -110,6 +116,8 @@ _PACKETS = table(
 
 _LINK = table(gbit=(positive, 25), delay_us=(not_negative, 200), packets=(_PACKETS, OPTIONAL))
 
+_HOST = table(agent_cores=(integer(1), OPTIONAL), spinners=(integer(0, 1000), 0))
+
 _SCENARIO = table(
     _check_scenario,
     name=(text, OPTIONAL),
@@ -117,6 +125,7 @@ _SCENARIO = table(
     seed=(integer(0, 2**64 - 1), OPTIONAL),
     link=(_LINK, {}),
     sources=(integer(1), 1),
+    host=(_HOST, {}),
     vms=(list_of(_VM), REQUIRED),
     events=(list_of(_EVENT), []),
     must=(mapping, {}),
