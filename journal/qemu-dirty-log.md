@@ -8,8 +8,8 @@ which our adapter gets the device state ignores RAM, and yet took time in propor
 for displays.
 
 **Choice.** The migration bitmap. The adapter calls the functions that QEMU exports for its modules, on the two versions
-whose source we read. It watches for everything that could spoil the log, and if that happens it gives the log up for
-that move.
+whose source we read. It watches for everything that could spoil the log, and if that happens it gives the log up until
+the agent starts it again.
 
 ## Reading it
 A guest of 768 GiB that writes nothing, under KVM with shadow paging, on a busy machine. A stand-in for the agent drove

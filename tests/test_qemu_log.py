@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import random
 import shutil
 import signal
 import struct
@@ -77,9 +78,21 @@ class Move:
         self._arriving.await_counting()
         return migration
 
+    def failures(self, reason):
+        """How often the log has failed for that reason."""
+        return self.vm.log.read_text().count(f"dirty log cannot be used: {reason}")
+
     def finish_by_comparing(self, reason):
-        assert self.finish().tracking == "comparing"
-        assert f"dirty log cannot be used: {reason}" in self.vm.log.read_text()
+        assert self.finish().tracking == "comparing" and self.failures(reason) == 1
+
+    def restart_the_log(self, disturb, reason):
+        """Returns once `disturb` has made the log fail, and a pass has been made with a new one."""
+        before = self.failures(reason)
+        disturb(self.vm)
+        wait_until(lambda: self.failures(reason) > before, "the log to fail")
+        self.await_passes()
+        self._a.wait("db1", lambda migration: migration.tracking == "log")
+        self.await_passes()
 
 
 def test_the_log_has_what_vcpus_and_devices_write_and_nothing_else(rig, a, b, qemu, accelerator):
@@ -216,6 +229,10 @@ def test_other_users_of_qemus_log_cannot_turn_ours_off(rig, a, b, qemu, kvm):
     assert (migration.tracking, migration.missed_blocks) == ("log", 0)
 
 
+def reset(vm):
+    vm.monitor.execute("system_reset")
+
+
 def load_a_snapshot(vm):
     assert vm.human("loadvm one") == ""
 
@@ -234,24 +251,86 @@ def remap_low_memory(vm):
     vm.qtest("outb", 0xCFE, 0)
 
 
-@pytest.mark.parametrize(
-    "disturb, reason",
-    [
-        (migrate_past_the_blocker, "another migration or a snapshot"),
-        (load_a_snapshot, "the VM was reset, or a snapshot was loaded"),
-        (remap_low_memory, "a memory slot has changed"),
-    ],
-)
-def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, disturb, reason):
-    def before(vm):
-        assert vm.human("savevm one") == ""
-        vm.qtest("writeb", SPOT, 0)  # So that loading the snapshot is itself a missed write.
+def write_through_the_file(vm):
+    os.pwrite(vm.memory.fileno(), b"file", SPOT + SMALL_PAGE)
 
-    move = Move(rig, a, b, qemu, *accelerator, *disk, before=before)
+
+RESET = "the VM was reset, or a snapshot was loaded"
+DISTURBANCES = [
+    (reset, RESET),
+    (load_a_snapshot, RESET),
+    (migrate_past_the_blocker, "another migration or a snapshot"),
+    (remap_low_memory, "a memory slot has changed"),
+    (write_through_the_file, "memory was written or discarded through its file"),
+]
+
+
+def take_a_snapshot(vm):
+    assert vm.human("savevm one") == ""
+    vm.qtest("writeb", SPOT, 0)  # So that loading the snapshot is itself a missed write.
+
+
+@pytest.mark.parametrize("disturb, reason", DISTURBANCES)
+def test_a_missed_write_arrives_after(rig, a, b, qemu, accelerator, disk, disturb, reason):
+    move = Move(rig, a, b, qemu, *accelerator, *disk, before=take_a_snapshot)
     assert move.tracking() == "log"
     write_unlogged(move.vm, NEW)
     disturb(move.vm)
-    move.finish_by_comparing(reason)
+    move.finish()
+    assert move.failures(reason)
+
+
+@pytest.mark.parametrize("disturb, reason", DISTURBANCES)
+def test_the_log_starts_again_and_is_right_after(
+    rig, a, b, qemu, accelerator, disk, disturb, reason
+):
+    """Of the writes that no log sees, those before a start arrive, and the one after is missed."""
+    move = Move(rig, a, b, qemu, *accelerator, *disk, before=take_a_snapshot, verify=True)
+    for block in (100, 200):
+        write_unlogged(move.vm, NEW, block * SMALL_PAGE + MiB)
+        move.restart_the_log(disturb, reason)
+    assert "pageferry is moving this VM" in move.vm.human("savevm two")
+    move.vm.await_counting()
+    write_unlogged(move.vm, b"missed")
+    for block in range(300, 4096, 97):
+        move.vm.qtest("writeq", block * SMALL_PAGE, block)
+    migration = move.finish()
+    assert (migration.tracking, migration.missed_blocks) == ("log", 1)
+
+
+def test_a_guest_that_is_reset_in_precopy_moves_by_the_log(rig, a, b, qemu, accelerator):
+    move = Move(rig, a, b, qemu, *accelerator)
+    write_unlogged(move.vm, NEW)
+    move.restart_the_log(reset, RESET)
+    move.vm.qtest("writeq", SPOT + MiB, 1)
+    assert move.finish().tracking == "log"
+
+
+def try_a_snapshot(vm):
+    assert (answer := vm.human("savevm one")) == "" or "pageferry is moving this VM" in answer
+
+
+def try_a_migration(vm):
+    try:
+        vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+    except RigError as error:
+        assert "pageferry is moving this VM" in str(error)
+    else:
+        wait_until(lambda: vm.status() == "postmigrate", "QEMU's own migration")
+        vm.monitor.execute("cont")
+
+
+def test_all_writes_arrive_whatever_qemu_is_told_in_precopy(rig, a, b, qemu, accelerator, disk):
+    dice = random.Random(seed := random.randrange(1 << 32))
+    print("seed", seed)
+    orders = [reset, load_a_snapshot, remap_low_memory, try_a_snapshot, try_a_migration]
+    move = Move(rig, a, b, qemu, *accelerator, *disk, before=take_a_snapshot)
+    for order in dice.choices(orders, k=8):
+        order(move.vm)
+        until = time.monotonic() + dice.uniform(0, 0.4)
+        while time.monotonic() < until:
+            move.vm.qtest("writeq", dice.randrange(MiB, 16 * MiB, 8), dice.getrandbits(64))
+    move.finish()
 
 
 def test_a_missed_write_arrives_with_kvms_dirty_ring_and_a_dirty_limit(rig, a, b, qemu, kvm):
@@ -269,7 +348,8 @@ def test_a_hole_that_is_punched_in_the_file_arrives(rig, a, b, qemu):
     punch_hole, long = 3, ctypes.c_int64
     ctypes.CDLL(None).fallocate(move.vm.memory.fileno(), punch_hole, long(SPOT), long(SMALL_PAGE))
     assert move.vm.read(SPOT, 3) == bytes(3)
-    move.finish_by_comparing("memory was written or discarded through its file")
+    move.finish()
+    assert move.failures("memory was written or discarded through its file")
 
 
 class Balloon:
@@ -314,6 +394,13 @@ def test_a_balloon_works_again_after_a_cancel(rig, a, b, qemu):
     move = Move(rig, a, b, qemu)
     a.cancel("db1")
     wait_until(Balloon(move.vm).discards_the_spot, "the balloon to work")
+
+
+def test_a_log_that_has_started_again_leaves_nothing_behind(rig, a, b, qemu):
+    move = Move(rig, a, b, qemu)
+    move.restart_the_log(reset, RESET)
+    cancel(move, a)
+    assert Balloon(move.vm).discards_the_spot() and not move.vm.settings()["blockers"]
 
 
 def test_a_qemu_that_lacks_a_symbol_moves_without_its_log(rig, a, b):

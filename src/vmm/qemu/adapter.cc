@@ -96,18 +96,17 @@ void ended(void* context, pageferry_ending ending) {
   });
 }
 
-// After a failure the agent compares memory, and tries the log again at each pass. So a reason that
+// After a failure the agent compares memory, and tries the log again later. So a reason that
 // stays the same is told only once.
 int use_log(void* context, auto step) {
   Adapter& adapter = adapter_of(context);
   Result<> result =
       with_machine(adapter, [&](Machine& machine) { return step(machine.dirty_log()); });
-  if (result) return 0;
-  const std::string& why = result.error().message;
-  if (std::exchange(adapter.log_failure, why) != why) {
+  std::string why = result ? "" : result.error().message;
+  if (std::exchange(adapter.log_failure, why) != why && !result) {
     say(fmt::format("memory will be compared, as QEMU's dirty log cannot be used: {}", why));
   }
-  return -1;
+  return result ? 0 : -1;
 }
 
 int start_log(void* context) {

@@ -29,7 +29,7 @@ struct Adapter {
   bool arriving = false;
   std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
-  std::string log_failure;  // The latest that has been told of in this move.
+  std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };
 
 // Writes a line to QEMU's stderr.
