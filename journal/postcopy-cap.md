@@ -81,6 +81,10 @@ With a ring, 16 MiB of rows, 0.1 Gbit and a cap of 100 ms, one move each on a bu
 | QEMU 7.2 | 18 | 6% | 95 | 0 |
 | QEMU 10 | 19 | 3% | 454 | 69 |
 
+The test of this on a link with a round trip of 300 ms takes 39 to 51 s, since precopy often crawls at 3 to 8 Mbit of 100. We first blamed the 100 ms to which
+`RoundTrip` holds its timeout, but lifting that changed nothing. The cause is that `Capacity` suspects contention on a busy machine, and then sends one frame
+in each round trip. With that turned off, the test took 13 s.
+
 ## Why KVM's dirty ring missed writes
 QEMU's log [had missed writes](flaky-tests.md#after-many-changes-at-once) with a ring. With the log allowed again, `--verify` counted a missed block in 3 of 24
 moves of the guest that only counts, and in none of 16 of SQLite. The kernel warned in `kvm_dirty_ring_push`, with all 4,096 entries in use, called
