@@ -115,7 +115,8 @@ enum {
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
  * orders through the VMM. Such a VM is loaded at the destination and then offered. It is handed
- * over only once the destination says PAGEFERRY_WANT_VM, and stays if the source says so first. */
+ * over only once the destination says PAGEFERRY_WANT_VM or the source's VMM exits, and stays if the
+ * source says PAGEFERRY_WANT_VM first. */
 enum {
   PAGEFERRY_WANT_VM = 1 << 0,
   /* Without this, the VM is offered only when all its memory is at the destination. With it, that

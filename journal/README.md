@@ -67,7 +67,7 @@ wrong.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
 - [blackout](blackout.md): where the downtime goes, step by step.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
-- [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination.
+- [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 - [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, and a move without postcopy against QEMU's own.
 
 ## The fleet

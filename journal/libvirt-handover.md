@@ -27,8 +27,8 @@ and does not run it. QEMU's own migration would. `pageferry take-over` is the wa
 | libvirt says | where | it means |
 | --- | --- | --- |
 | `cont` | destination | Claim |
-| `migrate-set-capabilities`, after the offer | destination | Claim. A domain that is to stay paused gets no `cont`, and this reset is the last thing before libvirt ends the source |
-| `cont`, or that reset | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
+| SIGTERM, so that QEMU exits | source | Hand over. A domain that is to stay paused gets no `cont`: [see below](#a-domain-that-arrives-paused) |
+| `cont`, or the reset of QEMU's capabilities | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
 | `migrate_cancel`, before "completed" | source | Keep. That includes "postcopy-active", which a restarted libvirtd cancels |
 | `migrate_cancel`, after "completed" | source | Nothing, as in QEMU. libvirt goes on to the destination, and ends the source if that succeeds |
 
@@ -38,14 +38,37 @@ Three details close the gaps that reading libvirt's recovery code showed.
   want them back, and be unable to say so.
 - **One command at a time, also across connections.** A libvirtd that restarts while `cont` waits is not greeted until that
   has ended. Otherwise it would find the domain paused, and kill it just as it starts to run.
-- **No timeout ends the offer of a whole VM.** libvirt ignores a failure of the reset, so a source that gave up by itself could be ended
+- **No timeout ends the offer of a whole VM.** libvirt may end the source without a `cont`, so a source that gave up by itself could be ended
   in favour of a destination that never gets the VM. At first that held with postcopy too, and [the audit](audit.md#the-audit-of-deltas-the-throttle-the-new-link-and-libvirt)
   found a VM that stayed paused for ever. There libvirt waits for the move to complete, so giving up is safe.
 
-Two gaps are known from reading, and neither has been seen in a run.
-- A domain that stays paused is killed by a destination's libvirtd that dies after its claim and before it has noted the end
-  of the job. If the VM was handed over by then, it is lost, where natively it would stay at the source.
-- Once the VM is offered, the source's `cont` waits for the source's agent, however long that is down.
+One gap is known from reading: once the VM is offered, the source's `cont` waits for the source's agent, however long that is down.
+
+## A domain that arrives paused
+At first its claim was libvirt's reset of the destination's capabilities, the last command before it ends the source. An independent audit lost the domain in two ways.
+A libvirtd that dies after that reset, and before it has noted the end of its job, kills a paused domain when it returns. And libvirt ignores a reset that fails,
+as it did when `abandon` had ended that QEMU, and ends the source all the same.
+
+| option | why not |
+| --- | --- |
+| Leave paused domains to QEMU's own migration | Their memory would travel in the clear, and neither QEMU is told of `--suspend`, which needs a rule anyway |
+| Keep the claim, and let the source take back a VM that never ran | It needs the destination's word, just when the destination has failed |
+| Hand over when libvirt ends the source's QEMU | Chosen. With `cont` it makes one rule: the VM changes owner at the first step that libvirt cannot take back |
+| The same, and hold QEMU's SIGTERM until the handover is through | It would spare the last row below if the agent is back within libvirt's 10 s. Not worth taking over a signal in QEMU |
+
+What libvirt 9.0's source does with such a domain, and what follows:
+
+| who dies, and when | libvirt | the domain |
+| --- | --- | --- |
+| The destination's libvirtd, until Finish has ended | kills the destination when it returns, and keeps the source | stays |
+| ...before the reply to Finish has arrived | keeps both, and resets the source | stays, and the other copy exits |
+| The source's libvirtd or virsh, before Confirm | resets the source, and may keep both | the same |
+| The source's libvirtd, in Confirm | ends the source when it returns | moves |
+| The destination's agent, or the link | ends the source | moves once they are back |
+| The source's agent, between the offer and QEMU's exit | ends the source, and with it the ledger | is whole at the destination, and waits for `take-over` |
+
+A restarted agent cannot settle that last case, since its disk may not show that the VM had run on at the source. Nothing but its manager may end a copy that was offered whole,
+so `abandon` is refused there, and the source takes no request to keep the VM once it has offered it.
 
 ## Without postcopy
 The pause waits until a pass shows that the rest fits in libvirt's downtime, which is [the cap on postcopy](../docs/cli.md)
@@ -66,7 +89,7 @@ that one line of configuration away, so the setting is gone.
 
 ## How we know
 - The model has a manager that may want the VM on both hosts. With a second attempt it had passed 40 million states and
-  3 GB when it was stopped. A manager starts one VMM, so with one attempt it takes 0.6 million. It finds both planted bugs.
+  3 GB when it was stopped. A manager starts one VMM, so with one attempt it takes 0.6 million. It finds each planted bug.
 - The simulator's family `managers` passed 200,000 seeds with 682,130 mishaps, and finds three planted bugs.
 - One seed in the first 105,000 showed a limit. The rest of a paused VM's memory travels as bulk, so it yields to the faults
   of other VMs. At 1 Gbit, one fault of 1 GiB outlasted `pause_timeout`, and the move failed with the VM safe at the source.

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -53,6 +54,17 @@ def aborted(domain, source, destination):
     move.await_progress()
     source.virsh("domjobabort", domain.name)
     assert "canceled by client" in move.fail()
+    return move
+
+
+def held_at_the_offer(domain, source, destination, *flags):
+    """All of the domain has arrived, and the destination's libvirtd is stopped before it knows."""
+    source.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
+    move = Move(domain, source, destination, *CRAWL, *flags)
+    move.await_progress()
+    destination.signal_libvirtd(signal.SIGSTOP)
+    source.virsh("migrate-setspeed", domain.name, FLAT_OUT)
+    wait_until(lambda: "manager" in source.agent.status(domain.name).waiting_for, "the offer")
     return move
 
 
@@ -281,6 +293,79 @@ def test_discards_are_held_off_during_a_move_and_allowed_after_every_ending(clou
     move.succeed()
     move.by_pageferry()
     assert balloon_frees_memory(*destination)
+    domain.audit()
+
+
+def test_a_domain_moves_whenever_it_is_paused(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+
+    # As Nova's force-complete does it. libvirt runs such a domain at the destination.
+    alpha.virsh("migrate-setmaxdowntime", "db1", 1)
+    move = Move(domain, alpha, beta, *CRAWL)
+    move.await_progress()
+    alpha.virsh("suspend db1; migrate-setmaxdowntime db1 60000; migrate-setspeed db1 100000")
+    move.succeed()
+    move.by_pageferry()
+    assert beta.state("db1").startswith("running")
+
+    moved(domain, beta, alpha, "--suspend").by_pageferry()
+    moved(domain, alpha, beta, "--p2p").by_pageferry()
+    assert beta.state("db1").startswith("paused")
+    monitor = beta.monitor("db1")
+    capabilities = monitor.execute("query-migrate-capabilities")
+    assert [each["capability"] for each in capabilities if each["state"]] == ["events"]
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+@pytest.mark.parametrize("how", ["suspend db1", "--suspend"])
+def test_a_paused_domain_survives_the_death_of_the_destinations_libvirtd(cloud, hosts, how):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    flags = [how] if how.startswith("--") else []
+    if not flags:
+        alpha.virsh(how)
+    move = held_at_the_offer(domain, alpha, beta, *flags)
+
+    def resets():
+        return sum("migrate-set-capabilities" in line for line in beta.dialogue())
+
+    # It dies at its last step, or just after, while no handover can be quick.
+    before = resets()
+    alpha.agent.pause()
+    beta.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: resets() > before, "libvirt to reset QEMU's settings")
+    beta.kill_libvirtd()
+    alpha.agent.resume()
+    has_moved = move.process.wait() == 0
+    beta.start_libvirtd()
+
+    owner = beta if has_moved else alpha
+    move.succeed() if has_moved else move.fail()
+    assert (alpha.agent.wait("db1").outcome == "completed") == has_moved
+    if owner.state("db1").startswith("paused"):
+        owner.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_a_paused_domain_outlives_the_sources_agent_and_cannot_be_abandoned(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    alpha.agent.kill()
+    wait_until(lambda: "out of reach" in beta.agent.status("db1").waiting_for, "the lanes to break")
+    assert "only the VM's manager" in beta.agent.cli("abandon", "db1", "--yes").stderr
+
+    # libvirt ends the source's QEMU, and with it the only record that the VM did not run on there.
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    alpha.agent.start()
+    with pytest.raises(VirshError, match="take-over"):
+        beta.virsh("resume", "db1")
+    take_over = "take-over", "db1", "--source-is-powered-off"
+    wait_until(lambda: beta.agent.cli(*take_over).returncode == 0, "the take-over", every=0.2)
+    beta.virsh("resume", "db1")
     domain.audit()
 
 

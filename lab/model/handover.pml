@@ -60,6 +60,7 @@ bool abandoned;
 #endif
 bool s_offered, s_claimed;
 bool wants_at_source, wants_at_destination;
+bool ends_source; /* It leaves the VM paused at the destination, and so never claims it. */
 bool is_alone; /* The source will never hear from the destination again. */
 #define OFFERED PAUSING /* Its place in s_said, where that stage is not needed. */
 #define CLAIMED PAUSING /* And in d_said. */
@@ -97,6 +98,12 @@ bool is_alone; /* The source will never hear from the destination again. */
 #define s_may_keep (s_stage <= HANDED_OVER && !s_vmm_gone)
 #else
 #define s_may_keep (s_stage < HANDED_OVER && !s_vmm_gone)
+#endif
+
+#ifdef BUG_MANAGED_EXIT_DECIDES_NOTHING
+#define s_exit_hands_over false
+#else
+#define s_exit_hands_over (s_stage == PAUSED && s_offered)
 #endif
 
 #ifdef BUG_STATE_NOT_SAVED_AGAIN
@@ -144,7 +151,7 @@ inline follow_peer(b, stage) {
 #define s_hears_attempt(b) \
   s_hears(b, COPYING) s_hears(b, PAUSED) s_hears(b, HANDED_OVER) s_hears(b, COMPLETED) \
   s_hears(b, STAYED) s_hears(b, LOST) \
-  :: d_step { s_held && !is_alone && d_asks_to_keep[b] && is_ours(b) && s_may_cancel -> \
+  :: d_step { s_held && !is_alone && d_asks_to_keep[b] && is_ours(b) && s_may_cancel && !s_offered -> \
               assert(cancel_is_safe); s_advance(STAYED) }
 
 active proctype source() {
@@ -177,7 +184,9 @@ end:
   :: d_step { s_held && !s_vmm && !s_vmm_gone ->
               s_vmm_gone = true;
               if
-              :: s_stage < HANDED_OVER && !s_has_state && s_peer_stage != PAUSED -> s_advance(LOST)
+              :: s_exit_hands_over -> s_advance(HANDED_OVER)
+              :: !s_exit_hands_over && s_stage < HANDED_OVER && !s_has_state &&
+                 s_peer_stage != PAUSED -> s_advance(LOST)
               :: else
               fi }
   :: d_step { !s_held && s_vmm -> s_held = true }
@@ -198,6 +207,8 @@ end:
 
 #ifdef BUG_REFUSAL_AFTER_HANDOVER
 #define d_may_refuse(b) (d_stage[b] <= HANDED_OVER)
+#elif defined(MANAGED) && !defined(BUG_MANAGED_OFFER_IS_ABANDONED)
+#define d_may_refuse(b) (d_stage[b] < PAUSED)
 #else
 #define d_may_refuse(b) (d_stage[b] < HANDED_OVER)
 #endif
@@ -250,7 +261,8 @@ end:
 #ifdef MANAGED
   /* A manager that has not given up claims what is offered. */
   :: d_step { d_held[b] && d_vmm[b] && d_stage[b] == PAUSED && d_hears(b, OFFERED) &&
-              !wants_at_source && !wants_at_destination -> wants_at_destination = true }
+              !wants_at_source && !wants_at_destination && !ends_source ->
+              wants_at_destination = true }
   :: d_step { d_held[b] && d_vmm[b] && d_stage[b] == PAUSED && wants_at_destination &&
               !said(d_said[b], CLAIMED) -> say(d_said[b], CLAIMED) }
 #endif
@@ -316,10 +328,13 @@ progress:
 #ifdef MANAGED
   /* Until it has claimed the VM, a manager gets it back with no help from the other host, ever. */
   :: atomic { s_vmm && !wants_at_destination -> wants_at_source = true; is_alone = true; break }
+  /* Or it ends the source's VMM, having seen the offer and a VMM at the destination. */
+  :: atomic { s_held && s_offered && can_live && !wants_at_source && !wants_at_destination ->
+              s_vmm = false; ends_source = true; break }
 #endif
   od;
   timeout ->
-  assert((is_alone -> s_running : runners == 1 || !can_live))
+  assert((is_alone -> s_running : runners == 1 || (!can_live && !ends_source)))
 }
 
 active proctype watch() {

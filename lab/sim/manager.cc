@@ -61,8 +61,10 @@ void Manager::steer(Host& host, const Terms& terms) {
 void Manager::check() const {
   for (const Migration* migration : source_.migrations_of(guest_)) {
     const Record& record = migration->record();
-    world_.timeline.require(record.handed_over == kNever || has_claimed_, "source stays whole",
-                            "VM {} is handed over, and was never claimed", guest_.number());
+    bool is_ended = migration->vmm() == nullptr || !migration->vmm()->alive();
+    world_.timeline.require(record.handed_over == kNever || has_claimed_ || is_ended,
+                            "source stays whole", "VM {} is handed over, and was never claimed",
+                            guest_.number());
   }
   const Vmm* runner = guest_.runner();
   if (runner == nullptr || runner->role() == Role::kSource || terms_.starts_postcopy) return;

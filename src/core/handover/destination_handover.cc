@@ -117,9 +117,7 @@ Result<> DestinationHandover::cancel(Instant now) {
   }
   if (source_lost_)
     return fail(kRefused, "{} no longer has the VM, so it cannot stay there", peer());
-  if (stage() == kPaused && ledger_.record().is_managed()) {
-    return fail(kRefused, "only the VM's manager can cancel it now");
-  }
+  if (is_left_to_manager()) return fail(kRefused, "only the VM's manager can cancel it now");
   if (stage() == kPreparing) {
     // The source does not pause until it has heard that the memory here is ready.
     advance(kCancelled, now, "cancelled by an operator at the destination");
@@ -135,8 +133,13 @@ Result<> DestinationHandover::cancel(Instant now) {
               peer());
 }
 
-Result<> DestinationHandover::abandon(Instant silent_since, Instant now) {
+Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (is_left_to_manager() && holds_whole_vm(arrival)) {
+    return fail(kRefused,
+                "only the VM's manager can give this copy up, since it may be ending the other. "
+                "Have it end the VMM here, as `virsh destroy` does");
+  }
   if (silent_since == kNever && !source_lost_ && !vmm_failure_) {
     return fail(
         kRefused, "{} can be reached, so {}", peer(),

@@ -66,7 +66,7 @@ class DestinationHandover {
   // The operator. cancel() fails with kPending until the source has decided, and may be repeated
   // to learn what it did.
   Result<> cancel(Instant now);
-  Result<> abandon(Instant silent_since, Instant now);
+  Result<> abandon(const Arrival& arrival, Instant silent_since, Instant now);
   // Runs a VM that is all here, on the operator's word that the source is powered off.
   Result<> take_over(const Arrival& arrival, Instant silent_since, Instant now);
 
@@ -89,6 +89,10 @@ class DestinationHandover {
   bool is_cleaned_up() const { return clean_up_.is_done(); }
 
  private:
+  // The source may have offered the VM, whether or not that has been heard here.
+  bool is_left_to_manager() const {
+    return stage() == Stage::kPaused && ledger_.record().is_managed();
+  }
   Result<> check_source_may_be_off(Instant silent_since, Instant now) const;
   void retry_later(const Error& failure, Instant now);
   void take_ownership(const Arrival& arrival, Instant now, std::string_view reason = {});

@@ -129,6 +129,8 @@ void SourceHandover::handle_done(Task task) {
 
 void SourceHandover::handle_vmm_gone(Instant now) {
   if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
+  // That is how a manager decides for the destination if the VM is to stay paused there.
+  if (is_offered()) return advance(kHandedOver, now);
   // With its state and its memory in our hands, the VM can still live on at the destination.
   if (!state_bytes_ && peer_stage_ != kPaused) {
     advance(kLost, now, "the VMM at the source has exited");

@@ -14,9 +14,10 @@ namespace pageferry {
 // Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
 // takes the VM back only if the destination promises never to run it, and no timeout does so.
 //
-// A VM with a manager is first offered, and is handed over only when the manager claims it at the
-// destination. Until then the manager can keep it here without a word from the other host. If it
-// does both, whichever is heard here first wins.
+// A VM with a manager is first offered. It is handed over only at a step that the manager cannot
+// take back: it claims the VM in order to run it at the destination, or it ends the VMM here. Until
+// then the manager can keep it here without a word from the other host. If it does both, whichever
+// is heard here first wins.
 class SourceHandover {
  public:
   // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
@@ -85,7 +86,7 @@ class SourceHandover {
 
  private:
   bool agrees_to_keep() const {
-    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_;
+    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_ && !is_offered();
   }
   bool is_ready_in(Stage wanted) const { return stage() == wanted && !agrees_to_keep(); }
   bool is_possible(Stage peer_stage) const;

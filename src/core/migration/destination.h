@@ -84,7 +84,9 @@ class Destination {
 
   // The operator. DestinationHandover has the contracts.
   Result<> cancel(Instant now);
-  Result<> abandon(Instant now) { return handover_.abandon(lane_status_.down_since(), now); }
+  Result<> abandon(Instant now) {
+    return handover_.abandon(arrival(), lane_status_.down_since(), now);
+  }
   Result<> take_over(Instant now) {
     return handover_.take_over(arrival(), lane_status_.down_since(), now);
   }

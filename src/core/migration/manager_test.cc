@@ -93,6 +93,21 @@ TEST_F(Managed, AKeepThatComesTooLateLoses) {
   EXPECT_EQ(source_->stage(), kCompleted);
 }
 
+TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
+  run_to_offer();
+  restart_source();
+  source_->handle_vmm_gone(now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_EQ(destination_->stage(), kCompleted);
+}
+
+TEST_F(Managed, AnOfferedVmCannotBeAbandonedAtTheDestination) {
+  run_to_offer();
+  restart_destination();
+  EXPECT_FALSE(destination_->abandon(now_));
+  EXPECT_EQ(destination_->stage(), kPaused);
+}
+
 TEST_F(Managed, AnOperatorCannotGoBehindTheManagersBack) {
   EXPECT_FALSE(source_->switch_over(now_));
   run_to_offer();

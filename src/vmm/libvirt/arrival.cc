@@ -5,6 +5,8 @@ namespace {
 
 // If a claim has no answer by then, the source may want the disks back, and be unable to say so.
 constexpr Duration kLongestClaim = 1s;
+// How long a user's command to a paused domain waits for the handover. An agent restarts sooner.
+constexpr Duration kPatienceForHandover = 5s;
 
 }  // namespace
 
@@ -28,23 +30,40 @@ void Arrival::prepare_qemu(Domain& domain, const Preferences& preferences) {
 
 Answer Arrival::answer(const std::string& command) {
   if (command == "query-migrate") return success({{"status", status_}});
+  // libvirt hears "completed" just before the agent has done.
+  if (command == "migrate") return owns_vm_ ? Hold{} : await_handover();
   if (owns_vm_) return Pass{};
-  if (command == "cont" && !offered_) return failure("the domain has yet to arrive");
-  // libvirt does not run a domain that is to stay paused, but it ends by resetting QEMU's settings.
-  bool decides = command == "cont" || (offered_ && command == "migrate-set-capabilities");
-  return decides ? claim(command) : Pass{};
+  if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
+  // libvirt ends its job by resetting QEMU's settings. Ours go first, or they would undo that.
+  if (command == "migrate-set-capabilities" && offered_) {
+    libvirt_has_finished_ = true;
+    domain_.restore_settings();
+  }
+  return Pass{};
 }
 
 // A `cont` fails if the disks cannot be had, and libvirt then goes back to the source. So they are
 // taken while that can still be done.
-Answer Arrival::claim(const std::string& command) {
-  if (claims_) return Hold{};
-  Result<> taken = domain_.take_disks();
-  if (!taken && command == "cont") return failure(taken.error().message);
-  if (taken) took_disks_ = domain_.now();
-  claims_ = true;
-  steer();
-  return Hold{};
+Answer Arrival::claim() {
+  if (!claims_) {
+    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
+    took_disks_ = domain_.now();
+    claims_ = true;
+    steer();
+  }
+  return await_handover();
+}
+
+// Within its job, libvirt would answer a failure by killing a QEMU that may yet get the VM.
+Answer Arrival::await_handover() {
+  if (!libvirt_has_finished_) return Hold{};
+  held_since_ = std::min(held_since_, domain_.now());
+  if (domain_.now() < held_since_ + kPatienceForHandover) return Hold{};
+  held_since_ = kNever;
+  return failure(
+      "pageferry: all of the domain is here, but its source has not handed it over. See what "
+      "`pageferry status` waits for. If the source's agent was down when libvirt ended the domain "
+      "there, use `pageferry take-over`");
 }
 
 void Arrival::handle_resumed() {

@@ -8,6 +8,10 @@ namespace pageferry::libvirt {
 // from the source's QEMU, to which it yields. libvirt then sees "active", and "postcopy-active" or
 // "completed" once the VM is loaded and offered. Its `cont` claims the VM, and waits until the
 // source has handed it over. If the source keeps it instead, this QEMU exits.
+//
+// A domain that is to stay paused gets no `cont`, and nothing else that libvirt says here is final:
+// a libvirtd that restarts before its job has ended kills this QEMU. So libvirt finishes here while
+// the VM is still the source's, which hands it over when libvirt ends the QEMU there.
 class Arrival final : public Job {
  public:
   // Fails if there is a reason to use QEMU's own migration at once.
@@ -28,12 +32,15 @@ class Arrival final : public Job {
  private:
   Arrival(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
 
-  Answer claim(const std::string& command);
+  Answer claim();
+  Answer await_handover();
   void steer();
 
   bool offered_ = false;
   bool claims_ = false;
   bool owns_vm_ = false;
+  bool libvirt_has_finished_ = false;
+  Instant held_since_ = kNever;  // Of a command that came after that.
   Instant next_steer_;
   Instant took_disks_ = kNever;  // While it has them only in the hope of getting the VM.
 };

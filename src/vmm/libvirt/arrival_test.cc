@@ -35,19 +35,39 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
   command("cont");
   EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
   EXPECT_THAT(to_qemu, ElementsAre("query-block"));
+  wait(1h);
   // A libvirtd that restarted now would find the domain paused, and kill it as it starts to run.
   EXPECT_FALSE(dialogue.is_ready());
   hand_over();
   EXPECT_EQ(to_libvirt.back(), "cont ok");
 }
 
-TEST_F(Arriving, ADomainThatStaysPausedIsClaimedBeforeLibvirtEndsTheSource) {
+TEST_F(Arriving, ADomainThatStaysPausedIsNotClaimedUntilItIsResumed) {
   run_to_offer();
   set_capabilities({});
+  EXPECT_EQ(to_libvirt.back(), "migrate-set-capabilities ok");
+  wait(1h);
+  EXPECT_EQ(orders.flags, 0);
+  EXPECT_FALSE(has_disks);
+  command("cont");
   EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
   EXPECT_FALSE(dialogue.is_ready());
   hand_over();
-  EXPECT_EQ(to_libvirt.back(), "migrate-set-capabilities ok");
+  EXPECT_EQ(to_libvirt.back(), "cont ok");
+}
+
+TEST_F(Arriving, APausedDomainThatWasNotHandedOverNeitherRunsNorMovesOn) {
+  run_to_offer();
+  set_capabilities({});
+  to_qemu.clear();
+  for (std::string name : {"cont", "migrate"}) {
+    command(name);
+    wait(1s);
+    EXPECT_FALSE(dialogue.is_ready());
+    wait(1min);
+    EXPECT_EQ(to_libvirt.back(), name + " failed");
+  }
+  EXPECT_THAT(to_qemu, IsEmpty());
 }
 
 TEST_F(Arriving, PostcopyCompletesWhenTheAgentSaysSo) {

@@ -68,9 +68,9 @@ void Dialogue::set_capabilities(Command& command) {
 }
 
 Answer Dialogue::answer_migrate(const Json& command) {
-  // libvirt hears "completed" just before the agent has done.
   if (job() != nullptr && !job()->is_over()) {
-    return departure_ ? Answer(failure("There's a migration process in progress")) : Hold{};
+    return departure_ ? failure("There's a migration process in progress")
+                      : arrival_->answer("migrate");
   }
   if (job() != nullptr) domain_.await_settings();
   departure_.reset();

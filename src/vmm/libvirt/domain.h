@@ -52,6 +52,8 @@ class Domain {
   virtual Result<> await_vm(const std::string& address) = 0;
   // The agent has begun.
   virtual void prepare_to_load() = 0;
+  // Has the adapter put QEMU's migration settings back now, and not only after the handover.
+  virtual void restore_settings() = 0;
   virtual Result<> take_disks() = 0;
   virtual void release_disks() = 0;
   // Undoes await_vm(), and sends the source's connection to QEMU with this line.

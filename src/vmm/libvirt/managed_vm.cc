@@ -124,6 +124,10 @@ void ManagedVm::prepare_to_load() {
   std::ignore = with_machine(*adapter_, [](Machine& machine) { return machine.expect_vm(); });
 }
 
+void ManagedVm::restore_settings() {
+  std::ignore = with_machine(*adapter_, [](Machine& machine) { return machine.restore(); });
+}
+
 Result<> ManagedVm::take_disks() {
   return with_machine(*adapter_,
                       [](Machine& machine) { return machine.run_state().settle_paused(); });

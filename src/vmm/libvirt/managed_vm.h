@@ -35,6 +35,7 @@ class ManagedVm final : private qemu::Manager {
   Result<> await_vm();
   void stop_waiting();
   void prepare_to_load();
+  void restore_settings();
   Result<> take_disks();
   void release_disks();
   void adopt_vm();

@@ -119,6 +119,7 @@ class TestDomain : private Domain {
     return movable;
   }
   void prepare_to_load() override {}
+  void restore_settings() override {}
   Result<> take_disks() override {
     has_disks = disks.has_value();
     return disks;

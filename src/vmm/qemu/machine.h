@@ -45,7 +45,7 @@ class Machine {
   Result<> load(std::span<const char> state);
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
-  // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume().
+  // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume() or load().
   Result<> restore();
   Result<> quit();
 
