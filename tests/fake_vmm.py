@@ -93,9 +93,9 @@ class FakeVmm:
             threading.Thread(target=self._serve, args=[self.socket], daemon=True).start()
         return admitted
 
-    def steer(self, flags=0, request=0, destination=""):
+    def steer(self, flags=0, request=0, destination="", max_downtime_ms=60_000):
         body = struct.pack("=IQH", flags, request, len(destination)) + destination.encode()
-        self.socket.send(message(STEER, body + struct.pack("=QQ", 60_000, 0)))
+        self.socket.send(message(STEER, body + struct.pack("=QQ", max_downtime_ms, 0)))
 
     def read(self):
         return os.pread(self.memory.fileno(), self.size, 0)

@@ -59,6 +59,16 @@ def test_a_vmm_steers_only_its_own_migration(a, b):
     assert "cap" not in a.cli("status", "db").stdout
 
 
+def test_a_downtime_of_zero_is_not_taken_for_the_hosts_own(rig, b):
+    a = rig.host("a", {"migration.max_blackout": "1min"})
+    source, _ = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
+    source.steer(0, 1, b.name, max_downtime_ms=0)
+    wait_until(a.migrations, "the migration to begin")
+    status = a.wait("db", lambda migration: migration.passes > 20 or migration.phase == "handover")
+    assert status.phase == "precopy" and PAUSE not in source.commands
+    steer_until(OFFERED, source, request=1, to=b.name)
+
+
 def test_an_order_reaches_only_a_vmm_with_the_same_ticket(rig, a, b):
     source = attached(a, "db", 7)
     assert "no VMM waits" in steer_until(REFUSED, source, request=1, to=b.name)

@@ -28,6 +28,8 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
       sender_(ledger.record().id, table_, link, wakeups_, settings.kept_tags_limit()),
       passes_(table_, sender_, ledger.record().fixed_passes, settings.max_blackout),
       cap_(ledger.record().cap, ledger.record().started, settings.max_blackout) {
+  // Under a manager, only the downtime that it has allowed counts, and so far that is none.
+  if (ledger.record().is_managed()) cap_.set_max_blackout(terms_.max_downtime);
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
   Rate cap = ledger_.record().max_rate;
