@@ -38,7 +38,21 @@ def urgent_windows(host):
 
 @pytest.mark.heavy
 def test_urgent_lanes_are_warm_in_precopy_and_carry_little_else(rig, a, b):
-    link, vm = rig.packet_link(b, delay_us=2000), rig.vm(spec())
+    assert_lanes_get_warm(rig, a, b, delay_us=2000)
+
+
+def test_urgent_lanes_get_warm_however_slow_the_link_emulator_is(rig):
+    """BBR's window follows the rate that it measures, which under a sanitizer is the emulator's.
+    Reno's follows only what was acknowledged, and a long path leaves time for late answers."""
+    rig.config["link.congestion_control"] = ["reno"]
+    a, b = (rig.host(name, own_network=True) for name in "ab")
+    keep_windows = "echo 0 >/proc/sys/net/ipv4/tcp_slow_start_after_idle"
+    subprocess.run([*a.wrapper, "sh", "-c", keep_windows], check=True)
+    assert_lanes_get_warm(rig, a, b, delay_us=20_000)
+
+
+def assert_lanes_get_warm(rig, a, b, delay_us):
+    link, vm = rig.packet_link(b, delay_us=delay_us), rig.vm(spec())
     leaving, arriving = vm.boot(a), vm.expect(b)
     a.migrate(vm.name, link, precopy_passes=ENDLESS)
     a.wait(vm.name, lambda migration: migration.passes >= 2)
