@@ -9,8 +9,9 @@ import pytest
 from chaos.checker import PROMISES, check, fails_only_for_a_reason
 from chaos.episode import play
 from chaos.move import Move
-from chaos.plan import Fault, Round, Trip, draw_capped_episode, draw_episode
-from chaos.plan import draw_lively_episode, draw_scarce_episode
+from chaos.plan import draw_capped_episode, draw_episode, draw_lively_episode
+from chaos.plan import draw_plain_episode, draw_scarce_episode
+from chaos.schedule import Fault, Round, Trip
 from chaos.story import select, stories
 from rig.host import Host
 
@@ -53,8 +54,16 @@ def test_a_seed_always_draws_the_same_episode():
     assert draw_episode(7) == draw_episode(7) != draw_episode(8)
 
 
+def test_changes_only_add_to_what_a_seed_draws():
+    for seed in range(50):
+        plain, changing = draw_plain_episode(seed), draw_episode(seed)
+        assert changing.vms[: len(plain.vms)] == plain.vms
+        for before, after in zip(plain.rounds, changing.rounds, strict=True):
+            assert after.faults[: len(before.faults)] == before.faults
+
+
 def one_move(*faults):
-    episode = next(light_episodes(1))
+    episode = draw_plain_episode(next(light_episodes(1)).seed)
     episode.vms, episode.rounds = episode.vms[:1], [Round([Trip(1, {})], list(faults))]
     episode.impatient = False
     return episode
@@ -83,6 +92,19 @@ def test_an_agent_that_aborts_just_before_its_kill_is_caught(monkeypatch):
     monkeypatch.setattr(Host, "kill", abort)
     kill = Fault("kill", 0, "start", 0, {"sides": ["destination"], "disk": "intact"})
     assert "nothing_crashes" in dict(check(play(one_move(kill))))
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("way, limits", [("writers", 2), ("all_vcpus", 4)])
+def test_a_throttle_that_does_nothing_is_caught(monkeypatch, way, limits):
+    """The move is cancelled once the agent, which sees no gain, has set that many limits."""
+    loader = dict(vcpus=1, pattern="sequential", record="64KiB", write_fraction=1)
+    spec = dict(mib=8, memory="8MiB", page_size="4KiB", groups=[loader], throttle=way)
+    episode = one_move(Fault("cancel", 0, "throttled", 0.5, {"side": "source"}))
+    episode.vms, episode.gbit = [(spec, ["--ignore-throttle"])], 0.25
+    episode.rounds[0].trips[0].cap = dict(max_postcopy_s=0, no_throttle=False, deadline_s=3600)
+    monkeypatch.setattr(Move, "has_reached", lambda m, at: len(m.events("source", at)) >= limits)
+    assert list(dict(check(play(episode)))) == ["a_throttle_slows_the_guest"]
 
 
 @pytest.fixture(scope="module")
@@ -115,6 +137,20 @@ def overrule_a_cap(entries):
     status(entries, "a").update(postcopy_forecast_s=2)
 
 
+def stay_unthrottled(entries):
+    last(entries, "move").update(cap=dict(max_postcopy_s=1, no_throttle=False))
+    end = last(entries, "call", verb="status", host="a")
+    end["reply"].update(tracking="log", postcopy_forecast_s=2, reason="over the cap of 1 s")
+    for passes in range(10, 30):
+        reply = end["reply"] | {"passes": passes}
+        entries.append(end | {"at_ns": end["at_ns"] + passes * 10**9, "reply": reply})
+
+
+def manage(entries, **last_status):
+    last(entries, "move").update(orders=dict(max_downtime_ms=1000, allow_throttle=False))
+    status(entries, "a").update(last_status)
+
+
 LIES = {
     "scrapes_are_answered_and_counters_never_fall": lambda r: r.extend([scrape(2), scrape(1)]),
     "good_certificates_are_taken": lambda r: r.append(dict(kind="reload", host="a", verdict=None)),
@@ -136,7 +172,13 @@ LIES = {
     "cancel_is_refused_only_when_late": lambda r: last(r, "call", verb="cancel").update(at_ns=0),
     "leaves_nothing_behind": lambda r: last(r, "remains").update(watched=True),
     "slows_a_guest_only_for_a_cap": lambda r: last(r, "remains").update(throttled=True),
+    "a_throttle_slows_the_guest": lambda r: status(r, "a").update(throttled=True),
+    "stays_for_a_cap_only_after_throttling": stay_unthrottled,
+    "a_managed_move_ends_whatever_its_log_does": lambda r: manage(
+        r, outcome=None, phase="precopy", tracking="comparing"
+    ),
     "pauses_only_when_the_forecast_fits": overrule_a_cap,
+    "pauses_only_when_the_manager_allows": lambda r: manage(r, postcopy_forecast_s=2),
     "source_lets_go_last": lambda r: event(r, "source", "ended").update(at_ns=0),
     "callbacks_come_in_order": lambda r: r.remove(event(r, "destination", "loaded")),
     "hosts_tell_the_truth": lambda r: status(r, "b").update(outcome="lost", reason="gone"),
@@ -159,6 +201,24 @@ def test_a_forecast_is_held_to_the_pause_that_the_move_ran_with(sound_record, ma
     overrule_a_cap(entries)
     last(entries, "episode").update(max_blackout_s=max_blackout_s)
     assert (check(entries) == []) == fits
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    "log_never_works, reason, is_excused",
+    [
+        (True, "without a dirty log the pause would take 11 ms", True),
+        (True, "postcopy would take 11 ms, over the cap of 0 s", False),
+        (False, "without a dirty log the pause would take 11 ms", False),
+    ],
+)
+def test_a_move_that_fails_for_want_of_a_log_must_say_so(
+    sound_record, log_never_works, reason, is_excused
+):
+    entries = copy.deepcopy(sound_record)
+    manage(entries, outcome="failed", reason=reason)
+    last(entries, "move").update(log_never_works=log_never_works)
+    assert ("fails_only_for_a_reason" in dict(check(entries))) != is_excused
 
 
 @pytest.mark.heavy

@@ -5,10 +5,10 @@ import http.client
 import json
 import random
 import signal
-import subprocess
 import time
 
 from rig import ApiError, RigError
+from rig.certificates import Authority
 
 _METRICS_PORT = 7422
 _VERDICTS = ("certificates replaced", "keeping the old certificates")
@@ -49,12 +49,9 @@ class Bystanders:
         if not host.tls:
             return False
         time.sleep(self._rng.uniform(0, 0.4))
-        certificate, key = host.config["tls.certificate"], host.config["tls.key"]
         # An agent that starts must find both files, and cannot be asked to reload before it has.
         with self._victims[host].turn:
-            certificate.unlink(), key.unlink()
-            command = [host.programs / "pageferry", "certs", "host", host.name, "--dir", key.parent]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            issue_certificate(host, self._links[host])
             verdict = _reload(host)
         return self._record.add("reload", host=host.name, verdict=verdict)
 
@@ -89,6 +86,13 @@ class Bystanders:
         except (RigError, OSError):
             return False  # The VM has been paused.
         return self._record.add("balloon", vm=vm.name, do=do)
+
+
+def issue_certificate(host, link):
+    """Replaces the host's. A manager knows it by the address of the link that leads to it."""
+    certificate, key = host.config["tls.certificate"], host.config["tls.key"]
+    certificate.unlink(), key.unlink()
+    Authority(host.programs, key.parent).issue("host", host.name, also=[link.endpoint.address])
 
 
 def _reload(host):

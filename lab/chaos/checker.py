@@ -11,6 +11,13 @@ _PHASES = ("prepare", "precopy", "handover", "postcopy", "ended")
 _UNANSWERED = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNKNOWN")
 _TIMEOUTS = ("the handover took over", "gave up waiting")
 _CAP_UNMET = ("over the cap of", "passed in the first pass")
+# The stand-in's vCPUs run in slices of this length, and may be one ahead of a limit on dirtying.
+_SLICE_S = 0.01
+# Three touches of the largest record that any VM here writes.
+_TOUCHES_UNDER_WAY_BYTES = 3 * 256 * 1024
+# Precopy first gains what it can, and then watches the backlog before it slows all vCPUs. Passes
+# that end closer together than this count as one chance, so a slow machine only has fewer.
+_CHANCE_NS, _CHANCES_TO_THROTTLE = 250 * 10**6, 10
 
 
 def check(entries):
@@ -162,6 +169,13 @@ def _names_what_it_met(story, reason):
     )
 
 
+def _names_a_lost_log(story, reason):
+    """Without postcopy, the pause may be too short to compare all memory."""
+    was_late = "did not hand in" in reason and (story.impatient or story.met("stop"))
+    was_lost = story.log_never_works or story.log_was_failed or was_late
+    return bool(story.first_orders) and was_lost and "without a dirty log" in reason
+
+
 def fails_only_for_a_reason(story):
     for side in SIDES:
         for status in story.statuses(side)[-1:]:
@@ -171,10 +185,12 @@ def fails_only_for_a_reason(story):
             excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
             excused |= "has no record" in status["reason"] and _cancel_was_forgotten(story)
             excused |= _names_what_it_met(story, status["reason"])
+            excused |= _names_a_lost_log(story, status["reason"])
             excused |= bool(story.cap) and any(text in status["reason"] for text in _CAP_UNMET)
             if status["outcome"] == "failed" and not excused:
                 yield f"the {side} failed where it should have recovered: {status['reason']}"
             cancels = [call.get("error") for call in story.calls("cancel")]
+            cancels += [None] * len(story.ordered("want_vm"))
             if status["outcome"] == "cancelled" and not {None, *_UNANSWERED} & {*cancels}:
                 yield f"the {side} says cancelled, but no cancel was accepted"
 
@@ -208,20 +224,80 @@ def leaves_nothing_behind(story):
 
 
 def slows_a_guest_only_for_a_cap(story):
-    if story.throttles() and (not story.cap or story.cap["no_throttle"]):
+    if story.throttles() and not story.may_throttle:
         yield "the guest was throttled, which nobody had allowed"
     if any((story.remains(side) or {}).get("throttled") for side in story.keepers):
         yield "the guest is still throttled"
 
 
+def a_throttle_slows_the_guest(story):
+    """These are upper bounds, which a busy machine can only help a guest to keep."""
+    for limit in story.limits():
+        if "cpu_percent" in limit:
+            slices = limit["seconds"] * limit["cpu_percent"] / 100 / _SLICE_S + 3
+            # A slice that begins within a millisecond also ends within one.
+            is_kept = limit["busy_ms"] <= slices * (_SLICE_S * 1000 + 1)
+        else:
+            allowed = limit["dirty_bytes_per_s"] * (limit["seconds"] + _SLICE_S)
+            is_kept = limit["dirtied_bytes"] <= allowed + _TOUCHES_UNDER_WAY_BYTES
+        if not is_kept:
+            yield f"a vCPU did more than its limit allows: {limit}"
+    if any(status["throttled"] for status in story.statuses("source")) and not story.throttles():
+        yield "the source says that it slowed the guest, but the VMM was given no limit"
+
+
+def stays_for_a_cap_only_after_throttling(story):
+    statuses = story.statuses("source")
+    if not statuses or "over the cap of" not in statuses[-1]["reason"] or story.throttles():
+        return
+    # No throttle shortens the comparing of all memory.
+    if not (story.cap and story.may_throttle and story.can_throttle) or story.verify:
+        return
+    limit_s = max(story.cap["max_postcopy_s"], story.settings["max_blackout_s"])
+    chances, since_ns, passes = 0, story.last_harm_ns("source"), 0
+    for status in statuses:
+        if status["tracking"] == "comparing" or status["postcopy_forecast_s"] <= limit_s:
+            chances = 0
+        elif status["passes"] > passes and status["at_ns"] > since_ns + _CHANCE_NS:
+            chances, since_ns = chances + 1, status["at_ns"]
+        passes = status["passes"]
+    if chances >= _CHANCES_TO_THROTTLE:
+        yield f"{chances} passes in a row were over the cap, and the guest was never throttled"
+
+
+def a_managed_move_ends_whatever_its_log_does(story):
+    """Its manager allows ample downtime only once the log is in use, and never if it is lost."""
+    last = story.statuses("source")[-1:]
+    if not story.first_orders or not last or last[0]["outcome"]:
+        return
+    if last[0]["tracking"] == "comparing" and last[0]["phase"] == "precopy":
+        how = "fail for want of a log" if story.log_never_works else "start its log again"
+        yield f"it had made {last[0]['passes']} passes, and did not {how}"
+
+
+def _forecast_at_pause(story):
+    late = [s for s in story.statuses("source") if s["phase"] in ("handover", "postcopy", "ended")]
+    return max((status["postcopy_forecast_s"] for status in late), default=0)
+
+
 def pauses_only_when_the_forecast_fits(story):
     if not story.cap or not story.events("source", "paused") or story.calls("switch_over"):
         return
-    late = [s for s in story.statuses("source") if s["phase"] in ("handover", "postcopy", "ended")]
-    forecast = max((status["postcopy_forecast_s"] for status in late), default=0)
+    forecast = _forecast_at_pause(story)
     # What fits into the pause meets any cap.
     if forecast > max(story.cap["max_postcopy_s"], story.settings["max_blackout_s"]):
         yield f"it was paused with a forecast of {forecast} s, and a cap of {story.cap}"
+
+
+def pauses_only_when_the_manager_allows(story):
+    paused_ns = story.first("source", "paused")
+    if not story.first_orders or paused_ns == math.inf:
+        return
+    if story.ordered("start_postcopy", paused_ns):
+        return
+    allowed_s = max(story.ordered("max_downtime_ms", paused_ns)) / 1000
+    if (forecast := _forecast_at_pause(story)) > allowed_s:
+        yield f"it was paused with a forecast of {forecast} s, where {allowed_s} s were allowed"
 
 
 def source_lets_go_last(story):
@@ -265,11 +341,14 @@ def hosts_tell_the_truth(story):
         had_only_disk &= bool(story.agent_kills(side))
         if abandoned and had_only_disk and story.vmm_gone_ns(side) < math.inf:
             expected = {"unknown"}
-        if len(outcomes) > 1 or outcomes - expected:
-            yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         bad_disk = any(kill["disk"] != "intact" for kill in story.agent_kills(side))
         bad_disk |= bool(story.agent_kills(side)) and story.could_not_write(side)
         has_no_witness = story.vmm_gone_ns(side) < math.inf and bad_disk
+        # A managed move is not waited for: the host says at once that it cannot know.
+        if story.first_orders and has_no_witness:
+            outcomes -= {"unknown"}
+        if len(outcomes) > 1 or outcomes - expected:
+            yield f"the {side} said {sorted(outcomes)}, but the VM is at {story.keepers}"
         killed_unseen = story.vmm_killed_ns(side) < math.inf and story.agent_kills(side)
         took_part = side == "source" or story.events(side)
         last = story.calls("status", side)[-1:]
@@ -316,7 +395,11 @@ _OF_MIGRATIONS = (
     cancel_is_refused_only_when_late,
     leaves_nothing_behind,
     slows_a_guest_only_for_a_cap,
+    a_throttle_slows_the_guest,
+    stays_for_a_cap_only_after_throttling,
+    a_managed_move_ends_whatever_its_log_does,
     pauses_only_when_the_forecast_fits,
+    pauses_only_when_the_manager_allows,
     source_lets_go_last,
     callbacks_come_in_order,
     hosts_tell_the_truth,

@@ -1,15 +1,15 @@
 """Plays an episode with real processes. It judges nothing: it only keeps the record."""
 
 import contextlib
-import functools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Rig, RigError, shortage, wait_until
+from rig import ApiError, Rig, RigError, shortage, wait_until
+from rig.network import loopback_address
 
 from . import probes
-from .bystanders import Bystanders
+from .bystanders import Bystanders, issue_certificate
 from .move import Move
 from .record import Record
 from .victim import Victim
@@ -21,6 +21,7 @@ ABANDON_S = 3
 # The checker needs this, so agents are told it and the record has it, whatever their default is.
 MAX_BLACKOUT_MS = 40
 IMPATIENT = {"migration.pause_timeout": "300ms", "migration.peer_timeout": "400ms"}
+_IN_A_CHAIN = ("recovery", "next")
 
 
 def play(episode, keep_logs=None):
@@ -30,8 +31,8 @@ def play(episode, keep_logs=None):
     record.add("episode", **settings, max_blackout_s=MAX_BLACKOUT_MS / 1000)
     config = {"link.rate": f"{episode.gbit}Gbit", "migration.max_blackout": f"{MAX_BLACKOUT_MS}ms"}
     config |= IMPATIENT if episode.impatient else {}
-    if episode.seed % 2:
-        config["migration.long_first_pass"] = "0s"
+    if episode.long_first_pass_s is not None:
+        config["migration.long_first_pass"] = f"{episode.long_first_pass_s * 1000:.0f}ms"
     if episode.seed // 2 % 2:
         config["migration.tag_memory"] = "0B"
     with Rig(tls=episode.tls, config=config, keep_logs=keep_logs) as rig:
@@ -48,22 +49,23 @@ def play(episode, keep_logs=None):
 def _play_rounds(rig, episode, record):
     has_packets = episode.packets is not None
     hosts = [rig.host(name, start=False, own_network=has_packets) for name in "ab"]
+    links = {host: _lay_link(rig, host, episode) for host in hosts}
     for host in hosts:
+        if host.tls:
+            issue_certificate(host, links[host])
         if episode.has_bystanders:
             host.config["metrics.listen"] = host.endpoint.address
         if episode.has_shortages:
             shortage.confine(host)
         host.start()
-    packet_link = functools.partial(rig.packet_link, packets=episode.packets, seed=episode.seed)
-    join = packet_link if has_packets else rig.link
-    links = {host: join(host, gbit=episode.gbit) for host in hosts}
     victims = {host: Victim(host, record, episode.seed) for host in hosts}
     vms = [
         rig.vm(spec, seed=episode.seed + n, flags=flags)
         for n, (spec, flags) in enumerate(episode.vms)
     ]
     for vm in vms:
-        record.add("vm", vm=vm.name, page_size=vm.spec["page_size"], backing=vm.backing)
+        about = dict(page_size=vm.spec["page_size"], backing=vm.backing)
+        record.add("vm", vm=vm.name, **about, throttle=vm.spec.get("throttle", "writers"))
     homes = [(vm.boot(hosts[0]), *hosts) for vm in vms]
 
     for plan in episode.rounds:
@@ -81,6 +83,12 @@ def _play_rounds(rig, episode, record):
         homes = [(m.guests[k], m.hosts[k], m.hosts[other[k]]) for m, k in zip(moves, keepers)]
 
 
+def _lay_link(rig, to, episode):
+    if episode.packets is None:
+        return rig.link(to, gbit=episode.gbit, listen=loopback_address())
+    return rig.packet_link(to, episode.packets, gbit=episode.gbit, seed=episode.seed)
+
+
 def _await_release(record, hosts, guests):
     """Waits until the agents hold the memory of the running VMs, and no other."""
 
@@ -96,22 +104,37 @@ def _await_release(record, hosts, guests):
     record.add("agents", leaked=leaked, attached=attached(), running=len(guests))
 
 
+def _cap_host(host, gbit):
+    def is_accepted():
+        with contextlib.suppress(ApiError):
+            return host.set_max_rate(gbit)
+
+    wait_until(is_accepted, f"{host.name} to accept a cap", HANG_S, every=0.02)
+
+
 class _Round:
     def __init__(self, record, moves, links, victims):
         self._record, self._moves, self._links, self._victims = record, moves, links, victims
         self._started, self._over = threading.Event(), threading.Event()
+        self._unmanaged = [move for move in moves if not move.manager]
 
     def play(self, faults, errands):
         chains = []
         for fault in faults:
-            chains += [[]] * (fault.at != "recovery" or not chains)
+            chains += [[]] * (fault.at not in _IN_A_CHAIN or not chains)
             chains[-1].append(fault)
 
-        with ThreadPoolExecutor(64) as threads:
+        with ThreadPoolExecutor(128) as threads:
             try:
+                # A fault would have a manager refused, and the other moves wait for its next try.
+                managed = [move for move in self._moves if move.manager]
+                self._start(threads, managed)
+                repeats = [threads.submit(self._repeat, move.manager.repeat) for move in managed]
                 injections = [threads.submit(self._inject_chain, chain) for chain in chains]
-                self._start(threads)
-                repeats = [threads.submit(self._repeat, errand) for errand in errands]
+                self._start(threads, self._unmanaged)
+                self._began = time.monotonic()
+                self._started.set()
+                repeats += [threads.submit(self._repeat, errand) for errand in errands]
                 for injection in injections:
                     injection.result()
                 self._settle()
@@ -125,13 +148,11 @@ class _Round:
         while errand() and not self._over.wait(0.05):
             pass
 
-    def _start(self, threads):
-        for move in self._moves:
+    def _start(self, threads, moves):
+        for move in moves:
             move.start(self._links[move.hosts["destination"]])
             for side in move.hosts:
                 threads.submit(self._watch, move, side)
-        self._began = time.monotonic()
-        self._started.set()
 
     def _watch(self, move, side):
         move.poll(side)
@@ -162,17 +183,19 @@ class _Round:
             if not self._await_moment(move, fault.at):
                 return
             time.sleep(fault.after_s)
+            if fault.details.get("needs_log") and not self._await_moment(move, "log_in_use"):
+                return
             self._record.add("fault", do=fault.do, vm=move.vm.name, at=fault.at, **fault.details)
             self._inject(move, fault.do, **fault.details)
 
     def _await_moment(self, move, at):
         """Returns False if the migration ends without it."""
         # Only a fault that leaves every source's agent alone may come before the orders are in.
-        one_way = len({move.hosts["source"] for move in self._moves}) == 1
+        one_way = len({move.hosts["source"] for move in self._unmanaged}) == 1
         if at == "before" and one_way:
             return True
         self._started.wait()
-        while at not in ("before", "start", "recovery") and not move.has_reached(at):
+        while at not in ("before", "start", *_IN_A_CHAIN) and not move.has_reached(at):
             if move.is_over_for_the_vm or self._over.wait(0.0005):
                 return False
             if time.monotonic() > self._began + HANG_S:
@@ -188,6 +211,15 @@ class _Round:
             move.kill_vmm(side)
         elif do == "miss":
             move.miss(**details)
+        elif do == "fail_log":
+            with move.failing_log(details["how"], details["place"]):
+                time.sleep(for_s)
+        elif do == "orders":
+            move.change_orders(**{k: v for k, v in details.items() if k != "needs_log"})
+        elif do == "move_cap":
+            move.cap_rate(details["gbit"])
+        elif do == "host_cap":
+            _cap_host(move.hosts["source"], details["gbit"])
         elif do == "destroy":
             self._victims[move.hosts[side]].kill(0.5, "empty", lambda: move.kill_vmm(side))
         elif do == "short":
@@ -205,5 +237,6 @@ class _Round:
                 harm = (lambda v: v.kill(for_s, disk)) if do == "kill" else lambda v: v.stop(for_s)
                 list(threads.map(harm, victims))
         else:
-            self._links[move.hosts["destination"]].fault(do, **details)
+            verb = "throttle" if do == "link_rate" else do
+            self._links[move.hosts["destination"]].fault(verb, **details)
             time.sleep(for_s)

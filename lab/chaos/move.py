@@ -10,10 +10,16 @@ from rig import ApiError, RigError, shortage, wait_until
 from rig.units import SMALL_PAGE
 
 from . import probes
-from .plan import LOG_POINTS
+from .manager import Manager
+from .schedule import LOG_POINTS
 from .story import names_a_shortage
 
 _GUEST_EVENTS = ("paused", "saved", "loaded", "resumed", "ended")
+# By the kind of entry that the record has for them.
+_OTHER_EVENTS = {
+    "throttle": ("throttled", "limit_ended", "throttle_lifted"),
+    "log": ("log_started", "log_stopped"),
+}
 # How long a VMM that may never have been told of its migration gets to report an ending.
 _ENDING_S = 3
 _TRUNCATED_REPLY = b"PFV"
@@ -29,38 +35,60 @@ class Move:
         self._killed = set()
         self._turns = {side: threading.Lock() for side in self.hosts}
         self._born_ns = time.monotonic_ns()
-        self._told_to_fail = False
+        self._told_to_fail = self._log_is_failing = False
         for side, tripwires in trip.tripwires.items():
             for point, action in tripwires.items():
                 self.guests[side].ask("on", point=point, action=action)
                 # A log that fails is no reason for a move to fail.
                 self._told_to_fail |= action == "fail" and point not in LOG_POINTS
+        self.manager = trip.orders and Manager(self.guests, trip.orders)
         # Each host's latest answer.
         self._answers = {}
         self._ran_short_at = math.inf
 
     def start(self, link):
         self.guests["source"].ask("start")
-        lend_pages = self.vm.spec.get("lend_pages", False)
-        order = self.vm.name, link, self._trip.passes, lend_pages, self._trip.verify, self._trip.cap
+        self.id = self._ask_manager(link) if self.manager else self._ask_agent(link)
+        about = {side: host.name for side, host in self.hosts.items()}
+        about |= dict(cap=self._trip.cap, verify=self._trip.verify, orders=self._trip.orders)
+        about["log_never_works"] = "fail" in map(self._log_action, LOG_POINTS)
+        self._record.add(
+            "move", id=self.id, vm=self.vm.name, told_to_fail=self._told_to_fail, **about
+        )
+
+    def _ask_agent(self, link):
+        trip, lend_pages = self._trip, self.vm.spec.get("lend_pages", False)
+        order = link, trip.passes, lend_pages, trip.verify, trip.cap, trip.max_rate_gbit
 
         def ask():
-            call = self._record.call(self.hosts["source"], "migrate", *order)
+            call = self._record.call(self.hosts["source"], "migrate", self.vm.name, *order)
             return not names_a_shortage(call.get("message", "")) and call
 
         call = wait_until(ask, "the source to have room for a migration", every=0.02)
         if "error" in call:
             raise RigError(f"{self.vm.name} could not start to move: {call['message']}")
-        self.id = call["reply"]["id"]
-        hosts = {side: host.name for side, host in self.hosts.items()}
-        self._record.add(
-            "move",
-            id=self.id,
-            vm=self.vm.name,
-            told_to_fail=self._told_to_fail,
-            cap=self._trip.cap,
-            **hosts,
-        )
+        return call["reply"]["id"]
+
+    def _ask_manager(self, link):
+        self.manager.orders["max_bytes_per_second"] = _bytes_per_second(self._trip.max_rate_gbit)
+        self.manager.begin(link.endpoint.address)
+        return self.hosts["source"].status(self.vm.name).id
+
+    def change_orders(self, **orders):
+        self._record.add("orders", id=self.id, **orders)
+        self.manager.change(**orders)
+
+    def cap_rate(self, gbit):
+        """The cap outlives an agent, so this asks until one has accepted it or the move is over."""
+        if self.manager:
+            return self.change_orders(max_bytes_per_second=_bytes_per_second(gbit))
+
+        def is_done():
+            with contextlib.suppress(ApiError):
+                return self.hosts["source"].set_max_rate(gbit, self.id)
+            return self.is_over_for_the_vm or not self._lives("source")
+
+        wait_until(is_done, f"the source to accept a cap for {self.vm.name}", every=0.02)
 
     def order(self, side, verb):
         self._record.call(self.hosts[side], verb, self.id)
@@ -81,6 +109,30 @@ class Move:
         offset = int(place * self.vm.memory) // SMALL_PAGE * SMALL_PAGE
         with contextlib.suppress(RigError, OSError):
             self.guests["source"].ask("miss", offset=offset, admit=admit)
+
+    @contextlib.contextmanager
+    def failing_log(self, how, place):
+        """The log loses writes and says so, and does not start again for the length of the `with`.
+
+        It may "miss" one write, or "drop" all that it holds whenever it is collected.
+        """
+        self._log_is_failing = True
+        self._set_tripwire("start_log", "fail")
+        if how == "miss":
+            self.miss(place, "at_once")
+        else:
+            self._set_tripwire("collected", "fail")
+        yield
+        for point in ("collected", "start_log"):
+            self._set_tripwire(point, self._log_action(point))
+        self._log_is_failing = False
+
+    def _log_action(self, point):
+        return self._trip.tripwires.get("source", {}).get(point, "none")
+
+    def _set_tripwire(self, point, action):
+        with contextlib.suppress(RigError, OSError):  # The VMM may have exited.
+            self.guests["source"].ask("on", point=point, action=action)
 
     @contextlib.contextmanager
     def harming_vmm(self, side, do, spare=None):
@@ -114,6 +166,9 @@ class Move:
         return [e for e in self.guests[side].events(name) if e["at_ns"] > self._born_ns]
 
     def has_reached(self, moment):
+        if moment == "log_in_use":
+            starts, stops = (self.events("source", name) for name in _OTHER_EVENTS["log"])
+            return len(starts) > len(stops) and not self._log_is_failing
         at_source = moment in ("log_started", "throttled", "paused", "saved")
         return bool(self.events("source" if at_source else "destination", moment))
 
@@ -182,6 +237,10 @@ class Move:
         return keeper
 
 
+def _bytes_per_second(gbit):
+    return round(gbit * 1e9 / 8)
+
+
 def _bytes_held(guest):
     return sum(probes.memory_files(guest.process.pid).values())
 
@@ -192,9 +251,9 @@ def record_ending(record, migration, side, guest, since_ns, never_began=False):
     events = [e for name in _GUEST_EVENTS for e in guest.events(name) if e["at_ns"] > since_ns]
     for event in events:
         record.add("guest", **about, **event)
-    for event in guest.events("throttled") + guest.events("throttle_lifted"):
-        if event["at_ns"] > since_ns:
-            record.add("throttle", **about, **event)
+    for kind, names in _OTHER_EVENTS.items():
+        for event in (e for name in names for e in guest.events(name) if e["at_ns"] > since_ns):
+            record.add(kind, **about, **event)
     if not guest.process.alive:
         return False
     report = guest.report()

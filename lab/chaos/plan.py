@@ -2,76 +2,26 @@
 
 import functools
 import random
-from dataclasses import dataclass, field
+
+from .changes import add_changes
+from .schedule import HANDOVER, LOG_POINTS, Episode, Fault, Round, Trip, pass_s_of
 
 CHANNELS = ("urgent", "bulk", "all")
 SIDES = ("source", "destination")
 DISKS = ("intact", "intact", "old", "empty", "damaged", "full")
 SHORTAGES = ("descriptors", "descriptors", "threads", "memory", "address_space", "disk")
-HANDOVER = ("paused", "saved", "loaded")
 CALLBACK_POINTS = {
     "source": ("pause", "paused", "saved", "resume", "resumed"),
     "destination": ("load", "loaded", "resume", "resumed"),
 }
-LOG_POINTS = ("start_log", "collect", "collected")
-
-
-@dataclass
-class Fault:
-    """It comes `after_s` after a moment of the migration of VM number `vm`.
-
-    `at` is "before", "start", an event of the guests, or "recovery": the end of the fault before.
-    """
-
-    do: str
-    vm: int
-    at: str
-    after_s: float
-    details: dict = field(default_factory=dict)
-
-
-@dataclass
-class Trip:
-    """How one VM moves in one round. `tripwires` has, for each side, the action at each point."""
-
-    passes: int | None
-    tripwires: dict
-    verify: bool = False
-    cap: dict | None = None  # On postcopy.
-
-
-@dataclass
-class Round:
-    """All VMs move at once from the host that has them to the other."""
-
-    trips: list
-    faults: list
-
-
-@dataclass
-class Episode:
-    seed: int
-    tls: bool
-    gbit: float
-    # Its timeouts are so short that they race with everything else.
-    impatient: bool
-    vms: list  # Of (spec, the guest's flags).
-    rounds: list
-    has_bystanders: bool = False
-    has_shortages: bool = False
-    # The keys of a scenario's `packets`, if the links are of that kind.
-    packets: dict | None = None
-
-    @property
-    def migrations(self):
-        return len(self.vms) * len(self.rounds)
-
-    @property
-    def is_heavy(self):
-        return any(spec["page_size"] == "1GiB" for spec, _ in self.vms)
 
 
 def draw_episode(seed):
+    return add_changes(draw_plain_episode(seed))
+
+
+def draw_plain_episode(seed):
+    """That seed's faults, which every kind of episode has, with nothing else changing."""
     rng = random.Random(seed)
     if rng.random() < 0.06:
         gbit, vms = 8, [_draw_vm(rng, 1024, "1GiB")]
@@ -86,16 +36,18 @@ def draw_episode(seed):
     starts = random.Random(f"log start {seed}")
     for spec, _ in vms:
         spec["log_starts_empty"] = starts.random() < 0.5
-    pass_s = _pass_s(vms, gbit)
+    pass_s = pass_s_of(vms, gbit)
     count = rng.choice((2, 3, 4))
     rounds = [_draw_round(rng, len(vms), pass_s, n == count - 1) for n in range(count)]
     _draw_dirty_logs(random.Random(f"dirty log {seed}"), vms, rounds, pass_s)
-    return Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
+    episode = Episode(seed, rng.random() < 0.6, gbit, rng.random() < 0.15, vms, rounds)
+    episode.long_first_pass_s = 0 if seed % 2 else None
+    return episode
 
 
 def draw_lively_episode(seed):
     """That seed's episode with bystanders, and VMs that have a log, a balloon and more state."""
-    episode, rng = draw_episode(seed), random.Random(f"lively {seed}")
+    episode, rng = draw_plain_episode(seed), random.Random(f"lively {seed}")
     for spec, flags in episode.vms:
         log = {"name": "log", "vcpus": 1, "pattern": "sequential", "record": "256KiB"}
         # It is rewritten about twice as fast as the link carries it.
@@ -106,13 +58,13 @@ def draw_lively_episode(seed):
     for trip in (trip for plan in episode.rounds for trip in plan.trips):
         trip.passes = None if rng.random() < 0.6 else trip.passes
     episode.has_bystanders = True
-    return episode
+    return add_changes(episode)
 
 
 def draw_scarce_episode(seed):
     """That seed's episode with more faults: shortages, and trouble between VMMs and agents."""
-    episode, rng = draw_episode(seed), random.Random(f"scarce {seed}")
-    pass_s = _pass_s(episode.vms, episode.gbit)
+    episode, rng = draw_plain_episode(seed), random.Random(f"scarce {seed}")
+    pass_s = episode.pass_s
     for plan in episode.rounds:
         # With the source's VMM dead, one more kill of its agent would destroy the host.
         may_restart = not any(fault.do in ("kill_vmm", "destroy") for fault in plan.faults)
@@ -122,25 +74,25 @@ def draw_scarce_episode(seed):
     for spec, _ in episode.vms:
         spec["dirty_log"] = rng.random() < 0.5
     episode.has_shortages = True
-    return episode
+    return add_changes(episode)
 
 
 def draw_packet_episode(seed):
     """That seed's episode on links of packets, which may be lossy, shallow or shared."""
-    episode, rng = draw_episode(seed), random.Random(f"packets {seed}")
+    episode, rng = draw_plain_episode(seed), random.Random(f"packets {seed}")
     episode.packets = {
         "buffer": rng.choice(("128KiB", "1MiB", "4MiB")),
         "loss": rng.choice((0, 0.0001, 0.001, 0.01)),
         "tenant_flows": rng.choice((0, 0, 1, 4)),
         "priority": rng.random() < 0.5,
     }
-    return episode
+    return add_changes(episode)
 
 
 def draw_capped_episode(seed):
     """That seed's episode with VMs that outrun the link, and a cap on most moves' postcopy."""
-    episode, rng = draw_episode(seed), random.Random(f"capped {seed}")
-    pass_s = _pass_s(episode.vms, episode.gbit)
+    episode, rng = draw_plain_episode(seed), random.Random(f"capped {seed}")
+    pass_s = episode.pass_s
     for spec, _ in episode.vms:
         loader = {"name": "loader", "vcpus": 2, "pattern": "sequential", "record": "64KiB"}
         spec["groups"].append(loader | {"write_fraction": 1, "ops_per_s": episode.gbit * 1500})
@@ -156,11 +108,7 @@ def draw_capped_episode(seed):
             if rng.random() < 0.2:
                 do, details = "cancel", {"side": rng.choice(SIDES)}
             plan.faults.append(Fault(do, vm, "throttled", rng.uniform(0, pass_s), details))
-    return episode
-
-
-def _pass_s(vms, gbit):
-    return sum(spec["mib"] for spec, _ in vms) * 2**20 * 8 / (gbit * 1e9)
+    return add_changes(episode)
 
 
 def _draw_vm(rng, mib, page_size):

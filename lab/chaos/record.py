@@ -6,7 +6,7 @@ import time
 from rig import ApiError
 
 _FIELDS = "id vm role phase outcome reason waiting_for progress placed_twice".split()
-_FIELDS += ["tracking", "missed_blocks", "postcopy_forecast_s"]
+_FIELDS += ["tracking", "missed_blocks", "postcopy_forecast_s", "passes"]
 
 
 class Record:
@@ -27,7 +27,8 @@ class Record:
             reply = getattr(host, verb)(target, *arguments)
         except ApiError as error:
             return self.add("call", **asked, error=error.code, message=error.message)
-        return self.add("call", **asked, reply={name: getattr(reply, name) for name in _FIELDS})
+        fields = {name: getattr(reply, name) for name in _FIELDS}
+        return self.add("call", **asked, reply=fields | {"throttled": reply.throttle.active})
 
     def in_order(self):
         return sorted(self.entries, key=lambda entry: entry["at_ns"])

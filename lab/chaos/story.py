@@ -1,5 +1,6 @@
 """Sorts a record's entries by migration, for the checker and the tally."""
 
+import itertools
 import math
 
 SIDES = ("source", "destination")
@@ -25,6 +26,8 @@ class Story:
         self.hosts = {side: move[side] for side in SIDES}
         self.settings, self.impatient = entries[0], entries[0]["impatient"]
         self.cap = move.get("cap")
+        self.verify, self.first_orders = move.get("verify"), move.get("orders")
+        self.log_never_works = move.get("log_never_works")
         self.started_ns = move["at_ns"]
         self._entries = entries
         self._own = [e for e in entries if self.id in (e.get("id"), e.get("target"))]
@@ -52,6 +55,35 @@ class Story:
         """Each limit that the source's VMM was given, and each lifting, in order."""
         return sorted(select(self._own, "throttle"), key=lambda entry: entry["at_ns"])
 
+    def limits(self):
+        """Each limit that has ended, with what the guest got done under it."""
+        pairs = itertools.pairwise(self.throttles())
+        return [limit | end for limit, end in pairs if end["event"] == "limit_ended"]
+
+    @property
+    def may_throttle(self):
+        if self.first_orders:
+            return self.first_orders["allow_throttle"]
+        return bool(self.cap) and not self.cap["no_throttle"]
+
+    @property
+    def can_throttle(self):
+        return select(self._entries, "vm", vm=self.vm)[0]["throttle"] != "none"
+
+    def ordered(self, key, before_ns=math.inf):
+        """Each value that the VM's manager has given that order by then."""
+        changes = [e for e in select(self._own, "orders") if e["at_ns"] < before_ns]
+        return [orders[key] for orders in (self.first_orders or {}, *changes) if key in orders]
+
+    def log_events(self):
+        return select(self._own, "log", side="source")
+
+    @property
+    def log_was_failed(self):
+        """Whether a fault made the log fail for a while."""
+        faults = select(self._entries, "fault", do="fail_log", vm=self.vm)
+        return any(self._round_began_ns() < fault["at_ns"] < self.last_ns for fault in faults)
+
     def endings(self, side):
         return [event["ending"] for event in self.events(side, "ended")]
 
@@ -77,11 +109,18 @@ class Story:
         kills = select(self._entries, "harm", do="kill", host=self.hosts[side])
         return [kill for kill in kills if kill["at_ns"] < self.last_ns]
 
+    def _round_began_ns(self):
+        rounds = (e["at_ns"] for e in select(self._entries, "agents"))
+        return max((at_ns for at_ns in rounds if at_ns < self.started_ns), default=0)
+
     def _harms(self):
         """Those that came to either host in this migration's round."""
-        rounds = (e["at_ns"] for e in select(self._entries, "agents"))
-        since_ns = max((at_ns for at_ns in rounds if at_ns < self.started_ns), default=0)
+        since_ns = self._round_began_ns()
         return [e for e in select(self._entries, "harm") if since_ns < e["at_ns"] < self.last_ns]
+
+    def last_harm_ns(self, side):
+        harms = select(self._harms(), "harm", host=self.hosts[side])
+        return max((harm["at_ns"] for harm in harms), default=0)
 
     def met(self, *kinds):
         return any(harm["do"] in kinds for harm in self._harms())

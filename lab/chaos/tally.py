@@ -25,6 +25,9 @@ class Tally:
             self.kinds["TLS" if entries[0]["tls"] else "no TLS"] += 1
             self.kinds["{source} to {destination}".format(**story.hosts)] += 1
             self.kinds.update(["throttled"] * bool(story.throttles()))
+            self.kinds.update(["managed"] * bool(story.first_orders))
+            starts = select(story.log_events(), "log", event="log_started")
+            self.kinds.update(["with a log started again"] * (len(starts) > 1))
             for way in {status["tracking"] for status in story.statuses("source")} - {None}:
                 self.kinds[f"tracked by {way}"] += 1
         for entry in entries:

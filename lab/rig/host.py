@@ -150,10 +150,12 @@ class Host:
 
     # The agent's API. `vm` may also be a migration's id.
 
-    def migrate(self, vm, to, precopy_passes=None, lend_pages=False, verify=False, cap=None):
+    def migrate(
+        self, vm, to, precopy_passes=None, lend_pages=False, verify=False, cap=None, max_rate_gbit=0
+    ):
         """Starts moving a VM to a Host, a Link or an Endpoint. `cap` is a PostcopyCap's fields."""
         request = _request(vm, to.endpoint, precopy_passes, lend_pages, verify, cap)
-        return self.api.call("Migrate", **request)
+        return self.api.call("Migrate", **request, max_rate_gbit=max_rate_gbit)
 
     def dry_run(self, vm, to, precopy_passes=None, lend_pages=False, sample_s=0.2):
         migration = _request(vm, to.endpoint, precopy_passes, lend_pages)

@@ -12,21 +12,27 @@ _URGENT_DSCP = 46
 class Link:
     """A link that leads to one host. Migrate to the link, and the VM crosses it."""
 
-    def __init__(self, program, log, to, gbit=25, delay_us=200, cores=None, wrapper=()):
-        """Given `cores`, the link is precise, and spins on all but the first of them."""
+    def __init__(
+        self, program, log, to, gbit=25, delay_us=200, cores=None, wrapper=(), listen=None
+    ):
+        """Given `cores`, the link is precise, and spins on all but the first of them.
+
+        Given an address to `listen` on, it has the same ports there as `to`, as a manager expects.
+        """
         command = [program, "--gbit", gbit, "--delay-us", delay_us]
         if cores:
             command = ["taskset", "-c", ",".join(map(str, cores)), *command]
             command += ["--precise", "--threads", len(cores) - 1]
-        self._asking = threading.Lock()
+        self._asking, self._listen = threading.Lock(), listen
         self._start([*wrapper, *command], log, to)
 
     def _start(self, command, log, to):
-        target = to.endpoint
+        target, address = to.endpoint, self._listen or "127.0.0.1"
         for channel, port in (("urgent", target.urgent_port), ("bulk", target.bulk_port)):
-            command += ["--route", f"{channel}:127.0.0.1:0:{target.address}:{port}"]
+            own_port = port if self._listen else 0
+            command += ["--route", f"{channel}:{address}:{own_port}:{target.address}:{port}"]
         self.process = JsonProcess(command, log)
-        self.endpoint = Endpoint(target.name, "127.0.0.1", *self._reply()["ports"])
+        self.endpoint = Endpoint(target.name, address, *self._reply()["ports"])
 
     def fault(self, do, **details):
         """As in fault("stall", channel="bulk", for_ms=50). Returns the time when it began."""
