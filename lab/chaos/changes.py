@@ -15,8 +15,8 @@ _CAPS = (0.1, 0.2, 0.4, 2, None)
 _LINK_RATES = (0.1, 0.25, 0.5, 2, 8)
 # Nothing fits into the first, and comparing all of a large VM does not fit into the next two.
 _DOWNTIMES_MS = (0, 0, 0, 2, 5, 30, 300)
-# A manager's last word, which lets a quiet guest move however busy the machine is.
-_AMPLE_DOWNTIME_MS = 1000
+# A manager's last word, which lets the VM move however busy the machine is.
+_AMPLE_DOWNTIME_MS = 60_000
 
 
 def add_changes(episode):
@@ -49,6 +49,8 @@ def _add_quiet_vm(rng, episode, pass_s):
         spec = {"mib": 16, "page_size": rng.choice(("4KiB", "2MiB"))}
     else:
         spec = {"mib": LARGE_MIB, "page_size": "2MiB", "zero_fraction": 1 - data_mib / LARGE_MIB}
+        # However long it writes, it has no more to send than the other VMs together.
+        group["range"] = [0, data_mib / LARGE_MIB]
         # Its first pass is long at under half of the link's rate, and short otherwise.
         episode.long_first_pass_s = 2 * pass_s * LARGE_MIB / (2 * data_mib)
     spec |= {"memory": f"{spec['mib']}MiB", "groups": [group], "dirty_log": True}

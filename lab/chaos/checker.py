@@ -311,7 +311,8 @@ def callbacks_come_in_order(story):
         "source": ("paused saved moved", "paused saved discarded", "stayed")
         + ("paused saved resumed stayed", "paused resumed stayed"),
         "destination": ("loaded resumed arrived", "loaded resumed discarded", "loaded discarded")
-        + ("discarded", ""),
+        # pageferry.h lets a discard overlap a load, which may then end before the VMM has exited.
+        + ("discarded", "discarded loaded", ""),
     }
     for side in SIDES:
         steps = " ".join(event.get("ending", event["event"]) for event in story.events(side))
