@@ -14,11 +14,6 @@ extern "C" const char* __tsan_default_suppressions() {
       // with nothing that can be seen. So it does with the bytes of a call within one process.
       "race:grpc::internal::CallbackWithSuccessTag::StaticRun\n"
       "race:grpc::SerializationTraits<*>::Deserialize\n"
-      // Nor is gRPC seen to close a caller's socket, so the next descriptor with that number is
-      // taken for the same one. Once the accepting thread has ended its stack is lost, and a VMM's
-      // pidfd, which is not seen to be opened, is known only by where it is closed.
-      "race:pageferry::ApiServer::start_accepting\n"
-      "race:pageferry::VmmSession::~VmmSession\n"
       // Mapping the same bytes anew under a running guest is taken for a write to all of them.
       "race:pageferry::vmm::LentRegion::map_over\n";
 }

@@ -14,6 +14,10 @@
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "pageferry/v1/agent.grpc.pb.h"
 
+#ifdef __SANITIZE_THREAD__
+extern "C" void __sanitizer_syscall_pre_impl_close(long fd);  // GCC has no header for it.
+#endif
+
 namespace pageferry {
 namespace {
 
@@ -204,6 +208,15 @@ std::unique_ptr<grpc::Server> serve(grpc::Service& service, grpc::Service& healt
   return builder.BuildAndStart();
 }
 
+// ThreadSanitizer does not see gRPC close a descriptor, and would take the next one with that
+// number for the same. So it is told now that this one is closed.
+int release_to_grpc(Fd socket) {
+#ifdef __SANITIZE_THREAD__
+  __sanitizer_syscall_pre_impl_close(socket.get());
+#endif
+  return socket.release();
+}
+
 }  // namespace
 
 ApiServer::ApiServer(UnixListener listener, Control& control)
@@ -212,17 +225,13 @@ ApiServer::ApiServer(UnixListener listener, Control& control)
       health_(std::make_unique<Health>()),
       server_(serve(*service_, *health_)) {
   PF_CHECK(server_ != nullptr);
-  start_accepting();
+  acceptor_.spawn([this] { accept_callers(); });
 }
 
 ApiServer::~ApiServer() {
   stopping_.ring();
   acceptor_.wait();
   server_->Shutdown(std::chrono::system_clock::now() + 100ms);
-}
-
-void ApiServer::start_accepting() {
-  acceptor_.spawn([this] { accept_callers(); });
 }
 
 // gRPC could listen by itself, but would not check who is calling.
@@ -237,7 +246,7 @@ void ApiServer::accept_callers() {
       log::warn("API caller turned away", {{"error", caller.error().message}});
       if (caller.error().kind != Error::Kind::kRefused) rings_within(stopping_, kAcceptRetry);
     } else if (*caller) {
-      grpc::AddInsecureChannelFromFd(server_.get(), caller->release());
+      grpc::AddInsecureChannelFromFd(server_.get(), release_to_grpc(*std::move(caller)));
     }
   }
 }

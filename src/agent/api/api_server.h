@@ -27,8 +27,6 @@ class ApiServer {
   ~ApiServer();
 
  private:
-  // Apart from the constructor, so that cmake/tsan_suppressions.cc can name this thread alone.
-  void start_accepting();
   void accept_callers();
 
   UnixListener listener_;
