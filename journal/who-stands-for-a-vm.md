@@ -17,8 +17,11 @@ and a command line unseen, and be known again after the agent restarts.
 | That, and the process's time of birth against the file's | It compares two clocks, and a write moves the file's |
 | **The lock on the pid file** | libvirt takes a POSIX lock on it before it executes QEMU, and leaves it to QEMU. `F_GETLK` names the holder in our own pid namespace, and the lock ends with the process. Seen with libvirt 9.0 |
 
-Anyone can lock a stale file for reading, so only a lock for writing counts. A domain that goes by its UUID is the weak spot: the agent can read that only
-in a command line, which its QEMU can rewrite. So a UUID that two domains claim counts for neither.
+Anyone can lock a stale file for reading, so only a lock for writing counts.
+
+A domain with an odd name goes by its UUID, which the agent can read only in a command line that QEMU can rewrite. The first cure refused a UUID that two
+domains claimed. That was wrong: a liar is the only claimant on any host that lacks the real domain, as when that has just died there. Now such a domain's ticket is a hash
+of libvirt's name for it, which the agent can check. A liar can take the UUID, but not the ticket that the other end demands.
 
 ## Without libvirt
 | option | what came of it |
@@ -39,4 +42,5 @@ keep it. It would also end QEMU's core dumps, and close its own pagemap to it. T
 before the `exec`. Under libvirt this is sVirt's job, with or without pageferry.
 
 ## The ticket
-It stays as it is on the wire, so neighbouring versions work together. It now only says that a VM has a manager, and catches two VMs that were given one name.
+It stays as it is on the wire, so neighbouring versions work together. It says that a VM has a manager, catches two VMs that were given one name, and stands in for
+an odd name. An odd-named domain whose QEMU began before this change has the old ticket, and is refused until it is started again.

@@ -22,8 +22,8 @@ class Tenant:
         self._listener.settimeout(PATIENCE_S)
         self.command = [sys.executable, __file__, address]
 
-    def start(self, wrapper=(), arguments=(), pid_file=None):
-        command = [*wrapper, *self.command, *arguments]
+    def start(self, wrapper=(), pid_file=None):
+        command = [*wrapper, *self.command]
         self.process = self._rig.adopt(Process(command, self._rig.directory / "tenant.log"))
         return self.meet(pid_file)
 

@@ -109,11 +109,18 @@ def run_dir(rig):
     return folder
 
 
-def qemu_of(rig, run_dir, domain, name=None, uuid=UUID, ticket=7):
+def ticket_of(text):
+    ticket = 14695981039346656037
+    for letter in text.encode():
+        ticket = (ticket ^ letter) * 1099511628211 % 2**64
+    return ticket | 1
+
+
+def qemu_of(rig, run_dir, domain, name=None, ticket=7):
     """The process that libvirt has started for `domain`. It calls its VM `name`."""
     (run_dir / f"{domain}.xml").touch()
     qemu = running(rig, ALICE, name or domain, ticket=ticket)
-    return qemu.start(arguments=["-m", "1", "-uuid", uuid], pid_file=run_dir / f"{domain}.pid")
+    return qemu.start(pid_file=run_dir / f"{domain}.pid")
 
 
 def test_a_domains_qemu_stands_for_that_domain_alone_and_leaves_its_moves_to_libvirt(rig, run_dir):
@@ -144,14 +151,14 @@ def test_a_vmm_loses_its_name_to_a_domain(rig, run_dir):
     assert BEGIN not in squatter.commands
 
 
-def test_a_domain_goes_by_its_uuid_only_while_no_other_claims_that(rig, run_dir):
-    host = rig.host("a")
-    rightful = qemu_of(rig, run_dir, "my desktop", name=UUID)
-    liar = qemu_of(rig, run_dir, "their desktop", name=UUID)
-    assert not liar.attach(host)
-    (run_dir / "their desktop.xml").unlink()
-    assert not liar.attach(host)
-    assert not qemu_of(rig, run_dir, "a third", name="db", uuid="db").attach(host)
+def test_a_domain_that_goes_by_its_uuid_is_held_to_its_own_ticket(rig, run_dir):
+    host, mine = rig.host("a"), ticket_of("my desktop")
+    # First on a host that lacks the domain, and then beside it.
+    assert not qemu_of(rig, run_dir, "their desktop", UUID, mine).attach(host)
+    assert not qemu_of(rig, run_dir, "a third", "db", ticket_of("a third")).attach(host)
+    assert not qemu_of(rig, run_dir, "plain", UUID, ticket_of("plain")).attach(host)
+    rightful = qemu_of(rig, run_dir, "my desktop", UUID, mine)
+    assert not qemu_of(rig, run_dir, "a fourth", UUID, mine).attach(host)
     assert rightful.attach(host)
 
 
@@ -187,10 +194,8 @@ def await_qemu(host, domain):
 
 def impostor(domain, host, user, incoming, managed=True):
     """It knows all that anyone can read in QEMU's command line."""
-    ticket = 14695981039346656037
-    for letter in domain.cloud.members[0].virsh("domuuid", domain.name).encode():
-        ticket = (ticket ^ letter) * 1099511628211 % 2**64
-    options = dict(name=domain.name, incoming=incoming, ticket=(ticket | 1) * managed)
+    ticket = ticket_of(domain.cloud.members[0].virsh("domuuid", domain.name))
+    options = dict(name=domain.name, incoming=incoming, ticket=ticket * managed)
     return Tenant(domain.cloud.rig, user, 256 * MiB, **options).start(host.among_processes)
 
 
@@ -229,3 +234,14 @@ def test_no_other_vmm_can_send_its_memory_as_a_domains(domain, managed):
     move = Move(domain, alpha, beta)
     move.succeed()
     move.by_pageferry()
+
+
+@pytest.mark.heavy
+def test_a_domain_with_an_odd_name_moves_under_its_uuid(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = LoadedDomain(cloud, "my db", memory="small")
+    alpha.virsh("create", domain.xml())
+    alpha.virsh("migrate-setmaxdowntime", domain.name, 60_000)
+    Move(domain, alpha, beta).succeed()
+    assert beta.agent.wait(beta.virsh("domuuid", domain.name)).outcome == "completed"

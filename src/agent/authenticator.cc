@@ -14,9 +14,14 @@ using enum Error::Kind;
 
 // This reads the process's cgroup, which only root can change. A unit of a user's own manager
 // counts as "user@UID.service".
-bool is_in_unit_of(pid_t process, const std::string& vm) {
+Result<bool> is_in_unit_of(pid_t process, const std::string& vm) {
   char* found = nullptr;
-  if (::sd_pid_get_unit(process, &found) < 0) return false;
+  if (int status = ::sd_pid_get_unit(process, &found); status < 0) {
+    errno = -status;
+    bool is_shortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+    if (is_shortage) return fail_errno("asking for the unit of process {}", process);
+    return false;  // It has no unit, or the host has no systemd.
+  }
   std::unique_ptr<char, decltype(&std::free)> unit(found, std::free);
   return unit.get() == fmt::format("pageferry-vm@{}.service", vm) ||
          unit.get() == fmt::format("pageferry-incoming@{}.service", vm);
@@ -42,8 +47,8 @@ Result<> check_is_qemu(const VmmSession& vmm, pid_t qemu) {
 
 }  // namespace
 
-Result<> Authenticator::check(const VmmSession& vmm) {
-  std::optional<pid_t> qemu = PF_TRY(domains_.qemu_of(vmm.name()));
+Result<> Authenticator::check(const VmmSession& vmm) const {
+  std::optional<pid_t> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.ticket()));
   if (qemu) return check_is_qemu(vmm, *qemu);
   if (is_owner(vmm.user(), vmm.name())) return {};
   return check_process(vmm);
@@ -59,7 +64,7 @@ bool Authenticator::is_owner(uid_t user, const std::string& vm) const {
 
 Result<> Authenticator::check_process(const VmmSession& vmm) const {
   // One that is outside our namespace has the id 0, which systemd takes to mean this process.
-  if (vmm.pid() != 0 && (is_in_unit_of(vmm.pid(), vmm.name()) ||
+  if (vmm.pid() != 0 && (PF_TRY(is_in_unit_of(vmm.pid(), vmm.name())) ||
                          PF_TRY(launcher_.has_started(vmm.pid(), vmm.name())))) {
     return check_id_is_its_own(vmm);
   }

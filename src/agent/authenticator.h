@@ -17,7 +17,7 @@ class Authenticator {
       : config_(config), launcher_(launcher), domains_(config.libvirt.run_dir) {}
 
   // An error of kind kRefused says that it may not. Any other says that we cannot tell.
-  Result<> check(const VmmSession& vmm);
+  Result<> check(const VmmSession& vmm) const;
 
  private:
   bool is_owner(uid_t user, const std::string& vm) const;
@@ -25,7 +25,7 @@ class Authenticator {
 
   const Config& config_;
   const Launcher& launcher_;
-  Domains domains_;
+  const Domains domains_;
 };
 
 }  // namespace pageferry

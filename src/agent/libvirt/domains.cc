@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/domain_ticket.h"
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "daemon/printable.h"
@@ -75,50 +76,40 @@ bool is_uuid(std::string_view name) {
 
 }  // namespace
 
-Result<std::vector<v1::Vm>> Domains::list() {
-  std::vector<v1::Vm> domains;
-  for (const auto& [name, vm] : PF_TRY(scan())) domains.push_back(vm);
-  return domains;
-}
-
-// The number in the file will not do: it outlasts its process, and QEMU can write another.
-Result<std::optional<pid_t>> Domains::qemu_of(const std::string& vm) {
-  std::error_code error;
-  if (fs::exists(run_dir_ / (vm + ".xml"), error)) return writer_of(run_dir_ / (vm + ".pid"));
-  if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
-  return is_uuid(vm) ? qemu_of_uuid(vm) : std::nullopt;
-}
-
-// Only root can read a domain's UUID in libvirt's files, and a QEMU can rewrite its command line.
-// So a UUID counts only if no other domain may have it.
-Result<std::optional<pid_t>> Domains::qemu_of_uuid(const std::string& uuid) {
-  std::vector<std::string> claimants;
-  size_t unread = 0;
-  for (const auto& [name, vm] : PF_TRY(scan())) {
-    if (vm.name() == uuid) claimants.push_back(name);
-    if (!validate_vm_name(vm.name())) ++unread;
-  }
-  if (claimants.empty()) return std::nullopt;
-  if (claimants.size() + unread > 1) {
-    return fail("another domain may have the UUID {} too; give each domain a plain name", uuid);
-  }
-  return writer_of(run_dir_ / (claimants[0] + ".pid"));
-}
-
-Result<Domains::Known> Domains::scan() {
-  const Known before = known_.load();
-  Known found;
+Result<std::vector<std::string>> Domains::names() const {
+  std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator file(run_dir_, error), end; file != end; file.increment(error)) {
-    if (file->path().extension() != ".xml") continue;
-    std::string name = file->path().stem();
-    found[name] = describe(name, before);
+    if (file->path().extension() == ".xml") names.push_back(file->path().stem());
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return fail("looking for libvirt's domains in {}: {}", run_dir_.native(), error.message());
   }
-  known_.store(found);
-  return found;
+  return names;
+}
+
+Result<std::vector<v1::Vm>> Domains::list() {
+  const Known before = known_.load();
+  Known found;
+  for (const std::string& name : PF_TRY(names())) found[name] = describe(name, before);
+  std::vector<v1::Vm> domains;
+  for (const auto& [name, vm] : found) domains.push_back(vm);
+  known_.store(std::move(found));
+  return domains;
+}
+
+// The number in the pid file outlasts its process, and QEMU can rewrite both that and its command
+// line. So neither is asked.
+Result<std::optional<pid_t>> Domains::qemu_of(const std::string& vm, Ticket ticket) const {
+  std::error_code error;
+  if (fs::exists(run_dir_ / (vm + ".xml"), error)) return writer_of(run_dir_ / (vm + ".pid"));
+  if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
+  if (!is_uuid(vm)) return std::nullopt;
+  for (const std::string& name : PF_TRY(names())) {
+    if (validate_vm_name(name) || domain_ticket(name) != ticket.value) continue;
+    return writer_of(run_dir_ / (name + ".pid"));
+  }
+  return std::nullopt;
 }
 
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/synchronized.h"
 #include "pageferry/v1/agent.pb.h"
@@ -25,9 +26,10 @@ class Domains {
   // regions. A host without the folder has no domains.
   Result<std::vector<v1::Vm>> list();
 
-  // The QEMU that libvirt has started for the VM of that name, which holds the lock on its pid
-  // file, or 0 if none does. It returns nothing if libvirt has no such domain.
-  Result<std::optional<pid_t>> qemu_of(const std::string& vm);
+  // The QEMU that libvirt has started for that VM, which holds the lock on its pid file, or 0 if
+  // none does. It returns nothing if libvirt has no such domain. One that goes by its UUID is found
+  // by its ticket.
+  Result<std::optional<pid_t>> qemu_of(const std::string& vm, Ticket ticket) const;
 
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
   Result<> check_all_among(std::span<const v1::Vm> vms);
@@ -35,8 +37,7 @@ class Domains {
  private:
   using Known = std::map<std::string, v1::Vm>;
 
-  Result<Known> scan();
-  Result<std::optional<pid_t>> qemu_of_uuid(const std::string& uuid);
+  Result<std::vector<std::string>> names() const;  // As libvirt has them.
   v1::Vm describe(const std::string& name, const Known& known) const;
 
   const std::filesystem::path run_dir_;

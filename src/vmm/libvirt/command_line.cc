@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/domain_ticket.h"
 #include "base/vm_spec.h"
 
 namespace pageferry::libvirt {
@@ -10,17 +11,15 @@ namespace {
 constexpr std::string_view kMonitor = "socket,id=charmonitor,fd=";
 constexpr std::string_view kGuest = "guest=";
 
-// A comma in the name is doubled.
+// A comma in the name is doubled, and a single one ends it.
 std::string name_in(std::string_view option) {
-  if (!option.starts_with(kGuest) || option.find(",,") != option.npos) return "";
-  return std::string(option.substr(kGuest.size(), option.find(',') - kGuest.size()));
-}
-
-// FNV-1a. It keeps two domains of one name from being mixed up, and is no secret.
-uint64_t ticket_of(std::string_view uuid) {
-  uint64_t hash = 14695981039346656037U;
-  for (unsigned char letter : uuid) hash = (hash ^ letter) * 1099511628211U;
-  return hash | 1;
+  if (!option.starts_with(kGuest)) return "";
+  std::string name;
+  for (size_t at = kGuest.size(); at < option.size(); ++at) {
+    if (option[at] == ',' && !option.substr(++at).starts_with(',')) break;
+    name += option[at];
+  }
+  return name;
 }
 
 }  // namespace
@@ -40,9 +39,10 @@ std::optional<DomainCommand> read_command(std::span<const std::string> words) {
       command.monitor_word = i;
     }
   }
-  if (!validate_vm_name(command.name)) command.name = uuid;
   if (command.listener < 0 || !validate_vm_name(uuid)) return {};
-  command.ticket = ticket_of(uuid);
+  bool has_plain_name = validate_vm_name(command.name).has_value();
+  command.ticket = domain_ticket(has_plain_name ? uuid : command.name);
+  if (!has_plain_name) command.name = uuid;
   return command;
 }
 

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/domain_ticket.h"
+
 namespace pageferry::libvirt {
 namespace {
 
@@ -28,6 +30,11 @@ TEST(CommandLine, ANameThatWeDoNotAllowGivesWayToTheUuid) {
 TEST(CommandLine, TheTicketFollowsTheUuidAndNotTheName) {
   EXPECT_EQ(read("db1").value().ticket, read("db2").value().ticket);
   EXPECT_NE(read("db1").value().ticket, read("db1", "1" + std::string(kUuid + 1)).value().ticket);
+}
+
+TEST(CommandLine, ADomainThatGoesByItsUuidHasTheTicketOfItsName) {
+  EXPECT_EQ(read("my db").value().ticket, domain_ticket("my db"));
+  EXPECT_EQ(read("a,,b,,").value().ticket, domain_ticket("a,b,"));
 }
 
 TEST(CommandLine, AProbeIsNoDomain) {
