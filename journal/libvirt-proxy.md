@@ -26,6 +26,20 @@ that had arrived by other means.
 
 Tunnelled and parallel migrations, and any capability that we do not know, go native at once.
 
+## Falling back is not the network's to decide
+At first any failure to agree led to QEMU's own migration. An independent audit reset port 7420, and read a guest's secret off the wire.
+
+| option | why not |
+| --- | --- |
+| Fall back on a refusal under TLS, and not on silence | A flood or another tenant can cause a refusal, and a host without pageferry is silent |
+| List the causes that may not fall back | The next one would be missed. So the list is of those that may: the flags, and what QEMU was started with. A guest can eject a DIMM, so later changes are not on it |
+| The permission as a key of the agent's configuration | A domain's QEMU needs it just when the agent is down, and would have to parse that file |
+| The permission in QEMU's environment | It could be neither given nor withdrawn for a running domain |
+| A file whose existence is looked at for each move | Chosen |
+
+`--tls` counts only if `query-migrate-parameters` shows credentials just before the stream begins. The destination takes any stream, since by then the memory is on the wire.
+After a move that was not allowed, the source leaves libvirt's connection open: by libvirt's source, the error of a destination that has exited replaces the source's.
+
 ## Thread or process
 A process is outside QEMU's seccomp filter, and if it dies libvirt takes the domain for crashed. A thread has one trap of
 its own: QEMU may exit before its last `SHUTDOWN` event has been passed on, so an exit handler waits for that.

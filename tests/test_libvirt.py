@@ -4,9 +4,11 @@ import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from libvirt import NATIVE, Cloud, LoadedDomain, Move, VirshError, chaos, demo
+from libvirt.wiretap import Wiretap
 from qemu import Client
 from rig import wait_until
 from rig.units import MiB
@@ -27,6 +29,12 @@ def cloud(rig):
 @pytest.fixture
 def hosts(cloud):
     return cloud.hosts("alpha", "beta")
+
+
+@pytest.fixture
+def wiretap(cloud, hosts):
+    with Wiretap(cloud, hosts[0]) as tap:
+        yield tap
 
 
 def booted(cloud, **options):
@@ -188,7 +196,11 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     private.await_boot(alpha)
     assert "shared" in went_natively(private, alpha, beta)
     beta.virsh("destroy", "private")
+    assert went_natively(domain, alpha, beta, "--parallel")
+    moved(domain, beta, alpha).by_pageferry()
 
+    for host in hosts:
+        host.allow_cleartext_fallback()
     beta.agent.kill()
     assert "agent" in went_natively(domain, alpha, beta)
     move = moved(domain, beta, alpha)
@@ -207,6 +219,57 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     alpha.kill_qemu("db1")
     move.fail()
     moved(domain, beta, alpha).by_pageferry()
+    domain.audit()
+
+
+def test_nobody_but_the_operator_can_make_memory_travel_in_the_clear(cloud, hosts, wiretap):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    with Client(cloud) as client:
+        client.await_writes()
+
+    def stays(reason, *flags):
+        alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+        move = Move(domain, alpha, beta, *flags)
+        move.process.wait()
+        assert not wiretap.take_secrets()
+        said = move.fail()
+        assert reason in said and "allow-cleartext-fallback" in said
+        assert alpha.state("db1").startswith("running")
+
+    stays("would not take it", "--xml", domain.changed_xml({domain.fields["emulator"]: NATIVE}))
+    beta.agent.kill()
+    stays("Connection refused", "--p2p")
+    beta.agent.start()
+    alpha.block_port(alpha.agent.endpoint.urgent_port)
+    stays("no agent on beta answered")
+    stays("no agent on beta answered", "--p2p", "--postcopy")
+
+    for host in hosts:
+        host.set_up_migration_tls()
+    assert moved(domain, alpha, beta, "--tls").why_native()
+    moved(domain, beta, alpha, "--tls").by_pageferry()
+    alpha.agent.kill()
+    stays("pageferry-agent running?")
+
+    alpha.allow_cleartext_fallback()
+    assert moved(domain, alpha, beta).why_native()
+    assert "a value in the guest's Redis" in wiretap.take_secrets()
+    domain.audit()
+
+
+def test_a_fallback_that_qemu_cannot_make_with_postcopy_says_so(cloud, hosts):
+    if Path("/proc/sys/vm/unprivileged_userfaultfd").read_text().strip() != "0":
+        pytest.skip("QEMU's own postcopy works on this machine")
+    alpha, beta = hosts
+    domain = booted(cloud)
+    alpha.allow_cleartext_fallback()
+    for host in (beta, alpha):
+        host.agent.kill()
+        for flags in ((), ("--p2p",)):
+            said = Move(domain, alpha, beta, "--postcopy", *flags).fail()
+            assert "vm.unprivileged_userfaultfd" in said
+        host.agent.start()
     domain.audit()
 
 

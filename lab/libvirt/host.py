@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import re
+import shutil
 import signal
 import subprocess
 import uuid
@@ -36,6 +37,7 @@ user = "{user}"
 security_driver = "none"
 cgroup_controllers = []
 remember_owner = 0
+migrate_tls_x509_cert_dir = "/etc/libvirt/pki"
 cgroup_device_acl = ["/dev/null", "/dev/full", "/dev/zero", "/dev/random", "/dev/urandom",
     "/dev/ptmx", "/dev/kvm", "/dev/userfaultfd"]
 """
@@ -89,7 +91,7 @@ class LibvirtHost:
         self._write_files(addresses)
 
     def _write_files(self, addresses):
-        for folder in ("dev", "etc/libvirt", "etc/pageferry"):
+        for folder in ("dev", "etc/libvirt/pki", "etc/pageferry"):
             (self.folder / folder).mkdir(parents=True)
         keepalive = f"keepalive_interval = {self._cloud.keepalive_s}"
         files = {
@@ -141,6 +143,18 @@ class LibvirtHost:
         self.start_libvirtd()
         self.agent.launch = functools.partial(_Inside, self._init)
         self.agent.start()
+
+    def allow_cleartext_fallback(self):
+        (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()
+
+    def set_up_migration_tls(self):
+        """Gives QEMU the agent's certificate, for `virsh migrate --tls`."""
+        ca, certificate, key = (self.agent.config[f"tls.{k}"] for k in ("ca", "certificate", "key"))
+        files = {"ca-cert": ca}
+        for side in ("server", "client"):
+            files |= {f"{side}-cert": certificate, f"{side}-key": key}
+        for name, file in files.items():
+            shutil.copyfile(file, self.folder / f"etc/libvirt/pki/{name}.pem")
 
     # libvirtd and its QEMUs.
 
@@ -269,6 +283,10 @@ class LibvirtHost:
 
     def reset_connections(self):
         subprocess.run([*self.wrapper, "ss", "-tK", "src", self.address], capture_output=True)
+
+    def block_port(self, port):
+        """This host can no longer connect to that port of any other."""
+        network.ip(f"rule add ipproto tcp dport {port} prohibit", wrapper=self.wrapper)
 
     def limit(self, mbit):
         """Caps what this host sends."""

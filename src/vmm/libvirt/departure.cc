@@ -16,17 +16,19 @@ constexpr Duration kPatienceToCancel = 2s;
 Result<std::unique_ptr<Departure>> Departure::begin(Domain& domain, const Preferences& preferences,
                                                     const Json& command, std::string destination) {
   PF_TRY(preferences.check());
+  PF_TRY(domain.check_definition());
   std::unique_ptr<Departure> job(new Departure(domain, preferences));
   job->arguments_ = member(command, "arguments");
   job->destination_ = std::move(destination);
-  job->request_ = PF_TRY(domain.prepare_to_leave(preferences.has("postcopy-ram")));
-  if (Result<> sent = job->steer(); !sent) {
-    job->end();
-    return std::unexpected(sent.error());
-  }
   // Unless this comes before the reply to `migrate`, libvirt finds that "the job is not active".
   job->show("setup");
+  if (Result<> asked = job->ask_agent(); !asked) job->fall_back(asked.error().message);
   return job;
+}
+
+Result<> Departure::ask_agent() {
+  request_ = PF_TRY(domain_.prepare_to_leave(preferences_.has("postcopy-ram")));
+  return steer();
 }
 
 Answer Departure::answer(const std::string& command) {
@@ -94,6 +96,7 @@ void Departure::handle_qemu_status(const std::string& status) {
 }
 
 Result<> Departure::steer() {
+  if (obstacle_) return {};  // An agent that has come back must not begin now.
   next_steer_ = domain_.now() + kSteerInterval;
   auto flag = [](bool is_set, unsigned bit) { return is_set ? bit : 0; };
   // As in QEMU, no limit holds while the VM is stopped, unless that is for postcopy, which has one
@@ -115,11 +118,11 @@ Result<> Departure::steer() {
 }
 
 void Departure::handle_progress(const Progress& progress) {
-  if (is_over() || progress.request != request_) return;
+  if (is_over() || obstacle_ || progress.request != request_) return;
   heard_ = domain_.now();
   if (progress.phase == PAGEFERRY_PHASE_REFUSED) {
     // After an agreement, this is a new agent that has found no trace of the migration.
-    return is_agreed() || wants_vm_ ? stay(progress.reason) : yield(progress.reason);
+    return is_agreed() || wants_vm_ ? stay(progress.reason) : fall_back(progress.reason);
   }
   if (!is_agreed()) {
     agreed_ = heard_;
@@ -155,7 +158,7 @@ void Departure::follow_phase() {
 }
 
 Instant Departure::handle_time() {
-  if (is_over()) return kNever;
+  if (is_over() || obstacle_) return kNever;
   Duration patience = wants_vm_     ? kPatienceToCancel
                       : is_agreed() ? kPatienceInPrecopy
                                     : kPatienceToAgree;
@@ -173,7 +176,25 @@ void Departure::do_without_agent() {
   std::ignore = steer();
   wants_vm_ = was_cancelled;
   constexpr std::string_view kWhy = "this host's agent does not answer";
-  return is_agreed() || was_cancelled ? stay(kWhy) : yield(kWhy);
+  return is_agreed() || was_cancelled ? stay(kWhy) : fall_back(kWhy);
+}
+
+// QEMU is asked, since it may have refused libvirt's parameters, or another monitor changed them.
+void Departure::fall_back(std::string_view why) {
+  domain_.forbid_pause();
+  obstacle_ = why;
+  if (domain_.may_fall_back_in_the_clear()) return yield(why);
+  domain_.send_to_qemu(own_command("query-migrate-parameters"));
+}
+
+void Departure::handle_reply(const Json& value) {
+  if (is_over() || !obstacle_ || value.empty()) return;
+  if (wants_vm_) return stay(*obstacle_);
+  if (!text_in(value, "tls-creds").empty()) return yield(*obstacle_);
+  stay(fmt::format(
+      "{}. QEMU's own migration would send the domain's memory in the clear, so it was not tried. "
+      "Mend that cause, migrate with --tls, or allow it by creating {} on the source",
+      *obstacle_, kPermissionFile));
 }
 
 // Nothing has been written to libvirt's connection, so the destination takes this for a first try.
@@ -186,11 +207,12 @@ void Departure::yield(std::string_view why) {
 
 // libvirt's `migrate` has been answered already, so it hears of this as a migration that failed.
 void Departure::handle_refusal(const std::string& why) {
-  if (has_yielded()) stay(why);
+  if (has_yielded() || (obstacle_ && !is_over())) stay(why);
 }
 
+// If the agents never agreed, QEMU keeps libvirt's connection until it is given the next. Were that
+// closed, the other QEMU would exit, and libvirt would report this instead of our reason.
 void Departure::stay(std::string_view why) {
-  if (!is_agreed()) domain_.send_to_qemu(own_command("closefd", {{"fdname", "migrate"}}));
   domain_.log(fmt::format("the domain stays here: {}", why));
   error_ = fmt::format("pageferry: {}", why);
   end();

@@ -6,7 +6,7 @@ namespace pageferry::libvirt {
 
 // The source's side. libvirt sees these statuses:
 //
-//   setup            the agents are agreeing. If they do not, QEMU's own migration takes over
+//   setup            the agents are agreeing. If they do not, see fall_back()
 //   active           precopy
 //   pre-switchover   the VM has stopped. This, `migrate-continue` and "device" are QEMU's own
 //   completed        the VM is offered with all its memory, or postcopy has ended
@@ -16,8 +16,8 @@ namespace pageferry::libvirt {
 // until it has done the first, and then "cancelled" or "failed" may follow even "completed".
 class Departure final : public Job {
  public:
-  // Fails if there is a reason to use QEMU's own migration at once. `command` is libvirt's
-  // `migrate`.
+  // Fails only if the domain's definition or the move's flags call for QEMU's own migration.
+  // `command` is libvirt's `migrate`.
   static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
                                                   const Json& command, std::string destination);
 
@@ -26,8 +26,11 @@ class Departure final : public Job {
   void handle_progress(const Progress& progress) override;
   Instant handle_time() override;
 
-  // QEMU has refused one of our own commands.
+  // QEMU has answered one of our own commands with this, or has refused it.
+  void handle_reply(const Json& value);
   void handle_refusal(const std::string& why);
+  // Why pageferry cannot carry the move, once that is known.
+  const std::optional<std::string>& obstacle() const { return obstacle_; }
 
  private:
   Departure(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
@@ -38,7 +41,11 @@ class Departure final : public Job {
   void cancel_save();
   Result<> steer();
   void follow_phase();
+  Result<> ask_agent();
   void do_without_agent();
+  // Has QEMU's own migration take over, if that uses TLS or the operator has allowed it without.
+  // Otherwise the move fails: whoever can reset a port must not get to read the VM's memory.
+  void fall_back(std::string_view why);
   void yield(std::string_view why);
   void stay(std::string_view why);
   Json report() const;
@@ -55,6 +62,8 @@ class Departure final : public Job {
   bool starts_postcopy_ = false;
   bool wants_vm_ = false;
   bool deserted_ = false;  // libvirt takes the migration for failed, and so will not end QEMU.
+
+  std::optional<std::string> obstacle_;
 
   std::optional<Progress> progress_;
   std::string save_status_;  // Of the migration that carries the device state.

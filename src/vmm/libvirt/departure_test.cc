@@ -131,7 +131,7 @@ TEST_F(Leaving, ASaveIsLeftToQemuInSilence) {
   EXPECT_THAT(logged, IsEmpty());
 }
 
-TEST_F(Leaving, WhatStandsInTheWayLeadsToQemusOwnMigrationWithTheReason) {
+TEST_F(Leaving, TheDefinitionOrTheFlagsLeadToQemusOwnMigrationWithTheReason) {
   auto expect_fallback = [&](const char* reason, Lines capabilities = {}) {
     migrate(std::move(capabilities));
     EXPECT_THAT(to_qemu, ElementsAre("migrate"));
@@ -139,14 +139,68 @@ TEST_F(Leaving, WhatStandsInTheWayLeadsToQemusOwnMigrationWithTheReason) {
     EXPECT_THAT(logged, HasSubstr(reason));
     EXPECT_FALSE(is_prepared);
   };
-  agent = fail("no agent");
-  expect_fallback("no agent");
-  movable = fail("vfio");
+  definition = fail("vfio");
   expect_fallback("vfio");
+  definition = {};
   expect_fallback("xbzrle", {"xbzrle"});
 }
 
+// Each way in which something else can stand in the way, by the reason that is given.
+class Hindered : public Leaving, public testing::WithParamInterface<std::string> {
+ protected:
+  void try_to_migrate() {
+    if (GetParam() == "no agent") agent = fail("no agent");
+    if (GetParam() == "name is taken") movable = fail("name is taken");
+    migrate();
+    progress.reason = GetParam();
+    if (GetParam() == "reset") agent_says(PAGEFERRY_PHASE_REFUSED);
+    if (GetParam() == "does not answer") wait(11s);
+    EXPECT_FALSE(may_pause);
+  }
+  void qemu_has_credentials(const char* id) {
+    qemu_sends({{"return", {{"tls-creds", id}}}, {"id", Job::kOwnId}});
+    EXPECT_THAT(logged, HasSubstr(GetParam()));
+    EXPECT_FALSE(is_prepared);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(By, Hindered,
+                         testing::Values("no agent", "name is taken", "reset", "does not answer"));
+
+TEST_P(Hindered, TheMoveFailsUnlessQemuItselfHasTls) {
+  command("migrate-set-parameters", {{"tls-creds", "tls0"}});
+  try_to_migrate();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  qemu_has_credentials("");
+  EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters"));
+  EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate ok", "failed"));
+  EXPECT_THAT(text_in(report(), "error-desc"),
+              AllOf(HasSubstr(GetParam()), HasSubstr(kPermissionFile)));
+}
+
+TEST_P(Hindered, QemuTakesOverWithTls) {
+  try_to_migrate();
+  qemu_has_credentials("tls0");
+  EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters", "migrate"));
+}
+
+TEST_P(Hindered, QemuDoesNotTakeOverAfterACancel) {
+  try_to_migrate();
+  command("migrate_cancel");
+  qemu_has_credentials("tls0");
+  EXPECT_THAT(to_qemu, Not(Contains("migrate")));
+  EXPECT_EQ(to_libvirt.back(), "cancelled");
+}
+
+TEST_P(Hindered, QemuTakesOverIfTheOperatorHasAllowedIt) {
+  is_permitted = true;
+  try_to_migrate();
+  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+  EXPECT_THAT(logged, HasSubstr(GetParam()));
+  EXPECT_FALSE(is_prepared);
+}
+
 TEST_F(Leaving, ARefusalLeadsToQemusOwnMigrationAsFarAsLibvirtHadTakenOurs) {
+  is_permitted = true;
   migrate({"postcopy-ram"});
   command("migrate-start-postcopy");
   progress.reason = "no agent there";
@@ -160,6 +214,7 @@ TEST_F(Leaving, ARefusalLeadsToQemusOwnMigrationAsFarAsLibvirtHadTakenOurs) {
 }
 
 TEST_F(Leaving, IfQemuThenRefusesTooTheMigrationFails) {
+  is_permitted = true;
   migrate();
   agent_says(PAGEFERRY_PHASE_REFUSED);
   qemu_sends({{"error", {{"desc", "blocked"}}}, {"id", Job::kOwnId}});
@@ -168,6 +223,7 @@ TEST_F(Leaving, IfQemuThenRefusesTooTheMigrationFails) {
 }
 
 TEST_F(Leaving, AnAgentThatNeverAnswersMayNotPauseTheVmLater) {
+  is_permitted = true;
   migrate();
   wait(11s);
   EXPECT_THAT(to_qemu, ElementsAre("migrate"));

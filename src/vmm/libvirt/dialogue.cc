@@ -75,6 +75,7 @@ Answer Dialogue::answer_migrate(const Json& command) {
   if (job() != nullptr) domain_.await_settings();
   departure_.reset();
   arrival_.reset();
+  why_native_.clear();
   std::optional<std::string> destination = std::exchange(destination_, {});
   const Json& arguments = member(command, "arguments");
   if (member(arguments, "resume") == true) return Pass{};
@@ -86,7 +87,8 @@ Answer Dialogue::answer_migrate(const Json& command) {
       destination ? Departure::begin(domain_, preferences_, command, *destination)
                   : fail("libvirt does not migrate it over one TCP connection");
   if (!begun) {
-    log_fallback(domain_, begun.error().message);
+    why_native_ = begun.error().message;
+    log_fallback(domain_, why_native_);
     domain_.finish();
     return Pass{};
   }
@@ -103,7 +105,8 @@ Answer Dialogue::answer_incoming(const Json& arguments) {
     return success();
   }
   // A restore is no migration to its user.
-  if (!uri.starts_with("fd:")) log_fallback(domain_, begun.error().message);
+  why_native_ = begun.error().message;
+  if (!uri.starts_with("fd:")) log_fallback(domain_, why_native_);
   arrives_natively_ = true;
   Arrival::prepare_qemu(domain_, preferences_);
   return Pass{};
@@ -117,8 +120,25 @@ void Dialogue::handle_qemu_line(const std::string& line) {
   Json message = parse(line);
   if (message.contains("event")) return handle_event(message, line);
   if (member(message, "id") == Job::kOwnId) return handle_own_reply(message);
-  domain_.send_to_libvirt(line);
+  pass_on_reply(std::move(message), line);
   if (command_ && command_->is_with_qemu) command_.reset();
+}
+
+// A failure of QEMU's own migration gets the reason why that was used, which is in no other error.
+void Dialogue::pass_on_reply(Json reply, const std::string& line) {
+  if (std::optional<Json> instead = std::exchange(doomed_, {})) {
+    (*instead)["id"] = member(reply, "id");
+    return domain_.send_to_libvirt(to_line(*instead));
+  }
+  std::string error = text_in(member(reply, "return"), "error-desc");
+  std::string why = departure_ ? departure_->obstacle().value_or("") : why_native_;
+  if (error.empty() || why.empty()) return domain_.send_to_libvirt(line);
+  reply["return"]["error-desc"] = fmt::format(
+      "{} (in QEMU's own migration, which was used because {}{})", error, why,
+      preferences_.has("postcopy-ram") ? ". With --postcopy, that may need the sysctl "
+                                         "vm.unprivileged_userfaultfd at the destination"
+                                       : "");
+  domain_.send_to_libvirt(to_line(reply));
 }
 
 void Dialogue::handle_event(const Json& event, const std::string& line) {
@@ -133,10 +153,27 @@ void Dialogue::handle_event(const Json& event, const std::string& line) {
 }
 
 void Dialogue::handle_own_reply(const Json& reply) {
-  if (!reply.contains("error")) return;
+  if (!reply.contains("error")) {
+    if (departure_) departure_->handle_reply(member(reply, "return"));
+    return;
+  }
   std::string why = text_in(member(reply, "error"), "desc");
+  if (arrives_natively_ && why.contains("Postcopy")) return handle_postcopy_refused(why);
   domain_.log(fmt::format("QEMU refused a command: {}", why));
   if (departure_) departure_->handle_refusal(why);
+}
+
+// Had we not kept postcopy-ram back, libvirt would have heard this at once. Now QEMU would exit at
+// the start of the stream, and the source would know only of a broken socket.
+void Dialogue::handle_postcopy_refused(const std::string& why) {
+  std::string text = fmt::format(
+      "QEMU's own migration is needed, because {}, but the destination's QEMU says \"{}\". Migrate "
+      "without --postcopy, or set the sysctl vm.unprivileged_userfaultfd there",
+      why_native_, why);
+  domain_.log(text);
+  // The source has begun already. libvirt quotes the log of a QEMU that has exited.
+  if (arrival_) return;
+  doomed_ = failure("pageferry: " + text);
 }
 
 void Dialogue::handle_progress(const Progress& progress) {
@@ -151,6 +188,7 @@ void Dialogue::handle_stream() {
   if (!arrival_) return;
   arrival_->handle_stream();
   arrives_natively_ = arrival_->has_yielded();
+  why_native_ = "the source has begun one";
 }
 
 Instant Dialogue::handle_time() {

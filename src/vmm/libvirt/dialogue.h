@@ -41,13 +41,17 @@ class Dialogue {
   Answer answer_incoming(const Json& arguments);
   void set_capabilities(Command& command);
   void handle_event(const Json& event, const std::string& line);
+  void pass_on_reply(Json reply, const std::string& line);
   void handle_own_reply(const Json& reply);
+  void handle_postcopy_refused(const std::string& why);
   // Null unless the latest migration was on pageferry.
   Job* job();
 
   Domain& domain_;
   bool incoming_;  // And neither kind of migration has begun.
   bool arrives_natively_ = false;
+  std::string why_native_;      // Of the latest migration, unless `departure_` knows.
+  std::optional<Json> doomed_;  // Takes the place of QEMU's reply to `migrate-incoming`.
   std::string greeting_;
   bool negotiated_ = false;  // On libvirt's present connection.
   std::optional<Command> command_;

@@ -9,6 +9,10 @@
 
 namespace pageferry::libvirt {
 
+// An operator creates this to allow a fallback to QEMU's own migration without TLS. It is not in
+// the agent's configuration, since it must hold while no agent runs.
+inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
+
 // A copy of a pageferry_progress.
 struct Progress {
   uint64_t request = 0;
@@ -40,6 +44,11 @@ class Domain {
   // The IP address to which the descriptor with libvirt's present command is connected, if it is.
   // The connection is then held open until finish().
   virtual std::optional<std::string> keep_connection() = 0;
+  // Fails if the domain was started with something that pageferry cannot move, such as private
+  // memory. Neither the guest, an agent nor the network has a say in this.
+  virtual Result<> check_definition() = 0;
+  // Whether the file kPermissionFile exists.
+  virtual bool may_fall_back_in_the_clear() = 0;
   // Fails if pageferry cannot move the VM as it is now. Otherwise, discards are held off until
   // finish(), and the agent may pause the VM. Returns a number for the migration.
   virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;

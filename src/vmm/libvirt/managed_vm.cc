@@ -12,7 +12,7 @@ ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
     Result<> opened = open(std::move(socket));
     if (opened && !domain_.incoming) opened = attach(false);
     if (opened) return;
-    qemu::say(fmt::format("the domain would move by QEMU's own migration, because {}",
+    qemu::say(fmt::format("the domain cannot move on pageferry for now, because {}",
                           opened.error().message));
   });
 }
@@ -68,12 +68,18 @@ void ManagedVm::handle_progress(const pageferry_progress& progress) {
 }
 
 Result<> ManagedVm::steer(const pageferry_orders& orders) {
+  if (vm_ == nullptr) return fail("the domain is not attached to an agent");
   if (pageferry_steer(vm_, &orders) != 0) return fail("{}", pageferry_last_error());
   return {};
 }
 
 void ManagedVm::await_settings() {
   std::ignore = with_machine(*adapter_, [](Machine&) { return Result<>(); });
+}
+
+Result<> ManagedVm::check_definition() {
+  await_background();
+  return !opened_ && opened_.error().kind == Error::Kind::kRefused ? opened_ : Result<>();
 }
 
 Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {

@@ -12,8 +12,8 @@
 namespace pageferry::libvirt {
 
 // The domain's VM, as the adapter and the agent know it. Nothing that goes wrong here keeps the
-// domain from running: it is only a reason for QEMU's own migration. Domain has the contracts. One
-// thread uses it, and it lasts until QEMU exits.
+// domain from running: it is only a reason why pageferry cannot move it. Domain has the contracts.
+// One thread uses it, and it lasts until QEMU exits.
 class ManagedVm final : private qemu::Manager {
  public:
   // What the library's threads have to say.
@@ -30,6 +30,7 @@ class ManagedVm final : private qemu::Manager {
 
   Result<> steer(const pageferry_orders& orders);
   void await_settings();
+  Result<> check_definition();
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
   bool forbid_pause();
   Result<> await_vm();

@@ -2,6 +2,7 @@
 // outside QEMU's sandbox, and libvirt would take its death for the domain's.
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -43,6 +44,8 @@ class Proxy final : private Domain {
   Result<> steer(const pageferry_orders& orders) override { return vm_.steer(orders); }
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
+  Result<> check_definition() override { return vm_.check_definition(); }
+  bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
     return vm_.prepare_to_leave(may_use_postcopy);
   }

@@ -60,6 +60,8 @@ class TestDomain : private Domain {
 
   // How the world answers.
   std::optional<std::string> peer = "10.0.0.2";
+  Result<> definition;
+  bool is_permitted = false;
   Result<> movable;
   Result<> agent;
   Result<> disks;
@@ -105,6 +107,8 @@ class TestDomain : private Domain {
   }
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
+  Result<> check_definition() override { return definition; }
+  bool may_fall_back_in_the_clear() override { return is_permitted; }
   Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
