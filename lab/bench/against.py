@@ -72,6 +72,7 @@ def _choose_programs(runner, arguments, folder):
         (other, "NOT THE SAME LAB: the other commit ran only with its own guest and link."),
     ):
         programs["other"] = _combine(Path(tempfile.mkdtemp(dir=folder), "other"), other, lab)
+        print("Trying the other commit with a tiny VM: ", end="", flush=True)
         if not runner.run(file, programs["other"], "handshake")["problems"]:
             return programs, words
     raise RigError("this tree's runner cannot move a VM with the other commit's programs")

@@ -31,8 +31,9 @@ def _parse_arguments(words):
 
 def _commit_of(programs):
     """That of the checkout in which the programs lie."""
-    command = ["git", "-C", programs, "describe", "--always", "--dirty", "--exclude=*"]
+    git = ["git", "-C", programs / "../../..", "--git-dir=.git"]
     with contextlib.suppress(OSError, subprocess.CalledProcessError):
+        command = [*git, "describe", "--always", "--dirty", "--exclude=*"]
         return subprocess.check_output(command, text=True, stderr=subprocess.DEVNULL).strip()
     return "unknown"
 
