@@ -16,7 +16,10 @@ std::string name_in(std::string_view option) {
   if (!option.starts_with(kGuest)) return "";
   std::string name;
   for (size_t at = kGuest.size(); at < option.size(); ++at) {
-    if (option[at] == ',' && !option.substr(++at).starts_with(',')) break;
+    if (option[at] == ',') {
+      if (!option.substr(at).starts_with(",,")) break;
+      ++at;
+    }
     name += option[at];
   }
   return name;
