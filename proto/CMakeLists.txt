@@ -3,7 +3,7 @@ find_program(PROTOC protoc REQUIRED)
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 
 foreach(name pageferry/v1/agent pageferry/v1/fleet pageferry/v1/recording pageferry/v1/waits
-             etcd/rpc grpc/health/v1/health)
+             pageferry/v1/steps etcd/rpc grpc/health/v1/health)
   set(stem ${CMAKE_CURRENT_BINARY_DIR}/${name})
   add_custom_command(
     OUTPUT ${stem}.pb.cc ${stem}.pb.h ${stem}.grpc.pb.cc ${stem}.grpc.pb.h
