@@ -78,7 +78,7 @@ wrong.
 
 ## How we know that it is right
 - [audit](audit.md): what independent audits found, and their verdict on each change to a test.
-- [fault-tests](fault-tests.md): a relay stops a migration at an exact point.
+- [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [simulator](simulator.md): the first deterministic simulator, and the bugs that it found. *Replaced by the next.*
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.

@@ -74,3 +74,37 @@ Under a sanitizer, three runs of the test that cuts the urgent channel in every 
 no urgent lane up it had gone on a bulk lane, behind memory that the relay held. Each new lane used to send the state
 again, which hid this, until an audit stopped that as wasteful. An overdue state on a bulk lane is now taken off it and
 sent on an urgent lane as soon as one is working.
+
+## Changing the inputs in mid-move
+**Problem.** An independent audit got wrong bytes by lifting a cap on the rate during the first pass, and a move that never ended by failing the log under a manager.
+Chaos had met neither. It broke things, but never changed what a decision rests on, had no manager, and excused any capped move that stayed.
+
+**Options.** Redraw the episodes, which would take every known seed's faults from it. Or add to them from a generator of its own, which we did: see [the list](../lab/chaos/README.md).
+For the wrong bytes, the VM has to be large enough for the source to look at the rate twice. Many small regions do not help, since scans run 128 MiB ahead whatever the regions.
+So there is one more VM, of 272 MiB that are mostly zeros, with a guest that seldom writes a block twice.
+
+| seeds 3000 to 3059, on a loaded machine | episodes with wrong bytes, or with blocks that `verify` counts as missed | with a managed move that did not end |
+| --- | --- | --- |
+| The driver that the audit read | 5 | 1 |
+| Mended | 0 | 0 |
+
+Of these 60 episodes, 23 have the large VM. In the first row a move counted as hung after 12 s, and not 60.
+
+**A move must end.** A first check counted the passes after a log had returned, which fails a source that rightly backs off. Now the manager allows ample downtime only once the log is in use.
+
+**A throttle that does nothing.** That the move converges would be a claim about speed. The guest now counts what each vCPU gets done under a limit, and the checker holds that to an upper bound, which
+load can only help. It also compares what the agent says with what the VMM heard, and counts the passes of a move that stayed and was never throttled.
+
+| planted | caught |
+| --- | --- |
+| The stand-in accepts limits and ignores them | In a test, for both ways of throttling |
+| The agent reports a limit and does not pass it on | In 6 of 7 episodes of `--capped` |
+| The agent never sets one | In none of 7 when ten passes were asked for, since a loaded machine made at most six before the deadline. In 4 of 7 now that two are enough, after those that the operator asked for, where writers can be limited |
+
+**What it found.** A manager's downtime of zero was taken for no order at all, so the VM was paused for up to the host's `max_blackout`. A restarted agent went by that too, until the orders came again.
+
+**Tests that were wrong.**
+- The large VM first wrote all over its memory. On a starved link of packets it made up to 204 MiB to send, and the round counted as hung while it was getting on. It now has no more to send than the other VMs.
+- A load that a discard had overtaken was called out of order, though pageferry.h allows the two to overlap.
+- The test of the warm-up failed under ThreadSanitizer, because BBR's window follows the rate that it measures, and the emulator was up to 190 ms late. We first took this for a warm-up that gives up too soon,
+  and made it wait. That was worse: 16 of 24 lanes then left BBR's start-up with the slow path's rate, against 1 of 32 before. The warm-up stays as it was, and a twin of the test uses Reno on a longer path.

@@ -251,7 +251,7 @@ def stays_for_a_cap_only_after_throttling(story):
     if not statuses or "over the cap of" not in statuses[-1]["reason"] or story.throttles():
         return
     # No throttle shortens the comparing of all memory.
-    if not (story.cap and story.may_throttle and story.can_throttle) or story.verify:
+    if not (story.cap and story.may_throttle) or story.way_to_throttle == "none" or story.verify:
         return
     limit_s = max(story.cap["max_postcopy_s"], story.settings["max_blackout_s"])
     chances, since_ns, passes = 0, story.last_harm_ns("source"), 0
@@ -261,7 +261,9 @@ def stays_for_a_cap_only_after_throttling(story):
         elif status["passes"] > passes and status["at_ns"] > since_ns + _CHANCE_NS:
             chances, since_ns = chances + 1, status["at_ns"]
         passes = status["passes"]
-    if chances >= _CHANCES_TO_THROTTLE:
+    # Writers are limited as soon as the passes that were asked for are over.
+    is_prompt = story.passes is not None and story.way_to_throttle == "writers"
+    if chances >= (max(story.passes, 1) + 2 if is_prompt else _CHANCES_TO_THROTTLE):
         yield f"{chances} passes in a row were over the cap, and the guest was never throttled"
 
 

@@ -51,6 +51,7 @@ class Move:
         self.id = self._ask_manager(link) if self.manager else self._ask_agent(link)
         about = {side: host.name for side, host in self.hosts.items()}
         about |= dict(cap=self._trip.cap, verify=self._trip.verify, orders=self._trip.orders)
+        about["passes"] = self._trip.passes
         about["log_never_works"] = "fail" in map(self._log_action, LOG_POINTS)
         self._record.add(
             "move", id=self.id, vm=self.vm.name, told_to_fail=self._told_to_fail, **about

@@ -27,6 +27,7 @@ class Story:
         self.settings, self.impatient = entries[0], entries[0]["impatient"]
         self.cap = move.get("cap")
         self.verify, self.first_orders = move.get("verify"), move.get("orders")
+        self.passes = move.get("passes")
         self.log_never_works = move.get("log_never_works")
         self.started_ns = move["at_ns"]
         self._entries = entries
@@ -67,8 +68,8 @@ class Story:
         return bool(self.cap) and not self.cap["no_throttle"]
 
     @property
-    def can_throttle(self):
-        return select(self._entries, "vm", vm=self.vm)[0]["throttle"] != "none"
+    def way_to_throttle(self):
+        return select(self._entries, "vm", vm=self.vm)[0]["throttle"]
 
     def ordered(self, key, before_ns=math.inf):
         """Each value that the VM's manager has given that order by then."""
