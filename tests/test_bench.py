@@ -13,6 +13,7 @@ from bench import limits
 from bench.scenario import load
 from conftest import PATIENT_AGENT
 from rig import PROGRAMS, hugepages, procfs, wait_until
+from rig.link import Link, PacketLink
 from rig.process import Process
 from support import ENDLESS, QUERIES, spec
 
@@ -137,6 +138,29 @@ def test_agents_share_their_cores_with_their_spinners_and_nothing_else(bench):
         assert [len(cores) for cores in set(agents)] == [1, 1]
         for cores in cores_of("pageferry-guest") + cores_of("pageferry-link"):
             assert all(cores.isdisjoint(own) for own in agents)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="no cores are set aside")
+@pytest.mark.parametrize(
+    ("link", "kind"), [({}, Link), ({"packets": {"tenant_flows": 1}}, PacketLink)]
+)
+def test_each_thread_of_the_link_that_spins_has_a_core_to_itself(bench, link, kind):
+    runner = bench(link={**link, "gbit": 1}, vms=[spec(precopy_passes=ENDLESS)])
+
+    def threads_once_moving():
+        """The name and the cores of each thread, but for the janitor's, which only waits."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            threads = [
+                (name, os.sched_getaffinity(thread))
+                for pid in procfs.children(runner.pid)
+                for thread, name in procfs.threads(pid, "comm").items()
+                if not name.startswith("python")
+            ]
+            return any(name.startswith("receive-") for name, _ in threads) and threads
+
+    threads = wait_until(threads_once_moving, "the move to begin")
+    for core in sorted(os.sched_getaffinity(0))[-kind.CORES :]:
+        assert [thread for thread in threads if core in thread[1]] == [("pageferry-link", {core})]
 
 
 def test_a_cancelled_migration_ends_as_it_should(bench):

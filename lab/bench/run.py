@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle, repeat
 
 from rig import ApiError, procfs
+from rig.link import Link, PacketLink
 from rig.process import Process
 from rig.units import SMALL_PAGE, MiB
 
@@ -57,7 +58,7 @@ class Run:
                 print(f"{vm.name}: huge pages cannot be had, so it uses shmem", file=sys.stderr)
         rig.warm()
         has_packets = "packets" in scenario["link"]
-        self._link_cores = clock.set_link_cores_aside(5 if has_packets else 4)
+        self._link_cores = clock.set_link_cores_aside((PacketLink if has_packets else Link).CORES)
         names = ("destination", "source", *(f"source{n}" for n in range(1, scenario["sources"])))
         count = scenario["host"].get("agent_cores")
         self._agent_cores = count and clock.set_agent_cores_aside(len(names), count)
@@ -90,6 +91,7 @@ class Run:
         return host
 
     def _migrate(self):
+        self._link.forget_lateness()
         for event in self._events:
             self._timeline.launch(event.run)
         origin, stolen_before = time.monotonic_ns(), procfs.stolen_seconds()

@@ -87,9 +87,9 @@ Result<Json> stats(Link& link, const Json& command) {
   PF_TRY(check_keys(command, {"do", "windows", "series"}));
   std::vector<Window> windows = {{link.started(), now()}};
   if (command.contains("windows")) windows = PF_TRY(read_windows(command["windows"]));
+  Errors errors = link.errors();  // First, since copying the meter makes the link late.
   Meter meter = link.meter();
   Meter::Summary summary = meter.summarise(windows);
-  Errors errors = link.errors();
   Link::Losses losses = link.losses();
   Json reply = {{"bytes", meter.total_bytes()},
                 {"urgent_bytes", meter.urgent_bytes()},
@@ -104,12 +104,18 @@ Result<Json> stats(Link& link, const Json& command) {
                 {"bulk_ahead_p99_kib", to_kib(summary.bulk_ahead_p99)},
                 {"bulk_ahead_max_kib", to_kib(summary.bulk_ahead_max)},
                 {"queue_max_kib", to_kib(summary.queue_max)},
-                {"late_p99_us", to_us(errors.delivery.p99())},
-                {"late_max_us", to_us(errors.delivery.max())},
+                {"late_p99_us", to_us(errors.total.p99())},
+                {"late_max_us", to_us(errors.total.max())},
                 {"read_late_p99_us", to_us(errors.reading.p99())},
                 {"read_late_max_us", to_us(errors.reading.max())}};
   if (command.value("series", Json()) == true) reply["series"] = to_json(meter.series(windows));
   return reply;
+}
+
+Result<Json> forget_lateness(Link& link, const Json& command) {
+  PF_TRY(check_keys(command, {"do"}));
+  link.forget_errors();
+  return Json{{"at_ns", to_ns(now())}};
 }
 
 Result<Json> dispatch(Link& link, const Json& command) {
@@ -121,7 +127,8 @@ Result<Json> dispatch(Link& link, const Json& command) {
   if (verb == "corrupt") return inject(link, Fault::Kind::kCorrupt, command);
   if (verb == "throttle") return throttle(link, command);
   if (verb == "stats") return stats(link, command);
-  return fail("'do' must be reset, blackhole, stall, corrupt, throttle or stats");
+  if (verb == "forget_lateness") return forget_lateness(link, command);
+  return fail("'do' must be reset, blackhole, stall, corrupt, throttle, stats or forget_lateness");
 }
 
 }  // namespace

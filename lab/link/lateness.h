@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "link/packet.h"
 
 namespace pageferry::link {
 
@@ -43,11 +44,17 @@ class Lateness {
 
 // The emulator's own error.
 struct Errors {
-  Lateness delivery;  // Behind the time when bytes had crossed.
-  Lateness reading;   // Behind the time when bytes should have joined the queue.
+  Lateness total;    // All that it delayed a packet, from reading it to the end of writing it.
+  Lateness reading;  // The part of that from before the packet joined the queue.
+
+  // For a packet that has crossed.
+  void record(const Packet& packet, Instant written) {
+    total.record(packet.late + (written - packet.at));
+    reading.record(packet.late);
+  }
 
   void add(const Errors& other) {
-    delivery.add(other.delivery);
+    total.add(other.total);
     reading.add(other.reading);
   }
 };

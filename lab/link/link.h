@@ -35,6 +35,7 @@ class Link {
   // A copy of the forward direction's record. The link waits while it is made.
   virtual Meter meter() = 0;
   virtual Errors errors() = 0;
+  virtual void forget_errors() = 0;
   virtual Losses losses() = 0;
   Instant started() const { return started_; }
 

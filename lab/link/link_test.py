@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import signal
 import socket
 import struct
 import time
@@ -19,14 +20,15 @@ PATIENCE_S = 30
 class Lab:
     """An emulator with a route and a listening target for each class."""
 
-    def __init__(self, stack, packets=None, **options):
+    def __init__(self, stack, packets=None, flags=None, **options):
+        flags = flags or ["--threads=3" if packets is None else "--threads=7"]
         self.keep, self.ends = stack.enter_context, Ends(packets)
         far = self.ends.target
         self.servers = {
             name: self.keep(far.run(socket.create_server, (far.listen, 0))) for name in CLASSES
         }
         targets = [(name, server.getsockname()[1]) for name, server in self.servers.items()]
-        self.link = self.keep(Emulator(targets, self.ends, flags=["--threads=3"], **options))
+        self.link = self.keep(Emulator(targets, self.ends, flags=flags, **options))
         self.do = self.link.do
         self.start = self.keep(ThreadPoolExecutor(64)).submit
 
@@ -50,6 +52,15 @@ class Lab:
     def carry(self, sender, receiver, data):
         self.start(sender.sendall, data)
         return receive(receiver, len(data))
+
+    @contextlib.contextmanager
+    def held_up(self):
+        self.link.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.link.process.pid, os.WUNTRACED)
+        try:
+            yield
+        finally:
+            self.link.process.send_signal(signal.SIGCONT)
 
     def descriptors(self):
         self.do("stats")
@@ -318,6 +329,63 @@ def test_under_load_faults_only_ever_cut_a_stream_short(make_lab):
         for end in sum(pairs, ()):
             end.close()
     wait_until(lambda: lab.descriptors() == before)
+
+
+def wait_until_late(lab, seconds):
+    wait_until(lambda: lab.do("stats")["late_max_us"] >= seconds * 1e6)
+
+
+def test_reading_late_counts_as_lateness_until_that_is_forgotten(either_lab):
+    lab = either_lab()
+    client, target = lab.connect()
+    with lab.held_up():
+        client.sendall(b"x")
+        time.sleep(0.11)
+    assert target.recv(1) == b"x"
+    wait_until_late(lab, 0.1)
+    wait_until(lambda: lab.do("forget_lateness") and lab.do("stats")["late_max_us"] == 0)
+
+
+def test_a_newer_byte_does_not_hide_how_late_the_proxy_read_an_older_one(make_lab):
+    lab = make_lab(flags=["--precise", "--threads=1"])
+    client, target = lab.connect()
+    with lab.held_up():
+        client.sendall(b"x")
+        time.sleep(0.31)
+        client.sendall(b"y")
+    assert receive(target, 2) == b"xy"
+    wait_until_late(lab, 0.3)
+
+
+def test_ending_a_stall_late_counts_as_lateness(make_lab):
+    lab = make_lab()
+    client, target = lab.connect()
+
+    def is_late_by_a_stall():
+        lab.do("stall", for_ms=100)
+        client.sendall(b"x")
+        time.sleep(0.05)
+        with lab.held_up():
+            time.sleep(0.31)
+        return target.recv(1) and lab.do("stats")["late_max_us"] >= 200_000
+
+    wait_until(is_late_by_a_stall)
+
+
+def test_a_packet_that_is_read_within_the_delay_joins_the_queue_on_time(make_lab):
+    delay_ns = 200_000_000
+    lab = make_lab(packets=[], delay_us=delay_ns // 1000)
+    client, target = lab.connect("urgent")
+
+    def joins_on_time():  # It cannot if the machine holds the link up for the whole delay.
+        with lab.held_up():
+            began = time.monotonic_ns()
+            client.sendall(b"x")
+            window = [began + delay_ns - 1000, time.monotonic_ns() + delay_ns + 1000]
+            time.sleep(0.02)
+        return target.recv(1) and lab.do("stats", windows=[window])["bulk_ahead_samples"] == 1
+
+    wait_until(joins_on_time)
 
 
 def segments_sent(connection):

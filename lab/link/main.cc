@@ -58,6 +58,7 @@ void obey_commands(Link& link) {
 
 Result<> run_proxy(const Link::Options& options, const std::vector<std::string>& routes) {
   Proxy proxy(options);
+  if (options.spin) take_core(options.threads);  // This thread keeps off the cores that spin.
   std::vector<uint16_t> ports;
   for (const std::string& text : routes) {
     Route route = PF_TRY(parse_route(text));
@@ -78,11 +79,11 @@ struct Hosts {
 
 Result<> run_router(const Link::Options& options, const Router::Settings& settings,
                     const Hosts& hosts) {
-  std::vector<Router::Port> ports;
+  std::vector<Port> ports;
   auto plug_in = [&](Side side, bool is_tenant) -> Result<in_addr> {
     in_addr address{htonl(10 << 24 | hosts.subnet << 16 | (ports.size() + 1))};
-    Fd tun = PF_TRY(open_tun(address));
-    ports.push_back({std::move(tun), address.s_addr, side, is_tenant});
+    std::vector<Fd> queues = PF_TRY(open_tun(address, Router::count_readers(options.threads)));
+    ports.push_back({std::move(queues), address.s_addr, side, is_tenant});
     return address;
   };
   PF_TRY(enter_network(hosts.target));
@@ -151,10 +152,12 @@ int parse_and_run(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1e6));
   app.add_flag("--precise", precise,
                "Spin instead of sleeping, on the last cores, one for each thread");
-  app.add_option("--threads", threads,
-                 "Threads that carry traffic [a quarter of the cores, 4 at most]")
+  app.add_option(
+         "--threads", threads,
+         "Threads that carry traffic [a quarter of the cores, 4 at most; for packets 3 at least]")
       ->check(CLI::Range(1, 64));
   CLI11_PARSE(app, argc, argv);
+  if (*packets) threads = std::max(threads, Router::kMinThreads);
 
   Link::Options options{.rate = gbit == 0 ? kUnshaped : Rate::gbit(gbit),
                         .delay = from_seconds(delay_us / 1e6),

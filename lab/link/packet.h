@@ -31,7 +31,8 @@ struct Packet {
   Channel channel = Channel::kControl;
   uint64_t bytes = 0;
   bool last = false;
-  Instant at;  // When it reached the link or, once it has crossed, when it did so.
+  Instant at;       // When it reached the link or, once it has crossed, when it did so.
+  Duration late{};  // How much of `at` is the emulator's own doing, as when it read too late.
 
   // On a link of packets, the bytes are whole segments of a datagram's payload.
   std::shared_ptr<Datagram> datagram;

@@ -14,6 +14,15 @@ void take_core(uint32_t from_last) {
   ::sched_setaffinity(0, sizeof own, &own);
 }
 
+void SpinningMutex::lock() {
+  constexpr Duration kWakeUpTime = 50us;
+  if (mutex_.try_lock()) return;
+  for (Instant give_up = now() + kWakeUpTime; now() < give_up;) {
+    if (mutex_.try_lock()) return;
+  }
+  mutex_.lock();
+}
+
 void Mailbox::call(std::function<void()> job) {
   job_ = &job;
   bell_.ring();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 
 #include "os/wait.h"
 
@@ -10,6 +11,17 @@ namespace pageferry::link {
 
 // Ties the calling thread to one of its cores, counting from the last.
 void take_core(uint32_t from_last);
+
+// A mutex that is held for far less time than it takes to sleep and be woken. A thread sleeps for
+// it only once the holder seems to have lost its core.
+class SpinningMutex {
+ public:
+  void lock();
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  std::mutex mutex_;
+};
 
 // Lets one thread have jobs done by another, which owns the data and so needs no lock.
 class Mailbox {

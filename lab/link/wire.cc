@@ -25,7 +25,9 @@ Wire::Wire(Rate rate, Duration delay, uint64_t buffer)
       delay_bytes_(std::min(rate, kFasterThanLoopback).bytes_in(delay)) {}
 
 void Wire::push(Packet packet) {
-  packet.at = std::max(packet.at + delay_, clock_);
+  Instant due = packet.at + delay_;
+  packet.at = std::max(due, clock_);
+  packet.late += packet.at - due;
   in_delay_ += packet.bytes;
   auto place = std::ranges::upper_bound(delayed_, packet.at, {}, &Packet::at);
   delayed_.insert(place, std::move(packet));

@@ -31,7 +31,7 @@ class Wire {
   Wire(Rate rate, Duration delay, uint64_t buffer = UINT64_MAX);
 
   // A packet joins the queue one delay after `packet.at`, or at the last advance() if that is
-  // later. Packets of the same time keep their order.
+  // later, which adds to `packet.late`. Packets of the same time keep their order.
   void push(Packet packet);
 
   // Brings the queue and the transmitter to `now`. Time never runs backwards.

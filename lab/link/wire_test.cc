@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "link/lateness.h"
+
 namespace pageferry::link {
 namespace {
 
@@ -66,6 +68,21 @@ TEST_F(WireTest, APacketPushedTooLateDoesNotCrossInThePast) {
   run_to(kDelay + 1ms);
   push(1, kBulk, 1000, 0s);
   EXPECT_EQ(finish(), 1001us);
+}
+
+TEST_F(WireTest, APacketIsLateByAsMuchAsItWasPushedAfterItsDelay) {
+  run_to(kDelay + 1ms);
+  push(1, kBulk, 1000, 1ms);
+  push(2, kBulk, 1000, 700us);
+  std::vector<Packet> slices = run_to(1s);
+  ASSERT_EQ(slices.size(), 2);
+  EXPECT_EQ(slices[0].late, 0us);
+  EXPECT_EQ(slices[1].late, 300us);
+
+  Errors errors;
+  errors.record(slices[1], /*written=*/slices[1].at + 50us);
+  EXPECT_EQ(errors.total.p99(), 350us);
+  EXPECT_EQ(errors.reading.p99(), 300us);
 }
 
 TEST_F(WireTest, OrderIsByArrivalAloneAndUrgentHasNoPriority) {

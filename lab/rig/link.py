@@ -12,6 +12,9 @@ _URGENT_DSCP = 46
 class Link:
     """A link that leads to one host. Migrate to the link, and the VM crosses it."""
 
+    # The cores that it needs for itself, to keep time at 25 Gbit.
+    CORES = 4
+
     def __init__(
         self, program, log, to, gbit=25, delay_us=200, cores=None, wrapper=(), listen=None
     ):
@@ -41,6 +44,9 @@ class Link:
     def stats(self, **details):
         return self._ask({"do": "stats", **details})
 
+    def forget_lateness(self):
+        self._ask({"do": "forget_lateness"})
+
     def _ask(self, command):
         with self._asking:
             self.process.send(command)
@@ -58,6 +64,8 @@ class PacketLink(Link):
 
     `packets` has the keys of a scenario file. Links that meet in a host differ in `subnet`.
     """
+
+    CORES = 7
 
     def __init__(self, program, log, to, sources, packets, subnet=0, seed=1, **options):
         self._flags = ["packets", "--subnet", subnet, "--seed", seed, "--target", to.network.file]

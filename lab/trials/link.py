@@ -9,6 +9,7 @@ import time
 
 from bench import clock
 from link.emulator import Emulator, Ends
+from rig.link import PacketLink
 
 from .common import SECOND
 
@@ -79,7 +80,10 @@ def ping_pong(server, where, address, dscp=0):
 
 def lateness(link):
     stats = link.do("stats")
-    return f"late p99 {stats['late_p99_us']:.0f} µs, max {stats['late_max_us']:.0f}"
+    p99, longest, reading = (
+        stats[f"{key}_us"] for key in ("late_p99", "late_max", "read_late_p99")
+    )
+    return f"late p99 {p99:.0f} µs (reading {reading:.0f}), max {longest:.0f}"
 
 
 def measure_rate(label, streams, processes=1, packets=None, **options):
@@ -95,7 +99,10 @@ def measure_rate(label, streams, processes=1, packets=None, **options):
         gbit = sum(map(received_gbit, clients))
         own = link.do("stats", windows=[[began + SECOND // 2, began + SECOND * 5 // 2]])
         own_gbit = own["window_bytes"] * 8 / (2 * SECOND)
-        print(f"  {label}: {gbit:.3f} Gbit, {own_gbit:.3f} by its own count; {lateness(link)}")
+        rates = f"{gbit:.3f} Gbit, {own_gbit:.3f} by its own count"
+        if own["window_tenant_bytes"]:
+            rates += f", and {own['window_tenant_bytes'] * 8 / (2 * SECOND):.3f} of tenants"
+        print(f"  {label}: {rates}; {lateness(link)}")
 
 
 def measure_round_trip(label, load_gbit=0, packets=None, dscp=0, **options):
@@ -126,7 +133,7 @@ def run(arguments):
             print("pageferry-link", *flags)
             measure_both(flags=flags)
     if arguments.only != "proxy":
-        measure_packets(arguments.flags or ["--precise", "--threads=5"])
+        measure_packets(arguments.flags or ["--precise", f"--threads={PacketLink.CORES}"])
 
 
 def measure_both(**options):
@@ -139,12 +146,13 @@ def measure_both(**options):
 
 def measure_packets(flags):
     print("pageferry-link", *flags, "packets")
-    cores = clock.set_link_cores_aside(5)
+    cores = clock.set_link_cores_aside(PacketLink.CORES)
     wrapper = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
     link = dict(flags=flags, wrapper=wrapper)
     measure_both(packets=[], **link)
     measure_rate("25 Gbit, 4 streams", 1, processes=4, packets=[], **link)
     measure_rate("0.1% loss, 1 stream", 1, packets=["--loss=0.001"], **link)
     tenants = ["--tenant-flows=4", "--priority=46"]
+    measure_rate("4 streams beside 4 tenants", 1, processes=4, packets=tenants, **link)
     measure_round_trip("round trip beside 4 tenants", packets=tenants, **link)
     measure_round_trip("the same with priority", packets=tenants, dscp=46, **link)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <numeric>
 
 namespace pageferry::link {
@@ -13,6 +14,7 @@ namespace {
 // The kernel trusts a packet whose checksum is left to the device, so TCP's is never computed.
 constexpr uint8_t kNeedsChecksum = 1;
 constexpr uint8_t kNotSegmented = 0;
+constexpr size_t kMaxOptionsBytes = 40;
 
 void set_length(iphdr& ip, size_t bytes) {
   ip.tot_len = htons(bytes);
@@ -25,10 +27,11 @@ void set_length(iphdr& ip, size_t bytes) {
 
 }  // namespace
 
-bool Datagram::read_from(const Fd& tun) {
+bool Datagram::read_from(const Fd& tun, bool with_payload) {
   constexpr size_t kSkipped = offsetof(Headers, offload);
-  while (::read(tun.get(), reinterpret_cast<char*>(&frame_) + kSkipped, sizeof frame_ - kSkipped) >
-         0) {
+  has_payload_ = with_payload;
+  size_t bytes = with_payload ? sizeof frame_ : sizeof(Headers) + kMaxOptionsBytes;
+  while (::read(tun.get(), reinterpret_cast<char*>(&frame_) + kSkipped, bytes - kSkipped) > 0) {
     if (ip().version == 4 && ip().ihl * 4 == sizeof(iphdr) && ip().protocol == IPPROTO_TCP) {
       return true;
     }
@@ -46,9 +49,11 @@ void Datagram::write_to(const Fd& tun, uint64_t offset, uint64_t bytes) const {
 
   constexpr size_t kSkipped = offsetof(Headers, offload);
   auto* options = const_cast<std::byte*>(frame_.rest.data());
+  static std::array<std::byte, IP_MAXPACKET> zeros;
+  std::byte* payload = has_payload_ ? options + options_bytes() + offset : zeros.data();
   iovec parts[] = {{reinterpret_cast<char*>(&headers) + kSkipped, sizeof headers - kSkipped},
                    {options, options_bytes()},
-                   {options + options_bytes() + offset, bytes}};
+                   {payload, bytes}};
   // A host that will not take a packet has lost it.
   std::ignore = ::writev(tun.get(), parts, std::size(parts));
 }
@@ -82,15 +87,40 @@ uint32_t Datagram::segment_bytes() const {
   return offload.gso_type == kNotSegmented ? std::max(payload_bytes(), 1U) : offload.gso_size;
 }
 
+std::optional<Instant> Datagram::stamp(Instant read_at) const {
+  // Linux puts the option first, or in a SYN behind two others. Either way it is aligned so.
+  struct Option {
+    std::array<uint8_t, 2> before;
+    uint8_t kind;
+    uint8_t length;
+    uint32_t microseconds;
+  } option{};
+  size_t offset = tcp().syn ? TCPOLEN_MAXSEG : 0;
+  if (options_bytes() < offset + TCPOLEN_TSTAMP_APPA) return std::nullopt;
+  std::memcpy(&option, &frame_.rest[offset], sizeof option);
+  if (option.kind != TCPOPT_TIMESTAMP || option.length != TCPOLEN_TIMESTAMP) return std::nullopt;
+  // It wraps every 71 minutes, so only its age is of use.
+  auto age = static_cast<int32_t>(read_at.time_since_epoch() / 1us - ntohl(option.microseconds));
+  return age < 0 ? std::nullopt : std::optional(read_at - age * 1us);
+}
+
 DatagramPool::DatagramPool(size_t ready) {
   while (free_.size() < ready) free_.push_back(std::make_unique<Datagram>());
 }
 
 std::shared_ptr<Datagram> DatagramPool::take() {
-  if (free_.empty()) free_.push_back(std::make_unique<Datagram>());
-  Datagram* datagram = free_.back().release();
-  free_.pop_back();
-  return {datagram, [this](Datagram* done) { free_.emplace_back(done); }};
+  std::unique_ptr<Datagram> datagram;
+  if (std::lock_guard lock(mutex_); !free_.empty()) {
+    datagram = std::move(free_.back());
+    free_.pop_back();
+  }
+  if (!datagram) datagram = std::make_unique<Datagram>();
+  return {datagram.release(), [this](Datagram* done) { give_back(done); }};
+}
+
+void DatagramPool::give_back(Datagram* datagram) {
+  std::lock_guard lock(mutex_);
+  free_.emplace_back(datagram);
 }
 
 }  // namespace pageferry::link

@@ -7,8 +7,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "link/threads.h"
 #include "os/fd.h"
 
 namespace pageferry::link {
@@ -19,7 +21,8 @@ namespace pageferry::link {
 class Datagram {
  public:
   // Returns false if nothing is waiting. It skips whatever is not TCP over IPv4.
-  bool read_from(const Fd& tun);
+  // Unless `with_payload`, it reads only the headers, and the payload becomes zeros.
+  bool read_from(const Fd& tun, bool with_payload);
 
   // Writes the segments that hold those bytes of the payload. Threads may do that at once.
   void write_to(const Fd& tun, uint64_t offset, uint64_t bytes) const;
@@ -36,6 +39,8 @@ class Datagram {
   uint32_t payload_bytes() const;
   // The payload of each segment but the last. It is at least 1.
   uint32_t segment_bytes() const;
+  // The time in TCP's timestamp option, if it has one from before `read_at`. See open_tun().
+  std::optional<Instant> stamp(Instant read_at) const;
 
  private:
   // The kernel's virtio_net_hdr, whose header file is not valid C++.
@@ -62,11 +67,12 @@ class Datagram {
 
   uint32_t options_bytes() const { return tcp().doff * 4 - sizeof(tcphdr); }
 
+  bool has_payload_ = true;
   Frame frame_{};
 };
 
 // Keeps datagrams for reuse, since touching new memory takes longer than a packet may be late.
-// Only one thread may take them and let go of them, and the pool must outlive them.
+// Any thread may take them and let go of them. The pool must outlive them.
 class DatagramPool {
  public:
   explicit DatagramPool(size_t ready);
@@ -74,6 +80,9 @@ class DatagramPool {
   std::shared_ptr<Datagram> take();
 
  private:
+  void give_back(Datagram* datagram);
+
+  SpinningMutex mutex_;
   std::vector<std::unique_ptr<Datagram>> free_;
 };
 

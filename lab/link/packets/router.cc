@@ -7,12 +7,8 @@
 namespace pageferry::link {
 namespace {
 
-// Enough for the default buffer and delay, with small packets among the large.
-constexpr size_t kReadyDatagrams = 1024;
-// Devices take turns by bytes. By packets, a reader that falls behind would give a host's
-// acknowledgements no more turns than a tenant's trains, and they would queue in their device.
-constexpr uint64_t kTurnBytes = 60'000;
-constexpr uint64_t kBytesPerRead = 2000;  // What the call itself costs.
+// Enough for the default buffer and delay, even if all packets are of 1500 bytes.
+constexpr size_t kReadyDatagrams = 4096;
 
 uint64_t count_segments(const Packet& packet) {
   return std::max<uint64_t>((packet.bytes + packet.segment - 1) / packet.segment, 1);
@@ -27,7 +23,9 @@ Router::Router(const Options& options, const Settings& settings, std::vector<Por
       pool_(spin_ ? kReadyDatagrams : 0),
       wires_{Wire(options.rate, options.delay, settings.buffer),
              Wire(options.rate, options.delay, settings.buffer)},
-      writers_(options.threads - 1, spin_),
+      readers_(ports_, pool_, /*first_core=*/1, spin_),
+      writers_(options.threads - 1 - count_readers(options.threads),
+               /*first_core=*/1 + count_readers(options.threads), spin_),
       thread_([this] { run(); }) {}
 
 Router::~Router() {
@@ -53,12 +51,6 @@ Meter Router::meter() {
   return copy;
 }
 
-Errors Router::errors() {
-  Errors copy;
-  mailbox_.call([&] { copy = {.delivery = writers_.lateness(), .reading = reading_}; });
-  return copy;
-}
-
 Link::Losses Router::losses() {
   Losses copy;
   mailbox_.call([&] { copy = losses_; });
@@ -67,41 +59,20 @@ Link::Losses Router::losses() {
 
 void Router::run() {
   if (spin_) take_core(0);
-  for (Port& port : ports_) port.found_empty = now();
-  while (!stopped_) {
-    bool idle = true;
-    for (Port& port : ports_) {
-      if (read(port)) idle = false;
-      advance();
+  for (std::vector<Readers::Arrival> arrivals; !stopped_; arrivals.clear()) {
+    readers_.collect(arrivals);
+    for (const Readers::Arrival& arrival : arrivals) {
+      if (Flow* flow = find_flow(*arrival.from, *arrival.datagram)) admit(*flow, arrival);
     }
-    if (idle && !spin_) sleep();
+    advance();
+    if (!spin_) sleep();
     mailbox_.serve();
   }
 }
 
 void Router::sleep() {
-  std::vector<pollfd> fds = {{mailbox_.fd(), POLLIN}};
-  for (const Port& port : ports_) fds.push_back({port.tun.get(), POLLIN});
+  pollfd fds[] = {{mailbox_.fd(), POLLIN}, {readers_.fd(), POLLIN}};
   wait_for(fds, std::min({wires_[0].next_event(), wires_[1].next_event(), next_release_}));
-  for (Port& port : ports_) port.found_empty = now();
-}
-
-// A TUN device does not say when a packet came, only that it was after it was last found empty.
-bool Router::read(Port& port) {
-  uint64_t bytes = 0;
-  while (bytes < kTurnBytes) {
-    Instant at = now();
-    if (!next_->read_from(port.tun)) {
-      port.found_empty = at;
-      break;
-    }
-    reading_.record(at - port.found_empty);
-    bytes += kBytesPerRead + next_->payload_bytes();
-    if (Flow* flow = find_flow(port, *next_)) {
-      admit(*flow, port.side, std::exchange(next_, pool_.take()));
-    }
-  }
-  return bytes > 0;
 }
 
 Router::Flow* Router::find_flow(const Port& from, const Datagram& datagram) {
@@ -117,7 +88,6 @@ Router::Flow* Router::find_flow(const Port& from, const Datagram& datagram) {
   if (!is_new && (!tcp.syn || tcp.ack || flow.opened_with == tcp.seq)) return &flow;
 
   uint16_t service = ntohs(ends[kTarget].tcp_port);
-  for (Side side : kSides) ends[side].turn = flow.ends[side].turn;
   flow = {.id = {.number = entry->second},
           .channel = from.is_tenant                     ? Channel::kTenant
                      : service == settings_.urgent_port ? Channel::kUrgent
@@ -131,16 +101,21 @@ Router::Flow* Router::find_flow(const Port& from, const Datagram& datagram) {
 }
 
 // Puts the segments that are not lost on their way, as one packet for each run of them.
-void Router::admit(Flow& flow, Side from, std::shared_ptr<Datagram> datagram) {
+void Router::admit(Flow& flow, const Readers::Arrival& arrival) {
+  Side from = arrival.from->side;
+  const std::shared_ptr<Datagram>& datagram = arrival.datagram;
   const tcphdr& tcp = datagram->tcp();
   if (flow.state == Flow::State::kSilent) return;
   if (flow.state == Flow::State::kReset && !tcp.syn && !tcp.rst) {
     return send_reset(flow, opposite(from), ntohl(tcp.ack_seq));
   }
+  // Data must not pass an acknowledgement before it that was timed by its reading.
+  Instant at = flow.ends[from].last_sent = std::max(flow.ends[from].last_sent, arrival.at);
   Packet rest{.connection = flow.id,
               .channel = flow.channel,
               .bytes = datagram->payload_bytes(),
-              .at = now(),
+              .at = at,
+              .late = arrival.late + (at - arrival.at),
               .datagram = datagram,
               .segment = datagram->segment_bytes(),
               .goes_first = datagram->dscp() == settings_.priority_dscp};
@@ -189,7 +164,14 @@ void Router::deliver(Side from, Packet packet) {
   } else if (fresh > 0 && from == kClient && std::exchange(flow.corrupt_next, false)) {
     packet.datagram->flip_a_bit(packet.offset + packet.bytes / 2);
   }
-  writers_.write(flow.ends[opposite(from)].port->tun, std::move(packet), end.turn);
+  write(flow, from, std::move(packet));
+}
+
+// The host will answer on the same queue, so this also deals the flows out among the readers.
+void Router::write(const Flow& flow, Side from, Packet packet) {
+  const std::vector<Fd>& queues = flow.ends[opposite(from)].port->queues;
+  size_t number = flow.id.number;
+  writers_.write(2 * number + from, queues[number % queues.size()], std::move(packet));
 }
 
 void Router::apply(const Fault& fault, Flow& flow) {
@@ -219,12 +201,12 @@ void Router::apply(const Fault& fault, Flow& flow) {
 
 // It seems to come from the end `from`, and arrives at once.
 void Router::send_reset(Flow& flow, Side from, uint32_t sequence) {
-  End& sender = flow.ends[from];
+  const End& sender = flow.ends[from];
   const End& receiver = flow.ends[opposite(from)];
   Packet reset{.at = now(), .datagram = pool_.take()};
   reset.datagram->make_reset(sender.port->address, sender.tcp_port, receiver.port->address,
                              receiver.tcp_port, sequence);
-  writers_.write(receiver.port->tun, std::move(reset), sender.turn);
+  write(flow, from, std::move(reset));
 }
 
 void Router::release_held() {
@@ -236,10 +218,11 @@ void Router::release_held() {
       next_release_ = std::min(next_release_, *flow.held_until);
       continue;
     }
-    flow.held_until.reset();
+    Duration late = at - *std::exchange(flow.held_until, std::nullopt);
     for (Side from : kSides) {
       for (Packet& packet : std::exchange(flow.ends[from].held, {})) {
         packet.at = at;
+        packet.late = late;
         wires_[from].push(std::move(packet));
       }
     }

@@ -10,6 +10,8 @@
 
 #include "link/link.h"
 #include "link/packets/datagram.h"
+#include "link/packets/port.h"
+#include "link/packets/readers.h"
 #include "link/packets/received.h"
 #include "link/packets/writers.h"
 #include "link/threads.h"
@@ -17,18 +19,15 @@
 
 namespace pageferry::link {
 
-// The link of packets. Its thread reads what the hosts send, puts that on the two wires, and has
-// what has crossed written to the host that it is for.
+// The link of packets. Its thread puts what the Readers have read on the two wires, and gives the
+// Writers what has crossed. It copies no bytes and runs no host's TCP, so that it keeps time.
 class Router : public Link {
  public:
-  // A host, at one end of the link.
-  struct Port {
-    Fd tun;
-    uint32_t address = 0;  // In the network's byte order.
-    Side side = kClient;
-    bool is_tenant = false;
-    Instant found_empty;
-  };
+  // It takes one thread to read, one to keep time and one to write.
+  static constexpr uint32_t kMinThreads = 3;
+
+  // How many of `threads` read, and so how many queues each port must have. Writing costs more.
+  static constexpr uint32_t count_readers(uint32_t threads) { return threads / kMinThreads; }
 
   struct Settings {
     uint64_t buffer = 4 * kMiB;
@@ -46,7 +45,8 @@ class Router : public Link {
   void inject(const Fault& fault) override;
   void throttle(Rate rate, Window during) override;
   Meter meter() override;
-  Errors errors() override;
+  Errors errors() override { return writers_.errors(); }
+  void forget_errors() override { writers_.forget_errors(); }
   Losses losses() override;
 
  private:
@@ -55,7 +55,7 @@ class Router : public Link {
     const Port* port = nullptr;
     uint16_t tcp_port = 0;
     Received received;
-    Writers::Turn turn;
+    Instant last_sent;
     std::vector<Packet> held;
   };
 
@@ -74,21 +74,20 @@ class Router : public Link {
 
   void run();
   void sleep();
-  bool read(Port& port);
   Flow* find_flow(const Port& from, const Datagram& datagram);
-  void admit(Flow& flow, Side from, std::shared_ptr<Datagram> datagram);
+  void admit(Flow& flow, const Readers::Arrival& arrival);
   uint64_t draw_survivors();
   void advance();
   void deliver(Side from, Packet packet);
+  void write(const Flow& flow, Side from, Packet packet);
   void apply(const Fault& fault, Flow& flow);
   void send_reset(Flow& flow, Side from, uint32_t sequence);
   void release_held();
 
   const Settings settings_;
   const bool spin_;
-  std::vector<Port> ports_;
+  const std::vector<Port> ports_;
   DatagramPool pool_;
-  std::shared_ptr<Datagram> next_ = pool_.take();
   std::array<Wire, 2> wires_;
 
   // By the client's address and port, and the target's port. A new SYN starts an entry afresh.
@@ -100,8 +99,8 @@ class Router : public Link {
   std::mt19937_64 random_{settings_.seed};
   uint64_t survivors_ = draw_survivors();  // How many segments pass before one is lost.
   Losses losses_;
-  Lateness reading_;
 
+  Readers readers_;
   Writers writers_;
   bool stopped_ = false;
   Mailbox mailbox_;

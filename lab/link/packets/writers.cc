@@ -1,67 +1,62 @@
 #include "link/packets/writers.h"
 
-#include <algorithm>
-
 #include "link/packets/datagram.h"
-#include "link/threads.h"
 
 namespace pageferry::link {
 
-Writers::Writers(uint32_t threads, bool spin) {
-  for (uint32_t index = 0; index < threads; ++index) writers_.emplace_back(index + 1, spin);
-}
-
-void Writers::write(const Fd& tun, Packet packet, Turn& turn) {
-  Job job{&tun, std::move(packet)};
-  if (writers_.empty()) {
-    carry_out(job);
-    return lateness_.record(job.late);
-  }
-  if (writers_[turn.writer].done >= turn.number && writers_[turn.writer].backlog() > 0) {
-    turn.writer = std::ranges::min_element(writers_, {}, &Writer::backlog) - writers_.begin();
-  }
-  Writer& writer = writers_[turn.writer];
-  do {
-    collect(writer);
-  } while (writer.given - writer.collected >= kSlots - 1);  // The last slot is for the end.
-  writer.give(std::move(job));
-  turn.number = writer.given;
-}
-
-const Lateness& Writers::lateness() {
-  for (Writer& writer : writers_) collect(writer);
-  return lateness_;
-}
-
-void Writers::carry_out(Job& job) {
-  job.late = now() - job.packet.at;
-  job.packet.datagram->write_to(*job.tun, job.packet.offset, job.packet.bytes);
-}
-
-void Writers::collect(Writer& writer) {
-  for (uint64_t done = writer.done; writer.collected < done; ++writer.collected) {
-    Job& job = writer.jobs[writer.collected % kSlots];
-    lateness_.record(job.late);
-    job.packet.datagram.reset();
+Writers::Writers(uint32_t threads, uint32_t first_core, bool spin) : spin_(spin) {
+  for (uint32_t index = 0; index < threads; ++index) {
+    threads_.emplace_back([=, this](const std::stop_token& stop) {
+      if (spin) take_core(first_core + index);
+      run(stop);
+    });
   }
 }
 
-void Writers::Writer::give(Job job) {
-  jobs[given % kSlots] = std::move(job);
-  ++given;
-  given.notify_one();
+void Writers::write(size_t stream, const Fd& tun, Packet packet) {
+  std::lock_guard lock(mutex_);
+  if (stream >= streams_.size()) streams_.resize(stream + 1);
+  streams_[stream].push_back({&tun, std::move(packet)});
+  if (streams_[stream].size() == 1) make_ready(streams_[stream]);
 }
 
-void Writers::Writer::run(uint32_t core, bool spin) {
-  if (spin) take_core(core);
-  for (uint64_t next = 0;; done = ++next) {
-    while (given == next) {
-      if (!spin) given.wait(next);
-    }
-    Job& job = jobs[next % kSlots];
-    if (job.tun == nullptr) return;
-    carry_out(job);
+Errors Writers::errors() {
+  std::lock_guard lock(mutex_);
+  return errors_;
+}
+
+void Writers::forget_errors() {
+  std::lock_guard lock(mutex_);
+  errors_ = {};
+}
+
+void Writers::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    if (spin_ && !any_ready_) continue;
+    std::unique_lock lock(mutex_);
+    if (!spin_) became_ready_.wait(lock, stop, [&] { return !ready_.empty(); });
+    if (ready_.empty()) continue;
+    Stream& stream = *ready_.front();
+    ready_.pop_front();
+    any_ready_ = !ready_.empty();
+    auto [tun, packet] = std::move(stream.front());
+    lock.unlock();
+
+    packet.datagram->write_to(*tun, packet.offset, packet.bytes);
+    Instant written = now();
+    packet.datagram.reset();
+
+    lock.lock();
+    errors_.record(packet, written);
+    stream.pop_front();
+    if (!stream.empty()) make_ready(stream);
   }
+}
+
+void Writers::make_ready(Stream& stream) {
+  ready_.push_back(&stream);
+  any_ready_ = true;
+  if (!spin_) became_ready_.notify_one();
 }
 
 }  // namespace pageferry::link

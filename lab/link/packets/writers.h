@@ -1,64 +1,54 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <thread>
 #include <vector>
 
 #include "link/lateness.h"
 #include "link/packet.h"
+#include "link/threads.h"
 #include "os/fd.h"
 
 namespace pageferry::link {
 
 // Threads that write packets into TUN devices. A write runs the receiving host's TCP, which takes
-// too long for one thread at 25 Gbit. One thread calls this, and with no others it writes itself.
+// too long for one thread at 25 Gbit. Whichever is free serves the stream that has waited longest,
+// so a slow write holds up only its own stream.
 class Writers {
  public:
-  // Where the latest packet of a stream went. The next follows it there if it is still waiting.
-  struct Turn {
-    size_t writer = 0;
-    uint64_t number = 0;
-  };
+  // With `spin`, the threads take the cores from `first_core` on.
+  Writers(uint32_t threads, uint32_t first_core, bool spin);
 
-  // With `spin`, they take the cores before the last.
-  Writers(uint32_t threads, bool spin);
+  // Packets of the same `stream`, which is a small number, are written in their order.
+  void write(size_t stream, const Fd& tun, Packet packet);
 
-  void write(const Fd& tun, Packet packet, Turn& turn);
-
-  // How long after they had crossed packets were written.
-  const Lateness& lateness();
+  Errors errors();
+  void forget_errors();
 
  private:
-  static constexpr size_t kSlots = 16384;
-
   struct Job {
-    const Fd* tun = nullptr;  // None ends the thread.
+    const Fd* tun = nullptr;
     Packet packet;
-    Duration late{};
   };
 
-  // A ring of jobs, with one producer and one consumer.
-  struct Writer {
-    Writer(uint32_t core, bool spin) : thread([=, this] { run(core, spin); }) {}
-    ~Writer() { give({}); }
+  // While it has jobs, a stream is either in `ready_` or with a thread, which writes the first.
+  using Stream = std::deque<Job>;
 
-    void run(uint32_t core, bool spin);
-    void give(Job job);
-    uint64_t backlog() const { return given - done; }
+  void run(const std::stop_token& stop);
+  void make_ready(Stream& stream);
 
-    std::vector<Job> jobs = std::vector<Job>(kSlots);
-    uint64_t collected = 0;
-    alignas(64) std::atomic<uint64_t> given = 0;
-    alignas(64) std::atomic<uint64_t> done = 0;
-    std::jthread thread;
-  };
+  const bool spin_;
+  std::atomic<bool> any_ready_ = false;  // Spinning threads watch this, and leave the mutex alone.
+  std::condition_variable_any became_ready_;
 
-  static void carry_out(Job& job);
-  void collect(Writer& writer);
+  SpinningMutex mutex_;  // Covers these three.
+  std::deque<Stream> streams_;
+  std::deque<Stream*> ready_;
+  Errors errors_;
 
-  std::deque<Writer> writers_;
-  Lateness lateness_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace pageferry::link

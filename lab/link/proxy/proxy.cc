@@ -55,4 +55,8 @@ Errors Proxy::errors() {
   return sum;
 }
 
+void Proxy::forget_errors() {
+  for (Worker& worker : workers_) worker.forget_errors();
+}
+
 }  // namespace pageferry::link

@@ -21,6 +21,7 @@ class Proxy : public Link {
   void throttle(Rate rate, Window during) override { wires_.throttle(rate, during); }
   Meter meter() override { return wires_.meter(); }
   Errors errors() override;
+  void forget_errors() override;
   Losses losses() override { return {}; }
 
  private:

@@ -6,16 +6,8 @@
 
 namespace pageferry::link {
 
-// The lock is held for far less time than it takes to sleep and be woken.
-std::unique_lock<std::mutex> Wires::lock() {
-  for (Instant give_up = now() + 50us; now() < give_up;) {
-    if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
-  }
-  return std::unique_lock(mutex_);
-}
-
 Wires::Outlook Wires::exchange(uint32_t worker, PacketsBySide& packets) {
-  auto locked = lock();
+  std::lock_guard lock(mutex_);
   Instant at = now();
   Outlook outlook;
   for (Side from : kSides) {
@@ -32,17 +24,17 @@ Wires::Outlook Wires::exchange(uint32_t worker, PacketsBySide& packets) {
 }
 
 PacketsBySide Wires::withdraw(ConnectionId connection) {
-  auto locked = lock();
+  std::lock_guard lock(mutex_);
   return {wires_[kClient].withdraw(connection, now()), wires_[kTarget].withdraw(connection, now())};
 }
 
 void Wires::throttle(Rate rate, Window during) {
-  auto locked = lock();
+  std::lock_guard lock(mutex_);
   for (Wire& wire : wires_) wire.throttle(rate, during);
 }
 
 Meter Wires::meter() {
-  auto locked = lock();
+  std::lock_guard lock(mutex_);
   wires_[kClient].advance(now());
   return wires_[kClient].meter();
 }

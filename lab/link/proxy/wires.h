@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <mutex>
 #include <vector>
 
+#include "link/threads.h"
 #include "link/wire.h"
 
 namespace pageferry::link {
@@ -33,9 +33,7 @@ class Wires {
   Meter meter();
 
  private:
-  std::unique_lock<std::mutex> lock();
-
-  std::mutex mutex_;
+  SpinningMutex mutex_;
   std::array<Wire, 2> wires_;
   std::vector<PacketsBySide> crossed_;  // By worker.
 };

@@ -51,16 +51,22 @@ void Worker::add_errors_to(Errors& sum) {
   mailbox_.call([&] { sum.add(errors_); });
 }
 
+void Worker::forget_errors() {
+  mailbox_.call([&] { errors_ = {}; });
+}
+
 void Worker::run() {
   if (spin_) take_core(index_);
   PF_CHECK(poller_.watch(mailbox_.fd(), kMailboxToken, 0, EPOLLIN));
-  while (!stopped_) {
+  for (Instant polled = now(); !stopped_;) {
+    Instant polled_before = std::exchange(polled, now());
     Instant deadline = spin_ ? Instant() : std::min(outlook_.next_event, next_release_);
     for (const epoll_event& event : poller_.wait(deadline)) {
       if (event.data.u64 == kMailboxToken) {
         mailbox_.serve();
       } else {
-        serve(event.data.u64);
+        // A thread that has slept cannot tell how long it took to wake.
+        serve(event.data.u64, spin_ ? polled_before : kNever);
       }
       // Reading can wait for a whole delay, but delivering cannot wait at all.
       exchange();
@@ -70,7 +76,7 @@ void Worker::run() {
   }
 }
 
-void Worker::serve(uint64_t token) {
+void Worker::serve(uint64_t token, Instant found_empty) {
   auto entry = entries_.find({index_, static_cast<uint32_t>(token / 2)});
   if (entry == entries_.end()) return;
   auto side = static_cast<Side>(token % 2);
@@ -78,8 +84,10 @@ void Worker::serve(uint64_t token) {
   Watch& watch = entry->second.watches[side];
   if (watch.events & (EPOLLIN | EPOLLRDHUP)) {
     if (std::optional<Packet> packet = connection.read(side)) {
+      // The kernel gives the time of the last byte. The first may have come soon after we looked.
+      Instant earliest = std::max(watch.not_before, found_empty);
+      if (earliest < packet->at) packet->late = packet->at - earliest;
       packet->at = watch.not_before = std::max(packet->at, watch.not_before);
-      errors_.reading.record(std::max(now() - (packet->at + delay_), 0ns));
       packets_[side].push_back(*packet);
     }
   }
@@ -103,8 +111,8 @@ void Worker::deliver(Side from) {
   for (const Packet& packet : packets_[from]) {
     auto entry = entries_.find(packet.connection);
     if (entry == entries_.end()) continue;
-    errors_.delivery.record(now() - packet.at);
     entry->second.connection.write(from);
+    errors_.record(packet, now());
     settle(entry);
   }
   packets_[from].clear();
@@ -120,7 +128,7 @@ void Worker::apply(const Fault& fault, Entries::iterator entry) {
       hold(entry, kNever);
       return connection.blackhole();
     case Fault::Kind::kStall:
-      return hold(entry, fault.until);
+      return hold(entry, std::max(fault.until, now()));
     case Fault::Kind::kCorrupt:
       return connection.corrupt();
   }
@@ -134,29 +142,32 @@ void Worker::hold(Entries::iterator entry, Instant until) {
   for (Side from : kSides) std::ranges::copy(taken[from], std::back_inserter(state.held[from]));
 }
 
+// What was held goes on as of the end of the hold, so that the wire knows if we come late.
 void Worker::release_held() {
   Instant at = now();
   next_release_ = kNever;
-  for (auto& [id, state] : entries_) {
-    if (!state.held_until) continue;
-    if (*state.held_until > at) {
-      next_release_ = std::min(next_release_, *state.held_until);
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    Entry& state = entry->second;
+    Instant until = state.held_until.value_or(kNever);
+    if (until > at) {
+      next_release_ = std::min(next_release_, until);
+      ++entry;
       continue;
     }
     state.held_until.reset();
     for (Side from : kSides) {
       for (Packet packet : std::exchange(state.held[from], {})) {
-        packet.at = at;
+        packet.at = until;
         packets_[from].push_back(packet);
       }
     }
+    settle(entry++, until);
   }
   exchange();
-  settle_all();
 }
 
 // Follows any change to a connection: ends it, or watches for what it now needs.
-void Worker::settle(Entries::iterator entry) {
+void Worker::settle(Entries::iterator entry, Instant changed_at) {
   auto& [id, state] = *entry;
   if (state.connection.finished()) {
     wires_.withdraw(id);
@@ -167,7 +178,7 @@ void Worker::settle(Entries::iterator entry) {
     Watch& watch = state.watches[side];
     uint32_t wanted =
         state.connection.wanted_events(side, !state.held_until && !outlook_.full[side]);
-    if (wanted & ~watch.events & EPOLLIN) watch.not_before = now();
+    if (wanted & ~watch.events & EPOLLIN) watch.not_before = changed_at;
     uint64_t token = uint64_t{id.number} * 2 + side;
     PF_CHECK(poller_.watch(state.connection.fd(side), token, watch.events, wanted));
     watch.events = wanted;

@@ -27,6 +27,7 @@ class Worker {
 
   void inject(const Fault& fault);
   void add_errors_to(Errors& sum);
+  void forget_errors();
 
  private:
   struct Watch {
@@ -44,13 +45,13 @@ class Worker {
   using Entries = std::map<ConnectionId, Entry>;
 
   void run();
-  void serve(uint64_t token);
+  void serve(uint64_t token, Instant found_empty);
   void exchange();
   void deliver(Side from);
   void apply(const Fault& fault, Entries::iterator entry);
   void hold(Entries::iterator entry, Instant until);
   void release_held();
-  void settle(Entries::iterator entry);
+  void settle(Entries::iterator entry, Instant changed_at = now());
   void settle_all();
 
   const uint32_t index_;
