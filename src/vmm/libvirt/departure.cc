@@ -38,6 +38,10 @@ Answer Departure::answer(const std::string& command) {
     return answer_desertion(command);
   }
   if (is_over()) return Pass{};
+  // The reset of a saved VM waits for libvirt's decision, and would block libvirt's monitor.
+  if (stopped_ != kNever && (command == "system_reset" || command == "human-monitor-command")) {
+    return failure("the domain is being handed over; try again once the migration has ended");
+  }
   if (command == "migrate-pause") {
     return failure("pageferry's postcopy cannot be paused; it recovers from a cut by itself");
   }

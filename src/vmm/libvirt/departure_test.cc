@@ -82,6 +82,17 @@ TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
   EXPECT_EQ(to_libvirt.back(), "completed");
 }
 
+TEST_F(Leaving, AResetIsRefusedFromThePauseOn) {
+  run_to_precopy();
+  command("system_reset");
+  EXPECT_THAT(to_qemu, ElementsAre("system_reset"));
+  pause();
+  forget();
+  for (const char* name : {"system_reset", "human-monitor-command"}) command(name);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  EXPECT_THAT(to_libvirt, ElementsAre("system_reset failed", "human-monitor-command failed"));
+}
+
 TEST_F(Leaving, LibvirtsLimitsAreFollowedAndNoneHoldsWhileTheVmIsStopped) {
   run_to_precopy({"postcopy-ram", "auto-converge"});
   command("migrate-set-parameters", {{"max-bandwidth", 1000U},

@@ -49,8 +49,8 @@ class Domain {
   virtual Result<> check_definition() = 0;
   // Whether the file kPermissionFile exists.
   virtual bool may_fall_back_in_the_clear() = 0;
-  // Fails if pageferry cannot move the VM as it is now. Otherwise, discards are held off until
-  // finish(), and the agent may pause the VM. Returns a number for the migration.
+  // Fails if pageferry cannot move the VM as it is now. Otherwise, discards and snapshots are held
+  // off until finish(), and the agent may pause the VM. Returns a number for the migration.
   virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;
   // The agent may pause it no more. Returns false if it has begun to.
   virtual bool forbid_pause() = 0;

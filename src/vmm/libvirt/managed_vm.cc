@@ -89,7 +89,10 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
     PF_TRY(machine.check_movable());
     // Without the log, the VM would stand still while all its memory is compared.
     if (!may_use_postcopy) PF_TRY(machine.dirty_log().check_usable());
-    return machine.hold_discards(true);
+    PF_TRY(machine.hold_copies(true));
+    Result<> held = machine.hold_discards(true);
+    if (!held) std::ignore = machine.hold_copies(false);
+    return held;
   };
   PF_TRY(with_machine(*adapter_, prepare));
   holds_discards_ = true;
@@ -160,6 +163,7 @@ void ManagedVm::finish() {
   std::ignore = with_machine(*adapter_, [](Machine& machine) {
     // The log blocks QEMU's own migration, which may come next, and the agent may be hung.
     machine.dirty_log().stop();
+    std::ignore = machine.hold_copies(false);
     return machine.hold_discards(false);
   });
 }

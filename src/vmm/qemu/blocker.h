@@ -16,6 +16,7 @@ class Blocker {
   enum Holder : unsigned {
     kSettings = 1 << 0,  // Under ours, QEMU's copy would hold no RAM.
     kDirtyLog = 1 << 1,  // QEMU's copy would lack the writes whose marks we have taken.
+    kManager = 1 << 2,   // Under libvirt's settings for its migration, nothing could read the copy.
   };
 
   Result<> install();

@@ -49,6 +49,13 @@ Result<> Machine::hold_discards(bool held) {
   return fail(kRefused, "QEMU cannot be kept from discarding guest memory");
 }
 
+Result<> Machine::hold_copies(bool held) {
+  BigLock lock(qemu_);
+  if (held) return blocker_.raise(Blocker::kManager);
+  blocker_.lower(Blocker::kManager);
+  return {};
+}
+
 Result<> Machine::prepare_stream(Settings::Side side) {
   PF_TRY(settings_.apply(side, managed_));
   stream_ = Fd(::memfd_create("pageferry-devices", MFD_CLOEXEC | MFD_ALLOW_SEALING));

@@ -30,6 +30,8 @@ class Machine {
   Result<> expect_vm();
   // While they are held off, a balloon frees no memory.
   Result<> hold_discards(bool held);
+  // While they are held off, QEMU refuses `savevm` and `migrate`, as during its own migration.
+  Result<> hold_copies(bool held);
   // For a machine that is of no use. Nothing else may be called afterwards.
   void hang_up() { monitor_.close(); }
 
