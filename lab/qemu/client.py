@@ -1,5 +1,8 @@
 """A Redis client that writes all the time, and remembers what was acknowledged."""
 
+import contextlib
+import re
+import socket
 import threading
 import time
 
@@ -20,20 +23,32 @@ def _value(number):
     return b"%015d " % number * 64
 
 
+def _latest(writes):
+    """The numbers of the latest write to each key, in batches."""
+    for first in range(max(0, writes - _KEYS), writes, 500):
+        yield range(first, min(first + 500, writes))
+
+
+def _ask(connection, *command):
+    # It would connect again by itself, from this thread, and so outside the site's network.
+    if connection._sock is None:
+        raise redis.ConnectionError("the connection has been closed")
+    connection.send_command(*command)
+    return connection.read_response()
+
+
 class Client:
     """Writes a 1 KiB value at a time over one TCP connection, for the length of a `with`."""
 
     def __init__(self, site):
         self._site = site
-        # Unlike redis.Redis, a bare connection never retries behind our back.
-        self._redis = redis.Connection(GUEST_ADDRESS, socket_timeout=PATIENCE_S)
+
+    def __enter__(self):
+        self._redis = self._connect()
+        self._identity = _ask(self._redis, "CLIENT", "ID")
         self._times = []
         self._stopping, self._failure = threading.Event(), None
         self._thread = threading.Thread(target=self._write, daemon=True)
-
-    def __enter__(self):
-        wait_until(lambda: self._site.call(self._connect), "Redis to listen", every=0.1)
-        self._identity = self._ask("CLIENT", "ID")
         self._thread.start()
         self.await_writes()
         return self
@@ -42,9 +57,55 @@ class Client:
         """Raises RigError unless Redis holds every acknowledged write."""
         self._stopping.set()
         if kind is None:
-            self._thread.join()
-            self._check()
-            self._redis.disconnect()
+            self.stop()
+
+    def stop(self):
+        """Stops writing, and raises RigError unless Redis holds every acknowledged write."""
+        self._stopping.set()
+        self._thread.join()
+        self._check()
+        self._redis.disconnect()
+
+    def drop(self):
+        """Stops without a word to the guest, which is stopped or has rebooted.
+
+        Raises RigError only if Redis has given a wrong answer so far.
+        """
+        self._stopping.set()
+        with contextlib.suppress(OSError, AttributeError):  # A failure has closed it already.
+            self._redis._sock.shutdown(socket.SHUT_RDWR)
+        self._thread.join()
+        self._redis.disconnect()
+        if isinstance(self._failure, RigError):
+            self._raise_failure()
+
+    def start_over(self):
+        """After stop() or drop(), empties Redis and begins anew."""
+        other = self._connect()
+        _ask(other, "CLIENT", "KILL", "TYPE", "normal")
+        _ask(other, "FLUSHALL")
+        other.disconnect()
+        self.__enter__()
+
+    def check_first(self, writes):
+        """Raises RigError unless the guest that answers now holds the first so many writes.
+
+        It may be a copy from any later moment, so a later write to the same key will do.
+        """
+        other = self._connect()
+        for numbers in _latest(writes):
+            values = _ask(other, "MGET", *(number % _KEYS for number in numbers))
+            for number, value in zip(numbers, values):
+                if value not in map(_value, range(number, self.writes + 1, _KEYS)):
+                    raise RigError(f"Redis has lost the acknowledged write {number}")
+        other.disconnect()
+
+    def run_id(self):
+        """What Redis has drawn at random when the guest booted."""
+        other = self._connect()
+        about = _ask(other, "INFO", "server")
+        other.disconnect()
+        return re.search(rb"run_id:(\w+)", about)[1]
 
     @property
     def writes(self):
@@ -63,22 +124,25 @@ class Client:
         return dict(writes=len(ms), p50_ms=p50, p99_ms=p99, max_ms=max(ms))
 
     def _connect(self):
-        try:
-            self._redis.connect()
-            return True
-        except redis.ConnectionError:
-            return False
+        # Unlike redis.Redis, a bare connection never retries behind our back.
+        connection = redis.Connection(
+            GUEST_ADDRESS, socket_timeout=PATIENCE_S, socket_connect_timeout=1
+        )
 
-    def _ask(self, *command):
-        self._redis.send_command(*command)
-        return self._redis.read_response()
+        def connect():
+            with contextlib.suppress(redis.ConnectionError, redis.TimeoutError):
+                connection.connect()
+                return True
+
+        wait_until(lambda: self._site.call(connect), "Redis to listen", every=0.1)
+        return connection
 
     def _write(self):
         # Each write returns the value that it replaces, so a lost one cannot be covered up.
         try:
             while not self._stopping.wait(0.001):
                 number, sent = self.writes, time.monotonic()
-                before = self._ask("SET", number % _KEYS, _value(number), "GET")
+                before = _ask(self._redis, "SET", number % _KEYS, _value(number), "GET")
                 self._times.append((sent, time.monotonic()))
                 if before != (_value(number - _KEYS) if number >= _KEYS else None):
                     raise RigError(f"write {number} replaced a wrong value")
@@ -91,9 +155,10 @@ class Client:
 
     def _check(self):
         self._raise_failure()
-        if self._ask("CLIENT", "ID") != self._identity:
+        if _ask(self._redis, "CLIENT", "ID") != self._identity:
             raise RigError("the client's connection did not survive")
-        for first in range(max(0, self.writes - _KEYS), self.writes, 500):
-            numbers = range(first, min(first + 500, self.writes))
-            if self._ask("MGET", *(n % _KEYS for n in numbers)) != list(map(_value, numbers)):
+        for numbers in _latest(self.writes):
+            if _ask(self._redis, "MGET", *(n % _KEYS for n in numbers)) != list(
+                map(_value, numbers)
+            ):
                 raise RigError(f"Redis has lost an acknowledged write among {numbers}")

@@ -5,16 +5,17 @@ import contextlib
 import json
 import os
 import shlex
+import signal
 import subprocess
 
 from rig import RigError, wait_until
 from rig.process import PATIENCE_S, Process
 from rig.units import MiB, SMALL_PAGE, format_size, parse_size
 
-from .site import GUEST_ADDRESS, write_script
+from .site import GUEST_ADDRESS, child_of, write_script
 from .versions import QEMU
 
-AUDIT_PORT = 7000
+AUDIT_PORT, REBOOT_PORT = 7000, 7001
 DISK_BYTES = 32 * MiB
 KERNEL_LINE = "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp"
 
@@ -42,14 +43,21 @@ class Machine:
         self._site, self._rig = site, site.rig
         self.log = self._rig.directory / "qemu.log"
 
-    def install(self, command=None):
-        """Writes the script that starts the VM on any host, by hand or from the launcher."""
+    def install(self, command=None, with_monitor=False):
+        """Writes the script that starts the VM on any host, by hand or from the launcher.
+
+        `with_monitor`, each QEMU listens at monitor_socket().
+        """
         run = [self._rig.programs / "pageferry", "run", "--name", self.name]
         run = shlex.join(map(str, [*self._site.inside, *run]))
         qemu, log = shlex.join(command or self.command), shlex.quote(str(self.log))
+        qemu += ' -qmp "unix:$PAGEFERRY_VMM_SOCKET.qmp,server=on,wait=off"' * with_monitor
         write_script(
             self._site.scripts / self.name, f'exec {run} $INCOMING -- {qemu} "$@" 2>>{log}'
         )
+
+    def monitor_socket(self, host):
+        return f"{host.vmm_socket}.qmp"
 
     def start(self, host, *options, incoming=False):
         """Runs the script on `host`, with more `options` for QEMU, and returns the process."""
@@ -60,6 +68,11 @@ class Machine:
     def start_alone(self, *options):
         """Runs the same QEMU without pageferry."""
         return self._rig.adopt(Process([*self._site.inside, *self.command, *options], self.log))
+
+    def end(self, process):
+        """Kills a QEMU that start_alone() has returned, and waits until it has gone."""
+        os.kill(child_of(process), signal.SIGKILL)
+        process.wait()
 
     def boot(self, host, *options):
         process = self.start(host, *options)

@@ -41,6 +41,10 @@ class Monitor:
             raise RigError(f"QEMU's {command} failed: {message['error']['desc']}")
         return message["return"]
 
+    def close(self):
+        self._lines.close()
+        self._socket.close()
+
     def time_of(self, name, data=None):
         """Waits for the first such event, unless it has come, and returns its time.time()."""
         for index in itertools.count():

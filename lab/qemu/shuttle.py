@@ -79,8 +79,9 @@ class Shuttle:
 
         return wait_until(reached, phase, every=0.001)
 
-    def finish(self, outcome="completed"):
-        """Returns the migration, once it has ended like that and just one QEMU has the VM."""
+    def finish(self, *outcomes):
+        """Returns the migration, once it has ended in one of those ways, by default as
+        completed, and just one QEMU has the VM."""
 
         def ending():
             # A restarted agent knows of a migration only once its VMM is back.
@@ -88,12 +89,12 @@ class Shuttle:
                 migration = self.source.status(self._id)
                 return migration.outcome and migration
 
-        migration = wait_until(ending, "the move to end")
-        if migration.outcome != outcome:
-            raise self.source.process.failure(f"ended a move as {migration}, not as {outcome}")
+        migration, outcomes = wait_until(ending, "the move to end"), outcomes or ("completed",)
+        if migration.outcome not in outcomes:
+            raise self.source.process.failure(f"ended a move as {migration}, not as {outcomes}")
         if migration.missed_blocks:
             raise RigError(f"the dirty log missed {migration.missed_blocks} blocks")
-        if outcome == "completed":
+        if migration.outcome == "completed":
             if self.destination.wait(migration.id).placed_twice:
                 raise RigError("a page was placed twice")
             self.source, self.destination = self.destination, self.source
