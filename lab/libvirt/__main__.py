@@ -25,8 +25,10 @@ def _parser():
 
     option = add("chaos", chaos)
     option("--moves", type=int, default=100, help="how many must complete [100]")
-    option("--seed", type=int, default=1, help="draws the faults [1]")
+    option("--seed", type=int, default=1, help="draws the faults and the changes [1]")
     option("--only", default="", metavar="REGEX", help="draw only troubles whose lines match")
+    option("--changes", default="", metavar="REGEX", help="the same for changes; `none` for none")
+    option("--go-on", action="store_true", help="after a failure, go on with fresh hosts")
     option("--memory", choices=["huge", "small"], default="huge", help="the guest's pages [huge]")
     option("--native", action="store_true", help="the same with QEMU's own migration")
     option("--keep-logs", metavar="DIR", help="copy all logs there")

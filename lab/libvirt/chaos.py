@@ -1,135 +1,150 @@
-"""Moves a loaded domain back and forth with `virsh migrate`, with a fault in every move. It must
-never run twice, read a wrong byte or be lost, and libvirt and pageferry must agree on its host."""
+"""Moves a loaded domain back and forth with `virsh migrate`, under faults and while all that can
+change does. It must never run twice, read a wrong byte, be lost or be seen by others, and libvirt
+and pageferry must agree on its host."""
 
 import collections
 import contextlib
 import itertools
 import random
 import re
-import threading
 import time
 
 from qemu import Client
-from rig import Rig, RigError, wait_until
+from rig import Rig, RigError
+from rig.units import MiB
 
-from . import EMULATOR, NATIVE, Cloud, LoadedDomain, Move, VirshError
+from . import EMULATOR, NATIVE, Cloud, LoadedDomain, VirshError
+from .attempt import Attempt
+from .change import with_changes
 from .cloud import PATIENCE
+from .intruder import TENANT_UID
 from .referee import Referee
-from .trouble import NO_FAULT, PHASES, draw
+from .trouble import MBIT, NO_FAULT, draw
+from .wiretap import Wiretap
 
-# Slow enough that precopy, the pause without postcopy, and postcopy each last for a while.
-_MBIT = 1000
-_DOWNTIME_MS = 2000
 # After so many moves in a row that left the domain where it was, one without a fault must succeed.
 _MOST_STAYS = 3
-_SETTINGS = {"link.rate": f"{_MBIT}Mbit", "migration.peer_timeout": "5s", "log_level": "debug"}
-
-
-def _switch_over_soon(source, name, is_over):
-    """Keeps trying, since the fault may hit this too, and a move can outlive its virsh."""
-    while not is_over.wait(0.02):
-        with contextlib.suppress(VirshError):
-            if source.job(name).get("memory_processed") and not is_over.wait(0.5):
-                return source.virsh("migrate-postcopy", name)
-
-
-def _await_phase(move, referee, phase):
-    """Returns early if the move ends, or skips that phase."""
-    changes = len(referee.vcpus.changes())
-
-    def has_begun():
-        if phase == "prepare":
-            return move.destination.qemu(move.domain.name)
-        return len(referee.vcpus.changes()) - changes > PHASES.index(phase) - PHASES.index(
-            "handover"
-        )
-
-    if phase == "precopy":
-        with contextlib.suppress(RigError):
-            move.await_progress()
-    elif phase != "start":
-        wait_until(lambda: has_begun() or not move.process.alive, phase, every=0.001)
-
-
-def _move(domain, source, destination, referee, trouble):
-    source.virsh("migrate-setmaxdowntime", domain.name, 1 if trouble.postcopy else _DOWNTIME_MS)
-    flags = ["--postcopy"] * trouble.postcopy + ["--p2p"] * trouble.p2p
-    move = Move(domain, source, destination, *flags)
-    is_over = threading.Event()
-    operator = threading.Thread(target=_switch_over_soon, args=[source, domain.name, is_over])
-    if trouble.postcopy:
-        operator.start()
-    try:
-        _await_phase(move, referee, trouble.phase)
-        time.sleep(trouble.delay_s)
-        trouble.strike(move)
-        move.process.wait()
-        return move, referee.judge(move)
-    finally:
-        is_over.set()
-        if trouble.postcopy:
-            operator.join()
-
-
-def _boot(domain, host, referee):
-    for each in domain.cloud.members:
-        with contextlib.suppress(VirshError):
-            each.virsh("destroy", domain.name)
-    referee.vcpus.forget()
-    domain.boot(host)
-
-
-def _shuttle(domain, hosts, referee, troubles, moves, tally):
-    """Returns once the domain has moved that often in all, or is gone."""
-    (source, destination), stays = hosts, 0
-    with contextlib.suppress(_Gone), Client(domain.cloud) as client:
-        while tally["moved"] < moves:
-            trouble, began = next(troubles), time.monotonic()
-            if is_calm := stays == _MOST_STAYS:
-                trouble = trouble._replace(phase="start", fault=NO_FAULT, length_s=0)
-            print(f"{tally['moved']:3}  {trouble}: ", end="", flush=True)
-            move, verdict = _move(domain, source, destination, referee, trouble)
-            print(f"{verdict} ({time.monotonic() - began:.1f} s)", flush=True)
-            tally.update(verdict.words)
-            if not verdict.owner:
-                raise _Gone
-            if verdict.owner is destination:
-                source, destination, stays = destination, source, 0
-            elif is_calm:
-                raise RigError(f"a move without a fault has failed: {move.said()}")
-            else:
-                stays += 1
-            client.await_writes()
-            domain.audit()
-    tally["acknowledged writes checked"] += client.writes
+_SETTINGS = {"link.rate": f"{MBIT}Mbit", "migration.peer_timeout": "5s", "log_level": "debug"}
+# The intruders' users may stand for any other VM, so only the rule for domains keeps them out.
+_USERS = {
+    "local.vmm_users": ["libvirt-qemu", TENANT_UID],
+    "local.vm_owners": ["*:libvirt-qemu", f"*:{TENANT_UID}"],
+}
+# A little more than `link.silence`, by default and in PATIENCE.
+_SILENCE_S, _PATIENT_SILENCE_S = 0.5, 5.5
 
 
 class _Gone(Exception):
     """The domain has to be booted again."""
 
 
-def run(moves, seed, only, memory, native, keep_logs, is_patient=False):
+class Chaos:
+    """Two hosts and a domain, for the length of a `with`. `tally` counts what the verdicts say."""
+
+    def __init__(self, memory="huge", native=False, keep_logs=None, is_patient=False, tally=None):
+        self._memory, self._native, self._keep_logs = memory, native, keep_logs
+        self._is_patient = is_patient
+        self.tally = collections.Counter() if tally is None else tally
+
+    def __enter__(self):
+        with contextlib.ExitStack() as stack:
+            settings = _SETTINGS | (PATIENCE if self._is_patient else {})
+            rig = stack.enter_context(Rig(config=settings, keep_logs=self._keep_logs))
+            user = "root" if self._native else "libvirt-qemu"
+            cloud = Cloud(rig, qemu_user=user, keepalive_s=30 if self._is_patient else 1)
+            self.hosts = cloud.hosts("alpha", "beta", config=_USERS)
+            for host in self.hosts:
+                host.limit(MBIT)
+                host.keep_log("db1-console")
+                log = rig.directory / f"{host.name}-qmp.log"
+                stack.callback(lambda h=host, log=log: log.write_text("\n".join(h.dialogue())))
+            options = dict(memory=self._memory, emulator=NATIVE if self._native else EMULATOR)
+            self.domain = LoadedDomain(cloud, load_mib=48, churn_mib=16, **options)
+            self.domain.fields["on_reboot"] = "restart"
+            if self.domain.memory == "huge":  # For the intruder.
+                rig.reserve(2 * MiB, self.domain.fields["mib"] * MiB)
+            wiretap = stack.enter_context(Wiretap(cloud, self.hosts[0]))
+            self.referee = Referee(self.domain, self._native, wiretap)
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._stack.close()
+
+    def shuttle(self, tries, moves):
+        """Makes each try, a Trouble with its Changes, until the tally has that many moves."""
+        while self.tally["moved"] < moves:
+            self._boot()
+            with contextlib.suppress(_Gone), Client(self.domain.cloud) as client:
+                self._shuttle(client, tries, moves)
+                self.tally["acknowledged writes checked"] += client.writes
+                return
+
+    def _boot(self):
+        for host in self.hosts:
+            with contextlib.suppress(VirshError):
+                host.virsh("destroy", self.domain.name)
+        self.referee.vcpus.forget()
+        self.domain.boot(self.hosts[0])
+
+    def _shuttle(self, client, tries, moves):
+        (source, destination), stays = self.hosts, 0
+        silence_s = _PATIENT_SILENCE_S if self._is_patient else _SILENCE_S
+        for trouble, changes in tries:
+            if stays == _MOST_STAYS:
+                trouble, changes = trouble._replace(phase="start", fault=NO_FAULT, length_s=0), []
+            attempt = Attempt(self.domain, source, destination, client, trouble, changes, silence_s)
+            if self._try(attempt, client) is destination:
+                source, destination, stays = destination, source, 0
+            else:
+                stays += 1
+            if self.tally["moved"] >= moves:
+                return
+
+    def _try(self, attempt, client):
+        """Returns the host that has the domain afterwards."""
+        began = time.monotonic()
+        print(f"{self.tally['moved']:3}  {attempt}: ", end="", flush=True)
+        self.tally["tries"] += 1
+        run_id = self.referee.before_reboot(attempt, client)
+        with attempt.made(self.referee.vcpus):
+            verdict = self.referee.judge(attempt)
+        if verdict.owner:
+            self.tally["acknowledged writes checked"] += self.referee.check_guest(
+                attempt, client, run_id, verdict
+            )
+        print(f"{verdict} ({time.monotonic() - began:.1f} s)", flush=True)
+        self.tally.update(verdict.words)
+        if not verdict.owner:
+            raise _Gone
+        return verdict.owner
+
+
+def draw_tries(seed, only="", changes=""):
+    """Yields a seed's troubles and their changes, of those whose lines match."""
     drawn = itertools.islice(draw(random.Random(seed)), 1_000_000)
     troubles = (trouble for trouble in drawn if re.search(only, str(trouble)))
-    tally = collections.Counter()
-    with Rig(config=_SETTINGS | (PATIENCE if is_patient else {}), keep_logs=keep_logs) as rig:
-        cloud = Cloud(
-            rig, qemu_user="root" if native else "libvirt-qemu", keepalive_s=30 if is_patient else 1
-        )
-        hosts = cloud.hosts("alpha", "beta")
-        for host in hosts:
-            host.limit(_MBIT)
-        options = dict(memory=memory, emulator=NATIVE if native else EMULATOR)
-        domain = LoadedDomain(cloud, load_mib=48, churn_mib=16, **options)
-        referee = Referee(domain, native)
+    return with_changes(troubles, random.Random(f"changes {seed}"), changes)
+
+
+def run(
+    moves, seed, only, memory, native, keep_logs, is_patient=False, changes="none", go_on=False
+):
+    tries, tally = draw_tries(seed, only, changes), collections.Counter()
+    for number in itertools.count(1):
+        logs = keep_logs and f"{keep_logs}/{number}" if go_on else keep_logs
         try:
-            while tally["moved"] < moves:
-                _boot(domain, hosts[0], referee)
-                _shuttle(domain, hosts, referee, troubles, moves, tally)
-        finally:
-            for host in hosts:
-                (rig.directory / f"{host.name}-qmp.log").write_text("\n".join(host.dialogue()))
+            with Chaos(memory, native, logs, is_patient, tally) as chaos:
+                chaos.shuttle(tries, moves)
+            break
+        except RigError as error:
+            if not go_on:
+                raise
+            print(f"FAILED in try {tally['tries']}, on rig {number}: {error}", flush=True)
+            tally["FAILED"] += 1
 
     print("", *(f"{count:9,}  {what}" for what, count in tally.most_common()), sep="\n")
+    if tally["FAILED"]:
+        raise RigError(f"{tally['FAILED']} of {tally['tries']} tries")
     if not native:
-        print("OK: it never ran twice, was never lost, and read no wrong byte.")
+        print("OK: it never ran twice, was never lost or seen by others, and read no wrong byte.")

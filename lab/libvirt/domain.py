@@ -60,6 +60,7 @@ class Domain:
             emulator=emulator,
             disk=self.disk,
             devices=devices,
+            on_reboot="destroy",
         )
 
     def make_disk(self, raw):

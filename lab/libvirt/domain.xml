@@ -16,7 +16,7 @@
     <timer name='rtc' tickpolicy='catchup'/>
     <timer name='hpet' present='no'/>
   </clock>
-  <on_reboot>destroy</on_reboot>
+  <on_reboot>$on_reboot</on_reboot>
   <pm><suspend-to-mem enabled='no'/><suspend-to-disk enabled='no'/></pm>
   <devices>
     <emulator>$emulator</emulator>

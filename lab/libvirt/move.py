@@ -9,6 +9,10 @@ from rig import RigError, wait_until
 from rig.process import Process
 
 
+def _dialogue(host):
+    return host.folder / "log/monitors.log"
+
+
 class Move:
     """Starts `virsh migrate --live`, with more `flags`, on the source, and does not wait."""
 
@@ -17,6 +21,7 @@ class Move:
         rig = domain.cloud.rig
         self._began_ms = int(time.time() * 1000)
         self._log_starts = {h: len(h.domain_log(domain.name)) for h in (source, destination)}
+        self._dialogue_starts = {h: _dialogue(h).stat().st_size for h in (source, destination)}
         with tempfile.NamedTemporaryFile(dir=rig.directory, prefix="virsh-", delete=False) as file:
             self._output = Path(file.name)
         # libvirt cannot tell that the hosts share the storage's folder, so it has to be told.
@@ -26,6 +31,12 @@ class Move:
     def said(self):
         """What virsh has printed."""
         return self._output.read_text().strip()
+
+    def dialogue(self, host):
+        """What the host's libvirtd has logged of its monitors since the move began."""
+        with open(_dialogue(host), "rb") as file:
+            file.seek(self._dialogue_starts[host])
+            return file.read().decode("latin-1")
 
     def await_progress(self, condition=lambda job: job.get("memory_processed")):
         """Returns the source's `domjobinfo` once it meets `condition`: that memory is moving."""

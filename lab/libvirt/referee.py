@@ -1,10 +1,12 @@
 """Judges a move that faults have hit, from what QEMU, libvirt and the agents each say."""
 
 import contextlib
+import re
 import subprocess
 import time
 from typing import NamedTuple
 
+import redis
 from rig import ApiError, RigError, wait_until
 
 from .host import LibvirtHost, VirshError
@@ -15,6 +17,7 @@ from .vcpu_log import VcpuLog
 _STUCK_S = 3
 # libvirt says so for good if it was killed just before it ran the emulator.
 _NEVER_STARTED = "paused (starting up)"
+_CRASH = re.compile(r".*(Kernel panic|Oops|BUG:|segfault|general protection|invalid opcode).*")
 
 
 class Verdict(NamedTuple):
@@ -30,14 +33,19 @@ class Verdict(NamedTuple):
 class Referee:
     """It raises RigError at what pageferry must not do. With `native` it only reports."""
 
-    def __init__(self, domain, native):
+    def __init__(self, domain, native, wiretap):
         self._domain, self._native, self._hosts = domain, native, domain.cloud.members
-        self.vcpus = VcpuLog(domain)
+        self._wiretap, self.vcpus = wiretap, VcpuLog(domain)
 
-    def judge(self, move):
+    def judge(self, attempt):
         """Waits until all has settled, doing what libvirt leaves to an operator."""
-        words = []
-        owner = self._settle(move, words)
+        move, words = attempt.move, list(attempt.notes)
+        if attempt.intruder:
+            words += self._check_intruder(attempt.intruder)
+        lacked_agent = attempt.trouble.fault in ("kill the source's agent", "kill both agents")
+        if attempt.may_be_paused and lacked_agent:
+            words += self._take_over_if_orphaned(move)
+        owner = self._settle(move, words, attempt.may_be_paused)
         if words != ["STUCK"]:
             words.insert(0, "LOST" if not owner else "stayed" if owner is move.source else "moved")
         wrong = self.vcpus.second_run() or (not owner and "it is lost")
@@ -45,9 +53,90 @@ class Referee:
             raise RigError(f"{wrong}; virsh said: {move.said()}")
         if self.vcpus.second_run():
             return Verdict(None, ["RAN TWICE", *words[1:]])
+        if owner is move.source and attempt.must_move:
+            raise RigError(f"a move without a fault has failed: {move.said()}")
         if not self._native:
+            self._check_wire(move)
             words += self._check_agents(move, owner)
+        if owner and attempt.may_be_paused:
+            words += self._end_pause(owner, attempt.paused_at)
         return Verdict(owner, list(dict.fromkeys(words)))
+
+    def before_reboot(self, attempt, client):
+        """A reboot empties Redis, so its writes are checked first. Returns its `run_id` then."""
+        if any(change.may_reboot for change in attempt.changes):
+            client.check_first(client.writes)
+            return client.run_id()
+
+    def check_guest(self, attempt, client, run_id, verdict):
+        """Has the guest check itself, and then the copy that QEMU made of it, if there is one.
+
+        Where that starts the client over, it returns how many writes that had made.
+        """
+        writes = 0
+        if attempt.will_reboot:
+            wait_until(lambda: _run_id(client) not in (None, run_id), "the reboot", every=0.1)
+        if run_id and wait_until(lambda: _run_id(client), "Redis", every=0.1) != run_id:
+            client.drop()
+            writes = client.writes
+            client.start_over()
+            self._domain.await_boot(verdict.owner)
+            verdict.words.append("rebooted")
+        client.await_writes()
+        self._audit()
+        if attempt.copy:
+            client.stop()
+            writes, (writes_in_copy, revert) = client.writes, attempt.copy
+            revert(verdict.owner)
+            self._end_pause(verdict.owner)
+            self._audit()
+            client.check_first(writes_in_copy)
+            client.start_over()
+            verdict.words.append("read QEMU's copy")
+        return writes
+
+    def _audit(self):
+        """A guest that crashes boots again, which a reboot that was ordered would cover up."""
+        for host in self._hosts:
+            if crash := _CRASH.search(host.domain_log(f"{self._domain.name}-console")):
+                raise RigError(f"the guest has crashed on {host.name}: {crash[0]}")
+        self._domain.audit()
+
+    def _check_intruder(self, intruder):
+        if loot := intruder.end():
+            raise RigError(f"a hostile VMM has got {', '.join(loot)}")
+        return ["with an intruder attached"] * intruder.was_admitted()
+
+    def _check_wire(self, move):
+        if secrets := self._wiretap.take_secrets():
+            why = f", because {move.why_native()}" * bool(move.why_native())
+            raise RigError(f"{', '.join(secrets)} crossed the link in the clear{why}")
+
+    def _end_pause(self, owner, paused_at=None):
+        """A domain that was paused before its move must not have run since."""
+        if paused_at and any(runs and at > paused_at for at, _, runs in self.vcpus.changes()):
+            raise RigError("it has run, though it was paused")
+        if owner.state(self._domain.name).startswith("running"):
+            return []
+        owner.virsh("resume", self._domain.name)
+        return ["paused"]
+
+    def _take_over_if_orphaned(self, move):
+        """As the guide asks, if libvirt has ended a paused source while that had no agent."""
+        name, words = self._domain.name, []
+
+        def is_decided():
+            if move.source.qemu(name):
+                return True
+            if all(m.phase != "handover" for m in move.migrations(move.destination)):
+                return True
+            with contextlib.suppress(ApiError):  # It is refused for `migration.peer_timeout`.
+                move.destination.agent.take_over(name)
+                words.append("after `pageferry take-over`")
+                return True
+
+        wait_until(is_decided, "the destination to allow a take-over", every=0.1)
+        return words
 
     def _look(self, source):
         """libvirt's word for the domain on each host that has it, and what is still going on."""
@@ -71,7 +160,7 @@ class Referee:
             ]
         return states, afoot
 
-    def _settle(self, move, words):
+    def _settle(self, move, words, may_be_paused):
         seen, since, afoot = None, 0, []
 
         def is_settled():
@@ -80,7 +169,8 @@ class Referee:
                 states, afoot = self._look(move.source)
                 if states != seen or afoot:
                     seen, since = states, time.monotonic()
-                if not afoot and len(states) <= 1 and all(map(_is_well, states.values())):
+                are_well = all(_is_well(state, may_be_paused) for state in states.values())
+                if not afoot and len(states) <= 1 and are_well:
                     return True
                 if time.monotonic() > since + _STUCK_S:
                     words.append(self._intervene(move, states))
@@ -154,5 +244,13 @@ class Referee:
         return ["by QEMU's own migration"]
 
 
-def _is_well(state):
+def _is_well(state, may_be_paused):
+    if state.startswith("paused"):
+        return may_be_paused and "post-copy" not in state and state != _NEVER_STARTED
     return state.startswith("running") and "post-copy" not in state
+
+
+def _run_id(client):
+    """None if the guest goes down while it is asked."""
+    with contextlib.suppress(redis.ConnectionError):
+        return client.run_id()

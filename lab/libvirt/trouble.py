@@ -8,6 +8,9 @@ from typing import NamedTuple
 
 from .host import VirshError
 
+# Slow enough that precopy, the pause without postcopy, and postcopy each last for a while.
+MBIT = 1000
+DOWNTIME_MS = 2000
 # Longer than the patience of libvirt and of the agents, as chaos.py sets them.
 _LONG_S = 8
 
@@ -91,6 +94,8 @@ class Trouble(NamedTuple):
 
     def __str__(self):
         mode = ("postcopy" if self.postcopy else "plain") + " p2p" * self.p2p
+        if self.fault == NO_FAULT:
+            return f"{mode}, {NO_FAULT}"
         length = " for long" * (self.length_s == _LONG_S)
         return f"{mode}, {self.fault}{length} in {self.phase} +{1e3 * self.delay_s:.0f} ms"
 

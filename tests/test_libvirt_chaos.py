@@ -1,0 +1,104 @@
+"""The chaos under libvirt: a short run of its changes, and that its referee can say no."""
+
+import itertools
+import random
+import time
+
+import pytest
+from libvirt import NATIVE
+from libvirt.attempt import Attempt
+from libvirt.change import Change
+from libvirt.chaos import Chaos, draw_tries
+from libvirt.intruder import TENANT_UID, Intruder
+from libvirt.referee import Verdict
+from libvirt.trouble import NO_FAULT, Trouble, draw
+from qemu import Client
+from rig import RigError, wait_until
+
+CALM = Trouble(False, "start", NO_FAULT)
+
+
+@pytest.fixture
+def chaos():
+    with Chaos(is_patient=True) as chaos:
+        yield chaos
+
+
+def test_changes_leave_the_troubles_of_a_seed_as_they_are():
+    troubles = list(itertools.islice(draw(random.Random(7)), 200))
+    tries = itertools.islice(draw_tries(7), 400)
+    assert [trouble for trouble, _ in tries if trouble.fault != NO_FAULT] == troubles
+    without = itertools.islice(draw_tries(7, changes="none"), 200)
+    assert list(without) == [(trouble, []) for trouble in troubles]
+
+
+@pytest.mark.heavy
+def test_a_few_moves_while_everything_changes(chaos):
+    """They have a reboot, a paused domain, a live snapshot, new rates and two intruders."""
+    tries = itertools.islice(draw_tries(3990, only="domjobabort in precopy"), 3)
+    chaos.shuttle(tries, moves=3)
+    assert chaos.tally["tries"] == 3 and chaos.tally["paused"] and chaos.tally["read QEMU's copy"]
+
+
+@pytest.mark.heavy
+def test_the_referee_notices_memory_in_the_clear(chaos):
+    chaos.domain.fields["emulator"] = NATIVE
+    with pytest.raises(RigError, match="Redis, the guest's kernel, the start of .* in the clear"):
+        chaos.shuttle(iter([(CALM, [])]), moves=1)
+
+
+@pytest.mark.heavy
+def test_the_referee_notices_what_an_intruder_gets(chaos):
+    """Under a name that libvirt does not know, the intruder is a VMM like any other."""
+    (alpha, beta), domain = chaos.hosts, chaos.domain
+    domain.fields["mib"] = 2
+    attempt = Attempt(domain, alpha, beta, None, CALM)
+    attempt.intruder = Intruder(domain, beta, TENANT_UID, "decoy", ticket=7, claims=True)
+    attempt.intruder.begin()
+    wait_until(attempt.intruder.was_admitted, "the intruder")
+    victim = Intruder(domain, alpha, TENANT_UID, "decoy", ticket=7, steers_to=beta.address)
+    victim.begin()
+    wait_until(alpha.agent.migrations, "the move")
+    assert alpha.agent.wait("decoy").outcome == "completed"
+    with pytest.raises(RigError, match="has got .*memory, the state .*, the order to run it"):
+        chaos.referee.judge(attempt)
+
+
+@pytest.mark.heavy
+def test_the_referee_notices_what_has_become_of_the_guest(chaos):
+    (alpha, beta), domain, referee = chaos.hosts, chaos.domain, chaos.referee
+    domain.boot(alpha)
+    with Client(domain.cloud) as client:
+        # It has run since the time at which it is said to have been paused.
+        attempt = Attempt(domain, alpha, beta, client, CALM)
+        attempt.may_be_paused, attempt.paused_at = True, time.time()
+        with pytest.raises(RigError, match="has run, though it was paused"):
+            with attempt.made(referee.vcpus):
+                referee.judge(attempt)
+
+        # A copy lacks writes that it is said to hold.
+        attempt = Attempt(domain, beta, alpha, client, CALM)
+        snapshot = Change("snapshot", "before")
+        next(snapshot.kind.do(attempt, False))
+        client.await_writes()
+        attempt.copy = client.writes, attempt.copy[1]
+        with pytest.raises(RigError, match="has lost the acknowledged write"):
+            referee.check_guest(attempt, client, None, Verdict(beta, []))
+        client.start_over()
+
+        # A crash, after which the guest would boot again, as if by the reboot that was ordered.
+        with open(beta.folder / "log/qemu/db1-console.log", "a") as console:
+            console.write("Kernel panic - not syncing: Attempted to kill init!\n")
+        with pytest.raises(RigError, match="has crashed on beta"):
+            referee.check_guest(Attempt(domain, beta, alpha, client, CALM), client, None, None)
+
+
+@pytest.mark.heavy
+def test_qemu_takes_no_snapshot_while_libvirt_migrates_the_domain(chaos):
+    """Under libvirt's settings for postcopy, nothing could read it. The dirty log is still off."""
+    changes = [
+        Change("cap at {} MiB/s and lift", "before", 1, length_s=3),
+        Change("savevm by the monitor", "precopy", True),
+    ]
+    chaos.shuttle(iter([(CALM._replace(postcopy=True), changes)]), moves=1)
+    assert chaos.tally["moved"] == 1
