@@ -58,13 +58,15 @@ def row_of(name, output):
 def test_five_void_runs_are_replaced_and_a_sixth_leaves_the_scenario_not_shown(script, capsys):
     script["busy-2m"] = [report(2), *[VOID] * 5, report(4, faults=20)]
     script["storm-2m"] = [report(), *[VOID] * 6]
+    script["cancel"] = [VOID] * 6
     assert suite.main([*script, "--runs=2", "--markdown"]) == 0
     output = capsys.readouterr().out
     assert not any(script.values())
     figures = ["3 (4)", "260 (20)", "0.25 (0.25)", "30 (30)"]
     assert row_of("busy-2m", output)[:6] == ["met", "2/0/5", *figures]
     assert row_of("storm-2m", output)[:2] == ["not shown", "1/0/6"]
-    assert output.count("void: steal; vm0 had a p99 of 90 ms of 500 faults, late 0.25 s") == 11
+    assert row_of("cancel *", output)[:3] == ["not shown", "0/0/6", "90 (90)"]
+    assert output.count("void: steal; vm0 had a p99 of 90 ms of 500 faults, late 0.25 s") == 17
 
 
 def test_a_miss_or_a_wrong_answer_is_never_replaced(script, capsys):
@@ -130,11 +132,12 @@ def bench(tmp_path, *words, **scenarios):
 
 def test_a_batch_goes_on_after_a_run_that_breaks_down(tmp_path):
     # The second misses a limit that is not on time, so it runs just once even on a busy machine.
-    huge, fine = spec("8TiB", "4KiB"), spec(must={"bad_reads": "> 0"})
-    code, output, record = bench(tmp_path, "all", "--runs=1", "--markdown", huge=huge, fine=fine)
+    vms = dict(huge=spec("8TiB", "4KiB"), fine=spec(must={"bad_reads": "> 0"}))
+    code, output, record = bench(tmp_path, "all", "--runs=1", "--markdown", **vms)
     assert code == 1 and [run["scenario"] for run in record["runs"]] == ["huge", "fine"]
     assert row_of("huge", output)[0] == "failed" and "this machine lacks the 16TiB" in output
-    assert row_of("fine", output)[:2] == ["missed", "0/1/0"] and "bad_reads was 0" in output
+    fine = "fine *" if record["runs"][1]["void"] else "fine"
+    assert row_of(fine, output)[:2] == ["missed", "0/1/0"] and "bad_reads was 0" in output
 
 
 def test_a_batch_gives_up_on_a_run_that_hangs(tmp_path):

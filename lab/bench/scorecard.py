@@ -23,6 +23,7 @@ _COLUMNS = {
 _LEGEND = (
     "A scenario is met only if each of its runs that was not void met every must. Figures are of"
     " those runs: the median, and in brackets the worst, which for a count of faults is the least."
+    " A row with a star has only void runs, so its figures prove nothing."
 )
 
 
@@ -51,11 +52,14 @@ def _rows(name, runs, wanted):
     standings = Counter(map(standing, runs))
     counts = "/".join(str(standings[word]) for word in ("met", "missed", "void"))
     counts += f", {standings['failed']} failed" * bool(standings["failed"])
-    lead = [name, verdict(runs, wanted), counts]
-    timed = [run["vms"] for run in runs if not run["void"] and not run["problems"]]
-    for index, vms in enumerate(list(zip(*timed)) or [[]]):
-        cells = [_cell(vms, field) for field in _COLUMNS]
-        yield [*(lead if index == 0 else [f"{name}, vm{index}", "", ""]), *cells]
+    right = [run for run in runs if not run["problems"]]
+    timed = [run for run in right if not run["void"]]
+    star = " *" if right and not timed else ""
+    for index, vms in enumerate(list(zip(*(run["vms"] for run in timed or right))) or [[]]):
+        lead = [f"{name}, vm{index}{star}", "", ""]
+        if index == 0:
+            lead = [name + star, verdict(runs, wanted), counts]
+        yield [*lead, *(_cell(vms, field) for field in _COLUMNS)]
 
 
 def _beside_p99(vm):
