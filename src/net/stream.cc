@@ -82,6 +82,7 @@ Stream::~Stream() = default;
 Result<Stream> Stream::connect(const Endpoint& endpoint, const TcpOptions& options,
                                const TlsContext* tls, const std::string& expected_peer_name) {
   Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), options));
+  ArrivalClock::enable(fd);
   auto state = std::make_unique<State>(std::move(fd), endpoint, /*was_accepted=*/false);
   state->transport = tls ? PF_TRY(make_tls_client(state->socket, *tls, expected_peer_name))
                          : make_plain_transport(state->socket);
