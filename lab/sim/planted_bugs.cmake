@@ -72,9 +72,9 @@ plant(state_sent_once "it completes" migration/source.cc
 plant(frames_lost_with_their_lane "it ends" transfer/block_table.cc
       "sweep_ = std::min(sweep_, piece.chunk)" "if (!frozen_) sweep_ = std::min(sweep_, piece.chunk)")
 plant(spinning_lane "no spinning" transfer/sender.cc
-      "if (more_bulk) return Wait{now};" "return Wait{now};")
+      "if (more_bulk) return Wait" "return Wait")
 plant(unpaced_bulk "bulk ahead" link/link_scheduler.cc
-      "if (now < turn)" "if (now < turn && bid.priority == Priority::kUrgent)")
+      "if (now < turn.until)" "if (now < turn.until && bid.priority == Priority::kUrgent)")
 plant(idle_link "busy link" link/capacity.cc
       "rate_ = std::min(faster(), nominal_);" "")
 plant(loan_after_recall "no loan after recall" lending/lending.cc

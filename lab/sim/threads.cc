@@ -23,6 +23,8 @@ class Mutex final : public driver::Mutex {
     ++thread->locks_held;
   }
 
+  bool try_lock() override { return false; }
+
   void unlock() override {
     Thread* thread = process_.scheduler().running;
     if (thread == nullptr || --thread->locks_held > 0 || thread->monitor == nullptr) return;

@@ -143,6 +143,7 @@ class Runtime final : public driver::Runtime {
   Runtime(Process& process, Monitor* monitor) : process_(process), monitor_(monitor) {}
 
   Instant now() const override { return process_.clock().read(process_.now()); }
+  Duration cpu_time() const override { return now().time_since_epoch(); }
   void sleep(Duration time) override { process_.sleep(time); }
   std::unique_ptr<driver::Event> make_event() override;
   std::unique_ptr<driver::Mutex> make_mutex() override;

@@ -14,9 +14,12 @@ pageferry_library(agent
     host/state_file.cc
     host/system_runtime.cc
     host/vm_registry.cc
+    observing/fault_parts.cc
     observing/notes.cc
     observing/observer.cc
     observing/recorder.cc
+    observing/slow_faults.cc
+    observing/spans.cc
     observing/status.cc
     observing/thread_names.cc
     observing/time_left.cc

@@ -94,6 +94,10 @@ std::vector<prometheus::MetricFamily> Agent::metrics() {
   describe_vms(vms(), gauges);
   if (host_.tls) describe_tls(*host_.tls, gauges);
 
+  std::unique_lock link_lock(*host_.driver.link_mutex);
+  LinkUse use = host_.driver.link.use();
+  link_lock.unlock();
+  host_.metrics.count_link_use(use);
   std::vector<prometheus::MetricFamily> families = host_.metrics.collect();
   std::ranges::move(gauges.collect(), std::back_inserter(families));
   return families;

@@ -34,6 +34,8 @@ inline constexpr uint64_t kMaxStateBytes = 64 * kMiB;
 inline constexpr size_t kMaxNameBytes = 63;
 inline constexpr size_t kMaxHostBytes = 253;
 inline constexpr size_t kMaxReasonBytes = 400;
+// 12 MiB of them, which last for over a second at 25 Gbit.
+inline constexpr size_t kKeptEvents = size_t{1} << 18;
 inline constexpr size_t kMaxNotesBytes = 6 * kKiB;
 
 // An operator's cap on a rate lies between these.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -11,9 +12,40 @@
 // to wait is named in poll_wakeups() when it should ask again early.
 namespace pageferry {
 
+// Why a lane does not send. These are LinkUse.Reason of waits.proto, which explains each.
+enum class WaitReason : uint8_t {
+  kNothingToSend = 1,
+  kScan,
+  kHandover,
+  kHashPool,
+  kComparing,
+  kTags,
+  kSending,
+  kLateThread,
+  kOtherLanes,
+  kUnacknowledged,
+  kNoLane,
+  kWindow,
+  kQueue,
+  kMeasuring,
+  kRateCap,
+  kContended,
+  kGrant,
+  kTurn,
+};
+inline constexpr size_t kWaitReasons = std::to_underlying(WaitReason::kTurn) + 1;
+
 // Nothing to do until this time, unless woken or a frame arrives.
 struct Wait {
-  Instant until = kNever;
+  Wait(Instant its_until, WaitReason its_reason) : until(its_until), reason(its_reason) {}
+
+  // Of two gates, the one that opens last is the reason.
+  void hold_until(Instant time, WaitReason why) {
+    if (time > until) *this = {time, why};
+  }
+
+  Instant until;
+  WaitReason reason;
 };
 
 // Close the connection, once what was sent has left.

@@ -9,8 +9,7 @@
 
 namespace pageferry::driver {
 
-HashPool::Client::Client(HashPool& pool, std::function<void(Channel)> work)
-    : pool_(pool), work_(std::move(work)) {
+HashPool::Client::Client(HashPool& pool, Work work) : pool_(pool), work_(std::move(work)) {
   ScopedLock lock(pool_.mutex_);
   ++pool_.clients_;
   for (std::vector<Client*>& waiting : pool_.waiting_) waiting.reserve(pool_.clients_);
@@ -43,7 +42,7 @@ HashPool::HashPool(Runtime& runtime, unsigned threads) : runtime_(runtime) {
   for (unsigned index = 0; index < threads; ++index) {
     threads_->spawn([this, index, event = events_.emplace_back(runtime.make_event()).get()] {
       runtime_.make_punctual(fmt::format("hash-{}", index));
-      run(*event);
+      run(index, *event);
     });
   }
 }
@@ -54,7 +53,7 @@ HashPool::~HashPool() {
   for (const std::unique_ptr<Event>& event : events_) event->notify();
 }
 
-void HashPool::run(Event& event) {
+void HashPool::run(unsigned index, Event& event) {
   for (Breaks breaks(runtime_);; breaks.take_if_due()) {
     ScopedLock lock(mutex_);
     if (stopping_) return;
@@ -75,7 +74,7 @@ void HashPool::run(Event& event) {
     ++client->running_;
     waiting.erase(waiting.begin());
     lock.unlock();
-    client->work_(channel);
+    client->work_(channel, index);
   }
 }
 

@@ -19,8 +19,11 @@ class HashPool {
   // One migration's place in the pool, which must outlive it. Any thread may use it.
   class Client {
    public:
-    // `work` does one short job of the channel. Several threads may be in it at once.
-    Client(HashPool& pool, std::function<void(Channel)> work);
+    // `work` does one short job of the channel. Several threads may be in it at once, and each
+    // tells its number.
+    using Work = std::function<void(Channel, unsigned thread)>;
+
+    Client(HashPool& pool, Work work);
     Client(const Client&) = delete;
     ~Client() { close(); }
 
@@ -33,7 +36,7 @@ class HashPool {
     friend HashPool;
 
     HashPool& pool_;
-    const std::function<void(Channel)> work_;
+    const Work work_;
     std::atomic<unsigned> running_ = 0;
     bool closed_ = false;  // The pool's mutex covers it.
   };
@@ -42,7 +45,7 @@ class HashPool {
   ~HashPool();
 
  private:
-  void run(Event& event);
+  void run(unsigned index, Event& event);
 
   Runtime& runtime_;
   // It is taken as the core's lock is let go, in a destructor, so it cannot be a driver::Mutex.

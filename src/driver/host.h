@@ -8,6 +8,7 @@
 #include "core/settings.h"
 #include "driver/hash_pool.h"
 #include "driver/seam/runtime.h"
+#include "driver/tracer.h"
 
 namespace pageferry::driver {
 
@@ -24,7 +25,8 @@ class Host {
     unsigned urgent_lanes = 0;
     unsigned bulk_lanes = 0;
     unsigned hash_threads = 0;
-    Instant reattached_by;  // Until then, the VMMs of an earlier agent may yet come back.
+    size_t kept_events = 1;  // A power of two.
+    Instant reattached_by;   // Until then, the VMMs of an earlier agent may yet come back.
   };
 
   Host(Runtime& runtime, const Options& its_options)
@@ -32,6 +34,7 @@ class Host {
         link_mutex(runtime.make_mutex()),
         link(options.rate, options.bulk_ahead, options.contended_share),
         hash_pool(runtime, options.hash_threads),
+        events(options.kept_events),
         postcopies_mutex_(runtime.make_mutex()),
         grantor_mutex_(runtime.make_mutex()),
         grantor_(options.rate) {
@@ -54,6 +57,8 @@ class Host {
   const std::unique_ptr<Mutex> link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
   HashPool hash_pool;
+  EventRing events;
+  std::atomic<uint16_t> migrations_traced = 0;  // Each takes its number in the ring from this.
 
  private:
   const std::unique_ptr<Mutex> postcopies_mutex_;

@@ -236,7 +236,9 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
     lane_context_.place({page, page + 1});
   }
   if (after == before) return;
-  uint64_t bytes = layout_.footprint(page).bytes();
+  Footprint footprint = layout_.footprint(page);
+  tracer_.note({}, TraceEvent{.activity = Activity::kTrapped}.with(footprint.chunks));
+  uint64_t bytes = footprint.bytes();
   host_.with_grantor(
       [&](Grantor& grantor) { grantor.handle_fault(lane_context_.attempt, bytes, now()); });
 }

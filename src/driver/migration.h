@@ -56,7 +56,10 @@ class Side : public Migration {
     }
     return summary;
   }
-  void observe(Observation& into) override { core_.lock()->observe(into, now()); }
+  void observe(Observation& into) override {
+    core_.lock()->observe(into, now());
+    into.number_in_trace = tracer_.migration();
+  }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
   void steer(const Terms& terms) override { core_.lock()->steer(terms, now()); }
 
@@ -69,7 +72,8 @@ class Side : public Migration {
         layout_(environment.ledger().layout()),
         vm_(std::move(vm)),
         own_mutex_(mutex == nullptr ? runtime_.make_mutex() : nullptr),
-        core_(runtime_, mutex != nullptr ? *mutex : *own_mutex_, environment.ledger(),
+        tracer_(runtime_, host.events, host.migrations_traced++),
+        core_(runtime_, tracer_, mutex != nullptr ? *mutex : *own_mutex_, environment.ledger(),
               std::forward<Args>(args)..., now()),
         shared_environment_(environment) {}
 
@@ -138,6 +142,7 @@ class Side : public Migration {
   const Layout& layout_;
   std::shared_ptr<Vm> vm_;  // Only the task thread changes it.
   const std::unique_ptr<Mutex> own_mutex_;
+  const Tracer tracer_;
   SharedCore<Core> core_;
 
  private:

@@ -14,7 +14,11 @@ Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_na
       environment_(environment),
       lane_context_{host, core_, environment, environment.ledger().record(), std::move(vm_name),
                     vm} {
-  core_.set_hash_pool([this](Channel channel) { hashing_.request(channel); });
+  core_.set_hash_pool([this](Channel channel) {
+    if (channel == Channel::kUrgent)
+      tracer_.note(TraceThread::any_of_pool(), {.activity = Activity::kWoken});
+    hashing_.request(channel);
+  });
 }
 
 void Outgoing::run() {
@@ -213,10 +217,13 @@ Result<Findings> Outgoing::find_written(const Scan& scan) {
 }
 
 // This runs on the threads of the hash pool, which release() waits for before the VM is let go.
-void Outgoing::compare(Channel channel) {
+void Outgoing::compare(Channel channel, TraceThread thread) {
   std::optional<Comparison> comparison = core_.lock()->poll_comparison(channel);
   if (!comparison) return;
+  tracer_.begin(thread, {.activity = Activity::kComparing, .urgent = channel == Channel::kUrgent},
+                comparison->batch);
   vm_->compare(comparison->batch);
+  tracer_.begin_wait(thread, {kNever, WaitReason::kNothingToSend});
   core_.lock()->handle_compared(*comparison, now());
 }
 

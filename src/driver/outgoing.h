@@ -35,7 +35,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<Result<>> collect_log(const Scan& scan, Task task);
   void collect_ahead();
   Result<Findings> find_written(const Scan& scan);
-  void compare(Channel channel);
+  void compare(Channel channel, TraceThread thread);
   void pause();
   void resume();
   void release();
@@ -48,7 +48,9 @@ class Outgoing : public Side<Source, LeavingVm> {
   std::optional<LogScanner> log_;
   std::optional<Throttler> throttler_;
   const std::unique_ptr<Event> sampler_event_ = runtime_.make_event();
-  HashPool::Client hashing_{host_.hash_pool, [this](Channel channel) { compare(channel); }};
+  HashPool::Client hashing_{host_.hash_pool, [this](Channel channel, unsigned thread) {
+                              compare(channel, TraceThread::of_pool(thread));
+                            }};
 };
 
 }  // namespace pageferry::driver

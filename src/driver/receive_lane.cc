@@ -9,13 +9,28 @@ namespace {
 // the very vCPUs that wait for it. A block is settled only once, so a flood gains little by this.
 constexpr Duration kExcusedPerBlock = 20us;
 
+// Nothing unless the frame can complete a page.
+std::optional<TraceEvent> event_for(const wire::Frame& frame) {
+  auto event = [](Sequence sequence, ChunkRange chunks) {
+    return TraceEvent{.frame = sequence, .activity = Activity::kReceived}.with(chunks);
+  };
+  if (const auto* chunk = std::get_if<wire::Chunk>(&frame); chunk != nullptr && chunk->final)
+    return event(chunk->sequence, {chunk->chunk, chunk->chunk + 1});
+  if (const auto* patches = std::get_if<wire::Patches>(&frame);
+      patches != nullptr && patches->final)
+    return event(patches->sequence, extent_of(patches->updates));
+  if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame))
+    return event(bitmap->sequence, bitmap->chunks());
+  return {};
+}
+
 }  // namespace
 
-void ReceiveLane::Context::place(PageRange pages) const {
+void ReceiveLane::Context::place(PageRange pages, std::optional<LaneId> lane) const {
   Extent extent = layout.extent(pages);
   // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
   Result<uint64_t> mapped = vm->place(extent);
-  core.lock()->handle_placed(pages, mapped == extent.bytes, environment.runtime().now());
+  core.lock(lane)->handle_placed(pages, mapped == extent.bytes, environment.runtime().now());
 }
 
 void ReceiveLane::adopt(Greeted greeted) {
@@ -33,14 +48,17 @@ std::optional<Greeted> ReceiveLane::take_successor() {
 
 void ReceiveLane::run() {
   runtime_.make_punctual(fmt::format("receive-{}", lane_.value));
-  while (!core_.stopped()) {
+  for (Instant down_since = now(); !core_.stopped();) {
     std::optional<Greeted> greeted = take_successor();
     if (!greeted) {
       core_.event(lane_).wait(kNever);
       continue;
     }
+    tracer_.note(lane_, {.length = now() - down_since, .activity = Activity::kDown});
+    tracer_.begin(lane_, {.activity = Activity::kReading});
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
     if (served) served = serve(*greeted->connection);
+    down_since = now();
     frame_ = nullptr;
     core_.lock(lane_)->handle_lane_down(lane_, now());
     if (served) continue;
@@ -56,10 +74,13 @@ Result<> ReceiveLane::serve(Connection& connection) {
   bool more = true;
   for (Breaks breaks(runtime_); !core_.stopped() && !has_successor_; breaks.take_if_due()) {
     // A peer that does not read is sent nothing more.
-    DestinationStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
+    DestinationStep step =
+        PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{kNever, WaitReason::kSending};
     for (; std::holds_alternative<wire::Frame>(step); step = core_.poll_lane(lane_)) {
       auto& frame = std::get<wire::Frame>(step);
       if (auto* status = std::get_if<wire::Status>(&frame)) exchange_news_of_postcopy(*status);
+      if (auto chunks = chunks_asked_for(frame, context_.layout))
+        tracer_.note(lane_, TraceEvent{.activity = Activity::kAsked}.with(*chunks));
       PF_TRY(connection.send(frame));
     }
     if (std::holds_alternative<HangUp>(step)) {
@@ -71,7 +92,9 @@ Result<> ReceiveLane::serve(Connection& connection) {
     bool has_spoken = connection.bytes_received() > greeting_bytes;
     Duration patience = has_spoken ? settings.patience() : 4 * settings.silence;
     if (!more) {
+      tracer_.begin_wait(lane_, std::get<Wait>(step));
       PF_TRY(connection.wait(core_.event(lane_), std::get<Wait>(step).until, patience));
+      tracer_.note(lane_, {.activity = Activity::kReading});
       breaks.note_rest();
     }
     more = PF_TRY(receive(connection));
@@ -110,7 +133,7 @@ Result<bool> ReceiveLane::receive(Connection& connection) {
   // A peer that does not read is sent nothing more.
   if (request != nullptr && is_flushed_ && core_.lock(lane_)->may_read(lane_))
     PF_TRY(connection.send(context_.vm->read_tags(*request)));
-  connection.excuse(kExcusedPerBlock * PF_TRY(finish()));
+  connection.excuse(kExcusedPerBlock * PF_TRY(finish(connection.arrived_by())));
   return true;
 }
 
@@ -256,9 +279,12 @@ void ReceiveLane::store_state() {
 }
 
 // Returns how many blocks the frame has settled.
-Result<int64_t> ReceiveLane::finish() {
+Result<int64_t> ReceiveLane::finish(Instant arrival) {
   store_state();
   const wire::Frame& frame = *std::exchange(frame_, nullptr);
+  std::optional<TraceEvent> received = event_for(frame);
+  if (received) received->length = now() - arrival;
+  if (received) tracer_.note(lane_, *received);
   uint64_t settled_bytes = 0;
   {
     auto core = core_.lock(lane_);
@@ -269,7 +295,11 @@ Result<int64_t> ReceiveLane::finish() {
   context_.host.with_grantor([&](Grantor& grantor) {
     grantor.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
   });
-  for (PageRange pages : sealed_) context_.place(pages);
+  if (received && !sealed_.empty()) {
+    tracer_.begin(lane_, TraceEvent{.activity = Activity::kPlacing}.with(received->range()));
+  }
+  for (PageRange pages : sealed_) context_.place(pages, lane_);
+  if (received && !sealed_.empty()) tracer_.begin(lane_, {.activity = Activity::kReading});
   context_.placement->handle_frame();
   return settled_bytes / kBlockBytes;
 }

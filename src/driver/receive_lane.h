@@ -37,7 +37,7 @@ class ReceiveLane {
     std::unique_ptr<PlacementDriver> placement = std::make_unique<PlacementDriver>();
 
     // Maps sealed pages into the VM, and wakes the vCPUs that wait for them.
-    void place(PageRange pages) const;
+    void place(PageRange pages, std::optional<LaneId> lane = {}) const;
   };
 
   ReceiveLane(Context& context, LaneId lane)
@@ -69,12 +69,13 @@ class ReceiveLane {
   Result<> apply(const wire::Patches& frame);
   Result<> write_patches(const wire::Patches& frame, const Writable& writable);
   void store_state();
-  Result<int64_t> finish();
+  Result<int64_t> finish(Instant arrival);
   Instant now() const { return runtime_.now(); }
 
   Context& context_;
   Runtime& runtime_;
   SharedCore<Destination>& core_;
+  const Tracer& tracer_ = core_.tracer();
   const LaneId lane_;
 
   CheckedMutex mutex_;

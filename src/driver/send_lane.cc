@@ -27,6 +27,7 @@ void SendLane::run() {
 void SendLane::call() {
   Result<> served = connect_and_serve();
   vm_.reset();
+  down_since_ = std::min(down_since_, now());
   Error why = served ? Error{} : served.error();
   core_.lock(lane_)->handle_lane_down(lane_, why, now());
   if (reconnector_.handle_down(now()) && !served) {
@@ -55,10 +56,14 @@ Result<std::unique_ptr<Connection>> SendLane::connect() {
 Result<> SendLane::serve(Connection& connection) {
   for (Breaks breaks(runtime_); !core_.stopped(); breaks.take_if_due()) {
     PF_TRY(receive(connection));
-    SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_) : Wait{};
+    bool urgent = false;
+    SourceStep step = PF_TRY(connection.flush()) ? core_.poll_lane(lane_, &urgent)
+                                                 : Wait{kNever, WaitReason::kSending};
+    trace(step, urgent);
 
     if (const auto* wait = std::get_if<Wait>(&step)) {
       PF_TRY(sleep(connection, wait->until));
+      tracer_.note(lane_, {.activity = Activity::kDeciding});
       breaks.note_rest();
     } else if (auto* batch = std::get_if<Batch>(&step)) {
       PF_TRY(diff(*batch));
@@ -73,6 +78,38 @@ Result<> SendLane::serve(Connection& connection) {
   return {};
 }
 
+void SendLane::trace(const SourceStep& step, bool urgent) const {
+  TraceEvent sending{.activity = Activity::kSending, .urgent = urgent};
+  const auto* frame = std::get_if<wire::Frame>(&step);
+  if (frame != nullptr) sending.bytes = wire::link_bytes(*frame);
+
+  if (const auto* wait = std::get_if<Wait>(&step)) {
+    tracer_.begin_wait(lane_, *wait);
+  } else if (const auto* batch = std::get_if<Batch>(&step)) {
+    tracer_.begin(lane_, {.activity = Activity::kComparing, .urgent = urgent}, *batch);
+  } else if (const auto* chunks = std::get_if<ChunkFrames>(&step)) {
+    for (const wire::Chunk& chunk : *chunks) sending.bytes += wire::link_bytes(chunk);
+    sending.frame = (chunks->end() - 1)->sequence;
+    tracer_.begin(lane_, sending, *chunks);
+  } else if (const auto* patches = std::get_if<wire::Patches>(frame)) {
+    sending.frame = patches->sequence;
+    tracer_.begin(lane_, sending, patches->updates);
+  } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(frame)) {
+    sending.frame = bitmap->sequence;
+    tracer_.begin(lane_, sending.with(bitmap->chunks()));
+  } else if (const auto* part = std::get_if<wire::StatePart>(frame)) {
+    sending.frame = part->sequence;
+    tracer_.begin(lane_, sending);
+  }
+}
+
+void SendLane::trace(const wire::Frame& heard, Duration unread_for) const {
+  if (auto chunks = chunks_asked_for(heard, context_.environment.ledger().layout())) {
+    tracer_.note(lane_,
+                 TraceEvent{.length = unread_for, .activity = Activity::kHeard}.with(*chunks));
+  }
+}
+
 Result<> SendLane::sleep(Connection& connection, Instant until) {
   Instant time = now();
   until = std::min(until, reconnector_.next_look(time));
@@ -83,6 +120,11 @@ Result<> SendLane::sleep(Connection& connection, Instant until) {
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    if (down_since_ != kNever) {
+      Duration length = now() - std::exchange(down_since_, kNever);
+      tracer_.note(lane_, {.length = length, .activity = Activity::kDown});
+    }
+    trace(*frame, now() - connection.arrived_by());
     const auto* tags = std::get_if<wire::TagReply>(frame);
     if (tags != nullptr && vm_) vm_->note_tags(*tags);
     if (!std::holds_alternative<wire::Filler>(*frame)) {

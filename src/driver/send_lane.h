@@ -41,6 +41,8 @@ class SendLane {
   Result<> connect_and_serve();
   Result<std::unique_ptr<Connection>> connect();
   Result<> serve(Connection& connection);
+  void trace(const SourceStep& step, bool urgent) const;
+  void trace(const wire::Frame& heard, Duration unread_for) const;
   Result<> sleep(Connection& connection, Instant until);
   Result<> receive(Connection& connection);
   Result<> diff(Batch& batch);
@@ -51,7 +53,9 @@ class SendLane {
   Context& context_;
   Runtime& runtime_;
   SharedCore<Source>& core_;
+  const Tracer& tracer_ = core_.tracer();
   const LaneId lane_;
+  Instant down_since_ = now();
   Reconnector reconnector_;
   SourceEnvironment::Dialer dial_;
   std::unique_ptr<BatchReader> reader_;  // Null if the migration had let go of the VM already.

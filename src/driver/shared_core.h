@@ -9,7 +9,7 @@
 #include <variant>
 
 #include "core/driving.h"
-#include "driver/seam/runtime.h"
+#include "driver/tracer.h"
 
 namespace pageferry::driver {
 
@@ -23,7 +23,8 @@ class SharedCore {
   class Access {
    public:
     Access(SharedCore& shared, std::optional<LaneId> awake)
-        : shared_(shared), lock_(shared.mutex_) {
+        : shared_(shared), lock_(shared.mutex_, std::try_to_lock) {
+      if (!lock_) wait_for_lock(awake ? *awake : TraceThread());
       if (awake) shared_.asleep_.remove(*awake);
     }
     Access(const Access&) = delete;
@@ -32,7 +33,10 @@ class SharedCore {
       LaneSet lanes = wakeups.lanes & shared_.asleep_;
       for (LaneId lane : lanes) shared_.asleep_.remove(lane);
       lock_.unlock();
-      for (LaneId lane : lanes) shared_.event(lane).notify();
+      for (LaneId lane : lanes) {
+        shared_.tracer_.note(lane, {.activity = Activity::kWoken});
+        shared_.event(lane).notify();
+      }
       if (wakeups.tasks) shared_.task_event_->notify();
       for (Channel channel : {Channel::kUrgent, Channel::kBulk}) {
         if (wakeups.hash_pool[std::to_underlying(channel)]) shared_.wake_pool_(channel);
@@ -42,13 +46,24 @@ class SharedCore {
     Core* operator->() const { return &shared_.core_; }
 
    private:
+    // Most waits are for one call of the core, and would only fill the ring.
+    static constexpr Duration kNotableWait = 20us;
+
+    void wait_for_lock(TraceThread thread) {
+      Instant since = shared_.runtime_.now();
+      lock_.lock();
+      Duration waited = shared_.runtime_.now() - since;
+      if (waited < kNotableWait) return;
+      shared_.tracer_.note(thread, {.length = waited, .activity = Activity::kLocking});
+    }
+
     SharedCore& shared_;
     std::unique_lock<Mutex> lock_;
   };
 
   template <typename... Args>
-  SharedCore(Runtime& runtime, Mutex& mutex, Args&&... args)
-      : runtime_(runtime), mutex_(mutex), core_(std::forward<Args>(args)...) {
+  SharedCore(Runtime& runtime, const Tracer& tracer, Mutex& mutex, Args&&... args)
+      : runtime_(runtime), tracer_(tracer), mutex_(mutex), core_(std::forward<Args>(args)...) {
     for (std::unique_ptr<Event>& event : lane_events_) event = runtime.make_event();
   }
   // Freeing a large core takes milliseconds, for which other migrations' faults must not wait.
@@ -63,14 +78,19 @@ class SharedCore {
   // A lane's own thread names its lane, and is then spared being woken by its own call.
   Access lock(std::optional<LaneId> awake = {}) { return Access(*this, awake); }
 
-  // After a Wait, the lane's event is notified if the core wants it back early.
-  auto poll_lane(LaneId lane) {
+  // After a Wait, the lane's event is notified if the core wants it back early. A source also
+  // says whether the step is `urgent`.
+  auto poll_lane(LaneId lane, bool* urgent = nullptr) {
     Access core = lock(lane);
     auto step = core->poll_lane(lane, runtime_.now());
+    if constexpr (requires { core->carries_urgent(lane); }) {
+      if (urgent != nullptr) *urgent = core->carries_urgent(lane);
+    }
     if (std::holds_alternative<Wait>(step)) asleep_.add(lane);
     return step;
   }
 
+  const Tracer& tracer() const { return tracer_; }
   Event& event(LaneId lane) const { return *lane_events_[lane.value]; }
   // A VMM's late answer may notify it after the migration has gone.
   const std::shared_ptr<Event>& task_event() const { return task_event_; }
@@ -85,6 +105,7 @@ class SharedCore {
 
  private:
   Runtime& runtime_;
+  const Tracer& tracer_;
   Mutex& mutex_;
   Core core_;
   std::function<void(Channel)> wake_pool_;

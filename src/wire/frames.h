@@ -210,6 +210,7 @@ struct CleanBitmap {
   ChunkIndex first;
   std::span<const BlockMask> masks;
 
+  ChunkRange chunks() const { return {first, first + masks.size()}; }
   bool operator==(const CleanBitmap& other) const {
     return sequence == other.sequence && first == other.first &&
            std::ranges::equal(masks, other.masks);

@@ -25,7 +25,7 @@ class HashPoolTest : public testing::Test {
   HashPool pool_{runtime_, 1};
   std::latch blocked_{1};
   std::latch let_go_{1};
-  HashPool::Client blocker_{pool_, [this](Channel) {
+  HashPool::Client blocker_{pool_, [this](Channel, unsigned) {
                               blocked_.count_down();
                               let_go_.wait();
                             }};
@@ -38,11 +38,11 @@ TEST_F(HashPoolTest, UrgentWorkGoesFirstAndMigrationsTakeTurns) {
     order += channel == kUrgent ? urgent : bulk;
     done.count_down();
   };
-  HashPool::Client greedy(pool_, [&](Channel channel) {
+  HashPool::Client greedy(pool_, [&](Channel channel, unsigned) {
     if (order.empty()) greedy.request(kUrgent);
     note('a', 'A', channel);
   });
-  HashPool::Client other(pool_, [&](Channel channel) { note('b', 'B', channel); });
+  HashPool::Client other(pool_, [&](Channel channel, unsigned) { note('b', 'B', channel); });
   greedy.request(kBulk);
   other.request(kBulk);
   greedy.request(kUrgent);
@@ -57,12 +57,12 @@ TEST_F(HashPoolTest, ClosingWaitsForWorkUnderWayAndDropsTheRest) {
   std::future<void> closed = std::async(std::launch::async, [&] { blocker_.close(); });
   EXPECT_EQ(closed.wait_for(50ms), std::future_status::timeout);
 
-  HashPool::Client dropped(pool_, [](Channel) { ADD_FAILURE(); });
+  HashPool::Client dropped(pool_, [](Channel, unsigned) { ADD_FAILURE(); });
   dropped.request(kUrgent);
   dropped.close();
   dropped.request(kUrgent);
   std::latch done(1);
-  HashPool::Client last(pool_, [&](Channel) { done.count_down(); });
+  HashPool::Client last(pool_, [&](Channel, unsigned) { done.count_down(); });
   last.request(kBulk);
   let_go_.count_down();
   done.wait();
@@ -73,7 +73,7 @@ TEST(HashPool, OneMigrationCanHaveAllThreads) {
   HashPool pool(runtime, 3);
   std::latch together(3);
   std::atomic<int> calls = 0;
-  HashPool::Client client(pool, [&](Channel channel) {
+  HashPool::Client client(pool, [&](Channel channel, unsigned) {
     if (++calls < 3) client.request(channel);
     together.arrive_and_wait();
   });

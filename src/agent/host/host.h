@@ -71,6 +71,7 @@ struct Host {
                        .urgent_lanes = config.link.urgent_lanes,
                        .bulk_lanes = config.link.bulk_lanes,
                        .hash_threads = hash_threads(),
+                       .kept_events = kKeptEvents,
                        .reattached_by = reattached_by}};
 };
 

@@ -39,6 +39,14 @@ Metrics::Metrics()
       saved_(add_counters("pageferry_delta_saved_bytes_total",
                           "How much more would have been transferred without deltas.")),
       reconnects_(add_counters("pageferry_reconnects_total", "Lanes that were connected again.")),
+      link_idle_(
+          add_counters("pageferry_link_idle_seconds_total",
+                       "Time for which a migration left the link idle, by what it waited for.")),
+      link_busy_(add_counters("pageferry_link_busy_seconds_total",
+                              "Time for which the link carried this host's migrations.")
+                     .Add({})),
+      slow_faults_(add_counters("pageferry_slow_fault_seconds_total",
+                                "Where this host's part of each migration's slowest faults went.")),
       stall_(add_counters("pageferry_vcpu_stall_seconds_total",
                           "Time that threads of arriving VMs have waited for memory.")
                  .Add({})),
@@ -74,10 +82,13 @@ Metrics::Metrics()
     transferred_.Add({{"role", role}});
     saved_.Add({{"role", role}});
     reconnects_.Add({{"role", role}});
+    for (int cause = 0; cause <= v1::SlowFault::Cause_MAX; ++cause)
+      slow_faults_.Add({{"role", role}, {"cause", word_of(v1::SlowFault::Cause_Name(cause))}});
     for (const char* result : {"completed", "cancelled", "failed", "lost", "unknown"}) {
       endings_.Add({{"role", role}, {"result", result}});
     }
   }
+  count_link_use({});
   for (const char* page : {"4KiB", "2MiB", "1GiB", "lent"}) fault_times(page);
 }
 
@@ -105,6 +116,29 @@ void Metrics::count_progress(const Observation& before, const Observation& after
                          std::back_inserter(added), std::minus());
   fault_times(page_label(page_bytes, record.lend_pages != 0))
       .ObserveMultiple(added, after.fault_times.sum_seconds() - before.fault_times.sum_seconds());
+}
+
+void Metrics::count_slow_faults(Role role,
+                                const google::protobuf::RepeatedPtrField<v1::SlowFault>& faults) {
+  for (const v1::SlowFault& fault : faults) {
+    for (const v1::SlowFault::Part& part : fault.parts()) {
+      slow_faults_
+          .Add({{"role", role == Role::kSource ? "source" : "destination"},
+                {"cause", word_of(v1::SlowFault::Cause_Name(part.cause()))}})
+          .Increment(to_seconds(Duration(part.ns())));
+    }
+  }
+}
+
+void Metrics::count_link_use(const LinkUse& use) {
+  static_assert(kWaitReasons == v1::LinkUse::Reason_ARRAYSIZE);
+  LinkUse added =
+      use - link_use_.with([&](LinkUse& counted) { return std::exchange(counted, use); });
+  link_busy_.Increment(to_seconds(added.busy));
+  for (int reason = 1; reason <= v1::LinkUse::Reason_MAX; ++reason) {
+    link_idle_.Add({{"reason", word_of(v1::LinkUse::Reason_Name(reason))}})
+        .Increment(to_seconds(added.idle[reason]));
+  }
 }
 
 void Metrics::count_ending(const v1::Migration& ended) {

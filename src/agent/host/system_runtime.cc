@@ -1,5 +1,6 @@
 #include "agent/host/system_runtime.h"
 
+#include <ctime>
 #include <thread>
 
 #include "os/thread.h"
@@ -16,6 +17,7 @@ struct SystemEvent final : driver::Event {
 
 struct SystemMutex final : driver::Mutex {
   void lock() override { lock_eagerly(mutex).release(); }
+  bool try_lock() override { return mutex.try_lock(); }
   void unlock() override { mutex.unlock(); }
 
   std::mutex mutex;
@@ -30,6 +32,12 @@ struct SystemThreads final : driver::Threads {
 };
 
 }  // namespace
+
+Duration SystemRuntime::cpu_time() const {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return 1s * used.tv_sec + 1ns * used.tv_nsec;
+}
 
 void SystemRuntime::sleep(Duration time) { std::this_thread::sleep_for(time); }
 

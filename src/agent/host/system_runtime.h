@@ -11,6 +11,7 @@ class SystemRuntime final : public driver::Runtime {
   explicit SystemRuntime(bool realtime) : realtime_(realtime) {}
 
   Instant now() const override { return pageferry::now(); }
+  Duration cpu_time() const override;
   void sleep(Duration time) override;
   std::unique_ptr<driver::Event> make_event() override;
   std::unique_ptr<driver::Mutex> make_mutex() override;

@@ -18,7 +18,10 @@ uint64_t largest_page(const Layout& layout) {
 }  // namespace
 
 Observer::Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe)
-    : host_(host), page_bytes_(largest_page(layout)), observe_(std::move(observe)) {
+    : host_(host),
+      layout_(layout),
+      page_bytes_(largest_page(layout)),
+      observe_(std::move(observe)) {
   for (Observation* seen : {&before_, &latest_}) seen->stalls.reserve(Stalls::kMaxThreads);
 }
 
@@ -54,6 +57,12 @@ v1::Recording Observer::recording() {
   return recorder_->recording();
 }
 
+v1::Trace Observer::trace() {
+  ScopedLock lock(mutex_);
+  look();
+  return slow_faults_->trace();
+}
+
 void Observer::look() {
   std::swap(before_, latest_);
   observe_(latest_);
@@ -72,7 +81,14 @@ void Observer::add_up(const v1::Facts& heard) {
                                         }},
                       host_.history->recording(id));
   }
-  recorder_->add(latest_, heard);
+  if (!slow_faults_)
+    slow_faults_.emplace(host_.driver.events, layout_, latest_.number_in_trace,
+                         host_.driver.options.settings.heartbeat());
+  bool was_complete = recorder_->recording().complete();
+  slow_faults_->look(latest_, heard, now());
+  recorder_->add(latest_, heard, slow_faults_->list());
+  if (!was_complete && recorder_->recording().complete())
+    host_.metrics.count_slow_faults(latest_.summary.record.role, slow_faults_->list());
 }
 
 void Observer::save() {

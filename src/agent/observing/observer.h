@@ -7,6 +7,7 @@
 #include "agent/host/host.h"
 #include "agent/observing/notes.h"
 #include "agent/observing/recorder.h"
+#include "agent/observing/slow_faults.h"
 #include "agent/observing/thread_names.h"
 #include "base/mutex.h"
 #include "os/wait.h"
@@ -27,6 +28,8 @@ class Observer {
   void flush();
 
   v1::Recording recording();
+  // This side's events around the slowest faults.
+  v1::Trace trace();
   Notes& notes() { return notes_; }
   // Where to look up the names of threads.
   void set_vmm(pid_t pid) { vmm_ = pid; }
@@ -37,6 +40,7 @@ class Observer {
   void save() PF_REQUIRES(mutex_);
 
   Host& host_;
+  const Layout& layout_;
   const uint64_t page_bytes_;
   const std::function<void(Observation&)> observe_;
   std::atomic<pid_t> vmm_ = 0;
@@ -47,6 +51,7 @@ class Observer {
   Observation before_ PF_GUARDED_BY(mutex_);
   Observation latest_ PF_GUARDED_BY(mutex_);
   ThreadNames thread_names_ PF_GUARDED_BY(mutex_);
+  std::optional<SlowFaults> slow_faults_ PF_GUARDED_BY(mutex_);
   std::optional<Recorder> recorder_ PF_GUARDED_BY(mutex_);
 };
 

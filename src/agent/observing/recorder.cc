@@ -10,6 +10,10 @@ namespace {
 
 using Thread = v1::DestinationFacts::Thread;
 
+// The estimate of a link that is as it should be swings by less than this.
+constexpr double kSlowShare = 0.85;
+constexpr size_t kKeptSpells = 8;
+
 uint64_t to_ns(Duration time) { return std::max<int64_t>(time.count(), 0); }
 
 v1::Cut make_cut(v1::Cut::Kind kind, uint64_t from_ns, uint64_t until_ns, bool recovered) {
@@ -27,6 +31,38 @@ void add_waits(const Stalls::Account& account, Thread& to) {
   to.set_longest_ns(std::max(to.longest_ns(), to_ns(account.longest)));
 }
 
+using SlowFaultList = google::protobuf::RepeatedPtrField<v1::SlowFault>;
+
+void keep_slowest(SlowFaultList& kept, const SlowFaultList& ours, const SlowFaultList& earlier) {
+  kept = ours;
+  kept.MergeFrom(earlier);
+  std::stable_sort(kept.pointer_begin(), kept.pointer_end(),
+                   [](const auto* a, const auto* b) { return a->length_ns() > b->length_ns(); });
+  while (std::cmp_greater(kept.size(), SlowestFaults::kKept)) kept.RemoveLast();
+}
+
+void keep_slow_faults(SlowFaultList& earlier, const SlowFaultList& ours,
+                      const SlowFaultList& listed) {
+  SlowFaultList kept = ours;
+  for (const v1::SlowFault& fault : earlier) {
+    if (listed.empty() || std::ranges::count(listed, fault.number(), &v1::SlowFault::number) > 0)
+      *kept.Add() = fault;
+  }
+  earlier = std::move(kept);
+}
+
+void add_use(const LinkUse& use, v1::LinkUse::Phase& phase) {
+  phase.set_busy_ns(phase.busy_ns() + to_ns(use.busy));
+  for (size_t index = 0; index < use.idle.size(); ++index) {
+    if (use.idle[index] <= 0s) continue;
+    auto reason = static_cast<v1::LinkUse::Reason>(index);
+    auto known = std::ranges::find(*phase.mutable_idle(), reason, &v1::LinkUse::Idle::reason);
+    v1::LinkUse::Idle& idle = known != phase.mutable_idle()->end() ? *known : *phase.add_idle();
+    idle.set_reason(reason);
+    idle.set_ns(idle.ns() + to_ns(use.idle[index]));
+  }
+}
+
 }  // namespace
 
 const v1::Sample& last_sample(const v1::Recording& recording) {
@@ -38,19 +74,29 @@ const v1::Sample& last_sample(const v1::Recording& recording) {
 Recorder::Recorder(Setting setting, v1::Recording earlier)
     : setting_(std::move(setting)), earlier_(std::move(earlier)), recording_(earlier_) {
   recording_.set_page_bytes(setting_.page_bytes);
+  std::ranges::copy(earlier_.facts().source().link_use().spells(), std::back_inserter(spells_));
 }
 
-void Recorder::add(const Observation& seen, const v1::Facts& heard) {
+void Recorder::add(const Observation& seen, const v1::Facts& heard,
+                   const google::protobuf::RepeatedPtrField<v1::SlowFault>& slow_faults) {
   if (recording_.complete()) return;
   const Record& record = seen.summary.record;
   if (!first_seen_) first_seen_ = seen.time;
 
   v1::Facts& facts = *recording_.mutable_facts();
   if (record.role == Role::kSource) {
-    *facts.mutable_source() = *own_.mutable_source() = source_facts(seen);
+    note_spell(seen);
+    *own_.mutable_source() = source_facts(seen);
+    // The list is the destination's, so an earlier agent's part of a fault stands while that does.
+    keep_slow_faults(*own_.mutable_source()->mutable_slow_faults(), slow_faults,
+                     heard.destination().slow_faults());
+    *facts.mutable_source() = own_.source();
     if (heard.has_destination()) *facts.mutable_destination() = heard.destination();
   } else {
-    *facts.mutable_destination() = *own_.mutable_destination() = destination_facts(seen);
+    *own_.mutable_destination() = destination_facts(seen);
+    keep_slowest(*own_.mutable_destination()->mutable_slow_faults(), slow_faults,
+                 earlier_.facts().destination().slow_faults());
+    *facts.mutable_destination() = own_.destination();
     if (heard.has_source()) *facts.mutable_source() = heard.source();
   }
   list_cuts(seen);
@@ -80,6 +126,10 @@ v1::SourceFacts Recorder::source_facts(const Observation& seen) const {
   facts.set_examined_bytes(facts.examined_bytes() + seen.examined_bytes);
   if (seen.round_trip > 0s) facts.set_round_trip_ns(to_ns(seen.round_trip));
   if (summary.dirty_rate) facts.set_dirty_bytes_per_s(summary.dirty_rate->bytes_in(1s));
+  v1::LinkUse& use = *facts.mutable_link_use();
+  add_use(seen.link_before_pause, *use.mutable_before_pause());
+  add_use(seen.link_after_pause, *use.mutable_after_pause());
+  use.mutable_spells()->Assign(spells_.begin(), spells_.end());
   if (facts.blackout_ns() == 0 && summary.resumed != kNever) {
     facts.set_blackout_ns(to_ns(summary.resumed - summary.record.paused));
   }
@@ -145,6 +195,27 @@ const std::optional<std::string>& Recorder::name_of(ThreadId thread) {
   auto [name, is_new] = names_.try_emplace(thread.value);
   if (is_new) name->second = setting_.name_of(thread);
   return name->second;
+}
+
+void Recorder::note_spell(const Observation& seen) {
+  using Spell = v1::LinkUse::Spell;
+  bool is_slow = seen.link_rate > Rate() && seen.link_rate < setting_.link_rate * kSlowShare;
+  Spell::Kind kind = seen.summary.contended ? Spell::KIND_CONTENDED : Spell::KIND_SLOW;
+  bool goes_on = is_in_spell_ && spells_.back().kind() == kind;
+  is_in_spell_ = is_slow || seen.summary.contended;
+  if (!is_in_spell_) return;
+
+  uint64_t time_ns = to_ns(seen.time - seen.summary.record.started);
+  if (!goes_on) {
+    auto length = [](const Spell& spell) { return spell.until_ns() - spell.from_ns(); };
+    if (spells_.size() >= kKeptSpells) spells_.erase(std::ranges::min_element(spells_, {}, length));
+    spells_.emplace_back().set_kind(kind);
+    spells_.back().set_from_ns(time_ns);
+    spells_.back().set_bytes_per_s(UINT64_MAX);
+  }
+  spells_.back().set_until_ns(time_ns);
+  spells_.back().set_bytes_per_s(
+      std::min(spells_.back().bytes_per_s(), seen.host_rate.bytes_in(1s)));
 }
 
 void Recorder::list_cuts(const Observation& seen) {

@@ -25,7 +25,8 @@ class Recorder {
   Recorder(Setting setting, v1::Recording earlier);
 
   // `heard` holds the peer's latest facts, if any. Nothing is added after an ending.
-  void add(const Observation& seen, const v1::Facts& heard);
+  void add(const Observation& seen, const v1::Facts& heard,
+           const google::protobuf::RepeatedPtrField<v1::SlowFault>& slow_faults = {});
 
   const v1::Recording& recording() const { return recording_; }
   // This side's half of the facts.
@@ -36,6 +37,7 @@ class Recorder {
   v1::DestinationFacts destination_facts(const Observation& seen);
   void list_worst_hit(const Observation& seen, v1::DestinationFacts& facts);
   const std::optional<std::string>& name_of(ThreadId thread);
+  void note_spell(const Observation& seen);
   void list_cuts(const Observation& seen);
 
   const Setting setting_;
@@ -43,6 +45,8 @@ class Recorder {
   v1::Recording recording_;
   v1::Facts own_;
   std::optional<Instant> first_seen_;
+  std::vector<v1::LinkUse::Spell> spells_;
+  bool is_in_spell_ = false;  // The last of those goes on.
   std::map<uint64_t, std::optional<std::string>> names_;
 };
 

@@ -172,7 +172,7 @@ void Lending::prefetch(Account& account, ChunkIndex chunk, bool scanning) {
 void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, Instant now) {
   // Loans come first, because none may follow a recall.
   borrowers_.serve_settled(chunks, ledger_.settled(), [&](const Borrowers::Borrower& borrower) {
-    faults_.add_time(now - borrower.since);
+    faults_.handle_lent(borrower.chunk, borrower.since, now);
     lend({borrower.chunk, borrower.blocks & ledger_.settled()[borrower.chunk]}, now);
   });
   std::erase_if(sealed, [&](PageRange pages) {

@@ -20,14 +20,14 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
     bid.alone = !round_trip_.has_bare_sample(bytes, now);
     bid.window = window();
     bid.timeout = 2 * round_trip_.timeout(link_rate());
-    Instant turn = limit_.next_turn();
+    Wait turn{limit_.next_turn(), WaitReason::kRateCap};
     if (grant_.is_shared()) {
       auto full = granted_.poll_window(window() * grant_.bulk_share(), bid.timeout, now);
-      turn = std::max({turn, next_turn(), full ? full->until : now});
+      turn.hold_until(std::max(next_turn(), full ? full->until : now), WaitReason::kGrant);
     }
-    if (now < turn) {
+    if (now < turn.until) {
       withdraw(lane);
-      return std::unexpected(Wait{turn});
+      return std::unexpected(turn);
     }
   } else {
     bid.share = 1.0 / grant_.storms;

@@ -23,6 +23,9 @@ constexpr int64_t kQuietCredit = 2 * kMiB;
 // A VM in postcopy runs slowly and depends on two hosts, so its bulk gets the larger share.
 constexpr int64_t kPrecopyCost = 4;
 
+// How far over the nominal rate Capacity strays while it probes a link that is no faster.
+constexpr double kMostProbed = 1.25;
+
 }  // namespace
 
 LinkScheduler::LinkScheduler(Rate nominal, uint64_t bulk_bound, double contended_share)
@@ -37,8 +40,9 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   auto waiter = find(bid.migration, bid.lane);
   if (waiter == waiters_.end()) waiter = enqueue(bid);
   waiter->bid = bid;
-  Instant turn = waiter->expected = turn_of(waiter, now);
-  if (now < turn) return std::unexpected(Wait{turn});
+  Wait turn = turn_of(waiter, now);
+  waiter->expected = turn.until;
+  if (now < turn.until) return std::unexpected(turn);
 
   int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
   turn_now = std::max(turn_now, waiter->turn);
@@ -54,11 +58,30 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   limit_.handle_sent(bid.bytes, now);
   contention_.handle_sent(bid.bytes, now);
   busy_time_ += rate().time_for(bid.bytes);
+  count_busy(bid.bytes, now);
   waiters_.erase(waiter);
   return slot;
 }
 
-Instant LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
+// The pacer's own schedule also holds the queues that it waits out, in which the link may be idle.
+void LinkScheduler::count_busy(uint64_t bytes, Instant now) {
+  Instant starts = std::max(drained_at_, now);
+  drained_at_ = std::min(starts + likely_rate().time_for(bytes), pacer_.idle_at());
+  drained_at_ = std::max(drained_at_, starts + 1ns);
+  use_.busy += drained_at_ - starts;
+}
+
+void LinkScheduler::count_idle(const TimeByReason& gap) {
+  std::ranges::transform(use_.idle, gap, use_.idle.begin(), std::plus());
+}
+
+// An estimate that is a little over the nominal rate is usually a probe, and wrong.
+Rate LinkScheduler::likely_rate() const {
+  Rate rate = capacity_.rate();
+  return rate > nominal_ * kMostProbed ? rate : std::min(rate, nominal_);
+}
+
+Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
   const Bid& bid = waiter->bid;
   bool alone = bid.alone || capacity_.needs_lone_frames();
   uint64_t ahead = 0;
@@ -73,15 +96,22 @@ Instant LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
     window = std::min(window, other->bid.alone && !bid.alone ? 0 : other->bid.window);
   }
   if (waiter->channel == Channel::kUrgent) {
-    return urgent_pacer_.idle_at() + best_rate().time_for(ahead) -
-           (long_page ? kLongPageLead : kUrgentLead);
+    Duration lead = long_page ? kLongPageLead : kUrgentLead;
+    return {urgent_pacer_.idle_at() + best_rate().time_for(ahead) - lead,
+            reason_for(urgent_pacer_)};
   }
   Duration wait = capacity_.rate().time_for(ahead);
-  Instant turn =
-      std::max(pacer_.idle_at(), best_idle_at_) + wait - (alone ? 0s : bulk_lead(bid.bytes));
+  Wait turn{std::max(pacer_.idle_at(), best_idle_at_) + wait - (alone ? 0s : bulk_lead(bid.bytes)),
+            alone ? WaitReason::kMeasuring : reason_for(pacer_)};
   if (auto full = pacer_.poll_window(window, bid.timeout, now))
-    turn = std::max(turn, full->until + wait);
-  return std::max({turn, limit_.next_turn(ahead), contention_.next_turn(ahead)});
+    turn.hold_until(full->until + wait, window <= 1 ? WaitReason::kMeasuring : full->reason);
+  turn.hold_until(limit_.next_turn(ahead), WaitReason::kRateCap);
+  turn.hold_until(contention_.next_turn(ahead), WaitReason::kContended);
+  return turn;
+}
+
+WaitReason LinkScheduler::reason_for(const Pacer& pacer) const {
+  return pacer.idle_at() > drained_at_ + kPrecision ? WaitReason::kQueue : WaitReason::kTurn;
 }
 
 void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now) {

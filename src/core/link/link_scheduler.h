@@ -7,6 +7,7 @@
 
 #include "core/link/capacity.h"
 #include "core/link/last_answers.h"
+#include "core/link/link_use.h"
 #include "core/link/pacer.h"
 #include "core/link/postcopies.h"
 #include "core/link/rate_limit.h"
@@ -87,6 +88,13 @@ class LinkScheduler {
   LastAnswers& last_answers() { return last_answers_; }
   Postcopies<MigrationId>& postcopies() { return postcopies_; }
 
+  // For explaining, and for no decision. drained_at() is when the link should have carried all that
+  // it was given, and rises with each frame. Whoever sends the next one says why it came late.
+  Rate likely_rate() const;
+  Instant drained_at() const { return drained_at_; }
+  void count_idle(const TimeByReason& gap);
+  const LinkUse& use() const { return use_; }
+
  private:
   // Start-time fair queueing: a frame's turn is the count of bytes that its migration has sent.
   struct Fairness {
@@ -103,7 +111,9 @@ class LinkScheduler {
 
   Waiters::iterator find(MigrationId migration, LaneId lane);
   Waiters::iterator enqueue(const Bid& bid);
-  Instant turn_of(Waiters::iterator waiter, Instant now);
+  Wait turn_of(Waiters::iterator waiter, Instant now);
+  WaitReason reason_for(const Pacer& pacer) const;
+  void count_busy(uint64_t bytes, Instant now);
   Duration bulk_lead(uint64_t bytes) const;
   Rate best_rate() const { return std::max(capacity_.rate(), capacity_.nominal()); }
 
@@ -121,6 +131,8 @@ class LinkScheduler {
   uint64_t position_ = 0;
   uint64_t first_position_ = 0;  // Earlier slots are in schedules that have been forgotten.
   Duration busy_time_{};
+  Instant drained_at_;
+  LinkUse use_;
   LastAnswers last_answers_;
   Postcopies<MigrationId> postcopies_;
   std::array<Fairness, 2> fairness_;  // By channel.

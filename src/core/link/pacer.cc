@@ -17,7 +17,7 @@ Instant Pacer::idle_at() const {
 
 std::optional<Wait> Pacer::poll_window(uint64_t window, Duration timeout, Instant now) const {
   if (bulk_in_flight() < window || now >= last_bulk_ + timeout) return {};
-  return Wait{now + std::max(kShortestPoll, (now - last_bulk_) / 8)};
+  return Wait{now + std::max(kShortestPoll, (now - last_bulk_) / 8), WaitReason::kWindow};
 }
 
 Pacer::Booking Pacer::book(Duration time, uint64_t bulk_bytes, Instant earliest) {

@@ -81,7 +81,7 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
     return wire::Ack{sequence, std::max<Duration>(now - arrival, 0s), grant_};
   }
   if (told >= kCopying && std::exchange(has_news_, false)) return wire::Ack{.grant = grant_};
-  return Wait{lane_status_.next_heartbeat(lane)};
+  return Wait{lane_status_.next_heartbeat(lane), WaitReason::kNothingToSend};
 }
 
 wire::Status Destination::take_status() {
@@ -186,7 +186,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
     sequence = bitmap->sequence;
     PF_TRY(receiver_.handle_clean_bitmap(*bitmap, sealed));
-    ChunkRange chunks{bitmap->first, bitmap->first + bitmap->masks.size()};
+    ChunkRange chunks = bitmap->chunks();
     placement_->handle_settled(chunks, sealed, now);
     if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
       leave_unplaced(chunks, sealed);
@@ -362,6 +362,8 @@ void Destination::observe(Observation& into, Instant now) const {
   into.cuts = lane_status_.cuts();
   into.fault_times = faults_.histogram();
   into.stalls.assign(stalls_.accounts().begin(), stalls_.accounts().end());
+  into.slowest_faults = faults_.slowest();
+  into.epoch = epoch_;
   into.most_waiting = stalls_.most_waiting();
 }
 

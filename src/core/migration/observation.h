@@ -4,8 +4,10 @@
 
 #include "base/histogram.h"
 #include "core/link/cuts.h"
+#include "core/link/link_use.h"
 #include "core/migration/summary.h"
 #include "core/stats/stalls.h"
+#include "core/transfer/slowest_faults.h"
 
 namespace pageferry {
 
@@ -15,13 +17,20 @@ struct Observation {
   Instant time;
   Summary summary;
   Cuts cuts;
+  Epoch epoch;
+  uint16_t number_in_trace = 0;  // Which the driver fills in.
 
   // At the source.
   uint64_t examined_bytes = 0;
   Duration round_trip{};  // The shortest, or zero.
+  Rate link_rate;         // As far as the host has measured it.
+  Rate host_rate;         // What it takes of a link that is contended, and otherwise the same.
+  LinkUse link_before_pause;
+  LinkUse link_after_pause;
 
   // At the destination.
   Histogram fault_times;
+  SlowestFaults slowest_faults;
   std::vector<Stalls::Account> stalls;
   size_t most_waiting = 0;
 

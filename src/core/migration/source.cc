@@ -32,6 +32,8 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
   if (ledger.record().is_managed()) cap_.set_max_blackout(terms_.max_downtime);
   ledger_.update([](Record& record) { ++record.epoch; });
   if (stage() >= kPaused) sender_.freeze();
+  if (stage() >= kCopying) idle_.start(now);
+  if (stage() >= kPausing) idle_.handle_pause();
   Rate cap = ledger_.record().max_rate;
   if (cap >= kSlowestRate) sender_.flow().limit().set(cap);
 }
@@ -138,6 +140,7 @@ void Source::offer_state() {
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   if (std::exchange(lanes_[lane.value].carrying, false)) sender_.handle_lane_down(lane);
   lane_status_.handle_down(lane, now);
+  idle_.handle_step(lane, {kNever, WaitReason::kNoLane}, link_.drained_at(), now);
   state_offered_on_.remove(lane);
   offer_state();
   last_trouble_ = why.message;
@@ -156,7 +159,7 @@ Reconnector::Need Source::need_for(LaneId lane) const {
 
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!handover_.needs_lanes()) return HangUp{};
-  if (!lane_status_.up().contains(lane)) return Wait{};
+  if (!lane_status_.up().contains(lane)) return Wait{kNever, WaitReason::kNoLane};
   if (lane_status_.take_status_turn(lane, stage(), now)) {
     const Record& record = ledger_.record();
     return wire::Status{.stage = stage(),
@@ -167,13 +170,32 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
   }
 
   bool had_scan = table_.next_scan().has_value();
+  Instant link_idle_at = link_.drained_at();
   SourceStep next = sender_.poll(lane, now);
+  account_for(lane, next, link_idle_at, now);
   wakeups_.tasks |= !had_scan && table_.next_scan();
   if (auto* wait = std::get_if<Wait>(&next)) {
     if (stage() == kCopying) step(now);
     wait->until = std::min(wait->until, lane_status_.next_heartbeat(lane));
   }
   return next;
+}
+
+void Source::account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now) {
+  auto* wait = std::get_if<Wait>(&step);
+  if (wait != nullptr && wait->reason == WaitReason::kNothingToSend) {
+    wait->reason = why_lanes_are_idle();
+    return idle_.handle_no_work(lane, wait->reason, now);
+  }
+  bool compares = std::holds_alternative<Batch>(step);
+  Wait work{kNever, compares ? WaitReason::kComparing : WaitReason::kSending};
+  idle_.handle_step(lane, wait != nullptr ? *wait : work, link_idle_at, now);
+}
+
+WaitReason Source::why_lanes_are_idle() const {
+  WaitReason reason = sender_.why_lanes_are_idle();
+  bool hands_over = stage() == kPausing || stage() == kPaused;
+  return hands_over && reason == WaitReason::kNothingToSend ? WaitReason::kHandover : reason;
 }
 
 std::optional<Comparison> Source::poll_comparison(Channel channel) {
@@ -311,7 +333,10 @@ Instant Source::handle_time(Instant now) {
 
 // Takes every step forward that has become possible.
 void Source::step(Instant now) {
-  if (handover_.may_start_copying()) handover_.start_copying(now);
+  if (handover_.may_start_copying()) {
+    handover_.start_copying(now);
+    idle_.start(now);
+  }
   if (handover_.may_pause()) step_precopy(now);
   if (stage() >= kPausing && !has_ended(stage())) {
     uint64_t remaining = table_.frozen() ? table_.remaining_bytes() : ledger_.layout().bytes();
@@ -325,6 +350,7 @@ void Source::step(Instant now) {
     lane_status_.tell_again();
   }
   handover_.hand_over_if_claimed(now);
+  idle_.handle_reason_for_no_work(why_lanes_are_idle(), now);
 }
 
 // A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news
@@ -344,7 +370,9 @@ void Source::step_precopy(Instant now) {
   if (passes_.end_if_done(now)) end_pass(now);
   if (is_time_to_pause(now)) {
     // Postcopy is not begun over a link that is already half down.
-    if (lane_status_.degraded_since() == kNever) handover_.pause(now);
+    if (lane_status_.degraded_since() != kNever) return;
+    handover_.pause(now);
+    idle_.handle_pause();
   } else if (!passes_.under_way()) {
     passes_.begin(now);
     wakeups_.tasks = true;
@@ -475,6 +503,11 @@ void Source::observe(Observation& into, Instant now) const {
   into.cuts = lane_status_.cuts();
   into.examined_bytes = sender_.examined_bytes();
   into.round_trip = sender_.round_trip();
+  into.epoch = ledger_.record().epoch;
+  into.link_rate = link_.likely_rate();
+  into.host_rate = link_.capacity().is_contended() ? link_.rate() : into.link_rate;
+  into.link_before_pause = idle_.before_pause();
+  into.link_after_pause = idle_.after_pause();
 }
 
 // The first pass counts for 70%, each later one for half of what is left to 85%, and the last for

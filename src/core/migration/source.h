@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/handover/source_handover.h"
+#include "core/link/idle_account.h"
 #include "core/link/lane_status.h"
 #include "core/link/reconnector.h"
 #include "core/migration/observation.h"
@@ -34,6 +35,7 @@ class Source {
   void handle_lane_down(LaneId lane, const Error& why, Instant now);
   Reconnector::Need need_for(LaneId lane) const;
   SourceStep poll_lane(LaneId lane, Instant now);
+  bool carries_urgent(LaneId lane) const { return sender_.carries_urgent(lane); }
   void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0) {
     sender_.handle_diffed(lane, batch, patch_bytes);
   }
@@ -116,6 +118,8 @@ class Source {
   Duration time_to_compare() const {
     return settings_.comparing.time_for(ledger_.layout().bytes());
   }
+  WaitReason why_lanes_are_idle() const;
+  void account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now);
   void offer_state();
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
@@ -144,6 +148,7 @@ class Source {
   Passes passes_;
   PostcopyCap cap_;
   std::array<Lane, LaneId::kCount> lanes_;
+  IdleAccount idle_{link_};
   Terms terms_;
   Duration throttled_log_wait_{};  // In this pass.
 

@@ -34,6 +34,7 @@ class CompareQueue {
   Comparison begin(const Batch& batch);
   void finish(const Comparison& comparison);
 
+  bool empty() const { return entries_.empty(); }
   bool has_ready() const { return ready_pieces_ > 0; }
   bool fills_a_batch() const {
     return ready_pieces_ >= kMaxBatchChunks || ready_blocks_ >= kChunkBlocks;

@@ -35,9 +35,16 @@ std::vector<PageRange> PendingFaults::awaited_among(std::span<const PageRange> r
 void PendingFaults::handle_placed(PageRange pages, Instant now) {
   std::erase_if(waiting_, [&](const Waiting& entry) {
     bool served = pages.contains(entry.request.page);
-    if (served) times_.add(now - entry.since);
+    if (served)
+      count({.page = entry.request.page, .trapped = entry.since, .length = now - entry.since});
     return served;
   });
+}
+
+void PendingFaults::count(SlowFault fault) {
+  times_.add(fault.length);
+  fault.number = times_.count();
+  slowest_.add(fault);
 }
 
 std::optional<wire::Request> PendingFaults::poll(LaneId lane, Instant now) {

@@ -7,6 +7,7 @@
 
 #include "base/histogram.h"
 #include "core/driving.h"
+#include "core/transfer/slowest_faults.h"
 #include "wire/frames.h"
 
 namespace pageferry {
@@ -25,8 +26,10 @@ class PendingFaults {
   // The pages of `runs`, which are in order, that a vCPU waits for.
   std::vector<PageRange> awaited_among(std::span<const PageRange> runs) const;
   void handle_placed(PageRange pages, Instant now);
-  // For a fault that was served in another way.
-  void add_time(Duration time) { times_.add(time); }
+  // For a fault that was served by a loan.
+  void handle_lent(ChunkIndex chunk, Instant since, Instant now) {
+    count({.lent_from = chunk, .trapped = since, .length = now - since});
+  }
 
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   void handle_lane_down(LaneId lane) { led_[std::to_underlying(lane.channel())] = 0; }
@@ -35,6 +38,7 @@ class PendingFaults {
   size_t waiting_pages() const { return waiting_.size(); }
   wire::FaultTimes times() const;
   const Histogram& histogram() const { return times_; }
+  const SlowestFaults& slowest() const { return slowest_; }
 
  private:
   struct Waiting {
@@ -43,11 +47,14 @@ class PendingFaults {
     uint64_t serial;
   };
 
+  void count(SlowFault fault);
+
   std::vector<Waiting> waiting_;  // By serial.
   uint64_t serial_ = 0;
   std::array<uint64_t, LaneId::kCount> asked_{};  // Each lane has sent all up to this serial,
   std::array<uint64_t, 2> led_{};                 // and each channel.
   Histogram times_;
+  SlowestFaults slowest_;
 };
 
 }  // namespace pageferry

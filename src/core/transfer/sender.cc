@@ -233,12 +233,12 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
 
   if (!next) {
     // Only an acknowledgement makes a lane fit again, and until then it can rescue nothing.
-    if (!crew_.is_fit(lane, now)) return Wait{};
-    if (more_bulk) return Wait{now};
+    if (!crew_.is_fit(lane, now)) return Wait{kNever, WaitReason::kUnacknowledged};
+    if (more_bulk) return Wait{now, WaitReason::kScan};
     bool wants_room = lane.channel() == Channel::kBulk && has_lane_work(Channel::kBulk) &&
                       !crew_.is_crowded(Channel::kBulk);
     Instant timeout = wants_room || !fault_scheduler_.empty() ? crew_.next_timeout(now) : kNever;
-    return Wait{std::min(timeout, tags_due)};
+    return Wait{std::min(timeout, tags_due), WaitReason::kNothingToSend};
   }
   if (std::optional<wire::TagRequest> request = fresh ? ask_for_tags(*next, now) : std::nullopt) {
     next.reset();
@@ -278,6 +278,15 @@ void Sender::wake_pool() {
     if (pool_is_woken_[index] || !has_pool_work(channel)) continue;
     pool_is_woken_[index] = wakeups_.hash_pool[index] = true;
   }
+}
+
+WaitReason Sender::why_lanes_are_idle() const {
+  auto any = [](auto is_so) { return is_so(Channel::kUrgent) || is_so(Channel::kBulk); };
+  if (state_.is_due() || has_lane_work(Channel::kBulk)) return WaitReason::kOtherLanes;
+  if (any([&](Channel c) { return !tag_queue(c).empty(); })) return WaitReason::kTags;
+  if (any([&](Channel c) { return !queue(c).empty(); }) || table_.can_sweep())
+    return WaitReason::kHashPool;
+  return table_.next_scan() ? WaitReason::kScan : WaitReason::kNothingToSend;
 }
 
 // Puts back the bulk that a lane holds if no urgent lane can carry a fault, or if it has become too

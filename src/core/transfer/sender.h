@@ -57,6 +57,14 @@ class Sender {
   std::optional<Comparison> poll_comparison(Channel channel);
   void handle_compared(const Comparison& comparison, Instant now);
 
+  // What a lane that finds nothing to send is waiting for.
+  WaitReason why_lanes_are_idle() const;
+  // Whether the batch that the lane has just been given, or the frames, are urgent.
+  bool carries_urgent(LaneId lane) const {
+    const LaneLoad& load = lanes_[lane.value];
+    if (!load.next && load.flights.empty()) return false;
+    return (load.next ? *load.next : load.flights.back()).priority == Priority::kUrgent;
+  }
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
   uint64_t sent_bytes() const { return sent_bytes_; }

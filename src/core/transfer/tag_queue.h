@@ -17,6 +17,7 @@ class TagQueue {
   }
 
   bool lacks_tags(const Batch& batch) const;
+  bool empty() const { return entries_.empty(); }
   bool has_room() const { return entries_.size() < kMostBatches; }
   // Keeps the batch until it is answered or it is `deadline`, unless asking seems not worth it.
   std::optional<wire::TagRequest> ask(const Batch& batch, uint64_t serial, Instant deadline);

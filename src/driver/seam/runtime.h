@@ -26,6 +26,8 @@ class Mutex {
   virtual ~Mutex() = default;
 
   virtual void lock() = 0;
+  // It may fail even if the lock is free.
+  virtual bool try_lock() = 0;
   virtual void unlock() = 0;
 };
 
@@ -47,6 +49,8 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual Instant now() const = 0;
+  // That the calling thread has used. This costs a system call.
+  virtual Duration cpu_time() const = 0;
   virtual void sleep(Duration time) = 0;
 
   virtual std::unique_ptr<Event> make_event() = 0;

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/transfer/in_flight.h"
+#include "driver/event_ring.h"
+#include "driver/seam/runtime.h"
+
+namespace pageferry::driver {
+
+// Puts what the threads of one side of a migration do into the host's ring. Any thread may use it.
+class Tracer {
+ public:
+  Tracer(Runtime& runtime, EventRing& ring, uint16_t migration)
+      : runtime_(runtime), ring_(ring), migration_(migration) {}
+
+  uint16_t migration() const { return migration_; }
+
+  // The calling thread turns to something else. Its CPU time tells work from waiting for a core.
+  void begin(TraceThread thread, TraceEvent event) const {
+    event.cpu = runtime_.cpu_time();
+    note(thread, event);
+  }
+  // The same, with an event for each further page of an urgent batch. Bulk gets only its extent.
+  void begin(TraceThread thread, TraceEvent event, const auto& pieces) const;
+  void begin_wait(TraceThread thread, const Wait& wait) const {
+    Duration most = wait.until == kNever ? Duration::max() : wait.until - runtime_.now();
+    begin(thread, {.length = most, .activity = Activity::kWaiting, .reason = wait.reason});
+  }
+
+  // For a moment, or for what follows a sleep, which has used no CPU time.
+  void note(TraceThread thread, TraceEvent event) const {
+    event.time = runtime_.now();
+    event.thread = thread;
+    event.migration = migration_;
+    ring_.add(event);
+  }
+
+ private:
+  Runtime& runtime_;
+  EventRing& ring_;
+  const uint16_t migration_;
+};
+
+// From the lowest chunk of some pieces, updates or frames to the highest. There is at least one.
+ChunkRange extent_of(const auto& pieces) {
+  auto [lowest, highest] = std::ranges::minmax_element(
+      pieces, [](const auto& a, const auto& b) { return a.chunk < b.chunk; });
+  return {lowest->chunk, highest->chunk + 1};
+}
+
+// Nothing unless the frame asks for memory that the VM has.
+inline std::optional<ChunkRange> chunks_asked_for(const wire::Frame& frame, const Layout& layout) {
+  const auto* request = std::get_if<wire::Request>(&frame);
+  if (request != nullptr && layout.contains(request->page))
+    return layout.footprint(request->page).chunks;
+  const auto* borrow = std::get_if<wire::Borrow>(&frame);
+  if (borrow != nullptr) return ChunkRange{borrow->chunk, borrow->chunk + 1};
+  return {};
+}
+
+void Tracer::begin(TraceThread thread, TraceEvent event, const auto& pieces) const {
+  if (!event.urgent) return begin(thread, event.with(extent_of(pieces)));
+  for (auto first = pieces.begin(), limit = first; first != pieces.end(); first = limit) {
+    limit = std::find_if(first, pieces.end(), [&](const auto& piece) {
+      return stretch_of(piece.chunk) != stretch_of(first->chunk);
+    });
+    ChunkRange run = extent_of(std::span(first, limit));
+    first == pieces.begin() ? begin(thread, event.with(run))
+                            : note(thread, TraceEvent{.activity = Activity::kAlso}.with(run));
+  }
+}
+
+}  // namespace pageferry::driver
