@@ -13,7 +13,7 @@ import threading
 from rig.process import PATIENCE_S
 
 ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
-STEER, PROGRESS = 15, 16
+STEER, PROGRESS, TIME_CALLBACKS = 15, 16, 17
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API = 0xC018AA3F
 # Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
@@ -49,7 +49,8 @@ def connect(host):
 class FakeVmm:
     """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one.
 
-    Each entry in `truncates` cuts short one reply to that command.
+    Each entry in `truncates` cuts short one reply to that command. Like an older library, it
+    refuses to time its callbacks.
     """
 
     def __init__(
@@ -113,6 +114,10 @@ class FakeVmm:
                 if command == PROGRESS:
                     request, phase = struct.unpack_from("=QB", packet, 8)
                     self.progress = request, phase, packet[92:].decode()
+                    continue
+                if command == TIME_CALLBACKS:
+                    self.commands.append(command)
+                    self._send(message(REPLY, b"\1" + struct.pack("=H", 2) + b"no\0"), [])
                     continue
                 if command == BEGIN:
                     self.ledger = files[0]

@@ -154,7 +154,7 @@ plant(kept_after_handover "one runner" handover/source_handover.cc
       "if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled"
       "if (!has_ended(stage()) && !vmm_gone_) ledger_.advance(kCancelled" 1 3 --family managers)
 plant(postcopy_unasked "no postcopy unasked" migration/source.cc
-      "if (!may_use_postcopy()) return kNever" "" 1 3 --family managers)
+      "if (!may_use_postcopy()) return {kNever}" "" 1 3 --family managers)
 plant(cap_ignored "cap holds" transfer/postcopy_cap.cc
       "if (!holding_) hold(now)" "if (true) return true" 1 3 --family capped)
 plant(throttled_against_orders "no throttle unasked" transfer/postcopy_cap.cc

@@ -30,6 +30,7 @@ class SimulatedVm : public Interface {
     process_.yield();
     vmm_.end(ending);
   }
+  CallbackTimes callback_times() const override { return {}; }
   void release_claim(bool /*runs_here*/) override { migration_.release_claim(); }
 
  protected:

@@ -14,6 +14,7 @@ pageferry_library(agent
     host/state_file.cc
     host/system_runtime.cc
     host/vm_registry.cc
+    observing/critical_path.cc
     observing/fault_parts.cc
     observing/notes.cc
     observing/observer.cc
@@ -21,6 +22,7 @@ pageferry_library(agent
     observing/slow_faults.cc
     observing/spans.cc
     observing/status.cc
+    observing/steps.cc
     observing/thread_names.cc
     observing/time_left.cc
     observing/timeline.cc
@@ -70,6 +72,7 @@ pageferry_test(agent
     host/history_test.cc
     host/launcher_test.cc
     host/vm_registry_test.cc
+    observing/critical_path_test.cc
     observing/notes_test.cc
     observing/recorder_test.cc
     observing/thread_names_test.cc

@@ -20,6 +20,7 @@ pageferry_library(core
     migration/destination.cc
     migration/observation.cc
     migration/source.cc
+    stats/blackout_steps.cc
     stats/change_curve.cc
     stats/forecast.cc
     stats/stalls.cc
@@ -29,6 +30,7 @@ pageferry_library(core
     transfer/compare_queue.cc
     transfer/crew.cc
     transfer/fault_scheduler.cc
+    transfer/pass_log.cc
     transfer/passes.cc
     transfer/pending_faults.cc
     transfer/postcopy_cap.cc
@@ -59,6 +61,7 @@ pageferry_test(core
     migration/manager_test.cc
     migration/placing_test.cc
     migration/postcopy_test.cc
+    migration/steps_test.cc
     migration/waiting_test.cc
     stats/change_curve_test.cc
     stats/forecast_test.cc
@@ -67,6 +70,7 @@ pageferry_test(core
     transfer/clean_blocks_test.cc
     transfer/crew_test.cc
     transfer/fault_scheduler_test.cc
+    transfer/pass_log_test.cc
     transfer/pending_faults_test.cc
     transfer/postcopy_cap_test.cc
     transfer/read_ahead_test.cc

@@ -173,15 +173,19 @@ std::optional<Result<>> Incoming::allocate() {
 }
 
 void Incoming::load() {
+  Instant asked = now();
   auto result = ask_vmm(Task::kLoad, [&](auto done) {
     lane_context_.state.with([&](const std::vector<std::byte>& state) { vm_->load(state, done); });
   });
-  if (result) core_.lock()->handle_loaded(*result, now());
+  CommandTimes times{asked, vm_->callback_times()};
+  if (result) core_.lock()->handle_loaded(*result, now(), times);
 }
 
 void Incoming::resume() {
+  Instant asked = now();
   auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
-  if (result) core_.lock()->handle_resumed(*result, now());
+  CommandTimes times{asked, vm_->callback_times()};
+  if (result) core_.lock()->handle_resumed(*result, now(), times);
 }
 
 void Incoming::place() {

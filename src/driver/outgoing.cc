@@ -178,7 +178,7 @@ void Outgoing::scan() {
     if (!answer || !*answer || starts_log) return;
   }
   Result<Findings> found = find_written(*scan);
-  core_.lock()->handle_scanned(*scan, std::move(found), now());
+  core_.lock()->handle_scanned(*scan, std::move(found), now(), last_collection_);
   if (log_ && !scan->last && scan->chunks.limit == layout_.chunk_limit()) collect_ahead();
 }
 
@@ -200,6 +200,7 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
   Instant asked = now();
   auto collected = ask_vmm(task, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
   if (!scan.last) core_.lock()->handle_log_wait(now() - asked);
+  if (scan.last) last_collection_ = {asked, now()};
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;
   return fail("the VMM did not hand in its dirty log after the pause");
@@ -228,12 +229,14 @@ void Outgoing::compare(Channel channel, TraceThread thread) {
 }
 
 void Outgoing::pause() {
+  Instant asked = now();
   auto state =
       ask_vmm<std::vector<std::byte>>(Task::kPause, [&](auto saved) { vm_->pause(saved); });
   if (!state) return;
   if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
   lane_context_.state = std::move(**state);
-  core_.lock()->handle_paused(lane_context_.state.size(), now());
+  CommandTimes times{asked, vm_->callback_times()};
+  core_.lock()->handle_paused(lane_context_.state.size(), now(), times);
 }
 
 void Outgoing::resume() {

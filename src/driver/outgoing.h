@@ -46,6 +46,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;
+  BlackoutSteps::Span last_collection_;
   std::optional<Throttler> throttler_;
   const std::unique_ptr<Event> sampler_event_ = runtime_.make_event();
   HashPool::Client hashing_{host_.hash_pool, [this](Channel channel, unsigned thread) {

@@ -27,6 +27,7 @@ class Writer {
   void operator()(pageferry_ending ending) { (*this)(static_cast<uint8_t>(ending)); }
   void operator()(Throttling throttling) { (*this)(std::to_underlying(throttling)); }
   void operator()(pageferry_phase phase) { (*this)(static_cast<uint8_t>(phase)); }
+  void operator()(Instant time) { (*this)(static_cast<uint64_t>(time.time_since_epoch() / 1ns)); }
   void operator()(const pageferry_figures& figures) { append(&figures, sizeof(figures)); }
   void operator()(const std::string& text) {
     std::string plain = text.substr(0, kMaxReasonBytes);
@@ -71,6 +72,7 @@ class Reader {
     phase = static_cast<pageferry_phase>(
         number<uint8_t>(PAGEFERRY_PHASE_REFUSED, PAGEFERRY_PHASE_STAYED));
   }
+  void operator()(Instant& time) { time = Instant(Duration(number<uint64_t>(0, INT64_MAX))); }
   void operator()(pageferry_figures& figures) { take(&figures, sizeof(figures)); }
   void operator()(std::string& text) {
     text.resize(number<uint16_t>(0, kMaxReasonBytes));
@@ -164,6 +166,12 @@ void fields(auto& io, Progress& progress) {
   io(progress.with_postcopy);
   io(progress.figures);
   io(progress.reason);
+}
+void fields(auto&, TimeCallbacks&) {}
+void fields(auto& io, CallbackTimes& times) {
+  io(times.began);
+  io(times.between);
+  io(times.ended);
 }
 
 // An empty message of the given type.

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/callback_times.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/throttle.h"
@@ -142,10 +143,17 @@ struct Progress {
   }
 };
 
+// From now on, on this connection, the library sends CallbackTimes, of base/callback_times.h, just
+// before it answers a Pause, Load or Resume that ran callbacks. It has to be asked, because an
+// older agent would take that for a malformed Reply. An older library only refuses this command.
+struct TimeCallbacks {
+  bool operator==(const TimeCallbacks&) const = default;
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
-using Message =
-    std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack, TakenBack, Queues,
-                 Detach, StartLog, CollectLog, Throttle, Steer, Progress>;
+using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
+                             TakenBack, Queues, Detach, StartLog, CollectLog, Throttle, Steer,
+                             Progress, TimeCallbacks, CallbackTimes>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -196,6 +196,10 @@ Result<Fd> VmmSession::lend(bool realtime, Done done) {
   return ours;
 }
 
+void VmmSession::time_callbacks() {
+  send(vmm::TimeCallbacks{}, {}, [](const Result<Fd>&) {});
+}
+
 void VmmSession::tell(vmm::Progress progress) {
   ScopedLock lock(mutex_);
   told_ = std::move(progress);
@@ -271,6 +275,10 @@ bool VmmSession::read_message(const Steered& steered) {
   }
   if (received.message && std::holds_alternative<vmm::Detach>(*received.message)) {
     alive_ = false;
+    return true;
+  }
+  if (received.message && std::holds_alternative<CallbackTimes>(*received.message)) {
+    callback_times_.store(std::get<CallbackTimes>(*received.message));
     return true;
   }
   if (received.message && std::holds_alternative<vmm::Steer>(*received.message) && is_managed()) {

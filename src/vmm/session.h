@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/synchronized.h"
 #include "memory/fault_queue.h"
 #include "memory/guest_memory.h"
 #include "memory/write_tracker.h"
@@ -103,6 +104,11 @@ class VmmSession {
   // refuses.
   Result<Fd> lend(bool realtime, Done done);
 
+  // Asks the VMM to time its callbacks until its connection breaks. It may refuse. The latest times
+  // are here before the answer to their command, and are only the VMM's word.
+  void time_callbacks();
+  CallbackTimes callback_times() const { return callback_times_.load(); }
+
   // Tells a manager of its migration. That may be lost, so the latest is kept for tell_again(),
   // which returns false if it is not of that request.
   void tell(vmm::Progress progress);
@@ -143,6 +149,7 @@ class VmmSession {
   std::atomic<bool> alive_ = true;
   std::atomic<bool> closed_ = false;
   EventFd event_;
+  Synchronized<CallbackTimes> callback_times_;
 
   CheckedMutex mutex_;  // Covers the rest.
   Fd socket_;           // Empty while the connection is broken. Only serve() changes it.

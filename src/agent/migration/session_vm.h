@@ -18,11 +18,14 @@ std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& fil
 template <std::derived_from<driver::Vmm> Interface>
 class SessionVm : public Interface {
  public:
-  SessionVm(Host& host, LedgerFile& file, Vm vm) : host_(host), file_(file), vm_(std::move(vm)) {}
+  SessionVm(Host& host, LedgerFile& file, Vm vm) : host_(host), file_(file), vm_(std::move(vm)) {
+    vm_->time_callbacks();
+  }
 
   bool alive() const override { return vm_->alive(); }
   void resume(driver::Vmm::Done done) override { vm_->resume(std::move(done)); }
   void end(pageferry_ending ending) override { vm_->end(ending); }
+  CallbackTimes callback_times() const override { return vm_->callback_times(); }
   void release_claim(bool runs_here) override {
     host_.vms.set_state(vm_, runs_here ? v1::Vm::STATE_RUNNING : v1::Vm::STATE_GONE);
   }

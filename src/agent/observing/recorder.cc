@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/observing/steps.h"
 #include "agent/observing/timeline.h"
 #include "daemon/printable.h"
 
@@ -133,6 +134,8 @@ v1::SourceFacts Recorder::source_facts(const Observation& seen) const {
   if (facts.blackout_ns() == 0 && summary.resumed != kNever) {
     facts.set_blackout_ns(to_ns(summary.resumed - summary.record.paused));
   }
+  *facts.mutable_passes() = list_passes(seen, facts.passes());
+  *facts.mutable_steps() = list_steps(seen, facts.steps());
   return facts;
 }
 
@@ -158,6 +161,7 @@ v1::DestinationFacts Recorder::destination_facts(const Observation& seen) {
   facts.set_threads(std::max<uint64_t>(earlier.threads(), seen.stalls.size()));
   facts.set_since_pause_ns(to_ns(seen.time - std::min(seen.summary.record.paused, seen.time)));
   list_worst_hit(seen, facts);
+  *facts.mutable_steps() = list_steps(seen, earlier.steps());
   return facts;
 }
 

@@ -150,6 +150,7 @@ void Destination::finish_updates(LaneId lane, std::span<const wire::Update> upda
 
 void Destination::finish_state(Instant now) {
   has_state_ = true;
+  steps_.begin(BlackoutStep::kLoadCommand, now);
   receiver_.freeze();
   ledger_.update([&](Record& record) { record.paused = std::min(record.paused, now); });
   wakeups_.tasks = true;
@@ -294,14 +295,19 @@ void Destination::handle_prepared(const Result<>& result, Instant now,
   if (result) mapped_.resize(ledger_.layout().page_limit().value);
 }
 
-void Destination::handle_loaded(const Result<>& result, Instant now) {
+void Destination::handle_loaded(const Result<>& result, Instant now, const CommandTimes& times) {
+  if (result) {
+    steps_.handle_loaded(times, now);
+    load_faults_ = stalls_.time_with_waits(now);
+  }
   handover_.handle_loaded(result, now);
   if (!result) lane_status_.tell_again();
 }
 
-void Destination::handle_resumed(const Result<>& result, Instant now) {
+void Destination::handle_resumed(const Result<>& result, Instant now, const CommandTimes& times) {
   handover_.handle_resumed(result, now);
   step(now);
+  if (result && !began_after_handover_) steps_.handle_resumed(times, now);
 }
 
 void Destination::handle_vmm_gone(Instant now) { handover_.give_up("the VMM has exited", now); }
@@ -323,6 +329,8 @@ Instant Destination::handle_time(Instant now) {
 }
 
 void Destination::step(Instant now) {
+  if (!began_after_handover_)
+    steps_.begin(BlackoutStep::kResumeCommand, ledger_.record().handed_over);
   if (handover_.runs_vm() && receiver_.missing_bytes() == 0 && placing_ == 0 &&
       !placement_->unfinished_work()) {
     handover_.complete(now);
@@ -365,6 +373,9 @@ void Destination::observe(Observation& into, Instant now) const {
   into.slowest_faults = faults_.slowest();
   into.epoch = epoch_;
   into.most_waiting = stalls_.most_waiting();
+  into.steps = steps_;
+  // Nothing touches the VM's memory here before it is loaded.
+  into.load_faults = load_faults_.value_or(stalls_.time_with_waits(into.time));
 }
 
 std::string Destination::waiting_for(Instant now) const {

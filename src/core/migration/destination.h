@@ -74,8 +74,8 @@ class Destination {
   // The destination needs a bit for each page. Clearing those takes milliseconds for a large VM, so
   // a caller that holds a lock brings them along.
   void handle_prepared(const Result<>& result, Instant now, std::vector<bool> page_bits = {});
-  void handle_loaded(const Result<>& result, Instant now);
-  void handle_resumed(const Result<>& result, Instant now);
+  void handle_loaded(const Result<>& result, Instant now, const CommandTimes& times = {});
+  void handle_resumed(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_done(Task task) { handover_.handle_done(task); }
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
@@ -137,6 +137,8 @@ class Destination {
   Receiver receiver_;
   PendingFaults faults_;
   Stalls stalls_;
+  BlackoutSteps steps_;
+  std::optional<Duration> load_faults_;  // Once the VM is loaded.
   const std::unique_ptr<Placement> placement_;
   std::array<Lane, LaneId::kCount> lanes_;
   Epoch epoch_;

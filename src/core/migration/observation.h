@@ -6,7 +6,9 @@
 #include "core/link/cuts.h"
 #include "core/link/link_use.h"
 #include "core/migration/summary.h"
+#include "core/stats/blackout_steps.h"
 #include "core/stats/stalls.h"
+#include "core/transfer/pass_log.h"
 #include "core/transfer/slowest_faults.h"
 
 namespace pageferry {
@@ -19,8 +21,10 @@ struct Observation {
   Cuts cuts;
   Epoch epoch;
   uint16_t number_in_trace = 0;  // Which the driver fills in.
+  BlackoutSteps steps;
 
   // At the source.
+  PassLog passes;
   uint64_t examined_bytes = 0;
   Duration round_trip{};  // The shortest, or zero.
   Rate link_rate;         // As far as the host has measured it.
@@ -33,6 +37,7 @@ struct Observation {
   SlowestFaults slowest_faults;
   std::vector<Stalls::Account> stalls;
   size_t most_waiting = 0;
+  Duration load_faults{};  // For this long the VMM waited for memory while it loaded the VM.
 
   // Summed over all threads, with the waits that are not over.
   Duration stall() const;

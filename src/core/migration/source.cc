@@ -34,6 +34,9 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
   if (stage() >= kPaused) sender_.freeze();
   if (stage() >= kCopying) idle_.start(now);
   if (stage() >= kPausing) idle_.handle_pause();
+  // An earlier agent may have died before it had written down when the blackout began.
+  steps_.begin(BlackoutStep::kPauseCommand, ledger_.record().paused);
+  if (stage() >= kPaused) steps_.end(BlackoutStep::kPauseCommand, ledger_.record().paused);
   Rate cap = ledger_.record().max_rate;
   if (cap >= kSlowestRate) sender_.flow().limit().set(cap);
 }
@@ -118,13 +121,13 @@ Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant 
   if (status.faults.count >= faults_.count) faults_ = status.faults;
   if (status.lending && !has_ended(handover_.peer_stage())) lending_ = status.lending;
   handover_.handle_status(status, now);
-  offer_state();
+  offer_state(now);
   return {};
 }
 
 // A restarted destination may have acknowledged the state without having loaded it. But a restart
 // breaks every lane, so while one lasts, there is no need to begin again.
-void Source::offer_state() {
+void Source::offer_state(Instant now) {
   std::optional<uint64_t> state_bytes = handover_.state_bytes();
   if (!state_bytes || handover_.peer_stage() >= kPaused || !state_offered_on_.empty()) return;
   // Loading it touches memory, and a log is read much sooner than a page of 1 GiB is compared.
@@ -135,6 +138,7 @@ void Source::offer_state() {
   }
   PF_CHECK(table_.frozen());
   sender_.offer_state(*state_bytes);
+  steps_.begin(BlackoutStep::kSendingAndLoading, now);
 }
 
 void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
@@ -142,7 +146,7 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   lane_status_.handle_down(lane, now);
   idle_.handle_step(lane, {kNever, WaitReason::kNoLane}, link_.drained_at(), now);
   state_offered_on_.remove(lane);
-  offer_state();
+  offer_state(now);
   last_trouble_ = why.message;
   wakeups_.tasks = true;
 
@@ -282,17 +286,23 @@ void Source::handle_sampling_round(Instant now) {
   step(now);
 }
 
-void Source::handle_scanned(const Scan& scan, Result<Findings> found, Instant now) {
+void Source::handle_scanned(const Scan& scan, Result<Findings> found, Instant now,
+                            BlackoutSteps::Span last_collection) {
   if (!found && !scan.last) return handover_.give_up(found.error().message, now);
   table_.handle_scanned(scan, found ? *std::move(found) : Findings(scan));
   last_scanned_ = now;
+  steps_.begin(BlackoutStep::kVmmCollect, last_collection.from);
+  steps_.end(BlackoutStep::kVmmCollect, last_collection.until);
+  if (!table_.next_scan()) steps_.end(BlackoutStep::kLastScan, now);
   sender_.handle_scanned(now);
-  offer_state();
+  offer_state(now);
   step(now);
 }
 
-void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
+void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
+                           const CommandTimes& times) {
   if (stage() == kPausing && state_bytes) {
+    steps_.handle_paused(times, now);
     ledger_.update([&](Record& record) { record.progress_at_pause = progress().millionths; });
   }
   handover_.handle_paused(state_bytes, now);
@@ -301,8 +311,9 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now) {
     if (log_is_put_off_ && tracking_ != Tracking::kLog && !log_restarts_.any_failed())
       tracking_note_ = "the VM was paused before a second pass had turned the log on";
     sender_.freeze(may_use_postcopy() ? passes_.what_can_wait() : Later::kNothing);
+    if (table_.next_scan()) steps_.begin(BlackoutStep::kLastScan, now);
   }
-  offer_state();
+  offer_state(now);
   step(now);
 }
 
@@ -327,7 +338,7 @@ Instant Source::handle_time(Instant now) {
 
   Instant next = std::min(
       {give_up_at(), handover_.expire_lanes(now), stage() < kPausing ? cap_.deadline() : kNever});
-  Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due() : now;
+  Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due().until : now;
   return commit > now ? std::min(next, commit) : next;
 }
 
@@ -342,7 +353,9 @@ void Source::step(Instant now) {
     uint64_t remaining = table_.frozen() ? table_.remaining_bytes() : ledger_.layout().bytes();
     link_.postcopies().handle_progress(ledger_.record().id, remaining, now);
   }
-  if (handover_.may_let_go() && now >= handover_due()) {
+  Hold hold = handover_.may_let_go() ? handover_due() : Hold{};
+  steps_.handle_hold(now < hold.until ? std::optional(hold.step) : std::nullopt, now);
+  if (handover_.may_let_go() && now >= hold.until) {
     PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
     table_.include_all();
@@ -351,35 +364,67 @@ void Source::step(Instant now) {
   }
   handover_.hand_over_if_claimed(now);
   idle_.handle_reason_for_no_work(why_lanes_are_idle(), now);
+  if (stage() >= kPaused && !began_after_handover_) time_handover(now);
+}
+
+void Source::time_handover(Instant now) {
+  using enum BlackoutStep;
+  if (handover_.peer_stage() >= kPaused && !stays_at_source(stage()))
+    steps_.end(kSendingAndLoading, now);
+  if (handover_.is_offered()) steps_.begin(kManager, now);
+  steps_.end(kManager, ledger_.record().handed_over);
+  steps_.begin(kHandover, ledger_.record().handed_over);
+  steps_.end(kHandover, handover_.peer_resumed());
 }
 
 // A VM that ran before the news of its clean pages would trap on each, and ask for it. A log's news
 // comes within milliseconds, so that is waited for, unless all pages are small: asking for one of
 // those takes only a round trip.
-Instant Source::handover_due() const {
+Source::Hold Source::handover_due() const {
   if (table_.pass_is_done()) return {};
-  if (!may_use_postcopy()) return kNever;
+  if (!may_use_postcopy()) return {kNever};
   Instant due = ledger_.record().paused + (table_.rest_is_delivered() ? 0s : passes_.allowance());
   if (tracking_ != Tracking::kLog || !ledger_.layout().has_huge_pages() ||
       table_.all_clean_announced())
-    return due;
-  return table_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout);
+    return {due};
+  return {table_.next_scan() ? kNever : std::max(due, last_scanned_ + settings_.max_blackout),
+          BlackoutStep::kTellingClean};
 }
 
 void Source::step_precopy(Instant now) {
-  if (passes_.end_if_done(now)) end_pass(now);
-  if (is_time_to_pause(now)) {
-    // Postcopy is not begun over a link that is already half down.
-    if (lane_status_.degraded_since() != kNever) return;
-    handover_.pause(now);
-    idle_.handle_pause();
-  } else if (!passes_.under_way()) {
-    passes_.begin(now);
-    wakeups_.tasks = true;
-  }
+  if (std::optional<PassLog::Entry> pass = passes_.end_if_done(now)) end_pass(*pass, now);
+  Decision decision = decide(now);
+  // Postcopy is not begun over a link that is already half down.
+  if (ends_precopy(decision) && lane_status_.degraded_since() != kNever)
+    decision = Decision::kLinkHalfDown;
+  if (ends_precopy(decision)) return pause(decision, now);
+  if (passes_.under_way()) return;
+  pass_log_.handle_decision(decision, now);
+  if (decision == Decision::kLinkHalfDown) return;
+  passes_.begin(now);
+  wakeups_.tasks = true;
 }
 
-void Source::end_pass(Instant now) {
+void Source::pause(Decision why, Instant now) {
+  if (passes_.under_way() || pass_log_.entries().empty()) {
+    PassLog::Entry pass = numbered(passes_.so_far(now));
+    pass.cut_short = passes_.under_way();
+    pass_log_.add(pass);
+  }
+  pass_log_.handle_decision(why, now);
+  handover_.pause(now);
+  idle_.handle_pause();
+  steps_.begin(BlackoutStep::kPauseCommand, now);
+}
+
+PassLog::Entry Source::numbered(PassLog::Entry pass) const {
+  pass.number = ledger_.record().passes + 1;
+  pass.tracking = tracking_;
+  return pass;
+}
+
+void Source::end_pass(const PassLog::Entry& pass, Instant now) {
+  pass_log_.add(numbered(pass));
   // QEMU's log may wait for vCPUs that its throttle has put to sleep, but not once they are paused.
   Backlog backlog = passes_.backlog();
   Duration least = std::min(backlog.time, sender_.link_rate().time_for(backlog.bytes));
@@ -391,17 +436,26 @@ void Source::end_pass(Instant now) {
   });
 }
 
-bool Source::is_time_to_pause(Instant now) {
+Decision Source::decide(Instant now) {
+  using enum Decision;
   // QEMU pauses as soon as the rest fits a manager's downtime. We go on only while that shrinks
   // fast.
   bool fits = !may_use_postcopy() && cap_.is_met_with_little_gain();
-  if (!passes_.are_enough(ledger_.record().passes) && !cap_.is_holding() && !fits) return false;
-  if (!cap_.applies()) return !puts_off_for_others(now);
-  if (passes_.under_way()) return false;
-  if (cap_.allows_pause(now)) return !puts_off_for_others(now);
+  Decision decision = passes_.decide(ledger_.record().passes);
+  if (!ends_precopy(decision) && !cap_.is_holding() && !fits) return decision;
+  if (!ends_precopy(decision) || (cap_.is_holding() && cap_.applies()))
+    decision = may_use_postcopy() ? kMeetsCap : kFitsDowntime;
+  if (cap_.applies() && passes_.under_way()) return why_cap_holds(now);
+  if (!cap_.applies() || cap_.allows_pause(now))
+    return puts_off_for_others(now) ? kOtherPostcopy : decision;
   passes_.leave_nothing_out();
   ledger_.update([&](Record& record) { record.cap = cap_.record(); });
-  return false;
+  return why_cap_holds(now);
+}
+
+Decision Source::why_cap_holds(Instant now) const {
+  if (cap_.is_throttled(now)) return Decision::kThrottled;
+  return may_use_postcopy() ? Decision::kOverCap : Decision::kOverDowntime;
 }
 
 // Passes go on meanwhile.
@@ -508,6 +562,10 @@ void Source::observe(Observation& into, Instant now) const {
   into.host_rate = link_.capacity().is_contended() ? link_.rate() : into.link_rate;
   into.link_before_pause = idle_.before_pause();
   into.link_after_pause = idle_.after_pause();
+  into.steps = steps_;
+  into.passes = pass_log_;
+  if (passes_.under_way() && ledger_.record().paused == kNever)
+    into.passes.add(numbered(passes_.so_far(into.time)));
 }
 
 // The first pass counts for 70%, each later one for half of what is left to 85%, and the last for

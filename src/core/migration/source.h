@@ -68,8 +68,11 @@ class Source {
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
   // The VMM took this long to hand in its dirty log, in precopy.
   void handle_log_wait(Duration time) { throttled_log_wait_ += cap_.throttle() ? time : 0s; }
-  void handle_scanned(const Scan& scan, Result<Findings> found, Instant now);
-  void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
+  // After the pause, `last_collection` is when the VMM was waited for to hand in its log.
+  void handle_scanned(const Scan& scan, Result<Findings> found, Instant now,
+                      BlackoutSteps::Span last_collection = {});
+  void handle_paused(const Result<uint64_t>& state_bytes, Instant now,
+                     const CommandTimes& times = {});
   void handle_resumed(const Result<>& result) { handover_.handle_resumed(result); }
   void handle_done(Task task) { handover_.handle_done(task); }
   void handle_vmm_gone(Instant now) { handover_.handle_vmm_gone(now); }
@@ -112,6 +115,12 @@ class Source {
     bool carrying = false;  // It leads to our attempt, and that has its memory ready.
   };
 
+  // Until when the handover of a loaded VM waits, and for what.
+  struct Hold {
+    Instant until;
+    BlackoutStep step = BlackoutStep::kRestOfMemory;
+  };
+
   bool log_can_wait() const;
   bool must_compare_in_pause(Instant now) const;
   void give_up_unless_comparing_fits(Instant now);
@@ -120,16 +129,20 @@ class Source {
   }
   WaitReason why_lanes_are_idle() const;
   void account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now);
-  void offer_state();
+  void offer_state(Instant now);
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
   void step(Instant now);
   bool may_use_postcopy() const { return !ledger_.record().is_managed() || terms_.starts_postcopy; }
   Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }
-  Instant handover_due() const;
+  Hold handover_due() const;
+  void time_handover(Instant now);
   void step_precopy(Instant now);
-  void end_pass(Instant now);
-  bool is_time_to_pause(Instant now);
+  void pause(Decision why, Instant now);
+  void end_pass(const PassLog::Entry& pass, Instant now);
+  PassLog::Entry numbered(PassLog::Entry pass) const;
+  Decision decide(Instant now);
+  Decision why_cap_holds(Instant now) const;
   bool puts_off_for_others(Instant now);
   bool must_wait_for_others(Instant now) const;
   Instant unreachable_at() const;
@@ -147,6 +160,8 @@ class Source {
   Sender sender_;
   Passes passes_;
   PostcopyCap cap_;
+  PassLog pass_log_;
+  BlackoutSteps steps_;
   std::array<Lane, LaneId::kCount> lanes_;
   IdleAccount idle_{link_};
   Terms terms_;

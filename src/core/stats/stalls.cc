@@ -16,6 +16,8 @@ Stalls::Stalls() {
 }
 
 void Stalls::end_waits(Instant now, auto is_over) {
+  time_with_waits_ = time_with_waits(now);
+  waits_since_ = now;
   std::erase_if(waits_, [&](const Wait& wait) {
     if (!is_over(wait)) return false;
     Account& account = *place_of(wait.thread);
@@ -37,6 +39,7 @@ void Stalls::handle_fault(ThreadId thread, const Need& need, Instant now) {
   }
   ++account->waits;
   account->since = now;
+  if (waits_.empty()) waits_since_ = now;
   waits_.push_back({thread, need, now});
   most_waiting_ = std::max(most_waiting_, waits_.size());
 }

@@ -45,6 +45,10 @@ class Stalls {
   size_t most_waiting() const { return most_waiting_; }
   // Of the waits that are not over.
   Duration longest_wait(Instant now) const;
+  // For how long in all at least one thread has been waiting.
+  Duration time_with_waits(Instant now) const {
+    return time_with_waits_ + (waits_.empty() ? 0s : std::max<Duration>(now - waits_since_, 0s));
+  }
 
  private:
   struct Wait {
@@ -59,6 +63,8 @@ class Stalls {
   std::vector<Account> accounts_;  // By thread.
   std::vector<Wait> waits_;        // Oldest first.
   size_t most_waiting_ = 0;
+  Duration time_with_waits_{};  // Until `waits_since_`.
+  Instant waits_since_;
 };
 
 }  // namespace pageferry

@@ -23,21 +23,33 @@ void Passes::begin(Instant now) {
   table_.begin_pass(rewritten != Rewritten::kSent, leaves_out_hot());
 }
 
-bool Passes::end_if_done(Instant now) {
-  if (!began_ || !(overlap() ? table_.pass_is_draining() : table_.pass_is_done())) return false;
+PassLog::Entry Passes::so_far(Instant now) const {
+  if (!began_) return {.began = now};
+  return {.count = 1,
+          .began = began_->time,
+          .length = now - began_->time,
+          .sent_bytes = sender_.sent_bytes() - began_->sent_bytes,
+          .compared_bytes = sender_.examined_bytes() - began_->examined_bytes,
+          .hot_bytes = table_.hot_bytes() - began_->hot_bytes,
+          .aside_bytes = table_.leaves_out_aside() ? table_.aside_bytes() : 0};
+}
+
+std::optional<PassLog::Entry> Passes::end_if_done(Instant now) {
+  if (!began_ || !(overlap() ? table_.pass_is_draining() : table_.pass_is_done())) return {};
+  const PassLog::Entry done = so_far(now);
   Mark began = *std::exchange(began_, {});
-  Switchover::Pass pass{.length = now - began.time,
-                        .examined_bytes = sender_.examined_bytes() - began.examined_bytes,
-                        .sent_bytes = sender_.sent_bytes() - began.sent_bytes,
+  Switchover::Pass pass{.length = done.length,
+                        .examined_bytes = done.compared_bytes,
+                        .sent_bytes = done.sent_bytes,
                         .writers = rewrites_.writers()};
   pass.link_idle = pass.length - (sender_.link_time() - began.link_time);
   pass.link = link_ = share_of_link(pass);
   // The pause would have to send the hot blocks too, and a pass stands for what that would cost.
-  uint64_t hot_bytes = table_.hot_bytes() - began.hot_bytes;
+  uint64_t hot_bytes = done.hot_bytes;
   dirty_rate_.handle_pass(pass.length, pass.sent_bytes + hot_bytes);
   pass.dirty_rate = dirty_rate_.get().value_or(Rate());
   aside_rate_ = switchover_.rewritten() == Rewritten::kSetAside ? pass.writers.rate : Rate();
-  uint64_t left_out = table_.leaves_out_aside() ? table_.aside_bytes() : 0;
+  uint64_t left_out = done.aside_bytes;
   backlog_ = {.bytes = pass.examined_bytes + hot_bytes + left_out,
               .time = pass.length + sender_.link_rate().time_for(hot_bytes + left_out),
               .was_cleared = left_out == 0};
@@ -45,7 +57,7 @@ bool Passes::end_if_done(Instant now) {
   pass.sent_bytes += hot_bytes;
   pass.examined_bytes += hot_bytes;
   switchover_.handle_pass(pass);
-  return true;
+  return done;
 }
 
 // Time in which the link was idle says nothing of how much of it we could have had.

@@ -4,6 +4,7 @@
 
 #include "core/transfer/backlog.h"
 #include "core/transfer/dirty_rate.h"
+#include "core/transfer/pass_log.h"
 #include "core/transfer/rewrites.h"
 #include "core/transfer/sender.h"
 #include "core/transfer/switchover.h"
@@ -18,15 +19,17 @@ class Passes {
 
   bool under_way() const { return began_.has_value(); }
   void begin(Instant now);
-  // Ends the pass that is under way, if all of it has been delivered, and says if it did.
-  bool end_if_done(Instant now);
+  // Ends the pass that is under way, if all of it has been delivered, and returns it if so.
+  std::optional<PassLog::Entry> end_if_done(Instant now);
+  // What the pass under way has done. Between passes it has a count of zero.
+  PassLog::Entry so_far(Instant now) const;
 
   // Whether precopy should end after so many, because it no longer pays or an operator has said so.
-  bool are_enough(uint32_t passes) const { return switchover_.is_due(passes); }
+  Decision decide(uint32_t passes) const { return switchover_.decide(passes); }
   void handle_tracking(Tracking tracking) { switchover_.handle_tracking(tracking); }
   bool leaves_out_hot() const { return !takes_all_ && switchover_.leaves_out_hot(); }
   // The pass under way has to compare all memory, so it shows nothing of what the next will take.
-  void handle_log_broken() { switchover_.begin_anew(); }
+  void handle_log_broken() { switchover_.begin_anew(Decision::kLogBroke); }
   void handle_order() { switchover_.handle_order(); }
   // From now on each pass takes all that is dirty.
   void leave_nothing_out();
@@ -36,7 +39,7 @@ class Passes {
   bool leave_postcopy() const { return allowance() == 0s || what_can_wait() == Later::kAside; }
   // The pause has been put off. If the rest would have fitted in it, that has to be shown again.
   void handle_delay() {
-    if (allowance() > 0s) switchover_.begin_anew();
+    if (allowance() > 0s) switchover_.begin_anew(Decision::kOtherPostcopy);
   }
 
   bool wants_samples() const { return switchover_.may_set_aside(); }

@@ -8,6 +8,8 @@
 namespace pageferry {
 namespace {
 
+using enum Decision;
+
 // Another pass is worth it only if the last took less than this share of the one before. So all
 // passes together take at most about four times as much as the first.
 constexpr double kLeastGain = 0.75;
@@ -40,28 +42,37 @@ uint64_t work_of(const Switchover::Pass& pass) {
 
 }  // namespace
 
+Decision Switchover::decide(uint32_t passes) const {
+  if (ordered_) return kOrdered;
+  if (fixed_passes_ >= 0) return passes >= fixed_passes_ ? kFixedCount : kMoreOrdered;
+  return converged_.value_or(trend_);
+}
+
 void Switchover::handle_pass(const Pass& pass) {
   using enum Rewritten;
   if (++passes_ == 1) budget_ = whole_budget_ = work_of(pass) / kBudgetDivisor;
   if (rewritten_ == kFollowed || lap_was_last_) {
+    if (!lap_was_last_) trend_ = kLap;
     last_ = pass;
     return;
   }
-  converged_ = is_short(pass.length) || next_will_be_short(pass);
-  bool gains_much =
-      !last_ || (shrinks(work_of(*last_), work_of(pass)) && !is_bound_by_comparing(pass));
-  shrinking_ = still_gains(pass, gains_much);
+  converged_ = convergence(pass);
+  bool has_shrunk = last_ && shrinks(work_of(*last_), work_of(pass));
+  bool bound_by_comparing = has_shrunk && is_bound_by_comparing(pass);
+  bool gains_much = !last_ || (has_shrunk && !bound_by_comparing);
+  trend_ = trend(pass, gains_much, bound_by_comparing);
   last_ = pass;
   if (!may_set_aside_) return;
 
   spare_rate_ = rest_fits(pass) ? pass.link * kMostLoad - pass.dirty_rate : Rate();
   Rewritten before = std::exchange(rewritten_, choose(pass, gains_much));
   if (before == rewritten_) return;
-  if (rewritten_ == kSetAside) shrinking_ = true;
+  if (rewritten_ == kSetAside) trend_ = kSettingAside;
   if (before != kSetAside) return;
   // The first pass may be too short to tell, but after that, what is put back stays in.
   if (rewritten_ == kSent && passes_ > 1) may_set_aside_ = false;
-  if (rewritten_ == kFollowed || !is_little(pass.writers.aside_bytes)) begin_anew();
+  if (rewritten_ == kFollowed) return begin_anew(kLap);
+  if (!is_little(pass.writers.aside_bytes)) begin_anew(kPuttingBack);
 }
 
 Switchover::Rewritten Switchover::choose(const Pass& pass, bool gains_much) const {
@@ -72,7 +83,7 @@ Switchover::Rewritten Switchover::choose(const Pass& pass, bool gains_much) cons
   if (is_little(writers.aside_bytes) || (!is_fast && !may_be_left)) return kSent;
   if (rewritten_ == kSent) return converged_ ? kSent : kSetAside;
   if (!may_be_left) return gains_much && !converged_ ? kSetAside : kFollowed;
-  if ((shrinking_ && !converged_) || writers.rate > spare_rate_) return kSetAside;
+  if ((!ends_precopy(trend_) && !converged_) || writers.rate > spare_rate_) return kSetAside;
   return is_fast ? kFollowed : kSent;
 }
 
@@ -80,18 +91,20 @@ Switchover::Rewritten Switchover::choose(const Pass& pass, bool gains_much) cons
 void Switchover::handle_lap_over(const Writers& writers) {
   PF_CHECK(rewritten_ == Rewritten::kFollowed);
   rewritten_ = Rewritten::kSetAside;
-  shrinking_ = false;
+  trend_ = kLapOver;
   lap_was_last_ = true;
   last_.reset();  // Passes grow during a lap, and the one under way may be far longer.
   if (writers.rate > spare_rate_) return;
   stop_setting_aside();
-  begin_anew();
+  begin_anew(kPuttingBack);
 }
 
-void Switchover::begin_anew() {
+void Switchover::begin_anew(Decision why) {
+  PF_CHECK(!ends_precopy(why));
   last_.reset();
-  shrinking_ = true;
-  converged_ = gains_little_ = lap_was_last_ = false;
+  trend_ = why;
+  converged_.reset();
+  gains_little_ = lap_was_last_ = false;
   least_work_ = UINT64_MAX;
   budget_ = whole_budget_;
 }
@@ -99,6 +112,12 @@ void Switchover::begin_anew() {
 void Switchover::stop_setting_aside() {
   may_set_aside_ = false;
   rewritten_ = Rewritten::kSent;
+}
+
+std::optional<Decision> Switchover::convergence(const Pass& pass) const {
+  if (is_short(pass.length)) return kFitsPause;
+  if (next_will_be_short(pass)) return kNextWouldFit;
+  return {};
 }
 
 // The shorter a pass, the more of the guest's writes trap for the log. So where passes shrink fast,
@@ -113,18 +132,23 @@ bool Switchover::rest_fits(const Pass& pass) const {
   return fits_pause(from_seconds(to_seconds(pass.length) * share));
 }
 
-bool Switchover::still_gains(const Pass& pass, bool gains_much) {
+Decision Switchover::trend(const Pass& pass, bool gains_much, bool bound_by_comparing) {
   uint64_t work = work_of(pass);
   passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
   least_work_ = std::min(least_work_, work);
   growing_passes_ = last_ && work > work_of(*last_) ? growing_passes_ + 1 : 0;
-  if (gains_much) return true;
-  if (tracking_ != Tracking::kLog || work > budget_ || growing_passes_ >= kPatience) return false;
+  // With no pass to compare this one with, the reason for beginning anew still stands.
+  if (gains_much) return last_ ? kShrinking : trend_;
+  Decision no_gain = bound_by_comparing ? kBoundByComparing : kStoppedShrinking;
+  if (tracking_ != Tracking::kLog) return no_gain;
+  if (work > budget_) return gains_little_ ? kBudgetSpent : no_gain;
+  if (growing_passes_ >= kPatience) return kGrowing;
   budget_ -= work;
   gains_little_ = fixed_passes_ < 0;
   double good_enough =
       static_cast<double>(least_work_) * (1 + kLeniencyPerPass * passes_since_least_);
-  return passes_since_least_ < kPatience || static_cast<double>(work) > good_enough;
+  bool may_gain = passes_since_least_ < kPatience || static_cast<double>(work) > good_enough;
+  return may_gain ? kGainsLittle : kStoppedShrinking;
 }
 
 // On huge pages, a pass may have to compare as much as the one before although it sends far less.

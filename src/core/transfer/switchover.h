@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "core/transfer/decision.h"
 #include "core/transfer/scan.h"
 
 namespace pageferry {
@@ -53,12 +54,12 @@ class Switchover {
   void handle_lap_over(const Writers& writers);
   void handle_order() { ordered_ = true; }
   // What earlier passes showed no longer holds, so precopy goes on until it stops shrinking again.
-  void begin_anew();
+  void begin_anew(Decision why);
   void stop_setting_aside();
 
-  bool is_due(uint32_t passes) const {
-    return ordered_ || (fixed_passes_ >= 0 ? passes >= fixed_passes_ : converged_ || !shrinking_);
-  }
+  // Whether precopy should end after so many passes, and why or why not.
+  Decision decide(uint32_t passes) const;
+  bool is_due(uint32_t passes) const { return ends_precopy(decide(passes)); }
   Tracking tracking() const { return tracking_; }
   // An operator has said when.
   bool is_told() const { return ordered_ || fixed_passes_ >= 0; }
@@ -87,7 +88,8 @@ class Switchover {
   bool is_short(Duration pass) const {
     return fits_pause((tracking_ == Tracking::kLog ? 4 : 3) * pass);
   }
-  bool still_gains(const Pass& pass, bool gains_much);
+  std::optional<Decision> convergence(const Pass& pass) const;
+  Decision trend(const Pass& pass, bool gains_much, bool bound_by_comparing);
   bool next_will_be_short(const Pass& pass) const;
   bool rest_fits(const Pass& pass) const;
   Rewritten choose(const Pass& pass, bool gains_much) const;
@@ -97,8 +99,8 @@ class Switchover {
   const Duration max_blackout_;
   std::optional<Pass> last_;
   uint64_t passes_ = 0;
-  bool shrinking_ = true;
-  bool converged_ = false;
+  Decision trend_ = Decision::kTooEarly;  // It decides, unless passes have converged.
+  std::optional<Decision> converged_;
   bool ordered_ = false;
   bool may_set_aside_;
   Rewritten rewritten_;

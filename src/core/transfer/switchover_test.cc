@@ -54,6 +54,41 @@ TEST(Switchover, WithALogThePauseTakesThePlaceOfAPassThatWouldBeShort) {
   EXPECT_FALSE(is_due_after(60 * kMiB));
 }
 
+// Each pass sends for all of its length. Returns the decision after the last.
+Decision decision_after(Tracking tracking, const std::vector<Duration>& passes) {
+  Switchover switchover(-1, 20ms);
+  switchover.handle_tracking(tracking);
+  for (Duration length : passes) {
+    EXPECT_FALSE(switchover.is_due(0));
+    uint64_t bytes = Rate::gbit(25).bytes_in(length);
+    switchover.handle_pass({length, bytes, bytes});
+  }
+  return switchover.decide(0);
+}
+
+TEST(Switchover, NamesTheRuleThatDecided) {
+  using enum Decision;
+  using enum Tracking;
+  EXPECT_EQ(decision_after(kPages, {8s}), kTooEarly);
+  EXPECT_EQ(decision_after(kPages, {8s, 1s}), kShrinking);
+  EXPECT_EQ(decision_after(kPages, {8s, 5ms}), kFitsPause);
+  EXPECT_EQ(decision_after(kPages, {8s, 1s, 900ms}), kStoppedShrinking);
+  EXPECT_EQ(decision_after(kLog, {8s, 7s}), kStoppedShrinking);
+  EXPECT_EQ(decision_after(kLog, {8s, 100ms, 15ms}), kNextWouldFit);
+  EXPECT_EQ(decision_after(kLog, {8s, 1s, 900ms}), kGainsLittle);
+  EXPECT_EQ(decision_after(kLog, {8s, 1s, 900ms, 850ms, 800ms}), kBudgetSpent);
+  EXPECT_EQ(decision_after(kLog, {8s, 50ms, 51ms, 52ms, 53ms, 54ms, 55ms, 56ms, 57ms, 58ms}),
+            kGrowing);
+  EXPECT_EQ(decision_after(kLog, {8s, 50ms, 51ms, 50ms, 51ms, 50ms, 51ms, 50ms, 51ms, 50ms}),
+            kStoppedShrinking);
+
+  Switchover switchover(-1, 20ms);
+  switchover.handle_pass({6s, 16 * kGiB, 16 * kGiB});
+  switchover.handle_pass({3s, 16 * kGiB, 6 * kGiB, 1s});
+  switchover.handle_pass({2s, 16 * kGiB, 2 * kGiB, 1s});
+  EXPECT_EQ(switchover.decide(3), kBoundByComparing);
+}
+
 using enum Switchover::Rewritten;
 
 // A VM with a log, whose writer has rewritten 2 GiB by the end of the first pass.
@@ -142,6 +177,23 @@ TEST_F(WithAWriter, AfterALapOneThatTheLinkKeepsUpWithConverges) {
   EXPECT_FALSE(is_due());
   pass(1ms);
   EXPECT_TRUE(is_due());
+}
+
+TEST_F(WithAWriter, TheDecisionsTellOfSettingAsideAndOfTheLap) {
+  begin(0.2, false, 0.8);
+  writers_ = {2 * kGiB, kLink * 1.3};
+  pass(5s);
+  EXPECT_EQ(switchover_.decide(0), Decision::kSettingAside);
+  pass(1ms);
+  EXPECT_EQ(switchover_.decide(0), Decision::kLap);
+  switchover_.handle_lap_over(writers_);
+  EXPECT_EQ(switchover_.decide(0), Decision::kLapOver);
+}
+
+TEST_F(WithAWriter, TheDecisionsTellOfPuttingBack) {
+  begin(0.2, true, 0.1);
+  converge();
+  EXPECT_EQ(switchover_.decide(0), Decision::kPuttingBack);
 }
 
 TEST_F(WithAWriter, WhatFitsInTheBlackoutIsNotSetAside) {

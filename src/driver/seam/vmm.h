@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/callback_times.h"
 #include "base/result.h"
 #include "pageferry.h"
 
@@ -23,6 +24,9 @@ class Vmm {
   virtual void begin(Done done) = 0;
   virtual void resume(Done done) = 0;
   virtual void end(pageferry_ending ending) = 0;
+  // What it has said of its latest pause, load or resume, which is before it answers that command.
+  // An older library says nothing.
+  virtual CallbackTimes callback_times() const = 0;
 
   // Tells the host that the migration no longer claims the VM, and whether that runs here.
   virtual void release_claim(bool runs_here) = 0;

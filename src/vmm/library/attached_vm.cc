@@ -219,6 +219,7 @@ Fd AttachedVm::reattach(Fd unanswered) const {
 }
 
 void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
+  bool tells_times = false;
   while (!detaching_) {
     detach_bell_.wait(throttle_lapses_, {.fd = socket->get(), .events = POLLIN});
     if (now() >= throttle_lapses_) lift_throttle();
@@ -229,10 +230,13 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
       pass_on(std::get<Progress>(*received.message));
       continue;
     }
+    tells_times |= received.message && std::holds_alternative<TimeCallbacks>(*received.message);
     Result<Work> noted = fail_if_short([&] { return take_note(std::move(received)); });
-    callback_thread_.post([socket, work = std::move(noted)]() mutable {
+    callback_thread_.post([this, socket, tells_times, work = std::move(noted)]() mutable {
       Result<int> state =
           work ? fail_if_short(std::ref(*work)) : std::unexpected(std::move(work).error());
+      std::optional<CallbackTimes> times = steps_.take_times();
+      if (times && tells_times) std::ignore = fail_if_short([&] { return send(*socket, *times); });
       retry_if_short([&] { answer(*socket, state); });
     });
   }
@@ -284,6 +288,7 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     throttle_lapses_ = now() + kThrottleLease;
     return [this, throttle = *body] { return without_state(throttle_.set(throttle)); };
   }
+  if (std::holds_alternative<TimeCallbacks>(message)) return [] { return kNoState; };
   if (const auto* body = std::get_if<End>(&message)) return end(body->ending);
   if (const auto* body = std::get_if<Lend>(&message)) {
     return lend(std::move(command.fds[0]), body->realtime);

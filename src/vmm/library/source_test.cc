@@ -59,6 +59,26 @@ TEST_F(SourceTest, AVmThatStayedCanMoveLater) {
   EXPECT_EQ(calls(7), (Calls{"pause", "save", "resume", "stayed", "pause", "save", "moved"}));
 }
 
+TEST_F(SourceTest, OnlyAnAgentThatHasAskedIsToldWhenCallbacksRan) {
+  Instant paused, saved;
+  auto noting = [](Instant& time) {
+    return [&time] {
+      time = now();
+      return 0;
+    };
+  };
+  behaviour_ = {{"pause", noting(paused)}, {"save", noting(saved)}};
+  begin();
+  session().time_callbacks();
+  pause();
+  auto [began, between, ended] = session().callback_times();
+  EXPECT_TRUE(std::ranges::is_sorted(std::array{began, paused, between, saved, ended, now()}));
+
+  restart_agent();
+  must(agent_->resume().get());
+  EXPECT_EQ(session().callback_times(), CallbackTimes{});
+}
+
 TEST_F(SourceTest, AFailedSaveStaysPausedUntilResume) {
   behaviour_["save"] = [] { return 5; };
   begin();

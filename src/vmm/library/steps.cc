@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "os/memfd.h"
+#include "os/wait.h"
 
 namespace pageferry::vmm {
 
@@ -10,7 +11,11 @@ Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callb
   if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
   may_be_waiting_ = may_wait;
   lock.unlock();
+  Instant began = now();
   int status = callback();
+  Instant ended = now();
+  if (!times_) times_ = {.began = began, .between = ended};
+  times_->ended = ended;
   lock.lock();
   may_be_waiting_ = false;
   if (status != 0) return fail("the VMM's {} failed with {}; see the VMM's log", name, status);

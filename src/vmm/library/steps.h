@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "base/callback_times.h"
 #include "base/mutex.h"
 #include "os/fd.h"
 #include "pageferry.h"
@@ -28,6 +30,8 @@ class Steps {
   Result<> load(const Fd& state);
   Result<> resume();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
+  // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
+  std::optional<CallbackTimes> take_times() { return std::exchange(times_, {}); }
 
   // Lets no further step start. Returns true if a load or resume is under way, which may be waiting
   // for memory, and so may never return.
@@ -44,6 +48,7 @@ class Steps {
   bool running_;
   std::optional<Result<Fd>> saved_;
   std::optional<Result<>> loaded_;
+  std::optional<CallbackTimes> times_;
 
   CheckedMutex mutex_;
   bool forbidden_ PF_GUARDED_BY(mutex_) = false;
