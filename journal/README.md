@@ -68,7 +68,7 @@ wrong.
 - [blackout](blackout.md): where the downtime goes, step by step.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
-- [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, and a move without postcopy against QEMU's own.
+- [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, how soon it finds known defects, and a move without postcopy against QEMU's own.
 
 ## The fleet
 - [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.

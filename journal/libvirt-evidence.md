@@ -39,6 +39,37 @@ The judge was wrong too. It took the trace's thread ids for QEMUs, and so saw ev
 virsh, and then waited for a move that could not converge. And libvirt took the disk away from a running source, since it cannot tell
 that a local folder is shared.
 
+## Changing everything
+**Problem.** An independent audit of 5427586 reproduced six defects that this chaos had missed. It killed and cut things, but changed no input
+of a move, never paused or rebooted a domain, and had no adversary.
+
+**Options.** More kinds of trouble, one to a move, would have changed what each seed draws. They would also never meet the defects that take two or three things
+at once. So changes have dice of their own, and up to four go with each trouble.
+
+**Choice.** The latter. To see whether it finds what it was built for, it ran on 5427586. The figures are the try in which a run first failed by that defect.
+
+| defect | all changes: seeds 1 to 4, with 29, 27, 53 and 46 tries | narrowed |
+| --- | --- | --- |
+| A reset of the agents' port, or a dead agent, sends memory in the clear | 5, 3, 2, 16 | |
+| Another VMM gets the domain | 20, none, none, 4 | |
+| A paused domain is lost | none | 2 by `abandon`, and 10 by the death of a libvirtd, with `--seed 6 --only '^plain.*libvirtd in (handover\|resumed)' --changes 'paused\|suspend\|peer stopped\|stall'` |
+| A guest that is reset in precopy never moves | none | 7 and 3, with seeds 5 and 6 and `--only '^plain' --changes 'allow\|reset by.*(precopy\|pass)\|reboot'` |
+
+So the last two are rare in a plain run: each takes three things at the right moments. The last was not found at all until a change could be timed by the second pass, in which the log comes on.
+
+Our log's taking marks from QEMU's own live migration cannot be reached here, since libvirt runs one job at a time. `./dev chaos qemu` found it in the
+sixth overlap of seed 1 and the third of seed 3, with 162 and 288 wrong reads in QEMU's copy, and not in nine of seed 2. Both had QEMU's migration first. In the other order, all 10 copies were right.
+
+With the cures, seeds 1 to 8 made 439 tries and 293 moves, and none failed. Seed 8 had 4 KiB pages. The guest rebooted in 76, was paused in 73,
+and went back to a copy in 69. Six needed an operator for libvirt's sake. In `./dev chaos qemu`, seeds 1 and 3 had 21 overlaps: QEMU refused 14, and the other copies were right.
+
+| in | what it found | now |
+| --- | --- | --- |
+| the proxy | `system_reset` by `qemu-monitor-command`, between the save and the handover, waited for the handover. That blocked libvirt's monitor, so libvirt never decided, and the domain stood still | The proxy refuses it, and all of the human monitor, from the pause on |
+| the adapter | `savevm` by the same way succeeded in the first pass, before our log blocks it. With libvirt's `postcopy-ram` set, it could not be loaded | QEMU's blocker is raised for the whole move. QEMU refuses during its own migration too |
+| QEMU 7.2 | Under TCG, a live snapshot with 1 ms allowed makes many short passes, and its copy is wrong. Without pageferry, both that ended were wrong, and all 230 at the default were right | The chaos allows a minute for its live snapshots |
+| the guest | `reboot -f` shuts the disk down first, and so crashed the load, also without a move | It reboots by SysRq |
+
 ## Without postcopy, against QEMU's precopy
 `./dev bench libvirt --memory 4GiB --vcpus 4`: SQLite on KVM, flat out, over 25 Gbit without TLS, with 300 ms allowed. Both runs of each are given.
 **The machine was busy,** with a load of 60 to 190, and normal throughput ranged from 230,000 to 700,000 transactions a second. It has not been run at 12 GiB or on quiet cores.
