@@ -28,7 +28,8 @@ and does not run it. QEMU's own migration would. `pageferry take-over` is the wa
 | --- | --- | --- |
 | `cont` | destination | Claim |
 | SIGTERM, so that QEMU exits | source | Hand over. A domain that is to stay paused gets no `cont`: [see below](#a-domain-that-arrives-paused) |
-| `cont`, or the reset of QEMU's capabilities | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
+| The reset of QEMU's capabilities, after "completed" | source | Nothing: [see below](#a-domain-that-arrives-paused). A new `migrate` after it means keep |
+| `cont`, or that reset at any other time | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
 | `migrate_cancel`, before "completed" | source | Keep. That includes "postcopy-active", which a restarted libvirtd cancels |
 | `migrate_cancel`, after "completed" | source | Nothing, as in QEMU. libvirt goes on to the destination, and ends the source if that succeeds |
 
@@ -61,11 +62,14 @@ What libvirt 9.0's source does with such a domain, and what follows:
 | who dies, and when | libvirt | the domain |
 | --- | --- | --- |
 | The destination's libvirtd, until Finish has ended | kills the destination when it returns, and keeps the source | stays |
-| ...before the reply to Finish has arrived | keeps both, and resets the source | stays, and the other copy exits |
+| ...before the reply to Finish has arrived | keeps both, and resets the source | stays paused on both hosts, until one copy is resumed or ended |
 | The source's libvirtd or virsh, before Confirm | resets the source, and may keep both | the same |
 | The source's libvirtd, in Confirm | ends the source when it returns | moves |
 | The destination's agent, or the link | ends the source | moves once they are back |
 | The source's agent, between the offer and QEMU's exit | ends the source, and with it the ledger | is whole at the destination, and waits for `take-over` |
+
+Our first cure still took the source's reset for "keep" in those two middle rows, as the old rule had. The audit of the cure killed the source's libvirtd between Finish and Confirm:
+virsh exited 0, and the source then ran the guest again. With a cut link and a `take-over` on virsh's word it ran twice. A reset is no step that libvirt cannot take back, at either end.
 
 A restarted agent cannot settle that last case, since its disk may not show that the VM had run on at the source. Nothing but its manager may end a copy that was offered whole,
 so `abandon` is refused there, and the source takes no request to keep the VM once it has offered it.

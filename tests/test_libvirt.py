@@ -412,6 +412,34 @@ def test_a_paused_domain_survives_the_death_of_the_destinations_libvirtd(cloud, 
     domain.audit()
 
 
+@pytest.mark.parametrize("then", ["resume there", "destroy here", "resume here"])
+def test_a_paused_move_that_virsh_has_seen_succeed_is_not_undone_by_a_restart(cloud, hosts, then):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    alpha.kill_libvirtd()
+    beta.signal_libvirtd(signal.SIGCONT)
+    assert move.process.wait() == 0
+
+    def resets():
+        return sum("migrate-set-capabilities" in line for line in alpha.dialogue())
+
+    # As natively, both copies stay paused until somebody chooses.
+    before = resets()
+    alpha.start_libvirtd()
+    wait_until(lambda: resets() > before, "libvirt to reset QEMU's settings")
+    alpha.virsh("qemu-monitor-command", "db1", "query-status")
+    assert alpha.state("db1").startswith("paused") and beta.state("db1").startswith("paused")
+    assert alpha.agent.status("db1").phase == "handover"
+
+    owner, other = (alpha, beta) if then == "resume here" else (beta, alpha)
+    if then == "destroy here":
+        alpha.virsh("destroy", "db1")
+    owner.virsh("resume", "db1")
+    wait_until(lambda: not other.qemu("db1"), "the other copy to exit")
+    domain.audit()
+
+
 def test_a_paused_domain_outlives_the_sources_agent_and_cannot_be_abandoned(cloud):
     alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
     domain = booted(cloud)

@@ -34,6 +34,13 @@ Result<> Departure::ask_agent() {
 Answer Departure::answer(const std::string& command) {
   if (command == "query-migrate") return success(report());
   if (command == "migrate_cancel") return answer_cancel();
+  bool awaits_decision = status_ == "completed" && is_in(PAGEFERRY_PHASE_OFFERED) && !wants_vm_;
+  if (command == "migrate-set-capabilities" && awaits_decision) return leave_undecided();
+  if (command == "migrate") {
+    if (!deserted_ || is_handed_over()) return failure("There's a migration process in progress");
+    keep_vm();
+    return Hold{};
+  }
   if (command == "migrate-set-capabilities" || (command == "cont" && !save_status_.empty())) {
     return answer_desertion(command);
   }
@@ -62,9 +69,18 @@ Answer Departure::answer_cancel() {
   return success();
 }
 
-// libvirt resumes the VM, or resets QEMU's settings, only when it wants the VM to stay. If it is
-// too late for that, this copy exits once the destination has all of it, so that libvirt lists only
-// one.
+// libvirt ends its job by resetting QEMU's settings. After "completed" it may do so without knowing
+// how the move ended: a libvirtd that has restarted leaves both copies paused, though virsh may
+// have succeeded. So the offer stands until somebody runs, moves or ends one of the two.
+Answer Departure::leave_undecided() {
+  deserted_ = true;
+  domain_.restore_settings();
+  return Pass{};
+}
+
+// At any other time libvirt resets QEMU's settings, or resumes the VM, only when it wants the VM to
+// stay. If it is too late for that, this copy exits once the destination has all of it, so that
+// libvirt lists only one.
 Answer Departure::answer_desertion(const std::string& command) {
   if (!is_over()) keep_vm();
   if (!is_over() && !is_handed_over()) return Hold{};

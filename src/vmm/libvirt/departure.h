@@ -36,6 +36,7 @@ class Departure final : public Job {
   Departure(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
 
   Answer answer_cancel();
+  Answer leave_undecided();
   Answer answer_desertion(const std::string& command);
   void keep_vm();
   void cancel_save();
@@ -61,7 +62,7 @@ class Departure final : public Job {
   uint64_t request_ = 0;
   bool starts_postcopy_ = false;
   bool wants_vm_ = false;
-  bool deserted_ = false;  // libvirt takes the migration for failed, and so will not end QEMU.
+  bool deserted_ = false;  // libvirt has ended its job, and so will not end QEMU.
 
   std::optional<std::string> obstacle_;
 

@@ -68,6 +68,26 @@ TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   EXPECT_FALSE(is_prepared);
 }
 
+TEST_F(Leaving, LibvirtsEndingItsJobDecidesNothingOnceTheWholeVmIsOffered) {
+  run_to_offer();
+  set_capabilities({});
+  EXPECT_THAT(to_qemu, ElementsAre("migrate-set-capabilities"));
+  EXPECT_FALSE(wants_vm());
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  EXPECT_THAT(to_qemu, Contains("quit"));
+}
+
+TEST_F(Leaving, MovingOrSavingSuchAnUndecidedVmKeepsIt) {
+  run_to_offer();
+  set_capabilities({});
+  forget();
+  command("migrate", {{"uri", "fd:save"}});
+  EXPECT_TRUE(wants_vm());
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+}
+
 TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
   run_to_precopy({"postcopy-ram"});
   EXPECT_EQ(orders.flags, PAGEFERRY_ALLOW_POSTCOPY);

@@ -68,10 +68,7 @@ void Dialogue::set_capabilities(Command& command) {
 }
 
 Answer Dialogue::answer_migrate(const Json& command) {
-  if (job() != nullptr && !job()->is_over()) {
-    return departure_ ? failure("There's a migration process in progress")
-                      : arrival_->answer("migrate");
-  }
+  if (job() != nullptr && !job()->is_over()) return job()->answer("migrate");
   if (job() != nullptr) domain_.await_settings();
   departure_.reset();
   arrival_.reset();

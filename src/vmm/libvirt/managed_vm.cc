@@ -134,7 +134,8 @@ void ManagedVm::prepare_to_load() {
 }
 
 void ManagedVm::restore_settings() {
-  std::ignore = with_machine(*adapter_, [](Machine& machine) { return machine.restore(); });
+  std::ignore =
+      with_machine(*adapter_, [](Machine& machine) { return machine.restore_settings(); });
 }
 
 Result<> ManagedVm::take_disks() {

@@ -47,8 +47,10 @@ class Machine {
   Result<> load(std::span<const char> state);
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
-  // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume() or load().
+  // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume().
   Result<> restore();
+  // Only QEMU's migration settings, which are not needed once the VM has been saved or loaded.
+  Result<> restore_settings() { return settings_.restore(); }
   Result<> quit();
 
  private:
