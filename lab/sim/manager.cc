@@ -61,7 +61,8 @@ void Manager::steer(Host& host, const Terms& terms) {
 void Manager::check() const {
   for (const Migration* migration : source_.migrations_of(guest_)) {
     const Record& record = migration->record();
-    bool is_ended = migration->vmm() == nullptr || !migration->vmm()->alive();
+    bool is_ended = record.offer != wire::Offer::kNone &&
+                    (migration->vmm() == nullptr || !migration->vmm()->alive());
     world_.timeline.require(record.handed_over == kNever || has_claimed_ || is_ended,
                             "source stays whole", "VM {} is handed over, and was never claimed",
                             guest_.number());

@@ -75,7 +75,8 @@ void Run::strike(const Mishap& mishap) {
     case kCancel:
       return cancel(mishap.vm, mishap.side);
     case kAbandon:
-      return abandon(mishap.vm, mishap.side);
+      abandon(mishap.vm, mishap.side);
+      return;
     case kKillVmm:
       return kill_vmm(mishap.vm, mishap.side);
     case kFailVmmStep:
@@ -205,9 +206,10 @@ void Run::desert(size_t vm) {
   if (kills && !fate.manager->has_claimed()) kill_vmm(vm, Role::kDestination);
 }
 
-void Run::abandon(size_t vm, Role side) {
+std::string Run::abandon(size_t vm, Role side) {
   Host& host = host_of(vm, side);
-  if (!host.takes_orders()) return;
+  std::string refusal;
+  if (!host.takes_orders()) return refusal;
   for (Migration* migration : host.migrations_of(guests_[vm])) {
     Result<> result = migration->driver().abandon();
     migration->note_stage();
@@ -215,7 +217,9 @@ void Run::abandon(size_t vm, Role side) {
                           result ? "accepted" : result.error().message);
     bool never_ran = migration->record().stage == Stage::kFailed;
     (never_ran ? fates_[vm].may_stay : fates_[vm].may_be_lost) |= result.has_value();
+    if (!result) refusal = result.error().message;
   }
+  return refusal;
 }
 
 // Returns true if the operator leaves it at that for now. This one knows for sure that the source

@@ -138,15 +138,8 @@ void Run::call_operator(size_t vm) {
     // An operator acts only on a status that says that something is amiss.
     if (!waiting || (side == Role::kDestination && take_over(vm))) continue;
     cancel(vm, side);
-    abandon(vm, side);
     // A manager's VM that has all arrived cannot be abandoned. The refusal says to end its VMM.
-    for (Migration* migration : host_of(vm, side).migrations_of(guests_[vm])) {
-      Summary summary = migration->driver().summary();
-      if (side == Role::kDestination && fates_[vm].manager && summary.record.stage == kPaused &&
-          summary.progress.remaining_bytes == 0 && has_lost_a_ledger(vm)) {
-        kill_vmm(vm, side);
-      }
-    }
+    if (abandon(vm, side).contains("end the VMM here") && has_lost_a_ledger(vm)) kill_vmm(vm, side);
   }
 }
 

@@ -65,7 +65,8 @@ class Run {
   void destroy(Host& host);
   void cancel(size_t vm, Role side);
   void desert(size_t vm);
-  void abandon(size_t vm, Role side);
+  // Returns the reason for a refusal.
+  std::string abandon(size_t vm, Role side);
   bool take_over(size_t vm);
 
   void watch();

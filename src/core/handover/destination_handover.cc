@@ -135,15 +135,15 @@ Result<> DestinationHandover::cancel(Instant now) {
 
 Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (is_left_to_manager() && holds_whole_vm(arrival)) {
-    return fail(kRefused,
-                "only the VM's manager can give this copy up, since it may be ending the other. "
-                "Have it end the VMM here, as `virsh destroy` does");
-  }
   if (silent_since == kNever && !source_lost_ && !vmm_failure_) {
     return fail(
         kRefused, "{} can be reached, so {}", peer(),
         stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
+  }
+  if (is_left_to_manager() && holds_whole_vm(arrival)) {
+    return fail(kRefused,
+                "only the VM's manager can give this copy up, since it may be ending the other. "
+                "Have it end the VMM here, as `virsh destroy` does");
   }
   // A source that comes back after all can still run a VM that has never run here.
   advance(stage() == kHandedOver || source_lost_ ? kLost : kFailed, now,
