@@ -57,6 +57,7 @@ wrong.
 - [who-may-send](who-may-send.md): named sources, routes that a VMM cannot forge, and revoked certificates.
 - [control-api](control-api.md): what an idle gRPC server costs, and why the CLI polls.
 - [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
+- [debrief](debrief.md): how each host comes to have the other's half of an explanation.
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
 

@@ -63,7 +63,7 @@ def test_a_peer_of_the_next_version_is_spoken_to_in_this_one(rig, a, b):
         staged.assert_moves()
 
 
-@pytest.mark.parametrize("version", [1, wire.VERSION - 1, wire.VERSION + 1])
+@pytest.mark.parametrize("version", [1, wire.OLDEST_VERSION - 1, wire.VERSION + 1])
 def test_a_peer_of_another_protocol_is_refused_before_anything_moves(rig, a, b, version):
     def as_that_version(frame):
         if not isinstance(frame, wire.Hello):

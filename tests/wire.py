@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION = 4
+VERSION, OLDEST_VERSION = 5, 4
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
-MAX_STATE = 64 << 20
+MAX_STATE, DEBRIEF_PART = 64 << 20, 4096
 LANES_PER_CHANNEL = 8
 PREFIX, CHECKSUM = 8, 8
 
@@ -27,7 +27,7 @@ Stage = enum.IntEnum(
 
 class Hello(NamedTuple):
     version: int = VERSION
-    oldest_version: int = VERSION
+    oldest_version: int = OLDEST_VERSION
     id: int = 0
     attempt: int = 0
     epoch: int = 1
@@ -40,6 +40,7 @@ class Hello(NamedTuple):
     hole_bytes: int = 0
     key: bytes = bytes(16)
     ticket: int = 0
+    debriefs: bool = False
 
 
 class Reject(NamedTuple):
@@ -140,6 +141,11 @@ class Filler(NamedTuple):
     padding: bytes = b""
 
 
+class Debrief(NamedTuple):
+    more: bool = False
+    part: bytes = b""
+
+
 class _Items(NamedTuple):
     """A count, and that many items of `size` bytes. An optional field counts with a flag."""
 
@@ -151,7 +157,7 @@ _TEXT = _Items(1)
 
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
-    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", "Q"),
+    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
     Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, "B", "B", "B"),
     Chunk: "QQQQQBB",
@@ -167,6 +173,7 @@ _FIELDS = {
     TagRequest: ("Q", _Items(16)),
     TagReply: ("Q", _Items(16), _Items(32)),
     Filler: (_TEXT,),
+    Debrief: ("B", _TEXT),
 }
 TYPES = list(_FIELDS)
 CARGO = (Chunk, CleanBitmap, StatePart, Patches, TagRequest)

@@ -87,7 +87,7 @@ inline wire::Patches any_patches(Input& input) {
 inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
   std::vector<BlockMask> masks;
   auto make = [&]() -> wire::Frame {
-    switch (input.below(16)) {
+    switch (input.below(17)) {
       case 0:
         return wire::Hello{.vm = std::string_view("vm"), .shapes = {{kGiB, kGiB}}};
       case 1:
@@ -120,6 +120,8 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
         request.chunks.push_back({{input.number()}, input.mask()});
         return request;
       }
+      case 16:
+        return wire::Debrief{input.flag()};
       default:
         return any_chunk(input);
     }

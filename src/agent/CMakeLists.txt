@@ -29,6 +29,7 @@ pageferry_library(agent
     migration/arriving_vm.cc
     migration/comparer.cc
     migration/connection.cc
+    migration/debriefs.cc
     migration/dial.cc
     migration/differ.cc
     migration/fillers.cc

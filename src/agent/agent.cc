@@ -77,6 +77,15 @@ VmRegistry::State state_at_rest(const Vm& vm) {
   return vm->incoming() ? v1::Vm::STATE_WAITING : v1::Vm::STATE_RUNNING;
 }
 
+Migration* find_in(std::span<const std::shared_ptr<Migration>> running,
+                   const v1::Migration& known) {
+  auto found = std::ranges::find_if(running, [&](const auto& migration) {
+    Record record = migration->record();
+    return to_string(record.id) == known.id() && record.attempt.value == known.berth();
+  });
+  return found != running.end() ? found->get() : nullptr;
+}
+
 wire::Frame reject(bool for_good, std::string_view reason) {
   return wire::Reject{for_good, reason};
 }
@@ -105,6 +114,7 @@ Agent::~Agent() {
     stopping_ = true;
     for (const auto& migration : migrations_) migration->driver().stop();
   }
+  debriefs_.stop();
   migration_threads_.wait();
   host_.vms.close_all();
   vmm_threads_.wait();
@@ -220,13 +230,26 @@ Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
   Migrations running = under_way();
   v1::MigrationReport report = PF_TRY(Control::report(id_or_vm));
   const v1::Migration& known = report.migration();
-  auto live = std::ranges::find_if(running, [&](const auto& migration) {
-    Record record = migration->record();
-    return to_string(record.id) == known.id() && record.attempt.value == known.berth();
-  });
+  Migration* live = find_in(running, known);
+  report.set_debrief_is_pending(live != nullptr || debriefs_.is_pending(known.id()));
   *report.mutable_recording() =
-      live != running.end() ? (*live)->recording() : host_.history->recording(known.id());
+      live != nullptr ? live->recording() : host_.history->recording(known.id());
+  if (live != nullptr && is_too_old_to_explain(live->peer_version())) {
+    report.mutable_recording()->mutable_debrief()->set_peer_is_too_old(true);
+  }
   return report;
+}
+
+Result<v1::Traces> Agent::traces(std::string_view id_or_vm) {
+  Migrations running = under_way();
+  v1::Migration known = PF_TRY(status(id_or_vm));
+  v1::Traces traces = host_.history->traces(known.id());
+  v1::Trace& own =
+      known.role() == v1::ROLE_SOURCE ? *traces.mutable_source() : *traces.mutable_destination();
+  if (Migration* live = find_in(running, known); live != nullptr && own.events().empty()) {
+    own = live->trace();
+  }
+  return traces;
 }
 
 Result<v1::Migration> Agent::cancel(std::string_view id_or_vm) {
@@ -299,14 +322,21 @@ Result<> Agent::check_pulse() {
 }
 
 void Agent::run(std::shared_ptr<Migration> migration) {
+  auto appointment = debriefs_.expect(migration->record());
   ScopedLock lock(mutex_);
   if (stopping_) return;
   migrations_.push_back(migration);
-  migration_threads_.spawn([this, migration = std::move(migration)] {
+  migration_threads_.spawn([this, appointment, migration = std::move(migration)]() mutable {
     migration->run();
     farewells_.add(to_string(migration->record().id));
-    ScopedLock end_lock(mutex_);
-    std::erase(migrations_, migration);
+    Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
+                       migration->trace()};
+    {
+      ScopedLock end_lock(mutex_);
+      std::erase(migrations_, migration);
+    }
+    migration.reset();  // The VM's memory is not kept for the debrief.
+    debriefs_.hold(*appointment, own);
   });
 }
 
@@ -437,6 +467,7 @@ Result<> Agent::attach(const Vm& vm) {
 
 std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   const wire::Hello& hello = greeted.hello;
+  if (hello.debriefs) return debriefs_.adopt(greeted);
   std::string peer = greeted.connection->peer();
   auto hand_to = [&](Migration& migration) {
     static_cast<Incoming&>(migration).adopt(std::move(greeted));

@@ -11,6 +11,7 @@
 #include "agent/authenticator.h"
 #include "agent/host/host.h"
 #include "agent/migration/acceptor.h"
+#include "agent/migration/debriefs.h"
 #include "agent/migration/farewells.h"
 #include "agent/migration/migration.h"
 #include "base/mutex.h"
@@ -36,6 +37,7 @@ class Agent : public Control {
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
   Result<v1::Migration> take_over(std::string_view id_or_vm) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
+  Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
@@ -84,6 +86,7 @@ class Agent : public Control {
   Host host_;
   Authenticator authenticator_{host_.config, host_.launcher};
   Farewells farewells_{host_};
+  Debriefs debriefs_{host_};
   const UnixListener vmm_listener_;
 
   CheckedMutex mutex_;

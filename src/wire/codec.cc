@@ -20,6 +20,7 @@ void fields(auto& io, Hello& f) {
   if (!f.has_common_version()) return;
   io(f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes, f.lend_pages, f.only_asks,
      f.hole_bytes, f.key, f.ticket);
+  if (f.version >= kDebriefVersion) io(f.debriefs);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
@@ -41,6 +42,7 @@ void fields(auto& io, Mismatch& f) { io(f.sequence, f.chunk, f.blocks); }
 void fields(auto& io, TagRequest& f) { io(f.serial, f.chunks); }
 void fields(auto& io, TagReply& f) { io(f.request.serial, f.request.chunks, f.tags); }
 void fields(auto& io, Filler& f) { io(f.padding); }
+void fields(auto& io, Debrief& f) { io(f.more, f.part); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -169,10 +171,13 @@ class Reader {
 bool is_sound(const Hello& f) {
   if (!f.has_common_version()) return true;  // So that it can be told why it is rejected.
   return f.lane.value < LaneId::kCount && !(f.only_asks && f.may_begin) &&
-         validate_vm_name(f.vm.view()) && validate_shapes(f.shapes);
+         (f.only_asks || !f.debriefs) && validate_vm_name(f.vm.view()) && validate_shapes(f.shapes);
 }
 bool is_sound(const Reject&) { return true; }
 bool is_sound(const Filler&) { return true; }
+bool is_sound(const Debrief& f) {
+  return f.more ? f.part.size() == Debrief::kPartBytes : f.part.size() <= Debrief::kPartBytes;
+}
 bool is_sound(const Status& f) {
   return f.version >= kOldestVersion && f.stage <= Stage::kLost && f.offer <= Offer::kWithPostcopy;
 }

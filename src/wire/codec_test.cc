@@ -63,6 +63,9 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
             "vm"sv,
             {{kGiB, kGiB}, {kMiB, kBlockBytes}}},
       Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
+      Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true, .debriefs = true},
+      Hello{.version = kOldestVersion, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
+      Debrief{.part = "the last"},
       Prospect{2, true, "no"sv, {{kGiB, 3, 4}}},
       Reject{true, "no"sv},
       Filler{"padding"},
@@ -93,10 +96,14 @@ TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
 
 TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
   std::vector<BlockMask> too_many(kBitmapChunks + 1);
+  std::string too_long(Debrief::kPartBytes + 1, 'x');
   const Frame frames[] = {
       Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
       Hello{.vm = "vm"sv},
       Hello{.may_begin = true, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .only_asks = true},
+      Hello{.vm = "vm"sv, .shapes = {{kGiB, kGiB}}, .debriefs = true},
+      Debrief{.more = true, .part = "not full"},
+      Debrief{.part = too_long},
       Prospect{.pools = {{}}},
       Hello{.lane = {LaneId::kCount}, .vm = "vm"sv, .shapes = {{kGiB, kGiB}}},
       Status{static_cast<Stage>(99)},

@@ -16,8 +16,9 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 4;
-inline constexpr uint16_t kOldestVersion = 4;  // That this agent can still speak.
+inline constexpr uint16_t kVersion = 5;
+inline constexpr uint16_t kOldestVersion = 4;   // That this agent can still speak.
+inline constexpr uint16_t kDebriefVersion = 5;  // The first that has a Debrief.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -62,6 +63,7 @@ struct Hello {
   uint64_t hole_bytes = 0;  // Of its small pages. The destination needs no room for them.
   FingerprintKey key{};     // With which the destination checks patched blocks.
   Ticket ticket;            // If the VM has a manager. Only a VMM with the same one takes it.
+  bool debriefs = false;    // It only asks, and for a Debrief of a migration that has ended.
 
   // If this is false, only the two versions have been read, and the rest may be laid out otherwise.
   bool has_common_version() const {
@@ -305,10 +307,22 @@ struct Filler {
   bool operator==(const Filler&) const = default;
 };
 
+// Both ways in turn, and only after a Hello that asks for it. It brings the next part of what one
+// side has recorded of a migration, which is opaque here and in memory that the frame does not own.
+struct Debrief {
+  // It holds up a fault for a microsecond at 25 Gbit/s.
+  static constexpr size_t kPartBytes = 4 * kKiB;
+
+  bool more = false;  // Only a full part can be followed by another.
+  std::string_view part;
+
+  bool operator==(const Debrief&) const = default;
+};
+
 // The order gives each its type number on the wire: add only at the end.
 using Frame =
     std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request, Borrow,
-                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler>;
+                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler, Debrief>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

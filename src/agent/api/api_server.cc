@@ -52,7 +52,8 @@ Status answer(Result<v1::Migration> result, v1::Migration* reply) {
   return Status::OK;
 }
 
-Status answer(Result<v1::MaxRate> result, v1::MaxRate* reply) {
+template <typename Reply>
+Status answer(Result<Reply> result, Reply* reply) {
   if (!result) return status_of(result.error());
   *reply = *std::move(result);
   return Status::OK;
@@ -149,8 +150,12 @@ class Service final : public v1::Agent::Service {
                    v1::MigrationReport* reply) override {
     Result<v1::MigrationReport> report = control_.report(ref->id_or_vm());
     if (!report) return status_of(report.error());
-    *reply->mutable_recording() = report->recording();
+    *reply = *report;
     return answer(report->migration(), reply->mutable_migration());
+  }
+
+  Status GetTraces(ServerContext*, const v1::MigrationRef* ref, v1::Traces* reply) override {
+    return answer(control_.traces(ref->id_or_vm()), reply);
   }
 
   Status ListVms(ServerContext*, const v1::ListVmsRequest*, v1::ListVmsResponse* reply) override {

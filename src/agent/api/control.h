@@ -31,6 +31,11 @@ class Control {
     *report.mutable_migration() = PF_TRY(status(id_or_vm));
     return report;
   }
+  // By default, there are none.
+  virtual Result<v1::Traces> traces(std::string_view id_or_vm) {
+    PF_TRY(status(id_or_vm));
+    return v1::Traces();
+  }
   virtual std::vector<v1::Migration> migrations() = 0;
   virtual std::vector<v1::Vm> vms() = 0;
   // A closed host refuses migrations that have not yet reached it. Until the first call, a host of

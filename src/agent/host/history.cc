@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".migration";
 constexpr std::string_view kRecordingExtension = ".recording";
+constexpr std::string_view kTracesExtension = ".traces";
 constexpr Duration kRetryPause = 1s;
 
 Result<v1::Migration> read_record(const fs::path& file) {
@@ -58,8 +59,9 @@ Result<> History::save(const v1::Migration& migration) {
   if (!written) bell_.ring();
   while (std::optional<std::string> id = take_surplus()) {
     unwritten_.erase(*id);
-    ::unlink(file_of(*id, kRecordingExtension).c_str());
-    ::unlink(file_of(*id, kExtension).c_str());
+    for (std::string_view extension : {kTracesExtension, kRecordingExtension, kExtension}) {
+      ::unlink(file_of(*id, extension).c_str());
+    }
   }
   return written;
 }
@@ -91,10 +93,11 @@ void History::keep_retrying(const std::stop_token& stop) {
 }
 
 // It is written over in place, since ext4 starts writing out any file that replaces another.
-Result<> History::save_recording(std::string_view id, const v1::Recording& recording) {
+Result<> History::write_beside(std::string_view id, std::string_view extension,
+                               const google::protobuf::Message& message) {
   if (!find(id)) return fail(Error::Kind::kNotFound, "its migration is not in the history");
-  std::string content = state_file::content_for(recording);
-  fs::path file = file_of(id, kRecordingExtension);
+  std::string content = state_file::content_for(message);
+  fs::path file = file_of(id, extension);
   ScopedLock lock(recordings_mutex_);
   Fd fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
   if (fd) errno = ENOSPC;
@@ -105,12 +108,46 @@ Result<> History::save_recording(std::string_view id, const v1::Recording& recor
   return {};
 }
 
-v1::Recording History::recording(std::string_view id) const {
+template <typename Message>
+Message History::read_beside(std::string_view id, std::string_view extension) const {
   if (!find(id)) return {};
   ScopedLock lock(recordings_mutex_);
-  v1::Recording recording;
-  if (!state_file::read(file_of(id, kRecordingExtension), recording)) return {};
-  return recording;
+  Message message;
+  if (!state_file::read(file_of(id, extension), message)) return {};
+  return message;
+}
+
+Result<> History::save_recording(std::string_view id, const v1::Recording& recording) {
+  return write_beside(id, kRecordingExtension, recording);
+}
+
+v1::Recording History::recording(std::string_view id) const {
+  return read_beside<v1::Recording>(id, kRecordingExtension);
+}
+
+Result<> History::save_traces(std::string_view id, const v1::Traces& traces) {
+  drop_old_traces(id);
+  Result<> written = write_beside(id, kTracesExtension, traces);
+  // A full disk has better uses for the room than half a file.
+  if (!written && find(id)) ::unlink(file_of(id, kTracesExtension).c_str());
+  return written;
+}
+
+v1::Traces History::traces(std::string_view id) const {
+  return read_beside<v1::Traces>(id, kTracesExtension);
+}
+
+// It goes by the directory, which may have files whose records are lost.
+void History::drop_old_traces(std::string_view newest) {
+  std::vector<std::pair<fs::file_time_type, fs::path>> others;
+  std::error_code error;
+  for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
+    const fs::path& file = entry->path();
+    if (file.extension() != kTracesExtension || file.stem() == newest) continue;
+    others.emplace_back(entry->last_write_time(error), file);
+  }
+  std::ranges::sort(others, std::greater());
+  for (; others.size() >= kKeptTraces; others.pop_back()) ::unlink(others.back().second.c_str());
 }
 
 std::optional<v1::Migration> History::find(std::string_view id) const {

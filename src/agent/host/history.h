@@ -19,10 +19,13 @@ namespace pageferry {
 
 // What this host remembers of its migrations: the latest that have ended (have an outcome), and all
 // that have not. Each is one checksummed file, "<id>.migration", and may have a "<id>.recording"
-// that goes when it does. Any thread may call any method. find() and all() never wait for the disk.
+// and "<id>.traces" that go when it does. Any thread may call any method. find() and all() never
+// wait for the disk.
 class History {
  public:
   static constexpr size_t kKeptEnded = 1000;
+  // Each takes about a MiB, and is of use only while someone still wonders about that migration.
+  static constexpr size_t kKeptTraces = 50;
 
   // Never fails: a damaged file or an unusable directory is logged, and counts as forgotten.
   static std::unique_ptr<History> open(std::filesystem::path dir, size_t kept_ended = kKeptEnded);
@@ -39,6 +42,10 @@ class History {
   // Empty if there is none, or it is damaged.
   v1::Recording recording(std::string_view id) const;
 
+  // The same for its traces, of which only those that were saved last are kept.
+  Result<> save_traces(std::string_view id, const v1::Traces& traces);
+  v1::Traces traces(std::string_view id) const;
+
   std::optional<v1::Migration> find(std::string_view id) const;
 
   // Oldest first, by when they started.
@@ -53,6 +60,11 @@ class History {
   bool write_unwritten();
   void keep_retrying(const std::stop_token& stop);
   std::optional<std::string> take_surplus();
+  Result<> write_beside(std::string_view id, std::string_view extension,
+                        const google::protobuf::Message& message);
+  template <typename Message>
+  Message read_beside(std::string_view id, std::string_view extension) const;
+  void drop_old_traces(std::string_view newest);
   std::filesystem::path file_of(std::string_view id, std::string_view extension) const;
 
   const std::filesystem::path dir_;

@@ -37,6 +37,29 @@ TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
   EXPECT_EQ(history->find("slow")->outcome(), v1::OUTCOME_COMPLETED);
 }
 
+TEST(History, KeepsOnlyTheLatestTracesAndNoneBeyondItsMigration) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), History::kKeptTraces + 1);
+  auto kept = [&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator(dir.path()),
+                                 [](auto& file) { return file.path().extension() == ".traces"; });
+  };
+  v1::Traces traces;
+  traces.mutable_source()->add_threads("lane");
+  for (int64_t n = 0; std::cmp_less_equal(n, History::kKeptTraces); ++n) {
+    std::string id = std::to_string(n);
+    ASSERT_TRUE(history->save(record(id, n, 1)) && history->save_traces(id, traces));
+    // Files that are written within a tick of the kernel's clock are of the same age.
+    last_write_time(dir.path() / (id + ".traces"),
+                    std::filesystem::file_time_type::clock::now() - (100 - n) * 1s);
+  }
+  EXPECT_EQ(kept(), History::kKeptTraces);
+  EXPECT_FALSE(history->traces("0").has_source());
+  EXPECT_TRUE(history->traces("1").has_source());
+  ASSERT_TRUE(history->save(record("a", 100, 1)) && history->save(record("b", 101, 1)));
+  EXPECT_EQ(kept(), History::kKeptTraces - 1);
+}
+
 TEST(History, KeepsARecordingExactlyAsLongAsItsMigration) {
   ScratchDir dir;
   auto history = History::open(dir.path(), 1);

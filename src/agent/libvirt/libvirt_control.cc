@@ -170,4 +170,9 @@ Result<v1::MigrationReport> LibvirtControl::report(std::string_view id_or_vm) {
   return name ? agent_.report(*name) : Control::report(id_or_vm);
 }
 
+Result<v1::Traces> LibvirtControl::traces(std::string_view id_or_vm) {
+  Result<std::string> name = agents_name_for(id_or_vm);
+  return name ? agent_.traces(*name) : Control::traces(id_or_vm);
+}
+
 }  // namespace pageferry

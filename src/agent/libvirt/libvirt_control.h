@@ -25,6 +25,7 @@ class LibvirtControl final : public Control {
   Result<v1::Migration> switch_over(std::string_view id_or_vm) override;
   Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
+  Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override;
 

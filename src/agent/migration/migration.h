@@ -28,6 +28,9 @@ class Migration : protected virtual driver::Environment {
   Record record() { return driver().summary().record; }
   v1::Migration status() { return write_status(false); }
   v1::Recording recording() { return observer_.recording(); }
+  v1::Trace trace() { return observer_.trace(); }
+  uint16_t peer_version() { return observer_.notes().peer_version(); }
+  const std::string& vm_name() const { return vm_name_; }
 
   // Whether it is this VMM's, and the one that its manager means by `request`.
   bool answers_to(const Vm& vm, uint64_t request);

@@ -19,8 +19,12 @@ v1::Facts Notes::heard() const {
     ScopedLock lock(mutex_);
     notes = heard_;
   }
+  return parse_facts(notes);
+}
+
+v1::Facts parse_facts(const std::string& bytes) {
   v1::Facts facts;
-  if (!facts.ParseFromString(notes)) return {};
+  if (!facts.ParseFromString(bytes)) return {};
   facts.DiscardUnknownFields();
   if (!facts.has_destination()) return facts;
   auto& threads = *facts.mutable_destination()->mutable_worst_hit();
@@ -40,7 +44,9 @@ std::shared_ptr<const std::string> Notes::attach_to(wire::Frame& frame) {
 
 void Notes::take_from(const wire::Frame& frame) {
   const auto* status = std::get_if<wire::Status>(&frame);
-  if (status == nullptr || status->notes.empty()) return;
+  if (status == nullptr) return;
+  peer_version_ = status->version;
+  if (status->notes.empty()) return;
   ScopedLock lock(mutex_);
   // A slow lane may bring older notes after the last.
   if (heard_last_ && !has_ended(status->stage)) return;

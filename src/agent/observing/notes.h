@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -9,6 +10,14 @@
 
 namespace pageferry {
 
+// A peer's facts, cut down to what is safe to keep and to compute with. They may be empty.
+v1::Facts parse_facts(const std::string& bytes);
+
+// Whether a peer that speaks this version of the protocol is known to record no waits.
+constexpr bool is_too_old_to_explain(uint16_t version) {
+  return version != 0 && version < wire::kDebriefVersion;
+}
+
 // Carries each side's facts to the other, as the notes of a Status. Any thread may use it. Lanes
 // only copy bytes, and leave the parsing to whoever wants them.
 class Notes {
@@ -16,8 +25,10 @@ class Notes {
   Notes() { heard_.reserve(kMaxNotesBytes); }
 
   void publish(const v1::Facts& facts);
-  // The peer's latest, cut down to what is safe to keep and to compute with. It may be empty.
+  // The peer's latest, as parse_facts() leaves them.
   v1::Facts heard() const;
+  // Of the protocol, as the peer's latest Status says. 0 until one has come.
+  uint16_t peer_version() const { return peer_version_; }
 
   // If `frame` is a Status, adds notes that no lane has sent yet, and to an ending always the
   // latest. The frame refers to the result, which has to outlive it.
@@ -25,6 +36,7 @@ class Notes {
   void take_from(const wire::Frame& frame);
 
  private:
+  std::atomic<uint16_t> peer_version_ = 0;
   mutable CheckedMutex mutex_;
   std::shared_ptr<const std::string> own_ PF_GUARDED_BY(mutex_);
   bool unsent_ PF_GUARDED_BY(mutex_) = false;

@@ -131,6 +131,11 @@ void SlowFaults::keep(v1::SlowFault fault, Interval time, const Surroundings& ar
     if (is_near_an_end && (event->migration == migration_ || event->activity == Activity::kSending))
       kept.events.push_back(*event);
   }
+  kept.windows = {{time.from - kMargin, time.until + kMargin}};
+  if (limit - first > 2 * kEventsAtEachEnd) {
+    kept.windows = {{time.from - kMargin, first[kEventsAtEachEnd].time},
+                    {limit[-kEventsAtEachEnd].time, time.until + kMargin}};
+  }
 }
 
 SlowFaults::List SlowFaults::list() const {
@@ -142,16 +147,22 @@ SlowFaults::List SlowFaults::list() const {
 }
 
 v1::Trace SlowFaults::trace() const {
+  v1::Trace trace;
   std::vector<TraceEvent> events;
-  for (const Kept& kept : kept_ | std::views::values)
+  for (const Kept& kept : kept_ | std::views::values) {
     std::ranges::copy(kept.events, std::back_inserter(events));
+    for (Interval window : kept.windows) {
+      v1::Trace::Window& into = *trace.add_windows();
+      into.set_from_ns((window.from - started_).count());
+      into.set_until_ns((window.until - started_).count());
+    }
+  }
   auto key = [](const TraceEvent& e) {
     return std::tuple(e.time, e.migration, e.thread, e.activity);
   };
   std::ranges::sort(events, {}, key);
   events.erase(std::ranges::unique(events, {}, key).begin(), events.end());
 
-  v1::Trace trace;
   std::map<std::string, int> threads;
   for (const TraceEvent& event : events) {
     bool is_ours = event.migration == migration_;

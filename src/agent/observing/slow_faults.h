@@ -32,6 +32,7 @@ class SlowFaults {
   struct Kept {
     std::optional<v1::SlowFault> fault;  // Nothing if this host has no part of it.
     std::vector<TraceEvent> events;
+    std::vector<Interval> windows;  // In which it has all events.
   };
 
   void look_at_destination(const Observation& seen, Instant now);
