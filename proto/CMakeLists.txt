@@ -2,7 +2,7 @@ pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++ protobuf)
 find_program(PROTOC protoc REQUIRED)
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 
-foreach(name pageferry/v1/agent pageferry/v1/fleet pageferry/v1/recording pageferry/v1/waits
+foreach(name pageferry/v1/agent pageferry/v1/explanation pageferry/v1/fleet pageferry/v1/recording pageferry/v1/waits
              pageferry/v1/steps etcd/rpc grpc/health/v1/health)
   set(stem ${CMAKE_CURRENT_BINARY_DIR}/${name})
   add_custom_command(

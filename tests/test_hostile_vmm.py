@@ -260,6 +260,13 @@ def test_guest_memory_appears_in_no_log_and_on_no_disk(rig, tls):
         relay.mangle = lambda frame, payload: payload * next(repeats, 1)
         relay.release()
         assert a.wait("fake").outcome == "completed"
+        for host in (a, b):
+            told = host.cli("explain", "fake", "--trace", host.directory / "trace.json").stdout
+            told += host.cli("explain", "fake", "--json").stdout
+            told += host.cli("report", "fake", "--json").stdout
+            told += host.cli("report", "fake", "--output", "-").stdout
+            assert told.count("fake") >= 4
+            (host.directory / "told").write_text(told)
     assert vmms["destination"].read() == content
 
     assert a.stop() == b.stop() == 0

@@ -23,9 +23,9 @@ def test_both_hosts_tell_of_a_cut_and_of_the_vcpus_and_still_do_after_a_restart(
         assert "postcopy" in page(b, staged.id)
         wait_until(lambda: recording(b, staged.id).facts.source.round_trip_ns, "the source's facts")
         staged.assert_moves()
+        pages = {host: page(host, staged.id) for host in (a, b)}
 
     faults = b.status(staged.id).faults.count
-    pages = {host: page(host, staged.id) for host in (a, b)}
     for host in (a, b):
         host.kill()
         host.start()
@@ -55,12 +55,12 @@ def test_a_report_goes_on_where_a_killed_agent_left_it(rig, a, b):
         b.kill()
         restart(b)
         staged.assert_moves()
+        assert "agent restarted" in page(b, staged.id)
 
     after = recording(b, staged.id)
     assert after.before_pause == before.before_pause
     assert [cut.kind for cut in after.cuts].count("restart") == 1
     assert after.after_pause[-1].transferred_bytes > b.status(staged.id).transferred_bytes
-    assert "agent restarted" in page(b, staged.id)
 
 
 def test_a_migration_whose_recording_is_damaged_still_has_a_page(rig, a, b):

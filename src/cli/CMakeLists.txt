@@ -7,6 +7,16 @@ pageferry_library(cli
     check_command.cc
     client.cc
     display.cc
+    explain/account.cc
+    explain/blackout.cc
+    explain/clocks.cc
+    explain/explain.cc
+    explain/faults.cc
+    explain/link.cc
+    explain/precopy.cc
+    explain/text.cc
+    explain/trace.cc
+    explain/vocabulary.cc
     fleet/client.cc
     fleet/commands.cc
     fleet/live_text.cc
@@ -16,13 +26,14 @@ pageferry_library(cli
     host_checks.cc
     migration_commands.cc
     prediction_text.cc
+    report/explanation.cc
     report/html.cc
     report/latency_chart.cc
     report/page.cc
     report/tables.cc
     report/time_axis.cc
     report/timeline_chart.cc
-    report_command.cc
+    report_commands.cc
     run_command.cc
     text.cc
     watch.cc
@@ -37,6 +48,6 @@ target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VE
 target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
 install(TARGETS pageferry-cli)
 
-pageferry_test(cli SOURCES host_checks_test.cc main_test.cc report/page_test.cc)
+pageferry_test(cli SOURCES explain/explain_test.cc host_checks_test.cc main_test.cc report/page_test.cc)
 target_compile_definitions(cli_test PRIVATE PAGEFERRY_CLI="$<TARGET_FILE:pageferry-cli>")
 add_dependencies(cli_test pageferry-cli)

@@ -61,6 +61,10 @@ OrFailure<v1::MigrationReport> Client::report(const std::string& id_or_vm) {
   return call(&Stub::GetReport, ref_to(id_or_vm));
 }
 
+OrFailure<v1::Traces> Client::traces(const std::string& id_or_vm) {
+  return call(&Stub::GetTraces, ref_to(id_or_vm));
+}
+
 OrFailure<v1::ListMigrationsResponse> Client::migrations() {
   return call(&Stub::ListMigrations, v1::ListMigrationsRequest());
 }

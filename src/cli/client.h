@@ -28,6 +28,7 @@ class Client {
   OrFailure<v1::Migration> abandon(const std::string& id_or_vm);
   OrFailure<v1::Migration> take_over(const v1::TakeOverRequest& request);
   OrFailure<v1::MigrationReport> report(const std::string& id_or_vm);
+  OrFailure<v1::Traces> traces(const std::string& id_or_vm);
   OrFailure<v1::ListMigrationsResponse> migrations();
   OrFailure<v1::ListVmsResponse> vms();
 

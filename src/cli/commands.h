@@ -40,6 +40,7 @@ struct Options {
   bool yes = false;
   bool source_is_powered_off = false;
   std::string output;
+  std::string trace;
 
   std::filesystem::path config = "/etc/pageferry/agent.toml";
   bool insecure_no_tls = false;
@@ -58,6 +59,7 @@ Exit migrate(const Options& options);
 Exit status(const Options& options);
 Exit list(const Options& options);
 Exit write_report(const Options& options);
+Exit print_explanation(const Options& options);
 Exit cancel(const Options& options);
 Exit postcopy(const Options& options);
 Exit max_rate(const Options& options);

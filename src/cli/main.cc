@@ -143,6 +143,9 @@ class CommandLine {
     with_target(add(app_, "report", write_report, "Write an HTML page on a migration"))
         .add_option("-o,--output", options_.output, "The file, or - for stdout [migration-ID.html]")
         ->type_name("FILE");
+    with_target(add(app_, "explain", print_explanation, "Say where a migration's time went"))
+        .add_option("--trace", options_.trace, "Also write both hosts' events, for Perfetto")
+        ->type_name("FILE");
   }
 
   void add_controls() {

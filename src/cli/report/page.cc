@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "agent/observing/recorder.h"
+#include "cli/explain/explain.h"
 #include "cli/report/parts.h"
 #include "cli/report/style.h"
 #include "cli/text.h"
@@ -76,23 +77,33 @@ Html card(std::string_view title, const Html& content) {
   return html("<section><h2>{}</h2>{}</section>\n", title, content);
 }
 
+Html pair(const Html& left, const Html& right) {
+  return html("<div class=pair>{}{}</div>", left, right);
+}
+
 }  // namespace
 
 std::string report_page(const v1::MigrationReport& report) {
   const v1::Recording& recording = report.recording();
+  v1::Explanation explanation = explain(report);
+  Html cards = card("Timeline", timeline_chart(report, explanation));
+  cards += card("Where the time of the slowest faults went", slow_faults_table(explanation));
+  cards += pair(card("Steps of the blackout", blackout_table(explanation.blackout())),
+                card("The link, and why it idled", link_table(explanation)));
+  cards += card("Passes", passes_table(explanation));
+  cards += pair(card("Fault latency", latency_chart(recording)),
+                card("Worst-hit threads", worst_hit_table(recording.facts().destination())));
+  cards += pair(card("The two sides", sides_table(report)),
+                card("Cuts and recoveries", cuts_table(recording)));
   return html(
              "<!DOCTYPE html>\n<html lang=en><meta charset=utf-8>\n"
              "<meta http-equiv=Content-Security-Policy "
              "content=\"default-src 'none'; style-src 'unsafe-inline'\">\n"
              "<meta name=viewport content='width=device-width'>\n"
              "<title>{} &middot; pageferry</title>\n<style>{}</style>\n"
-             "<main>{}\n{}\n{}<div class=pair>{}{}{}{}</div></main></html>\n",
+             "<main>{}\n{}\n{}\n{}</main></html>\n",
              route_of(report.migration()), Html{kStyle}, header(report), tiles(report),
-             card("Timeline", timeline_chart(report)),
-             card("Fault latency", latency_chart(recording)),
-             card("Worst-hit threads", worst_hit_table(recording.facts().destination())),
-             card("The two sides", sides_table(report)),
-             card("Cuts and recoveries", cuts_table(recording)))
+             verdicts_list(explanation), cards)
       .markup;
 }
 

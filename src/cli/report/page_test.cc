@@ -2,36 +2,14 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
+#include "cli/testing.h"
 
 namespace pageferry::cli {
 namespace {
 
-using google::protobuf::FieldDescriptor;
 using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
-
-// Sets every text to an attack, and every integer to nothing, little, or as much as it can hold.
-void scribble(google::protobuf::Message& message, std::mt19937_64& dice) {
-  const auto* fields = message.GetReflection();
-  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
-    const FieldDescriptor* field = message.GetDescriptor()->field(i);
-    uint64_t numbers[] = {0, 1, dice() >> dice() % 64, UINT64_MAX};
-    if (field->is_repeated()) {
-      for (uint64_t n = dice() % 4; n > 0; --n)
-        scribble(*fields->AddMessage(&message, field), dice);
-    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE) {
-      scribble(*fields->MutableMessage(&message, field), dice);
-    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
-      fields->SetString(&message, field, "'\"><script>");
-    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
-      fields->SetUInt64(&message, field, numbers[dice() % 4]);
-    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_DOUBLE) {
-      fields->SetDouble(&message, field, static_cast<double>(numbers[dice() % 4]) / 2e9);
-    }
-  }
-}
 
 TEST(ReportPage, NothingThatAPeerOrVmmSaysBecomesMarkupOrBreaksAChart) {
   std::mt19937_64 dice(1);

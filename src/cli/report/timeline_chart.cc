@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "agent/observing/recorder.h"
+#include "cli/explain/account.h"
 #include "cli/report/parts.h"
 #include "cli/report/time_axis.h"
 #include "cli/text.h"
@@ -67,8 +68,7 @@ std::vector<Track> tracks_of(const v1::Recording& recording, double pause_s) {
   return {
       {"Sent", "sent", rates(levels(samples, &S::time_ns, &S::transferred_bytes)),
        [](double rate) { return format_rate({rate}); }},
-      {"Left in the pass", "left", levels(samples, &S::time_ns, &S::remaining_bytes),
-       [](double bytes) { return format_size(static_cast<uint64_t>(std::min(bytes, 1e18))); }},
+      {"Left in the pass", "left", levels(samples, &S::time_ns, &S::remaining_bytes), size_of},
       {"Faults", "faults", since_pause(&S::faults),
        [](double rate) { return fmt::format("{:.0f} a second", rate); }},
       {"vCPUs waiting", "stall", since_pause(&S::stall_ns),
@@ -145,9 +145,22 @@ Html draw_cuts(const v1::Recording& recording, const TimeAxis& axis, double bott
   return cuts;
 }
 
+// They are by the source's clock, which begins only a handshake before the destination's.
+Html draw_spells(const v1::Explanation& explanation, const TimeAxis& axis) {
+  Html spells;
+  for (const v1::Explanation::Spell& spell : explanation.spells()) {
+    double left = axis.x(spell.from_s());
+    double width = std::max(axis.x(spell.from_s() + spell.length_s()) - left, 2.0);
+    spells += html(
+        "<rect class={} x={:.1f} y={} width={:.1f} height={}><title>The link was {}</title></rect>",
+        spell.kind(), left, kBandHeight + 3, width, kGap - 6, spell.text());
+  }
+  return spells;
+}
+
 }  // namespace
 
-Html timeline_chart(const v1::MigrationReport& report) {
+Html timeline_chart(const v1::MigrationReport& report, const v1::Explanation& explanation) {
   if (!report.recording().has_facts()) return note("This host's disk has no recording of it.");
   v1::Migration migration = with_known_times(report.migration(), report.recording());
   TimeAxis axis(migration.precopy_s(), migration.total_s(), kLeft, kRight);
@@ -160,11 +173,13 @@ Html timeline_chart(const v1::MigrationReport& report) {
   double bottom = top - kGap;
   return html(
       "<svg viewBox='0 0 {} {}' role=img aria-label='Phases, bytes and faults over time'>"
-      "<text x=0 y=16 class=title>Phase</text>{}{}{}{}</svg>{}",
+      "<text x=0 y=16 class=title>Phase</text>{}{}{}{}{}</svg>{}",
       kRight, bottom + 24, axis.ticks(kBandHeight, bottom),
       draw_cuts(report.recording(), axis, bottom),
-      draw_phases(migration, report.recording().prepared_ns(), axis), tracks,
-      note("Cuts are shaded red. The times before and after the pause each have their own scale."));
+      draw_phases(migration, report.recording().prepared_ns(), axis),
+      draw_spells(explanation, axis), tracks,
+      note("Cuts are shaded red. An amber stripe is a link taken for slow, and a teal one for "
+           "contended. Before and after the pause, the scales differ."));
 }
 
 }  // namespace pageferry::cli

@@ -1,0 +1,84 @@
+#include <fmt/core.h>
+
+#include "agent/observing/critical_path.h"
+#include "cli/explain/topics.h"
+
+namespace pageferry::cli {
+namespace {
+
+using Step = v1::Step;
+
+// Precopy aims for 40 ms by default, and the VMMs add to that.
+constexpr double kLongMs = 100;
+constexpr double kStandsOut = 0.5;
+
+constexpr std::string_view kBusySource =
+    "The source's VMM was busy or did not run. See whether that host is short of cores, and read "
+    "the VMM's log.";
+constexpr std::string_view kBusyDestination =
+    "The destination's VMM was busy or did not run. See whether that host is short of cores, and "
+    "read the VMM's log.";
+constexpr std::string_view kAskTheOther = "Run `pageferry explain` on the other host too.";
+
+constexpr Phrase kSteps[] = {
+    {Step::KIND_UNEXPLAINED, "unexplained", "Look at the pause with --trace FILE."},
+    {Step::KIND_PAUSE_COMMAND, "commanding the source's VMM", kBusySource},
+    {Step::KIND_PAUSE_QUEUED, "waiting for the source's VMM", kBusySource},
+    {Step::KIND_VMM_PAUSE, "the VMM stopping vCPUs and I/O",
+     "That is mostly a slow disk being drained and flushed. Look at the VM's storage."},
+    {Step::KIND_VMM_SAVE, "the VMM saving its devices",
+     "The VMM was slow: read its log, and see whether the VM has devices that it does not need."},
+    {Step::KIND_VMM_COLLECT, "the VMM handing in its dirty log",
+     "That grows with the VM's size and its vCPUs. See whether the source is short of cores."},
+    {Step::KIND_LAST_SCAN, "finding what was written",
+     "See that `pageferry status` on the source says that tracking is the dirty log, and that its "
+     "agent has cores."},
+    {Step::KIND_SENDING_STATE, "sending the VM's state",
+     "The state is large, or the link was slow or cut. `pageferry report` lists the cuts."},
+    {Step::KIND_TELLING_CLEAN, "telling which memory is clean",
+     "Lower migration.max_blackout on the source, for more faults instead."},
+    {Step::KIND_REST_OF_MEMORY, "sending the rest of memory",
+     "Lower migration.max_blackout on the source, or the downtime that the VM's manager allows, "
+     "for postcopy instead."},
+    {Step::KIND_MANAGER, "waiting for the VM's manager",
+     "It was slow to claim the VM. Under libvirt, read libvirtd's log on both hosts."},
+    {Step::KIND_HANDOVER, "handing over",
+     "That should take one round trip. The link was cut, or an agent was away or did not run: "
+     "`pageferry report` lists the cuts."},
+    {Step::KIND_LOAD_COMMAND, "commanding the destination's VMM to load", kBusyDestination},
+    {Step::KIND_LOAD_QUEUED, "waiting for the destination's VMM to load", kBusyDestination},
+    {Step::KIND_VMM_LOAD, "the VMM loading its devices",
+     "The destination's VMM was slow: read its log, and see whether that host is short of cores."},
+    {Step::KIND_RESUME_COMMAND, "commanding the destination's VMM to resume", kBusyDestination},
+    {Step::KIND_RESUME_QUEUED, "waiting for the destination's VMM to resume", kBusyDestination},
+    {Step::KIND_VMM_RESUME, "the VMM resuming the VM",
+     "That includes taking over its disks. Read the VMM's log, and look at the VM's storage."},
+    {Step::KIND_LOAD_FAULTS, "the VMM waiting for memory while it loaded",
+     "It touched memory that had yet to arrive, and needed whole pages. Leave less for postcopy "
+     "with --max-postcopy, or use smaller pages."},
+    {Step::KIND_SENDING_AND_LOADING, "sending and loading the VM's state", kAskTheOther},
+    {Step::KIND_WAITING_FOR_SOURCE, "waiting for the source's word", kAskTheOther},
+};
+const Vocabulary kWords(kSteps, Step::Kind_descriptor);
+
+}  // namespace
+
+std::string_view text_of(Step::Kind kind) { return kWords.phrase(kind).text; }
+
+void explain_blackout(const v1::Facts& facts, v1::Explanation& into) {
+  Tally tally;
+  v1::CriticalPath path = critical_path(facts);
+  for (const Step& step : path.steps()) {
+    kWords.add(tally, step.kind(), to_ms(step.until_ns() - step.from_ns()));
+  }
+  const Account& blackout = *into.mutable_blackout() = tally.in_order();
+
+  const Part& largest = blackout.largest();
+  if (blackout.total_ms() < kLongMs || largest.share() < kStandsOut) return;
+  add_verdict(into, "blackout", largest,
+              fmt::format("The blackout took {}, and {} of that was {}.",
+                          time_of(blackout.total_ms()), percent(largest.share()), largest.text()),
+              kWords.advice_on(largest));
+}
+
+}  // namespace pageferry::cli

@@ -1,0 +1,177 @@
+"""`pageferry explain`, and the debrief by which each host comes to have the other's half."""
+
+import json
+
+import pytest
+import wire
+from rig import wait_until
+from staging import SMALL_STORM, STORM, Staged
+from support import move, slow_link, spec
+from wire import Debrief, Hello, Lane, Reject
+
+
+def explain(host, migration_id, *flags):
+    result = host.cli("explain", migration_id, "--json", *flags)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def missing(host, migration_id, *flags):
+    return {gap["cause"] for gap in explain(host, migration_id, *flags)["missing"]}
+
+
+def debrief_of(host, migration_id):
+    """How it went, once it is over."""
+
+    def report():
+        return host.api.call("GetReport", id_or_vm=migration_id)
+
+    wait_until(lambda: not report().debrief_is_pending, "the debrief to be over")
+    return report().recording.debrief
+
+
+def call_for_debrief(staged, settings, **fields):
+    fields = {"only_asks": True, "debriefs": True, **fields}
+    return Lane.dial(
+        staged.b, settings, wire.hello_for(staged.vm, staged.b.status(staged.id), **fields)
+    )
+
+
+def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        for host in (a, b):
+            wait_until(lambda: explain(host, staged.id)["passes"], "the passes, while it moves")
+        staged.assert_moves()
+        told = explain(b, staged.id)
+        assert all(debrief_of(host, staged.id).heard_trace for host in (a, b))
+
+    assert told["missing"] == []
+    assert len(told["slow_faults"]) == 10
+    assert "vmm_load" in {step["cause"] for step in told["blackout"]["parts"]}
+    assert "busy" in {part["cause"] for part in told["link_before_pause"]["parts"]}
+    assert [run["decision"] for run in told["passes"]] == ["fixed_count"]
+    for host in (a, b):
+        host.kill()
+        host.start()
+        again = explain(host, staged.id)
+        assert again == told | {"headline": again["headline"], "verdicts": again["verdicts"]}
+        text = host.cli("explain", staged.vm.name).stdout
+        assert told["slow_faults"][0]["time"]["largest"]["text"] in " ".join(text.split())
+        assert max(map(len, text.splitlines())) <= 100
+        assert told["passes"][0]["text"] in host.cli("report", staged.id, "-o", "-").stdout
+
+
+def test_a_trace_has_both_hosts_and_no_frame_arrives_before_it_left(rig, a, b):
+    # On so slow a link the slowest faults have to be asked for, since bulk has not reached them.
+    link = slow_link(rig, a, b, gbit=1)
+    vm = rig.vm(spec("64MiB", "2MiB", (STORM | {"vcpus": 32},)))
+    move(vm, a, b, over=link, precopy_passes=0)
+
+    for host in (a, b):
+        assert not missing(host, vm.name, "--trace", rig.directory / "trace.json")
+        trace = json.loads((rig.directory / "trace.json").read_text())
+        assert trace["otherData"]["clocks"] == "by requests and frames"
+
+        def times(name):
+            events = (e for e in trace["traceEvents"] if e["name"].startswith(name))
+            return {e["args"]["frame"]: e["ts"] for e in events if "frame" in e["args"]}
+
+        sent, received = times("sending"), times("received")
+        assert (both := sent.keys() & received.keys())
+        assert all(sent[frame] <= received[frame] for frame in both)
+
+
+@pytest.mark.parametrize("gone", ["source", "destination"])
+def test_a_host_whose_peer_has_gone_keeps_its_own_half_and_says_what_is_missing(rig, a, b, gone):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("finish")
+        if gone == "source":
+            a.kill()
+        else:
+            staged.relay.let_hear(source=wire.Stage.LOST)
+            staged.relay.closed_channels = ["bulk"]
+        host = b if gone == "source" else a
+        assert host.wait(staged.id).outcome == "completed"
+        assert not debrief_of(host, staged.id).heard_facts
+    gaps = missing(host, staged.id, "--trace", rig.directory / "trace.json")
+    assert gaps - {"source_part"} == {"peer_gone", f"{gone}_events"}
+
+
+def test_agents_of_the_version_before_move_a_vm_and_are_not_asked_for_a_debrief(rig, a, b):
+    seen = []
+
+    def as_old_version(frame):
+        seen.append(frame)
+        if not isinstance(frame, (Hello, wire.Status)):
+            return wire.encode(frame)
+        encoded = wire.encode(frame._replace(version=wire.OLDEST_VERSION))
+        if isinstance(frame, wire.Status):
+            return encoded
+        return wire.wrap(0, encoded[wire.PREFIX : -wire.CHECKSUM - 1])
+
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.relay.encode = as_old_version
+        staged.reach("postcopy")
+        assert "peer_too_old" in missing(a, staged.id) & missing(b, staged.id)
+        staged.assert_moves()
+        for host in (a, b):
+            assert debrief_of(host, staged.id).error == ""
+            assert "peer_too_old" in missing(host, staged.id)
+    assert not any(isinstance(f, Debrief) or getattr(f, "debriefs", False) for f in seen)
+
+
+def test_only_a_migrations_own_source_is_debriefed(rig, a, b):
+    stranger = rig.host("c", start=False)
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        known = b.status(staged.id)
+        calls = [
+            call_for_debrief(staged, stranger.config),
+            call_for_debrief(staged, a.config, id=int(known.id, 16) ^ 1),
+            call_for_debrief(staged, a.config, attempt=known.berth ^ 2),
+            call_for_debrief(staged, a.config, attempt=0),
+        ]
+        (answer,) = {call.receive() for call in calls}
+        assert isinstance(answer, Reject)
+        staged.assert_moves()
+        assert debrief_of(b, staged.id).heard_trace
+
+
+def parts(data):
+    size = wire.DEBRIEF_PART
+    return [
+        Debrief(at + size < len(data), data[at : at + size]) for at in range(0, len(data), size)
+    ]
+
+
+# What a source says in place of its facts and its trace, and what the destination makes of it.
+LIES = {
+    "endless facts": (parts(bytes(1 << 20)), "it sent over"),
+    "an endless trace": ([Debrief(), *parts(bytes(4 << 20))], "it sent over"),
+    "a trace of empty events": ([Debrief(), *parts(b"\x12\0" * 500_000)], "too many events"),
+    "no trace": ([Debrief(), Debrief(part=b"\xff")], "malformed"),
+    "an ending": ([Debrief(), wire.Status(wire.Stage.LOST)], "other things"),
+}
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_a_debrief_is_bounded_and_changes_no_ending(rig, a, b, lie):
+    frames, error = LIES[lie]
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        # Only the first call is taken, and it need not be the first that was made.
+        calls = [call_for_debrief(staged, a.config) for _ in range(2)]
+        staged.relay.closed_channels = ["bulk"]
+        staged.relay.let_hear(source=wire.Stage.LOST)
+        staged.relay.hold(lambda frame: False)
+        assert b.wait(staged.id).outcome == "completed"
+        (call,) = (call for call in calls if isinstance(call.receive(), Debrief))
+
+        answers, frames = 0, iter(frames)
+        while call.send(next(frames, Debrief())) or call.receive():
+            answers += 1
+        assert error in debrief_of(b, staged.id).error
+        assert answers * wire.DEBRIEF_PART < 2 << 20
+        staged.assert_moves()
+    assert explain(b, staged.id)["slow_faults"]
