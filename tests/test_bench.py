@@ -81,6 +81,16 @@ def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
     assert f"{'void  ' if report['void'] else 'missed'} vms[0].total_s" in runner.log.read_text()
 
 
+def test_a_missed_must_is_explained_by_what_bears_on_it(bench):
+    vms = [spec(precopy_passes=0, must={"faults.count": "< 0"}), spec("16MiB", "4KiB")]
+    runner = bench(link={"gbit": 1}, vms=vms)
+    assert runner.wait() == 0
+    assert report_of(runner)["vms"][1]["explanation"]["blackout"]["parts"]
+    why = [line for line in runner.log.read_text().splitlines() if line.startswith("why")]
+    assert why[0].startswith("why  vm0: slowest fault")
+    assert not any("vm1" in line or "blackout," in line for line in why)
+
+
 def test_vms_are_dealt_out_among_sources_and_queries_held_up_by_one_are_late(bench, tmp_path):
     groups = [{**QUERIES, "name": "a.b-c", "ops_per_s": 1000}, {"vcpus": 1, "burst_every_ms": 50}]
     aim = {"groups.a.b-c.late_s": ">= 0.3", "groups.group1.late_s": ">= 0.3"}

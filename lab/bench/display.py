@@ -2,7 +2,7 @@
 
 import statistics
 
-from . import limits
+from . import explanations, limits
 
 
 _VERDICTS = {True: "met", False: "missed", None: "void"}
@@ -66,6 +66,7 @@ def report_lines(scenario, report):
             f"{verdict['kind']:4} {_VERDICTS[verdict['met']]:6} "
             f"{verdict['field']} = {_figure(verdict['value'])} ({verdict['limit']})"
         )
+    yield from (f"why  {line}" for line in explanations.lines(report))
     for reason in report["disqualified"]:
         yield f"no limit counts as met: {reason}"
     if report["void"]:

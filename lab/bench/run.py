@@ -12,7 +12,7 @@ from rig.link import Link, PacketLink
 from rig.process import Process
 from rig.units import SMALL_PAGE, MiB
 
-from . import clock, void
+from . import clock, explanations, void
 from .events import Event, Saboteur
 from .move import Move
 
@@ -194,6 +194,7 @@ class Run:
             "placed_twice": self._placed_twice(move),
             "passes": move.status.passes if move.status else 0,
             "reconnects": move.status.reconnects if move.status else 0,
+            "explanation": explanations.ask(move),
         }
         if move.vm.spec["lend_pages"]:
             report["lending"] = move.lending

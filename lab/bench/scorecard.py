@@ -4,7 +4,7 @@ import re
 import statistics
 from collections import Counter
 
-from . import limits
+from . import explanations, limits
 from .batch import counted, is_given_up, standing
 from .tables import number, table
 
@@ -92,6 +92,7 @@ def _notes(runs):
             )
         if notes:
             yield f"- {run['scenario']}, run {count}, seed {run['seed']}: {'; '.join(notes)}."
+        yield from (f"  - {line}" for line in explanations.lines(run))
 
 
 def _heading(runs, verdicts):
