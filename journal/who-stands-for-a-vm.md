@@ -20,8 +20,8 @@ and a command line unseen, and be known again after the agent restarts.
 Anyone can lock a stale file for reading, so only a lock for writing counts.
 
 A domain with an odd name goes by its UUID, which the agent can read only in a command line that QEMU can rewrite. The first cure refused a UUID that two
-domains claimed. That was wrong: a liar is the only claimant on any host that lacks the real domain, as when that has just died there. Now such a domain's ticket is a hash
-of libvirt's name for it, which the agent can check. A liar can take the UUID, but not the ticket that the other end demands.
+domains claimed. That was wrong: a liar is the only claimant on any host that lacks the real domain, as when that has just died there. The second made such a domain's ticket a hash
+of libvirt's name for it, which the agent could check. That was wrong too: see [below](#a-name-is-not-a-domain).
 
 ## Without libvirt
 | option | what came of it |
@@ -41,6 +41,24 @@ Turning `PR_SET_DUMPABLE` off in the adapter was not built. A thief can open `/p
 keep it. It would also end QEMU's core dumps, and close its own pagemap to it. The packaged units have `PrivateUsers=yes` instead, which holds from
 before the `exec`. Under libvirt this is sVirt's job, with or without pageferry.
 
-## The ticket
-It stays as it is on the wire, so neighbouring versions work together. It says that a VM has a manager, catches two VMs that were given one name, and stands in for
-an odd name. An odd-named domain whose QEMU began before this change has the old ticket, and is refused until it is started again.
+## A name is not a domain
+We had proved on each host that a process is the QEMU of the domain of some name, and guessed that libvirt keeps names apart across a move. A second independent audit
+stole a domain twice, from a tenant's own genuine QEMU. Once the tenant had `db1` at the destination, so the operator used `--dname`, and the source still asked for `db1`.
+Once the victim went by its UUID, and the tenant's domain had that for its name. The hash of a name could also be made to collide, and a VMM could rewrite the ticket in its ledger.
+
+| option | what came of it |
+| --- | --- |
+| A nonce on libvirt's own migration socket, as the audit advised | That socket is in the clear, and anyone can connect to the port. A tenant with a friend on the network reads a nonce, or replaces a commitment. QEMUs that are already running would send none |
+| The UUID from libvirt's status file | Only root can read it, and it holds passwords. The agent would need to read every file of the host |
+| The UUID from a hook of libvirt's | More code that runs as root, and a file to keep in step |
+| `virsh domuuid` | It takes a name such as `7` for the number of another domain |
+| **The UUID from libvirtd's read-only socket** | Three or four calls of a protocol that never changes. It is asked only as a move begins, when libvirtd is running anyway, so attaching and restarts do without it |
+
+The whole UUID could have been a new field of `Hello`. But an older destination skips what it does not know, and would still have been fooled. Instead the ticket is
+now a SHA-256 of the UUID and of the move's id and key. Those are random and drawn after the VMMs have attached, so its 63 bits cannot be searched for beforehand.
+Neither the wire nor the ledger's layout changes, and running QEMUs need no restart. An older agent at either end finds that the tickets differ, and the domain stays.
+
+The ticket and the key are now in the name of the ledger's memfd. A ledger with the older name is still taken, since an upgrade in postcopy must not strand a VM, but it may not begin a move.
+An older agent does not take the new name, so go back to one only while nothing moves.
+
+`--dname` still fails with the domain at the source. Moving it would take a lookup by UUID among all waiting VMMs, and a migration that has two names.

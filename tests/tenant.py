@@ -47,6 +47,10 @@ class Tenant:
     def commands(self):
         return self._ask(("commands",))
 
+    def steer(self, *orders):
+        """Takes FakeVmm's orders, and returns its latest progress."""
+        return self._ask(("steer", *orders))
+
     def holds(self, content):
         return self._ask(("holds", content))
 
@@ -81,6 +85,10 @@ class _Program:
 
     def commands(self):
         return self._vmm.commands
+
+    def steer(self, *orders):
+        self._vmm.steer(*orders)
+        return self._vmm.progress
 
     def holds(self, content):
         return content in self._vmm.read()

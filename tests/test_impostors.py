@@ -2,16 +2,20 @@
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import random
 import signal
+import struct
 
 import pytest
-from fake_vmm import BEGIN, FakeVmm
-from libvirt import Cloud, LoadedDomain, Move
+from fake_libvirt import FakeLibvirt
+from fake_vmm import BEGIN, LOAD, PAUSE, FakeVmm, memfd
+from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from libvirt.host import QEMU_UID
 from relay import Relay, final_memory
 from rig import ApiError, wait_until
+from rig.network import loopback_address
 from rig.units import MiB
 from tenant import Tenant
 from wire import Stage
@@ -19,6 +23,10 @@ from wire import Stage
 CONTENT = random.Random(1).randbytes(MiB)
 ALICE, MALLORY = 4242, 4343
 UUID = "c7a5fdbd-edaf-9455-926a-d65c16db1809"
+OTHER_UUID = "c7a5fdbd-edaf-9455-926a-d65c16db1808"
+# Two names for domains, which are no names for VMs and have one FNV-1a hash.
+TWINS = "8yn0iYCKYHlIj4-BwPqk db", "GReLUrM4wMqfg9yzV3KQ db"
+REFUSED, STAYED = 1, 7  # As pageferry.h has them.
 
 
 @pytest.fixture(autouse=True)
@@ -151,15 +159,14 @@ def test_a_vmm_loses_its_name_to_a_domain(rig, run_dir):
     assert BEGIN not in squatter.commands
 
 
-def test_a_domain_that_goes_by_its_uuid_is_held_to_its_own_ticket(rig, run_dir):
-    host, mine = rig.host("a"), ticket_of("my desktop")
-    # First on a host that lacks the domain, and then beside it.
-    assert not qemu_of(rig, run_dir, "their desktop", UUID, mine).attach(host)
+def test_only_a_domain_with_an_odd_name_goes_by_a_uuid(rig, run_dir):
+    host = rig.host("a")
     assert not qemu_of(rig, run_dir, "a third", "db", ticket_of("a third")).attach(host)
     assert not qemu_of(rig, run_dir, "plain", UUID, ticket_of("plain")).attach(host)
-    rightful = qemu_of(rig, run_dir, "my desktop", UUID, mine)
-    assert not qemu_of(rig, run_dir, "a fourth", UUID, mine).attach(host)
+    rightful = qemu_of(rig, run_dir, "my desktop", UUID, ticket_of("my desktop"))
+    assert not running(rig, ALICE, UUID, ticket=ticket_of("my desktop")).start().attach(host)
     assert rightful.attach(host)
+    assert not qemu_of(rig, run_dir, "a fourth", UUID, ticket_of("my desktop")).attach(host)
 
 
 def test_while_libvirts_files_cannot_be_read_nothing_moves_and_nobody_is_dropped(rig, run_dir):
@@ -172,6 +179,124 @@ def test_while_libvirts_files_cannot_be_read_nothing_moves_and_nobody_is_dropped
     (run_dir / "db.xml").unlink()
     a.migrate("db", b)
     assert a.wait("db").outcome == "completed"
+
+
+# Between two hosts, each with a fake libvirt.
+
+
+@pytest.fixture
+def pair(rig):
+    """A manager names a host by its address, so each has that for its name."""
+    with contextlib.ExitStack() as stack:
+        hosts = []
+        for address in (loopback_address(), loopback_address()):
+            libvirt = stack.enter_context(FakeLibvirt(rig.directory / f"libvirt{len(hosts)}"))
+            config = {"link.listen": address, "libvirt.run_dir": libvirt.run_dir}
+            hosts.append(rig.host(address, config | {"local.vm_owners": [f"own:{ALICE}"]}))
+            hosts[-1].libvirt = libvirt
+        yield hosts
+
+
+def attach_as(rig, host, domain, name, ticket, incoming):
+    """`domain` is its name and UUID in libvirt. Without one, its user owns `name`."""
+    vmm = (waiting if incoming else running)(rig, ALICE, name, ticket=ticket)
+    assert (host.libvirt.start(*domain, vmm) if domain else vmm.start()).attach(host)
+    return vmm
+
+
+def order_move(sender, receiver, destination):
+    """Returns why it has failed, or nothing once the receiver has the VM."""
+
+    def has_failed():
+        progress = sender.steer(0, 1, destination.name)
+        return progress and progress[1] in (REFUSED, STAYED) and progress[2]
+
+    wait_until(lambda: has_failed() or LOAD in receiver.commands(), "the move", every=0.02)
+    return has_failed()
+
+
+@pytest.mark.parametrize("domain, name", [("db", "db"), ("my db", UUID)])
+def test_a_domain_moves_to_the_domain_of_its_uuid(rig, pair, domain, name):
+    a, b = pair
+    sender = attach_as(rig, a, (domain, UUID), name, ticket_of(domain), incoming=False)
+    receiver = attach_as(rig, b, (domain, UUID), name, ticket_of(domain), incoming=True)
+    assert not order_move(sender, receiver, b)
+    assert receiver.holds(b"x" * MiB)
+
+
+# The victim's name in libvirt, the name and ticket that both present, and the liar's domain.
+CLASHES = {
+    "one name": ("db", "db", ticket_of(UUID), ("db", OTHER_UUID)),
+    "named as the UUID": ("my db", UUID, ticket_of("my db"), (UUID, OTHER_UUID)),
+    "one odd name": ("my db", UUID, ticket_of("my db"), ("my db", OTHER_UUID)),
+    "one hash": (TWINS[0], UUID, ticket_of(TWINS[0]), (TWINS[1], OTHER_UUID)),
+    "no domain": ("own", "own", ticket_of(UUID), None),
+}
+
+
+@pytest.mark.parametrize("liar_sends", [False, True], ids=["receives", "sends"])
+@pytest.mark.parametrize("clash", CLASHES)
+def test_no_clash_of_names_joins_a_domain_to_another_vm(rig, pair, clash, liar_sends):
+    assert ticket_of(TWINS[0]) == ticket_of(TWINS[1])
+    (a, b), (victim, name, ticket, liar) = pair, CLASHES[clash]
+    here, there = (liar, (victim, UUID)) if liar_sends else ((victim, UUID), liar)
+    sender = attach_as(rig, a, here, name, ticket, incoming=False)
+    receiver = attach_as(rig, b, there, name, ticket, incoming=True)
+    assert "not managed as the same VM" in (order_move(sender, receiver, b) or "it has moved")
+    assert not receiver.commands()
+
+
+@pytest.mark.parametrize("end", [0, 1], ids=["source", "destination"])
+def test_a_domain_stays_if_its_uuid_cannot_be_had(rig, pair, end):
+    a, b = pair
+    sender = attach_as(rig, a, ("db", UUID), "db", 7, incoming=False)
+    receiver = attach_as(rig, b, ("db", UUID), "db", 7, incoming=True)
+    pair[end].libvirt.socket.unlink()
+    assert "asking libvirtd" in (order_move(sender, receiver, b) or "it has moved")
+    assert not receiver.commands()
+
+
+def interrupt_move(a, b, ticket):
+    """Returns the sender, its migration and its ledger's content, with the source's agent dead."""
+    sender = FakeVmm(CONTENT, "own", ticket=ticket)
+    assert sender.attach(a) and FakeVmm(bytes(MiB), "own", True, ticket=ticket).attach(b)
+    sender.steer(0, 1, b.name, max_downtime_ms=0)
+    wait_until(lambda: sender.commands.count(BEGIN) == 2, "the ledger to come")
+    migration = a.wait("own", lambda migration: migration.passes > 0)
+    a.kill()
+    return sender, migration, os.pread(sender.ledger.fileno(), MiB, 0)
+
+
+@pytest.mark.parametrize("forged", [ticket_of("mine"), ticket_of(UUID), 0])
+def test_a_vmm_cannot_rewrite_its_ticket_while_the_agent_restarts(pair, forged):
+    (a, b), ticket = pair, ticket_of("mine")
+    sender, _, ledger = interrupt_move(a, b, ticket)
+    ledger = ledger.replace(struct.pack("=Q", ticket), struct.pack("=Q", forged))
+    os.pwrite(sender.ledger.fileno(), ledger, 0)
+    a.start()
+    assert sender.attach(a) == (forged == ticket)
+
+
+@pytest.mark.parametrize("begins_anew", [False, True])
+def test_an_older_agents_ledger_goes_on_but_begins_nothing(pair, begins_anew):
+    """Its name does not vouch for its ticket."""
+    a, b = pair
+    sender, migration, ledger = interrupt_move(a, b, 7)
+    number = struct.pack("=Q", int(migration.id, 16))
+    if begins_anew:  # The destination's attempt follows the id.
+        attempt = ledger[ledger.index(number) + 8 :][:8]
+        ledger = ledger.replace(number + attempt, number + bytes(8))
+    ports = f"{a.endpoint.urgent_port} {a.endpoint.bulk_port}"
+    route = f"own 0 {int(migration.id, 16)} {ports} {len(b.name)} {b.name}{b.name}"
+    name = "pageferry-ledger-" + hashlib.sha256(route.encode()).hexdigest()
+    sender.ledger = memfd(ledger, sealed=True, name=name)
+    a.start()
+    assert sender.attach(a)
+    if begins_anew:
+        assert "upgraded" in a.wait("own").reason
+    else:
+        sender.steer(0, 1, b.name)
+        wait_until(lambda: PAUSE in sender.commands, "the pause")
 
 
 # Under libvirt.
@@ -245,3 +370,36 @@ def test_a_domain_with_an_odd_name_moves_under_its_uuid(rig):
     alpha.virsh("migrate-setmaxdowntime", domain.name, 60_000)
     Move(domain, alpha, beta).succeed()
     assert beta.agent.wait(beta.virsh("domuuid", domain.name)).outcome == "completed"
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("name", ["db1", "my db"], ids=["dname", "named as the UUID"])
+def test_a_tenants_domain_of_a_clashing_name_does_not_get_the_domain(rig, name):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = LoadedDomain(cloud, name, memory="small")
+    alpha.virsh("create", domain.xml())
+    uuid = alpha.virsh("domuuid", name)
+    vm, ticket = (name, ticket_of(uuid)) if name == "db1" else (uuid, ticket_of(name))
+    wait_until(lambda: alpha.agent.vms()[vm].presence_id, "QEMU to attach")
+
+    xml = cloud.storage / "theirs.xml"
+    xml.write_text(
+        f"<domain type='qemu'><name>{vm}</name><memory unit='MiB'>32</memory><os><type>hvm</type>"
+        f"</os><devices><emulator>{NATIVE}</emulator></devices></domain>"
+    )
+    beta.virsh("create", "--paused", xml)
+    # By holding that domain's pid file, the thief stands for a tenant who has broken into its QEMU.
+    pid_file = f"/proc/{beta.qemu(vm)}/root/run/libvirt/qemu/{vm}.pid"
+    os.unlink(pid_file)
+    thief = Tenant(rig, QEMU_UID, 256 * MiB, name=vm, incoming=True, ticket=ticket)
+    thief.start(beta.among_processes, pid_file)
+    assert thief.attach(beta.agent)
+
+    alpha.virsh("migrate-setmaxdowntime", name, 60_000)
+    move = Move(domain, alpha, beta, *["--dname", "db1-new"] * (name == "db1"))
+    wait_until(lambda: thief.commands() or not move.process.alive, "the move", every=0.05)
+    assert not thief.commands()
+    assert move.process.wait() != 0
+    assert "not managed as the same VM" in alpha.agent.wait(vm).reason
+    wait_until(lambda: alpha.virsh("domstate", name) == "running", "the domain to run on")

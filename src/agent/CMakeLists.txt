@@ -49,6 +49,7 @@ pageferry_library(agent
     api/api_server.cc
     libvirt/domains.cc
     libvirt/libvirt_control.cc
+    libvirt/libvirtd.cc
     libvirt/ordered_move.cc
     membership/disk_store.cc
     membership/fleet_member.cc

@@ -94,8 +94,8 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 
 Agent::Agent(const Config& config, std::optional<TlsContext> tls, UnixListener vmms,
              std::vector<Listener> lanes, Fd own_pagemap)
-    : host_(config, std::move(tls),
-            [this](const VmmSession& vmm) { return authenticator_.check(vmm); }),
+    : host_(config, std::move(tls), std::bind_front(&Authenticator::check, &authenticator_),
+            std::bind_front(&Authenticator::ticket_of, &authenticator_)),
       vmm_listener_(std::move(vmms)) {
   host_.pagemap = std::move(own_pagemap);
   // The host may hold a grant to reboot. A disk that shows none may be old or have been emptied.
@@ -424,7 +424,7 @@ Result<> Agent::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   request.set_bulk_port(host_.config.link.bulk_port);
   request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
   Record record = PF_TRY(record_for(request));
-  record.ticket = vm->ticket();
+  record.ticket = PF_TRY(host_.ticket_of(*vm, record));
   record.request = orders.request;
   record.cap = Cap::without_postcopy(orders.has(PAGEFERRY_ALLOW_THROTTLE));
   PF_TRY(begin_outgoing(vm, record))->steer(orders);

@@ -1,11 +1,13 @@
 #include "agent/authenticator.h"
 
 #include <fnmatch.h>
+#include <openssl/sha.h>
 #include <systemd/sd-login.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 
 namespace pageferry {
 namespace {
@@ -45,13 +47,38 @@ Result<> check_is_qemu(const VmmSession& vmm, pid_t qemu) {
   return check_id_is_its_own(vmm);
 }
 
+// The id and the key are drawn at random after the VMMs have attached. So nobody can choose a UUID,
+// or present a ticket, to match another domain's: each try has one chance in 2^63.
+Ticket draw_ticket(const Uuid& uuid, const Record& migration) {
+  struct {
+    MigrationId id;
+    FingerprintKey key;
+    Uuid uuid;
+  } input{migration.id, migration.key, uuid};
+  static_assert(std::has_unique_object_representations_v<decltype(input)>);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
+  PF_CHECK(SHA256(reinterpret_cast<const uint8_t*>(&input), sizeof input, digest.data()) !=
+           nullptr);
+  uint64_t ticket = 0;
+  std::memcpy(&ticket, digest.data(), sizeof ticket);
+  return {ticket | 1};  // Zero would mean that it has no manager.
+}
+
 }  // namespace
 
 Result<> Authenticator::check(const VmmSession& vmm) const {
-  std::optional<pid_t> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.ticket()));
-  if (qemu) return check_is_qemu(vmm, *qemu);
+  std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));
+  if (qemu) return check_is_qemu(vmm, qemu->pid);
   if (is_owner(vmm.user(), vmm.name())) return {};
   return check_process(vmm);
+}
+
+Result<Ticket> Authenticator::ticket_of(const VmmSession& vmm, const Record& migration) const {
+  std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));
+  if (!qemu) return vmm.ticket();
+  Uuid uuid = PF_TRY(domains_.uuid_of(*qemu));
+  PF_TRY(check_is_qemu(vmm, qemu->pid));
+  return draw_ticket(uuid, migration);
 }
 
 // Root and our own user can read the host's key, so it is no use refusing them a name.

@@ -3,12 +3,13 @@
 #include "agent/config/config.h"
 #include "agent/host/launcher.h"
 #include "agent/libvirt/domains.h"
+#include "core/handover/ledger.h"
 #include "vmm/session.h"
 
 namespace pageferry {
 
-// Says whether a VMM may stand for the VM that it names. It goes only by what the kernel says of
-// the process that connected, and so gives the same answer after the agent has restarted. Any
+// Says whether a VMM may stand for the VM that it names. It goes only by what the kernel and
+// libvirt say of the process that connected, and so gives the same answer after a restart. Any
 // thread may use it. docs/vmm.md has the rule.
 class Authenticator {
  public:
@@ -18,6 +19,11 @@ class Authenticator {
 
   // An error of kind kRefused says that it may not. Any other says that we cannot tell.
   Result<> check(const VmmSession& vmm) const;
+
+  // The ticket that the VMM has in that migration, which must be the same at both ends. A domain's
+  // follows from the UUID that libvirtd has for it, so this may wait for libvirtd, and its QEMU has
+  // no say. Any other VMM has the ticket that it presents.
+  Result<Ticket> ticket_of(const VmmSession& vmm, const Record& migration) const;
 
  private:
   bool is_owner(uid_t user, const std::string& vm) const;

@@ -5,9 +5,9 @@
 
 namespace pageferry {
 
-// The ticket of a domain of libvirt's is this hash (FNV-1a) of its UUID. If its name is no name for
-// a VM, it goes by its UUID, and the hash is of its name instead. The agent cannot read the UUID
-// that libvirt gave a domain, so the ticket is then what it holds QEMU to. It is no secret.
+// The ticket that a domain's QEMU presents is this hash (FNV-1a) of its UUID, or of its name if
+// that is no name for a VM. It only lets a dry run catch a mistake early. A migration's own ticket
+// is made by the agents, which ask libvirt: see Authenticator::ticket_of().
 constexpr uint64_t domain_ticket(std::string_view uuid_or_name) {
   uint64_t hash = 14695981039346656037U;
   for (unsigned char letter : uuid_or_name) hash = (hash ^ letter) * 1099511628211U;

@@ -21,12 +21,16 @@ namespace pageferry {
 
 // What all of an agent's migrations share.
 struct Host {
+  // The ticket that a VMM has in a migration. It may wait for libvirtd.
+  using TicketOf = std::function<Result<Ticket>(const VmmSession&, const Record&)>;
+
   Host(const Config& configuration, std::optional<TlsContext> identity,
-       VmRegistry::Authenticate authenticate)
+       VmRegistry::Authenticate authenticate, TicketOf find_ticket)
       : config(configuration),
         tls(std::move(identity)),
         history(History::open(config.state_dir)),
-        vms(std::move(authenticate)) {}
+        vms(std::move(authenticate)),
+        ticket_of(std::move(find_ticket)) {}
 
   // Beside others that share the memory's bandwidth.
   static constexpr Rate kComparingPerThread{3e9};
@@ -55,6 +59,7 @@ struct Host {
   const Instant reattached_by = now() + config.local.reattach_time;
   const std::unique_ptr<History> history;
   VmRegistry vms;
+  const TicketOf ticket_of;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Metrics metrics;
   mutable Watchdog watchdog;

@@ -67,10 +67,12 @@ Result<> VmRegistry::claim_leaving(const Vm& vm) {
 }
 
 Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view source,
-                                      std::span<const RegionShape> shapes, Ticket ticket) {
-  PF_TRY(drop_impostors(name));
+                                      std::span<const RegionShape> shapes, Ticket ticket,
+                                      const TicketOf& ticket_of) {
+  Vm vm = PF_TRY(find_match(name, source, shapes, ticket, ticket_of));
   ScopedLock lock(mutex_);
-  Entry* entry = PF_TRY(waiting(name, source, shapes, ticket));
+  Entry* entry = PF_TRY(waiting(name, ticket != Ticket{}));
+  if (entry->vm != vm) return fail(kNotFound, "another VMM waits for {} now", name);
   entry->state = kArriving;
   expected_.erase(entry->vm->name());
   return entry->vm;
@@ -84,9 +86,7 @@ Result<Vm> VmRegistry::find_running(std::string_view name) {
 
 Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view source,
                                     std::span<const RegionShape> shapes, Ticket ticket) {
-  PF_TRY(drop_impostors(name));
-  ScopedLock lock(mutex_);
-  return PF_TRY(waiting(name, source, shapes, ticket))->vm;
+  return find_match(name, source, shapes, ticket, &VmmSession::ticket);
 }
 
 Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
@@ -100,13 +100,12 @@ Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
   return entry;
 }
 
-Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::string_view source,
-                                               std::span<const RegionShape> shapes, Ticket ticket) {
+Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, bool is_managed) {
   if (find(name, {kRunning}) != nullptr) {
     return fail(kRefused, "another VM named {} already runs there; rename one of them", name);
   }
   Entry* entry = find(name, {kWaiting});
-  if (entry == nullptr && ticket != Ticket{}) {
+  if (entry == nullptr && is_managed) {
     return fail(kNotFound, "no VMM waits for {} there; its own log may say why", name);
   }
   if (entry == nullptr) {
@@ -115,22 +114,33 @@ Result<VmRegistry::Entry*> VmRegistry::waiting(std::string_view name, std::strin
                 "agent's configuration",
                 name);
   }
-  if (entry->vm->ticket() != ticket) {
+  return entry;
+}
+
+Result<Vm> VmRegistry::find_match(std::string_view name, std::string_view source,
+                                  std::span<const RegionShape> shapes, Ticket ticket,
+                                  const TicketOf& ticket_of) {
+  PF_TRY(drop_impostors(name));
+  ScopedLock lock(mutex_);
+  Vm vm = PF_TRY(waiting(name, ticket != Ticket{}))->vm;
+  lock.unlock();
+
+  if (PF_TRY(ticket_of(*vm)) != ticket) {
     return fail(kRefused, "the VMM that waits for {} is not managed as the same VM", name);
   }
-  if (!entry->vm->source().empty() && entry->vm->source() != source) {
+  if (!vm->source().empty() && vm->source() != source) {
     return fail(kRefused,
                 "the VMM that waits for {} expects it from another host than {}; restart it with "
                 "that source",
                 name, source);
   }
-  std::span has = entry->vm->memory().shapes();
+  std::span has = vm->memory().shapes();
   if (!std::ranges::equal(has, shapes)) {
     return fail(kInvalid,
                 "the VM has {}, but the VMM that waits for it has {}; restart it to match",
                 describe(shapes), describe(has));
   }
-  return entry;
+  return vm;
 }
 
 Vm VmRegistry::find_same(const VmmSession& vmm) const {

@@ -22,6 +22,7 @@ class VmRegistry {
   using State = v1::Vm::State;
   // Fails with kRefused if the VMM may not stand for its VM, and otherwise if that cannot be told.
   using Authenticate = std::function<Result<>(const VmmSession&)>;
+  using TicketOf = std::function<Result<Ticket>(const VmmSession&)>;
 
   explicit VmRegistry(Authenticate authenticate) : authenticate_(std::move(authenticate)) {}
 
@@ -34,12 +35,14 @@ class VmRegistry {
   void set_state(const Vm& vm, State state);
   void remove(const Vm& vm);
 
-  // Each gives the VM to one migration only, which later sets its state again.
+  // Each gives the VM to one migration only, which later sets its state again. A waiting VMM is
+  // given only if `ticket_of` finds that it has `ticket`. That is called without the lock.
   Result<> claim_leaving(const Vm& vm);
   Result<Vm> claim_arriving(std::string_view name, std::string_view source,
-                            std::span<const RegionShape> shapes, Ticket ticket = {});
+                            std::span<const RegionShape> shapes, Ticket ticket,
+                            const TicketOf& ticket_of);
 
-  // These answer as those two would, and claim nothing.
+  // These answer as those two would, and claim nothing. `ticket` is what the VMM has presented.
   Result<Vm> find_running(std::string_view name);
   Result<Vm> find_waiting(std::string_view name, std::string_view source,
                           std::span<const RegionShape> shapes, Ticket ticket = {});
@@ -60,8 +63,10 @@ class VmRegistry {
   Result<> drop_impostors(std::string_view name);
   Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
   Result<Entry*> running(std::string_view name) PF_REQUIRES(mutex_);
-  Result<Entry*> waiting(std::string_view name, std::string_view source,
-                         std::span<const RegionShape> shapes, Ticket ticket) PF_REQUIRES(mutex_);
+  Result<Entry*> waiting(std::string_view name, bool is_managed) PF_REQUIRES(mutex_);
+  Result<Vm> find_match(std::string_view name, std::string_view source,
+                        std::span<const RegionShape> shapes, Ticket ticket,
+                        const TicketOf& ticket_of);
 
   const Authenticate authenticate_;
   mutable CheckedMutex mutex_;

@@ -8,7 +8,6 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/domain_ticket.h"
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "daemon/printable.h"
@@ -100,16 +99,27 @@ Result<std::vector<v1::Vm>> Domains::list() {
 
 // The number in the pid file outlasts its process, and QEMU can rewrite both that and its command
 // line. So neither is asked.
-Result<std::optional<pid_t>> Domains::qemu_of(const std::string& vm, Ticket ticket) const {
+Result<std::optional<Domains::Qemu>> Domains::qemu_of(const std::string& vm, pid_t process) const {
   std::error_code error;
-  if (fs::exists(run_dir_ / (vm + ".xml"), error)) return writer_of(run_dir_ / (vm + ".pid"));
+  if (fs::exists(run_dir_ / (vm + ".xml"), error)) {
+    return Qemu{vm, PF_TRY(writer_of(run_dir_ / (vm + ".pid")))};
+  }
   if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
-  if (!is_uuid(vm)) return std::nullopt;
+  if (!is_uuid(vm) || process == 0) return std::nullopt;
   for (const std::string& name : PF_TRY(names())) {
-    if (validate_vm_name(name) || domain_ticket(name) != ticket.value) continue;
-    return writer_of(run_dir_ / (name + ".pid"));
+    if (validate_vm_name(name)) continue;
+    if (PF_TRY(writer_of(run_dir_ / (name + ".pid"))) == process) return Qemu{name, process};
   }
   return std::nullopt;
+}
+
+Result<Uuid> Domains::uuid_of(const Qemu& qemu) const {
+  Uuid uuid = PF_TRY(ask_for_uuid(run_dir_ / "../libvirt-sock-ro", qemu.domain));
+  // The name may have passed to another domain while we asked.
+  if (PF_TRY(writer_of(run_dir_ / (qemu.domain + ".pid"))) != qemu.pid) {
+    return fail("process {} is no longer the QEMU of {}", qemu.pid, printable(qemu.domain));
+  }
+  return uuid;
 }
 
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "agent/libvirt/libvirtd.h"
 #include "base/result.h"
 #include "base/synchronized.h"
 #include "pageferry/v1/agent.pb.h"
@@ -26,10 +26,17 @@ class Domains {
   // regions. A host without the folder has no domains.
   Result<std::vector<v1::Vm>> list();
 
-  // The QEMU that libvirt has started for that VM, which holds the lock on its pid file, or 0 if
-  // none does. It returns nothing if libvirt has no such domain. One that goes by its UUID is found
-  // by its ticket.
-  Result<std::optional<pid_t>> qemu_of(const std::string& vm, Ticket ticket) const;
+  struct Qemu {
+    std::string domain;  // libvirt's name.
+    pid_t pid = 0;       // It holds the lock on the domain's pid file. Zero if nobody does.
+  };
+
+  // The QEMU of the domain that a process means by `vm`, or nothing if libvirt has no such domain.
+  // The QEMU of a domain whose name is no name for a VM means that domain by any UUID.
+  Result<std::optional<Qemu>> qemu_of(const std::string& vm, pid_t process) const;
+
+  // This alone needs libvirtd, and waits for it. Fails unless that QEMU has the domain afterwards.
+  Result<Uuid> uuid_of(const Qemu& qemu) const;
 
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
   Result<> check_all_among(std::span<const v1::Vm> vms);

@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "os/descriptor.h"
 #include "os/memfd.h"
 #include "os/wait.h"
@@ -14,13 +16,23 @@
 namespace pageferry {
 namespace {
 
-std::string memfd_name(std::string_view vm, const Record& record) {
+std::string route_of(std::string_view vm, const Record& record) {
   std::string_view peer = record.peer.view();
-  std::string route =
-      fmt::format("{} {} {} {} {} {} {}{}", vm, std::to_underlying(record.role), record.id.value,
-                  record.urgent_port, record.bulk_port, peer.size(), peer, record.address.view());
+  return fmt::format("{} {} {} {} {} {} {}{}", vm, std::to_underlying(record.role), record.id.value,
+                     record.urgent_port, record.bulk_port, peer.size(), peer,
+                     record.address.view());
+}
+
+// No name of a VM has a slash, so this is never a route.
+std::string route_and_ticket_of(std::string_view vm, const Record& record) {
+  auto key = std::bit_cast<std::array<uint8_t, sizeof record.key>>(record.key);
+  return fmt::format("/{} {:02x} {}", record.ticket.value, fmt::join(key, ""),
+                     route_of(vm, record));
+}
+
+std::string memfd_name(std::string_view text) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
-  PF_CHECK(SHA256(reinterpret_cast<const uint8_t*>(route.data()), route.size(), digest.data()) !=
+  PF_CHECK(SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data()) !=
            nullptr);
   return fmt::format("pageferry-ledger-{:02x}", fmt::join(digest, ""));
 }
@@ -31,6 +43,20 @@ bool is_made_by_an_agent(const Fd& memfd, std::string_view name) {
          kernel_name(memfd) == fmt::format("/memfd:{} (deleted)", name);
 }
 
+Result<> authenticate(const Fd& memfd, std::string_view vm, Ledger& ledger) {
+  const Record& record = ledger.record();
+  if (is_made_by_an_agent(memfd, memfd_name(route_and_ticket_of(vm, record)))) return {};
+  if (!is_made_by_an_agent(memfd, memfd_name(route_of(vm, record)))) {
+    return fail(Error::Kind::kRefused, "its ledger is not as an agent of this user made it");
+  }
+  // An older agent made it, and nothing vouches for its ticket. A ticket counts only where a
+  // destination begins, so the migration may go on if one has.
+  if (record.attempt == AttemptId{} && !has_ended(record.stage)) {
+    ledger.advance(Stage::kFailed, now(), "the agent was upgraded as it began; try again");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
@@ -39,7 +65,7 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   record.started = now();
   record.started_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   uint64_t bytes = Ledger::bytes_for(record.role, Layout(shapes));
-  Fd memfd = PF_TRY(create_memfd(memfd_name(vm, record).c_str(), bytes));
+  Fd memfd = PF_TRY(create_memfd(memfd_name(route_and_ticket_of(vm, record)).c_str(), bytes));
   auto file = PF_TRY(map(std::move(memfd), shapes));
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
   return file;
@@ -49,10 +75,9 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view 
                                                      std::span<const RegionShape> shapes) {
   auto file = PF_TRY(map(std::move(memfd), shapes));
   Result<Ledger> ledger = Ledger::open(file->mapping_.bytes(), file->layout_);
-  if (ledger && !is_made_by_an_agent(file->fd_, memfd_name(vm, ledger->record()))) {
-    ledger = fail(Error::Kind::kRefused, "its ledger is not as an agent of this user made it");
-  }
-  if (!ledger && Ledger::is_spent(file->mapping_.bytes())) return nullptr;
+  Result<> sound = ledger ? authenticate(file->fd_, vm, *ledger) : std::unexpected(ledger.error());
+  if (!sound && Ledger::is_spent(file->mapping_.bytes())) return nullptr;
+  PF_TRY(sound);
   file->ledger_ = PF_TRY(ledger);
   return file;
 }

@@ -11,14 +11,15 @@ namespace pageferry {
 // A ledger, and the memfd that holds it and that a VMM keeps for us.
 //
 // The VMM can rewrite the record, and would then choose where a restarted agent sends its VM. But
-// it can change neither the memfd's name nor its owner, so those vouch for the route.
+// it can change neither the memfd's name nor its owner, so those vouch for the route and the
+// ticket.
 class LedgerFile {
  public:
   // Stamps the record with the time.
   static Result<std::unique_ptr<LedgerFile>> create(std::string_view vm,
                                                     std::span<const RegionShape> shapes,
                                                     Record record);
-  // Refuses a ledger that no agent made for this VM and this route. Returns null instead of any
+  // Refuses a ledger that no agent made for this VM, route and ticket. Returns null instead of any
   // refusal if the ledger is spent.
   static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::string_view vm,
                                                   std::span<const RegionShape> shapes);

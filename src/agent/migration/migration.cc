@@ -119,8 +119,9 @@ void Incoming::adopt(Greeted greeted) {
 
 Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
   std::string_view source = first_record_.peer.view();
-  return take(PF_TRY(
-      host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(), first_record_.ticket)));
+  auto ticket_of = [&](const VmmSession& vmm) { return host_.ticket_of(vmm, first_record_); };
+  return take(PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(),
+                                              first_record_.ticket, ticket_of)));
 }
 
 std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {

@@ -1,0 +1,120 @@
+#include "agent/libvirt/libvirtd.h"
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <string>
+
+#include "os/wait.h"
+
+namespace pageferry {
+namespace {
+
+// It answers in a millisecond, unless it is stopped or has the domain locked.
+constexpr Duration kPatience = 5s;
+// Of a reply. The longest that we expect has a domain's name, or an error's text.
+constexpr uint32_t kMaxReplyBytes = 64 * kKiB;
+
+// From libvirt's remote_protocol.x, whose numbers never change.
+constexpr uint32_t kProgram = 0x20008086;
+constexpr uint32_t kProgramVersion = 1;
+constexpr uint32_t kReadOnly = 1;
+constexpr uint32_t kPolkit = 2;
+enum class Procedure : uint8_t { kOpen = 1, kLookUpByName = 23, kListAuth = 66, kAuthPolkit = 70 };
+
+// A message begins with its length, program, version, procedure, type, serial and status.
+constexpr size_t kWordBytes = 4;
+constexpr size_t kHeaderBytes = 7 * kWordBytes;
+
+// These two write XDR.
+std::string word(uint32_t value) {
+  value = htonl(value);
+  return {reinterpret_cast<const char*>(&value), kWordBytes};
+}
+
+std::string text(std::string_view value) {
+  return word(value.size()) + std::string(value) + std::string(-value.size() % kWordBytes, '\0');
+}
+
+class Client {
+ public:
+  static Result<Client> connect(const std::filesystem::path& path) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    if (path.native().size() >= sizeof address.sun_path) return fail("its path is too long");
+    path.native().copy(address.sun_path, path.native().size());
+    Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    if (!socket ||
+        ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+      return fail_errno("connecting");
+    }
+    return Client(std::move(socket));
+  }
+
+  // Returns the body of the reply.
+  Result<std::string> call(Procedure procedure, const std::string& body = "") {
+    std::string message = word(kHeaderBytes + body.size()) + word(kProgram) +
+                          word(kProgramVersion) + word(std::to_underlying(procedure)) + word(0) +
+                          word(serial_++) + word(0) + body;
+    if (::send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL) !=
+        std::ssize(message)) {
+      return fail_errno("sending");
+    }
+    std::string header = PF_TRY(read(kHeaderBytes));
+    uint32_t bytes = 0;
+    for (uint8_t byte : header.substr(0, kWordBytes)) bytes = bytes << 8 | byte;
+    if (bytes < kHeaderBytes || bytes > kMaxReplyBytes || !header.ends_with(word(0))) {
+      return fail("it refused call {}; its log says why", std::to_underlying(procedure));
+    }
+    return read(bytes - kHeaderBytes);
+  }
+
+ private:
+  explicit Client(Fd socket) : socket_(std::move(socket)) {}
+
+  Result<std::string> read(size_t bytes) {
+    std::string data(bytes, '\0');
+    for (size_t have = 0; have < bytes;) {
+      pollfd readable[] = {{socket_.get(), POLLIN}};
+      wait_for(readable, deadline_);
+      ssize_t got = ::recv(socket_.get(), data.data() + have, bytes - have, 0);
+      if (got == 0) return fail("it hung up");
+      if (got < 0 && errno != EAGAIN) return fail_errno("receiving");
+      if (got < 0 && now() >= deadline_) return fail("it does not answer");
+      if (got > 0) have += got;
+    }
+    return data;
+  }
+
+  Fd socket_;
+  uint32_t serial_ = 0;
+  Instant deadline_ = now() + kPatience;
+};
+
+Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domain) {
+  Client client = PF_TRY(Client::connect(socket));
+  if (PF_TRY(client.call(Procedure::kListAuth)) == word(1) + word(kPolkit)) {
+    PF_TRY(client.call(Procedure::kAuthPolkit));
+  }
+  PF_TRY(client.call(Procedure::kOpen, word(1) + text("qemu:///system") + word(kReadOnly)));
+  std::string name = text(domain);
+  std::string found = PF_TRY(client.call(Procedure::kLookUpByName, name));
+  Uuid uuid;
+  if (!found.starts_with(name) || found.size() < name.size() + uuid.size()) {
+    return fail("its answer is not about that domain");
+  }
+  std::memcpy(uuid.data(), found.data() + name.size(), uuid.size());
+  return uuid;
+}
+
+}  // namespace
+
+Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain) {
+  Result<Uuid> uuid = look_up(socket, domain);
+  if (uuid) return uuid;
+  return fail("asking libvirtd at {} for the domain's UUID: {}", socket.native(),
+              uuid.error().message);
+}
+
+}  // namespace pageferry

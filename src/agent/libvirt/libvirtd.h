@@ -1,0 +1,21 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace pageferry {
+
+using Uuid = std::array<uint8_t, 16>;
+
+// Asks the libvirtd that listens on the read-only `socket` for the UUID of the domain of exactly
+// that name. It waits a few seconds at most.
+//
+// Nothing else will do: libvirtd's files are for root alone, QEMU can rewrite its command line, and
+// virsh takes a name such as "7" for the number of another domain.
+Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain);
+
+}  // namespace pageferry
