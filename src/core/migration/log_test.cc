@@ -54,8 +54,22 @@ TEST_F(Precopying, ALogThatHasFailedIsTriedAtOnceAndThenEverLessOften) {
   source_->handle_log_failure("the VM was reset", now_);
   EXPECT_TRUE(source_->wants_log(now_));
   EXPECT_EQ(refuse_log_for(1s), 7);
-  EXPECT_EQ(refuse_log_for(1min), 6);
+  EXPECT_EQ(refuse_log_for(1min), 5);
   EXPECT_EQ(source_->stage(), kCopying) << "postcopy needs no log";
+}
+
+// Each start sends the pass back to its beginning, so a pass that outlasts the waits would never
+// end.
+TEST_F(Precopying, ALogThatKeepsStartingAndFailingIsGivenUp) {
+  source_->handle_log_offered();
+  start_copying();
+  int starts = 0;
+  for (; starts < 100 && source_->wants_log(now_ += 1h); ++starts) {
+    source_->handle_tracking(Tracking::kLog);
+    source_->handle_tracking(Tracking::kComparing);
+    source_->handle_log_failure("the VM was reset", now_);
+  }
+  EXPECT_EQ(starts, 13);
 }
 
 TEST_F(Precopying, TheVmStaysIfItsLogIsLostAndComparingCannotFitTheDowntime) {

@@ -256,7 +256,7 @@ bool Source::must_compare_in_pause(Instant now) const {
   if (tracking_ != Tracking::kComparing || may_use_postcopy()) return false;
   if (stage() != kCopying) return log_failed_in_pause_ && handover_.may_give_up();
   if (terms_.allows_postcopy) return false;
-  return has_log_ ? log_restarts_.are_futile()
+  return has_log_ ? log_restarts_.are_used_up()
                   : now > ledger_.record().started + LogRestarts::kPatience;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/units.h"
 
 namespace pageferry {
@@ -10,7 +8,7 @@ namespace pageferry {
 //
 // A guest that reboots breaks its log several times within seconds, and the log should be back soon
 // after. But each start costs a comparison of all memory, and a guest can go on breaking it for
-// ever. So the first try is at once, and the waits double from there and never shrink again.
+// ever. So the first try is at once, the waits double from there, and the tries run out.
 class LogRestarts {
  public:
   static constexpr Duration kFirstWait = 10ms;
@@ -19,14 +17,13 @@ class LogRestarts {
   static constexpr Duration kPatience = kFirstWait * ((1 << kDoublings) - 1);
 
   void handle_failure(Instant now) {
-    due_ = failures_ == 0 ? now : now + kFirstWait * (1 << std::min(failures_ - 1, kDoublings));
+    due_ = failures_ == 0 ? now : now + kFirstWait * (1 << (failures_ - 1));
     ++failures_;
   }
 
-  bool is_due(Instant now) const { return now >= due_; }
+  bool is_due(Instant now) const { return now >= due_ && !are_used_up(); }
   bool any_failed() const { return failures_ > 0; }
-  // The tries go on, but nothing should wait for them.
-  bool are_futile() const { return failures_ > kDoublings + 1; }
+  bool are_used_up() const { return failures_ > kDoublings + 1; }
 
  private:
   Instant due_;
