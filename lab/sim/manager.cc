@@ -36,7 +36,6 @@ void Manager::steer() {
       start_postcopy();
   }
   if (now >= downtime_changed_until_) terms_.max_downtime = std::min(now.time_since_epoch(), most);
-  if (terms_.max_downtime > 0s) least_downtime_ = std::min(least_downtime_, terms_.max_downtime);
   steer(source_, terms_);
 
   for (Migration* migration : destination_.migrations_of(guest_)) {
@@ -53,6 +52,10 @@ void Manager::steer(Host& host, const Terms& terms) {
   if (!host.takes_orders()) return;
   for (Migration* migration : host.migrations_of(guest_)) {
     if (migration->vmm() == nullptr || !migration->vmm()->alive()) continue;
+    if (const Record& record = migration->record(); &host == &source_ && !has_ended(record.stage)) {
+      least_downtime_ = record.paused == kNever ? terms.max_downtime
+                                                : std::min(least_downtime_, terms.max_downtime);
+    }
     migration->driver().steer(terms);
     migration->note_stage();
   }

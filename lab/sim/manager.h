@@ -17,7 +17,7 @@ class Manager {
   // Until then it allows some other downtime, which may be far too little.
   void change_downtime(Instant until);
   void give_up();
-  // It has at some time allowed less downtime than it takes to compare all memory.
+  // While the VM was paused, it allowed less downtime than it takes to compare all memory.
   bool may_refuse_comparing() const;
   bool has_claimed() const { return has_claimed_; }
 
