@@ -109,5 +109,5 @@ load can only help. It also compares what the agent says with what the VMM heard
 - The test of the warm-up failed under ThreadSanitizer, because BBR's window follows the rate that it measures, and the emulator was up to 190 ms late. We first took this for a warm-up that gives up too soon,
   and made it wait. That was worse: 16 of 24 lanes then left BBR's start-up with the slow path's rate, against 1 of 32 before. The warm-up stays as it was, and a twin of the test uses Reno on a longer path.
 
-**Still open.** With `--packets`, a move can crawl at a few percent of the link's rate. The agent that the audit read does so too, with none of these changes. The cause is not known.
+With `--packets`, a move could crawl at a few percent of the link's rate. The agent that the audit read does so too, with none of these changes. [The first seed is mended, and the second is open](grants.md#moves-that-crawled).
 Seed 7002, with four tenant flows in a buffer of 134 ms, sent 16 MiB in 32 s over 0.25 Gbit and counted as hung. Seed 230975001, with no tenants but on an overloaded machine, took 6 s for 32 MiB over 4 Gbit, and then missed `pause_timeout`.

@@ -117,3 +117,33 @@ The control as it stands passed 330,000 fresh seeds of the simulator, and 1,000 
 Two failures are open, each seen once in 650,000 seeds of the default family:
 - Seed 1215987094 puts 637 KiB ahead of a fault. Probing past the nominal rate raises the jitter, and with it the queue that is needed to turn back.
 - In seed 3128007512 a fault waits 62 ms. Its page is in bulk that a black hole has taken, and whose timeout a stopped agent had stretched.
+
+Both pass at present, but only because other changes have moved their timing.
+
+## Moves that crawled
+[Chaos](fault-tests.md) and [a test on a path of 300 ms](postcopy-cap.md) had moves that used a few percent of their link. A trace of each report to `Capacity` showed two causes.
+
+- **Asking again whose the queue is took most of the time.** That takes 18 lone frames, one in each round trip, and the answer was believed for 1 s. On the long path,
+  1.1 s at half the rate alternated with 5.4 s at 4 Mbit. Behind 134 ms of tenants' queue it is the same, since their queue is part of the round trip.
+- **Lone frames were taken for a measure of the link.** In seed 7002, frames that TCP had to send again were up to 1.3 s late, and the rule for a far slower link cut the rate from 250 to 13 Mbit
+  while the link was known to be contended. Frames then shrank to a quarter.
+
+Contention is now believed for ten times as long as asking takes, and a contended link's rate is left alone. With a round trip under 5.5 ms the first changes nothing.
+The price is that a long path stays at its set share for up to a minute after the others have gone.
+Fewer lone frames would also have cut the cost, but they are what tells a slow link from a contended one, so we did not try that.
+
+| | before | after |
+| --- | --- | --- |
+| The test on the path of 300 ms, on a loaded machine | 52, 54, 55 s | 21, 23 s |
+| Simulated: 128 MiB beside four tenants, at 0.25 Gbit, of which our share is half | 72 Mbit | 106 Mbit |
+| The same at 1 Gbit | 394 Mbit | 427 Mbit |
+| Seed 7002: the first move's 32 MiB | 17 MiB after 24 s, in the one run that was traced | 15 to 18 s, in three |
+
+Seed 7002 hung only once. It passed 6 runs of 6 before the change, and 8 of 8 after, so the unit tests are the proof.
+
+**What is left.**
+- The first answer still takes 5 to 11 s behind that queue, and meanwhile the rule for a far slower link can cut the rate to 5 Mbit.
+- On the long path nobody else sends. The loaded machine delays every frame by a few ms, which passes for the queue of others.
+- Seed 230975001 has another cause. Its link of 4 Gbit carried a tenth of that, since the machine was starved. Faults go at `link.rate` whatever has been measured,
+  so they piled up in their sockets, and one took 6.6 s. We think that the VM's state, which uses the same lanes, missed `pause_timeout` behind them; the traced run passed.
+  The cure is a bound on urgent bytes in flight, which is no small change.

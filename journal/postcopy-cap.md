@@ -81,9 +81,9 @@ With a ring, 16 MiB of rows, 0.1 Gbit and a cap of 100 ms, one move each on a bu
 | QEMU 7.2 | 18 | 6% | 95 | 0 |
 | QEMU 10 | 19 | 3% | 454 | 69 |
 
-The test of this on a link with a round trip of 300 ms takes 39 to 51 s, since precopy often crawls at 3 to 8 Mbit of 100. We first blamed the 100 ms to which
+The test of this on a link with a round trip of 300 ms took 39 to 51 s, since precopy often crawled at 3 to 8 Mbit of 100. We first blamed the 100 ms to which
 `RoundTrip` holds its timeout, but lifting that changed nothing. The cause is that `Capacity` suspects contention on a busy machine, and then sends one frame
-in each round trip. With that turned off, the test took 13 s.
+in each round trip. With that turned off, the test took 13 s. [It now does so more seldom](grants.md#moves-that-crawled).
 
 ## Why KVM's dirty ring missed writes
 QEMU's log [had missed writes](flaky-tests.md#after-many-changes-at-once) with a ring. With the log allowed again, `--verify` counted a missed block in 3 of 24

@@ -24,6 +24,11 @@ constexpr int kRoundsToSuspect = 4;
 // How long it is believed that the link is contended, or no faster than its nominal rate. Finding
 // out again costs some round trips.
 constexpr Duration kBelief = 1s;
+// To find out again whose the queue is, three rounds of frames go one at a time, and the link
+// carries next to nothing of ours. On a long path contention is therefore believed for ten times as
+// long as that takes, up to a limit.
+constexpr int kRoundTripsOfBelief = 10 * 3 * kWitnesses;
+constexpr Duration kLongestBelief = 60s;
 
 }  // namespace
 
@@ -58,6 +63,7 @@ void Capacity::handle_report(const Report& report, Instant now) {
   round.lateness += lateness;
   round.least_lateness = std::min(round.least_lateness, lateness);
   round.least_queue = std::min(round.least_queue, report.queue);
+  round.least_trip = std::min(round.least_trip, now - report.sent);
   if (round.reports < kWitnesses || report.sent < round.began || now == round.began) return;
   judge(std::exchange(round, {}), bulk, now);
 }
@@ -89,20 +95,24 @@ Rate Capacity::latest_carried() const {
 void Capacity::judge(const Round& round, bool bulk, Instant now) {
   Duration spread = round.lateness / round.reports - round.least_lateness;
   if (bulk) jitter_ += (std::min(spread, kMostJitter) - jitter_) / 16;
+  // While it is contended, only lone frames are judged, and what those carry is no measure of it.
+  bool shows_rate = !is_contended();
   // On a link that is far slower, every lane is soon overdue, and each burst finds it empty again.
-  if (spread > kLongestStall && round.carried > Rate() && round.carried < rate_ * (1.0 / 16)) {
+  if (shows_rate && spread > kLongestStall && round.carried > Rate() &&
+      round.carried < rate_ * (1.0 / 16)) {
     rate_ = std::max(round.carried, std::min(kSlowestRate, rate_));
     calm_rounds_ = 0;
   } else if (round.least_lateness <= tolerance()) {
     if (bulk) speed_up(round, now);
   } else if (bulk && round.alone && round.late_before > kRoundsToSuspect + 1) {
-    contended_until_ = now + kBelief;
+    contended_until_ =
+        now + std::clamp(kRoundTripsOfBelief * round.least_trip, kBelief, kLongestBelief);
     urgent_ = {};
     rate_ = nominal_;
   } else {
     (bulk ? bulk_ : urgent_).late_before = round.late_before + 1;
     // One late round may be a stall.
-    if (round.late_before > 0 || rate_ > nominal_) slow_down(round, now);
+    if (shows_rate && (round.late_before > 0 || rate_ > nominal_)) slow_down(round, now);
   }
 }
 

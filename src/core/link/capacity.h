@@ -49,6 +49,7 @@ class Capacity {
     Duration lateness{};  // Summed.
     Duration least_lateness = Duration::max();
     Duration least_queue = Duration::max();
+    Duration least_trip = Duration::max();  // From sending a frame to its report.
   };
 
   void prove_rate(const Report& report);

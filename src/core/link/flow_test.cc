@@ -151,6 +151,26 @@ TEST_F(FlowTest, TakesItsSetShareForAsLongAsOthersKeepTheQueueFull) {
   expect_fills(25);
 }
 
+TEST_F(FlowTest, TakesMostOfItsSetShareBehindALongQueueOfOthers) {
+  run(10ms);
+  others_ = 30ms;
+  run(3s);
+  EXPECT_GT(run(6s).gbit, 8.5);
+}
+
+TEST_F(FlowTest, DoesNotTakeAContendedLinkForASlowOneWhenLoneFramesAreHeldUp) {
+  run(10ms);
+  others_ = 1ms;
+  run(200ms);
+  while (!link_.capacity().needs_lone_frames()) run(1ms);
+  for (int turn = 0; turn < 20; ++turn) {
+    others_ = turn % 2 == 0 ? 200ms : 1ms;  // As when a packet has to be sent again.
+    run(turn % 2 == 0 ? 200ms : 2ms);
+    ASSERT_TRUE(link_.capacity().is_contended());
+    ASSERT_EQ(link_.capacity().rate(), link_.capacity().nominal());
+  }
+}
+
 TEST_F(FlowTest, HoldsBulkToItsGrantAndBehindTheFaultsOfOthers) {
   flow_.handle_grant({now_, wire::Grant::kWhole / 4}, now_);
   EXPECT_NEAR(run(100ms).gbit, 25.0 / 4, 0.2);
