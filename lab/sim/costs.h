@@ -32,7 +32,6 @@ struct Costs {
 
   Duration trap = 15us;        // A vCPU's own way into the kernel and back, apart from being woken.
   Duration touch_block = 1us;  // Checking or rewriting it.
-  Duration logged_write = 2us;  // The first to a block since the log last reported it.
 
   Duration cold_block() const { return hash_run + hash.time_for(kBlockBytes); }
 };

@@ -15,8 +15,10 @@ Guest::Guest(World& world, size_t number)
       truth_(layout_.chunk_limit().value * kChunkBlocks),
       allocated_at_first_(layout_.chunk_limit().value, true),
       state_(plan_.state_bytes) {
-  for (auto block = truth_.begin(); block != truth_.end();) {
-    auto count = std::min<ptrdiff_t>(world.dice.between(1, 100), truth_.end() - block);
+  // Ballast comes last, and stays zeros.
+  auto end = truth_.end() - (plan_.workload ? plan_.workload->ballast_bytes / kBlockBytes : 0);
+  for (auto block = truth_.begin(); block != end;) {
+    auto count = std::min<ptrdiff_t>(world.dice.between(1, 100), end - block);
     block = std::fill_n(block, count, draw_content());
   }
   for (size_t at = 0; at < state_.size(); at += 1000) state_[at] = std::byte(world.dice.next());
@@ -139,7 +141,7 @@ Guest::Difference Guest::draw_difference(uint64_t block, Content before, Content
     if (plan_.patch_share == 0 || dice.fraction() >= plan_.patch_share) return {};
     return {static_cast<unsigned>(dice.spread(1, kBlockSlices - 2)), dice.one_in(50)};
   }
-  double place = static_cast<double>(block) / static_cast<double>(truth_.size());
+  double place = static_cast<double>(block * kBlockBytes) / plan_.workload->memory_bytes();
   uint64_t record = kSliceBytes;
   for (const guest::Group& group : plan_.workload->groups) {
     if (group.write_fraction > 0 && group.range_begin <= place && place < group.range_end)

@@ -17,9 +17,9 @@ void Run::count_call(size_t vm, Role side, Stage stage) {
     bool counting = over == kNever && mishap.vm == vm && (!mishap.follows || last_over <= now) &&
                     fate.furthest[std::to_underlying(mishap.watched)] >= mishap.stage;
     if (counting && mishap.calls-- == 0) {
-      over = now + (mishap.passes() ? mishap.length : 0s);
+      over = now + mishap.delay + (mishap.passes() ? mishap.length : 0s);
       healed_ = std::max(healed_, over);
-      world_.timeline.after({}, [this, &due = mishap] { strike(due); });
+      world_.timeline.after(mishap.delay, [this, &due = mishap] { strike(due); });
     }
     last_over = over;
   }
@@ -130,7 +130,7 @@ void Run::hiccup() {
 }
 
 void Run::kill_agent(Host& host, const Mishap& mishap) {
-  Duration outage = world_.dice.up_to(mishap.length);
+  Duration outage = world_.plan.costs ? mishap.length : world_.dice.up_to(mishap.length);
   host.kill_agent(mishap.disk, outage, mishap.length - outage);
   for (size_t vm = 0; vm < fates_.size(); ++vm) {
     for (Role side : {Role::kSource, Role::kDestination}) {

@@ -34,15 +34,17 @@ bool Network::is_full(const Pipe& pipe) const {
 }
 
 void Network::strike(const Mishap& mishap, size_t host) {
-  uint64_t directions = dice_.pick({1, 2, 3, 3});
+  // A scenario's event strikes all connections of its channel, old and new, both ways.
+  bool is_total = plan_.costs.has_value();
+  uint64_t directions = is_total ? 3 : dice_.pick({1, 2, 3, 3});
   Outage outage{mishap,
                 host,
                 timeline_.now() + mishap.length,
                 (directions & 1) != 0,
                 (directions & 2) != 0,
-                dice_.one_in(3)};
+                !is_total && dice_.one_in(3)};
   // Otherwise new connections work at once, while the old ones are still stuck.
-  if (dice_.one_in(2)) outages_.push_back(outage);
+  if (is_total || dice_.one_in(2)) outages_.push_back(outage);
   for (const auto& weak : pipes_) {
     if (std::shared_ptr pipe = weak.lock()) apply(outage, *pipe);
   }

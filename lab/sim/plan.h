@@ -86,6 +86,7 @@ struct Mishap {
   Stage stage = Stage::kPreparing;
   bool follows = false;
   uint64_t calls = 0;
+  Duration delay{};  // After those calls. A scenario's events go by the clock.
 
   bool urgent = true;
   bool bulk = true;

@@ -1,6 +1,7 @@
 #include "sim/scenario.h"
 
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "sim/run.h"
@@ -13,17 +14,20 @@ using Json = nlohmann::ordered_json;
 // The guests run for this long before and after, as in the benchmark.
 constexpr Duration kMargin = 1s;
 
+Duration time_of(const Json& object, const char* key_in_ms) {
+  return from_seconds(object.value(key_in_ms, 0.0) / 1e3);
+}
+
 Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
   if (memory) vm["memory"] = *memory;
   guest::Workload workload = PF_TRY(guest::parse_workload(vm.dump(), "", seed));
-  if (workload.ballast_bytes > 0)
-    return fail(Error::Kind::kInvalid, "ballast is not simulated; use ./dev bench");
+  std::vector<RegionShape> shapes = workload.regions;
+  if (workload.ballast_bytes > 0) shapes.push_back({workload.ballast_bytes, shapes[0].page_bytes});
   Cap cap;
-  if (vm.contains("max_postcopy_ms"))
-    cap.max_postcopy = from_seconds(vm["max_postcopy_ms"].get<double>() / 1e3);
+  if (vm.contains("max_postcopy_ms")) cap.max_postcopy = time_of(vm, "max_postcopy_ms");
   int64_t passes = vm["precopy_passes"].is_null() ? -1 : vm["precopy_passes"].get<int64_t>();
-  return VmPlan{.shapes = workload.regions,
-                .start = kMargin + from_seconds(vm.value("start_after_ms", 0.0) / 1e3),
+  return VmPlan{.shapes = shapes,
+                .start = kMargin + time_of(vm, "start_after_ms"),
                 .passes = passes == 0 && cap.is_set() ? 1 : passes,
                 .vcpus = static_cast<unsigned>(workload.vcpus()),
                 .zero_share = workload.zero_fraction,
@@ -34,29 +38,50 @@ Result<VmPlan> read_vm(Json vm, std::optional<uint64_t> memory, uint64_t seed) {
                 .throttling = workload.throttling};
 }
 
-Result<Duration> common_trap(std::span<const VmPlan> vms) {
-  std::optional<Duration> trap;
-  for (const VmPlan& vm : vms) {
-    if (!vm.dirty_log) continue;
-    if (trap && *trap != vm.workload->trap)
-      return fail(Error::Kind::kInvalid, "all VMs need the same trap_us; use ./dev bench");
-    trap = vm.workload->trap;
+// Adds a mishap for each time that the event is to happen.
+Result<> add_event(const Json& event, Plan& plan) {
+  using enum Mishap::Kind;
+  const std::map<std::string, Mishap::Kind> kinds = {
+      {"reset", kReset},           {"blackhole", kBlackhole}, {"stall", kStall},
+      {"corrupt", kCorrupt},       {"throttle", kThrottle},   {"kill_agent", kKillAgent},
+      {"pause_agent", kStopAgent}, {"cancel", kCancel}};
+  auto kind = kinds.find(event.at("do").get<std::string>());
+  size_t vm = event.value("vm", 0U);
+  if (kind == kinds.end() || vm >= plan.vms.size())
+    return fail(Error::Kind::kInvalid, "an event has an unknown `do` or `vm`: {}", event.dump());
+  bool after_switchover = event.at("at") == "switchover";
+  std::string channel = event.value("channel", "all");
+  Mishap mishap{
+      .kind = kind->second,
+      .vm = vm,
+      .side = event.value("host", "") == "destination" ? Role::kDestination : Role::kSource,
+      .length = time_of(event, "for_ms"),
+      .watched = after_switchover ? Role::kDestination : Role::kSource,
+      .stage = after_switchover ? Stage::kHandedOver : Stage::kPreparing,
+      .delay = time_of(event, "after_ms"),
+      .urgent = channel != "bulk",
+      .bulk = channel != "urgent",
+      .rate_share = event.value("gbit", 0.0) / plan.rate.as_gbit()};
+  for (int left = event.value("times", 1); left > 0; --left) {
+    plan.mishaps.push_back(mishap);
+    mishap.delay += time_of(event, "every_ms");
   }
-  return trap.value_or(Costs().logged_write);
+  return {};
 }
 
 Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uint64_t seed) {
   Json link = scenario.value("link", Json::object());
-  if (!scenario.value("events", Json::array()).empty())
-    return fail(Error::Kind::kInvalid, "events are not simulated; use ./dev bench");
-  if (!scenario.value("host", Json::object()).empty())
-    return fail(Error::Kind::kInvalid, "the cores of a host are not simulated; use ./dev bench");
+  Json host = scenario.value("host", Json::object());
+  if (host.value("spinners", 0) > 0) {
+    return fail(Error::Kind::kInvalid,
+                "spinners are not simulated, since threads have no priorities; use ./dev bench");
+  }
   Plan plan{.seed = seed,
             .rate = Rate::gbit(link.value("gbit", 25.0)),
             .delay = from_seconds(link.value("delay_us", 200.0) / 1e6),
             .urgent_lanes = 8,
             .bulk_lanes = 8,
-            .costs = Costs()};
+            .costs = Costs{.cores = host.value("agent_cores", Costs().cores)}};
   if (link.contains("packets")) {
     const Json& packets = link["packets"];
     plan.packets = {PF_TRY(parse_size(packets.value("buffer", "4MiB"))), packets.value("loss", 0.0),
@@ -69,7 +94,7 @@ Result<Plan> read_plan(const Json& scenario, std::optional<uint64_t> memory, uin
     plan.vms.back().from = source_host(number % sources);
   }
   if (plan.vms.empty()) return fail(Error::Kind::kInvalid, "the scenario has no VM");
-  plan.costs->logged_write = PF_TRY(common_trap(plan.vms));
+  for (const Json& event : scenario.value("events", Json::array())) PF_TRY(add_event(event, plan));
   return plan;
 }
 

@@ -9,7 +9,7 @@
 // The benchmark's scenario files, played on virtual time with measured costs.
 namespace pageferry::sim {
 
-// `memory` replaces that of each VM. A scenario with events or a link of packets is refused.
+// `memory` replaces that of each VM. What the simulator cannot play is refused, with the reason.
 Result<Plan> read_scenario(const std::filesystem::path& file, std::optional<uint64_t> memory,
                            uint64_t seed);
 

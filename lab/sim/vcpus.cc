@@ -88,7 +88,7 @@ void Vcpus::operate(Vcpu& vcpu) {
     for (uint64_t block = first; block < limit; ++block) {
       time += costs_.touch_block;
       bool logged = guest_.touch(block, writes);
-      if (logged) time += costs_.logged_write;
+      if (logged) time += workload_.trap;
       if (logged || (writes && !guest_.runner()->has_log_on()))
         throttle.note_dirtied(vcpu.index, kBlockBytes, time);
     }
