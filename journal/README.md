@@ -83,6 +83,7 @@ wrong.
 - [simulator](simulator.md): the first deterministic simulator, and the bugs that it found. *Replaced by the next.*
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
+- [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures.
 - [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
 
 ## Earlier measurements

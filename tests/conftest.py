@@ -19,6 +19,16 @@ PATIENT_AGENT = {
 }
 
 
+def pytest_addoption(parser):
+    parser.addoption("--seed", type=int, default=1, help="for tests that draw what they do [1]")
+
+
+@pytest.fixture
+def seed(request):
+    """Fixed, unless ./dev soak gives a fresh one."""
+    return request.config.getoption("--seed")
+
+
 @pytest.fixture
 def rig():
     with Rig(config=dict(PATIENT_AGENT)) as rig:

@@ -26,7 +26,7 @@ def bench(tmp_path):
     runners = []
 
     def start(*flags, **scenario):
-        (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+        (tmp_path / "scenario.json").write_text(json.dumps({"seed": 1, **scenario}))
         settings = [f"--set={key}={json.dumps(value)}" for key, value in PATIENT_AGENT.items()]
         arguments = [tmp_path / "scenario.json", "--report", tmp_path / "report.json", *settings]
         command = [sys.executable, "-m", "bench", *arguments, "--keep-logs", tmp_path, *flags]

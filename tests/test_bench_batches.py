@@ -121,7 +121,7 @@ def test_huge_pages_are_held_from_run_to_run_and_then_given_back(monkeypatch):
 def bench(tmp_path, *words, **scenarios):
     """Runs real scenarios. Returns the exit code, the output and the report."""
     for name, vm in scenarios.items():
-        (tmp_path / f"{name}.json").write_text(json.dumps({"vms": [vm]}))
+        (tmp_path / f"{name}.json").write_text(json.dumps({"seed": 1, "vms": [vm]}))
     command = [sys.executable, "-m", "bench", *words, "--report", tmp_path / "report.json"]
     command += [tmp_path / f"{name}.json" for name in scenarios]
     command += [f"--set={key}={json.dumps(value)}" for key, value in PATIENT_AGENT.items()]

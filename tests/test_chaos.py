@@ -2,7 +2,6 @@
 
 import copy
 import itertools
-import random
 import signal
 
 import pytest
@@ -10,10 +9,20 @@ from chaos.checker import PROMISES, check, fails_only_for_a_reason
 from chaos.episode import play
 from chaos.move import Move
 from chaos.plan import draw_capped_episode, draw_episode, draw_lively_episode
-from chaos.plan import draw_plain_episode, draw_scarce_episode
+from chaos.plan import draw_packet_episode, draw_plain_episode, draw_scarce_episode
 from chaos.schedule import Fault, Round, Trip
 from chaos.story import select, stories
 from rig.host import Host
+from soak import fixed_seeds
+
+DRAW = dict(
+    plain=draw_episode,
+    lively=draw_lively_episode,
+    scarce=draw_scarce_episode,
+    capped=draw_capped_episode,
+    packets=draw_packet_episode,
+)
+FIXED_SEEDS = [(kind, seed) for kind, seeds in fixed_seeds("chaos") for seed in seeds]
 
 
 def light_episodes(seed):
@@ -21,33 +30,11 @@ def light_episodes(seed):
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("episode", range(4))
-def test_random_faults_break_no_promise(episode, tmp_path):
-    drawn = next(light_episodes(random.randrange(10**9)))
-    violations = check(play(drawn, keep_logs=tmp_path))
-    assert not violations, f"./dev chaos --seed {drawn.seed} --migrations 1; logs in {tmp_path}"
-
-
-@pytest.mark.heavy
-def test_bystanders_and_balloons_break_no_promise(tmp_path):
-    seed = next(light_episodes(random.randrange(10**9))).seed
-    violations = check(play(draw_lively_episode(seed), keep_logs=tmp_path))
-    assert not violations, f"./dev chaos --lively --seed {seed} --migrations 1; logs in {tmp_path}"
-
-
-@pytest.mark.heavy
-@pytest.mark.parametrize("episode", range(2))
-def test_shortages_break_no_promise(episode, tmp_path):
-    seed = next(light_episodes(random.randrange(10**9))).seed
-    violations = check(play(draw_scarce_episode(seed), keep_logs=tmp_path))
-    assert not violations, f"./dev chaos --scarce --seed {seed} --migrations 1; logs in {tmp_path}"
-
-
-@pytest.mark.heavy
-def test_caps_and_throttles_break_no_promise(tmp_path):
-    seed = next(light_episodes(random.randrange(10**9))).seed
-    violations = check(play(draw_capped_episode(seed), keep_logs=tmp_path))
-    assert not violations, f"./dev chaos --capped --seed {seed} --migrations 1; logs in {tmp_path}"
+@pytest.mark.parametrize("kind, seed", FIXED_SEEDS)
+def test_random_faults_break_no_promise(kind, seed, tmp_path):
+    violations = check(play(DRAW[kind](seed), keep_logs=tmp_path))
+    flag = "" if kind == "plain" else f" --{kind}"
+    assert not violations, f"./dev chaos{flag} --seed {seed} --migrations 1; logs in {tmp_path}"
 
 
 def test_a_seed_always_draws_the_same_episode():

@@ -320,9 +320,10 @@ def try_a_migration(vm):
         vm.monitor.execute("cont")
 
 
-def test_all_writes_arrive_whatever_qemu_is_told_in_precopy(rig, a, b, qemu, accelerator, disk):
-    dice = random.Random(seed := random.randrange(1 << 32))
-    print("seed", seed)
+def test_all_writes_arrive_whatever_qemu_is_told_in_precopy(
+    rig, a, b, qemu, accelerator, disk, seed
+):
+    dice = random.Random(seed)
     orders = [reset, load_a_snapshot, remap_low_memory, try_a_snapshot, try_a_migration]
     move = Move(rig, a, b, qemu, *accelerator, *disk, before=take_a_snapshot)
     for order in dice.choices(orders, k=8):

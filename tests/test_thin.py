@@ -25,7 +25,7 @@ def thin_vmm(incoming=False, file=None, extents=EXTENTS):
     file = file or memfd(b"")
     file.truncate(SIZE)
     for offset, size in [] if incoming else extents:
-        os.pwrite(file.fileno(), random.randbytes(size), offset)
+        os.pwrite(file.fileno(), random.Random(offset).randbytes(size), offset)
     return FakeVmm(bytes(SIZE), incoming=incoming, file=file)
 
 

@@ -128,7 +128,8 @@ def test_bytes_arrive_intact_in_both_directions(either_lab, gbit):
 
 def test_more_small_writes_than_a_pipe_holds_stay_in_order(make_lab):
     client, target = make_lab(delay_us=300_000).connect()
-    pieces = [random.randbytes(random.randrange(1, 100)) for _ in range(3000)]
+    draw = random.Random(1)
+    pieces = [draw.randbytes(draw.randrange(1, 100)) for _ in range(3000)]
     for piece in pieces:
         client.sendall(piece)
         time.sleep(20e-6)

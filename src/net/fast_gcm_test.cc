@@ -1,6 +1,6 @@
 #include "net/fast_gcm.h"
 
-#include <openssl/rand.h>
+#include <random>
 
 #include "net/openssl.h"
 #include "net/testing.h"
@@ -12,8 +12,9 @@ using Bytes = std::vector<uint8_t>;
 constexpr int kTagBytes = 16;
 
 Bytes random_bytes(size_t size) {
+  static std::mt19937 dice(1);
   Bytes bytes(size);
-  RAND_bytes(bytes.data(), size);
+  for (auto& byte : bytes) byte = dice();
   return bytes;
 }
 

@@ -1,0 +1,31 @@
+"""./dev soak"""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+import soak
+from rig import PROGRAMS
+
+
+def test_every_family_of_the_simulator_has_a_sample_and_so_is_soaked():
+    usage = subprocess.check_output([PROGRAMS / "pageferry-sim", "--help"], text=True)
+    families = re.split(r",\s+|\s+or\s+", re.search("What the seeds draw: (.*)", usage)[1])
+    assert set(families) == {kind for kind, seeds in soak.fixed_seeds("sim") if len(seeds) > 1}
+
+
+@pytest.mark.heavy
+def test_a_planted_bug_fails_the_soak_and_what_it_prints_replays_it(tmp_path):
+    planted = PROGRAMS.parent / "lab/sim/sim_unpaced_bulk"
+    (tmp_path / "pageferry-sim").symlink_to(planted)
+    command = [sys.executable, "-m", "soak", "sim-mishaps", "--seed=1", "--keep", tmp_path]
+    variables = os.environ | {"PAGEFERRY_BIN": str(tmp_path)}
+    done = subprocess.run(
+        command, stdout=subprocess.PIPE, text=True, env=variables, cwd=soak.ROOT / "lab"
+    )
+    assert done.returncode == 1, done.stdout
+    words = re.search(r"To replay: .*/dev sim (.*)", done.stdout)[1].split()
+    replay = subprocess.run([planted, *words], stdout=subprocess.PIPE, text=True)
+    assert re.search(r"seed \d+ breaks .*", replay.stdout)[0] in done.stdout
