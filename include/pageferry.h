@@ -196,6 +196,10 @@ typedef struct pageferry_options {
   pageferry_dirty_log dirty_log; /* Set all three, or none. */
   pageferry_throttle throttle;
   pageferry_manager manager; /* Set both, or neither. */
+  /* Optional, for a VMM whose guest runs on for a part of `pause`. It is called after that, and
+   * returns when the vCPUs stopped, in nanoseconds of CLOCK_MONOTONIC. This serves only to explain
+   * the blackout, and a time outside that `pause` is ignored. */
+  uint64_t (*stopped_at)(void* context);
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().

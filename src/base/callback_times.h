@@ -4,11 +4,12 @@
 
 namespace pageferry {
 
-// When a VMM ran the callbacks of one command, by its own reading of CLOCK_MONOTONIC. A pause has
-// two callbacks, and `between` is when the first returned. Otherwise that is the same as `ended`.
+// When a VMM ran the callbacks of one command, by its own reading of CLOCK_MONOTONIC. Only a pause
+// has the two times in the middle. Otherwise they are the same as `began` and `ended`.
 struct CallbackTimes {
   Instant began;
-  Instant between;
+  Instant stopped;  // The guest ran on until then.
+  Instant between;  // The first of two callbacks returned.
   Instant ended;
 
   bool operator==(const CallbackTimes&) const = default;

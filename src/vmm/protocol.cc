@@ -170,6 +170,7 @@ void fields(auto& io, Progress& progress) {
 void fields(auto&, TimeCallbacks&) {}
 void fields(auto& io, CallbackTimes& times) {
   io(times.began);
+  io(times.stopped);
   io(times.between);
   io(times.ended);
 }

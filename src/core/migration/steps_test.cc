@@ -135,11 +135,11 @@ TEST(BlackoutSteps, AVmmsTimesCountOnlyIfTheyLieWithinItsCommand) {
     steps.handle_paused({kStart + 1ms, times}, kStart + 5ms);
     return steps[BlackoutStep::kVmmSave].from != kNever;
   };
-  EXPECT_TRUE(save_is_known({kStart + 2ms, kStart + 3ms, kStart + 4ms}));
+  EXPECT_TRUE(save_is_known({kStart + 2ms, kStart + 2ms, kStart + 3ms, kStart + 4ms}));
   EXPECT_FALSE(save_is_known({}));
-  EXPECT_FALSE(save_is_known({kStart, kStart + 3ms, kStart + 4ms}));
-  EXPECT_FALSE(save_is_known({kStart + 2ms, kStart + 4ms, kStart + 3ms}));
-  EXPECT_FALSE(save_is_known({kStart + 2ms, kStart + 3ms, kStart + 6ms}));
+  EXPECT_FALSE(save_is_known({kStart, kStart + 2ms, kStart + 3ms, kStart + 4ms}));
+  EXPECT_FALSE(save_is_known({kStart + 2ms, kStart + 2ms, kStart + 4ms, kStart + 3ms}));
+  EXPECT_FALSE(save_is_known({kStart + 2ms, kStart + 2ms, kStart + 3ms, kStart + 6ms}));
 }
 
 }  // namespace

@@ -15,8 +15,10 @@ void BlackoutSteps::end(BlackoutStep step, Instant now) {
 }
 
 void BlackoutSteps::handle_paused(const CommandTimes& times, Instant now) {
-  if (handle_answer(kPauseCommand, kPauseQueued, kVmmPause, times, now))
-    span(kVmmSave) = {times.callbacks.between, times.callbacks.ended};
+  if (!handle_answer(kPauseCommand, kPauseQueued, kVmmPause, times, now)) return;
+  auto [began, stopped, between, ended] = times.callbacks;
+  if (began < stopped) span(kVmmPrepare) = {began, stopped};
+  span(kVmmSave) = {between, ended};
 }
 
 void BlackoutSteps::handle_loaded(const CommandTimes& times, Instant now) {
@@ -30,10 +32,11 @@ void BlackoutSteps::handle_resumed(const CommandTimes& times, Instant now) {
 bool BlackoutSteps::handle_answer(BlackoutStep command, BlackoutStep queued, BlackoutStep callback,
                                   const CommandTimes& times, Instant now) {
   end(command, now);
-  auto [began, between, ended] = times.callbacks;
-  if (!std::ranges::is_sorted(std::array{times.asked, began, between, ended, now})) return false;
+  auto [began, stopped, between, ended] = times.callbacks;
+  if (!std::ranges::is_sorted(std::array{times.asked, began, stopped, between, ended, now}))
+    return false;
   span(queued) = {times.asked, began};
-  span(callback) = {began, between};
+  span(callback) = {stopped, between};
   return true;
 }
 

@@ -26,7 +26,8 @@ enum class BlackoutStep : uint8_t {
   kResumeCommand,
   kResumeQueued,
   kVmmResume,
-  kSendingAndLoading = 20,
+  kVmmPrepare = 19,
+  kSendingAndLoading,
 };
 
 // When the driver gave a command to the VMM, and what the VMM has said of its latest callbacks.

@@ -62,7 +62,7 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Event
       memory_(std::move(memory)),
       here_(memory_.layout(), (options.flags & PAGEFERRY_INCOMING) == 0),
       vm_state_((options.flags & PAGEFERRY_INCOMING) != 0),
-      steps_(options.callbacks, options.context, vm_state_.incoming()),
+      steps_(options, vm_state_.incoming()),
       log_(options.dirty_log, options.context, memory_.layout().shapes()),
       throttle_(options.throttle, options.context),
       detach_bell_(std::move(detach_bell)) {}

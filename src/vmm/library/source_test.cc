@@ -71,7 +71,8 @@ TEST_F(SourceTest, OnlyAnAgentThatHasAskedIsToldWhenCallbacksRan) {
   begin();
   session().time_callbacks();
   pause();
-  auto [began, between, ended] = session().callback_times();
+  auto [began, stopped, between, ended] = session().callback_times();
+  EXPECT_EQ(stopped, began);
   EXPECT_TRUE(std::ranges::is_sorted(std::array{began, paused, between, saved, ended, now()}));
 
   restart_agent();

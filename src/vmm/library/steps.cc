@@ -14,7 +14,7 @@ Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callb
   Instant began = now();
   int status = callback();
   Instant ended = now();
-  if (!times_) times_ = {.began = began, .between = ended};
+  if (!times_) times_ = {.began = began, .stopped = began, .between = ended};
   times_->ended = ended;
   lock.lock();
   may_be_waiting_ = false;
@@ -37,6 +37,7 @@ Result<int> Steps::pause() {
 Result<Fd> Steps::pause_and_save() {
   running_ = false;  // Even a pause that fails may have stopped something.
   PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
+  note_when_stopped();
   pageferry_state state;
   Result<> saved =
       run_unless_forbidden("save", false, [&] { return callbacks_.save(context_, &state); });
@@ -45,6 +46,12 @@ Result<Fd> Steps::pause_and_save() {
   }
   PF_TRY(saved);
   return create_memfd("pageferry-state", state.bytes);
+}
+
+void Steps::note_when_stopped() {
+  if (stopped_at_ == nullptr || !times_) return;
+  Instant stopped{Duration(stopped_at_(context_))};
+  if (stopped > times_->began && stopped <= times_->between) times_->stopped = stopped;
 }
 
 Result<> Steps::load(const Fd& state) {

@@ -21,8 +21,12 @@ namespace pageferry::vmm {
 // ended() belong to the callback thread.
 class Steps {
  public:
-  Steps(pageferry_callbacks callbacks, void* context, bool incoming)
-      : callbacks_(callbacks), context_(context), incoming_(incoming), running_(!incoming) {}
+  Steps(const pageferry_options& options, bool incoming)
+      : callbacks_(options.callbacks),
+        stopped_at_(options.stopped_at),
+        context_(options.context),
+        incoming_(incoming),
+        running_(!incoming) {}
 
   // Returns a memfd with the saved state, which stays open until the next resume(). A failure
   // stands until then too.
@@ -39,10 +43,12 @@ class Steps {
 
  private:
   Result<Fd> pause_and_save();
+  void note_when_stopped();
   Result<> read_and_load(const Fd& state);
   Result<> run_unless_forbidden(const char* name, bool may_wait, auto callback);
 
   const pageferry_callbacks callbacks_;
+  uint64_t (*const stopped_at_)(void* context);
   void* const context_;
   const bool incoming_;  // At first.
   bool running_;

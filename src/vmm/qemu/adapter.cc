@@ -52,6 +52,10 @@ int pause(void* context) {
   return take_step(context, [](Machine& machine) { return machine.pause(); });
 }
 
+uint64_t stopped_at(void* context) {
+  return adapter_of(context).machine.run_state().stopped_at().time_since_epoch() / 1ns;
+}
+
 int save(void* context, pageferry_state* state) {
   return take_step(context, [&](Machine& machine) { return machine.save(state); });
 }
@@ -195,7 +199,8 @@ Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool inc
       .callbacks = {pause, save, load, resume, ended},
       .context = &adapter,
       .dirty_log = {start_log, collect_log, stop_log},
-      .manager = {ticket, ticket != 0 ? pass_on_progress : nullptr}};
+      .manager = {ticket, ticket != 0 ? pass_on_progress : nullptr},
+      .stopped_at = stopped_at};
   if (adapter.machine.throttle().is_available()) {
     options.throttle = {nullptr, limit_cpu, lift_throttle};
   }

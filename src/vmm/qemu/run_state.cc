@@ -2,14 +2,17 @@
 
 #include <memory>
 
+#include "os/wait.h"
+
 namespace pageferry::qemu {
 
 Result<> RunState::install() {
   PF_TRY(link_.check());
   BigLock lock(qemu_);
   on_change_(
-      [](void* context, bool, int state) {
+      [](void* context, bool running, int state) {
         auto& self = *static_cast<RunState*>(context);
+        if (!running) self.stopped_at_ = now();
         self.stopped_by_migration_ = state == self.number_of("finish-migrate");
       },
       this);

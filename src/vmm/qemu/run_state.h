@@ -2,12 +2,13 @@
 
 #include <atomic>
 
+#include "base/units.h"
 #include "vmm/qemu/exports.h"
 
 namespace pageferry::qemu {
 
-// What a stopped VM needs, and no monitor can do. It lasts until QEMU exits. Each method but
-// stopped_by_migration() takes QEMU's big lock.
+// What a stopped VM needs, and no monitor can do. It lasts until QEMU exits. Each method that
+// can fail takes QEMU's big lock.
 class RunState {
  public:
   explicit RunState(const Exports& qemu) : qemu_(qemu) {}
@@ -16,6 +17,8 @@ class RunState {
 
   // Whether the VM has run since the last call, and QEMU's migration was what last stopped it.
   bool stopped_by_migration() { return stopped_by_migration_.exchange(false); }
+  // When its vCPUs last stopped, which is before QEMU drains and flushes its disks.
+  Instant stopped_at() const { return stopped_at_; }
 
   // Makes a VM that has been saved or loaded an ordinary paused one, which holds its disks. A
   // monitor could do that only by running it.
@@ -41,6 +44,7 @@ class RunState {
 
   const Exports& qemu_;
   std::atomic<bool> stopped_by_migration_ = false;
+  std::atomic<Instant> stopped_at_;
 };
 
 }  // namespace pageferry::qemu
