@@ -167,7 +167,7 @@ def test_a_qemu_that_does_not_run(rig, a, b, qemu):
     time.sleep(2 * DELAY_S)
     arriving.process.signal(signal.SIGCONT)
     steps = assert_blames("load_queued", a, b)
-    assert {"vmm_pause", "vmm_save", "vmm_load", "vmm_resume"} <= steps.keys()
+    assert {"vmm_prepare", "vmm_pause", "vmm_save", "vmm_load", "vmm_resume"} <= steps.keys()
 
 
 @pytest.mark.heavy
@@ -190,6 +190,24 @@ def test_a_log_that_breaks(rig, a, b, relay):
     leaving.release()
     assert_moved(vm, a, b, leaving, arriving)
     assert decisions(a, b)[0] == "log_broke"
+
+
+def test_a_pause_that_waits_for_half_of_the_link(rig, a, b):
+    with Staged(rig, a, b) as staged:
+        relay = staged.reach("precopy").relay
+        relay.closed_channels = ["urgent"]
+        relay.cut()
+        relay.hold(nothing)
+
+        def latest():
+            return json.loads(a.cli("explain", staged.id, "--json").stdout)["passes"][-1]
+
+        wait_until(lambda: latest()["decision"] == "link_half_down", "the pause to be due")
+        time.sleep(2 * DELAY_S)
+        staged.assert_moves()
+        for told in explanations(a, b):
+            assert "link_half_down" in [verdict["cause"] for verdict in told["verdicts"]]
+            assert "half of the link down" in told["passes"][-1]["text"]
 
 
 def test_passes_that_a_throttle_prolongs_until_an_order(rig, a, b):

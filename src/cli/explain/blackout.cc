@@ -23,9 +23,11 @@ constexpr std::string_view kAskTheOther = "Run `pageferry explain` on the other 
 constexpr Phrase kSteps[] = {
     {Step::KIND_UNEXPLAINED, "unexplained", "Look at the pause with --trace FILE."},
     {Step::KIND_PAUSE_COMMAND, "commanding the source's VMM", kBusySource},
-    {Step::KIND_PAUSE_QUEUED, "waiting for the source's VMM", kBusySource},
+    {Step::KIND_PAUSE_QUEUED, "waiting for the source's VMM to begin the pause", kBusySource},
+    {Step::KIND_VMM_PREPARE, "the VMM getting ready, while the guest still ran"},
     {Step::KIND_VMM_PAUSE, "the VMM stopping vCPUs and I/O",
-     "That is mostly a slow disk being drained and flushed. Look at the VM's storage."},
+     "That includes draining and flushing its disks, so look at the VM's storage. Under libvirt it "
+     "also waits for libvirtd on the source, and for disks that are being copied."},
     {Step::KIND_VMM_SAVE, "the VMM saving its devices",
      "The VMM was slow: read its log, and see whether the VM has devices that it does not need."},
     {Step::KIND_VMM_COLLECT, "the VMM handing in its dirty log",
@@ -46,11 +48,13 @@ constexpr Phrase kSteps[] = {
      "That should take one round trip. The link was cut, or an agent was away or did not run: "
      "`pageferry report` lists the cuts."},
     {Step::KIND_LOAD_COMMAND, "commanding the destination's VMM to load", kBusyDestination},
-    {Step::KIND_LOAD_QUEUED, "waiting for the destination's VMM to load", kBusyDestination},
+    {Step::KIND_LOAD_QUEUED, "waiting for the destination's VMM to begin loading",
+     kBusyDestination},
     {Step::KIND_VMM_LOAD, "the VMM loading its devices",
      "The destination's VMM was slow: read its log, and see whether that host is short of cores."},
     {Step::KIND_RESUME_COMMAND, "commanding the destination's VMM to resume", kBusyDestination},
-    {Step::KIND_RESUME_QUEUED, "waiting for the destination's VMM to resume", kBusyDestination},
+    {Step::KIND_RESUME_QUEUED, "waiting for the destination's VMM to begin resuming",
+     kBusyDestination},
     {Step::KIND_VMM_RESUME, "the VMM resuming the VM",
      "That includes taking over its disks. Read the VMM's log, and look at the VM's storage."},
     {Step::KIND_LOAD_FAULTS, "the VMM waiting for memory while it loaded",
@@ -66,17 +70,20 @@ const Vocabulary kWords(kSteps, Step::Kind_descriptor);
 std::string_view text_of(Step::Kind kind) { return kWords.phrase(kind).text; }
 
 void explain_blackout(const v1::Facts& facts, v1::Explanation& into) {
-  Tally tally;
+  Tally tally, stopped;
   v1::CriticalPath path = critical_path(facts);
   for (const Step& step : path.steps()) {
-    kWords.add(tally, step.kind(), to_ms(step.until_ns() - step.from_ns()));
+    double ms = to_ms(step.until_ns() - step.from_ns());
+    kWords.add(tally, step.kind(), ms);
+    if (step.kind() != Step::KIND_VMM_PREPARE) kWords.add(stopped, step.kind(), ms);
   }
-  const Account& blackout = *into.mutable_blackout() = tally.in_order();
+  *into.mutable_blackout() = tally.in_order();
 
+  const Account blackout = stopped.in_order();
   const Part& largest = blackout.largest();
   if (blackout.total_ms() < kLongMs || largest.share() < kStandsOut) return;
   add_verdict(into, "blackout", largest,
-              fmt::format("The blackout took {}, and {} of that was {}.",
+              fmt::format("The VM stood still for {}, and {} of that was {}.",
                           time_of(blackout.total_ms()), percent(largest.share()), largest.text()),
               kWords.advice_on(largest));
 }

@@ -40,9 +40,9 @@ constexpr Phrase kDecisions[] = {
     {Pass::DECISION_THROTTLED, "went on, slowing the guest to meet a cap", kRaiseTheCap},
     {Pass::DECISION_OTHER_POSTCOPY, "went on: another VM was in postcopy",
      "Move fewer VMs over this link at once."},
-    {Pass::DECISION_LINK_HALF_DOWN, "went on: half of the link was down",
+    {Pass::DECISION_LINK_HALF_DOWN, "waited: half of the link was down",
      "See that both link.urgent_port and link.bulk_port can be reached."},
-    {Pass::DECISION_FITS_PAUSE, "ended: the rest fitted the pause"},
+    {Pass::DECISION_FITS_PAUSE, "ended: the rest would fit the pause"},
     {Pass::DECISION_NEXT_WOULD_FIT, "ended: the next pass would fit the pause"},
     {Pass::DECISION_STOPPED_SHRINKING, "ended: the guest wrote as fast as passes sent", kTooBusy},
     {Pass::DECISION_BOUND_BY_COMPARING, "ended: comparing would take as long again",
@@ -55,7 +55,7 @@ constexpr Phrase kDecisions[] = {
     {Pass::DECISION_FIXED_COUNT, "ended: --precopy-passes asks for no more",
      "For less postcopy, leave out --precopy-passes."},
     {Pass::DECISION_MEETS_CAP, "ended: postcopy would now fit its cap"},
-    {Pass::DECISION_FITS_DOWNTIME, "ended: the rest fitted the allowed downtime"},
+    {Pass::DECISION_FITS_DOWNTIME, "ended: the rest would fit the allowed downtime"},
 };
 const Vocabulary kWords(kDecisions, Pass::Decision_descriptor);
 
@@ -73,6 +73,8 @@ void fold(const Pass& pass, v1::Explanation& into) {
   run.set_sent_bytes(run.sent_bytes() + static_cast<double>(pass.sent_bytes()));
   run.set_compared_bytes(run.compared_bytes() + static_cast<double>(pass.compared_bytes()));
   if (pass.cut_short()) run.set_text(run.text() + ", in mid-pass");
+  if (double ms = to_ms(pass.half_down_ns()); ms > 0)
+    run.set_text(fmt::format("{}, after {} with half of the link down", run.text(), time_of(ms)));
 }
 
 void judge(const Part& decision, const std::string& text, v1::Explanation& into) {
@@ -92,6 +94,7 @@ void explain_precopy(const v1::MigrationReport& report, v1::Explanation& into) {
   for (const Pass& pass : passes | std::views::take(kMostEntries)) {
     fold(pass, into);
     kWords.add(owed, pass.count() > 1 ? pass.decision() : before, to_ms(pass.length_ns()));
+    kWords.add(owed, Pass::DECISION_LINK_HALF_DOWN, to_ms(pass.half_down_ns()));
     before = pass.decision();
   }
 
