@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from database import why_no_kvm
 from qemu import versions
+from relay import Relay
 from rig import Rig
 
 pytest.register_assert_rewrite("support", "counting")
@@ -54,6 +55,13 @@ def a(rig):
 @pytest.fixture
 def b(rig):
     return rig.host("b")
+
+
+@pytest.fixture
+def relay(a, b):
+    relay = Relay(a, b)
+    yield relay
+    relay.close()
 
 
 @pytest.fixture(params=versions.VERSIONS, ids="qemu{}".format)

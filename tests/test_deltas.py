@@ -4,7 +4,6 @@ import random
 
 import pytest
 from fake_vmm import FakeVmm
-from relay import Relay
 from rig import wait_until
 from staging import Staged, restart
 from support import ENDLESS, QUERIES, assert_moved, spec
@@ -21,13 +20,6 @@ def rows(page_size="2MiB", **more):
 @pytest.fixture(params=TAGS)
 def a(rig, request):
     return rig.host("a", TAGS[request.param])
-
-
-@pytest.fixture
-def relay(a, b):
-    relay = Relay(a, b)
-    yield relay
-    relay.close()
 
 
 class Precopy:

@@ -50,13 +50,6 @@ def await_hold(guest, point, trigger=lambda: None):
     guest.ask("on", point=point, action="none")
 
 
-@pytest.fixture
-def relay(a, b):
-    relay = Relay(a, b)
-    yield relay
-    relay.close()
-
-
 class Precopy:
     """A migration that has delivered all memory once, and goes on with precopy until it is told."""
 

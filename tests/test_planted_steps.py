@@ -7,7 +7,7 @@ import time
 import pytest
 from counting import Counting
 from libvirt import Cloud
-from relay import Relay, final_memory, nothing
+from relay import final_memory, nothing
 from rig import wait_until
 from rig.network import loopback_address
 from staging import Staged
@@ -49,13 +49,6 @@ def set_max_blackout(host, limit):
     host.stop()
     host.config["migration.max_blackout"] = limit
     host.start()
-
-
-@pytest.fixture
-def relay(a, b):
-    relay = Relay(a, b)
-    yield relay
-    relay.close()
 
 
 @pytest.mark.parametrize("callback", ["pause", "save", "load", "resume"])

@@ -15,8 +15,6 @@ using Thread = v1::DestinationFacts::Thread;
 constexpr double kSlowShare = 0.85;
 constexpr size_t kKeptSpells = 8;
 
-uint64_t to_ns(Duration time) { return std::max<int64_t>(time.count(), 0); }
-
 v1::Cut make_cut(v1::Cut::Kind kind, uint64_t from_ns, uint64_t until_ns, bool recovered) {
   v1::Cut cut;
   cut.set_kind(kind);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/observing/timeline.h"
+
 namespace pageferry {
 namespace {
 
@@ -12,8 +14,6 @@ static_assert(int{std::to_underlying(Decision::kFitsDowntime)} == v1::Pass::Deci
 static_assert(int{std::to_underlying(BlackoutStep::kLastScan)} == v1::Step::KIND_LAST_SCAN);
 static_assert(int{std::to_underlying(BlackoutStep::kVmmResume)} == v1::Step::KIND_VMM_RESUME);
 static_assert(BlackoutSteps::kLimit - 1 == v1::Step::KIND_SENDING_AND_LOADING);
-
-uint64_t to_ns(Duration time) { return std::max<int64_t>(time.count(), 0); }
 
 v1::Pass::Tracking to_proto(Tracking tracking) {
   if (tracking == Tracking::kLog) return v1::Pass::TRACKING_DIRTY_LOG;

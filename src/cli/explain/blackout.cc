@@ -79,13 +79,15 @@ void explain_blackout(const v1::Facts& facts, v1::Explanation& into) {
   }
   *into.mutable_blackout() = tally.in_order();
 
+  // QEMU takes long to get ready in every move, and that costs the guest nothing.
   const Account blackout = stopped.in_order();
   const Part& largest = blackout.largest();
   if (blackout.total_ms() < kLongMs || largest.share() < kStandsOut) return;
-  add_verdict(into, "blackout", largest,
-              fmt::format("The VM stood still for {}, and {} of that was {}.",
-                          time_of(blackout.total_ms()), percent(largest.share()), largest.text()),
-              kWords.advice_on(largest));
+  add_verdict(
+      into, "blackout", largest,
+      fmt::format("The blackout took {}, and {} of that was {}.",
+                  time_of(into.blackout().total_ms()), time_of(largest.ms()), largest.text()),
+      kWords.advice_on(largest));
 }
 
 }  // namespace pageferry::cli
