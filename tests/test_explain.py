@@ -1,11 +1,13 @@
 """`pageferry explain`, and the debrief by which each host comes to have the other's half."""
 
+import itertools
 import json
 
 import pytest
 import wire
+from relay import nothing
 from rig import wait_until
-from staging import SMALL_STORM, STORM, Staged
+from staging import SMALL_STORM, STORM, Staged, restart
 from support import move, slow_link, spec
 from wire import Debrief, Hello, Lane, Reject
 
@@ -98,6 +100,18 @@ def test_a_host_whose_peer_has_gone_keeps_its_own_half_and_says_what_is_missing(
     assert gaps - {"source_part"} == {"peer_gone", f"{gone}_events"}
 
 
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_both_hosts_say_which_agent_restarted(rig, a, b, side):
+    host = a if side == "source" else b
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        assert host.stop() == 0
+        restart(host)
+        staged.assert_moves()
+        for asked in (a, b):
+            assert missing(asked, staged.id) - {"source_part"} == {f"{side}_restarted"}
+
+
 def test_agents_of_the_version_before_move_a_vm_and_are_not_asked_for_a_debrief(rig, a, b):
     seen = []
 
@@ -145,10 +159,36 @@ def parts(data):
     ]
 
 
+def take_the_sources_place(staged):
+    """Lets the move end. Returns our call, once the destination has sent all its facts."""
+    staged.reach("postcopy")
+    # Only one call is taken, and it need not be the first that was made.
+    calls = [call_for_debrief(staged, staged.a.config) for _ in range(2)]
+    staged.relay.closed_channels = ["bulk"]
+    staged.relay.let_hear(source=wire.Stage.LOST)
+    staged.relay.hold(nothing)
+    answers = {call: call.receive() for call in calls}
+    (call,) = (call for call in calls if not isinstance(answers[call], Reject))
+    while answers[call].more:
+        call.send(Debrief())
+        answers[call] = call.receive()
+    return call
+
+
+def test_a_destination_sends_no_part_until_the_last_was_answered(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        call = take_the_sources_place(staged)
+        call.send(Debrief())
+        first = call.receive()
+        assert first.more and len(first.part) == wire.DEBRIEF_PART
+        assert b.stop() == 0
+        assert call.drain() == []
+
+
 # What a source says in place of its facts and its trace, and what the destination makes of it.
 LIES = {
-    "endless facts": (parts(bytes(1 << 20)), "it sent over"),
-    "an endless trace": ([Debrief(), *parts(bytes(4 << 20))], "it sent over"),
+    "endless facts": (parts(bytes(1 << 20)), "it sent over 32"),
+    "an endless trace": ([Debrief(), *parts(bytes(4 << 20))], "it sent over 1.75"),
     "a trace of empty events": ([Debrief(), *parts(b"\x12\0" * 500_000)], "too many events"),
     "no trace": ([Debrief(), Debrief(part=b"\xff")], "malformed"),
     "an ending": ([Debrief(), wire.Status(wire.Stage.LOST)], "other things"),
@@ -159,19 +199,11 @@ LIES = {
 def test_a_debrief_is_bounded_and_changes_no_ending(rig, a, b, lie):
     frames, error = LIES[lie]
     with Staged(rig, a, b, SMALL_STORM) as staged:
-        staged.reach("postcopy")
-        # Only the first call is taken, and it need not be the first that was made.
-        calls = [call_for_debrief(staged, a.config) for _ in range(2)]
-        staged.relay.closed_channels = ["bulk"]
-        staged.relay.let_hear(source=wire.Stage.LOST)
-        staged.relay.hold(lambda frame: False)
-        assert b.wait(staged.id).outcome == "completed"
-        (call,) = (call for call in calls if isinstance(call.receive(), Debrief))
-
-        answers, frames = 0, iter(frames)
-        while call.send(next(frames, Debrief())) or call.receive():
-            answers += 1
+        call = take_the_sources_place(staged)
+        for frame in itertools.chain(frames, itertools.repeat(Debrief())):
+            call.send(frame)
+            if not call.receive():
+                break
         assert error in debrief_of(b, staged.id).error
-        assert answers * wire.DEBRIEF_PART < 2 << 20
         staged.assert_moves()
     assert explain(b, staged.id)["slow_faults"]

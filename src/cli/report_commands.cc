@@ -15,6 +15,7 @@ namespace {
 
 // A peer that is there tells its half within moments of the end. The agent waits for 10 s.
 constexpr Duration kDebriefWait = 12s;
+constexpr Duration kSilentWait = 1s;
 constexpr Duration kAskingInterval = 20ms;
 
 using Heard = bool (v1::Debrief::*)() const;
@@ -24,8 +25,14 @@ OrFailure<v1::MigrationReport> fetch_report(Client& client, const std::string& t
                                             Heard heard) {
   v1::MigrationReport report = PF_TRY(client.report(target));
   Instant deadline = now() + kDebriefWait;
+  Instant tell_at = now() + kSilentWait;
   while (has_ended(report.migration()) && report.debrief_is_pending() &&
          !(report.recording().debrief().*heard)() && now() < deadline) {
+    if (now() >= tell_at) {
+      tell_at = kNever;
+      fmt::print(stderr, "Waiting a few seconds for {} to tell its half.\n",
+                 report.migration().peer());
+    }
     std::this_thread::sleep_for(kAskingInterval);
     report = PF_TRY(client.report(report.migration().id()));
   }

@@ -198,7 +198,8 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
   store_trace(history, id, own.record.role, own.trace);
   if (debrief.peer_is_too_old()) return;
 
-  Result<> swapped = own.peer_version == 0 ? fail("it was never heard") : Result<>();
+  Result<> swapped =
+      own.peer_version == 0 ? fail("this host's agent has never heard from it") : Result<>();
   if (++held_ > kMaxHeld) swapped = fail("too many migrations ended at once");
   if (swapped) swapped = swap_halves(appointment, own, recording);
   --held_;

@@ -46,7 +46,7 @@ void note_peers_gap(const v1::MigrationReport& report, v1::Explanation& into) {
     std::string_view why = debrief.error();
     if (why.empty()) why = "this host's agent stopped first";
     add_gap(into, "peer_gone",
-            fmt::format("{}. They were not heard after the end: {}.", lack, why));
+            fmt::format("{}. The two could not swap their records after the end: {}.", lack, why));
   }
 }
 
@@ -56,16 +56,18 @@ void note_gaps(const v1::MigrationReport& report, v1::Explanation& into) {
     return add_gap(into, "no_recording", "This host's disk has no recording. Ask the other host.");
   }
   note_peers_gap(report, into);
-  for (const v1::Cut& cut : recording.cuts()) {
-    if (cut.kind() != v1::Cut::KIND_RESTART) continue;
-    add_gap(into, "restart",
-            fmt::format("This host's agent restarted at {}, and took the events before that with "
-                        "it. Nobody timed the faults that waited meanwhile.",
-                        time_of(to_ms(cut.from_ns()))));
-    break;
+  const v1::Facts& facts = recording.facts();
+  if (facts.source().restarted()) {
+    add_gap(into, "source_restarted",
+            "The source's agent restarted, and lost its events. Nothing says how the link was used "
+            "meanwhile.");
+  }
+  if (facts.destination().restarted()) {
+    add_gap(into, "destination_restarted",
+            "The destination's agent restarted, and lost its events. Nobody timed the faults that "
+            "waited meanwhile, which may have been the slowest.");
   }
 
-  const v1::Facts& facts = recording.facts();
   auto lacks_source = [&](const v1::SlowFault& fault) {
     const auto& parts = facts.source().slow_faults();
     return fault.away_ns() > 0 &&
@@ -73,10 +75,9 @@ void note_gaps(const v1::MigrationReport& report, v1::Explanation& into) {
   };
   auto count = std::ranges::count_if(facts.destination().slow_faults(), lacks_source);
   if (count == 0) return;
-  std::string_view why = !into.missing().empty() ? "see above"
-                         : has_ended(report.migration())
-                             ? "its agent restarted, or no longer had their events"
-                             : "it has yet to tell of them";
+  std::string_view why = !into.missing().empty()         ? "see above"
+                         : has_ended(report.migration()) ? "it no longer had their events"
+                                                         : "it has yet to tell of them";
   add_gap(into, "source_part",
           fmt::format("The source's part of {} of these faults is missing, and counts as "
                       "unexplained: {}.",

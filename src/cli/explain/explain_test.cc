@@ -111,8 +111,8 @@ TEST(Explain, WithoutTheSourcesPartItSaysWhatIsMissingAndWhy) {
   report.set_debrief_is_pending(true);
   EXPECT_THAT(gaps(), ElementsAre("peer_pending", "source_part"));
   debrief.set_peer_is_too_old(true);
-  report.mutable_recording()->add_cuts()->set_kind(v1::Cut::KIND_RESTART);
-  EXPECT_THAT(gaps(), ElementsAre("peer_too_old", "restart", "source_part"));
+  report.mutable_recording()->mutable_facts()->mutable_source()->set_restarted(true);
+  EXPECT_THAT(gaps(), ElementsAre("peer_too_old", "source_restarted", "source_part"));
 }
 
 TEST(Explain, AVerdictNeedsACauseThatStandsOutAndATimeThatMatters) {
