@@ -15,10 +15,29 @@ between it holds one of QEMU's migration blockers, so that a snapshot is refused
 | --- | --- |
 | Put the settings back as soon as the stream is written or read | Two more commands in the blackout, and another monitor can still come between |
 | Put them back when the agent reports the ending | A dead agent reports nothing |
-| Lift the blocker, and then send `migrate` | Another monitor can come between. So the adapter registers a command that does both, and QEMU raises the blocker again as that migration ends |
+| Lift the blocker, and then send `migrate` | Another monitor can come between. So the adapter registers a command that does both. [That was not enough](#the-gap-in-the-blocker) |
 | Call QEMU's functions for saving devices, with no migration | It needs no settings. But the adapter would carry firmware and video memory itself, check the machine type itself, and skip the devices that watch for a migration |
 
 None of these was built. They were ruled out by reading QEMU 7.2 and 10.0.
+
+## The gap in the blocker
+QEMU accepts no blocker while it migrates, so ours is lifted for all of the adapter's migration. We believed that this was safe, since
+QEMU runs one migration at a time. An independent audit retried refused commands from a second monitor, and lost the VM. With `savevm`,
+QEMU aborted in 11 of 50 moves on 7.2 and 10 of 45 on 10. With `migrate`, 7.2 crashed in 57 of 110. The belief was wrong in three ways:
+
+- `savevm` deletes the old snapshot of that name and stops the VM before it looks for a running migration.
+- A migration counts as over once it is marked completed or failed. Its thread still runs then, and the next one takes over its state.
+- `loadvm` looks for neither a blocker nor a migration.
+
+| option | |
+| --- | --- |
+| Put the blocker back past QEMU's check | It takes a write to QEMU's migration state, at an offset that differs between versions. `loadvm` still gets in |
+| Pose as a device that cannot migrate | That also takes a layout of QEMU's, and `loadvm` notices only once it has reverted the disks |
+| **Disable the commands** | QMP has a function for it. The human monitor's handlers are found in its table by their addresses |
+
+Only the last was built. The blocker stays, since it also stops a snapshot job that was accepted earlier. The commands come back only when
+QEMU has joined the migration's thread, and the adapter likewise waits for that after anyone else's migration. Its own command now wants a key.
+The test holds that thread each time that it is about to take the big lock. With the old adapter, all of its 18 cases failed.
 
 ## A memfd
 `x-ignore-shared` ignores only RAM blocks with the flag `RAM_NAMED_FILE`, and QEMU uses that flag for nothing else. No

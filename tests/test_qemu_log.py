@@ -5,6 +5,7 @@ import ctypes
 import mmap
 import os
 import random
+import re
 import shutil
 import signal
 import struct
@@ -237,9 +238,21 @@ def load_a_snapshot(vm):
     assert vm.human("loadvm one") == ""
 
 
+def adapters_key(vm):
+    process = Path(f"/proc/{vm.process.pid}")
+    heaps = re.findall(r"^(\w+)-(\w+) rw-p 0+ 00:00 ", (process / "maps").read_text(), re.M)
+    with open(process / "mem", "rb", 0) as memory:
+        for start, end in ((int(start, 16), int(end, 16)) for start, end in heaps):
+            with contextlib.suppress(OSError):  # It may have been unmapped since.
+                heap = os.pread(memory.fileno(), end - start, start)
+                if key := re.search(rb"pageferry-key-[0-9a-f]{16}", heap):
+                    return key[0].decode()
+
+
 def migrate_past_the_blocker(vm):
-    """The adapter's own command stands for a migration that has failed, and has yet to notice."""
-    vm.monitor.execute("x-pageferry-migrate", {"uri": "exec:cat >/dev/null"})
+    """It takes the adapter's own command, and the key to it from QEMU's memory."""
+    arguments = {"uri": "exec:cat >/dev/null", "key": adapters_key(vm)}
+    vm.monitor.execute("x-pageferry-migrate", arguments)
     wait_until(lambda: vm.status() == "postmigrate", "QEMU's own migration")
     vm.monitor.execute("cont")
 

@@ -5,8 +5,8 @@ pageferry_library(qemu SOURCES gate.cc hazards.cc launch.cc LINKS pf_os)
 
 # The adapter. It reaches the agent through libpageferry's C API alone.
 add_library(pageferry-qemu MODULE
-  adapter.cc blocker.cc dirty_log.cc hints.cc inspection.cc kvm_clock.cc log_guard.cc machine.cc
-  monitor.cc ram.cc run_state.cc settings.cc)
+  adapter.cc blocker.cc commands.cc dirty_log.cc hints.cc inspection.cc kvm_clock.cc log_guard.cc
+  machine.cc monitor.cc ram.cc run_state.cc settings.cc)
 target_link_libraries(pageferry-qemu PRIVATE pageferry pf_qemu nlohmann_json::nlohmann_json)
 target_link_options(pageferry-qemu PRIVATE LINKER:--exclude-libs=ALL)
 set_target_properties(pageferry-qemu PROPERTIES CXX_VISIBILITY_PRESET hidden)

@@ -1,5 +1,5 @@
-// libpageferry-qemu, which `pageferry run` and `pageferry-qemu` preload into QEMU. It adds hooks,
-// and replaces none of QEMU's functions.
+// libpageferry-qemu, which `pageferry run` and `pageferry-qemu` preload into QEMU. It adds hooks
+// and may disable monitor commands, but replaces none of QEMU's functions.
 
 #include "vmm/qemu/adapter.h"
 

@@ -1,5 +1,7 @@
 #include "vmm/qemu/blocker.h"
 
+#include <random>
+
 namespace pageferry::qemu {
 namespace {
 
@@ -9,11 +11,13 @@ Blocker* installed = nullptr;  // QEMU gives a command no context.
 
 Result<> Blocker::install() {
   PF_TRY(link_.check());
+  PF_TRY(copy_commands_.find());
+  std::random_device random;
+  key_ = fmt::format("pageferry-key-{:08x}{:08x}", random(), random());
   installed = this;
   register_command_(commands_, kMigrate, migrate, 0, 0);
-  // QEMU also calls this at a migration's start, when it accepts no blocker.
   notifier_.notify = [](Notifier*, void*) {
-    installed->add_if_wanted();
+    installed->handle_migration_change();
     return 0;
   };
   on_migration_change_(&notifier_, notifier_.notify);
@@ -21,30 +25,51 @@ Result<> Blocker::install() {
 }
 
 Result<> Blocker::raise(Holder holder) {
-  unsigned before = std::exchange(holders_, holders_ | holder);
-  add_if_wanted();
-  if (added_) return {};
-  holders_ = before;
+  unsigned before = holders_;
+  if (!awaits_clean_up_) {
+    hold(before | holder);
+    if (added_) return {};
+    hold(before);
+  }
   return fail(Error::Kind::kRefused, "QEMU is busy with a migration or a snapshot of its own");
 }
 
-void Blocker::lower(Holder holder) {
-  holders_ &= ~holder;
-  if (holders_ == 0) lift();
-}
+void Blocker::lower(Holder holder) { hold(holders_ & ~holder); }
 
 void Blocker::migrate(void* arguments, void* answer, QemuError** error) {
-  installed->lift();
-  installed->qmp_migrate_(arguments, answer, error);
-  installed->add_if_wanted();  // It may have been refused.
+  Blocker& self = *installed;
+  const char* key = self.get_argument_(arguments, "key");
+  if (key == nullptr || key != self.key_) {
+    self.make_error_(error, __FILE__, __LINE__, "Blocker", "only pageferry may give this command");
+    return;
+  }
+  self.drop_argument_(arguments, "key");
+  self.lift();
+  self.qmp_migrate_(arguments, answer, error);
+  // It may have been refused, or have failed at once.
+  self.hold(self.awaits_clean_up_ ? self.holders_ | kOwnMigration : self.holders_);
 }
 
-void Blocker::add_if_wanted() {
-  if (holders_ == 0 || added_) return;
-  if (reason_ == nullptr) {
-    make_error_(&reason_, __FILE__, __LINE__, "Blocker",
-                "pageferry is moving this VM; try again when the move has ended");
+// QEMU calls this before it starts a migration's thread, and again when it has joined it.
+void Blocker::handle_migration_change() {
+  awaits_clean_up_ = is_idle_ != nullptr ? !is_idle_() : is_running_();
+  if (!awaits_clean_up_) lower(kOwnMigration);
+}
+
+void Blocker::hold(unsigned holders) {
+  holders_ = holders;
+  copy_commands_.set_enabled((holders & ~kDirtyLog) == 0);
+  if (holders == 0) {
+    lift();
+  } else {
+    add();
   }
+}
+
+// QEMU accepts no blocker while it migrates.
+void Blocker::add() {
+  if (added_) return;
+  if (reason_ == nullptr) make_error_(&reason_, __FILE__, __LINE__, "Blocker", "%s", kRefusal);
   added_ = add_(handle(), nullptr) == 0;
 }
 

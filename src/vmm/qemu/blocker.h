@@ -1,25 +1,32 @@
 #pragma once
 
-#include "vmm/qemu/exports.h"
+#include <string>
+
+#include "vmm/qemu/commands.h"
 
 namespace pageferry::qemu {
 
 // While anything holds it raised, QEMU refuses `savevm` and `migrate`, and says why. Only kMigrate
-// gets past it. There is one in a process, and it lasts until QEMU exits. Its methods need a
-// BigLock.
+// gets past it. There is one in a process, and it lasts until QEMU exits. All methods but key()
+// need a BigLock.
+//
+// One of QEMU's migration blockers is not enough for that. QEMU has none while it migrates, and
+// `loadvm` heeds none. So for every holder but kDirtyLog, the commands themselves are disabled too.
 class Blocker {
  public:
-  // A QMP command like `migrate`. QEMU runs one command at a time and one migration at a time, so
-  // no other can start between the moment that this lifts the blocker and the migration's end.
+  // A QMP command like `migrate`, which also wants key() as its argument "key". It holds the
+  // blocker raised until QEMU has cleaned up after that migration.
   static constexpr const char* kMigrate = "x-pageferry-migrate";
 
   enum Holder : unsigned {
     kSettings = 1 << 0,  // Under ours, QEMU's copy would hold no RAM.
     kDirtyLog = 1 << 1,  // QEMU's copy would lack the writes whose marks we have taken.
     kManager = 1 << 2,   // Under libvirt's settings for its migration, nothing could read the copy.
+    kOwnMigration = 1 << 3,  // Another copy would share QEMU's one migration state with it.
   };
 
   Result<> install();
+  const std::string& key() const { return key_; }
 
   // Fails while QEMU is migrating or taking a snapshot. A holder may repeat either call.
   Result<> raise(Holder holder);
@@ -28,7 +35,9 @@ class Blocker {
  private:
   static void migrate(void* arguments, void* answer, QemuError** error);
 
-  void add_if_wanted();
+  void handle_migration_change();
+  void hold(unsigned holders);
+  void add();
   void lift();
   void* handle() { return takes_address_ ? static_cast<void*>(&reason_) : reason_; }
 
@@ -46,11 +55,20 @@ class Blocker {
   void (*register_command_)(void* commands, const char* name, decltype(&migrate), int options,
                             uint64_t features) = link_("qmp_register_command");
   decltype(&migrate) qmp_migrate_ = link_("qmp_marshal_migrate");
+  const char* (*get_argument_)(void* arguments, const char* name) = link_("qdict_get_try_str");
+  void (*drop_argument_)(void* arguments, const char* name) = link_("qdict_del");
+  // The second is used only in a QEMU that lacks the first. In older ones it has a parameter.
+  bool (*is_idle_)() = exported<bool()>("migration_is_idle");
+  bool (*is_running_)() = link_("migration_is_running");
 
+  CopyCommands copy_commands_;
+  std::string key_;
   Notifier notifier_;
   QemuError* reason_ = nullptr;
   unsigned holders_ = 0;
   bool added_ = false;
+  // QEMU calls a migration completed or failed while its thread still runs. This lasts beyond that.
+  bool awaits_clean_up_ = false;
 };
 
 }  // namespace pageferry::qemu

@@ -63,8 +63,7 @@ void LogGuard::add_hooks() {
   };
   add_listener_(&listener_, guest_address_space_);
 
-  // The blocker keeps other migrations out. But QEMU already accepts one when a migration has been
-  // marked as failed, and its thread may then still be running.
+  // The blocker keeps other migrations out. Should one get past it, no stale byte may arrive.
   notifier_.context = this;
   notifier_.notify = [](Notifier* self, void* step) {
     auto& guard = *static_cast<LogGuard*>(self->context);

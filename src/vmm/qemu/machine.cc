@@ -70,6 +70,10 @@ Result<std::string> Machine::status() {
 
 Result<> Machine::pause() {
   on_resume_ = OnResume::kNothing;
+  PF_TRY(check_movable());
+  hints_ = Hints::gather(qemu_, monitor_, ram_);
+  PF_TRY(prepare_stream(Settings::Side::kSource));
+  // Until now a `loadvm` could fail, and leave a status from which QEMU aborts when it migrates.
   std::string state = PF_TRY(status());
   if (state == "paused" || state == "prelaunch") {
     // It may have arrived without its disks, and QEMU aborts if it lets go of them twice.
@@ -77,9 +81,6 @@ Result<> Machine::pause() {
   } else if (state != "running") {
     return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
   }
-  PF_TRY(check_movable());
-  hints_ = Hints::gather(qemu_, monitor_, ram_);
-  PF_TRY(prepare_stream(Settings::Side::kSource));
   PF_TRY(write_stream());
   PF_TRY(gate_.shut());
   dirty_log_.after_save();
@@ -93,7 +94,8 @@ Result<> Machine::write_stream() {
   std::ignore = run_state_.stopped_by_migration();
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it. Until
   // that moment its user may stop it too.
-  Result<> written = monitor_.migrate(Blocker::kMigrate, kStreamUri);
+  Result<> written =
+      monitor_.migrate(Blocker::kMigrate, {{"uri", kStreamUri}, {"key", blocker_.key()}});
   on_resume_ = run_state_.stopped_by_migration() ? OnResume::kRun : OnResume::kStayPaused;
   return written;
 }
@@ -138,7 +140,7 @@ Result<> Machine::load(std::span<const char> state) {
   // QEMU remembers a `cont` that it got while it waited, and would run the VM before the handover.
   PF_TRY(monitor_.execute("stop"));
   gate_.expect_load();
-  PF_TRY(monitor_.migrate("migrate-incoming", kStreamUri));
+  PF_TRY(monitor_.migrate("migrate-incoming", {{"uri", kStreamUri}}));
   return gate_.shut();
 }
 

@@ -31,9 +31,9 @@ Result<std::string> Monitor::human(std::string_view command_line) {
   return text.get<std::string>();
 }
 
-Result<> Monitor::migrate(std::string_view command, std::string_view uri) {
+Result<> Monitor::migrate(std::string_view command, Json arguments) {
   migration_status_.clear();
-  PF_TRY(execute(command, {{"uri", uri}}));
+  PF_TRY(execute(command, std::move(arguments)));
   while (migration_status_ != "completed") {
     if (migration_status_ == "failed" || migration_status_ == "cancelled") {
       Json report = PF_TRY(execute("query-migrate"));

@@ -23,7 +23,7 @@ class Monitor {
   Result<std::string> human(std::string_view command_line);
 
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
-  Result<> migrate(std::string_view command, std::string_view uri);
+  Result<> migrate(std::string_view command, Json arguments);
 
   void close() { socket_ = Fd(); }
 

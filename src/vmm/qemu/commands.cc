@@ -1,0 +1,61 @@
+#include "vmm/qemu/commands.h"
+
+#include <link.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+namespace pageferry::qemu {
+namespace {
+
+// QEMU passes over a name that it does not have.
+constexpr std::array kQmpNames = {"migrate", "snapshot-save", "snapshot-load",
+                                  "xen-save-devices-state", "xen-load-devices-state"};
+constexpr std::array kHmpHandlers = {"hmp_migrate", "hmp_savevm", "hmp_loadvm"};
+
+void refuse(void* monitor, const void* /*arguments*/) {
+  exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", kRefusal);
+}
+
+// The words of an exported array. There are none if its size cannot be told.
+std::span<void*> words_of(void** array) {
+  Dl_info place{};
+  void* symbol = nullptr;
+  if (::dladdr1(static_cast<void*>(array), &place, &symbol, RTLD_DL_SYMENT) == 0) return {};
+  return {array, symbol != nullptr ? static_cast<ElfW(Sym)*>(symbol)->st_size / sizeof(void*) : 0};
+}
+
+}  // namespace
+
+// The human monitor has no way to disable a command. Its handlers are found by their addresses, so
+// the layout of its table does not matter.
+Result<> CopyCommands::find() {
+  link_("monitor_printf");
+  PF_TRY(link_.check());
+  std::span table = words_of(hmp_table_);
+  for (const char* name : kHmpHandlers) {
+    void* handler = exported(name);
+    auto slot = std::ranges::find(table, handler);
+    if (handler == nullptr || slot == table.end()) {
+      return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
+    }
+    hmp_handlers_.push_back({&*slot, handler});
+  }
+  return {};
+}
+
+void CopyCommands::set_enabled(bool enabled) {
+  for (const char* name : kQmpNames) {
+    if (enabled) {
+      enable_(qmp_commands_, name);
+    } else {
+      disable_(qmp_commands_, name, kRefusal);
+    }
+  }
+  for (const Handler& handler : hmp_handlers_) {
+    *handler.slot = enabled ? handler.original : reinterpret_cast<void*>(refuse);
+  }
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,132 @@
+"""No other monitor's migration or snapshot gets in while QEMU saves or loads a VM for a move."""
+
+import contextlib
+import os
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from counting import Counting
+from rig import RigError, wait_until
+
+pytestmark = pytest.mark.heavy
+
+SPOT = 8 << 20
+NOWHERE = {"uri": "exec:cat >/dev/null"}
+JOB = {"job-id": "job", "tag": "one", "vmstate": "disk", "devices": ["disk"]}
+INTRUDERS = {
+    "migrate": ("migrate", NOWHERE),
+    "snapshot-save": ("snapshot-save", JOB),
+    "snapshot-load": ("snapshot-load", JOB),
+    "x-pageferry-migrate": ("x-pageferry-migrate", NOWHERE | {"key": "a guess"}),
+    **{
+        f"human {line.split()[0]}": ("human-monitor-command", {"command-line": line})
+        for line in ("savevm one", "loadvm one", "migrate -d exec:true")
+    },
+}
+
+
+def assert_refuses(vm, *intruders):
+    for intruder in intruders or INTRUDERS:
+        try:
+            answer = str(vm.monitor.execute(*INTRUDERS[intruder]))
+        except RigError as error:
+            answer = str(error)
+        assert "pageferry is moving" in answer or "only pageferry may" in answer, intruder
+
+
+class Stops:
+    """The places at which the thread of a QEMU's migration waits for the test."""
+
+    def __init__(self, rig, monkeypatch):
+        shim, self._path = rig.directory / "hold.so", rig.directory / "hold"
+        code = Path(__file__).with_name("hold_qemus_migration.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, code], check=True)
+        monkeypatch.setenv("HOLD_QEMUS_MIGRATION", str(self._path))
+        monkeypatch.setenv("LD_PRELOAD", str(shim))
+        self._listener = socket.socket(socket.AF_UNIX)
+        self._listener.setblocking(False)
+
+    def _accept(self):
+        with contextlib.suppress(BlockingIOError):
+            return self._listener.accept()[0]
+
+    def arm(self):
+        self._listener.bind(str(self._path))
+        self._listener.listen()
+
+    def of(self, vm):
+        """Yields the migration's status at each stop. The last is between its end and clean-up."""
+        status = None
+        while status not in ("completed", "failed", "cancelling"):
+            with wait_until(self._accept, "QEMU's migration to go on"):
+                status = vm.monitor.execute("query-migrate")["status"]
+                yield status
+        self._listener.close()
+
+
+@pytest.fixture
+def stops(rig, a, b, monkeypatch):
+    return Stops(rig, monkeypatch)
+
+
+@pytest.fixture
+def vm(rig, a, qemu, disk, stops):
+    """It has a snapshot, which differs from its memory."""
+    vm = Counting(rig, a, qemu, disk[0], disk[1] + ",node-name=disk")
+    vm.await_counting()
+    os.pwrite(vm.memory.fileno(), b"saved", SPOT)
+    assert vm.human("savevm one") == ""
+    os.pwrite(vm.memory.fileno(), b"later", SPOT)
+    stops.arm()
+    return vm
+
+
+def assert_loads_the_snapshot(vm):
+    assert vm.read(SPOT, 5) == b"later"
+    vm.await_counting()
+    # After a migration has failed, QEMU 10 loads no snapshot until it has taken one.
+    wait_until(lambda: vm.human("savevm two") == "", "QEMU to take snapshots again")
+    assert vm.human("loadvm one") == ""
+    assert vm.read(SPOT, 5) == b"saved"
+
+
+@pytest.mark.parametrize("intruder", INTRUDERS)
+def test_no_moment_of_a_switchover_lets_in(rig, a, b, qemu, disk, stops, vm, intruder):
+    arriving = Counting(rig, b, qemu, *disk, incoming=True)
+    assert_refuses(arriving, intruder)
+    a.migrate("db1", b)
+    statuses = []
+    for status in stops.of(vm):
+        statuses.append(status)
+        assert_refuses(vm, intruder)
+    assert "active" in statuses and statuses[-1] == "completed"
+    assert a.wait("db1").outcome == "completed" and vm.process.wait() == 0
+    assert_loads_the_snapshot(arriving)
+
+
+def test_nor_does_a_save_that_has_failed_and_is_not_yet_cleaned_up(
+    rig, a, b, qemu, disk, stops, vm
+):
+    Counting(rig, b, qemu, *disk, incoming=True)
+    a.migrate("db1", b)
+    for status in stops.of(vm):
+        if status == "active":
+            vm.monitor.execute("migrate_cancel")
+        assert_refuses(vm)
+    assert a.wait("db1").outcome == "failed"
+    assert_loads_the_snapshot(vm)
+
+
+def test_a_vm_stays_until_qemu_has_cleaned_up_after_a_migration_of_its_own(
+    rig, a, b, qemu, disk, stops, vm
+):
+    Counting(rig, b, qemu, *disk, incoming=True)
+    vm.monitor.execute("migrate", {"uri": "exec:true"})
+    for status in stops.of(vm):
+        if status == "failed":
+            a.migrate("db1", b)
+            assert a.wait("db1").outcome == "failed"
+    assert "QEMU is busy with a migration" in vm.log.read_text()
+    assert_loads_the_snapshot(vm)
