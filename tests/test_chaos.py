@@ -2,11 +2,13 @@
 
 import copy
 import itertools
+import re
 import signal
+from pathlib import Path
 
 import pytest
 from chaos.checker import PROMISES, check, fails_only_for_a_reason
-from chaos.episode import play
+from chaos.episode import COMPARING_BYTES_PER_S, play
 from chaos.move import Move
 from chaos.plan import draw_capped_episode, draw_episode, draw_lively_episode
 from chaos.plan import draw_packet_episode, draw_plain_episode, draw_scarce_episode
@@ -205,7 +207,43 @@ def test_a_move_that_fails_for_want_of_a_log_must_say_so(
     entries = copy.deepcopy(sound_record)
     manage(entries, outcome="failed", reason=reason)
     last(entries, "move").update(log_never_works=log_never_works)
+    last(entries, "vm").update(mib=1 << 20)
     assert ("fails_only_for_a_reason" in dict(check(entries))) != is_excused
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    "first_ms, seconds_before, change, is_excused",
+    [
+        (11, 10, {}, True),
+        (12, 10, {}, False),
+        (11, 10, {"max_downtime_ms": 12}, False),
+        (11, 10, {"start_postcopy": True}, False),
+        (11, 1, {"max_downtime_ms": 12}, True),
+        (12, 10, {"max_downtime_ms": 11}, True),
+        (12, -10, {"max_downtime_ms": 11}, False),
+    ],
+)
+def test_a_move_may_fail_for_want_of_a_log_only_if_comparing_did_not_fit_then(
+    sound_record, first_ms, seconds_before, change, is_excused
+):
+    entries = copy.deepcopy(sound_record)
+    manage(entries, outcome="failed", reason="without a dirty log")
+    last(entries, "vm").update(mib=272)  # Comparing takes 11.9 ms.
+    move = last(entries, "move")
+    move.update(log_never_works=True)
+    move["orders"].update(max_downtime_ms=first_ms)
+    # The source is seen to be under way as the move starts.
+    seen = copy.deepcopy(last(entries, "call", verb="status", host="a"))
+    seen["reply"].update(outcome=None, reason="")
+    order = dict(kind="orders", id=move["id"], at_ns=move["at_ns"] - seconds_before * 10**9)
+    entries[1:1] = [seen | {"at_ns": move["at_ns"]}, order | change]
+    assert ("fails_only_for_a_reason" in dict(check(entries))) != is_excused
+
+
+def test_the_record_has_the_rate_at_which_agents_reckon_to_compare():
+    settings = (Path(__file__).parents[1] / "src/core/settings.h").read_text()
+    assert float(re.search(r"Rate comparing\{(.*?)\}", settings)[1]) == COMPARING_BYTES_PER_S
 
 
 @pytest.mark.heavy

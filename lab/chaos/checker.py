@@ -18,6 +18,8 @@ _TOUCHES_UNDER_WAY_BYTES = 3 * 256 * 1024
 # Precopy first gains what it can, and then watches the backlog before it slows all vCPUs. Passes
 # that end closer together than this count as one chance, so a slow machine only has fewer.
 _CHANCE_NS, _CHANCES_TO_THROTTLE = 250 * 10**6, 10
+# An order takes a moment to reach the agent, which tells of an ending up to 2 s after deciding it.
+_ORDER_LAG_NS = 3 * 10**9
 
 
 def check(entries):
@@ -169,11 +171,26 @@ def _names_what_it_met(story, reason):
     )
 
 
+def _comparing_did_not_fit(story, failed_ns):
+    """Whether it was too long for any orders under which the source may have given up."""
+    undecided = (s["at_ns"] for s in story.statuses("source") if not s["outcome"])
+    since_ns = max((at_ns for at_ns in undecided if at_ns < failed_ns), default=0) - _ORDER_LAG_NS
+    if story.ordered("start_postcopy", since_ns):
+        return False
+    replaced = len(story.ordered("max_downtime_ms", since_ns)) - 1
+    return story.seconds_to_compare * 1000 > min(
+        story.ordered("max_downtime_ms", failed_ns)[replaced:]
+    )
+
+
 def _names_a_lost_log(story, reason):
     """Without postcopy, the pause may be too short to compare all memory."""
+    if not story.first_orders or "without a dirty log" not in reason:
+        return False
     was_late = "did not hand in" in reason and (story.impatient or story.met("stop"))
     was_lost = story.log_never_works or story.log_was_failed or was_late
-    return bool(story.first_orders) and was_lost and "without a dirty log" in reason
+    told = [s["at_ns"] for side in SIDES for s in story.statuses(side) if s["reason"] == reason]
+    return was_lost and _comparing_did_not_fit(story, min(told))
 
 
 def fails_only_for_a_reason(story):

@@ -20,6 +20,8 @@ HANG_S = 60
 ABANDON_S = 3
 # The checker needs this, so agents are told it and the record has it, whatever their default is.
 MAX_BLACKOUT_MS = 40
+# What an agent takes its hosts to compare in a second. It is not a setting.
+COMPARING_BYTES_PER_S = 24e9
 IMPATIENT = {"migration.pause_timeout": "300ms", "migration.peer_timeout": "400ms"}
 _IN_A_CHAIN = ("recovery", "next")
 
@@ -28,6 +30,7 @@ def play(episode, keep_logs=None):
     """Returns the record's entries, oldest first."""
     record = Record()
     settings = dict(seed=episode.seed, tls=episode.tls, impatient=episode.impatient)
+    settings["comparing_bytes_per_s"] = COMPARING_BYTES_PER_S
     record.add("episode", **settings, max_blackout_s=MAX_BLACKOUT_MS / 1000)
     config = {"link.rate": f"{episode.gbit}Gbit", "migration.max_blackout": f"{MAX_BLACKOUT_MS}ms"}
     config |= IMPATIENT if episode.impatient else {}
@@ -64,7 +67,7 @@ def _play_rounds(rig, episode, record):
         for n, (spec, flags) in enumerate(episode.vms)
     ]
     for vm in vms:
-        about = dict(page_size=vm.spec["page_size"], backing=vm.backing)
+        about = dict(page_size=vm.spec["page_size"], backing=vm.backing, mib=vm.spec["mib"])
         record.add("vm", vm=vm.name, **about, throttle=vm.spec.get("throttle", "writers"))
     homes = [(vm.boot(hosts[0]), *hosts) for vm in vms]
 

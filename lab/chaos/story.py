@@ -71,6 +71,11 @@ class Story:
     def way_to_throttle(self):
         return select(self._entries, "vm", vm=self.vm)[0]["throttle"]
 
+    @property
+    def seconds_to_compare(self):
+        memory_bytes = select(self._entries, "vm", vm=self.vm)[0]["mib"] << 20
+        return memory_bytes / self.settings["comparing_bytes_per_s"]
+
     def ordered(self, key, before_ns=math.inf):
         """Each value that the VM's manager has given that order by then."""
         changes = [e for e in select(self._own, "orders") if e["at_ns"] < before_ns]
