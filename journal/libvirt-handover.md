@@ -28,7 +28,7 @@ and does not run it. QEMU's own migration would. `pageferry take-over` is the wa
 | --- | --- | --- |
 | `cont` | destination | Claim |
 | SIGTERM, so that QEMU exits | source | Hand over. A domain that is to stay paused gets no `cont`: [see below](#a-domain-that-arrives-paused) |
-| The reset of QEMU's capabilities, after "completed" | source | Nothing: [see below](#a-domain-that-arrives-paused). A new `migrate` after it means keep |
+| The reset of QEMU's capabilities, after "completed" | source | Nothing: [see below](#a-domain-that-arrives-paused). A new `migrate` after it is refused |
 | `cont`, or that reset at any other time | source | Keep. If it is too late, `cont` fails, and this QEMU exits once it is not needed, so that libvirt lists one copy |
 | `migrate_cancel`, before "completed" | source | Keep. That includes "postcopy-active", which a restarted libvirtd cancels |
 | `migrate_cancel`, after "completed" | source | Nothing, as in QEMU. libvirt goes on to the destination, and ends the source if that succeeds |
@@ -70,6 +70,9 @@ What libvirt 9.0's source does with such a domain, and what follows:
 
 Our first cure still took the source's reset for "keep" in those two middle rows, as the old rule had. The audit of the cure killed the source's libvirtd between Finish and Confirm:
 virsh exited 0, and the source then ran the guest again. With a cut link and a `take-over` on virsh's word it ran twice. A reset is no step that libvirt cannot take back, at either end.
+
+The audit of that cure found two more. We had let a new `migrate` mean keep, but `virsh dump` is one too, and ran the guest. And an agent that was stopped while the source's copy was
+resumed and then destroyed obeyed the dead QEMU's order to keep the VM, and so lost it. Orders of a VMM that has exited are now dropped.
 
 A restarted agent cannot settle that last case, since its disk may not show that the VM had run on at the source. Nothing but its manager may end a copy that was offered whole,
 so `abandon` is refused there, and the source takes no request to keep the VM once it has offered it.

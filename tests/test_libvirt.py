@@ -412,7 +412,9 @@ def test_a_paused_domain_survives_the_death_of_the_destinations_libvirtd(cloud, 
     domain.audit()
 
 
-@pytest.mark.parametrize("then", ["resume there", "destroy here", "resume here"])
+@pytest.mark.parametrize(
+    "then", ["resume there", "destroy here", "resume here", "dump here", "both here"]
+)
 def test_a_paused_move_that_virsh_has_seen_succeed_is_not_undone_by_a_restart(cloud, hosts, then):
     alpha, beta = hosts
     domain = booted(cloud)
@@ -433,8 +435,24 @@ def test_a_paused_move_that_virsh_has_seen_succeed_is_not_undone_by_a_restart(cl
     assert alpha.agent.status("db1").phase == "handover"
 
     owner, other = (alpha, beta) if then == "resume here" else (beta, alpha)
-    if then == "destroy here":
+    if then == "dump here":
+        with pytest.raises(VirshError):
+            alpha.virsh("dump", "db1", "/tmp/db1.dump")
+        assert alpha.agent.status("db1").phase == "handover"
+    if then == "both here":
+        # The agent finds the order to keep the VM only when its QEMU has gone.
+        def conts():
+            return sum('"cont"' in line for line in alpha.dialogue())
+
+        before = conts()
+        alpha.agent.pause()
+        resume = subprocess.Popen(alpha.virsh_command("resume", "db1"))
+        wait_until(lambda: conts() > before, "libvirt to resume the domain")
+    if then in ("destroy here", "both here"):
         alpha.virsh("destroy", "db1")
+    if then == "both here":
+        assert resume.wait() != 0
+        alpha.agent.resume()
     owner.virsh("resume", "db1")
     wait_until(lambda: not other.qemu("db1"), "the other copy to exit")
     domain.audit()

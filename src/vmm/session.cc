@@ -282,7 +282,8 @@ bool VmmSession::read_message(const Steered& steered) {
     return true;
   }
   if (received.message && std::holds_alternative<vmm::Steer>(*received.message) && is_managed()) {
-    if (steered && !closed_) steered(std::get<vmm::Steer>(*received.message));
+    // An order to keep the VM would have the other copy discarded, in favour of one that has gone.
+    if (steered && !closed_ && !has_exited()) steered(std::get<vmm::Steer>(*received.message));
     return true;
   }
 

@@ -37,9 +37,10 @@ Answer Departure::answer(const std::string& command) {
   bool awaits_decision = status_ == "completed" && is_in(PAGEFERRY_PHASE_OFFERED) && !wants_vm_;
   if (command == "migrate-set-capabilities" && awaits_decision) return leave_undecided();
   if (command == "migrate") {
-    if (!deserted_ || is_handed_over()) return failure("There's a migration process in progress");
-    keep_vm();
-    return Hold{};
+    if (!deserted_) return failure("There's a migration process in progress");
+    return failure(fmt::format(
+        "pageferry: {} has a copy of the domain too. Resume one of the two, or destroy the other",
+        destination_));
   }
   if (command == "migrate-set-capabilities" || (command == "cont" && !save_status_.empty())) {
     return answer_desertion(command);
@@ -71,7 +72,7 @@ Answer Departure::answer_cancel() {
 
 // libvirt ends its job by resetting QEMU's settings. After "completed" it may do so without knowing
 // how the move ended: a libvirtd that has restarted leaves both copies paused, though virsh may
-// have succeeded. So the offer stands until somebody runs, moves or ends one of the two.
+// have succeeded. So the offer stands until somebody runs or ends one of the two.
 Answer Departure::leave_undecided() {
   deserted_ = true;
   domain_.restore_settings();

@@ -77,15 +77,15 @@ TEST_F(Leaving, LibvirtsEndingItsJobDecidesNothingOnceTheWholeVmIsOffered) {
   EXPECT_THAT(to_qemu, Contains("quit"));
 }
 
-TEST_F(Leaving, MovingOrSavingSuchAnUndecidedVmKeepsIt) {
+TEST_F(Leaving, SuchAnUndecidedVmIsNeitherSavedNorMovedAndOnlyRunningItKeepsIt) {
   run_to_offer();
   set_capabilities({});
   forget();
   command("migrate", {{"uri", "fd:save"}});
+  EXPECT_THAT(to_libvirt, ElementsAre("migrate failed"));
+  EXPECT_FALSE(wants_vm());
+  command("cont");
   EXPECT_TRUE(wants_vm());
-  EXPECT_THAT(to_qemu, IsEmpty());
-  agent_says(PAGEFERRY_PHASE_STAYED);
-  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
 }
 
 TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
