@@ -9,7 +9,8 @@ pageferry_library(link
 add_executable(pageferry-link main.cc)
 target_link_libraries(pageferry-link PRIVATE pf_link CLI11::CLI11)
 
-pageferry_test(link SOURCES meter_test.cc wire_test.cc packets/received_test.cc)
+pageferry_test(link SOURCES meter_test.cc wire_test.cc packets/datagram_test.cc
+                            packets/received_test.cc)
 add_test(NAME link_process
          COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/link_test.py)
 set_tests_properties(link_process PROPERTIES

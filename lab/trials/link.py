@@ -86,13 +86,13 @@ def lateness(link):
     return f"late p99 {p99:.0f} µs (reading {reading:.0f}), max {longest:.0f}"
 
 
-def measure_rate(label, streams, processes=1, packets=None, **options):
+def measure_rate(label, streams, processes=1, packets=None, writes=("-l", "64K"), **options):
     """iperf3 has one thread, so it takes several processes to find the emulator's limit."""
     ends = Ends(packets)
     with contextlib.ExitStack() as stack:
         servers = [stack.enter_context(iperf_server(ends.target)) for _ in range(processes)]
         link = stack.enter_context(Emulator([("bulk", port) for port in servers], ends, **options))
-        flags = ["-P", str(streams), "-l", "64K"]
+        flags = ["-P", str(streams), *writes]
         clients = [iperf_client(ends.client, link.host, port, *flags) for port in link.ports]
         time.sleep(0.5)
         began = time.monotonic_ns()
@@ -140,6 +140,8 @@ def measure_both(**options):
     measure_round_trip("round trip, idle", **options)
     measure_round_trip("round trip beside 15 Gbit", 15, **options)
     measure_rate("25 Gbit, 1 stream", 1, **options)
+    small = ["-l", "4K", "--no-delay", "-b", "3G", "--pacing-timer", "10"]
+    measure_rate("8 streams of 3 Gbit, in writes of 4 KiB", 1, processes=8, writes=small, **options)
     measure_rate("25 Gbit, 56 streams", 14, processes=4, **options)
     measure_rate("unshaped, 6 streams", 1, processes=6, gbit=0, **options)
 

@@ -1,11 +1,11 @@
 #include "link/packets/datagram.h"
 
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <numeric>
 
 namespace pageferry::link {
@@ -15,6 +15,11 @@ namespace {
 constexpr uint8_t kNeedsChecksum = 1;
 constexpr uint8_t kNotSegmented = 0;
 constexpr size_t kMaxOptionsBytes = 40;
+
+uint64_t bytes_of(std::span<const Packet> run) {
+  return std::transform_reduce(run.begin(), run.end(), uint64_t{0}, std::plus(),
+                               std::mem_fn(&Packet::bytes));
+}
 
 void set_length(iphdr& ip, size_t bytes) {
   ip.tot_len = htons(bytes);
@@ -39,23 +44,47 @@ bool Datagram::read_from(const Fd& tun, bool with_payload) {
   return false;
 }
 
-void Datagram::write_to(const Fd& tun, uint64_t offset, uint64_t bytes) const {
-  Headers headers = frame_.headers;
-  set_length(headers.ip, sizeof(iphdr) + sizeof(tcphdr) + options_bytes() + bytes);
-  headers.tcp.seq = htonl(ntohl(tcp().seq) + offset);
-  if (offset + bytes < payload_bytes()) headers.tcp.fin = headers.tcp.psh = 0;
-  if (bytes <= segment_bytes()) headers.offload.gso_type = kNotSegmented;
-  headers.offload.header_bytes = sizeof(iphdr) + sizeof(tcphdr) + options_bytes();
+uint32_t Datagram::sequence_of(const Packet& packet) {
+  return ntohl(packet.datagram->tcp().seq) + packet.offset;
+}
+
+iovec Datagram::payload_of(const Packet& packet) {
+  static std::array<std::byte, IP_MAXPACKET> zeros;
+  Datagram& whole = *packet.datagram;
+  if (!whole.has_payload_) return {zeros.data(), packet.bytes};
+  return {&whole.frame_.rest[whole.options_bytes() + packet.offset], packet.bytes};
+}
+
+bool Datagram::can_join(std::span<const Packet> run, const Packet& next) {
+  constexpr uint64_t kMostPayload =
+      IP_MAXPACKET - sizeof(iphdr) - sizeof(tcphdr) - kMaxOptionsBytes;
+  auto is_plain_data = [](const Packet& packet) {
+    return packet.bytes > 0 && (packet.datagram->tcp().th_flags & ~TH_PUSH) == TH_ACK;
+  };
+  const Packet& last = run.back();
+  return run.size() < kMostJoined && is_plain_data(last) && is_plain_data(next) &&
+         sequence_of(next) - sequence_of(last) == last.bytes &&
+         bytes_of(run) + next.bytes <= kMostPayload;
+}
+
+void Datagram::write(const Fd& tun, std::span<const Packet> run) {
+  const Packet& last = run.back();
+  Datagram& model = *last.datagram;
+  uint64_t bytes = bytes_of(run);
+  Headers headers = model.frame_.headers;
+  headers.offload.header_bytes = sizeof(iphdr) + sizeof(tcphdr) + model.options_bytes();
+  set_length(headers.ip, headers.offload.header_bytes + bytes);
+  headers.tcp.seq = htonl(sequence_of(run.front()));
+  if (last.offset + last.bytes < model.payload_bytes()) headers.tcp.fin = headers.tcp.psh = 0;
+  if (bytes <= model.segment_bytes()) headers.offload.gso_type = kNotSegmented;
 
   constexpr size_t kSkipped = offsetof(Headers, offload);
-  auto* options = const_cast<std::byte*>(frame_.rest.data());
-  static std::array<std::byte, IP_MAXPACKET> zeros;
-  std::byte* payload = has_payload_ ? options + options_bytes() + offset : zeros.data();
-  iovec parts[] = {{reinterpret_cast<char*>(&headers) + kSkipped, sizeof headers - kSkipped},
-                   {options, options_bytes()},
-                   {payload, bytes}};
+  std::array<iovec, 2 + kMostJoined> parts;
+  parts[0] = {reinterpret_cast<char*>(&headers) + kSkipped, sizeof headers - kSkipped};
+  parts[1] = {model.frame_.rest.data(), model.options_bytes()};
+  std::ranges::transform(run, &parts[2], payload_of);
   // A host that will not take a packet has lost it.
-  std::ignore = ::writev(tun.get(), parts, std::size(parts));
+  std::ignore = ::writev(tun.get(), parts.data(), static_cast<int>(2 + run.size()));
 }
 
 void Datagram::make_reset(uint32_t from, uint16_t from_port, uint32_t to, uint16_t to_port,

@@ -2,14 +2,17 @@
 
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "link/packet.h"
 #include "link/threads.h"
 #include "os/fd.h"
 
@@ -24,8 +27,15 @@ class Datagram {
   // Unless `with_payload`, it reads only the headers, and the payload becomes zeros.
   bool read_from(const Fd& tun, bool with_payload);
 
-  // Writes the segments that hold those bytes of the payload. Threads may do that at once.
-  void write_to(const Fd& tun, uint64_t offset, uint64_t bytes) const;
+  // The most packets that are written as one.
+  static constexpr size_t kMostJoined = 64;
+
+  // Whether `next` carries on the data of `run`, and so may be written together with it.
+  static bool can_join(std::span<const Packet> run, const Packet& next);
+
+  // Writes the segments that those packets hold as one datagram, with the headers of the last, as
+  // a NIC's receive offload would. Threads may write from the same datagram at once.
+  static void write(const Fd& tun, std::span<const Packet> run);
 
   // Becomes a reset between two addresses and ports, which are in the network's byte order.
   void make_reset(uint32_t from, uint16_t from_port, uint32_t to, uint16_t to_port,
@@ -66,6 +76,9 @@ class Datagram {
   };
 
   uint32_t options_bytes() const { return tcp().doff * 4 - sizeof(tcphdr); }
+
+  static uint32_t sequence_of(const Packet& packet);
+  static iovec payload_of(const Packet& packet);
 
   bool has_payload_ = true;
   Frame frame_{};

@@ -13,11 +13,13 @@ Writers::Writers(uint32_t threads, uint32_t first_core, bool spin) : spin_(spin)
   }
 }
 
-void Writers::write(size_t stream, const Fd& tun, Packet packet) {
+void Writers::write(size_t number, const Fd& tun, Packet packet) {
   std::lock_guard lock(mutex_);
-  if (stream >= streams_.size()) streams_.resize(stream + 1);
-  streams_[stream].push_back({&tun, std::move(packet)});
-  if (streams_[stream].size() == 1) make_ready(streams_[stream]);
+  if (number >= streams_.size()) streams_.resize(number + 1);
+  Stream& stream = streams_[number];
+  stream.tun = &tun;
+  stream.packets.push_back(std::move(packet));
+  if (stream.packets.size() == 1) make_ready(stream);
 }
 
 Errors Writers::errors() {
@@ -31,7 +33,7 @@ void Writers::forget_errors() {
 }
 
 void Writers::run(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  for (std::vector<Packet> joined; !stop.stop_requested(); joined.clear()) {
     if (spin_ && !any_ready_) continue;
     std::unique_lock lock(mutex_);
     if (!spin_) became_ready_.wait(lock, stop, [&] { return !ready_.empty(); });
@@ -39,17 +41,22 @@ void Writers::run(const std::stop_token& stop) {
     Stream& stream = *ready_.front();
     ready_.pop_front();
     any_ready_ = !ready_.empty();
-    auto [tun, packet] = std::move(stream.front());
+    for (Packet& packet : stream.packets) {
+      if (!joined.empty() && !Datagram::can_join(joined, packet)) break;
+      joined.push_back(std::move(packet));
+    }
+    const Fd& tun = *stream.tun;
     lock.unlock();
 
-    packet.datagram->write_to(*tun, packet.offset, packet.bytes);
+    Datagram::write(tun, joined);
     Instant written = now();
-    packet.datagram.reset();
 
     lock.lock();
-    errors_.record(packet, written);
-    stream.pop_front();
-    if (!stream.empty()) make_ready(stream);
+    for (const Packet& packet : joined) {
+      errors_.record(packet, written);
+      stream.packets.pop_front();
+    }
+    if (!stream.packets.empty()) make_ready(stream);
   }
 }
 

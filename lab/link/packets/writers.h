@@ -15,26 +15,25 @@ namespace pageferry::link {
 
 // Threads that write packets into TUN devices. A write runs the receiving host's TCP, which takes
 // too long for one thread at 25 Gbit. Whichever is free serves the stream that has waited longest,
-// so a slow write holds up only its own stream.
+// so a slow write holds up only its own stream. Small packets that have piled up go in one write,
+// so the further behind the threads fall, the less each byte costs them.
 class Writers {
  public:
   // With `spin`, the threads take the cores from `first_core` on.
   Writers(uint32_t threads, uint32_t first_core, bool spin);
 
-  // Packets of the same `stream`, which is a small number, are written in their order.
-  void write(size_t stream, const Fd& tun, Packet packet);
+  // Packets of the stream with that small `number` go to the same `tun` in their order.
+  void write(size_t number, const Fd& tun, Packet packet);
 
   Errors errors();
   void forget_errors();
 
  private:
-  struct Job {
+  // While it has packets, a stream is either in `ready_` or with a thread, which writes the first.
+  struct Stream {
     const Fd* tun = nullptr;
-    Packet packet;
+    std::deque<Packet> packets;
   };
-
-  // While it has jobs, a stream is either in `ready_` or with a thread, which writes the first.
-  using Stream = std::deque<Job>;
 
   void run(const std::stop_token& stop);
   void make_ready(Stream& stream);
