@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <thread>
+
 namespace pageferry::link {
 
 void take_core(uint32_t from_last) {
@@ -15,12 +17,11 @@ void take_core(uint32_t from_last) {
 }
 
 void SpinningMutex::lock() {
-  constexpr Duration kWakeUpTime = 50us;
+  constexpr Duration kLongestHold = 50us;
   if (mutex_.try_lock()) return;
-  for (Instant give_up = now() + kWakeUpTime; now() < give_up;) {
-    if (mutex_.try_lock()) return;
+  for (Instant began = now(); !mutex_.try_lock();) {
+    if (now() - began > kLongestHold) std::this_thread::yield();
   }
-  mutex_.lock();
 }
 
 void Mailbox::call(std::function<void()> job) {

@@ -12,8 +12,8 @@ namespace pageferry::link {
 // Ties the calling thread to one of its cores, counting from the last.
 void take_core(uint32_t from_last);
 
-// A mutex that is held for far less time than it takes to sleep and be woken. A thread sleeps for
-// it only once the holder seems to have lost its core.
+// A mutex that is held for far less time than it takes to sleep and be woken. Nobody sleeps for
+// it, since a sleeper would lose it to those that spin. A waiter yields its core after a while.
 class SpinningMutex {
  public:
   void lock();
