@@ -28,11 +28,20 @@ and only the lab links another in its place. The guest needs that too, since lib
 
 It also costs something that is not real: no scan or `CleanBitmap` crosses from one region into the next, and some checks visit all 128.
 
+The first run of full-size, with TLS, was right in every byte. It was void, with 2.7% of steal, so these are only sizes.
+
+| total s | postcopy s | faults | their p99 ms | late s | blackout ms | the agent's memory | the whole run | reserving its pages |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 69 | 2.4 | 10,000 | 94 | 15.6 | 104 | 3.4 GiB | 74 s | 33 s, and 18 s later on |
+
 ## Void runs
 The limits are in [the format](../lab/scenarios/README.md#void-runs). Leaving bad runs out by eye would hide the very runs that we look for, so the rule may use nothing that the mover can cause.
 - The emulator's lateness counts only where it has cores of its own. On a small machine a greedy agent could make it late.
 - A wrong answer, a crash or a hang is a failure even in a void run, and is never replaced. Nor is a miss of a limit that no clock measures.
 - A sixth void run ends the scenario as *not shown*, so nobody can run until the result is good. Every void run is printed with its figures.
+
+On the day of the comparisons below, 36 of their 51 runs were void, though our machine ran nothing else. The rule does sort them:
+the 15 others had a p99 of 2.6 to 5.2 ms, and the void ones of 3.0 to 33.
 
 ## Telling a change from noise
 Firecracker runs two builds on one machine, and reports a change of over 5% with p < 0.01 in a permutation test. We have at least 14 figures in each scenario, and few runs.
@@ -55,3 +64,14 @@ We drew runs with 16 figures: a steady time, 14 that vary by 30%, and a p99 that
 
 We had expected five to do. But there a single other deal that looks as clear is enough to hide a change, and a p99 with two modes often supplies it.
 So the default is seven. The 1% is for each scenario: over all 39, about one comparison in three will have a false verdict somewhere, so repeat a surprise.
+
+### With real runs
+The VM had 2 GiB, and moved by pure postcopy with 64 vCPUs that fault. A run takes under 4 s. The planted slowdown was a commit whose agent caps its rate at 22.5 Gbit.
+
+| batch | runs that were not void | verdict |
+| --- | --- | --- |
+| The slowdown, first | 3 and 2 | Not shown: six were void |
+| The slowdown, second | 5 and 5 | **Worse** in `postcopy_s` (0.718 to 0.802) and `total_s` (0.766 to 0.854), both with p = 0.008. The other 12 figures: not shown |
+| A commit against itself, four batches | none | Not shown: six were void in each |
+
+Those last 24 runs, taken together in spite of being void, show no difference in any figure: the least p is 0.96, though the medians of the slowest fault differ by 48%.
