@@ -41,7 +41,7 @@ The limits are in [the format](../lab/scenarios/README.md#void-runs). Leaving ba
 - A sixth void run ends the scenario as *not shown*, so nobody can run until the result is good. Every void run is printed with its figures.
 
 On the day of the comparisons below, 36 of their 51 runs were void, though our machine ran nothing else. The rule does sort them:
-the 15 others had a p99 of 2.6 to 5.2 ms, and the void ones of 3.0 to 33.
+the 15 others had a p99 of 2.6 to 5.2 ms, and the void ones of 3.0 to 32.
 
 ## Telling a change from noise
 Firecracker runs two builds on one machine, and reports a change of over 5% with p < 0.01 in a permutation test. We have at least 14 figures in each scenario, and few runs.
