@@ -25,3 +25,5 @@ The fuzzers keep their fresh seeds. They are not part of `./dev test`, and an in
 **Is it the same everywhere?** It was with 5, 6 and 7 jobs, with random addresses, and with a heap that is filled with a pattern. Nothing that the simulator runs iterates over a hash table.
 glibc picks its `pow`, `exp` and `log` by the CPU, and their results do differ in the last bit. That changed no figure, but could round one nanosecond the other way,
 so the table is made with the plain versions. Other architectures fuse multiplications and additions, so the test skips there.
+
+**Does it notice?** An urgent lead of 150 µs in place of 200 changed 233 of its figures, and a `kLeastGain` of 0.7 in place of 0.75 changed 34.

@@ -145,7 +145,9 @@ def main():
             log.unlink()
     for run, log in failures:
         output = log.read_text(errors="replace")
-        print(f"\n---- {run.name} failed. The end of {log}:", *output.splitlines()[-20:], sep="\n")
+        findings = re.findall(r"^seed \d+ (?:broke|breaks|crashed) .*", output, re.MULTILINE)
+        print(f"\n---- {run.name} failed; see {log}")
+        print(*(findings or output.splitlines()[-20:]), sep="\n")
         print(*(f"To replay: {dev} {words}" for words in run.replays(output)), sep="\n")
     print("\n" + ", ".join(f"{count} {name}" for name, count in sorted(counts.items())))
     if failures:
