@@ -34,6 +34,8 @@ The first run of full-size, with TLS, was right in every byte. It was void, with
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 69 | 2.4 | 10,000 | 94 | 15.6 | 104 | 3.4 GiB | 74 s | 33 s, and 18 s later on |
 
+full-size-busy, in one run that was not void, had a p99 of 3.05 ms over 1,773 faults, nothing late, and a blackout of 86 ms. It took 54 s.
+
 ## Void runs
 The limits are in [the format](../lab/scenarios/README.md#void-runs). Leaving bad runs out by eye would hide the very runs that we look for, so the rule may use nothing that the mover can cause.
 - The emulator's lateness counts only where it has cores of its own. On a small machine a greedy agent could make it late.
