@@ -101,7 +101,7 @@ class Machine:
         state = self.host.config["state_dir"]
         if disk == "empty":
             shutil.rmtree(state)
-        self.host.agent_wrapper = on_a_full_disk(state, "1m") if disk == "full" else []
+        self.host.agent_wrapper = on_a_full_disk(state) if disk == "full" else []
         self.host.start()
         self.host.agent_wrapper = []
 
