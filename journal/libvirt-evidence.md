@@ -70,6 +70,15 @@ and went back to a copy in 69. Six needed an operator for libvirt's sake. In `./
 | QEMU 7.2 | Under TCG, a live snapshot with 1 ms allowed makes many short passes, and its copy is wrong. Without pageferry, both that ended were wrong, and all 230 at the default were right | The chaos allows a minute for its live snapshots |
 | the guest | `reboot -f` shuts the disk down first, and so crashed the load, also without a move | It reboots by SysRq |
 
+A later audit found that the referee excused too much:
+
+| it would have missed | now |
+| --- | --- |
+| A silent crash, in a try whose reset was refused | Only an order that was obeyed, or whose libvirtd went away before it answered, excuses a reboot or a pause |
+| Wrong reads before a reboot, which erases their count | The guest reports the first on its console. Asking for the count before each reboot would have delayed that past its phase, and a paused guest does not answer |
+| A running domain that needs `take-over` | It orders that only for a domain that arrives paused |
+| [A move that is undone after virsh has succeeded](libvirt-handover.md#a-domain-that-arrives-paused), since it kept the source of two paused copies | It keeps the destination then, and the source must not have run |
+
 ## Without postcopy, against QEMU's precopy
 `./dev bench libvirt --memory 4GiB --vcpus 4`: SQLite on KVM, flat out, over 25 Gbit without TLS, with 300 ms allowed. Both runs of each are given.
 **The machine was busy,** with a load of 60 to 190, and normal throughput ranged from 230,000 to 700,000 transactions a second. It has not been run at 12 GiB or on quiet cores.

@@ -2,17 +2,20 @@
 
 import itertools
 import random
+import re
 import time
+from types import SimpleNamespace
 
 import pytest
-from libvirt import NATIVE
+from libvirt import NATIVE, VirshError
 from libvirt.attempt import Attempt
 from libvirt.change import Change
 from libvirt.chaos import Chaos, draw_tries
 from libvirt.intruder import TENANT_UID, Intruder
-from libvirt.referee import Verdict
+from libvirt.referee import Referee, Verdict
 from libvirt.trouble import NO_FAULT, Trouble, draw
 from qemu import Client
+from qemu.guest import DISK_BYTES
 from rig import RigError, wait_until
 
 CALM = Trouble(False, "start", NO_FAULT)
@@ -24,12 +27,57 @@ def chaos():
         yield chaos
 
 
+def diskless_xml(domain):
+    """Two QEMUs cannot open one disk."""
+    file = domain.xml()
+    file.write_text(re.sub("(?s)<disk .*</disk>", "", file.read_text()))
+    return file
+
+
 def test_changes_leave_the_troubles_of_a_seed_as_they_are():
     troubles = list(itertools.islice(draw(random.Random(7)), 200))
     tries = itertools.islice(draw_tries(7), 400)
     assert [trouble for trouble, _ in tries if trouble.fault != NO_FAULT] == troubles
     without = itertools.islice(draw_tries(7, changes="none"), 200)
     assert list(without) == [(trouble, []) for trouble in troubles]
+
+
+@pytest.mark.parametrize(
+    "name, excuse",
+    [
+        ("pause", "may_be_paused"),
+        ("pause and resume", "may_be_paused"),
+        ("virsh reset", "may_reboot"),
+        ("reset by the monitor", "may_reboot"),
+    ],
+)
+@pytest.mark.parametrize(
+    "error, excuses",
+    [
+        (None, True),
+        ("error: Disconnected from qemu:///system due to end of file", True),
+        ("error: failed to connect to the hypervisor\nerror: Cannot recv data", False),
+        ("error: Timed out during operation: cannot acquire state change lock", False),
+    ],
+)
+def test_an_order_that_was_refused_excuses_nothing(name, excuse, error, excuses):
+    def virsh(*_):
+        if error:
+            raise VirshError(error)
+        return ""
+
+    host = SimpleNamespace(virsh=virsh, state=lambda _: "running")
+    attempt = Attempt(SimpleNamespace(name="db1"), host, host, None, CALM)
+    attempt.move = "under way"
+    list(Change(name, "precopy").kind.do(attempt, None))
+    assert getattr(attempt, excuse) == excuses and not attempt.arrives_paused
+
+
+def test_a_domain_that_left_within_a_short_downtime_was_not_paused():
+    left = SimpleNamespace(virsh=lambda *_: "", qemu=lambda _: None)
+    attempt = Attempt(SimpleNamespace(name="db1"), left, None, None, CALM)
+    list(Change("allow {} ms", "precopy").kind.do(attempt, 1))
+    assert not attempt.may_be_paused
 
 
 @pytest.mark.heavy
@@ -91,6 +139,68 @@ def test_the_referee_notices_what_has_become_of_the_guest(chaos):
             console.write("Kernel panic - not syncing: Attempted to kill init!\n")
         with pytest.raises(RigError, match="has crashed on beta"):
             referee.check_guest(Attempt(domain, beta, alpha, client, CALM), client, None, None)
+
+
+@pytest.mark.heavy
+def test_the_referee_notices_what_a_reboot_would_cover_up(chaos):
+    (alpha, beta), domain, referee = chaos.hosts, chaos.domain, chaos.referee
+    domain.boot(alpha)
+
+    def monitor(command):
+        alpha.virsh("qemu-monitor-command", "--hmp", domain.name, command)
+
+    def has_read_wrong_data():
+        try:
+            domain.audit()
+        except RigError:
+            return True
+
+    with Client(domain.cloud) as client:
+        # Going back to a snapshot mends the disk, and erases the guest's count as a reboot does.
+        attempt = Attempt(domain, alpha, beta, client, CALM, [Change("virsh reset", "after")])
+        client.stop()
+        monitor("savevm sound")
+        monitor(f'qemu-io -d virtio-disk0/virtio-backend "write -z 0 {DISK_BYTES}"')
+        wait_until(has_read_wrong_data, "a wrong read")
+        monitor("loadvm sound")
+        assert not has_read_wrong_data()
+        client.start_over()
+        with pytest.raises(RigError, match="has read wrong data on alpha"):
+            referee.check_guest(attempt, client, None, None)
+
+        # It reboots without a word, in a try whose reset was not obeyed.
+        run_id = referee.before_reboot(attempt, client)
+        alpha.virsh("reset", domain.name)
+        with pytest.raises(RigError, match="has rebooted, though"):
+            referee.check_guest(attempt, client, run_id, Verdict(alpha, []))
+        client.drop()
+        client.start_over()
+
+
+@pytest.mark.heavy
+def test_the_referee_holds_virsh_to_its_word(chaos):
+    """The domain's two copies are paused, as if libvirt had left them so."""
+    (alpha, beta), domain, referee = chaos.hosts, chaos.domain, chaos.referee
+    domain.fields["emulator"] = NATIVE
+    domain.boot(alpha)
+    attempt = Attempt(domain, alpha, beta, None, CALM, [Change("move it paused", "before")])
+    with attempt.made(referee.vcpus):
+        assert attempt.succeeded_at
+    beta.virsh("destroy", domain.name)
+    for host in chaos.hosts:
+        host.virsh("create", "--paused", diskless_xml(domain))
+    assert Referee(domain, native=True, wiretap=None).judge(attempt).owner is beta
+
+    beta.virsh("destroy", domain.name)
+    alpha.virsh("create", "--paused", diskless_xml(domain))
+    with pytest.raises(RigError, match="has stayed, though virsh succeeded"):
+        referee.judge(attempt)
+
+    referee.vcpus.forget()
+    alpha.virsh(f"resume {domain.name}; suspend {domain.name}")
+    beta.virsh("create", "--paused", diskless_xml(domain))
+    with pytest.raises(RigError, match="source has run it after virsh had succeeded"):
+        referee.judge(attempt)
 
 
 @pytest.mark.heavy

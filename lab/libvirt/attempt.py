@@ -27,8 +27,9 @@ class Attempt:
     """`silence_s` is enough for an agent to notice that its peer is silent.
 
     The changes leave here what the referee has to know: that the domain `may_be_paused`, or has
-    been since `paused_at`; that it `will_reboot`; the `intruder`; a `copy`, as the number of writes
-    that it must hold and a function that reverts a host's domain to it; and `notes` to print.
+    been since `paused_at`; that it `may_reboot` or `will_reboot`; the `intruder`; a `copy`, as the
+    number of writes that it must hold and a function that reverts a host's domain to it; and
+    `notes` to print. `succeeded_at` is when `virsh migrate` exited with 0, if it has.
     """
 
     def __init__(self, domain, source, destination, client, trouble, changes=(), silence_s=0):
@@ -36,11 +37,12 @@ class Attempt:
         self._client, self.trouble, self.changes = client, trouble, changes
         self.silence_s = silence_s
         self.flags = ["--postcopy"] * trouble.postcopy + ["--p2p"] * trouble.p2p
-        self.may_be_paused = self.will_reboot = False
-        self.move = self.paused_at = self.intruder = self.copy = None
+        self.may_be_paused = self.may_reboot = self.will_reboot = False
+        self.move = self.succeeded_at = self.paused_at = self.intruder = self.copy = None
         self.notes = []
         self._has_begun, self._is_over = threading.Event(), threading.Event()
         self._operator = threading.Thread(target=self._switch_over_soon)
+        self._watcher = threading.Thread(target=self._note_success, daemon=True)
 
     def __str__(self):
         return "; ".join(map(str, [self.trouble, *self.changes]))
@@ -53,8 +55,15 @@ class Attempt:
     def must_move(self):
         return self.trouble.fault == NO_FAULT and not any(c.kind.may_stay for c in self.changes)
 
+    @property
+    def arrives_paused(self):
+        """One that is paused in mid-move does not: libvirt runs it at the destination."""
+        return bool(self.paused_at) or "--suspend" in self.flags
+
     def owner(self):
         """The host to which an operator would turn now."""
+        if self.succeeded_at:
+            return self.destination
         with contextlib.suppress(VirshError):
             if self.source.state(self.domain.name) not in (None, "paused (post-copy)"):
                 return self.source
@@ -108,8 +117,13 @@ class Attempt:
         self.source.virsh("migrate-setmaxdowntime", self.domain.name, downtime_ms)
         self._vcpu_changes = len(vcpus.changes())
         self.move = Move(self.domain, self.source, self.destination, *self.flags)
+        self._watcher.start()
         if self.trouble.postcopy:
             self._operator.start()
+
+    def _note_success(self):
+        if self.move.process.wait(timeout=None) == 0:
+            self.succeeded_at = time.time()
 
     def _switch_over_soon(self):
         """Keeps trying, since the fault may hit this too, and a move can outlive its virsh."""
@@ -148,3 +162,4 @@ class Attempt:
             self.move.process.kill()
             says = [f"{m.phase} after {m.passes} passes" for m in self.move.migrations(self.source)]
             raise RigError(f"the move does not end; the source's agent is in {says}") from None
+        self._watcher.join()

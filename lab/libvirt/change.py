@@ -24,6 +24,8 @@ _INSIST_S = 20
 # For how long an operator watches a move that does not converge, before pausing the domain.
 _WATCH_S = 4
 _AGENTS_PORTS = "7420-7421"
+# What virsh says if its libvirtd dies or hangs over a command, which may so have been carried out.
+_NO_ANSWER = re.compile("Disconnected from|End of file|Cannot recv data|keepalive timeout")
 
 # A change "before" has begun when `virsh migrate` starts, and "after" begins as that exits. With
 # "pass 2" the dirty log comes on. "offer" begins when the source's libvirtd hears that the
@@ -42,14 +44,25 @@ def _try(host, *command):
         return host.virsh(*command)
 
 
+def _may_have_obeyed(host, *command):
+    """For a command that prints nothing if it succeeds. False if it surely had no effect."""
+    try:
+        return host.virsh(*command) == ""
+    except VirshError as error:
+        return "failed to connect" not in str(error) and bool(_NO_ANSWER.search(str(error)))
+
+
 def _insist(attempt, *command):
-    """Repeats a command at the source until it is obeyed, or the domain has left."""
-    source, name = attempt.source, attempt.domain.name
+    """Repeats a command at the source until it is obeyed, or the domain has left. Returns whether
+    it was obeyed."""
+    source, name, said = attempt.source, attempt.domain.name, None
 
     def is_done():
-        return not source.qemu(name) or _try(source, *command) is not None
+        nonlocal said
+        return not source.qemu(name) or (said := _try(source, *command)) is not None
 
     wait_until(is_done, f"virsh {command[0]}", timeout=_INSIST_S, every=0.05)
+    return said is not None
 
 
 def _monitor(host, name, command):
@@ -85,24 +98,23 @@ def _allow_downtime(attempt, ms):
     deadline = time.monotonic() + _WATCH_S
     while attempt.source.qemu(name) and time.monotonic() < deadline:
         time.sleep(0.05)
-    attempt.may_be_paused = True
-    _insist(attempt, "suspend", name)
+    if _insist(attempt, "suspend", name):
+        attempt.may_be_paused = True
 
 
 # Whether the guest runs.
 
 
 def _pause(attempt, _):
-    attempt.may_be_paused = True
-    if _try(attempt.source, "suspend", attempt.domain.name) is not None and not attempt.move:
-        attempt.paused_at = time.time()
+    if _may_have_obeyed(attempt.source, "suspend", attempt.domain.name):
+        attempt.may_be_paused = True
+        if not attempt.move:
+            attempt.paused_at = time.time()
     yield
 
 
 def _pause_and_resume(attempt, _):
-    attempt.may_be_paused = True
-    _try(attempt.source, "suspend", attempt.domain.name)
-    yield
+    yield from _pause(attempt, None)
     _try(attempt.owner(), "resume", attempt.domain.name)
 
 
@@ -113,19 +125,20 @@ def _add_flag(attempt, flag):
 
 
 def _reset(attempt, _):
-    _try(attempt.owner(), "reset", attempt.domain.name)
+    attempt.may_reboot = _may_have_obeyed(attempt.owner(), "reset", attempt.domain.name)
     yield
 
 
 def _reset_by_monitor(attempt, _):
-    _monitor(attempt.owner(), attempt.domain.name, "system_reset")
+    command = ["qemu-monitor-command", "--hmp", attempt.domain.name, "system_reset"]
+    attempt.may_reboot = _may_have_obeyed(attempt.owner(), *command)
     yield
 
 
 def _reboot(attempt, _):
     domain = attempt.domain
     with contextlib.suppress(OSError), domain.cloud.connect(REBOOT_PORT, 2, domain.address):
-        attempt.will_reboot = True
+        attempt.may_reboot = attempt.will_reboot = True
     yield
 
 
@@ -339,7 +352,7 @@ class Change(NamedTuple):
         return _KINDS[self.name]
 
     @property
-    def may_reboot(self):
+    def orders_reboot(self):
         return self.kind.do in (_reset, _reset_by_monitor, _reboot)
 
 

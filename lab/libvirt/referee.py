@@ -18,6 +18,7 @@ _STUCK_S = 3
 # libvirt says so for good if it was killed just before it ran the emulator.
 _NEVER_STARTED = "paused (starting up)"
 _CRASH = re.compile(r".*(Kernel panic|Oops|BUG:|segfault|general protection|invalid opcode).*")
+_WRONG_READ = "pageferry-load: wrong data"
 
 
 class Verdict(NamedTuple):
@@ -43,12 +44,13 @@ class Referee:
         if attempt.intruder:
             words += self._check_intruder(attempt.intruder)
         lacked_agent = attempt.trouble.fault in ("kill the source's agent", "kill both agents")
-        if attempt.may_be_paused and lacked_agent:
+        if attempt.arrives_paused and lacked_agent:
             words += self._take_over_if_orphaned(move)
-        owner = self._settle(move, words, attempt.may_be_paused)
+        owner = self._settle(attempt, words)
         if words != ["STUCK"]:
             words.insert(0, "LOST" if not owner else "stayed" if owner is move.source else "moved")
         wrong = self.vcpus.second_run() or (not owner and "it is lost")
+        wrong = wrong or self._why_undone(attempt, owner)
         if wrong and not self._native:
             raise RigError(f"{wrong}; virsh said: {move.said()}")
         if self.vcpus.second_run():
@@ -64,7 +66,7 @@ class Referee:
 
     def before_reboot(self, attempt, client):
         """A reboot empties Redis, so its writes are checked first. Returns its `run_id` then."""
-        if any(change.may_reboot for change in attempt.changes):
+        if any(change.orders_reboot for change in attempt.changes):
             client.check_first(client.writes)
             return client.run_id()
 
@@ -77,6 +79,8 @@ class Referee:
         if attempt.will_reboot:
             wait_until(lambda: _run_id(client) not in (None, run_id), "the reboot", every=0.1)
         if run_id and wait_until(lambda: _run_id(client), "Redis", every=0.1) != run_id:
+            if not attempt.may_reboot:
+                raise RigError("the guest has rebooted, though the order to was refused")
             client.drop()
             writes = client.writes
             client.start_over()
@@ -96,11 +100,22 @@ class Referee:
         return writes
 
     def _audit(self):
-        """A guest that crashes boots again, which a reboot that was ordered would cover up."""
+        """A reboot that was ordered would cover up a crash or a wrong read, but for the console."""
         for host in self._hosts:
-            if crash := _CRASH.search(host.domain_log(f"{self._domain.name}-console")):
+            console = host.domain_log(f"{self._domain.name}-console")
+            if crash := _CRASH.search(console):
                 raise RigError(f"the guest has crashed on {host.name}: {crash[0]}")
+            if _WRONG_READ in console:
+                raise RigError(f"the guest has read wrong data on {host.name}")
         self._domain.audit()
+
+    def _why_undone(self, attempt, owner):
+        """Once virsh has succeeded, its caller may count on the source never running the domain."""
+        if not attempt.succeeded_at:
+            return None
+        if self.vcpus.has_run(attempt.source, since=attempt.succeeded_at):
+            return "the source has run it after virsh had succeeded"
+        return "it has stayed, though virsh succeeded" if owner is attempt.source else None
 
     def _check_intruder(self, intruder):
         if loot := intruder.end():
@@ -160,7 +175,8 @@ class Referee:
             ]
         return states, afoot
 
-    def _settle(self, move, words, may_be_paused):
+    def _settle(self, attempt, words):
+        move, may_be_paused = attempt.move, attempt.may_be_paused
         seen, since, afoot = None, 0, []
 
         def is_settled():
@@ -173,7 +189,7 @@ class Referee:
                 if not afoot and len(states) <= 1 and are_well:
                     return True
                 if time.monotonic() > since + _STUCK_S:
-                    words.append(self._intervene(move, states))
+                    words.append(self._intervene(attempt, states))
                     since = time.monotonic()
 
         try:
@@ -190,9 +206,9 @@ class Referee:
             ) from None
         return next(iter(seen), None)
 
-    def _intervene(self, move, states):
+    def _intervene(self, attempt, states):
         """Does what libvirt's manual or docs/libvirt.md asks of an operator."""
-        name, source, destination = self._domain.name, move.source, move.destination
+        name, source, destination = self._domain.name, attempt.source, attempt.destination
         for host in (host for host, state in states.items() if state.startswith("shut off")):
             host.kill_libvirtd()
             host.start_libvirtd()
@@ -222,8 +238,9 @@ class Referee:
             (source if running[-1] is destination else destination).virsh("destroy", name)
             return "after `virsh destroy` of the copy that did not run"
         if len(states) == 2:
-            destination.virsh("destroy", name)
-        next(iter(states.keys() & {source} or states)).virsh("resume", name)
+            (source if attempt.succeeded_at else destination).virsh("destroy", name)
+            return "after `virsh destroy` of one of two paused copies"
+        next(iter(states)).virsh("resume", name)
         return "after `virsh resume`"
 
     def _check_agents(self, move, owner):

@@ -34,6 +34,11 @@ class VcpuLog:
         """The domain is about to be booted anew."""
         self.changes().clear()
 
+    def has_run(self, host, since):
+        """Whether the host's latest QEMU has run the VM at any time since then."""
+        own = [change for change in self.changes() if change.qemu == self._qemus[host]]
+        return any(last.runs or last.time > since for last in own[-1:])
+
     def second_run(self):
         """Says so if a QEMU has run the VM while another did, or after a later one had."""
         running, history = None, []

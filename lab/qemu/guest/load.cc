@@ -67,7 +67,8 @@ class Slots {
     uint64_t expected = firsts_[slot], difference = 0;
     for (uint64_t word : std::span(memory_ + slot * words_, words_))
       difference |= word ^ expected++;
-    if (difference != 0) ++board_.wrong;
+    // A reboot takes the count with it, but not the console's log.
+    if (difference != 0 && board_.wrong++ == 0) std::fputs("pageferry-load: wrong data\n", stderr);
   }
 
   void audit_if_asked() {
