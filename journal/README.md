@@ -56,6 +56,7 @@ wrong.
 - [who-stands-for-a-vm](who-stands-for-a-vm.md): a VMM may use a name only if the host vouches for its process.
 - [who-may-send](who-may-send.md): named sources, routes that a VMM cannot forge, and revoked certificates.
 - [control-api](control-api.md): what an idle gRPC server costs, and why the CLI polls.
+- [explaining-waits](explaining-waits.md): a ring of events, and how a slow fault and an idle link are split among causes.
 - [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
 - [debrief](debrief.md): how each host comes to have the other's half of an explanation.
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.

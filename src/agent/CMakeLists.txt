@@ -75,6 +75,7 @@ pageferry_test(agent
     host/launcher_test.cc
     host/vm_registry_test.cc
     observing/critical_path_test.cc
+    observing/fault_parts_test.cc
     observing/notes_test.cc
     observing/recorder_test.cc
     observing/thread_names_test.cc

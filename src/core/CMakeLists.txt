@@ -53,6 +53,7 @@ pageferry_test(core
     link/cuts_test.cc
     link/flow_test.cc
     link/grantor_test.cc
+    link/idle_account_test.cc
     link/link_scheduler_test.cc
     link/pacer_test.cc
     link/reconnector_test.cc

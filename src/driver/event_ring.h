@@ -32,12 +32,13 @@ enum class Activity : uint8_t {
 
 // Which of a migration's threads an event is of.
 struct TraceThread {
-  static constexpr uint8_t kFirstOfPool = LaneId::kCount + 2;
+  static constexpr uint8_t kFirstOfPool = LaneId::kCount + 3;
 
   constexpr TraceThread() = default;
   // NOLINTNEXTLINE(google-explicit-constructor): a lane has one thread.
   constexpr TraceThread(LaneId lane) : value(lane.value) {}
-  static constexpr TraceThread any_of_pool() { return LaneId{LaneId::kCount + 1}; }
+  static constexpr TraceThread observer() { return LaneId{LaneId::kCount + 1}; }
+  static constexpr TraceThread any_of_pool() { return LaneId{LaneId::kCount + 2}; }
   static constexpr TraceThread of_pool(unsigned index) {
     return LaneId{static_cast<uint8_t>(std::min<unsigned>(kFirstOfPool + index, UINT8_MAX))};
   }
@@ -45,7 +46,7 @@ struct TraceThread {
   bool is_lane() const { return value < LaneId::kCount; }
   auto operator<=>(const TraceThread&) const = default;
 
-  uint8_t value = LaneId::kCount;  // Any thread that is neither a lane nor of the hash pool.
+  uint8_t value = LaneId::kCount;  // By default, any thread but those above.
 };
 
 // Which fields are set depends on the activity. It never holds guest data.

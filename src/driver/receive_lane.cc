@@ -48,13 +48,14 @@ std::optional<Greeted> ReceiveLane::take_successor() {
 
 void ReceiveLane::run() {
   runtime_.make_punctual(fmt::format("receive-{}", lane_.value));
-  for (Instant down_since = now(); !core_.stopped();) {
+  for (Instant down_since = kNever; !core_.stopped();) {
     std::optional<Greeted> greeted = take_successor();
     if (!greeted) {
       core_.event(lane_).wait(kNever);
       continue;
     }
-    tracer_.note(lane_, {.length = now() - down_since, .activity = Activity::kDown});
+    if (down_since != kNever)
+      tracer_.note(lane_, {.length = now() - down_since, .activity = Activity::kDown});
     tracer_.begin(lane_, {.activity = Activity::kReading});
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
     if (served) served = serve(*greeted->connection);

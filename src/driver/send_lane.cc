@@ -27,7 +27,7 @@ void SendLane::run() {
 void SendLane::call() {
   Result<> served = connect_and_serve();
   vm_.reset();
-  down_since_ = std::min(down_since_, now());
+  if (has_been_up_) down_since_ = std::min(down_since_, now());
   Error why = served ? Error{} : served.error();
   core_.lock(lane_)->handle_lane_down(lane_, why, now());
   if (reconnector_.handle_down(now()) && !served) {
@@ -120,6 +120,7 @@ Result<> SendLane::sleep(Connection& connection, Instant until) {
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
+    has_been_up_ = true;
     if (down_since_ != kNever) {
       Duration length = now() - std::exchange(down_since_, kNever);
       tracer_.note(lane_, {.length = length, .activity = Activity::kDown});

@@ -55,7 +55,8 @@ class SendLane {
   SharedCore<Source>& core_;
   const Tracer& tracer_ = core_.tracer();
   const LaneId lane_;
-  Instant down_since_ = now();
+  Instant down_since_ = kNever;  // Only a lane that has been up counts as down.
+  bool has_been_up_ = false;
   Reconnector reconnector_;
   SourceEnvironment::Dialer dial_;
   std::unique_ptr<BatchReader> reader_;  // Null if the migration had let go of the VM already.

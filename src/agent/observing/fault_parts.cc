@@ -28,8 +28,7 @@ constexpr Cause kMapping = v1::SlowFault::CAUSE_PLACING;
 constexpr Duration kUsualAsking = 50us;
 // Outside a host's own stretches, only a stall this long is taken to have held the fault up,
 constexpr Duration kLongStall = 1ms;
-// and that of another thread only if it ended this close to the fault's: the agent was stopped.
-constexpr Duration kTogether = 5ms;
+// and that of another thread only if it ended with the lane's: the whole agent was stopped.
 // Frames are paced, so a longer queue in our picture of the link is an error in its rate.
 constexpr uint64_t kLongestQueue = 3 * kMiB;
 
@@ -83,8 +82,9 @@ void claim_outages(const Surroundings& around, const TraceEvent& reading, Interv
   for (const Span& span : around.spans) {
     bool is_the_lane = span.event.thread == reading.thread;
     if (is_the_lane && span.is(kDown)) claims.add(kCutOff, kNoLane, span.time.within(time));
-    bool matters = is_the_lane || abs(span.stalled.until - reading.time) < kTogether;
-    if (matters && span.stalled.length() >= kLongStall) claims.add_stalls(kOwnThreads, span, time);
+    bool matters = is_the_lane || span.stalled.ends_near(reading.time);
+    bool is_long = span.stalled.length() >= kLongStall || (is_the_lane && !span.locked.empty());
+    if (matters && is_long) claims.add_stalls(kOwnThreads, span, time);
   }
 }
 
@@ -301,6 +301,11 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
       return span.is(kDeciding) ? kAsking : behind(span.event.urgent);
     };
     claim_for_reader(around, request.thread, {arrived, request.time}, cause_of, claims);
+    // The request counts only once that lane has passed it on.
+    for (const Span& span : spans_on(around, request.thread)) {
+      if (span.time.from <= request.time && request.time < span.time.until)
+        claims.add_stalls(kOwnThreads, span, {request.time, most.until});
+    }
   } else if (known_from > most.from && last->event.urgent) {
     // The ring no longer has the request. Without one, the page was on its way already.
     arrived = most.until - Duration(heard.away_ns());

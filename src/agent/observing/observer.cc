@@ -39,8 +39,12 @@ void Observer::run() {
       next_save = now() + std::max(kLeastSaveInterval, (now() - began) / kSavesPerLength);
     }
     Instant next_look = recorder_->recording().complete() ? kNever : now() + kLookInterval;
+    driver::Tracer tracer(host_.runtime, host_.driver.events, latest_.number_in_trace);
     lock.unlock();
+    // No other thread wakes so regularly, so this one shows when the whole agent did not run.
+    tracer.begin_wait(TraceThread::observer(), {next_look, WaitReason::kNothingToSend});
     wait_for({&stop, 1}, next_look);
+    tracer.note(TraceThread::observer(), {.activity = Activity::kDeciding});
   }
   flush();
 }

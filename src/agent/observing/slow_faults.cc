@@ -21,6 +21,7 @@ std::string name_of(TraceThread thread) {
                        lane.value % kMaxLanesPerChannel);
   }
   if (thread == TraceThread()) return "faults and tasks";
+  if (thread == TraceThread::observer()) return "observer";
   if (thread == TraceThread::any_of_pool()) return "hash pool";
   return fmt::format("hash pool {}", thread.value - TraceThread::kFirstOfPool);
 }

@@ -12,6 +12,8 @@ using enum Activity;
 constexpr int kOldInARow = 64;
 // Two clocks are read one after the other, so less than this is no sign of a stall.
 constexpr Duration kLeastStall = 20us;
+// A busy host keeps single threads waiting for about this long.
+constexpr Duration kLeastStop = 20ms;
 
 bool is_noted_at_its_end(const TraceEvent& event) {
   return event.activity == kLocking || event.activity == kDown;
@@ -31,6 +33,22 @@ void close(Span& span, Instant end, std::optional<Duration> cpu_used) {
       std::clamp<Duration>(cpu_used.value_or(span.time.length()), 0s, span.time.length());
   bool stalled = span.time.length() - work >= kLeastStall;
   span.stalled = stalled ? Interval{span.time.from + work / 2, end - work / 2} : Interval{};
+}
+
+// A thread that waits for a lock when the whole agent is stopped seems to wait for that lock
+// throughout. But behind a lock that is only held, sleeping threads still wake on time.
+void forget_locks_of_a_stopped_agent(std::vector<Span>& spans) {
+  std::vector<Interval> overslept;
+  for (const Span& span : spans) {
+    if (span.is(kWaiting) && span.stalled.length() >= kLeastStop) overslept.push_back(span.stalled);
+  }
+  for (Span& span : spans) {
+    std::erase_if(span.locked, [&](Interval locked) {
+      return std::ranges::any_of(overslept, [&](Interval stop) {
+        return stop.ends_near(locked.until) && stop.within(locked).length() > locked.length() / 4;
+      });
+    });
+  }
 }
 
 }  // namespace
@@ -79,6 +97,7 @@ std::vector<Span> spans_of(std::span<const TraceEvent> events, uint16_t migratio
     open = {spans.size(), std::max(event.cpu, open.cpu)};
     spans.push_back({event, {event.time, end}, {due, end}, {}, {event.range()}});
   }
+  forget_locks_of_a_stopped_agent(spans);
   return spans;
 }
 

@@ -20,6 +20,8 @@ struct Interval {
   Instant until;
 
   Duration length() const { return std::max<Duration>(until - from, 0s); }
+  // Threads that were stopped together do not all run again at once.
+  bool ends_near(Instant time) const { return abs(until - time) < length() / 4; }
   Interval within(Interval other) const {
     return {std::max(from, other.from), std::min(until, other.until)};
   }

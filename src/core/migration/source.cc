@@ -188,7 +188,7 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
 void Source::account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now) {
   auto* wait = std::get_if<Wait>(&step);
   if (wait != nullptr && wait->reason == WaitReason::kNothingToSend) {
-    wait->reason = why_lanes_are_idle();
+    wait->reason = why_lanes_are_idle(now);
     return idle_.handle_no_work(lane, wait->reason, now);
   }
   bool compares = std::holds_alternative<Batch>(step);
@@ -196,8 +196,8 @@ void Source::account_for(LaneId lane, SourceStep& step, Instant link_idle_at, In
   idle_.handle_step(lane, wait != nullptr ? *wait : work, link_idle_at, now);
 }
 
-WaitReason Source::why_lanes_are_idle() const {
-  WaitReason reason = sender_.why_lanes_are_idle();
+WaitReason Source::why_lanes_are_idle(Instant now) const {
+  WaitReason reason = sender_.why_lanes_are_idle(now);
   bool hands_over = stage() == kPausing || stage() == kPaused;
   return hands_over && reason == WaitReason::kNothingToSend ? WaitReason::kHandover : reason;
 }
@@ -363,7 +363,7 @@ void Source::step(Instant now) {
     lane_status_.tell_again();
   }
   handover_.hand_over_if_claimed(now);
-  idle_.handle_reason_for_no_work(why_lanes_are_idle(), now);
+  idle_.handle_reason_for_no_work(why_lanes_are_idle(now), now);
   if (stage() >= kPaused && !began_after_handover_) time_handover(now);
 }
 

@@ -127,7 +127,7 @@ class Source {
   Duration time_to_compare() const {
     return settings_.comparing.time_for(ledger_.layout().bytes());
   }
-  WaitReason why_lanes_are_idle() const;
+  WaitReason why_lanes_are_idle(Instant now) const;
   void account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now);
   void offer_state(Instant now);
   Result<> handle_lending(const wire::Frame& frame, Instant now);

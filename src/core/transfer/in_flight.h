@@ -24,12 +24,12 @@ using Payload = std::variant<std::monostate, Batch, ChunkRange, UnsentState::Par
 struct InFlight {
   Payload payload;
   Priority priority;
-  uint64_t payload_bytes = 0;  // Of a batch that has been examined.
-  size_t empty_frames = 0;     // Those of its frames that have no payload.
-  bool patched = false;        // The batch is one frame of Patches.
-  bool held = false;           // By the link scheduler.
-  Sequence first;              // Of its frames,
-  Sequence sequence;           // and the last.
+  uint64_t payload_bytes = 0;      // Of a batch that has been examined.
+  size_t empty_frames = 0;         // Those of its frames that have no payload.
+  bool patched = false;            // The batch is one frame of Patches.
+  std::optional<WaitReason> held;  // By the link scheduler.
+  Sequence first;                  // Of its frames,
+  Sequence sequence;               // and the last.
   Slot slot;
   Instant overdue;
 };

@@ -280,9 +280,14 @@ void Sender::wake_pool() {
   }
 }
 
-WaitReason Sender::why_lanes_are_idle() const {
+WaitReason Sender::why_lanes_are_idle(Instant now) const {
+  if (LaneSet held = crew_.held(Channel::kBulk); !held.empty())
+    return *lanes_[(*held).value].next->held;
   auto any = [](auto is_so) { return is_so(Channel::kUrgent) || is_so(Channel::kBulk); };
-  if (state_.is_due() || has_lane_work(Channel::kBulk)) return WaitReason::kOtherLanes;
+  if (state_.is_due() || has_lane_work(Channel::kBulk)) {
+    return crew_.fit_lanes(Channel::kBulk, now).empty() ? WaitReason::kUnacknowledged
+                                                        : WaitReason::kOtherLanes;
+  }
   if (any([&](Channel c) { return !tag_queue(c).empty(); })) return WaitReason::kTags;
   if (any([&](Channel c) { return !queue(c).empty(); }) || table_.can_sweep())
     return WaitReason::kHashPool;
@@ -390,7 +395,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   const auto* batch = std::get_if<Batch>(&flight.payload);
   bool long_page = batch != nullptr && table_.layout().page_bytes(batch->begin()->chunk) == kGiB;
   std::expected<Slot, Wait> slot = flow_.bid(lane, flight.priority, bytes, long_page, now);
-  flight.held = !slot;
+  flight.held = slot ? std::nullopt : std::optional(slot.error().reason);
   if (!slot) return slot.error();
 
   sequence_ = flight.sequence;

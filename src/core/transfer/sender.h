@@ -58,7 +58,7 @@ class Sender {
   void handle_compared(const Comparison& comparison, Instant now);
 
   // What a lane that finds nothing to send is waiting for.
-  WaitReason why_lanes_are_idle() const;
+  WaitReason why_lanes_are_idle(Instant now) const;
   // Whether the batch that the lane has just been given, or the frames, are urgent.
   bool carries_urgent(LaneId lane) const {
     const LaneLoad& load = lanes_[lane.value];
