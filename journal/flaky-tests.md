@@ -43,6 +43,7 @@ Every step of CI was run again, side by side on a busy machine. Three of the fai
 | The simulator's seed 4283928585: 560 KiB of bulk ahead of a fault | 8 MiB had piled up on a link that was slow for a while. The first acknowledgement made room in the window, before the pacer had seen enough late frames to slow down | No bulk was sent while the last frame was overdue and earlier ones still arrived. That rule [went with the old window](audit.md#what-was-restored), and the seed is still a test |
 | ThreadSanitizer saw a race on a descriptor in 5 of 565 tests | [The agent's own wrapper](running-out.md) of `eventfd()` hid that gRPC was the caller. So gRPC was seen to open a descriptor, but not to close it | That build does without these wrappers |
 | ThreadSanitizer saw races on a VMM's descriptors. Two suppressions hid them, and with them any real race with `~VmmSession` | It saw us accept a caller of the API, and did not see gRPC close it. A pidfd or memfd that later got that number was taken for the same. Forty callers and then four VMMs showed it at the first try | It is told of the close as gRPC takes the socket. Both suppressions are gone |
+| Under ThreadSanitizer a destination that was asked to lend pages jumped to address 0 | Lending and the observer each had a `pageferry::Span`, and the linker kept one `vector`'s growth for both. Which one is inlined differs by build, so no other build showed it. We first blamed TLS, which those episodes happened to have off | One is renamed, and a test fails if two types share a name |
 | Under ThreadSanitizer an agent took 40 s to stop, and once over 120 s | Lanes discard their last input into a null buffer. Each word of that was a race, suppressed after a search of all those before | The system call is made directly |
 | A VM was paused before its log had started | Its first pass took under half of `max_blackout`, so it needed no second | The test sets that to 0 |
 | A lending VMM had a mapping of an odd size | The test looked while the VMM was still replacing its mapping, piece by piece | It looks once the VM has resumed |

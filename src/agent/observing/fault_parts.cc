@@ -52,7 +52,7 @@ bool is_urgent(TraceThread thread) { return LaneId{thread.value}.channel() == Ch
 
 auto spans_on(const Surroundings& around, TraceThread thread) {
   return around.spans |
-         std::views::filter([=](const Span& span) { return span.event.thread == thread; });
+         std::views::filter([=](const ThreadSpan& span) { return span.event.thread == thread; });
 }
 
 // The migration's events of one kind that lie in `time` and concern the page.
@@ -69,7 +69,7 @@ auto moments(const Surroundings& around, Activity activity, Interval time, Chunk
 // A lane has input waiting throughout `time`, so even its sleep is a wait for a core.
 void claim_for_reader(const Surroundings& around, TraceThread lane, Interval time, auto cause_of,
                       Claims& claims) {
-  for (const Span& span : spans_on(around, lane)) {
+  for (const ThreadSpan& span : spans_on(around, lane)) {
     Cause cause = span.is(kWaiting) ? kCore : span.is(kDown) ? kNoLane : cause_of(span);
     claims.add(kOwnThreads, cause, span, time);
   }
@@ -79,7 +79,7 @@ void claim_for_reader(const Surroundings& around, TraceThread lane, Interval tim
 // have left something unread before that, and a lane that was down may have lost it.
 void claim_outages(const Surroundings& around, const TraceEvent& reading, Interval time,
                    Claims& claims) {
-  for (const Span& span : around.spans) {
+  for (const ThreadSpan& span : around.spans) {
     bool is_the_lane = span.event.thread == reading.thread;
     if (is_the_lane && span.is(kDown)) claims.add(kCutOff, kNoLane, span.time.within(time));
     bool matters = is_the_lane || span.stalled.ends_near(reading.time);
@@ -110,9 +110,9 @@ Instant start_of(const Surroundings& around, const TraceEvent& received) {
 }
 
 // A batch is noted under the number of its last frame, and not always in their order.
-const Span* find_batch(const Surroundings& around, Sequence frame) {
-  const Span* batch = nullptr;
-  for (const Span& span : around.spans) {
+const ThreadSpan* find_batch(const Surroundings& around, Sequence frame) {
+  const ThreadSpan* batch = nullptr;
+  for (const ThreadSpan& span : around.spans) {
     if (!span.is(kSending) || span.event.frame < frame) continue;
     if (batch == nullptr || span.event.frame < batch->event.frame) batch = &span;
   }
@@ -140,10 +140,10 @@ std::vector<Carried> picture_link(const Surroundings& around, Rate link) {
 // The source's part of one fault, from hearing the request until the link has carried `last`.
 class Service {
  public:
-  Service(const Surroundings& around, const Span& last, ChunkRange page, Interval time,
+  Service(const Surroundings& around, const ThreadSpan& last, ChunkRange page, Interval time,
           Claims& claims)
       : around_(around), last_(last), page_(page), time_(time), claims_(claims) {
-    for (const Span& span : spans_on(around, last.event.thread)) {
+    for (const ThreadSpan& span : spans_on(around, last.event.thread)) {
       if (&span == &last) break;
       if (span.is(kComparing) || span.is(kSending))
         taken_ = span.is(kComparing) ? span.time.from : last.time.from;
@@ -151,8 +151,8 @@ class Service {
   }
 
   void claim_link(std::span<const Carried> link) {
-    std::map<uint64_t, const Span*> own;  // By frame.
-    for (const Span& span : around_.spans) {
+    std::map<uint64_t, const ThreadSpan*> own;  // By frame.
+    for (const ThreadSpan& span : around_.spans) {
       if (span.is(kSending) && span.covers(page_) && span.time.from <= last_.time.from)
         own[span.event.frame.value] = &span;
     }
@@ -168,7 +168,7 @@ class Service {
 
   void claim_threads() {
     std::map<TraceThread, bool> holds_page;
-    for (const Span& span : around_.spans) {
+    for (const ThreadSpan& span : around_.spans) {
       bool works = span.is(kComparing) || span.is(kSending);
       bool& holds = holds_page[span.event.thread];
       if (works) holds = span.event.urgent && span.covers(page_);
@@ -198,7 +198,7 @@ class Service {
   void add(Rank rank, Cause cause, Interval time) { claims_.add(rank, cause, time.within(time_)); }
 
   // Bulk gives only its extent, so it may not have had any of the page.
-  void claim_own_frame(const Span& frame, Interval carried) {
+  void claim_own_frame(const ThreadSpan& frame, Interval carried) {
     bool is_last = &frame == &last_;
     if (!frame.event.urgent && !is_last) return add(kOnItsWay, kBehindBulk, {carried.from, taken_});
     add(kOwnBytes, kWire, carried);
@@ -211,7 +211,7 @@ class Service {
       add(kSentAgain, kResend, {carried.until, taken_});
   }
 
-  static Cause cause_of_own(const Span& span) {
+  static Cause cause_of_own(const ThreadSpan& span) {
     if (span.is(kComparing)) return kHashing;
     if (span.is(kSending)) return kEncrypting;
     if (span.is(kDown)) return kNoLane;
@@ -220,7 +220,7 @@ class Service {
   }
 
   // What the lane did before it took the page's last piece.
-  void claim_last_lane(const Span& span) {
+  void claim_last_lane(const ThreadSpan& span) {
     claims_.add_stalls(kLastLane, span, time_);
     if (span.is(kDown)) return add(kCutOff, kNoLane, span.time);
     if (!span.is(kWaiting))
@@ -232,7 +232,7 @@ class Service {
   }
 
   const Surroundings& around_;
-  const Span& last_;
+  const ThreadSpan& last_;
   const ChunkRange page_;
   const Interval time_;
   Claims& claims_;
@@ -256,17 +256,19 @@ void split_at_destination(const Surroundings& around, Interval time, ChunkRange 
     claims.add(kOwnBytes, kAsking,
                Interval{time.from, time.from + kUsualAsking}.within({time.from, asked}));
     claim_for_reader(
-        around, lane, {time.from, asked}, [&](const Span&) { return behind(is_urgent(lane)); },
-        claims);
+        around, lane, {time.from, asked},
+        [&](const ThreadSpan&) { return behind(is_urgent(lane)); }, claims);
   }
   claim_outages(around, *last, {asked, arrived}, claims);
   Instant begun = std::clamp(start_of(around, *last), arrived, last->time);
   claim_for_reader(
-      around, last->thread, {arrived, begun}, [&](const Span&) { return behind_frames; }, claims);
+      around, last->thread, {arrived, begun}, [&](const ThreadSpan&) { return behind_frames; },
+      claims);
   claim_for_reader(
       around, last->thread, {begun, last->time},
-      [&](const Span& span) { return span.is(kPlacing) ? behind_frames : kEncrypting; }, claims);
-  for (const Span& span : spans_on(around, last->thread)) {
+      [&](const ThreadSpan& span) { return span.is(kPlacing) ? behind_frames : kEncrypting; },
+      claims);
+  for (const ThreadSpan& span : spans_on(around, last->thread)) {
     if (!span.is(kWaiting)) claims.add(kOwnThreads, kMapping, span, {last->time, time.until});
   }
 
@@ -280,7 +282,7 @@ void split_at_destination(const Surroundings& around, Interval time, ChunkRange 
 std::optional<Interval> split_at_source(const Surroundings& around, const v1::SlowFault& heard,
                                         Rate link, v1::SlowFault& fault) {
   ChunkRange page{{heard.chunk()}, {heard.chunk() + divide_up(heard.bytes(), kChunkBytes)}};
-  const Span* last = find_batch(around, {heard.frame()});
+  const ThreadSpan* last = find_batch(around, {heard.frame()});
   if (last == nullptr || !last->covers(page)) return {};
   std::vector<Carried> frames = picture_link(around, link);
   auto carried = std::ranges::find_if(frames, [&](const Carried& frame) {
@@ -297,12 +299,12 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
     known_from = request.time;
     arrived = std::max(most.from, request.time - request.length);
     claim_outages(around, request, {most.until - Duration(heard.away_ns()), arrived}, claims);
-    auto cause_of = [](const Span& span) {
+    auto cause_of = [](const ThreadSpan& span) {
       return span.is(kDeciding) ? kAsking : behind(span.event.urgent);
     };
     claim_for_reader(around, request.thread, {arrived, request.time}, cause_of, claims);
     // The request counts only once that lane has passed it on.
-    for (const Span& span : spans_on(around, request.thread)) {
+    for (const ThreadSpan& span : spans_on(around, request.thread)) {
       if (span.time.from <= request.time && request.time < span.time.until)
         claims.add_stalls(kOwnThreads, span, {request.time, most.until});
     }

@@ -20,7 +20,7 @@ struct Surroundings {
 
   std::vector<TraceEvent> events;
   uint16_t migration;
-  std::vector<Span> spans;
+  std::vector<ThreadSpan> spans;
 };
 
 // Fills in the fault's parts, `away_ns`, `frame` and `came_as_bulk`.

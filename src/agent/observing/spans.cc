@@ -25,7 +25,7 @@ struct Open {
   Duration cpu{};
 };
 
-void close(Span& span, Instant end, std::optional<Duration> cpu_used) {
+void close(ThreadSpan& span, Instant end, std::optional<Duration> cpu_used) {
   span.time.until = span.stalled.until = end;
   if (span.is(kWaiting) || span.is(kDown)) return;
   // Nothing says where in the work the stall was.
@@ -37,12 +37,12 @@ void close(Span& span, Instant end, std::optional<Duration> cpu_used) {
 
 // A thread that waits for a lock when the whole agent is stopped seems to wait for that lock
 // throughout. But behind a lock that is only held, sleeping threads still wake on time.
-void forget_locks_of_a_stopped_agent(std::vector<Span>& spans) {
+void forget_locks_of_a_stopped_agent(std::vector<ThreadSpan>& spans) {
   std::vector<Interval> overslept;
-  for (const Span& span : spans) {
+  for (const ThreadSpan& span : spans) {
     if (span.is(kWaiting) && span.stalled.length() >= kLeastStop) overslept.push_back(span.stalled);
   }
-  for (Span& span : spans) {
+  for (ThreadSpan& span : spans) {
     std::erase_if(span.locked, [&](Interval locked) {
       return std::ranges::any_of(overslept, [&](Interval stop) {
         return stop.ends_near(locked.until) && stop.within(locked).length() > locked.length() / 4;
@@ -68,19 +68,20 @@ std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since
   return events;
 }
 
-bool Span::covers(ChunkRange page) const {
+bool ThreadSpan::covers(ChunkRange page) const {
   return std::ranges::any_of(chunks, [&](ChunkRange range) { return overlap(range, page); });
 }
 
-std::vector<Span> spans_of(std::span<const TraceEvent> events, uint16_t migration, Instant end) {
-  std::vector<Span> spans;
+std::vector<ThreadSpan> spans_of(std::span<const TraceEvent> events, uint16_t migration,
+                                 Instant end) {
+  std::vector<ThreadSpan> spans;
   std::map<TraceThread, Open> threads;
   for (const TraceEvent& event : events) {
     if (event.migration != migration) continue;
     Open& open = threads[event.thread];
     if (event.activity == kLocking || event.activity >= kTrapped) {
       if (!open.span) continue;
-      Span& span = spans[*open.span];
+      ThreadSpan& span = spans[*open.span];
       if (event.activity == kLocking)
         span.locked.push_back({event.time, event.time + event.length});
       if (event.activity == kAlso) span.chunks.push_back(event.range());
@@ -105,12 +106,12 @@ void Claims::add(int rank, Cause cause, Interval time) {
   if (time.length() > 0s) claims_.push_back({{rank, 2}, cause, time});
 }
 
-void Claims::add(int rank, Cause cause, const Span& span, Interval time) {
+void Claims::add(int rank, Cause cause, const ThreadSpan& span, Interval time) {
   add(rank, cause, span.time.within(time));
   add_stalls(rank, span, time);
 }
 
-void Claims::add_stalls(int rank, const Span& span, Interval time) {
+void Claims::add_stalls(int rank, const ThreadSpan& span, Interval time) {
   if (span.time.within(time).length() == 0s) return;
   for (Interval locked : span.locked)
     claims_.push_back({{rank, 0}, v1::SlowFault::CAUSE_LOCK, locked.within(time)});

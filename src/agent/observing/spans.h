@@ -34,7 +34,7 @@ std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since
 inline bool overlap(ChunkRange a, ChunkRange b) { return a.first < b.limit && b.first < a.limit; }
 
 // What one thread did from one of its events until the next.
-struct Span {
+struct ThreadSpan {
   TraceEvent event;
   Interval time;
   // The thread was due to run and did not. It lies at the end of a wait, or in the midst of work.
@@ -47,7 +47,8 @@ struct Span {
 };
 
 // The spans of one migration's threads, by when they began. The last of each lasts until `end`.
-std::vector<Span> spans_of(std::span<const TraceEvent> events, uint16_t migration, Instant end);
+std::vector<ThreadSpan> spans_of(std::span<const TraceEvent> events, uint16_t migration,
+                                 Instant end);
 
 // Splits an interval among causes. Many things go on at once, so each claims the time in which it
 // held the fault up, and a moment goes to the claim of the lowest rank.
@@ -55,9 +56,9 @@ class Claims {
  public:
   void add(int rank, Cause cause, Interval time);
   // Claims what of a span lies in `time`: for the lock, for a core, and the rest for `cause`.
-  void add(int rank, Cause cause, const Span& span, Interval time);
+  void add(int rank, Cause cause, const ThreadSpan& span, Interval time);
   // Only the first two.
-  void add_stalls(int rank, const Span& span, Interval time);
+  void add_stalls(int rank, const ThreadSpan& span, Interval time);
 
   // Adds to the fault's parts, and returns how much of `time` nothing has claimed.
   Duration count(Interval time, v1::SlowFault& fault) const;

@@ -1,0 +1,31 @@
+"""No two types share a name. The linker would silently keep one's templates for both."""
+
+import collections
+import pathlib
+import re
+
+ROOT = pathlib.Path(__file__).parent.parent
+NAMESPACE = re.compile(r"namespace ?([\w:]*) \{$")
+TYPE = re.compile(r"(?:struct|class|union|enum class|enum) (?:\S+ )?([\w:]+) [:{]")
+
+
+def linked_types(source):
+    """The full names of what a formatted file defines outside its anonymous namespaces."""
+    namespaces = []
+    for line in source.read_text().splitlines():
+        if opened := NAMESPACE.match(line):
+            namespaces.append(opened[1])
+        elif line.startswith("}  // namespace"):
+            namespaces.pop()
+        elif (defined := TYPE.match(line.replace(" final", ""))) and "" not in namespaces:
+            yield "::".join([*namespaces, defined[1]])
+
+
+def test_every_type_is_defined_once():
+    homes = collections.defaultdict(list)
+    for source in [*ROOT.glob("src/**/*"), *ROOT.glob("lab/**/*")]:
+        if source.suffix in (".h", ".cc"):
+            for name in linked_types(source):
+                homes[name].append(str(source.relative_to(ROOT)))
+    assert "pageferry::Layout" in homes
+    assert {name: files for name, files in homes.items() if len(files) > 1} == {}
