@@ -45,6 +45,7 @@ enum Rank : uint8_t {
   kLastLane,
   kPoolAsleep,
   kOnItsWay,
+  kOtherLanes,
 };
 
 Cause behind(bool urgent) { return urgent ? kBehindFaults : kBehindBulk; }
@@ -179,6 +180,8 @@ class Service {
         claims_.add(kOthersWork, kBehindFaults, span, time_);
       } else if (span.event.thread == last_.event.thread) {
         claim_last_lane(span);
+      } else if (span.event.thread.is_lane() && is_urgent(span.event.thread)) {
+        claim_other_lane(span);
       }
       holds &= !span.is(kSending) && span.event.thread.is_lane();
     }
@@ -225,10 +228,20 @@ class Service {
     if (span.is(kDown)) return add(kCutOff, kNoLane, span.time);
     if (!span.is(kWaiting))
       return add(kLastLane, span.is(kDeciding) ? kAsking : kBehindBulk, span.time);
+    if (span.event.reason == WaitReason::kTags) add(kLastLane, kTags, span.time);
+    if (waits_for_network(span)) add(kLastLane, kNetwork, span.time);
+  }
+
+  // In a storm any urgent lane could have taken the page, or the faults that were ahead of it.
+  void claim_other_lane(const ThreadSpan& span) {
+    claims_.add_stalls(kOtherLanes, span, time_);
+    if (waits_for_network(span)) add(kOtherLanes, kNetwork, span.time);
+  }
+
+  static bool waits_for_network(const ThreadSpan& span) {
     WaitReason reason = span.event.reason;
-    if (reason == WaitReason::kTags) add(kLastLane, kTags, span.time);
-    if (reason == WaitReason::kUnacknowledged || reason == WaitReason::kSending)
-      add(kLastLane, kNetwork, span.time);
+    return span.is(kWaiting) &&
+           (reason == WaitReason::kUnacknowledged || reason == WaitReason::kSending);
   }
 
   const Surroundings& around_;
