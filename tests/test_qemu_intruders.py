@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -130,3 +131,40 @@ def test_a_vm_stays_until_qemu_has_cleaned_up_after_a_migration_of_its_own(
             assert a.wait("db1").outcome == "failed"
     assert "QEMU is busy with a migration" in vm.log.read_text()
     assert_loads_the_snapshot(vm)
+
+
+def setting(capability, state):
+    return {"capabilities": [{"capability": capability, "state": state}]}
+
+
+def test_a_vm_arrives_though_another_monitor_has_turned_the_events_off(rig, a, b, qemu):
+    Counting(rig, a, qemu).await_counting()
+    arriving = Counting(rig, b, qemu, incoming=True)
+    arriving.monitor.execute("migrate-set-capabilities", setting("events", False))
+    a.migrate("db1", b)
+    assert a.wait("db1").outcome == "completed"
+    arriving.await_counting()
+
+
+@pytest.mark.parametrize("meddling", [("events", False), ("pause-before-switchover", True)])
+def test_a_switchover_ends_though_another_monitor_keeps_setting(rig, a, b, qemu, meddling):
+    leaving = Counting(rig, a, qemu)
+    leaving.await_counting()
+    arriving = Counting(rig, b, qemu, incoming=True)
+    ended = threading.Event()
+
+    def meddle():
+        while not ended.is_set():
+            with contextlib.suppress(RigError, OSError):
+                leaving.monitor.execute("migrate-set-capabilities", setting(*meddling))
+
+    meddler = threading.Thread(target=meddle)
+    meddler.start()
+    try:
+        a.migrate("db1", b)
+        move = a.wait("db1")
+    finally:
+        ended.set()
+        meddler.join()
+    assert move.outcome == "completed" or "another monitor has changed" in leaving.log.read_text()
+    (arriving if move.outcome == "completed" else leaving).await_counting()

@@ -95,7 +95,8 @@ Result<> Machine::write_stream() {
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it. Until
   // that moment its user may stop it too.
   Result<> written =
-      monitor_.migrate(Blocker::kMigrate, {{"uri", kStreamUri}, {"key", blocker_.key()}});
+      monitor_.migrate(Blocker::kMigrate, {{"uri", kStreamUri}, {"key", blocker_.key()}},
+                       [&] { return settings_.check(managed_); });
   on_resume_ = run_state_.stopped_by_migration() ? OnResume::kRun : OnResume::kStayPaused;
   return written;
 }

@@ -6,7 +6,14 @@
 #include <array>
 #include <cstring>
 
+#include "os/wait.h"
+
 namespace pageferry::qemu {
+namespace {
+
+constexpr Duration kLongestSilence = 100ms;
+
+}  // namespace
 
 Result<Monitor> Monitor::open(Fd socket) {
   Monitor monitor(std::move(socket));
@@ -31,17 +38,35 @@ Result<std::string> Monitor::human(std::string_view command_line) {
   return text.get<std::string>();
 }
 
-Result<> Monitor::migrate(std::string_view command, Json arguments) {
+Result<> Monitor::migrate(std::string_view command, Json arguments,
+                          const std::function<Result<>()>& check) {
   migration_status_.clear();
   PF_TRY(execute(command, std::move(arguments)));
+  Result<> checked;
   while (migration_status_ != "completed") {
     if (migration_status_ == "failed" || migration_status_ == "cancelled") {
+      PF_TRY(checked);
       Json report = PF_TRY(execute("query-migrate"));
       return fail("QEMU's {} failed: {}", command, report.value("error-desc", migration_status_));
     }
-    PF_TRY(receive());
+    if (hears_within(kLongestSilence)) {
+      PF_TRY(receive());
+      continue;
+    }
+    // Another monitor may have turned the events off.
+    migration_status_ = PF_TRY(execute("query-migrate")).value("status", "");
+    if (!check || !checked) continue;
+    checked = check();
+    if (!checked) PF_TRY(execute("migrate_cancel"));
   }
   return {};
+}
+
+bool Monitor::hears_within(Duration time) const {
+  pollfd socket{.fd = socket_.get(), .events = POLLIN};
+  if (unread_.contains('\n')) return true;
+  wait_for({&socket, 1}, now() + time);
+  return socket.revents != 0;
 }
 
 Result<> Monitor::send(std::string_view text, int fd) {

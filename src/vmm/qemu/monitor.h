@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "base/units.h"
 #include "os/fd.h"
 
 namespace pageferry::qemu {
@@ -23,7 +25,9 @@ class Monitor {
   Result<std::string> human(std::string_view command_line);
 
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
-  Result<> migrate(std::string_view command, Json arguments);
+  // Whenever QEMU is silent for long, `check` is called, and its failure cancels the migration.
+  Result<> migrate(std::string_view command, Json arguments,
+                   const std::function<Result<>()>& check = {});
 
   void close() { socket_ = Fd(); }
 
@@ -32,10 +36,11 @@ class Monitor {
 
   Result<> send(std::string_view text, int fd);
   Result<Json> receive();
+  bool hears_within(Duration time) const;
 
   Fd socket_;
   std::string unread_;
-  std::string migration_status_;  // From the latest event.
+  std::string migration_status_;  // From the latest event or query.
 };
 
 }  // namespace pageferry::qemu

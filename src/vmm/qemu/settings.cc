@@ -66,16 +66,30 @@ Result<> Settings::restore() {
   return {};
 }
 
+Result<> Settings::check(bool managed) {
+  Json wrong = PF_TRY(wrong_capabilities(managed));
+  if (wrong.empty()) return {};
+  return fail("another monitor has changed QEMU's migration capability {} during the switchover",
+              wrong.front().value("capability", ""));
+}
+
 // Whatever another monitor has set could keep the stream from ever ending.
-Result<> Settings::set_capabilities(bool managed) {
-  Json changes = Json::array();
+Result<Json> Settings::wrong_capabilities(bool managed) {
+  Json wrong = Json::array();
   for (const Json& entry : PF_TRY(monitor_.execute("query-migrate-capabilities"))) {
     std::string name = entry.value("capability", "");
     bool wanted = name == "events" || name == "x-ignore-shared" || name == "late-block-activate";
     if (managed && name == "pause-before-switchover") continue;
-    if (entry.value("state", false) == wanted) continue;
+    if (entry.value("state", false) != wanted) wrong.push_back(entry);
+  }
+  return wrong;
+}
+
+Result<> Settings::set_capabilities(bool managed) {
+  Json changes = PF_TRY(wrong_capabilities(managed));
+  for (Json& entry : changes) {
     capabilities_.push_back(entry);
-    changes.push_back({{"capability", name}, {"state", wanted}});
+    entry["state"] = !entry.value("state", false);
   }
   PF_TRY(monitor_.execute("migrate-set-capabilities", {{"capabilities", changes}}));
   return {};

@@ -22,12 +22,16 @@ class Settings {
   // Call restore() afterwards even if this fails. A manager's pause-before-switchover stays as it
   // is.
   Result<> apply(Side side, bool managed);
+  // Fails if another monitor has changed a capability since apply().
+  Result<> check(bool managed);
   // Does nothing unless apply() has been called. What someone else has set meanwhile stays, unless
   // apply() had changed it too.
   Result<> restore();
 
  private:
   Result<> note_if_memfd(RamBlock* block);
+  // The capabilities that are not as we want them, as they are.
+  Result<Json> wrong_capabilities(bool managed);
   Result<> set_capabilities(bool managed);
   Result<> set_parameters();
   void mark_blocks(bool hide);
