@@ -21,6 +21,12 @@ _CRASH = re.compile(r".*(Kernel panic|Oops|BUG:|segfault|general protection|inva
 _WRONG_READ = "pageferry-load: wrong data"
 
 
+def _keeps_postcopy(host, name):
+    """A libvirtd that was killed as it learnt of a failed one says so only in its status file."""
+    search = ["grep", "-qs", "<job .* phase='postcopy_failed'", f"/run/libvirt/qemu/{name}.xml"]
+    return subprocess.run([*host.wrapper, *search]).returncode == 0
+
+
 class Verdict(NamedTuple):
     """`owner` is the host that runs the domain now, if any, and `words` say how that came about."""
 
@@ -158,6 +164,8 @@ class Referee:
         name, states, afoot = self._domain.name, {}, []
         for host in self._hosts:
             if state := host.state(name):
+                if host is source and state == "running (unpaused)":
+                    state = "running (post-copy failed)" if _keeps_postcopy(host, name) else state
                 states[host] = state
                 if state == _NEVER_STARTED and not host.qemu(name):
                     continue
