@@ -178,9 +178,8 @@ def _comparing_did_not_fit(story, failed_ns):
     if story.ordered("start_postcopy", since_ns):
         return False
     replaced = len(story.ordered("max_downtime_ms", since_ns)) - 1
-    return story.seconds_to_compare * 1000 > min(
-        story.ordered("max_downtime_ms", failed_ns)[replaced:]
-    )
+    downtimes = story.ordered("max_downtime_ms", failed_ns)[replaced:]
+    return any(0 < ms < story.seconds_to_compare * 1000 for ms in downtimes)
 
 
 def _names_a_lost_log(story, reason):

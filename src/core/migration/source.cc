@@ -425,6 +425,7 @@ PassLog::Entry Source::numbered(PassLog::Entry pass) const {
 
 void Source::end_pass(const PassLog::Entry& pass, Instant now) {
   pass_log_.add(numbered(pass));
+  log_restarts_.handle_pass_end();
   // QEMU's log may wait for vCPUs that its throttle has put to sleep, but not once they are paused.
   Backlog backlog = passes_.backlog();
   Duration least = std::min(backlog.time, sender_.link_rate().time_for(backlog.bytes));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace pageferry {
@@ -8,7 +10,8 @@ namespace pageferry {
 //
 // A guest that reboots breaks its log several times within seconds, and the log should be back soon
 // after. But each start costs a comparison of all memory, and a guest can go on breaking it for
-// ever. So the first try is at once, the waits double from there, and the tries run out.
+// ever. So the first try is at once, and the waits double from there. Once those tries are used
+// up, each further one waits for a pass to end, so that passes do end.
 class LogRestarts {
  public:
   static constexpr Duration kFirstWait = 10ms;
@@ -17,17 +20,20 @@ class LogRestarts {
   static constexpr Duration kPatience = kFirstWait * ((1 << kDoublings) - 1);
 
   void handle_failure(Instant now) {
-    due_ = failures_ == 0 ? now : now + kFirstWait * (1 << (failures_ - 1));
+    due_ = failures_ == 0 ? now : now + kFirstWait * (1 << std::min(failures_ - 1, kDoublings));
     ++failures_;
+    pass_has_ended_ = false;
   }
+  void handle_pass_end() { pass_has_ended_ = true; }
 
-  bool is_due(Instant now) const { return now >= due_ && !are_used_up(); }
+  bool is_due(Instant now) const { return now >= due_ && (!are_used_up() || pass_has_ended_); }
   bool any_failed() const { return failures_ > 0; }
   bool are_used_up() const { return failures_ > kDoublings + 1; }
 
  private:
   Instant due_;
   int failures_ = 0;
+  bool pass_has_ended_ = false;  // Since the last failure.
 };
 
 }  // namespace pageferry
