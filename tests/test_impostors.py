@@ -169,6 +169,12 @@ def test_only_a_domain_with_an_odd_name_goes_by_a_uuid(rig, run_dir):
     assert not qemu_of(rig, run_dir, "a fourth", UUID, ticket_of("my desktop")).attach(host)
 
 
+def test_a_domain_that_is_named_after_a_uuid_does_not_keep_its_owner_out(rig, run_dir):
+    host = rig.host("a")
+    qemu_of(rig, run_dir, UUID, UUID, ticket_of(UUID))
+    assert qemu_of(rig, run_dir, "my desktop", UUID, ticket_of("my desktop")).attach(host)
+
+
 def test_while_libvirts_files_cannot_be_read_nothing_moves_and_nobody_is_dropped(rig, run_dir):
     a, b = rig.host("a"), rig.host("b", {"libvirt.run_dir": rig.directory / "none"})
     assert FakeVmm(CONTENT, "db").attach(a) and FakeVmm(bytes(MiB), "db", True).attach(b)

@@ -100,16 +100,18 @@ Result<std::vector<v1::Vm>> Domains::list() {
 // The number in the pid file outlasts its process, and QEMU can rewrite both that and its command
 // line. So neither is asked.
 Result<std::optional<Domains::Qemu>> Domains::qemu_of(const std::string& vm, pid_t process) const {
+  // This comes first, since a tenant may have named a domain after another's UUID.
+  if (is_uuid(vm) && process != 0) {
+    for (const std::string& name : PF_TRY(names())) {
+      if (validate_vm_name(name)) continue;
+      if (PF_TRY(writer_of(run_dir_ / (name + ".pid"))) == process) return Qemu{name, process};
+    }
+  }
   std::error_code error;
   if (fs::exists(run_dir_ / (vm + ".xml"), error)) {
     return Qemu{vm, PF_TRY(writer_of(run_dir_ / (vm + ".pid")))};
   }
   if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
-  if (!is_uuid(vm) || process == 0) return std::nullopt;
-  for (const std::string& name : PF_TRY(names())) {
-    if (validate_vm_name(name)) continue;
-    if (PF_TRY(writer_of(run_dir_ / (name + ".pid"))) == process) return Qemu{name, process};
-  }
   return std::nullopt;
 }
 
