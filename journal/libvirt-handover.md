@@ -74,6 +74,10 @@ virsh exited 0, and the source then ran the guest again. With a cut link and a `
 The audit of that cure found two more. We had let a new `migrate` mean keep, but `virsh dump` is one too, and ran the guest. And an agent that was stopped while the source's copy was
 resumed and then destroyed obeyed the dead QEMU's order to keep the VM, and so lost it. Orders of a VMM that has exited are now dropped.
 
+The audit after that destroyed the destination's paused copy and started it anew, as a hard reboot does. The source saw its peer fail, and ran the guest by itself: twice again.
+These defects were one: we acted for libvirt after it had heard "completed". Now a VM that stays after that stays paused, and only libvirt's `cont` runs it.
+It costs what it costs natively: if the source's libvirtd is down then, the guest waits for it, or for an operator.
+
 A restarted agent cannot settle that last case, since its disk may not show that the VM had run on at the source. Nothing but its manager may end a copy that was offered whole,
 so `abandon` is refused there, and the source takes no request to keep the VM once it has offered it.
 

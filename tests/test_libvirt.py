@@ -458,6 +458,24 @@ def test_a_paused_move_that_virsh_has_seen_succeed_is_not_undone_by_a_restart(cl
     domain.audit()
 
 
+def test_the_source_of_a_move_that_virsh_has_seen_succeed_never_runs_by_itself(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    alpha.kill_libvirtd()
+    beta.signal_libvirtd(signal.SIGCONT)
+    assert move.process.wait() == 0
+
+    # A hard reboot begins so, and would go on to start the domain there.
+    beta.virsh("destroy", "db1")
+    assert alpha.agent.wait("db1").outcome == "failed"
+    wait_until(lambda: "the domain stays here" in alpha.domain_log("db1"), "the move to end")
+    alpha.start_libvirtd()
+    assert '"running":false' in alpha.virsh("qemu-monitor-command", "db1", "query-status")
+    alpha.virsh("resume", "db1")
+    domain.audit()
+
+
 def test_a_paused_domain_outlives_the_sources_agent_and_cannot_be_abandoned(cloud):
     alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
     domain = booted(cloud)

@@ -169,6 +169,8 @@ void Departure::follow_phase() {
   offered_ = std::min(offered_, domain_.now());
   if (progress_->with_postcopy) show("postcopy-active");
   if (!progress_->with_postcopy || is_in(PAGEFERRY_PHASE_COMPLETED)) {
+    // From here on virsh may succeed, and its caller start the domain anew at the destination.
+    if (completed_ == kNever) domain_.leave_running_to_libvirt();
     completed_ = std::min(completed_, domain_.now());
     show("completed");
   }

@@ -54,6 +54,8 @@ class Domain {
   virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;
   // The agent may pause it no more. Returns false if it has begun to.
   virtual bool forbid_pause() = 0;
+  // If the saved VM stays after all, it stays paused until libvirt's `cont`.
+  virtual void leave_running_to_libvirt() = 0;
 
   // Listens at "host:port" in QEMU's place, and tells the agent that the VM may come. If the source
   // sends anything there, Dialogue::handle_stream() is called. Discards are held off until

@@ -118,6 +118,13 @@ bool ManagedVm::forbid_pause() {
   return pause_ == Pause::kForbidden;
 }
 
+void ManagedVm::leave_running_to_libvirt() {
+  std::ignore = with_machine(*adapter_, [](Machine& machine) {
+    machine.keep_paused();
+    return Result<>();
+  });
+}
+
 Result<> ManagedVm::await_vm() {
   await_background();
   PF_TRY(opened_);

@@ -33,6 +33,7 @@ class ManagedVm final : private qemu::Manager {
   Result<> check_definition();
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
   bool forbid_pause();
+  void leave_running_to_libvirt();
   Result<> await_vm();
   void stop_waiting();
   void prepare_to_load();

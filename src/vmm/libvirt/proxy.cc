@@ -50,6 +50,7 @@ class Proxy final : private Domain {
     return vm_.prepare_to_leave(may_use_postcopy);
   }
   bool forbid_pause() override { return vm_.forbid_pause(); }
+  void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
   Result<> await_vm(const std::string& address) override;
   void prepare_to_load() override { vm_.prepare_to_load(); }
   void restore_settings() override { vm_.restore_settings(); }

@@ -123,6 +123,7 @@ class TestDomain : private Domain {
     return movable;
   }
   void prepare_to_load() override {}
+  void leave_running_to_libvirt() override {}
   void restore_settings() override {}
   Result<> take_disks() override {
     has_disks = disks.has_value();
