@@ -169,7 +169,10 @@ def test_each_thread_of_the_link_that_spins_has_a_core_to_itself(bench, link, ki
             return any(name.startswith("receive-") for name, _ in threads) and threads
 
     threads = wait_until(threads_once_moving, "the move to begin")
-    for core in sorted(os.sched_getaffinity(0))[-kind.CORES :]:
+    cores = sorted(os.sched_getaffinity(0))[-kind.CORES :]
+    if os.getenv("SANITIZE") == "thread":  # It has a thread of its own, which mostly sleeps.
+        threads.remove(next(t for t in threads if t[0] == "pageferry-link" and len(t[1]) > 1))
+    for core in cores:
         assert [thread for thread in threads if core in thread[1]] == [("pageferry-link", {core})]
 
 
