@@ -527,3 +527,23 @@ The same checker ran again on commit 823406f, after the round's last fixes: 448 
 
 One thing is unexplained. On c119f54, the commit that first asked for tags, one guest under libvirt could no longer be moved, and the destination reset every lane.
 It was seen once, no log was kept, and it has not come back.
+
+# The audits of 5427586 and of its cures
+An audit and a trial under Nova found two ways to a wrong byte, a tenant that could take another's domain, a fallback in the clear, and two ways to lose or double a domain.
+Auditors who had written no cure then repeated each recipe and varied it. The recipes held each time. **The variations found something new in each of three rounds.**
+
+| commit | found | cure |
+| --- | --- | --- |
+| 60fbfa2 | A tenant's domain of the same name took a VM | libvirtd is asked for the UUID |
+| | A paused move was undone after virsh had succeeded | [The offer stands](libvirt-handover.md#a-domain-that-arrives-paused) |
+| | A retried `savevm` got into the switchover, and QEMU aborted | Those commands are disabled meanwhile |
+| | A guest that kept breaking its log kept any pass from ending | [The tries run out](clean-blocks.md) |
+| dc82e1c | The order of a VMM that had exited still counted, and a dump ran the guest | d4b8e15 |
+| a939dc8 | A hard reboot of a paused copy ran the VM twice | Only libvirt runs the source after "completed" |
+| | With the tries used up, a move never ended | A try after each whole pass |
+| | Another monitor's change of a capability hung the switchover | The adapter asks when QEMU is silent, and cancels |
+| | A domain named after another's UUID kept that one from its agent | Odd names are looked up first |
+| | A `virsh resume` that has failed stays a claim, so with two more faults the VM is lost | **Only documented.** To withdraw a claim would race with the handover |
+
+Twice a cure needed a cure, and both times we had patched the case in hand. What ended it was a rule: never act for libvirt once it has heard "completed",
+and let a pass end between two tries of the log.

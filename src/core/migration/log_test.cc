@@ -72,6 +72,18 @@ TEST_F(Precopying, ALogThatKeepsStartingAndFailingIsGivenUp) {
   EXPECT_EQ(starts, 13);
 }
 
+TEST(LogRestarts, OnceTheyAreUsedUpEachTakesAWholePass) {
+  LogRestarts restarts;
+  Instant now;
+  while (restarts.is_due(now += 1h)) restarts.handle_failure(now);
+  for (int pass = 0; pass < 100; ++pass) {
+    EXPECT_FALSE(restarts.is_due(now += 1h));
+    restarts.handle_pass_end();
+    EXPECT_TRUE(restarts.is_due(now));
+    restarts.handle_failure(now);
+  }
+}
+
 TEST_F(Precopying, TheVmStaysIfItsLogIsLostAndComparingCannotFitTheDowntime) {
   manage({.max_downtime = 30ms});
   source_->handle_log_offered();
