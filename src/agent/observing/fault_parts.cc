@@ -174,7 +174,7 @@ class Service {
       bool& holds = holds_page[span.event.thread];
       if (works) holds = span.event.urgent && span.covers(page_);
       if (holds) {
-        claims_.add_stalls(kOwnThreads, span, time_);
+        claim_stalls(span, time_);
         add(works ? kOwnWork : kQueued, cause_of_own(span), span.time);
       } else if (works && span.event.urgent) {
         claims_.add(kOthersWork, kBehindFaults, span, time_);
@@ -185,6 +185,12 @@ class Service {
       }
       holds &= !span.is(kSending) && span.event.thread.is_lane();
     }
+  }
+
+  // Once a lane has taken the last piece, no other thread's stall holds the page up.
+  void claim_stalls(const ThreadSpan& span, Interval time) {
+    if (span.event.thread != last_.event.thread) time.until = std::min(time.until, taken_);
+    claims_.add_stalls(kOwnThreads, span, time);
   }
 
   void claim_pool() {
@@ -305,6 +311,7 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
                 std::max(carried->time.until, last->time.until)};
 
   Claims claims;
+  const ThreadSpan* hearing = nullptr;
   Instant arrived = most.until;
   Instant known_from = std::max(most.from, around.events.front().time);
   if (auto requests = moments(around, kHeard, most, page); !requests.empty()) {
@@ -318,14 +325,14 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
     claim_for_reader(around, request.thread, {arrived, request.time}, cause_of, claims);
     // The request counts only once that lane has passed it on.
     for (const ThreadSpan& span : spans_on(around, request.thread)) {
-      if (span.time.from <= request.time && request.time < span.time.until)
-        claims.add_stalls(kOwnThreads, span, {request.time, most.until});
+      if (span.time.from <= request.time && request.time < span.time.until) hearing = &span;
     }
   } else if (known_from > most.from && last->event.urgent) {
     // The ring no longer has the request. Without one, the page was on its way already.
     arrived = most.until - Duration(heard.away_ns());
   }
   Service service(around, *last, page, {known_from, most.until}, claims);
+  if (hearing != nullptr) service.claim_stalls(*hearing, {known_from, most.until});
   service.claim_link(frames);
   service.claim_threads();
   service.claim_pool();

@@ -95,6 +95,17 @@ TEST_F(FaultParts, CpuTimeTellsSlowWorkFromAThreadThatDidNotRun) {
                                  {Fault::CAUSE_WIRE, 100us}}));
 }
 
+TEST_F(FaultParts, AStallBesideTheWorkOnTheLastPieceHeldNothingUp) {
+  hears_request(0us);
+  at(0us, kUrgentLane, {.activity = kComparing, .urgent = true}, {{8}, {9}});
+  at(0us, LaneId{1}, {.activity = kComparing, .urgent = true}, {{9}, {10}});
+  stalled_ = 3ms;
+  sends(3ms, LaneId{1}, 1, {{9}, {10}});
+  stalled_ = 0ms;
+  sends(7ms, kUrgentLane, 2, {{8}, {9}});
+  EXPECT_EQ(at_source(2), (Parts{{Fault::CAUSE_COMPARING, 6900us}, {Fault::CAUSE_WIRE, 200us}}));
+}
+
 TEST_F(FaultParts, TheTimeUntilAChunkGoesAgainIsAResend) {
   hears_request(0us);
   sends(0us, kUrgentLane, 1, {{8}, {9}});
