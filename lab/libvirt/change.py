@@ -78,8 +78,12 @@ def _cap(attempt, mib):
     for flags in ([], ["--postcopy"]):
         _try(attempt.source, "migrate-setspeed", name, mib, *flags)
     yield
-    _insist(attempt, "migrate-setspeed", name, _NO_CAP)
-    _insist(attempt, "migrate-setspeed", name, 0, "--postcopy")
+    lift_caps(attempt)
+
+
+def lift_caps(attempt):
+    _insist(attempt, "migrate-setspeed", attempt.domain.name, _NO_CAP)
+    _insist(attempt, "migrate-setspeed", attempt.domain.name, 0, "--postcopy")
 
 
 def _set_link(attempt, mbit):
