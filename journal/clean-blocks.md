@@ -27,12 +27,12 @@ settled unread, a clean bitmap and a fault's piece, both assert that the last sc
 | At once, and the pass goes on | Safe with the type. But the pass's length then says nothing of the part that the log has not seen, and the pause is chosen by that length |
 | At once, and the pass starts over | Chosen. It costs one comparison of all memory, and any pass that ends has been watched whole |
 
-Firmware breaks QEMU's log again and again for some seconds, and a hostile guest could for ever. So the waits between tries double from 10 ms, and after the twelfth each waits for a pass to end.
+Firmware breaks QEMU's log again and again for some seconds, and a hostile guest could for ever. So the waits between tries double from 10 ms, and they stop at the twelfth unless nothing but the log can end precopy.
 A count that was reset whenever the log had lasted a while would let a guest hold a drain up. So did our first cure, whose tries went on for ever, every 20 s:
 we had forgotten that a pass can take longer than that. The audit of the cure reset a guest every 3 s, and after 400 s no pass had ended. Once the tries are used up, which takes at least 20 s, a move that has to fit a manager's
 downtime, and cannot by comparing, fails and says so. One whose manager may still order postcopy goes on.
 Our second cure stopped at twelve tries. If that order then never came, the move made passes for ever, though the log could have come back: 18,397 of them in the next audit,
-and seed 544 of the simulator's `changes`.
+and seed 544 of the simulator's `changes`. The third tried after every whole pass. But a start forgets the last pass, so precopy never saw that it had stopped shrinking.
 
 If the log fails in the pause, it is too late to try. The VM could be kept standing until all is compared, which at 8 GiB is hardly over libvirt's 300 ms and at 768 GiB half a minute.
 We keep to the downtime that was allowed, and fail the move: a second try costs less than a frozen database.

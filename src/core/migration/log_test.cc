@@ -72,13 +72,13 @@ TEST_F(Precopying, ALogThatKeepsStartingAndFailingIsGivenUp) {
   EXPECT_EQ(starts, 13);
 }
 
-TEST(LogRestarts, OnceTheyAreUsedUpEachTakesAWholePass) {
+TEST(LogRestarts, OnceTheyAreUsedUpEachMustBeAllowed) {
   LogRestarts restarts;
   Instant now;
   while (restarts.is_due(now += 1h)) restarts.handle_failure(now);
   for (int pass = 0; pass < 100; ++pass) {
     EXPECT_FALSE(restarts.is_due(now += 1h));
-    restarts.handle_pass_end();
+    restarts.allow_one_more();
     EXPECT_TRUE(restarts.is_due(now));
     restarts.handle_failure(now);
   }

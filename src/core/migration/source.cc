@@ -261,8 +261,12 @@ bool Source::must_compare_in_pause(Instant now) const {
 }
 
 // A restarted agent knows of no downtime until the manager has repeated its orders.
+bool Source::comparing_fits() const {
+  return terms_.max_downtime == 0s || time_to_compare() <= terms_.max_downtime;
+}
+
 void Source::give_up_unless_comparing_fits(Instant now) {
-  if (terms_.max_downtime == 0s || time_to_compare() <= terms_.max_downtime) return;
+  if (comparing_fits()) return;
   handover_.give_up(
       fmt::format("without a dirty log the pause would take {}, over the allowed downtime of {}; "
                   "try again, or allow more downtime or postcopy ({})",
@@ -425,7 +429,9 @@ PassLog::Entry Source::numbered(PassLog::Entry pass) const {
 
 void Source::end_pass(const PassLog::Entry& pass, Instant now) {
   pass_log_.add(numbered(pass));
-  log_restarts_.handle_pass_end();
+  // Only the log can end such a precopy. A whole pass lies between two tries, so a manager that
+  // waits for one still gets it.
+  if (!may_use_postcopy() && !comparing_fits()) log_restarts_.allow_one_more();
   // QEMU's log may wait for vCPUs that its throttle has put to sleep, but not once they are paused.
   Backlog backlog = passes_.backlog();
   Duration least = std::min(backlog.time, sender_.link_rate().time_for(backlog.bytes));

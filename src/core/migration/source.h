@@ -123,6 +123,7 @@ class Source {
 
   bool log_can_wait() const;
   bool must_compare_in_pause(Instant now) const;
+  bool comparing_fits() const;
   void give_up_unless_comparing_fits(Instant now);
   Duration time_to_compare() const {
     return settings_.comparing.time_for(ledger_.layout().bytes());

@@ -11,7 +11,7 @@ namespace pageferry {
 // A guest that reboots breaks its log several times within seconds, and the log should be back soon
 // after. But each start costs a comparison of all memory, and a guest can go on breaking it for
 // ever. So the first try is at once, and the waits double from there. Once those tries are used
-// up, each further one waits for a pass to end, so that passes do end.
+// up, each further one needs allow_one_more().
 class LogRestarts {
  public:
   static constexpr Duration kFirstWait = 10ms;
@@ -22,18 +22,18 @@ class LogRestarts {
   void handle_failure(Instant now) {
     due_ = failures_ == 0 ? now : now + kFirstWait * (1 << std::min(failures_ - 1, kDoublings));
     ++failures_;
-    pass_has_ended_ = false;
+    allows_one_more_ = false;
   }
-  void handle_pass_end() { pass_has_ended_ = true; }
+  void allow_one_more() { allows_one_more_ = true; }
 
-  bool is_due(Instant now) const { return now >= due_ && (!are_used_up() || pass_has_ended_); }
+  bool is_due(Instant now) const { return now >= due_ && (!are_used_up() || allows_one_more_); }
   bool any_failed() const { return failures_ > 0; }
   bool are_used_up() const { return failures_ > kDoublings + 1; }
 
  private:
   Instant due_;
   int failures_ = 0;
-  bool pass_has_ended_ = false;  // Since the last failure.
+  bool allows_one_more_ = false;
 };
 
 }  // namespace pageferry
