@@ -530,7 +530,7 @@ It was seen once, no log was kept, and it has not come back.
 
 # The audits of 5427586 and of its cures
 An audit and a trial under Nova found two ways to a wrong byte, a tenant that could take another's domain, a fallback in the clear, and two ways to lose or double a domain.
-Auditors who had written no cure then repeated each recipe and varied it. The recipes held each time. **The variations found something new in each of three rounds.**
+Auditors who had written no cure then repeated each recipe and varied it. The recipes held each time. **The variations found something new in each of four rounds.**
 
 | commit | found | cure |
 | --- | --- | --- |
@@ -540,10 +540,11 @@ Auditors who had written no cure then repeated each recipe and varied it. The re
 | | A guest that kept breaking its log kept any pass from ending | [The tries run out](clean-blocks.md) |
 | dc82e1c | The order of a VMM that had exited still counted, and a dump ran the guest | d4b8e15 |
 | a939dc8 | A hard reboot of a paused copy ran the VM twice | Only libvirt runs the source after "completed" |
-| | With the tries used up, a move never ended | A try after each whole pass |
-| | Another monitor's change of a capability hung the switchover | The adapter asks when QEMU is silent, and cancels |
+| | With the tries used up, a move never ended | More tries, where only the log can end precopy |
+| | Another monitor's change of a capability hung the switchover | The command is disabled while the adapter saves |
 | | A domain named after another's UUID kept that one from its agent | Odd names are looked up first |
 | | A `virsh resume` that has failed stays a claim, so with two more faults the VM is lost | **Only documented.** To withdraw a claim would race with the handover |
+| 0c3b617 | Our first cures of the log and the capability were wrong. A try after every pass kept precopy going, and a cancel does not end `x-colo` | Those in the rows above |
 
-Twice a cure needed a cure, and both times we had patched the case in hand. What ended it was a rule: never act for libvirt once it has heard "completed",
-and let a pass end between two tries of the log.
+Each time that a cure needed a cure, we had patched the case in hand. What helped was a rule: never act for libvirt once it has heard "completed",
+and keep another monitor out instead of recovering from it.

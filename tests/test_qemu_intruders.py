@@ -146,7 +146,10 @@ def test_a_vm_arrives_though_another_monitor_has_turned_the_events_off(rig, a, b
     arriving.await_counting()
 
 
-@pytest.mark.parametrize("meddling", [("events", False), ("pause-before-switchover", True)])
+MEDDLING = [("events", False), ("pause-before-switchover", True), ("x-colo", True)]
+
+
+@pytest.mark.parametrize("meddling", MEDDLING)
 def test_a_switchover_ends_though_another_monitor_keeps_setting(rig, a, b, qemu, meddling):
     leaving = Counting(rig, a, qemu)
     leaving.await_counting()

@@ -61,7 +61,7 @@ class Blocker {
   bool (*is_idle_)() = exported<bool()>("migration_is_idle");
   bool (*is_running_)() = link_("migration_is_running");
 
-  CopyCommands copy_commands_;
+  Commands copy_commands_ = Commands::that_copy();
   std::string key_;
   Notifier notifier_;
   QemuError* reason_ = nullptr;

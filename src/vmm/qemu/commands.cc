@@ -3,16 +3,10 @@
 #include <link.h>
 
 #include <algorithm>
-#include <array>
 #include <span>
 
 namespace pageferry::qemu {
 namespace {
-
-// QEMU passes over a name that it does not have.
-constexpr std::array kQmpNames = {"migrate", "snapshot-save", "snapshot-load",
-                                  "xen-save-devices-state", "xen-load-devices-state"};
-constexpr std::array kHmpHandlers = {"hmp_migrate", "hmp_savevm", "hmp_loadvm"};
 
 void refuse(void* monitor, const void* /*arguments*/) {
   exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", kRefusal);
@@ -28,13 +22,23 @@ std::span<void*> words_of(void** array) {
 
 }  // namespace
 
+Commands Commands::that_copy() {
+  return {{"migrate", "snapshot-save", "snapshot-load", "xen-save-devices-state",
+           "xen-load-devices-state"},
+          {"hmp_migrate", "hmp_savevm", "hmp_loadvm"}};
+}
+
+Commands Commands::that_set_capabilities() {
+  return {{"migrate-set-capabilities"}, {"hmp_migrate_set_capability"}};
+}
+
 // The human monitor has no way to disable a command. Its handlers are found by their addresses, so
 // the layout of its table does not matter.
-Result<> CopyCommands::find() {
+Result<> Commands::find() {
   link_("monitor_printf");
   PF_TRY(link_.check());
   std::span table = words_of(hmp_table_);
-  for (const char* name : kHmpHandlers) {
+  for (const char* name : hmp_names_) {
     void* handler = exported(name);
     auto slot = std::ranges::find(table, handler);
     if (handler == nullptr || slot == table.end()) {
@@ -45,8 +49,8 @@ Result<> CopyCommands::find() {
   return {};
 }
 
-void CopyCommands::set_enabled(bool enabled) {
-  for (const char* name : kQmpNames) {
+void Commands::set_enabled(bool enabled) {
+  for (const char* name : qmp_names_) {
     if (enabled) {
       enable_(qmp_commands_, name);
     } else {

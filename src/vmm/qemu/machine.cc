@@ -94,9 +94,11 @@ Result<> Machine::write_stream() {
   std::ignore = run_state_.stopped_by_migration();
   // The guest runs on until QEMU has set up and written its firmware, and then QEMU stops it. Until
   // that moment its user may stop it too.
-  Result<> written =
-      monitor_.migrate(Blocker::kMigrate, {{"uri", kStreamUri}, {"key", blocker_.key()}},
-                       [&] { return settings_.check(managed_); });
+  Result<> written = settings_.freeze(managed_);
+  if (written) {
+    written = monitor_.migrate(Blocker::kMigrate, {{"uri", kStreamUri}, {"key", blocker_.key()}});
+  }
+  settings_.thaw();
   on_resume_ = run_state_.stopped_by_migration() ? OnResume::kRun : OnResume::kStayPaused;
   return written;
 }

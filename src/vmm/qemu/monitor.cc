@@ -38,26 +38,19 @@ Result<std::string> Monitor::human(std::string_view command_line) {
   return text.get<std::string>();
 }
 
-Result<> Monitor::migrate(std::string_view command, Json arguments,
-                          const std::function<Result<>()>& check) {
+Result<> Monitor::migrate(std::string_view command, Json arguments) {
   migration_status_.clear();
   PF_TRY(execute(command, std::move(arguments)));
-  Result<> checked;
   while (migration_status_ != "completed") {
     if (migration_status_ == "failed" || migration_status_ == "cancelled") {
-      PF_TRY(checked);
       Json report = PF_TRY(execute("query-migrate"));
       return fail("QEMU's {} failed: {}", command, report.value("error-desc", migration_status_));
     }
     if (hears_within(kLongestSilence)) {
       PF_TRY(receive());
-      continue;
+    } else {  // Another monitor may have turned a waiting destination's events off.
+      migration_status_ = PF_TRY(execute("query-migrate")).value("status", "");
     }
-    // Another monitor may have turned the events off.
-    migration_status_ = PF_TRY(execute("query-migrate")).value("status", "");
-    if (!check || !checked) continue;
-    checked = check();
-    if (!checked) PF_TRY(execute("migrate_cancel"));
   }
   return {};
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -25,9 +24,7 @@ class Monitor {
   Result<std::string> human(std::string_view command_line);
 
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
-  // Whenever QEMU is silent for long, `check` is called, and its failure cancels the migration.
-  Result<> migrate(std::string_view command, Json arguments,
-                   const std::function<Result<>()>& check = {});
+  Result<> migrate(std::string_view command, Json arguments);
 
   void close() { socket_ = Fd(); }
 

@@ -14,6 +14,7 @@ constexpr uint32_t kNamedFile = 1 << 9;
 Result<> Settings::install() {
   PF_TRY(link_.check());
   BigLock lock(qemu_);
+  PF_TRY(setters_.find());
   for (const Ram::Block& backend : ram_.blocks()) PF_TRY(note_if_memfd(backend.block));
   return {};
 }
@@ -66,11 +67,20 @@ Result<> Settings::restore() {
   return {};
 }
 
-Result<> Settings::check(bool managed) {
+Result<> Settings::freeze(bool managed) {
+  {
+    BigLock lock(qemu_);
+    setters_.set_enabled(false);
+  }
   Json wrong = PF_TRY(wrong_capabilities(managed));
   if (wrong.empty()) return {};
   return fail("another monitor has changed QEMU's migration capability {} during the switchover",
               wrong.front().value("capability", ""));
+}
+
+void Settings::thaw() {
+  BigLock lock(qemu_);
+  setters_.set_enabled(true);
 }
 
 // Whatever another monitor has set could keep the stream from ever ending.

@@ -22,8 +22,10 @@ class Settings {
   // Call restore() afterwards even if this fails. A manager's pause-before-switchover stays as it
   // is.
   Result<> apply(Side side, bool managed);
-  // Fails if another monitor has changed a capability since apply().
-  Result<> check(bool managed);
+  // Keeps every monitor from changing a capability until thaw(), which is due even if this fails.
+  // It does so if one has been changed since apply().
+  Result<> freeze(bool managed);
+  void thaw();
   // Does nothing unless apply() has been called. What someone else has set meanwhile stays, unless
   // apply() had changed it too.
   Result<> restore();
@@ -49,6 +51,7 @@ class Settings {
   Monitor& monitor_;
   const Ram& ram_;
   Blocker& blocker_;
+  Commands setters_ = Commands::that_set_capabilities();
   std::vector<uint32_t*> memfd_flags_;  // In a QEMU that tells a memfd from a named file.
   bool applied_ = false;
   bool hidden_ = false;
