@@ -18,7 +18,7 @@ from .intruder import TENANT_UID, Intruder, ticket_of
 from .trouble import DOWNTIME_MS, MBIT, NO_FAULT, Trouble
 
 # In MiB a second. It is libvirt's own figure for "no cap".
-_NO_CAP = 8796093022207
+NO_CAPS = ([8796093022207], [0, "--postcopy"])
 # Longer than any fault keeps a libvirtd away.
 _INSIST_S = 20
 # For how long an operator watches a move that does not converge, before pausing the domain.
@@ -78,12 +78,8 @@ def _cap(attempt, mib):
     for flags in ([], ["--postcopy"]):
         _try(attempt.source, "migrate-setspeed", name, mib, *flags)
     yield
-    lift_caps(attempt)
-
-
-def lift_caps(attempt):
-    _insist(attempt, "migrate-setspeed", attempt.domain.name, _NO_CAP)
-    _insist(attempt, "migrate-setspeed", attempt.domain.name, 0, "--postcopy")
+    for speed in NO_CAPS:
+        _insist(attempt, "migrate-setspeed", name, *speed)
 
 
 def _set_link(attempt, mbit):

@@ -15,7 +15,7 @@ from rig.units import MiB
 
 from . import EMULATOR, NATIVE, Cloud, LoadedDomain, VirshError
 from .attempt import Attempt
-from .change import with_changes, lift_caps
+from .change import NO_CAPS, with_changes
 from .cloud import PATIENCE
 from .intruder import TENANT_UID
 from .referee import Referee
@@ -107,7 +107,8 @@ class Chaos:
         print(f"{self.tally['moved']:3}  {attempt}: ", end="", flush=True)
         self.tally["tries"] += 1
         run_id = self.referee.before_reboot(attempt, client)
-        lift_caps(attempt)  # After a move that failed, libvirt puts back the cap it began with.
+        for speed in NO_CAPS:  # After a move that failed, libvirt puts back the cap it began with.
+            attempt.source.virsh("migrate-setspeed", attempt.domain.name, *speed)
         with attempt.made(self.referee.vcpus):
             verdict = self.referee.judge(attempt)
         if verdict.owner:
