@@ -548,3 +548,6 @@ Auditors who had written no cure then repeated each recipe and varied it. The re
 
 Each time that a cure needed a cure, we had patched the case in hand. What helped was a rule: never act for libvirt once it has heard "completed",
 and keep another monitor out instead of recovering from it.
+
+The cures under libvirt were checked at 0c3b617: 195 tries of its chaos and 33 cases by hand, with no breach. The last two were checked at 51a187d: about 300 moves
+with a meddling monitor or under faults, and none. QEMU 10 now and then crashes as it quits while a monitor is busy. It does so without pageferry too, in 6 of 393 tries.
