@@ -151,7 +151,7 @@ class Service {
     }
   }
 
-  void claim_link(std::span<const Carried> link) {
+  void claim_link(std::span<const Carried> link, Duration page_on_wire) {
     std::map<uint64_t, const ThreadSpan*> own;  // By frame.
     for (const ThreadSpan& span : around_.spans) {
       if (span.is(kSending) && span.covers(page_) && span.time.from <= last_.time.from)
@@ -160,7 +160,7 @@ class Service {
     for (auto [sent, carried] : link) {
       auto span = sent->migration == around_.migration ? own.find(sent->frame.value) : own.end();
       if (span != own.end()) {
-        claim_own_frame(*span->second, carried);
+        claim_own_frame(*span->second, carried, page_on_wire);
       } else if (sent->urgent) {
         add(kOthersBytes, kBehindFaults, carried);
       }
@@ -207,9 +207,11 @@ class Service {
   void add(Rank rank, Cause cause, Interval time) { claims_.add(rank, cause, time.within(time_)); }
 
   // Bulk gives only its extent, so it may not have had any of the page.
-  void claim_own_frame(const ThreadSpan& frame, Interval carried) {
+  void claim_own_frame(const ThreadSpan& frame, Interval carried, Duration page_on_wire) {
     bool is_last = &frame == &last_;
     if (!frame.event.urgent && !is_last) return add(kOnItsWay, kBehindBulk, {carried.from, taken_});
+    // A small page that goes as bulk waits for all the others in its frame.
+    if (!frame.event.urgent) carried.from = std::max(carried.from, carried.until - page_on_wire);
     add(kOwnBytes, kWire, carried);
     add(kQueued, kBehindBulk, {frame.time.from, carried.from});
     auto is_repeated = [&](ChunkRange chunks) {
@@ -333,7 +335,7 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
   }
   Service service(around, *last, page, {known_from, most.until}, claims);
   if (hearing != nullptr) service.claim_stalls(*hearing, {known_from, most.until});
-  service.claim_link(frames);
+  service.claim_link(frames, link.time_for(heard.bytes()));
   service.claim_threads();
   service.claim_pool();
 

@@ -43,10 +43,10 @@ class FaultParts : public testing::Test {
   }
 
   Surroundings around() const { return {read_events(ring_, {}), kOurs, kStart + 1h}; }
-  Parts at_source(uint64_t frame) {
+  Parts at_source(uint64_t frame, uint64_t page_bytes = 2 * kMiB) {
     Fault heard;
     heard.set_chunk(kPage.first.value);
-    heard.set_bytes(2 * kMiB);
+    heard.set_bytes(page_bytes);
     heard.set_frame(frame);
     heard.set_length_ns(Duration(1s).count());
     heard.set_away_ns(heard.length_ns());
@@ -80,6 +80,13 @@ TEST_F(FaultParts, AFrameWaitsForTheBytesThatAreAheadOfItOnTheLink) {
                                  {Fault::CAUSE_BEHIND_BULK, 80us},
                                  {Fault::CAUSE_BEHIND_FAULTS, 100us},
                                  {Fault::CAUSE_WIRE, 100us}}));
+}
+
+TEST_F(FaultParts, ASmallPageInAFrameOfBulkWaitsForTheRestOfThatFrame) {
+  hears_request(0us);
+  sends(0us, kBulkLane, 1, {{8}, {9}}, false);
+  EXPECT_EQ(at_source(1, kChunkBytes / 4).at(Fault::CAUSE_WIRE), 25us);
+  EXPECT_EQ(parts_of(100us).at(Fault::CAUSE_BEHIND_BULK), 75us);
 }
 
 TEST_F(FaultParts, CpuTimeTellsSlowWorkFromAThreadThatDidNotRun) {
