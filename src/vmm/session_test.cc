@@ -52,6 +52,13 @@ class HostileVmmTest : public testing::Test {
 
 TEST_F(HostileVmmTest, SilenceTimesOut) { EXPECT_THAT(accept(now() + 1ms), FailsWith("in time")); }
 
+// A VMM keeps its library when the agent is upgraded.
+TEST_F(HostileVmmTest, AnOlderLibraryThatOffersBothThrottlesIsAdmitted) {
+  attach_.throttling = Throttling{3};
+  must(vmm::send(vmm_, attach_, fds_));
+  EXPECT_EQ(must(accept())->throttling(), Throttling::kAllVcpus);
+}
+
 TEST_F(HostileVmmTest, ALieIsRefusedWithItsReason) {
   attach_.regions[0].bytes *= 2;
   must(vmm::send(vmm_, attach_, fds_));
