@@ -41,8 +41,11 @@ void read_keys(ConfigReader& in, Config& config) {
   in.time("migration.max_blackout", config.migration.max_blackout, 0s, 1min);
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);
-  if (constexpr std::string_view kRemoved = "migration.early_postcopy"; in.has(kRemoved)) {
-    in.reject(kRemoved,
+  // Files from before its removal may spell out the default, and must still do after an upgrade.
+  bool early_postcopy = false;
+  in.flag("migration.early_postcopy", early_postcopy);
+  if (early_postcopy) {
+    in.reject("migration.early_postcopy",
               "has been removed, since a manager may start a second copy of a VM after a postcopy "
               "that it did not order. Delete this line, and have the manager order postcopy: see "
               "docs/libvirt.md");

@@ -39,6 +39,7 @@ TEST(Config, ReadsValuesAndKeepsDefaults) {
 TEST(Config, AnEmptyFileIsValidButAMissingOneIsNot) {
   ScratchDir dir;
   EXPECT_TRUE(load_config(dir.write("a.toml", "")));
+  EXPECT_TRUE(load_config(dir.write("a.toml", "migration.early_postcopy = false")));
   EXPECT_FALSE(load_config(dir / "b.toml"));
   EXPECT_FALSE(load_config(dir.path()));
 }
