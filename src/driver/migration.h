@@ -110,6 +110,7 @@ class Side : public Migration {
     for (;;) {
       Outlook outlook = look();
       shared_environment_.expect_faults(outlook.expects_faults);
+      if (outlook.expects_faults) tracer_.expect_faults();
       if (std::exchange(told_, outlook.news) != outlook.news) shared_environment_.tell_manager();
       if (outlook.task != task || core_.stopped()) return false;
       if (done()) return true;
@@ -142,7 +143,7 @@ class Side : public Migration {
   const Layout& layout_;
   std::shared_ptr<Vm> vm_;  // Only the task thread changes it.
   const std::unique_ptr<Mutex> own_mutex_;
-  const Tracer tracer_;
+  Tracer tracer_;
   SharedCore<Core> core_;
 
  private:

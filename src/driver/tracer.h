@@ -14,9 +14,13 @@ class Tracer {
 
   uint16_t migration() const { return migration_; }
 
-  // The calling thread turns to something else. Its CPU time tells work from waiting for a core.
+  // A thread's CPU time tells work from waiting for a core. Reading it takes a system call, and only
+  // faults are explained by it, so that begins with this call.
+  void expect_faults() { reads_cpu_time_.store(true, std::memory_order_relaxed); }
+
+  // The calling thread turns to something else.
   void begin(TraceThread thread, TraceEvent event) const {
-    event.cpu = runtime_.cpu_time();
+    if (reads_cpu_time_.load(std::memory_order_relaxed)) event.cpu = runtime_.cpu_time();
     note(thread, event);
   }
   // The same, with an event for each further page of an urgent batch. Bulk gets only its extent.
@@ -38,6 +42,7 @@ class Tracer {
   Runtime& runtime_;
   EventRing& ring_;
   const uint16_t migration_;
+  std::atomic<bool> reads_cpu_time_ = false;
 };
 
 // From the lowest chunk of some pieces, updates or frames to the highest. There is at least one.

@@ -26,9 +26,9 @@ constexpr Cause kMapping = v1::SlowFault::CAUSE_PLACING;
 
 // To wake a lane and have it send a request takes this long even on an idle host.
 constexpr Duration kUsualAsking = 50us;
-// Outside a host's own stretches, only a stall this long is taken to have held the fault up,
+// Outside a host's own stretches, only a stall this long is taken to have held the fault up, and
+// that of another thread only if it ended with the lane's: the whole agent was stopped.
 constexpr Duration kLongStall = 1ms;
-// and that of another thread only if it ended with the lane's: the whole agent was stopped.
 // Frames are paced, so a longer queue in our picture of the link is an error in its rate.
 constexpr uint64_t kLongestQueue = 3 * kMiB;
 
