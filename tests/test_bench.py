@@ -83,9 +83,10 @@ def test_a_run_reports_every_field_and_a_missed_limit_does_not_fail_it(bench):
 
 def test_a_missed_must_is_explained_by_what_bears_on_it(bench):
     vms = [spec(precopy_passes=0, must={"faults.count": "< 0"}), spec("16MiB", "4KiB")]
-    runner = bench(link={"gbit": 1}, vms=vms)
+    runner = bench(link={"gbit": 0.25}, vms=vms)
     assert runner.wait() == 0
     assert report_of(runner)["vms"][1]["explanation"]["blackout"]["parts"]
+    assert "missed vms[0].faults.count" in runner.log.read_text()
     why = [line for line in runner.log.read_text().splitlines() if line.startswith("why")]
     assert why[0].startswith("why  vm0: slowest fault")
     assert not any("vm1" in line or "blackout," in line for line in why)

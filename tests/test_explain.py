@@ -8,7 +8,7 @@ import wire
 from relay import nothing
 from rig import wait_until
 from staging import SMALL_STORM, STORM, Staged, restart
-from support import move, slow_link, spec
+from support import assert_moved, slow_link, spec
 from wire import Debrief, Hello, Lane, Reject
 
 
@@ -42,6 +42,7 @@ def call_for_debrief(staged, settings, **fields):
 def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, a, b):
     with Staged(rig, a, b, SMALL_STORM) as staged:
         staged.reach("postcopy")
+        wait_until(lambda: len(staged.relay.requested()) >= 10, "vCPUs to ask for ten pages")
         for host in (a, b):
             wait_until(lambda: explain(host, staged.id)["passes"], "the passes, while it moves")
         staged.assert_moves()
@@ -68,7 +69,13 @@ def test_a_trace_has_both_hosts_and_no_frame_arrives_before_it_left(rig, a, b):
     # On so slow a link the slowest faults have to be asked for, since bulk has not reached them.
     link = slow_link(rig, a, b, gbit=1)
     vm = rig.vm(spec("64MiB", "2MiB", (STORM | {"vcpus": 32},)))
-    move(vm, a, b, over=link, precopy_passes=0)
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("start")
+    a.migrate(vm.name, link, precopy_passes=0, max_rate_gbit=0.01)
+    arriving.wait("resumed")
+    b.wait(vm.name, lambda now: now.faults.count > 0)
+    a.set_max_rate(0, vm.name)
+    assert_moved(vm, a, b, leaving, arriving)
 
     for host in (a, b):
         assert not missing(host, vm.name, "--trace", rig.directory / "trace.json")
@@ -91,8 +98,8 @@ def test_a_host_whose_peer_has_gone_keeps_its_own_half_and_says_what_is_missing(
         if gone == "source":
             a.kill()
         else:
-            staged.relay.let_hear(source=wire.Stage.LOST)
             staged.relay.closed_channels = ["bulk"]
+            staged.relay.let_hear(source=wire.Stage.LOST)
         host = b if gone == "source" else a
         assert host.wait(staged.id).outcome == "completed"
         assert not debrief_of(host, staged.id).heard_facts

@@ -12,12 +12,14 @@ from pathlib import Path
 import pytest
 from relay import Relay, final_memory
 from rig import wait_until
-from support import ENDLESS, assert_moved, need_hugetlb, slow_link, spec
+from support import ENDLESS, assert_moved, is_stopped, need_hugetlb, slow_link, spec
 
 PLANTED_MS = 2000
 # With bulk capped to next to nothing, each page is fetched by a fault.
 TRICKLE_GBIT = 0.001
 READER = dict(vcpus=1, pattern="distinct", record="4KiB", phase="after_switchover")
+# No later fault can be slower by chance.
+ONE_FAULT = spec("4MiB", "4KiB", [{**READER, "range": [0.5, 0.5 + 1 / 1024]}])
 
 
 def explain(host, vm):
@@ -126,10 +128,13 @@ def test_a_stopped_agent_at_the_source(rig, a, b):
 
 
 def test_a_stopped_agent_at_the_destination(rig, a, b):
-    link = rig.link(b, delay_us=100_000)
-    move = Move(rig, a, b, over=link, vm_spec=spec("4MiB", "4KiB", [READER]))
+    move = Move(rig, a, b, vm_spec=ONE_FAULT)
+    # The answer must not come before the agent has stopped.
+    a.pause()
     move.run_until_it_waits()
     b.pause()
+    wait_until(lambda: is_stopped(b.process), "the agent to stop")
+    a.resume()
     let_planted_time_pass()
     b.resume()
     a.set_max_rate(0, move.vm.name)
@@ -192,7 +197,7 @@ def test_urgent_lanes_that_deliver_nothing(rig, a, b, request):
     # The longer the path, the longer a frame is waited for.
     relay = Relay(a, b, over=rig.link(b, delay_us=50_000))
     request.addfinalizer(relay.close)
-    move = Move(rig, a, b, over=relay, vm_spec=spec("4MiB", "4KiB", [READER]))
+    move = Move(rig, a, b, over=relay, vm_spec=ONE_FAULT)
     relay.hold(final_memory, "urgent")
     move.run_until_it_waits()
     b.wait(move.vm.name, lambda now: now.faults.count > 0)

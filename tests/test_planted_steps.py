@@ -21,6 +21,13 @@ from test_postcopy_cap import Move, held
 DELAY_S = 0.7
 
 
+def hold_up(source):
+    """Sleeps for longer than all steps so far took, which on a busy machine may be long."""
+    (migration,) = source.migrations()
+    time.sleep(held_s := 3 * DELAY_S + migration.total_s - migration.precopy_s)
+    return held_s
+
+
 def explanations(a, b):
     """What each host says of the one migration that there has been, once it is over."""
     (migration,) = a.migrations()
@@ -28,12 +35,12 @@ def explanations(a, b):
     return [json.loads(host.cli("explain", migration.id, "--json").stdout) for host in (a, b)]
 
 
-def assert_blames(step, a, b):
+def assert_blames(step, a, b, held_s=DELAY_S):
     """Returns the milliseconds of each step."""
     for told in explanations(a, b):
         blackout = told["blackout"]
         assert blackout["largest"]["cause"] == step, blackout
-        assert blackout["largest"]["ms"] >= 0.9 * DELAY_S * 1000
+        assert blackout["largest"]["ms"] >= 0.9 * held_s * 1000
         assert blackout["explained"] >= 0.9
         assert step in [v["cause"] for v in told["verdicts"] if v["topic"] == "blackout"]
     return {part["cause"]: part["ms"] for part in blackout["parts"]}
@@ -79,23 +86,28 @@ def test_a_pause_that_waits_behind_an_earlier_command(rig, a, b, relay):
     move = Precopy(rig, a, b, relay, logged())
     await_hold(move.leaving, "collect")
     move.switch_over()
-    time.sleep(DELAY_S)
+    a.wait(move.vm.name, lambda migration: migration.phase == "handover")
+    held_s = hold_up(a)
     move.leaving.release()
     move.assert_moves()
-    assert_blames("pause_queued", a, b)
+    assert_blames("pause_queued", a, b, held_s)
 
 
-@pytest.mark.parametrize("point, step", [("state", "load_queued"), ("given-up", "resume_queued")])
-def test_a_destinations_vmm_that_does_not_run(rig, a, b, point, step):
+@pytest.mark.parametrize(
+    "point, phase, step",
+    [("state", "handover", "load_queued"), ("given-up", "postcopy", "resume_queued")],
+)
+def test_a_destinations_vmm_that_does_not_run(rig, a, b, point, phase, step):
     with Staged(rig, a, b) as staged:
         vmm = staged.reach(point).arriving.process
         vmm.signal(signal.SIGSTOP)
         wait_until(lambda: is_stopped(vmm), "the VMM to stop")
         staged.go_on()
-        time.sleep(DELAY_S)
+        b.wait(staged.id, lambda migration: migration.phase == phase)
+        held_s = hold_up(a)
         vmm.signal(signal.SIGCONT)
         staged.assert_moves()
-        assert_blames(step, a, b)
+        assert_blames(step, a, b, held_s)
 
 
 @pytest.mark.parametrize(
@@ -104,9 +116,9 @@ def test_a_destinations_vmm_that_does_not_run(rig, a, b, point, step):
 def test_a_frame_that_is_held_up(rig, a, b, point, step):
     with Staged(rig, a, b) as staged:
         staged.reach(point)
-        time.sleep(DELAY_S)
+        held_s = hold_up(a)
         staged.assert_moves()
-        assert_blames(step, a, b)
+        assert_blames(step, a, b, held_s)
 
 
 def test_a_load_that_waits_for_memory(rig, a, b, relay):
@@ -115,10 +127,10 @@ def test_a_load_that_waits_for_memory(rig, a, b, relay):
     relay.hold(final_memory)
     a.migrate(vm.name, relay, precopy_passes=0)
     wait_until(relay.requested, "the load to ask for a page")
-    time.sleep(DELAY_S)
+    held_s = hold_up(a)
     relay.hold(nothing)
     assert_moved(vm, a, b, leaving, arriving)
-    assert_blames("load_faults", a, b)
+    assert_blames("load_faults", a, b, held_s)
 
 
 def test_a_pause_that_waits_for_the_rest_of_memory(rig, a, b, relay):
@@ -128,10 +140,10 @@ def test_a_pause_that_waits_for_the_rest_of_memory(rig, a, b, relay):
     relay.hold(final_memory)
     a.migrate(vm.name, relay)
     arriving.wait("loaded")
-    time.sleep(DELAY_S)
+    held_s = hold_up(a)
     relay.hold(nothing)
     assert_moved(vm, a, b, leaving, arriving)
-    assert_blames("rest_of_memory", a, b)
+    assert_blames("rest_of_memory", a, b, held_s)
     assert decisions(a, b) == ["fits_pause"]
 
 
@@ -140,9 +152,9 @@ def test_a_slow_manager_of_a_vmm_whose_library_times_nothing(rig, a):
     b = rig.host(address, {"link.listen": address})
     source, destination = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
     steer_until(OFFERED, source, request=1, to=b.name)
-    time.sleep(DELAY_S)
+    held_s = hold_up(a)
     steer_until(COMPLETED, destination, WANT_VM)
-    steps = assert_blames("manager", a, b)
+    steps = assert_blames("manager", a, b, held_s)
     assert {"pause_command", "resume_command"} <= steps.keys()
     assert not any(step.startswith("vmm_") for step in steps)
 

@@ -76,15 +76,23 @@ def boot_a_database_with_a_ring(rig, qemu, data):
     return site, guest, shuttle, Monitor(qmp)
 
 
-def test_with_a_ring_all_vcpus_are_slowed_on_a_long_link_until_a_cancel(rig, qemu, kvm):
+def limits_of(monitor):
+    return {vcpu["limit-rate"] for vcpu in monitor.execute("query-vcpu-dirty-limit")}
+
+
+@pytest.mark.parametrize("own_limits", [set(), {500}])
+def test_with_a_ring_all_vcpus_are_slowed_on_a_long_link_until_a_cancel(rig, qemu, kvm, own_limits):
     site, guest, shuttle, monitor = boot_a_database_with_a_ring(rig, qemu, 16 * MiB)
+    for limit in own_limits:
+        monitor.execute("set-vcpu-dirty-limit", {"dirty-rate": limit})
     # No pass that finds anything meets the cap, since it takes a round trip.
     link = site.link(shuttle.destination, gbit=0.1, delay_us=150_000)
     shuttle.source.migrate(guest.name, link, 1, cap=dict(max_postcopy_s=0.1, deadline_s=3600))
     shuttle.source.wait(guest.name, lambda migration: migration.throttle.cpu_percent)
-    assert monitor.execute("query-vcpu-dirty-limit") == []
+    assert limits_of(monitor) == own_limits
     shuttle.source.cancel(guest.name)
     guest.check()
+    assert limits_of(monitor) == own_limits
 
 
 def test_with_a_ring_a_busy_database_is_slowed_until_it_moves_within_its_cap(rig, qemu, kvm):

@@ -48,7 +48,9 @@ TEST(Launcher, DescribesTheVm) {
   ::setenv("PAGEFERRY_VM", "stale", 1);
   EXPECT_THAT(
       failure_of("[[ $PAGEFERRY_VM/$PAGEFERRY_SOURCE/$PAGEFERRY_VMM_SOCKET/$PAGEFERRY_REGIONS == "
-                 "db/host-a//*/vmm.sock/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
+                 "db/host-a/" +
+                 std::string(kRunDir / "vmm.sock") +
+                 "/4194304:2097152,8192:4096 ]]; exit $((40 + $?))"),
       HasSubstr("status 40"));
 }
 

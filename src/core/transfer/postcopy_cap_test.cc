@@ -104,6 +104,22 @@ TEST_F(PostcopyCapTest, KeepsTryingUntilAnOperatorsDeadline) {
   EXPECT_GE(now_, Instant(1h));
 }
 
+TEST(PostcopyCap, AThrottleThatTheVmmRefusesIsNotCountedAndIsReported) {
+  PostcopyCap cap({.max_postcopy = 100ms}, Instant(), 30ms);
+  cap.handle_throttling(Throttling::kWriters);
+  for (Duration time : {1s, 2s}) cap.handle_pass({kGiB, 1s}, Instant(time));
+  ASSERT_FALSE(cap.allows_pause(Instant(2s)));
+  cap.handle_throttled(cap.throttle().value(), fail("not today"), Instant(2s));
+  EXPECT_FALSE(cap.is_throttled(Instant(2s)));
+  std::optional<std::string> reason;
+  for (Duration time = 3s; !reason && time < 1h; time += 1s) {
+    cap.handle_pass({kGiB, 1s}, Instant(time));
+    ASSERT_FALSE(cap.allows_pause(Instant(time)));
+    reason = cap.reason_to_stay(Instant(time));
+  }
+  EXPECT_THAT(reason.value(), HasSubstr("not today"));
+}
+
 TEST(PostcopyCap, DoesNotPauseOnAnOldForecast) {
   PostcopyCap cap({.max_postcopy = 100ms}, Instant(), 30ms);
   cap.handle_pass({kMiB, 50ms}, Instant(1s));
