@@ -11,7 +11,7 @@ import pytest
 from rig import ApiError, wait_until
 from staging import POINTS, SMALL_STORM, Staged, restart
 from support import AWAITS_VMMS, assert_healthy, spec
-from wire import CleanBitmap
+from wire import CleanRange
 
 SIDES = {"source": "a", "destination": "b", "both": "ab"}
 
@@ -149,7 +149,7 @@ def test_a_kill_between_the_handover_and_the_last_scan(rig, b, last_scan, victim
             restart(a)
         assert_arrives_without_the_source_vmm(move)
         # Only the scan of a living VMM, by the agent that saw the earlier ones, vouches for pages.
-        assert bool(move.relay.delivered(CleanBitmap)) == (victim == "nobody")
+        assert bool(move.relay.delivered(CleanRange)) == (victim == "nobody")
 
 
 @pytest.mark.parametrize("lost", ["host", "host-returns", "vmm"])

@@ -7,7 +7,7 @@ from rig.units import SMALL_PAGE, MiB
 from staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
 from support import ENDLESS, QUERIES, REWRITER, assert_moved, assert_runs_on, need_hugetlb
 from support import slow_link, spec
-from wire import CHUNK, Chunk, CleanBitmap
+from wire import CHUNK, Chunk, CleanRange
 
 PAGE_SIZES = ["4KiB", "2MiB"]
 # No vCPU of logged() writes here, so nothing makes up for a write that the mover loses.
@@ -24,8 +24,8 @@ def logged(page_size="4KiB", **more):
 def kept_blocks(relay):
     """How many blocks the source has vouched for after the pause, without comparing them."""
     masks = {}
-    for keep in relay.delivered(CleanBitmap):
-        masks.update(enumerate(memoryview(keep.masks).cast("Q"), keep.first))
+    for keep in relay.delivered(CleanRange):
+        masks |= keep.masks()
     return sum(mask.bit_count() for mask in masks.values())
 
 
@@ -325,7 +325,7 @@ def test_blocks_and_news_that_are_lost_in_a_cut_go_again(rig, a, b, relay, page_
     relay.cut()
     relay.hold(final_memory)
     move.switch_over()
-    relay.wait_for_held(CleanBitmap)
+    relay.wait_for_held(CleanRange)
     relay.cut()
     relay.release()
     assert move.assert_moves().tracking == "log"

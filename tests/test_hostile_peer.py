@@ -10,7 +10,8 @@ from hostile import CHUNKS, NEVER_LAUNCHES, PAGES, fake_destination
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged
 from support import assert_runs_on, move
-from wire import CHUNK, Ack, Chunk, CleanBitmap, Lane, Reject, Request, Stage, StatePart, Status
+from wire import CHUNK, Ack, Chunk, CleanBitmap, CleanRange, Lane, Reject, Request, Stage
+from wire import StatePart, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
@@ -121,6 +122,8 @@ MALFORMED = {
     ),
     "too many masks": CleanBitmap(1, 0, ALL_KEPT * 4097),
     "no masks": CleanBitmap(1, 0, b""),
+    "an empty range": CleanRange(1, 1, 1),
+    "an exception outside its range": CleanRange(1, 0, 1, struct.pack("<QQ", 1, 0)),
     "no blocks": Chunk(1, 0, blocks=0, data=0),
     "data outside its blocks": Chunk(1, 0, blocks=1, data=3),
     "data that is zeros too": Chunk(1, 0, zeros=1),
@@ -140,6 +143,7 @@ def wrong_for_a_destination(point, hello):
         "a chunk whose offset wraps": Chunk(1, 2**46, final=True),
         "kept blocks past the end": CleanBitmap(1, CHUNKS - 1, ALL_KEPT * 2),
         "kept blocks that wrap": CleanBitmap(1, 2**64 - 1, ALL_KEPT * 2),
+        "a range past the end": CleanRange(1, 0, CHUNKS + 1),
         "a second hello": hello,
         "a debrief": wire.Debrief(),
         "a request": Request(0),

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION, OLDEST_VERSION = 5, 4
+VERSION, OLDEST_VERSION = 6, 4
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE, DEBRIEF_PART = 64 << 20, 4096
@@ -60,6 +60,7 @@ class Status(NamedTuple):
     offer: int = 0
     claims: bool = False
     other_postcopy: bool = False
+    rest_is_delivered: bool = False
 
 
 class Chunk(NamedTuple):
@@ -76,6 +77,18 @@ class CleanBitmap(NamedTuple):
     sequence: int
     first: int
     masks: bytes
+
+
+class CleanRange(NamedTuple):
+    sequence: int
+    first: int
+    limit: int
+    exceptions: bytes = b""
+
+    def masks(self):
+        """The clean blocks of each of its chunks."""
+        whole = dict.fromkeys(range(self.first, self.limit), ALL_BLOCKS)
+        return whole | dict(struct.iter_unpack("<QQ", self.exceptions))
 
 
 class StatePart(NamedTuple):
@@ -159,7 +172,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, "B", "B", "B"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBB"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",
@@ -174,9 +187,10 @@ _FIELDS = {
     TagReply: ("Q", _Items(16), _Items(32)),
     Filler: (_TEXT,),
     Debrief: ("B", _TEXT),
+    CleanRange: (*"QQQ", _Items(16)),
 }
 TYPES = list(_FIELDS)
-CARGO = (Chunk, CleanBitmap, StatePart, Patches, TagRequest)
+CARGO = (Chunk, CleanBitmap, CleanRange, StatePart, Patches, TagRequest)
 
 
 def checksum(data):

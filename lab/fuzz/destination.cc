@@ -150,14 +150,13 @@ class DestinationFuzzer {
       PF_CHECK(extent.offset + extent.bytes <= layout_.shapes()[extent.region].bytes);
       placing_.push_back(pages);
     }
-    if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) note_kept(*bitmap);
+    if (const auto* range = std::get_if<wire::CleanRange>(&frame)) note_kept(range->clean.chunks);
     return {};
   }
 
-  // Small pages that are kept are sealed without a word to the lane.
-  void note_kept(const wire::CleanBitmap& bitmap) {
-    ChunkRange chunks{bitmap.first, bitmap.first + bitmap.masks.size()};
-    if (!layout_.contains(chunks) || layout_.page_bytes(bitmap.first) != kBlockBytes) return;
+  // Pages that are kept are sealed without a word to the lane.
+  void note_kept(ChunkRange chunks) {
+    if (!layout_.contains(chunks)) return;
     PageRange pages = layout_.pages(chunks);
     for (PageIndex page = pages.first; page < pages.limit; ++page) {
       if (ledger_.get().is_sealed(page)) sealed_[page.value] = true;
@@ -172,6 +171,14 @@ class DestinationFuzzer {
         PF_CHECK(layout_.contains(page) && (sealed_[page.value] || ledger_.scribbled()));
       }
       placing_.push_back(pages);
+    }
+  }
+
+  void open() {
+    for (PageRange pages : destination_->take_runs_to_open()) {
+      for (PageIndex page = pages.first; page < pages.limit; ++page)
+        PF_CHECK(layout_.contains(page) && (sealed_[page.value] || ledger_.scribbled()));
+      if (input_.flag()) destination_->handle_opened(pages);
     }
   }
 
@@ -239,6 +246,7 @@ class DestinationFuzzer {
     if (task == Task::kNone) task_ = destination_->next_task();
     if (task == Task::kPrepare) destination_->handle_prepared(any_result(input_), now_);
     if (task == Task::kLoad) destination_->handle_loaded(any_result(input_), now_);
+    if (task == Task::kResume) open();
     if (task == Task::kResume) destination_->handle_resumed(any_result(input_), now_);
     if (task == Task::kPlace) take_unplaced();
     if (task >= Task::kRelease) destination_->handle_done(task);

@@ -86,14 +86,15 @@ inline wire::Patches any_patches(Input& input) {
 
 inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
   std::vector<BlockMask> masks;
+  std::vector<ChunkBlocks> exceptions;
   auto make = [&]() -> wire::Frame {
-    switch (input.below(17)) {
+    switch (input.below(18)) {
       case 0:
         return wire::Hello{.vm = std::string_view("vm"), .shapes = {{kGiB, kGiB}}};
       case 1:
         return wire::Reject{input.flag()};
       case 2:
-        masks.resize(input.rarely() ? kBitmapChunks : input.below(17), input.mask());
+        masks.resize(input.rarely() ? kStepChunks : input.below(17), input.mask());
         if (!masks.empty()) masks.back() = input.mask();
         return wire::CleanBitmap{{input.number()}, {input.number()}, masks};
       case 3:
@@ -122,6 +123,12 @@ inline const wire::Frame* any_frame(Input& input, wire::Decoder& decoder) {
       }
       case 16:
         return wire::Debrief{input.flag()};
+      case 17: {
+        ChunkIndex first{input.number()};
+        for (ChunkIndex chunk = first; exceptions.size() < kMaxExceptions && input.flag();)
+          exceptions.push_back({chunk = chunk + input.below(9), input.mask()});
+        return wire::CleanRange{{input.number()}, {{first, first + input.number()}, exceptions}};
+      }
       default:
         return any_chunk(input);
     }

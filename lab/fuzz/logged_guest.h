@@ -22,7 +22,7 @@ class LoggedGuest {
   }
 
   void start_log(WatchId watch) {
-    scanner_.emplace(std::make_unique<Masks>(logged_.size()), watch);
+    scanner_.emplace(std::make_unique<Masks>(logged_.size()), layout_, watch);
     std::ranges::fill(logged_, 0);
   }
   void stop_log() { scanner_.reset(); }
@@ -45,11 +45,13 @@ class LoggedGuest {
   // Puts right what a hostile tracker has `found`, as far as the VM's safety rests on it.
   void scan(const Scan& scan, Findings& found) {
     if (scanner_ && collected_) scanner_->handle_collected(scan, *collected_);
-    if (scanner_) scanner_->scan(found);
-    if (!scanner_ && scan.last) std::ranges::fill(found.written, kAllBlocks);
-    for (size_t i = 0; i < found.hole.size(); ++i) {
-      if (stale_[found.first.value + i] != 0) found.hole[i] = false;
+    if (scanner_) {
+      found.written.clear();
+      scanner_->scan(found);
+    } else if (scan.last) {
+      found.written = WrittenPages(layout_, scan.chunks).list();
     }
+    std::erase_if(found.holes, [&](ChunkRange hole) { return stale_[hole.first.value] != 0; });
   }
 
   void handle_read(const Piece& piece) {

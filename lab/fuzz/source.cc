@@ -158,10 +158,10 @@ class SourceFuzzer {
       std::ranges::for_each(*frames, send);
     } else if (const auto* frame = std::get_if<wire::Frame>(&next)) {
       send(*frame);
-      if (const auto* bitmap = std::get_if<wire::CleanBitmap>(frame)) {
-        ChunkIndex chunk = bitmap->first;
-        for (BlockMask blocks : bitmap->masks)
-          check_is_clean(std::exchange(chunk, chunk + 1), blocks);
+      if (const auto* range = std::get_if<wire::CleanRange>(frame)) {
+        const MostOf& clean = range->clean;
+        for (ChunkIndex chunk = clean.chunks.first; chunk < clean.chunks.limit; ++chunk)
+          check_is_clean(chunk, clean[chunk]);
       }
     } else if (const auto* wait = std::get_if<Wait>(&next); wait != nullptr && input_.flag()) {
       now_ = std::clamp(wait->until, now_, now_ + 1ms);
@@ -204,9 +204,13 @@ class SourceFuzzer {
       if (guest_ && !scan_.last && input_.rarely()) return start_log();
       Findings found(scan_);
       found.watch = watch_;
-      for (Extent pages : any_pages_of(scan_.chunks)) found.mark(layout_, pages, false);
+      WrittenPages written(layout_, scan_.chunks);
+      for (Extent pages : any_pages_of(scan_.chunks)) written.mark(pages, false);
+      found.written = written.list();
       BlockMask holes = input_.mask();
-      for (size_t i = 0; i < found.hole.size(); ++i) found.hole[i] = (holes >> i % 64 & 1) != 0;
+      for (ChunkIndex chunk = scan_.chunks.first; chunk < scan_.chunks.limit; ++chunk) {
+        if ((holes >> chunk.value % 64 & 1) != 0) found.holes.push_back({chunk, chunk + 1});
+      }
       if (guest_) guest_->scan(scan_, found);
       source_->handle_scanned(scan_, result ? Result<Findings>(found) : fail("no"), now_);
     }

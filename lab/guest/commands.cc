@@ -51,7 +51,7 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
       PF_TRY(machine.punch(command.at("offset"), command.value("read", false)));
       break;
     case Verb::kRefill:
-      PF_TRY(machine.refill(command.at("offset")));
+      PF_TRY(machine.refill(command.at("offset"), command.value("block", false)));
       break;
     case Verb::kMiss: {
       Admission admission = PF_TRY(parse_name<Admission>(text("admit"), kAdmissionNames));

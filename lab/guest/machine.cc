@@ -202,6 +202,13 @@ Result<uint64_t> Machine::running_page_at(uint64_t offset) const {
   return fail(Error::Kind::kInvalid, "no page begins at offset {}", offset);
 }
 
+Result<uint64_t> Machine::running_block_at(uint64_t offset) const {
+  PF_TRY(require_running());
+  if (offset % DirtyLog::kBlockBytes == 0 && offset < board_.memory.bytes())
+    return DirtyLog::kBlockBytes;
+  return fail(Error::Kind::kInvalid, "no block begins at offset {}", offset);
+}
+
 Result<> Machine::punch(uint64_t offset, bool then_read) {
   std::lock_guard lock(mutex_);
   uint64_t bytes = PF_TRY(running_page_at(offset));
@@ -214,9 +221,9 @@ Result<> Machine::punch(uint64_t offset, bool then_read) {
   return {};
 }
 
-Result<> Machine::refill(uint64_t offset) {
+Result<> Machine::refill(uint64_t offset, bool one_block) {
   std::lock_guard lock(mutex_);
-  uint64_t bytes = PF_TRY(running_page_at(offset));
+  uint64_t bytes = PF_TRY(one_block ? running_block_at(offset) : running_page_at(offset));
   if (!board_.checker.rewrite(offset, bytes)) ++board_.truth.ledger().bad_reads;
   board_.dirty_log.note_write(offset, bytes);
   return {};
@@ -224,10 +231,7 @@ Result<> Machine::refill(uint64_t offset) {
 
 Result<> Machine::write_unlogged(uint64_t offset, Admission admission) {
   std::lock_guard lock(mutex_);
-  PF_TRY(require_running());
-  if (offset % DirtyLog::kBlockBytes != 0 || offset >= board_.memory.bytes()) {
-    return fail(Error::Kind::kInvalid, "no block begins at offset {}", offset);
-  }
+  PF_TRY(running_block_at(offset));
   if (!board_.dirty_log.is_on()) return fail(Error::Kind::kRefused, "the dirty log is off");
   if (!board_.checker.rewrite(offset, DirtyLog::kBlockBytes)) ++board_.truth.ledger().bad_reads;
   board_.dirty_log.note_miss(admission);

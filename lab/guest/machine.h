@@ -48,7 +48,7 @@ class Machine {
 
   // What a balloon does to the page at `offset`, which no vCPU may use.
   Result<> punch(uint64_t offset, bool then_read);
-  Result<> refill(uint64_t offset);
+  Result<> refill(uint64_t offset, bool one_block);
 
   // Writes new data to the 4 KiB block at `offset`, and keeps that from the dirty log.
   Result<> write_unlogged(uint64_t offset, Admission admission);
@@ -67,6 +67,7 @@ class Machine {
   Fields fields(SavedHeader& header, std::span<uint64_t> pages_taken);
   Result<> require_running() const;
   Result<uint64_t> running_page_at(uint64_t offset) const;  // Returns its size.
+  Result<uint64_t> running_block_at(uint64_t offset) const;  // Returns its size.
   void begin_precopy(Instant time);
   nlohmann::json report_locked();
 

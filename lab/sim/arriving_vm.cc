@@ -136,7 +136,7 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
 
   bool intact() const override { return true; }
   void forbid_writes() override {}
-  void discard_memory() override {}
+  void discard_memory() override { vmm_.check_discardable(); }
 
   std::unique_ptr<driver::FaultReader> read_faults() override {
     vmm_.wake_all();
@@ -144,14 +144,22 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
                                     stopped_);
   }
 
-  Result<uint64_t> place(Extent extent) override {
+  Result<uint64_t> place(Extent extent, Wake wake) override {
     PageRange pages = vmm_.guest().pages_of(extent);
     if (process_.scheduler().running->name.starts_with("receive")) vmm_.note_sealed(pages);
     process_.yield();
     process_.work([&](const Costs& costs) -> Duration {
       return costs.map_call + pages.size() * costs.map_page;
     });
-    return vmm_.place(pages) * layout_.shapes()[extent.region].page_bytes;
+    return vmm_.place(pages, wake) * layout_.shapes()[extent.region].page_bytes;
+  }
+
+  Result<> open(Extent extent) override {
+    process_.yield();
+    process_.work([](const Costs& costs) { return costs.open_call; });
+    PF_TRY(migration_.host().check_resources());
+    vmm_.open(vmm_.guest().pages_of(extent));
+    return {};
   }
 
   void fill_hole(Extent page) override { vmm_.fill_hole(vmm_.guest().pages_of(page).first); }

@@ -25,6 +25,7 @@ struct Costs {
   Rate allocate{12e9};
   Duration map_call = 5us;
   Duration map_page = 450ns;
+  Duration open_call = 50us;
   Duration protect_page = 17us;       // A huge page, while the guest runs.
   Duration scan_page = 300ns;         // Any other.
   Rate collect{768.0 * kGiB / 0.04};  // Of memory, whose dirty log the VMM hands in.

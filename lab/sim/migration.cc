@@ -29,8 +29,10 @@ std::string describe(const wire::Frame& frame) {
   if (const auto* m = std::get_if<wire::Mismatch>(&frame)) {
     return fmt::format("mismatch #{} chunk {}: {:x}", m->sequence.value, m->chunk.value, m->blocks);
   }
-  if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
-    return fmt::format("#{} keep from chunk {}", bitmap->sequence.value, bitmap->first.value);
+  if (const auto* range = std::get_if<wire::CleanRange>(&frame)) {
+    auto [chunks, exceptions] = range->clean;
+    return fmt::format("#{} keep chunks {} to {}, with {} exceptions", range->sequence.value,
+                       chunks.first.value, chunks.limit.value, exceptions.size());
   }
   if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
     return fmt::format("#{} state from {}", part->sequence.value, part->offset);

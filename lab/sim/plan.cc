@@ -309,6 +309,7 @@ void add_changes(Dice dice, Plan& plan) {
 Plan draw_plan(Family family, uint64_t seed) {
   Dice dice(guest::derive(seed, 0));
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
+  plan.rest_is_always_delivered = Dice(guest::derive(seed, 120)).one_in(2);
   if (family == Family::kSources) draw_sources(dice, plan);
   if (family == Family::kHiccups) draw_hiccups(dice, plan);
   if (family == Family::kLatecomers) draw_latecomers(dice, plan);

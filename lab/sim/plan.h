@@ -125,6 +125,9 @@ struct Plan {
   unsigned bulk_lanes = 3;
   unsigned hash_threads = 8;
   bool tls = true;
+  // Sources say so whatever is missing. Seeds' guests have little that is set aside, so otherwise
+  // hardly any VM would have some of its memory opened while it waits for more.
+  bool rest_is_always_delivered = false;
   bool punctual = true;     // No thread is ever held up, so promises about time apply.
   bool saturating = false;  // There is always data to send, so the link has to be busy.
   // On average this often, the link, an agent or one thread is held up for 0.1 to 5 ms.

@@ -38,7 +38,8 @@ function(plant name promise file right wrong)
 endfunction()
 
 plant(double_placement "placed once" transfer/receiver.cc
-      "ledger_.is_sealed(page) || " "")
+      "seals.set(whole, true)"
+      "seals.set(whole, true), whole.first < whole.limit ? sealed.push_back(whole) : void()")
 plant(write_to_a_placed_page "no write after sealing" transfer/receiver.cc
       "? ledger_.settled()[update.chunk] :" "? 0 :")
 plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver.cc
@@ -54,7 +55,7 @@ plant(skipped_last_scan "right memory" transfer/block_table.cc
       "if (!can_vouch) scanned_ = announced_ =" "scanned_ =")
 spoil(skipped_last_scan transfer/clean_blocks.cc "blocks == 0 || chunk < proven_" "true")
 plant(forgotten_scan "right memory" transfer/clean_blocks.cc
-      "doubt(chunk, found.written[i])" "if (scan.last) doubt(chunk, found.written[i])")
+      "found.written) doubt" "found.written) if (last) doubt")
 plant(released_block_stays_clean "right memory" transfer/block_table.cc
       "if (!piece.final) clean_.doubt" "if (false) clean_.doubt")
 plant(stale_fingerprint "right memory" transfer/block_table.cc
@@ -107,7 +108,7 @@ plant(queue_taken_for_the_path "bulk ahead" link/round_trip.cc
       "bare_ = std::min(bare_, on_path)" "if (bare_ == Duration::max()) bare_ = on_path"
       1 3 --family latecomers)
 plant(writes_before_the_log "right memory" transfer/clean_blocks.cc
-      "!is_ours || !is_watched(chunk)" "!is_ours")
+      "std::clamp(watched_, first, limit)" "limit")
 plant(gap_in_the_log "right memory" transfer/clean_blocks.cc
       "watched_ = {}" "" 1 3 --family changes)
 # It takes all three: the log comes on when a cap is lifted, the pass goes on from where it is, and
@@ -119,7 +120,7 @@ plant(log_comes_on_in_mid_pass "right memory" migration/source.cc
 spoil(log_comes_on_in_mid_pass transfer/block_table.cc
       "if (!frozen_) {" "if (false) {")
 spoil(log_comes_on_in_mid_pass transfer/clean_blocks.cc
-      "is_ours && scan.chunks.first <= watched_" "is_ours")
+      "is_ours && first <= watched_" "is_ours")
 plant(log_never_restarted "it ends" migration/source.cc
       "log_restarts_.is_due(now)" "!log_restarts_.any_failed()"
       139 1 --family changes --jobs 1)
@@ -127,9 +128,21 @@ plant(log_not_collected_after_the_pause "right memory" driver/scanner.cc
       "return collected_last_ ?" "return true ?")
 plant(failed_log_believed "right memory" driver/outgoing.cc
       "if (answer && !*answer) do_without_log(answer->error().message)" "if (answer && !starts_log) answer = Result<>()")
-spoil(failed_log_believed driver/scanner.cc "collected_.first == found.first &&" "")
+spoil(failed_log_believed driver/scanner.cc "collected_.first == found.chunks.first &&" "")
 plant(data_taken_for_a_hole "right memory" driver/scanner.cc
       "(data - whole.offset) / kChunkBytes" "(data - whole.offset) / kChunkBytes + 1")
+plant(exception_left_out "right memory" transfer/clean_blocks.cc
+      "first_doubtful({chunk + 1, chunks.limit})" "first_doubtful({chunk + 2, chunks.limit})")
+plant(page_sealed_by_its_first_chunks "right memory|no write after sealing" transfer/receiver.cc
+      "(settled.limit - first) / page_chunks" "divide_up(settled.limit - first, page_chunks)")
+plant(page_sealed_by_its_last_chunks "right memory|no write after sealing" transfer/receiver.cc
+      "divide_up(settled.first - first, page_chunks)" "(settled.first - first) / page_chunks")
+plant(opened_before_it_is_sealed "opened when sealed" migration/destination.cc
+      "runs.push_back(run)" "runs.push_back(layout.pages(region))")
+plant(open_memory_discarded "right memory" driver/incoming.cc
+      " && ended.has_opened == 0" "")
+plant(waiter_not_woken "fault service|it ends" driver/receive_lane.cc
+      "i < awaited ?" "false ?")
 plant(truncated_chunk_believed "right memory" driver/receive_lane.cc
       "PF_TRY(connection.read_payload(into.subspan(filled_)))"
       "connection.read_payload(into.subspan(filled_)).value_or(into.size() - filled_)")

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "base/fault.h"
 #include "driver/seam/leaving_vm.h"
 #include "guest/throttle.h"
 #include "sim/guest.h"
@@ -76,7 +77,10 @@ class Vmm {
   // A lane places only what a frame has just sealed.
   void note_sealed(PageRange pages);
   // Returns how many were mapped anew. Small pages of zeros are holes, which only fill_hole() maps.
-  uint64_t place(PageRange pages);
+  uint64_t place(PageRange pages, Wake whom);
+  // The pages no longer trap, so the guest would read zeros if its memory were discarded.
+  void open(PageRange pages);
+  void check_discardable() const;
   void fill_hole(PageIndex page);
   // Reports every waiting vCPU anew.
   void wake_all();
@@ -152,6 +156,7 @@ class Vmm {
   std::vector<bool> sealed_;
   std::vector<bool> mapped_;
   bool trapping_;
+  bool has_opened_ = false;
   std::multimap<PageIndex, Waiter> waiters_;
   std::deque<PageIndex> faults_;
 

@@ -80,7 +80,7 @@ void Vmm::take_back() {
     for (auto [block, content] : tray) memory_[block] = content;
     process_.yield();
     recalls_.pop_front();
-    place(pages);
+    place(pages, Wake::kWaiters);
     wake_blocks(first, limit);
     answers_.push_back(pages);
     answer_signal_.raise();

@@ -69,7 +69,7 @@ void Vmm::note_sealed(PageRange pages) {
   }
 }
 
-uint64_t Vmm::place(PageRange pages) {
+uint64_t Vmm::place(PageRange pages, Wake whom) {
   bool small = guest_.layout().footprint(pages.first).bytes() == kBlockBytes;
   uint64_t first_block = guest_.first_block_of(pages.first);
   uint64_t count = 0;
@@ -80,8 +80,21 @@ uint64_t Vmm::place(PageRange pages) {
     mapped_[page.value] = true;
     ++count;
   }
-  wake(pages);
+  if (whom == Wake::kWaiters) wake(pages);
   return count;
+}
+
+void Vmm::open(PageRange pages) {
+  has_opened_ = true;
+  for (PageIndex page = pages.first; page < pages.limit; ++page) {
+    world_.timeline.require(is_sealed(page) || !trapping_, "opened when sealed",
+                            "page {} is opened, and is not sealed", page.value);
+  }
+  place(pages, Wake::kWaiters);
+}
+
+void Vmm::check_discardable() const {
+  world_.timeline.require(!has_opened_, "right memory", "memory that does not trap is discarded");
 }
 
 void Vmm::fill_hole(PageIndex page) {
@@ -120,7 +133,7 @@ std::optional<uint64_t> Vmm::read_fault() {
   while (!faults_.empty()) {
     PageIndex page = faults_.front();
     faults_.pop_front();
-    if (!is_mapped(page)) return guest_.first_block_of(page);
+    if (waiters_.contains(page)) return guest_.first_block_of(page);
   }
   return {};
 }

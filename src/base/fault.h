@@ -11,4 +11,7 @@ struct Fault {
   ThreadId thread;
 };
 
+// Whom placing a page wakes. To find its waiters the kernel walks all of the VM's, under one lock.
+enum class Wake : uint8_t { kWaiters, kNobody };
+
 }  // namespace pageferry

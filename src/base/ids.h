@@ -57,6 +57,13 @@ constexpr BlockMask first_blocks(uint64_t count) {
 }
 constexpr uint64_t bytes_of(BlockMask blocks) { return std::popcount(blocks) * kBlockBytes; }
 
+struct ChunkBlocks {
+  ChunkIndex chunk;
+  BlockMask blocks = 0;
+
+  bool operator==(const ChunkBlocks&) const = default;
+};
+
 enum class Channel : uint8_t { kUrgent, kBulk };
 
 // One connection of a migration. A lane keeps its id when it is reconnected.

@@ -23,9 +23,13 @@ inline constexpr size_t kMaxBatchChunks = 64;
 
 // A scan of precopy covers at most this many chunks, or one page.
 inline constexpr uint64_t kWindowChunks = 512;
-// A scan of the paused VM, and a CleanBitmap with its findings, cover at most this many. Each costs
-// tens of microseconds whatever its size, and a large VM waits for all of them.
-inline constexpr uint64_t kBitmapChunks = kGiB / kChunkBytes;
+// A step that deals with each chunk in turn, as a scan of the paused VM may, covers at most this
+// many. Faults wait for the lock meanwhile.
+inline constexpr uint64_t kStepChunks = kGiB / kChunkBytes;
+// One that deals with 64 clean chunks at a time covers at most this many, and singles out at most
+// so many of them. Each costs some microseconds whatever its size, and a large VM waits for all.
+inline constexpr uint64_t kRangeChunks = 8 * kStepChunks;
+inline constexpr size_t kMaxExceptions = 2048;
 
 // A VMM sends a descriptor for each region, and three more, in one message, which can carry 253.
 inline constexpr size_t kMaxRegions = 128;

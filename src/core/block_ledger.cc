@@ -1,9 +1,11 @@
 #include "core/block_ledger.h"
 
-#include <atomic>
-
 namespace pageferry {
 namespace {
+
+uint64_t settled_words(const Layout& layout) { return BlockSet::words_for(layout.chunk_limit()); }
+
+uint64_t settled_bytes(const Layout& layout) { return settled_words(layout) * sizeof(uint64_t); }
 
 uint64_t map_bytes(const Layout& layout) { return layout.chunk_limit().value * sizeof(BlockMask); }
 
@@ -19,22 +21,20 @@ uint64_t sent_bytes(const Layout& layout) {
 
 // A change to where anything lies needs a new version in handover/ledger.cc.
 uint64_t BlockLedger::source_bytes(const Layout& layout) {
-  return kHeaderBytes + 2 * map_bytes(layout) + sent_bytes(layout) +
+  return kHeaderBytes + settled_bytes(layout) + map_bytes(layout) + sent_bytes(layout) +
          layout.chunk_limit().value * kChunkBlocks * sizeof(Fingerprint);
 }
 
 uint64_t BlockLedger::destination_bytes(const Layout& layout) {
-  return kHeaderBytes + 2 * map_bytes(layout) + seal_bytes(layout);
+  return kHeaderBytes + settled_bytes(layout) + map_bytes(layout) + seal_bytes(layout);
 }
 
 BlockLedger::BlockLedger(std::span<std::byte> memory, const Layout& layout)
-    : memory_(memory), layout_(&layout), settled_(words(kHeaderBytes, chunk_count())) {}
+    : memory_(memory), layout_(&layout), settled_(words(kHeaderBytes, settled_words(layout)), layout.chunk_limit()) {}
 
 bool BlockLedger::is_settled(const Footprint& page) const {
-  for (ChunkIndex chunk = page.chunks.first; chunk < page.chunks.limit; ++chunk) {
-    if ((page.mask & ~settled_[chunk]) != 0) return false;
-  }
-  return true;
+  if (page.chunks.size() == 1) return (page.mask & ~settled_[page.chunks.first]) == 0;
+  return settled_.whole_chunks().find(false, page.chunks) == page.chunks.limit;
 }
 
 std::span<Fingerprint, kChunkBlocks> BlockLedger::fingerprints(ChunkIndex chunk) const {
@@ -48,25 +48,13 @@ uint64_t BlockLedger::fingerprints_offset() const {
   return second_map_offset() + chunk_count() * sizeof(BlockMask) + sent_bytes(*layout_);
 }
 
-bool BlockLedger::may_have_sent(ChunkIndex chunk) const {
-  return (sent_word(chunk) >> chunk.value % 64 & 1) != 0;
+Bitmap<ChunkIndex> BlockLedger::sent() const {
+  uint64_t offset = second_map_offset() + map_bytes(*layout_);
+  return {words(offset, sent_bytes(*layout_) / sizeof(uint64_t)), layout_->chunk_limit()};
 }
 
-void BlockLedger::note_sending(ChunkIndex chunk) {
-  sent_word(chunk) |= uint64_t{1} << chunk.value % 64;
-}
-
-bool BlockLedger::is_sealed(PageIndex page) const {
-  return (seal_word(page) >> page.value % 64) & 1;
-}
-
-void BlockLedger::seal(PageIndex page) { seal(page, uint64_t{1} << page.value % 64); }
-
-BlockMask BlockLedger::seal(PageIndex first, BlockMask pages) {
-  uint64_t& word = seal_word(first);
-  BlockMask before = word;
-  std::atomic_ref(word).store(before | pages, std::memory_order_release);
-  return pages & ~before;
+Bitmap<PageIndex> BlockLedger::seals() const {
+  return {words(seals_offset(), seal_bytes(*layout_) / sizeof(uint64_t)), layout_->page_limit()};
 }
 
 BlockMap BlockLedger::lent() const {
@@ -74,20 +62,12 @@ BlockMap BlockLedger::lent() const {
 }
 
 uint64_t BlockLedger::second_map_offset() const {
-  return kHeaderBytes + chunk_count() * sizeof(BlockMask);
+  return kHeaderBytes + settled_bytes(*layout_);
 }
 
 std::span<uint64_t> BlockLedger::words(uint64_t offset, uint64_t count) const {
   PF_CHECK(offset + count * sizeof(uint64_t) <= memory_.size());
   return {reinterpret_cast<uint64_t*>(memory_.data() + offset), count};
-}
-
-uint64_t& BlockLedger::sent_word(ChunkIndex chunk) const {
-  return words(second_map_offset() + (chunk_count() + chunk.value / 64) * sizeof(uint64_t), 1)[0];
-}
-
-uint64_t& BlockLedger::seal_word(PageIndex page) const {
-  return words(seals_offset() + page.value / 64 * sizeof(uint64_t), 1)[0];
 }
 
 }  // namespace pageferry

@@ -3,7 +3,7 @@
 #include <array>
 #include <span>
 
-#include "base/block_map.h"
+#include "base/block_set.h"
 #include "base/fingerprint.h"
 #include "base/layout.h"
 
@@ -18,24 +18,21 @@ class BlockLedger {
 
   // The blocks that are final at the destination. Nothing is ever written to them again. The source
   // sets a bit only after the destination has.
-  BlockMap settled() const { return settled_; }
+  const BlockSet& settled() const { return settled_; }
   bool is_settled(const Footprint& page) const;
 
   // Source: the blocks whose fingerprint describes what the destination holds now.
   BlockMap fingerprinted() const { return BlockMap(words(second_map_offset(), chunk_count())); }
   // Source: the destination holds only zeros of a chunk until some of it has been sent.
-  bool may_have_sent(ChunkIndex chunk) const;
-  void note_sending(ChunkIndex chunk);
+  bool may_have_sent(ChunkIndex chunk) const { return sent()[chunk]; }
+  void note_sending(ChunkIndex chunk) { sent().set(chunk, true); }
   std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
   // Source: nothing from here on is needed once the migration has ended.
   uint64_t fingerprints_offset() const;
 
   // Destination: the pages whose blocks are all settled. The VMM reads this bitmap too.
-  bool is_sealed(PageIndex page) const;
-  void seal(PageIndex page);
-  // Seals small pages, given as blocks of the chunk that begins with `first`. Returns those that
-  // were not sealed before.
-  BlockMask seal(PageIndex first, BlockMask pages);
+  Bitmap<PageIndex> seals() const;
+  bool is_sealed(PageIndex page) const { return seals()[page]; }
   uint64_t seals_offset() const { return second_map_offset(); }
   // Destination: the blocks that count against the budget for lending.
   BlockMap lent() const;
@@ -56,12 +53,11 @@ class BlockLedger {
   uint64_t chunk_count() const { return layout_->chunk_limit().value; }
   uint64_t second_map_offset() const;
   std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
-  uint64_t& sent_word(ChunkIndex chunk) const;
-  uint64_t& seal_word(PageIndex page) const;
+  Bitmap<ChunkIndex> sent() const;
 
   std::span<std::byte> memory_;
   const Layout* layout_;
-  BlockMap settled_;
+  BlockSet settled_;
 };
 
 }  // namespace pageferry

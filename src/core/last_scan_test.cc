@@ -14,8 +14,7 @@ class LastScan : public TestPair {
   void find_holes_in_all_but_the_first_chunk() {
     while (std::optional<Scan> scan = source_->next_scan()) {
       Findings found(*scan);
-      found.hole.assign(found.hole.size(), true);
-      found.hole[0] = scan->chunks.first != ChunkIndex{0};
+      found.holes = {{std::max(scan->chunks.first, ChunkIndex{1}), scan->chunks.limit}};
       source_->handle_scanned(*scan, found, now_);
     }
   }
@@ -28,7 +27,7 @@ class LastScan : public TestPair {
     EXPECT_TRUE(source_->handle_frame(urgent_.id, wire::Request{{3}, 1}, now_));
     urgent_.sends = true;
     auto is_cargo = [](const wire::Frame& frame) {
-      return std::holds_alternative<wire::CleanBitmap>(frame) ||
+      return std::holds_alternative<wire::CleanRange>(frame) ||
              std::holds_alternative<wire::Chunk>(frame);
     };
     EXPECT_TRUE(run_until([&] { return std::ranges::any_of(urgent_.in_transit, is_cargo); }));

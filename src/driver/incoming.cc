@@ -100,7 +100,7 @@ void Incoming::prepare() {
   if (!result) return;
   if (*result) environment_.populate_ledger();
   if (*result) threads_->spawn([this] { serve_faults(); });
-  std::vector<bool> page_bits(*result ? layout_.page_limit().value : 0);
+  Destination::PageBits page_bits(*result ? layout_.page_limit() : PageIndex());
   core_.lock()->handle_prepared(*result, now(), std::move(page_bits));
 }
 
@@ -182,6 +182,11 @@ void Incoming::load() {
 }
 
 void Incoming::resume() {
+  // Where this fails, the pages are mapped like any others.
+  std::vector<PageRange> runs = core_.lock()->take_runs_to_open();
+  for (PageRange pages : runs) {
+    if (vm_->open(layout_.extent(pages))) core_.lock()->handle_opened(pages);
+  }
   Instant asked = now();
   auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
   CommandTimes times{asked, vm_->callback_times()};
@@ -213,7 +218,9 @@ void Incoming::tell_vmm() {
   if (!vm_) return;
   vm_->end(PAGEFERRY_DISCARDED);
   // A VM that may have run must never read zeros.
-  if (lane_context_.placement->keeps_trapping() || record().paused == kNever) vm_->discard_memory();
+  Record ended = record();
+  bool traps = lane_context_.placement->keeps_trapping() && ended.has_opened == 0;
+  if (traps || ended.paused == kNever) vm_->discard_memory();
 }
 
 void Incoming::serve_faults() {

@@ -154,7 +154,7 @@ std::optional<Result<>> Outgoing::start_log(Task task) {
   auto started = ask_vmm(task, [&](auto done) { (*log)->start(done); });
   if (!started || !*started) return started;
   pages_.reset();
-  log_.emplace(*std::move(log), core_.lock()->handle_tracking(Tracking::kLog));
+  log_.emplace(*std::move(log), layout_, core_.lock()->handle_tracking(Tracking::kLog));
   return started;
 }
 
@@ -178,8 +178,8 @@ void Outgoing::scan() {
     if (!answer || !*answer || starts_log) return;
   }
   Result<Findings> found = find_written(*scan);
-  core_.lock()->handle_scanned(*scan, std::move(found), now(), last_collection_);
-  if (log_ && !scan->last && scan->chunks.limit == layout_.chunk_limit()) collect_ahead();
+  core_.lock()->handle_scanned(*scan, found, now(), last_collection_);
+  if (log_ && !scan->last && found && found->chunks.limit == layout_.chunk_limit()) collect_ahead();
 }
 
 // While a short pass drains, the log is collected for the start of the next, or the link would wait

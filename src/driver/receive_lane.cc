@@ -19,17 +19,17 @@ std::optional<TraceEvent> event_for(const wire::Frame& frame) {
   if (const auto* patches = std::get_if<wire::Patches>(&frame);
       patches != nullptr && patches->final)
     return event(patches->sequence, extent_of(patches->updates));
-  if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame))
-    return event(bitmap->sequence, bitmap->chunks());
+  if (const auto* range = std::get_if<wire::CleanRange>(&frame))
+    return event(range->sequence, range->clean.chunks);
   return {};
 }
 
 }  // namespace
 
-void ReceiveLane::Context::place(PageRange pages, std::optional<LaneId> lane) const {
+void ReceiveLane::Context::place(PageRange pages, Wake wake, std::optional<LaneId> lane) const {
   Extent extent = layout.extent(pages);
   // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
-  Result<uint64_t> mapped = vm->place(extent);
+  Result<uint64_t> mapped = vm->place(extent, wake);
   core.lock(lane)->handle_placed(pages, mapped == extent.bytes, environment.runtime().now());
 }
 
@@ -287,11 +287,14 @@ Result<int64_t> ReceiveLane::finish(Instant arrival) {
   if (received) received->length = now() - arrival;
   if (received) tracer_.note(lane_, *received);
   uint64_t settled_bytes = 0;
+  size_t awaited = 0;
   {
     auto core = core_.lock(lane_);
     uint64_t missing = core->missing_bytes();
     PF_TRY(core->finish_frame(lane_, frame, sealed_, now()));
     settled_bytes = missing - core->missing_bytes();
+    auto is_awaited = [&](PageRange pages) { return core->may_be_awaited(pages); };
+    awaited = std::ranges::partition(sealed_, is_awaited).begin() - sealed_.begin();
   }
   context_.host.with_grantor([&](Grantor& grantor) {
     grantor.handle_data(context_.attempt, lane_.channel(), wire::payload_bytes(frame), now());
@@ -299,7 +302,8 @@ Result<int64_t> ReceiveLane::finish(Instant arrival) {
   if (received && !sealed_.empty()) {
     tracer_.begin(lane_, TraceEvent{.activity = Activity::kPlacing}.with(received->range()));
   }
-  for (PageRange pages : sealed_) context_.place(pages, lane_);
+  for (size_t i = 0; i < sealed_.size(); ++i)
+    context_.place(sealed_[i], i < awaited ? Wake::kWaiters : Wake::kNobody, lane_);
   if (received && !sealed_.empty()) tracer_.begin(lane_, {.activity = Activity::kReading});
   context_.placement->handle_frame();
   return settled_bytes / kBlockBytes;

@@ -8,16 +8,20 @@ namespace {
 // A block that is collected early has more time to be written again before it is sent.
 constexpr uint64_t kBytesPerCollection = 8 * kMiB;
 constexpr uint64_t kLongestReach = 32 * kGiB / kChunkBytes;
+// A scan that has found fewer written chunks costs mostly its turn at the lock, so it goes on.
+constexpr size_t kFewChunks = 256;
 
 }  // namespace
 
 void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found) {
-  Extent whole = layout.extent(ChunkRange{found.first, found.first + found.hole.size()});
-  for (size_t i = 0; i < found.hole.size(); ++i) {
-    uint64_t data = vm.next_data(whole.region, whole.offset + i * kChunkBytes);
-    size_t limit = data >= whole.offset + whole.bytes ? found.hole.size()
-                                                      : (data - whole.offset) / kChunkBytes;
-    for (; i < limit; ++i) found.hole[i] = true;
+  auto [first, limit] = found.chunks;
+  Extent whole = layout.extent(found.chunks);
+  for (ChunkIndex chunk = first; chunk < limit; ++chunk) {
+    uint64_t data = vm.next_data(whole.region, whole.offset + (chunk - first) * kChunkBytes);
+    ChunkRange hole{chunk, limit};
+    if (data < whole.offset + whole.bytes) hole.limit = first + (data - whole.offset) / kChunkBytes;
+    if (hole.first < hole.limit) found.holes.push_back(hole);
+    chunk = std::max(chunk, hole.limit);
   }
 }
 
@@ -29,30 +33,24 @@ Result<PageScanner> PageScanner::start(LeavingVm& vm, const Layout& layout, Watc
 
 Result<> PageScanner::scan(const Scan& scan, Findings& found) const {
   if (scan.last && !vouches_) return {};
+  WrittenPages written(*layout_, found.chunks);
+  auto scan_data = [&](ChunkRange chunks) -> Result<> {
+    if (chunks.size() == 0) return {};
+    Extent pages = layout_->extent(chunks);
+    if (scan.last) return tracker_->unwritten(pages, [&](Extent run) { written.mark(run, false); });
+    written.mark(pages, false);
+    return tracker_->protect(pages, [&](Extent run) { written.mark(run, true); });
+  };
+  ChunkIndex from = found.chunks.first;
+  for (ChunkRange hole : found.holes) PF_TRY(scan_data({std::exchange(from, hole.limit), hole.first}));
+  PF_TRY(scan_data({from, found.chunks.limit}));
   found.watch = watch_;
-  auto chunk_at = [&](auto place) { return found.first + (place - found.hole.begin()); };
-  for (auto from = found.hole.begin(), end = found.hole.end(); from != end;) {
-    auto limit = std::find(from, end, true);
-    if (limit != from) {
-      Extent pages = layout_->extent(ChunkRange{chunk_at(from), chunk_at(limit)});
-      PF_TRY(scan.last ? vouch(pages, found) : protect(pages, found));
-    }
-    from = std::find(limit, end, false);
-  }
+  found.written = written.list();
   return {};
 }
 
-Result<> PageScanner::protect(Extent pages, Findings& found) const {
-  found.mark(*layout_, pages, false);
-  return tracker_->protect(pages, [&](Extent run) { found.mark(*layout_, run, true); });
-}
-
-Result<> PageScanner::vouch(Extent pages, Findings& found) const {
-  return tracker_->unwritten(pages, [&](Extent run) { found.mark(*layout_, run, false); });
-}
-
 std::optional<ChunkRange> LogScanner::to_collect(const Scan& scan) const {
-  ChunkIndex end{log_->masks().size()};
+  ChunkIndex end = layout_->chunk_limit();
   if (scan.last) return collected_last_ ? std::nullopt : std::optional(ChunkRange{{}, end});
   if (scan.chunks.first == collected_.first && scan.chunks.limit <= collected_.limit) return {};
   return ChunkRange{scan.chunks.first,
@@ -75,16 +73,31 @@ void LogScanner::handle_collected(const Scan& scan, ChunkRange chunks) {
 }
 
 void LogScanner::scan(Findings& found) {
-  PF_CHECK(collected_.first == found.first && found.written.size() <= collected_.size());
+  PF_CHECK(collected_.first == found.chunks.first && found.chunks.limit <= collected_.limit);
   found.watch = watch_;
-  std::span masks = log_->masks().subspan(found.first.value, found.written.size());
-  for (size_t i = 0; i < found.written.size(); ++i) {
-    found.written[i] = masks[i];
-    if (found.written[i] != 0) masks[i] = 0;
-    found_bytes_ += bytes_of(in_first_pass_ ? kAllBlocks : found.written[i]);
+  take(found.chunks, found.written);
+  if (in_first_pass_) found_bytes_ += found.chunks.size() * kChunkBytes;
+
+  // Holes are looked for chunk by chunk, so small pages gain nothing by a longer scan.
+  bool goes_on = !in_first_pass_ && layout_->page_bytes(found.chunks.first) != kBlockBytes;
+  ChunkIndex limit = layout_->clip(found.chunks.first, kRangeChunks).limit;
+  while (goes_on && found.written.size() < kFewChunks && found.chunks.limit < limit) {
+    ChunkRange more = layout_->clip(found.chunks.limit, kStepChunks);
+    if (more.limit > collected_.limit) break;
+    take(more, found.written);
+    found.chunks.limit = more.limit;
   }
-  collected_.first = found.first + found.written.size();
-  in_first_pass_ &= collected_.first.value < log_->masks().size();
+  collected_.first = found.chunks.limit;
+  in_first_pass_ &= collected_.first < layout_->chunk_limit();
+}
+
+void LogScanner::take(ChunkRange chunks, std::vector<ChunkBlocks>& written) {
+  std::span masks = log_->masks().subspan(chunks.first.value, chunks.size());
+  auto is_set = [](BlockMask mask) { return mask != 0; };
+  for (auto at = masks.begin(); (at = std::find_if(at, masks.end(), is_set)) != masks.end(); ++at) {
+    written.push_back({chunks.first + (at - masks.begin()), std::exchange(*at, 0)});
+    if (!in_first_pass_) found_bytes_ += bytes_of(written.back().blocks);
+  }
 }
 
 }  // namespace pageferry::driver

@@ -8,7 +8,7 @@
 
 namespace pageferry::driver {
 
-// Marks the chunks of small pages that are holes throughout.
+// Lists the chunks of small pages that are holes throughout.
 void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found);
 
 // Finds written pages by the kernel's write tracking, which works under any VMM. It sees whole
@@ -23,16 +23,13 @@ class PageScanner {
   // Call this before any page is copied. It takes long on small pages, unless it is stopped.
   void watch_for_punches(const std::stop_token& stop) const { tracker_->watch_for_punches(stop); }
 
-  // Fills in all but the holes, which it leaves alone: tracking them would take page tables.
+  // Fills in the written blocks. Holes count as such, since tracking them would take page tables.
   Result<> scan(const Scan& scan, Findings& found) const;
 
  private:
   PageScanner(std::unique_ptr<PageTracker> tracker, const Layout& layout, WatchId watch,
               bool vouches)
       : tracker_(std::move(tracker)), layout_(&layout), watch_(watch), vouches_(vouches) {}
-
-  Result<> protect(Extent pages, Findings& found) const;
-  Result<> vouch(Extent pages, Findings& found) const;
 
   std::unique_ptr<PageTracker> tracker_;
   const Layout* layout_;
@@ -48,7 +45,8 @@ class PageScanner {
 class LogScanner {
  public:
   // The log has just been started. A scanner serves for one start, and ends with its first failure.
-  LogScanner(std::unique_ptr<DirtyLog> log, WatchId watch) : log_(std::move(log)), watch_(watch) {}
+  LogScanner(std::unique_ptr<DirtyLog> log, const Layout& layout, WatchId watch)
+      : log_(std::move(log)), layout_(&layout), watch_(watch) {}
 
   DirtyLog& log() const { return *log_; }
 
@@ -59,11 +57,15 @@ class LogScanner {
   void spare(std::span<const StretchIndex> stretches);
   void handle_collected(const Scan& scan, ChunkRange chunks);
 
-  // Fills in the written blocks. Look for holes only afterwards.
+  // Fills in the written blocks, and goes on through more chunks while it finds few. Look for holes
+  // only afterwards.
   void scan(Findings& found);
 
  private:
+  void take(ChunkRange chunks, std::vector<ChunkBlocks>& written);
+
   std::unique_ptr<DirtyLog> log_;
+  const Layout* layout_;
   WatchId watch_;
   ChunkRange collected_;       // And yet to be scanned.
   bool in_first_pass_ = true;  // Of this log. It looks at every block, whatever is logged.

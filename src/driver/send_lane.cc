@@ -94,9 +94,9 @@ void SendLane::trace(const SourceStep& step, bool urgent) const {
   } else if (const auto* patches = std::get_if<wire::Patches>(frame)) {
     sending.frame = patches->sequence;
     tracer_.begin(lane_, sending, patches->updates);
-  } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(frame)) {
-    sending.frame = bitmap->sequence;
-    tracer_.begin(lane_, sending.with(bitmap->chunks()));
+  } else if (const auto* range = std::get_if<wire::CleanRange>(frame)) {
+    sending.frame = range->sequence;
+    tracer_.begin(lane_, sending.with(range->clean.chunks));
   } else if (const auto* part = std::get_if<wire::StatePart>(frame)) {
     sending.frame = part->sequence;
     tracer_.begin(lane_, sending);

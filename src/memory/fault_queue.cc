@@ -53,7 +53,7 @@ Result<size_t> FaultQueue::read(std::span<Fault> faults) const {
   return count;
 }
 
-Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file) const {
+Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file, Wake wake) const {
   const uint64_t start = layout_.address_of(pages);
   const uint64_t page_bytes = layout_.shapes()[pages.region].page_bytes;
   uint64_t mapped = 0;
@@ -61,6 +61,7 @@ Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file) const {
   for (uint64_t done = 0; done < pages.bytes;) {
     uint64_t bytes = std::min(stride, pages.bytes - done);
     uffdio_continue request{.range = {start + done, bytes}};
+    if (wake == Wake::kNobody) request.mode = UFFDIO_CONTINUE_MODE_DONTWAKE;
     ::ioctl(fd(), UFFDIO_CONTINUE, &request);
     if (request.mapped > 0) {  // EAGAIN, if it stopped early. The next call says why.
       mapped += request.mapped;
@@ -79,7 +80,7 @@ Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file) const {
     }
   }
   // The kernel wakes only those who wait for the pages that it has just mapped.
-  if (mapped < pages.bytes) userfaultfd_.wake(start, pages.bytes);
+  if (wake == Wake::kWaiters && mapped < pages.bytes) userfaultfd_.wake(start, pages.bytes);
   return mapped;
 }
 
@@ -103,6 +104,12 @@ void FaultQueue::wake_all() const {
 Result<> FaultQueue::release() const {
   PF_TRY(userfaultfd_.unwatch(layout_));
   wake_all();  // The kernel wakes before it unregisters, and a thread may trap in between.
+  return {};
+}
+
+Result<> FaultQueue::release(Extent pages) const {
+  PF_TRY(userfaultfd_.unwatch(layout_.address_of(pages), pages.bytes));
+  userfaultfd_.wake(layout_.address_of(pages), pages.bytes);
   return {};
 }
 

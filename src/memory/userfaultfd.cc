@@ -103,6 +103,12 @@ Result<> Userfaultfd::unwatch(const VmmLayout& layout) const {
   return {};
 }
 
+Result<> Userfaultfd::unwatch(uint64_t address, uint64_t bytes) const {
+  uffdio_range range{address, bytes};
+  if (::ioctl(fd(), UFFDIO_UNREGISTER, &range) == 0) return {};
+  return fail_errno("unregistering pages from the VMM's userfaultfd");
+}
+
 Result<> Userfaultfd::watch_small_pages(uint64_t address, uint64_t bytes) const {
   uffdio_register request{.range = {address, bytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
   if (::ioctl(fd(), UFFDIO_REGISTER, &request) == 0) return {};

@@ -28,6 +28,7 @@ class Userfaultfd {
   // These are idempotent. Unwatching also takes all write protection off.
   Result<> watch(const VmmLayout& layout, Watch what) const;
   Result<> unwatch(const VmmLayout& layout) const;
+  Result<> unwatch(uint64_t address, uint64_t bytes) const;
 
   // The next four are for lending, in ranges of anonymous small pages.
   Result<> watch_small_pages(uint64_t address, uint64_t bytes) const;

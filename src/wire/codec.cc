@@ -26,6 +26,7 @@ void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
   io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.asks_to_keep, f.lending, f.version,
      f.notes, f.offer, f.claims, f.other_postcopy);
+  if (f.version >= kRangeVersion) io(f.rest_is_delivered);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);
@@ -43,6 +44,7 @@ void fields(auto& io, TagRequest& f) { io(f.serial, f.chunks); }
 void fields(auto& io, TagReply& f) { io(f.request.serial, f.request.chunks, f.tags); }
 void fields(auto& io, Filler& f) { io(f.padding); }
 void fields(auto& io, Debrief& f) { io(f.more, f.part); }
+void fields(auto& io, CleanRange& f) { io(f.sequence, f.clean.chunks, f.clean.exceptions); }
 
 template <typename T>
 concept Plain = std::has_unique_object_representations_v<T>;
@@ -80,7 +82,10 @@ class Writer {
     if (value) put(*value);
   }
   void put(const std::string_view& bytes) { put_list(std::span(bytes)); }
-  void put(const std::span<const BlockMask>& masks) { put_list(masks); }
+  template <typename T>
+  void put(const std::span<const T>& items) {
+    put_list(items);
+  }
   template <size_t N>
   void put(const Text<N>& text) {
     put_list(std::span<const char>(text.view()));
@@ -103,8 +108,9 @@ class Writer {
 
 class Reader {
  public:
-  Reader(std::span<const std::byte> body, std::span<BlockMask> masks)
-      : rest_(body), masks_(masks) {}
+  Reader(std::span<const std::byte> body, std::span<BlockMask> masks,
+         std::span<ChunkBlocks> exceptions)
+      : rest_(body), masks_(masks), exceptions_(exceptions) {}
 
   void operator()(auto&... values) { (get(values), ...); }
   bool ok() const { return ok_; }
@@ -142,6 +148,9 @@ class Reader {
     rest_ = rest_.subspan(count);
   }
   void get(std::span<const BlockMask>& masks) { masks = masks_.first(get_list(masks_)); }
+  void get(std::span<const ChunkBlocks>& exceptions) {
+    exceptions = exceptions_.first(get_list(exceptions_.first(kMaxExceptions)));
+  }
   template <size_t N>
   void get(Text<N>& text) {
     std::array<char, N> letters;
@@ -165,6 +174,7 @@ class Reader {
 
   std::span<const std::byte> rest_;
   std::span<BlockMask> masks_;
+  std::span<ChunkBlocks> exceptions_;
   bool ok_ = true;
 };
 
@@ -202,6 +212,15 @@ bool is_sound(const TagRequest& f) { return count_blocks(f) <= kChunkBlocks; }
 bool is_sound(const TagReply& f) { return count_blocks(f.request) == f.tags.size(); }
 bool is_sound(const Mismatch& f) { return f.blocks != 0; }
 bool is_sound(const CleanBitmap& f) { return !f.masks.empty(); }
+bool is_sound(const CleanRange& f) {
+  auto [rest, exceptions] = f.clean;
+  if (rest.first >= rest.limit || rest.size() > kRangeChunks) return false;
+  for (const ChunkBlocks& exception : exceptions) {
+    if (!rest.contains(exception.chunk)) return false;
+    rest.first = exception.chunk + 1;
+  }
+  return true;
+}
 bool is_sound(const Ack& f) {
   const Grant& grant = f.grant;
   return is_plausible(Instant(f.delay)) && is_plausible(Instant(grant.hold)) &&
@@ -218,6 +237,34 @@ bool is_sound(const Prospect& f) {
 bool is_sound(const StatePart& f) {
   return f.state_bytes <= kMaxStateBytes && f.offset % kChunkBytes == 0 &&
          (f.offset < f.state_bytes || f.offset == 0);
+}
+
+CleanBitmap to_bitmap(const CleanRange& range, std::span<BlockMask> room) {
+  auto [chunks, exceptions] = range.clean;
+  PF_CHECK(chunks.size() <= room.size());
+  std::ranges::fill(room.first(chunks.size()), kAllBlocks);
+  for (auto [chunk, blocks] : exceptions) room[chunk - chunks.first] = blocks;
+  return {range.sequence, chunks.first, room.first(chunks.size())};
+}
+
+CleanRange to_range(const CleanBitmap& bitmap, std::span<ChunkBlocks> room) {
+  size_t count = 0;
+  for (size_t i = 0; i < bitmap.masks.size(); ++i) {
+    if (bitmap.masks[i] != kAllBlocks) room[count++] = {bitmap.first + i, bitmap.masks[i]};
+  }
+  ChunkRange chunks{bitmap.first, bitmap.first + bitmap.masks.size()};
+  return {bitmap.sequence, {chunks, room.first(count)}, true};
+}
+
+std::span<const std::byte> encode_as_it_is(const Frame& frame, FrameBuffer& buffer) {
+  Writer body{std::span(buffer).subspan(kPrefixBytes)};
+  std::visit([&](auto copy) { fields(body, copy); }, frame);
+
+  Prefix prefix{static_cast<uint16_t>(frame.index()), static_cast<uint16_t>(body.written()), 0};
+  prefix.check = prefix.expected_check();
+  std::memcpy(buffer.data(), &prefix, kPrefixBytes);
+  body(uint64_t{XXH3_64bits(buffer.data(), kPrefixBytes + body.written())});
+  return std::span(buffer).first(kPrefixBytes + body.written());
 }
 
 template <size_t kType = 0>
@@ -247,22 +294,21 @@ uint64_t payload_bytes(const Frame& frame) {
 
 uint64_t link_bytes(const Frame& frame) {
   constexpr uint64_t kFixedBytes = 96;
-  const auto* bitmap = std::get_if<CleanBitmap>(&frame);
-  uint64_t bytes = bitmap != nullptr ? bitmap->masks.size_bytes() : payload_bytes(frame);
+  uint64_t bytes = payload_bytes(frame);
+  if (const auto* range = std::get_if<CleanRange>(&frame)) {
+    bytes = range->as_bitmap ? range->clean.chunks.size() * sizeof(BlockMask)
+                             : range->clean.exceptions.size_bytes();
+  }
   if (const auto* patches = std::get_if<Patches>(&frame))
     bytes += patches->updates.size() * sizeof(Update);
   return kFixedBytes + bytes + bytes / kTlsRecordBytes * kTlsRecordOverhead;
 }
 
 std::span<const std::byte> encode(const Frame& frame, FrameBuffer& buffer) {
-  Writer body{std::span(buffer).subspan(kPrefixBytes)};
-  std::visit([&](auto copy) { fields(body, copy); }, frame);
-
-  Prefix prefix{static_cast<uint16_t>(frame.index()), static_cast<uint16_t>(body.written()), 0};
-  prefix.check = prefix.expected_check();
-  std::memcpy(buffer.data(), &prefix, kPrefixBytes);
-  body(uint64_t{XXH3_64bits(buffer.data(), kPrefixBytes + body.written())});
-  return std::span(buffer).first(kPrefixBytes + body.written());
+  const auto* range = std::get_if<CleanRange>(&frame);
+  if (range == nullptr || !range->as_bitmap) return encode_as_it_is(frame, buffer);
+  std::array<BlockMask, kStepChunks> masks;
+  return encode_as_it_is(to_bitmap(*range, masks), buffer);
 }
 
 std::span<std::byte> Decoder::space() { return std::span(buffer_).first(wanted_).subspan(filled_); }
@@ -289,12 +335,14 @@ Result<const Frame*> Decoder::advance(size_t count) {
   if (checksum != XXH3_64bits(buffer_.data(), checked_bytes)) return fail("a frame is damaged");
 
   start_frame(frame_, prefix.type);
-  Reader body{std::span(buffer_).subspan(kPrefixBytes, prefix.body_bytes), masks_};
+  Reader body{std::span(buffer_).subspan(kPrefixBytes, prefix.body_bytes), masks_, exceptions_};
   auto parse = [&](auto& frame) {
     fields(body, frame);
     return body.ok() && is_sound(frame);
   };
   if (!std::visit(parse, frame_)) return fail("a frame of type {} is malformed", prefix.type);
+  if (const auto* bitmap = std::get_if<CleanBitmap>(&frame_))
+    frame_ = to_range(*bitmap, exceptions_);
   return &frame_;
 }
 

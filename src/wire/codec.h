@@ -36,7 +36,9 @@ class Decoder {
   FrameBuffer buffer_;
   size_t filled_ = 0;
   size_t wanted_ = kPrefixBytes;
-  std::array<BlockMask, kBitmapChunks> masks_;
+  // What a frame's spans point to.
+  std::array<BlockMask, kStepChunks> masks_;
+  std::array<ChunkBlocks, kStepChunks> exceptions_;
   Frame frame_;
 };
 

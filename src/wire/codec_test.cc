@@ -51,7 +51,8 @@ bool is_refused(const Bytes& bytes) {
 }
 
 TEST(Codec, EveryFrameComesBackAsItWas) {
-  std::vector<BlockMask> masks(kBitmapChunks, 0x123456789);
+  std::vector<ChunkBlocks> exceptions;
+  for (uint64_t i = 0; i < kMaxExceptions; ++i) exceptions.push_back({{3 + 2 * i}, i});
   const Frame frames[] = {
       Hello{kVersion + 1,
             kVersion,
@@ -72,7 +73,10 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Status{Stage::kLost, {1}, "why"sv, {2, 3, 4}, {5, 6ms, 7ms, 8ms}},
       Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = kVersion + 1, .notes = "notes"},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
-      CleanBitmap{{1}, {2}, masks},
+      Status{.rest_is_delivered = true},
+      Status{.version = kOldestVersion},
+      CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
+      CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},
       StatePart{{1}, 0, 0},
       StatePart{{1}, kMaxStateBytes, kChunkBytes},
       Ack{{1}, 2s},
@@ -85,6 +89,13 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
   }
 }
 
+TEST(Codec, AnOlderPeerIsToldOfCleanBlocksByAMaskForEachChunk) {
+  const ChunkBlocks exceptions[] = {{{6}, 0b10}};
+  const BlockMask masks[] = {kAllBlocks, 0b10, kAllBlocks};
+  EXPECT_EQ(bytes_for(CleanRange{{1}, {{{5}, {8}}, exceptions}, true}),
+            bytes_for(CleanBitmap{{1}, {5}, masks}));
+}
+
 TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
   Bytes bytes = bytes_for(Chunk{{1}, {2}, 0b111, 0b001});
   for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
@@ -95,7 +106,10 @@ TEST(Codec, AnyFlippedBitIsAnErrorWithoutWaitingForMore) {
 }
 
 TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
-  std::vector<BlockMask> too_many(kBitmapChunks + 1);
+  std::vector<BlockMask> too_many(kStepChunks + 1);
+  std::vector<ChunkBlocks> rising;
+  for (uint64_t i = 0; i <= kMaxExceptions; ++i) rising.push_back({{i}});
+  const ChunkBlocks twice[] = {{{1}}, {{1}}};
   std::string too_long(Debrief::kPartBytes + 1, 'x');
   const Frame frames[] = {
       Hello{.vm = "../vm"sv, .shapes = {{kGiB, kGiB}}},
@@ -112,6 +126,13 @@ TEST(Codec, RefusesFramesThatAreWrongInThemselves) {
       Chunk{.blocks = 1, .data = 1, .zeros = 1},
       CleanBitmap{},
       CleanBitmap{.masks = too_many},
+      CleanRange{},
+      CleanRange{.clean = {{{2}, {1}}}},
+      CleanRange{.clean = {{{0}, {kRangeChunks + 1}}}},
+      CleanRange{.clean = {{{0}, {kRangeChunks}}, rising}},
+      CleanRange{.clean = {{{1}, {9}}, std::span(rising).first(2)}},
+      CleanRange{.clean = {{{0}, {1}}, std::span(rising).first(2)}},
+      CleanRange{.clean = {{{0}, {9}}, twice}},
       Status{.version = kOldestVersion - 1},
       StatePart{.state_bytes = kMaxStateBytes + 1},
       StatePart{.state_bytes = kChunkBytes, .offset = kChunkBytes},

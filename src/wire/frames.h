@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/block_set.h"
 #include "base/fingerprint.h"
 #include "base/fixed_vector.h"
 #include "base/ids.h"
@@ -16,9 +17,10 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 5;
+inline constexpr uint16_t kVersion = 6;
 inline constexpr uint16_t kOldestVersion = 4;   // That this agent can still speak.
-inline constexpr uint16_t kDebriefVersion = 5;  // The first that has a Debrief.
+inline constexpr uint16_t kDebriefVersion = 5;  // The first that has a Debrief,
+inline constexpr uint16_t kRangeVersion = 6;    // and a CleanRange.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -123,6 +125,8 @@ struct Status {
   bool claims = false;         // The destination's manager wants the VM that was offered.
   // Another VM is in postcopy into the destination, and gets on. It is only a hint.
   bool other_postcopy = false;
+  // From the source: postcopy has only the stretches that precopy had set aside. Also a hint.
+  bool rest_is_delivered = false;
 
   bool operator==(const Status&) const = default;
 };
@@ -175,13 +179,6 @@ struct Mismatch {
   bool operator==(const Mismatch&) const = default;
 };
 
-struct ChunkBlocks {
-  ChunkIndex chunk;
-  BlockMask blocks = 0;
-
-  bool operator==(const ChunkBlocks&) const = default;
-};
-
 // The source would like the tags of what the destination holds of these blocks, of which there are
 // at most 64. It does not wait long for them.
 struct TagRequest {
@@ -205,14 +202,22 @@ struct TagReply {
   bool operator==(const TagReply&) const = default;
 };
 
-// The last scan found these blocks unwritten, so what precopy brought is final. There is a mask for
-// each chunk from `first` on, in memory that the frame does not own.
+// The last scan found these blocks unwritten, so what precopy brought is final.
+struct CleanRange {
+  Sequence sequence;
+  MostOf clean;
+  bool as_bitmap = false;  // For an older peer. It then has at most kStepChunks chunks.
+
+  bool operator==(const CleanRange&) const = default;
+};
+
+// The form that a CleanRange had before kRangeVersion, with a mask for each chunk from `first` on.
+// The codec turns one into the other, so nothing else sees this.
 struct CleanBitmap {
   Sequence sequence;
   ChunkIndex first;
   std::span<const BlockMask> masks;
 
-  ChunkRange chunks() const { return {first, first + masks.size()}; }
   bool operator==(const CleanBitmap& other) const {
     return sequence == other.sequence && first == other.first &&
            std::ranges::equal(masks, other.masks);
@@ -322,7 +327,7 @@ struct Debrief {
 // The order gives each its type number on the wire: add only at the end.
 using Frame =
     std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request, Borrow,
-                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler, Debrief>;
+                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler, Debrief, CleanRange>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

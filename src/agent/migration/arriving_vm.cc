@@ -178,9 +178,10 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     return std::make_unique<QueueReader>(std::span(&vm_->faults(), 1), stop_, host_.watchdog,
                                          "the thread for the faults of " + vm_->name());
   }
-  Result<uint64_t> place(Extent pages) override {
-    return vm_->faults().place(pages, memory_.files()[pages.region]);
+  Result<uint64_t> place(Extent pages, Wake wake) override {
+    return vm_->faults().place(pages, memory_.files()[pages.region], wake);
   }
+  Result<> open(Extent pages) override { return vm_->faults().release(pages); }
   void fill_hole(Extent page) override { vm_->faults().fill_hole(page); }
   Result<> stop_trapping() override { return vm_->faults().release(); }
 

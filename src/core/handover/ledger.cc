@@ -6,7 +6,7 @@ namespace pageferry {
 namespace {
 
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
-constexpr uint64_t kMagic = 0x34'52'45'47'44'45'4c'50;  // "PLEDGER4"
+constexpr uint64_t kMagic = 0x35'52'45'47'44'45'4c'50;  // "PLEDGER5"
 static_assert(sizeof(Record) == 1152, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 

@@ -10,8 +10,8 @@ const std::vector<RegionShape> kShapes{{4 * kMiB, 2 * kMiB}};
 TEST(Ledger, OutlivesItsAgent) {
   TestLedger test({.role = Role::kDestination, .id = {7}}, kShapes);
   test.ledger.advance(Stage::kHandedOver, kStart, "why");
-  test.ledger.settled()[{3}] = 0b101;
-  test.ledger.seal({1});
+  test.ledger.settled().add({3}, 0b101);
+  test.ledger.seals().set(PageIndex{1}, true);
 
   Ledger again = test.reopen().value();
   EXPECT_EQ(again.record().id, MigrationId{7});

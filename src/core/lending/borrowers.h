@@ -34,7 +34,7 @@ class Borrowers {
   }
 
   // Calls `serve(borrower)` for each in `chunks` whose block is settled, and forgets those.
-  void serve_settled(ChunkRange chunks, BlockMap settled, auto serve) {
+  void serve_settled(ChunkRange chunks, const BlockSet& settled, auto serve) {
     std::erase_if(waiting_, [&](const Borrower& borrower) {
       if (!chunks.contains(borrower.chunk) || (settled[borrower.chunk] & borrower.touched) == 0) {
         return false;

@@ -17,13 +17,13 @@ class LendingTest : public testing::Test {
   }
   void settle(ChunkRange chunks, BlockMask blocks, std::vector<PageRange> sealed = {}) {
     for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
-      test_.ledger.settled()[chunk] |= blocks;
+      test_.ledger.settled().add(chunk, blocks);
     }
     lending_->handle_settled(chunks, sealed, kStart);
     EXPECT_TRUE(sealed.empty());
   }
   void seal(uint64_t page) {
-    test_.ledger.seal({page});
+    test_.ledger.seals().set(PageIndex{page}, true);
     settle(test_.layout.footprint({page}).chunks, kAllBlocks, {{{page}, {page + 1}}});
   }
   void enlarge_budget() {

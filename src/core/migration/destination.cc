@@ -7,8 +7,10 @@ namespace {
 
 using enum Stage;
 
-// A more pressing task waits for the small pages of this many to be placed.
-constexpr uint64_t kChunksPerTask = 8;
+// A more pressing task waits for so many pages to be placed, which takes a quarter of a millisecond.
+constexpr uint64_t kPagesPerTask = 512;
+// Each run that is opened takes a system call, and splits a mapping of the VMM for good.
+constexpr uint64_t kMostOpenRuns = 256;
 
 std::unique_ptr<Placement> choose_placement(Ledger& ledger, const Settings& settings,
                                             PendingFaults& faults, Stalls& stalls) {
@@ -31,7 +33,7 @@ Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
   if (stage() == kPreparing) return;
   receiver_.recover();
   if (stage() >= kPaused) receiver_.freeze();
-  mapped_.resize(ledger.layout().page_limit().value);
+  mapped_ = PageBits(ledger.layout().page_limit());
 }
 
 Result<> Destination::handle_hello(const wire::Hello& hello, Instant now) {
@@ -101,7 +103,7 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
   const auto* part = std::get_if<wire::StatePart>(&frame);
   const auto* patches = std::get_if<wire::Patches>(&frame);
   bool payload = chunk != nullptr || patches != nullptr || part != nullptr ||
-                 std::holds_alternative<wire::CleanBitmap>(frame);
+                 std::holds_alternative<wire::CleanRange>(frame);
   if (!payload || stage() == kPreparing)
     return fail("the source sent a frame that is out of place");
   if (lanes_[lane.value].mismatches.size() > kMaxFlights * kMaxBatchChunks)
@@ -123,11 +125,11 @@ Result<> Destination::begin_frame(LaneId lane, const wire::Frame& frame, Instant
 }
 
 Result<> Destination::admit(LaneId lane, const wire::TagRequest& request) {
-  auto exists = [&](wire::ChunkBlocks c) { return ledger_.layout().contains(c.chunk, c.blocks); };
+  auto exists = [&](ChunkBlocks c) { return ledger_.layout().contains(c.chunk, c.blocks); };
   if (stage() == kPreparing || !std::ranges::all_of(request.chunks, exists))
     return fail("a request for tags is out of place or out of range");
   // What the guest writes here is none of the source's business.
-  auto is_final = [&](wire::ChunkBlocks c) { return (ledger_.settled()[c.chunk] & c.blocks) != 0; };
+  auto is_final = [&](ChunkBlocks c) { return (ledger_.settled()[c.chunk] & c.blocks) != 0; };
   if (!has_ended(stage()) && std::ranges::none_of(request.chunks, is_final)) reading_.add(lane);
   return {};
 }
@@ -178,19 +180,17 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   if (has_ended(stage())) return {};
 
   Sequence sequence;
+  const auto* range = std::get_if<wire::CleanRange>(&frame);
   if (const auto* chunk = std::get_if<wire::Chunk>(&frame)) {
     sequence = chunk->sequence;
     finish_updates(lane, std::array{chunk->update()}, sealed, now);
   } else if (const auto* patches = std::get_if<wire::Patches>(&frame)) {
     sequence = patches->sequence;
     finish_updates(lane, patches->updates, sealed, now);
-  } else if (const auto* bitmap = std::get_if<wire::CleanBitmap>(&frame)) {
-    sequence = bitmap->sequence;
-    PF_TRY(receiver_.handle_clean_bitmap(*bitmap, sealed));
-    ChunkRange chunks = bitmap->chunks();
-    placement_->handle_settled(chunks, sealed, now);
-    if (!sealed.empty() && ledger_.layout().page_bytes(chunks.first) == kBlockBytes)
-      leave_unplaced(chunks, sealed);
+  } else if (range != nullptr) {
+    sequence = range->sequence;
+    PF_TRY(receiver_.handle_clean_range(range->clean, sealed));
+    placement_->handle_settled(range->clean.chunks, sealed, now);
   } else if (const auto* part = std::get_if<wire::StatePart>(&frame)) {
     sequence = part->sequence;
     if (wants_state() && state_parts_.add(*part)) finish_state(now);
@@ -199,19 +199,16 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   }
   if (Lane& state = lanes_[lane.value]; !state.in_batch)
     state.unacknowledged = {sequence, state.arrival};
-  for (PageRange pages : sealed) {
-    for (PageIndex page = pages.first; page < pages.limit; ++page) {
-      placed_twice_ += mapped_[page.value] ? 1 : 0;
-    }
-  }
+  for (PageRange pages : sealed) placed_twice_ += mapped_.count(pages);
+  if (range != nullptr && !sealed.empty()) leave_unplaced(range->clean.chunks, sealed);
   placing_ += sealed.size();
   step(now);
   return {};
 }
 
-// One CleanBitmap seals tens of thousands of small pages, and placing them would stop its lane for
-// tens of milliseconds. So the lane places only those that vCPUs wait for, and the rest are a task.
-// Those that are left at the end need no placing, since nothing traps any more.
+// One CleanRange seals thousands of pages, and placing them would stop its lane for milliseconds. So
+// the lane places only those that vCPUs wait for, and the rest are a task. Those that are opened, or
+// are left at the end, need no placing, since they no longer trap.
 void Destination::leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed) {
   sealed = faults_.awaited_among(sealed);
   unplaced_.push_back(chunks);
@@ -221,22 +218,56 @@ void Destination::leave_unplaced(ChunkRange chunks, std::vector<PageRange>& seal
 void Destination::take_unplaced(std::vector<PageRange>& runs) {
   runs.clear();
   if (next_task() != Task::kPlace) return;
-  ChunkRange& rest = unplaced_.back();
-  for (uint64_t taken = 0; taken < kChunksPerTask && rest.size() > 0; ++rest.first) {
-    // A hole cannot be placed, and a thin VM is mostly holes.
-    if (!receiver_.may_hold_data(rest.first)) continue;
-    ++taken;
-    PageRange pages = ledger_.layout().pages({rest.first, rest.first + 1});
-    for (PageIndex page = pages.first; page < pages.limit; ++page) {
-      if (ledger_.is_sealed(page) && !mapped_[page.value]) append(runs, {page, page + 1});
-    }
-  }
-  if (rest.size() == 0) unplaced_.pop_back();
+  ledger_.seals().for_each_run(true, take_pages(unplaced_.back()), [&](PageRange sealed) {
+    mapped_.for_each_run(false, sealed, [&](PageRange pages) { runs.push_back(pages); });
+  });
+  if (unplaced_.back().size() == 0) unplaced_.pop_back();
   placing_ += runs.size();
+}
+
+// Takes the next pages that may need placing off the front of `rest`.
+PageRange Destination::take_pages(ChunkRange& rest) const {
+  const Layout& layout = ledger_.layout();
+  ChunkRange chunks = rest;
+  if (layout.page_bytes(rest.first) == kBlockBytes) {
+    // A hole cannot be placed, and a thin VM is mostly holes.
+    const Bitmap<ChunkIndex>& data = receiver_.may_hold_data();
+    chunks.first = data.find(true, rest);
+    chunks.limit = data.find(false, chunks);
+  }
+  rest.first = chunks.limit;
+  if (chunks.size() == 0) return {};
+
+  PageRange pages = layout.pages(chunks);
+  pages.first = mapped_.find(false, pages);
+  if (pages.size() <= kPagesPerTask) return pages;
+  pages.limit = pages.first + kPagesPerTask;
+  rest.first = layout.footprint(pages.limit).chunks.first;
+  return pages;
+}
+
+// While vCPUs fault all over the VM the runs are short anyway, and opening one holds up every fault.
+std::vector<PageRange> Destination::take_runs_to_open() {
+  std::vector<PageRange> runs;
+  bool is_calm = rest_is_delivered_ || receiver_.missing_bytes() == 0;
+  if (stage() != kHandedOver || !is_calm || ledger_.record().lend_pages != 0) return runs;
+  const Layout& layout = ledger_.layout();
+  for (ChunkRange region; region.limit < layout.chunk_limit();) {
+    region = layout.clip(region.limit, layout.chunk_limit().value);
+    uint64_t page_bytes = layout.page_bytes(region.first);
+    if (page_bytes == kBlockBytes) continue;
+    ledger_.seals().for_each_run(true, layout.pages(region), [&](PageRange run) {
+      bool is_long = run.size() * page_bytes >= layout.bytes() / kMostOpenRuns;
+      if (is_long && mapped_.find(false, run) < run.limit) runs.push_back(run);
+    });
+  }
+  if (!runs.empty()) ledger_.update([](Record& record) { record.has_opened = 1; });
+  return runs;
 }
 
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
+  rest_is_delivered_ |= status.rest_is_delivered;
   return handover_.handle_status(status, arrival(), now);
 }
 
@@ -262,9 +293,7 @@ void Destination::handle_placed(PageRange pages, bool mapped, Instant now) {
   PF_CHECK(placing_ > 0);
   faults_.handle_placed(pages, now);
   stalls_.handle_placed(pages, now);
-  for (PageIndex page = pages.first; mapped && page < pages.limit; ++page) {
-    mapped_[page.value] = true;
-  }
+  if (mapped) mapped_.set(pages, true);
   --placing_;
   wakeups_.tasks |= has_ended(stage());
   step(now);
@@ -282,17 +311,19 @@ Task Destination::next_task() const {
   if (has_ended(stage()) && (receiver_.is_writing() || !reading_.empty() || placing_ > 0))
     return Task::kNone;
   if (Task task = handover_.next_task(arrival()); task != Task::kNone) return task;
-  // Not in the blackout, which it could make longer, and not once it only puts off the end.
-  bool pays = handover_.runs_vm() && receiver_.missing_bytes() > 0;
-  return pays && !unplaced_.empty() ? Task::kPlace : Task::kNone;
+  if (unplaced_.empty() || has_ended(stage())) return Task::kNone;
+  // Not once it only puts off the end. Small pages are too many for the blackout to make a dent in.
+  bool pays = handover_.runs_vm()
+                  ? receiver_.missing_bytes() > 0
+                  : ledger_.layout().page_bytes(unplaced_.back().first) != kBlockBytes;
+  return pays ? Task::kPlace : Task::kNone;
 }
 
 void Destination::handle_prepared(const Result<>& result, Instant now,
-                                  std::vector<bool> page_bits) {
+                                  std::optional<PageBits> page_bits) {
   if (stage() != kPreparing) return;
   handover_.handle_prepared(result, now);
-  mapped_ = std::move(page_bits);
-  if (result) mapped_.resize(ledger_.layout().page_limit().value);
+  if (result) mapped_ = page_bits ? *std::move(page_bits) : PageBits(ledger_.layout().page_limit());
 }
 
 void Destination::handle_loaded(const Result<>& result, Instant now, const CommandTimes& times) {

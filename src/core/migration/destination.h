@@ -24,6 +24,8 @@ using DestinationStep = std::variant<Wait, HangUp, wire::Frame>;
 // the transfer of its memory. core/driving.h says how to drive it.
 class Destination {
  public:
+  using PageBits = Owned<Bitmap<PageIndex>>;
+
   // Carries on from wherever the ledger stands.
   Destination(Ledger& ledger, const Settings& settings, Instant now);
 
@@ -60,6 +62,13 @@ class Destination {
   // Returns true if the page is sealed already. Then it only has to be placed.
   bool handle_fault(PageIndex page, Instant now, ThreadId thread = {});
   size_t waiting_pages() const { return faults_.waiting_pages(); }
+  // False if no vCPU is known to wait for any of these pages, so that placing them need wake none.
+  // One whose fault has yet to be read is woken when that finds its page sealed.
+  bool may_be_awaited(PageRange pages) const { return faults_.may_be_awaited(pages); }
+  // Just before the VM resumes: long runs of sealed pages that are to be taken out of the
+  // userfaultfd, in place of being mapped. The kernel then maps each page at its first touch.
+  std::vector<PageRange> take_runs_to_open();
+  void handle_opened(PageRange pages) { mapped_.set(pages, true); }
   // For Task::kPlace: fills `runs` with a few of the pages that lanes have left unplaced.
   void take_unplaced(std::vector<PageRange>& runs);
   uint64_t missing_bytes() const { return receiver_.missing_bytes(); }
@@ -73,7 +82,7 @@ class Destination {
   Task next_task() const;
   // The destination needs a bit for each page. Clearing those takes milliseconds for a large VM, so
   // a caller that holds a lock brings them along.
-  void handle_prepared(const Result<>& result, Instant now, std::vector<bool> page_bits = {});
+  void handle_prepared(const Result<>& result, Instant now, std::optional<PageBits> page_bits = {});
   void handle_loaded(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_resumed(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_done(Task task) { handover_.handle_done(task); }
@@ -123,6 +132,7 @@ class Destination {
                       std::vector<PageRange>& sealed, Instant now);
   void finish_state(Instant now);
   void leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed);
+  PageRange take_pages(ChunkRange& rest) const;
   void drop(LaneId lane, Instant now);
   void step(Instant now);
   Arrival arrival() const { return {receiver_.frozen(), has_state_, receiver_.missing_bytes()}; }
@@ -147,13 +157,14 @@ class Destination {
   bool has_news_ = false;
   ArrivingState state_parts_;
   bool has_state_ = false;
+  bool rest_is_delivered_ = false;  // As the source has said.
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
 
   LaneSet reading_;
   uint64_t placing_ = 0;
   std::vector<PageRange> sealed_by_update_;  // Kept only to spare allocating it.
   std::vector<ChunkRange> unplaced_;         // Each has sealed pages that nobody is placing.
-  std::vector<bool> mapped_;                 // By page. It may lack some that are.
+  PageBits mapped_;  // Or opened. It may lack some that are.
   uint64_t placed_twice_ = 0;  // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   uint64_t saved_bytes_ = 0;

@@ -307,7 +307,7 @@ TEST_F(Handover, TheSourcesVmmIsNotNeededOnceItsStateIsSaved) {
 }
 
 TEST_F(Handover, AForgedSealPlacesNothingBeforeMemoryIsReady) {
-  destination_ledger_.ledger.seal({0});
+  destination_ledger_.ledger.seals().set(PageIndex{0}, true);
   EXPECT_FALSE(destination_->handle_fault({0}, now_));
 }
 

@@ -19,7 +19,8 @@ class PlacingSmallPages : public testing::Test {
 
   // Returns what the lane had to place.
   std::vector<PageRange> keep(ChunkIndex chunk, BlockMask blocks) {
-    wire::Frame frame = wire::CleanBitmap{++sequence_, chunk, {&blocks, 1}};
+    ChunkBlocks only{chunk, blocks};
+    wire::Frame frame = wire::CleanRange{++sequence_, {{chunk, chunk + 1}, {&only, 1}}};
     std::vector<PageRange> sealed;
     EXPECT_TRUE(destination_->begin_frame(kBulkLane, frame, kStart));
     EXPECT_TRUE(destination_->finish_frame(kBulkLane, frame, sealed, kStart));
@@ -69,6 +70,63 @@ TEST_F(PlacingSmallPages, APageThatArrivesAgainIsPlacedTwice) {
     keep({0}, kAllBlocks);
     EXPECT_EQ(destination_->summary(kStart).placed_twice, twice);
   }
+}
+
+// A VM of 1,024 huge pages has been loaded. All are clean but pages 2 and 600.
+class PlacingHugePages : public testing::Test {
+ protected:
+  PlacingHugePages() {
+    EXPECT_TRUE(destination_.handle_hello({.lane = kBulkLane}, kStart));
+    destination_.handle_fault({7}, kStart);
+    const ChunkBlocks dirty[] = {{{2 * 8}}, {{600 * 8}}};
+    placed_by_lane_ = receive(wire::CleanRange{{1}, {{{}, test_.layout.chunk_limit()}, dirty}});
+    destination_.handle_placed({{7}, {8}}, true, kStart);
+  }
+
+  std::vector<PageRange> receive(const wire::Frame& frame) {
+    std::vector<PageRange> sealed;
+    EXPECT_TRUE(destination_.begin_frame(kBulkLane, frame, kStart));
+    EXPECT_TRUE(destination_.finish_frame(kBulkLane, frame, sealed, kStart));
+    return sealed;
+  }
+  std::vector<PageRange> left_to_the_task() {
+    std::vector<PageRange> all, runs;
+    while (destination_.next_task() == Task::kPlace) {
+      destination_.take_unplaced(runs);
+      for (PageRange pages : runs) append(all, pages);
+    }
+    return all;
+  }
+
+  TestLedger test_{{.role = Role::kDestination, .stage = Stage::kPaused}, {{2 * kGiB, 2 * kMiB}}};
+  Destination destination_{test_.ledger, Settings{}, kStart};
+  std::vector<PageRange> placed_by_lane_;
+};
+
+TEST_F(PlacingHugePages, ALanePlacesWhatIsWaitedForAndATaskTheRestEvenInThePause) {
+  EXPECT_THAT(placed_by_lane_, ElementsAre(PageRange{{7}, {8}}));
+  EXPECT_THAT(left_to_the_task(), ElementsAre(PageRange{{0}, {2}}, PageRange{{3}, {7}},
+                                              PageRange{{8}, {600}}, PageRange{{601}, {1024}}));
+}
+
+TEST_F(PlacingHugePages, NothingIsOpenedUnlessTheRestHasBeenDelivered) {
+  receive(wire::Status{.stage = Stage::kHandedOver});
+  EXPECT_THAT(destination_.take_runs_to_open(), IsEmpty());
+  EXPECT_EQ(test_.ledger.record().has_opened, 0);
+}
+
+TEST_F(PlacingHugePages, LongRunsAreOpenedOnceTheVmIsOursAndShortOnesAreMapped) {
+  receive(wire::Status{.stage = Stage::kPaused, .rest_is_delivered = true});
+  EXPECT_THAT(destination_.take_runs_to_open(), IsEmpty());
+  receive(wire::Status{.stage = Stage::kHandedOver});
+  EXPECT_THAT(destination_.take_runs_to_open(),
+              ElementsAre(PageRange{{3}, {600}}, PageRange{{601}, {1024}}));
+  EXPECT_EQ(test_.reopen().value().record().has_opened, 1);
+
+  // Opening the second has failed.
+  destination_.handle_opened({{3}, {600}});
+  destination_.handle_resumed({}, kStart);
+  EXPECT_THAT(left_to_the_task(), ElementsAre(PageRange{{0}, {2}}, PageRange{{601}, {1024}}));
 }
 
 }  // namespace

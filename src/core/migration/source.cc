@@ -105,6 +105,7 @@ Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
 Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant now) {
   PF_TRY(handover_.admit_status(status));
 
+  sender_.handle_peer_version(status.version);
   Lane& state = lanes_[lane.value];
   if (!lane_status_.up().contains(lane)) {
     wakeups_.tasks |= lane_status_.up().empty();
@@ -170,7 +171,8 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
                         .attempt = record.attempt,
                         .reason = record.reason,
                         .progress = progress(),
-                        .offer = record.offer};
+                        .offer = record.offer,
+                        .rest_is_delivered = rest_was_delivered_};
   }
 
   bool had_scan = table_.next_scan().has_value();
@@ -290,10 +292,11 @@ void Source::handle_sampling_round(Instant now) {
   step(now);
 }
 
-void Source::handle_scanned(const Scan& scan, Result<Findings> found, Instant now,
+void Source::handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now,
                             BlackoutSteps::Span last_collection) {
   if (!found && !scan.last) return handover_.give_up(found.error().message, now);
-  table_.handle_scanned(scan, found ? *std::move(found) : Findings(scan));
+  const Findings nothing(scan);
+  table_.handle_scanned(scan, found ? *found : nothing);
   last_scanned_ = now;
   steps_.begin(BlackoutStep::kVmmCollect, last_collection.from);
   steps_.end(BlackoutStep::kVmmCollect, last_collection.until);
@@ -362,6 +365,7 @@ void Source::step(Instant now) {
   if (handover_.may_let_go() && now >= hold.until) {
     PF_CHECK(table_.frozen());
     bool whole = table_.pass_is_done();
+    rest_was_delivered_ = whole || table_.rest_is_delivered();
     table_.include_all();
     handover_.let_go(whole, now);
     lane_status_.tell_again();

@@ -69,7 +69,7 @@ class Source {
   // The VMM took this long to hand in its dirty log, in precopy.
   void handle_log_wait(Duration time) { throttled_log_wait_ += cap_.throttle() ? time : 0s; }
   // After the pause, `last_collection` is when the VMM was waited for to hand in its log.
-  void handle_scanned(const Scan& scan, Result<Findings> found, Instant now,
+  void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now,
                       BlackoutSteps::Span last_collection = {});
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now,
                      const CommandTimes& times = {});
@@ -175,6 +175,7 @@ class Source {
   bool log_failed_in_pause_ = false;
   LogRestarts log_restarts_;
   Instant last_scanned_;
+  bool rest_was_delivered_ = false;  // When the VM was let go.
   bool other_postcopy_there_ = false;  // As the destination last said.
   Instant waiting_since_ = kNever;     // For the postcopy of others.
   LaneSet state_offered_on_;           // Up ever since the state was last offered.

@@ -129,6 +129,11 @@ class TestPair : public testing::Test {
       std::ranges::copy(*frames, std::back_inserter(lane.sent));
     } else if (const auto* frame = std::get_if<wire::Frame>(&step)) {
       lane.in_transit.push_back(*frame);
+      // The source keeps them only until the lane's next step.
+      if (auto* range = std::get_if<wire::CleanRange>(&lane.in_transit.back())) {
+        std::span<const ChunkBlocks>& list = range->clean.exceptions;
+        list = exceptions_.emplace_back(list.begin(), list.end());
+      }
     }
   }
 
@@ -145,6 +150,8 @@ class TestPair : public testing::Test {
       EXPECT_TRUE(source_->handle_frame(lane.id, *frame, now_));
     }
   }
+
+  std::deque<std::vector<ChunkBlocks>> exceptions_;
 };
 
 }  // namespace pageferry

@@ -1,6 +1,7 @@
 #include "core/transfer/block_table.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace pageferry {
@@ -19,17 +20,20 @@ BlockTable::BlockTable(BlockLedger& ledger, bool verify)
       clean_(layout_),
       taken_masks_(layout_.chunk_limit().value),
       taken_(taken_masks_),
-      aside_(stretch_count(layout_)),
-      deferred_(aside_.size()),
-      heat_(layout_.chunk_limit().value),
+      deferred_(stretch_count(layout_)),
+      aside_(StretchIndex{deferred_.size()}),
+      written_(layout_.chunk_limit()),
+      hot_(layout_.chunk_limit()),
       verified_(verify ? layout_.chunk_limit().value : 0),
-      settled_bytes_(ledger.settled().bytes()) {}
+      settled_bytes_(ledger.settled().bytes()) {
+  exceptions_.reserve(kMaxExceptions);
+}
 
 void BlockTable::begin_pass(bool without_aside, bool without_hot) {
   PF_CHECK(!frozen_);
   earlier_pieces_ = pieces_taken_;
   if (std::exchange(sweeping_, true)) stop_deferring();
-  if (!without_aside && std::exchange(aside_count_, 0) > 0) aside_.assign(aside_.size(), false);
+  if (!without_aside && std::exchange(aside_count_, 0) > 0) aside_.set({{}, {deferred_.size()}}, false);
   without_aside_ = without_aside;
   without_hot_ = without_hot;
   scanned_ = sweep_ = {};
@@ -69,18 +73,19 @@ void BlockTable::stop_deferring() {
 
 void BlockTable::set_aside(StretchIndex stretch, bool aside) {
   PF_CHECK(!frozen_);
-  if (aside_[stretch.value] == aside) return;
-  aside_[stretch.value] = aside;
+  if (aside_[stretch] == aside) return;
+  aside_.set(stretch, aside);
   aside_count_ = aside ? aside_count_ + 1 : aside_count_ - 1;
 }
 
 std::vector<StretchIndex> BlockTable::left_aside(ChunkRange chunks) const {
   std::vector<StretchIndex> stretches;
   if (!without_aside_ || aside_count_ == 0) return stretches;
-  for (StretchIndex stretch{divide_up(chunks.first.value, kStretchChunks)};
-       stretch < stretch_of(chunks.limit); ++stretch) {
-    if (is_aside(stretch)) stretches.push_back(stretch);
-  }
+  Range<StretchIndex> within{{divide_up(chunks.first.value, kStretchChunks)},
+                             stretch_of(chunks.limit)};
+  aside_.for_each_run(true, within, [&](Range<StretchIndex> run) {
+    for (; run.first < run.limit; ++run.first) stretches.push_back(run.first);
+  });
   return stretches;
 }
 
@@ -98,11 +103,11 @@ WatchId BlockTable::begin_watch() {
 
 std::optional<Scan> BlockTable::next_scan() const {
   if (!sweeping_ || scanned_ == layout_.chunk_limit()) return {};
-  if (frozen_) return Scan{layout_.clip(scanned_, kBitmapChunks), true};
+  if (frozen_) return Scan{layout_.clip(scanned_, kStepChunks), true};
   // A page that is protected early only has more time to be written again.
   if (scanned_ - sweep_ > kWindowChunks && bytes_ahead_ >= kLeastBytesAhead) return {};
-  static_assert(kBitmapChunks * kChunkBytes % kGiB == 0, "a scan covers whole pages");
-  return Scan{found_little_ ? layout_.clip(scanned_, kBitmapChunks) : layout_.window(scanned_),
+  static_assert(kStepChunks * kChunkBytes % kGiB == 0, "a scan covers whole pages");
+  return Scan{found_little_ ? layout_.clip(scanned_, kStepChunks) : layout_.window(scanned_),
               false};
 }
 
@@ -114,48 +119,62 @@ bool BlockTable::may_find_holes(ChunkRange chunks, Tracking tracking) const {
   return false;
 }
 
-void BlockTable::handle_scanned(const Scan& scan, Findings findings) {
-  const Findings found = clean_.handle_scanned(scan, std::move(findings));
-  for (size_t i = 0; i < scan.chunks.size(); ++i) {
-    ChunkIndex chunk = scan.chunks.first + i;
-    if (!verified_.empty() && scan.last) doubt(chunk, kAllBlocks);
-    if (!verified_.empty()) verified_[chunk.value].vouched &= ~found.written[i];
-    if (!verified_.empty() && scan.last) count_missed(chunk);
-    if (found.hole[i] && !ledger_.may_have_sent(chunk))
-      clean_.handle_read(chunk, layout_.blocks(chunk));
+void BlockTable::handle_scanned(const Scan& scan, const Findings& found) {
+  PF_CHECK(found.chunks.first == scan.chunks.first);
+  ChunkRange unwatched = clean_.handle_scanned(found, scan.last);
+  if (!verified_.empty()) verify(found, unwatched, scan.last);
+  for (ChunkRange hole : found.holes) {
+    for (ChunkIndex chunk = hole.first; chunk < hole.limit; ++chunk) {
+      if (!ledger_.may_have_sent(chunk)) clean_.handle_read(chunk, layout_.blocks(chunk));
+    }
   }
   if (scan.last != frozen_) return;
-  if (without_hot_) note_heat(scan, found);
-  if (later_ == Later::kHeavy && deferring_) mark_heavy(scan.chunks);
-  uint64_t ahead_before = bytes_ahead_;
-  for (ChunkIndex chunk = scan.chunks.first; !frozen_ && chunk < scan.chunks.limit; ++chunk) {
-    if (clean_[chunk] == kAllBlocks || is_left_out(chunk)) continue;
-    uint64_t bytes = bytes_of(layout_.blocks(chunk) & ~clean_[chunk]);
-    uint64_t due_bytes = bytes_of(due(chunk));
-    bytes_ahead_ += due_bytes;
-    hot_bytes_ += bytes - due_bytes;
-  }
-  found_little_ = bytes_ahead_ - ahead_before < kLeastBytesAhead / 2;
-  scanned_ = scan.chunks.limit;
+  if (without_hot_) note_heat(found);
+  if (later_ == Later::kHeavy && deferring_) mark_heavy(found.chunks);
+  if (!frozen_) note_due(found.chunks);
+  scanned_ = found.chunks.limit;
   skip_idle_chunks();
 }
 
-void BlockTable::note_heat(const Scan& scan, const Findings& found) {
-  for (size_t i = 0; i < scan.chunks.size(); ++i) {
-    Heat& heat = heat_[scan.chunks.first.value + i];
-    // What is set aside counts as written only because it is not watched.
-    BlockMask written = is_left_out(scan.chunks.first + i) ? 0 : found.written[i];
-    heat = {written, written & heat.written};
+void BlockTable::verify(const Findings& found, ChunkRange unwatched, bool last) {
+  for (auto [chunk, blocks] : found.written) verified_[chunk.value].vouched &= ~blocks;
+  for (ChunkIndex chunk = found.chunks.first; chunk < found.chunks.limit; ++chunk) {
+    if (unwatched.contains(chunk)) verified_[chunk.value].vouched = 0;
+    if (!last) continue;
+    doubt(chunk, kAllBlocks);
+    count_missed(chunk);
   }
 }
 
+void BlockTable::note_heat(const Findings& found) {
+  hot_.remove(found.chunks);
+  // What is set aside counts as written only because it is not watched.
+  auto watched = found.written |
+                 std::views::filter([&](ChunkBlocks some) { return !is_left_out(some.chunk); });
+  for (auto [chunk, blocks] : watched) hot_.add(chunk, blocks & written_[chunk]);
+  written_.remove(found.chunks);
+  for (auto [chunk, blocks] : watched) written_.add(chunk, blocks);
+}
+
+void BlockTable::note_due(ChunkRange chunks) {
+  uint64_t ahead_before = bytes_ahead_;
+  for (ChunkIndex chunk = clean_.first_doubtful(chunks); chunk < chunks.limit;
+       chunk = clean_.first_doubtful({chunk + 1, chunks.limit})) {
+    if (is_left_out(chunk)) continue;
+    uint64_t due_bytes = bytes_of(due(chunk));
+    bytes_ahead_ += due_bytes;
+    hot_bytes_ += bytes_of(layout_.blocks(chunk) & ~clean_[chunk]) - due_bytes;
+  }
+  found_little_ = bytes_ahead_ - ahead_before < kLeastBytesAhead / 2;
+}
+
 void BlockTable::mark_heavy(ChunkRange chunks) {
-  for (ChunkIndex chunk = chunks.first; chunk < chunks.limit;) {
+  for (ChunkIndex chunk = clean_.first_doubtful(chunks); chunk < chunks.limit;
+       chunk = clean_.first_doubtful({chunk, chunks.limit})) {
     StretchIndex stretch = stretch_of(chunk);
     uint64_t bytes = 0;
-    for (; chunk < chunks.limit && stretch_of(chunk) == stretch; ++chunk) {
-      if (clean_[chunk] != kAllBlocks) bytes += bytes_of(~clean_[chunk]);
-    }
+    for (; chunk < chunks.limit && stretch_of(chunk) == stretch; ++chunk)
+      bytes += bytes_of(~clean_[chunk]);
     if (bytes > kLightBytes) note_deferred(stretch);
   }
 }
@@ -225,7 +244,10 @@ void BlockTable::handle_delivered(const Piece& piece) {
   PF_CHECK(is_taken(piece) && piece.final == frozen_);
   taken_[piece.chunk] &= ~piece.blocks;
   count_off_piece();
-  if (piece.final) return settle(piece.chunk, piece.blocks);
+  if (piece.final) {
+    settled_bytes_ += ledger_.settled().add(piece.chunk, piece.blocks);
+    return;
+  }
   ledger_.fingerprinted()[piece.chunk] |= piece.blocks;
   any_clean_ = true;
 }
@@ -251,26 +273,34 @@ void BlockTable::release_part(Piece& piece, BlockMask blocks) {
   piece.blocks &= ~blocks;
 }
 
-std::optional<ChunkRange> BlockTable::take_clean_bitmap() {
-  if (!has_clean_bitmap()) return {};
-  ChunkRange chunks = layout_.clip(announced_, std::min(kBitmapChunks, scanned_ - announced_));
-  announced_ = chunks.limit;
-  if (std::ranges::none_of(clean_masks(chunks), std::identity())) return {};
-  ++clean_bitmaps_taken_;
-  return chunks;
+std::optional<MostOf> BlockTable::take_clean_range(uint64_t most_chunks,
+                                                   std::vector<ChunkBlocks>& exceptions) {
+  if (!has_clean_range()) return {};
+  // The destination seals small pages chunk by chunk.
+  if (layout_.page_bytes(announced_) == kBlockBytes) most_chunks = kStepChunks;
+  MostOf clean = clean_.proven(
+      layout_.clip(announced_, std::min(most_chunks, scanned_ - announced_)), exceptions);
+  announced_ = clean.chunks.limit;
+  bool is_empty = exceptions.size() == clean.chunks.size() &&
+                  std::ranges::none_of(exceptions, &ChunkBlocks::blocks);
+  if (is_empty) return {};
+  ++clean_ranges_taken_;
+  return clean;
 }
 
-void BlockTable::handle_clean_bitmap_delivered(ChunkRange chunks) {
-  PF_CHECK(clean_bitmaps_taken_ > 0 && frozen_);
-  std::span masks = clean_masks(chunks);
-  for (size_t i = 0; i < masks.size(); ++i) settle(chunks.first + i, masks[i]);
-  --clean_bitmaps_taken_;
+// What the last scan has left clean stays so, and this is just what was sent.
+void BlockTable::handle_clean_range_delivered(ChunkRange chunks) {
+  PF_CHECK(clean_ranges_taken_ > 0 && frozen_);
+  MostOf clean = clean_.proven(chunks, exceptions_);
+  PF_CHECK(clean.chunks == chunks);
+  settled_bytes_ += ledger_.settled().add(clean);
+  --clean_ranges_taken_;
 }
 
-void BlockTable::release_clean_bitmap(ChunkRange chunks) {
-  PF_CHECK(clean_bitmaps_taken_ > 0);
+void BlockTable::release_clean_range(ChunkRange chunks) {
+  PF_CHECK(clean_ranges_taken_ > 0);
   announced_ = std::min(announced_, chunks.first);
-  --clean_bitmaps_taken_;
+  --clean_ranges_taken_;
 }
 
 uint64_t BlockTable::remaining_bytes() const {
@@ -288,7 +318,7 @@ BlockMask BlockTable::doubtful(ChunkIndex chunk) const {
 
 BlockMask BlockTable::due(ChunkIndex chunk) const {
   if (clean_[chunk] == kAllBlocks || is_left_out(chunk)) return 0;
-  return available(chunk) & ~clean_[chunk] & ~(without_hot_ ? heat_[chunk.value].hot : 0);
+  return available(chunk) & ~clean_[chunk] & ~(without_hot_ ? hot_[chunk] : 0);
 }
 
 ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
@@ -297,7 +327,12 @@ ChunkIndex BlockTable::first_due(ChunkIndex from, ChunkIndex limit) const {
 }
 
 void BlockTable::skip_idle_chunks() {
-  sweep_ = first_due(sweep_, std::min(scanned_, sweep_ + kLongestWalk));
+  ChunkIndex limit = std::min(scanned_, sweep_ + kRangeChunks);
+  for (uint64_t most = passed_over_ + kStepChunks; sweep_ < limit && passed_over_ < most;
+       ++sweep_, ++passed_over_) {
+    sweep_ = clean_.first_doubtful({sweep_, limit});
+    if (sweep_ == limit || due(sweep_) != 0) break;
+  }
   // The sweep goes through memory twice, and the second time is for the deferred share.
   double swept = static_cast<double>(sweep_.value) / static_cast<double>(taken_masks_.size());
   double deferred = static_cast<double>(deferred_count_) / static_cast<double>(deferred_.size());
@@ -308,12 +343,6 @@ void BlockTable::skip_idle_chunks() {
     deferring_ = false;
     if (deferred_count_ > 0) sweep_ = {};
   }
-}
-
-void BlockTable::settle(ChunkIndex chunk, BlockMask blocks) {
-  BlockMask& settled = ledger_.settled()[chunk];
-  settled_bytes_ += bytes_of(blocks & ~settled);
-  settled |= blocks;
 }
 
 }  // namespace pageferry

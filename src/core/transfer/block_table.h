@@ -60,9 +60,6 @@ enum class Later : uint8_t {
 // which may have missed a scan's result, starts with none.
 class BlockTable {
  public:
-  // Faults wait for the lock while the sweep passes over chunks, so one call passes over no more.
-  static constexpr uint64_t kLongestWalk = kGiB / kChunkBytes;
-
   // To `verify` is to compare all memory in the last pass, and count what tracking has missed.
   explicit BlockTable(BlockLedger& ledger, bool verify = false);
 
@@ -82,7 +79,7 @@ class BlockTable {
   void defer(StretchIndex stretch);
   // This takes effect at once, though the sweep does not go back for what is put back behind it.
   void set_aside(StretchIndex stretch, bool aside);
-  bool is_aside(StretchIndex stretch) const { return aside_[stretch.value]; }
+  bool is_aside(StretchIndex stretch) const { return aside_[stretch]; }
   uint64_t aside_bytes() const { return aside_count_ * kStretchBytes; }
   bool leaves_out_aside() const { return without_aside_; }
   // The stretches that lie wholly in `chunks`, and that this pass will not send.
@@ -101,13 +98,15 @@ class BlockTable {
   // Whether it is worth looking for holes in the chunks of a scan. A log remembers those it has
   // seen.
   bool may_find_holes(ChunkRange chunks, Tracking tracking) const;
-  void handle_scanned(const Scan& scan, Findings findings);
+  void handle_scanned(const Scan& scan, const Findings& found);
 
   // The next piece of the sweep. It passes over `leave`, which starts at sweep() and which the
   // caller sees to. It may give none although can_sweep(), to keep each call short.
   std::optional<Piece> take_next(const Footprint& leave, Room room = {});
   ChunkIndex sweep() const { return sweep_; }
   bool can_sweep() const { return sweep_ < scanned_; }
+  // A running total of the chunks that it has looked at in vain. Clean ones are not looked at.
+  uint64_t passed_over() const { return passed_over_; }
 
   // Whatever of `blocks` is neither final nor on its way, out of turn. The VM is paused.
   std::optional<Piece> take(ChunkIndex chunk, BlockMask blocks);
@@ -140,16 +139,17 @@ class BlockTable {
     ledger_.fingerprinted()[chunk] &= ~blocks;
   }
 
-  // The next chunks that the last scan has clean blocks in, and the same two ends for them. It may
-  // give none although has_clean_bitmap(), to keep each call short.
-  std::optional<ChunkRange> take_clean_bitmap();
-  std::span<const BlockMask> clean_masks(ChunkRange chunks) const { return clean_.proven(chunks); }
-  void handle_clean_bitmap_delivered(ChunkRange chunks);
-  void release_clean_bitmap(ChunkRange chunks);
-  bool has_clean_bitmap() const { return frozen_ && announced_ < scanned_; }
+  // The next blocks that the last scan has found clean, among at most so many chunks, and the same
+  // two ends for them. They point into `exceptions`. It may give none although has_clean_range(),
+  // to keep each call short.
+  std::optional<MostOf> take_clean_range(uint64_t most_chunks,
+                                         std::vector<ChunkBlocks>& exceptions);
+  void handle_clean_range_delivered(ChunkRange chunks);
+  void release_clean_range(ChunkRange chunks);
+  bool has_clean_range() const { return frozen_ && announced_ < scanned_; }
   // The last scan is over, and the destination has heard of every block that it found clean.
   bool all_clean_announced() const {
-    return announced_ == layout_.chunk_limit() && clean_bitmaps_taken_ == 0;
+    return announced_ == layout_.chunk_limit() && clean_ranges_taken_ == 0;
   }
 
   const Layout& layout() const { return layout_; }
@@ -158,10 +158,6 @@ class BlockTable {
   uint64_t remaining_bytes() const;
 
  private:
-  struct Heat {
-    BlockMask written = 0;  // By the latest scan,
-    BlockMask hot = 0;      // and by the one before too.
-  };
   struct Verified {
     BlockMask vouched = 0;  // They would have been kept, and have not been counted as missed.
     BlockMask changed = 0;
@@ -172,33 +168,37 @@ class BlockTable {
   }
   BlockMask available(ChunkIndex chunk) const;
   bool is_left_out(ChunkIndex chunk) const {
-    uint64_t stretch = stretch_of(chunk).value;
-    return (without_aside_ && aside_[stretch]) || (deferring_ && deferred_[stretch]);
+    StretchIndex stretch = stretch_of(chunk);
+    return (without_aside_ && aside_[stretch]) || (deferring_ && deferred_[stretch.value]);
   }
   void note_deferred(StretchIndex stretch);
   void stop_deferring();
-  void note_heat(const Scan& scan, const Findings& found);
+  void note_heat(const Findings& found);
+  void note_due(ChunkRange chunks);
+  void verify(const Findings& found, ChunkRange unwatched, bool last);
   void mark_heavy(ChunkRange chunks);
   void doubt(ChunkIndex chunk, BlockMask blocks);
   void count_missed(ChunkIndex chunk);
   void count_off_piece();
   void skip_idle_chunks();
-  void settle(ChunkIndex chunk, BlockMask blocks);
 
   BlockLedger& ledger_;
   const Layout& layout_;
   CleanBlocks clean_;
   std::vector<BlockMask> taken_masks_;
   BlockMap taken_;
-  std::vector<bool> aside_;  // Both by stretch.
-  std::vector<bool> deferred_;
+  std::vector<bool> deferred_;  // By stretch.
+  Owned<Bitmap<StretchIndex>> aside_;
   uint64_t aside_count_ = 0;
   uint64_t deferred_count_ = 0;
-  std::vector<Heat> heat_;  // By chunk.
+  Owned<BlockSet> written_;  // By the latest scan,
+  Owned<BlockSet> hot_;      // and by the one before too.
+  std::vector<ChunkBlocks> exceptions_;  // Kept only to spare allocating it.
+  uint64_t passed_over_ = 0;
   uint64_t hot_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
   uint64_t earlier_pieces_ = 0;
-  uint64_t clean_bitmaps_taken_ = 0;
+  uint64_t clean_ranges_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.
   bool found_little_ = false;       // In the latest scan.
   std::vector<Verified> verified_;  // By chunk, and only when verifying.

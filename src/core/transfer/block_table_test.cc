@@ -16,8 +16,10 @@ class BlockTableTest : public testing::Test {
   Findings findings(const Scan& scan, const std::vector<Extent>& reported) const {
     Findings found(scan);
     found.watch = watch_;
-    found.mark(table_->layout(), table_->layout().extent(scan.chunks), scan.last);
-    for (Extent extent : reported) found.mark(table_->layout(), extent, !scan.last);
+    WrittenPages written(table_->layout(), scan.chunks);
+    written.mark(table_->layout().extent(scan.chunks), scan.last);
+    for (Extent extent : reported) written.mark(extent, !scan.last);
+    found.written = written.list();
     return found;
   }
 
@@ -29,9 +31,11 @@ class BlockTableTest : public testing::Test {
   void scan_and_find_only_holes() {
     Scan next = table_->next_scan().value();
     Findings found(next);
-    found.hole.flip();
+    found.holes = {next.chunks};
     table_->handle_scanned(next, found);
   }
+
+  std::optional<MostOf> take_clean() { return table_->take_clean_range(kRangeChunks, exceptions_); }
 
   void restart_agent() { watch_ = table_.emplace(test_.ledger).begin_watch(); }
 
@@ -56,6 +60,7 @@ class BlockTableTest : public testing::Test {
   }
 
   TestLedger test_;
+  std::vector<ChunkBlocks> exceptions_;
   std::optional<BlockTable> table_{test_.ledger};
   WatchId watch_ = table_->begin_watch();
 };
@@ -153,7 +158,7 @@ TEST_F(RewrittenTest, PagesThatPrecopyLeavesOutAreSentAfterThePause) {
 
   table_->begin_last_pass();
   scan({kBoth});
-  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], 0);
+  EXPECT_EQ(take_clean().value()[{0}], 0);
   pieces = sweep();
   EXPECT_EQ(pieces.size(), 8);
   EXPECT_EQ(pieces.at(7).chunk, ChunkIndex{7});
@@ -200,12 +205,11 @@ TEST_F(RewrittenTest, TheLastPassCanSendThemAfterTheRest) {
 TEST_F(BlockTableTest, OnlyWhatTheLastScanVouchesForIsKept) {
   precopy({});
   table_->begin_last_pass();
-  EXPECT_FALSE(table_->take_clean_bitmap());
+  EXPECT_FALSE(take_clean());
   scan({{0, kBlockBytes, kChunkBytes - kBlockBytes}});
-  ChunkRange kept = table_->take_clean_bitmap().value();
-  EXPECT_THAT(std::vector(table_->clean_masks(kept).begin(), table_->clean_masks(kept).end()),
-              testing::ElementsAre(~BlockMask{1}, 0));
-  table_->handle_clean_bitmap_delivered(kept);
+  MostOf kept = take_clean().value();
+  EXPECT_EQ(std::pair(kept[{0}], kept[{1}]), std::pair(~BlockMask{1}, BlockMask{0}));
+  table_->handle_clean_range_delivered(kept.chunks);
   EXPECT_EQ(table_->remaining_bytes(), kChunkBytes + kBlockBytes);
   EXPECT_EQ(sweep().size(), 2);
   EXPECT_TRUE(table_->pass_is_done());
@@ -217,9 +221,9 @@ TEST_F(BlockTableTest, AScanOfPrecopyThatEndsAfterThePauseIsNotTheLastScan) {
   Scan late = table_->next_scan().value();
   table_->begin_last_pass();
   table_->handle_scanned(late, findings(late, {{0, 0, kBlockBytes}}));
-  EXPECT_FALSE(table_->take_clean_bitmap());
+  EXPECT_FALSE(take_clean());
   scan({kEverything});
-  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], ~BlockMask{1});
+  EXPECT_EQ(take_clean().value()[{0}], ~BlockMask{1});
 }
 
 TEST_F(BlockTableTest, AFaultBeforeTheLastScanTrustsNothing) {
@@ -228,7 +232,7 @@ TEST_F(BlockTableTest, AFaultBeforeTheLastScanTrustsNothing) {
   EXPECT_EQ(table_->take({0}, 1).value().unchanged, 0);
   scan({kEverything});
   EXPECT_EQ(table_->take({0}, 0b11).value().unchanged, 0b10);
-  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[0], ~BlockMask{1});
+  EXPECT_EQ(take_clean().value()[{0}], ~BlockMask{1});
 }
 
 TEST_F(BlockTableTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
@@ -243,7 +247,7 @@ TEST_F(BlockTableTest, AHoleIsSentOnlyIfTheDestinationMayHoldSomethingElse) {
   table_->begin_last_pass();
   scan_and_find_only_holes();
   EXPECT_THAT(sweep(), testing::ElementsAre(testing::Field(&Piece::chunk, ChunkIndex{0})));
-  EXPECT_EQ(table_->clean_masks(table_->take_clean_bitmap().value())[1], kAllBlocks);
+  EXPECT_EQ(take_clean().value()[{1}], kAllBlocks);
 }
 
 TEST_F(BlockTableTest, ARestartedAgentComparesEverything) {
@@ -251,10 +255,50 @@ TEST_F(BlockTableTest, ARestartedAgentComparesEverything) {
   restart_agent();
   table_->begin_last_pass();
   scan({kEverything});
-  EXPECT_FALSE(table_->take_clean_bitmap());
+  EXPECT_FALSE(take_clean());
   Piece piece = take_next().value();
   EXPECT_EQ(piece.unchanged, 0);
   EXPECT_EQ(piece.comparable, kAllBlocks);
+}
+
+// Precopy has delivered all of it.
+class LargeVmTest : public BlockTableTest {
+ protected:
+  LargeVmTest() : BlockTableTest({8 * kGiB, 2 * kMiB}) {
+    for (table_->begin_pass(); table_->next_scan(); sweep()) scan({});
+  }
+
+  // As a log does it: one scan for all memory.
+  void find_one_block_written_in_every(uint64_t chunks) {
+    Scan next = table_->next_scan().value();
+    Findings found(next);
+    found.watch = watch_;
+    found.chunks.limit = test_.layout.chunk_limit();
+    for (ChunkIndex chunk; chunk < found.chunks.limit; chunk = chunk + chunks)
+      found.written.push_back({chunk, 1});
+    table_->handle_scanned(next, found);
+  }
+};
+
+TEST_F(LargeVmTest, APassLooksOnlyAtWhatWasWritten) {
+  table_->begin_pass();
+  uint64_t before = table_->passed_over();
+  find_one_block_written_in_every(10'000);
+  EXPECT_EQ(sweep().size(), 4);
+  EXPECT_TRUE(table_->pass_is_done());
+  EXPECT_EQ(table_->passed_over(), before);
+}
+
+TEST_F(LargeVmTest, ARangeEndsWhereItWouldHaveTooManyExceptions) {
+  table_->begin_last_pass();
+  find_one_block_written_in_every(10);
+  for (ChunkIndex limit : {ChunkIndex{10 * kMaxExceptions}, test_.layout.chunk_limit()}) {
+    ChunkRange chunks = take_clean().value().chunks;
+    EXPECT_EQ(chunks.limit, limit);
+    table_->handle_clean_range_delivered(chunks);
+  }
+  EXPECT_TRUE(table_->all_clean_announced());
+  EXPECT_EQ(table_->remaining_bytes(), 3277 * kBlockBytes);
 }
 
 }  // namespace

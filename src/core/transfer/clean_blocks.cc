@@ -9,17 +9,16 @@ WatchId CleanBlocks::begin_watch() {
   return ++watch_;
 }
 
-Findings CleanBlocks::handle_scanned(const Scan& scan, Findings found) {
-  PF_CHECK(found.first == scan.chunks.first && found.watch <= watch_);
+ChunkRange CleanBlocks::handle_scanned(const Findings& found, bool last) {
+  PF_CHECK(found.watch <= watch_);
+  auto [first, limit] = found.chunks;
   bool is_ours = found.watch == watch_ && watch_ != WatchId{};
-  for (size_t i = 0; i < scan.chunks.size(); ++i) {
-    ChunkIndex chunk = scan.chunks.first + i;
-    if (!is_ours || !is_watched(chunk)) found.written[i] = kAllBlocks;
-    doubt(chunk, found.written[i]);
-  }
-  if (is_ours && scan.chunks.first <= watched_) watched_ = std::max(watched_, scan.chunks.limit);
-  if (scan.last) PF_CHECK(std::exchange(proven_, scan.chunks.limit) == scan.chunks.first);
-  return found;
+  ChunkRange unwatched{is_ours ? std::clamp(watched_, first, limit) : first, limit};
+  clean_.remove(unwatched);
+  for (auto [chunk, blocks] : found.written) doubt(chunk, blocks);
+  if (is_ours && first <= watched_) watched_ = std::max(watched_, limit);
+  if (last) PF_CHECK(std::exchange(proven_, limit) == first);
+  return unwatched;
 }
 
 BlockMask CleanBlocks::proven(ChunkIndex chunk, BlockMask blocks) const {
@@ -28,9 +27,15 @@ BlockMask CleanBlocks::proven(ChunkIndex chunk, BlockMask blocks) const {
   return blocks;
 }
 
-std::span<const BlockMask> CleanBlocks::proven(ChunkRange chunks) const {
+MostOf CleanBlocks::proven(ChunkRange chunks, std::vector<ChunkBlocks>& exceptions) const {
   PF_CHECK(chunks.limit <= proven_);
-  return std::span(masks_).subspan(chunks.first.value, chunks.size());
+  exceptions.clear();
+  ChunkIndex chunk = first_doubtful(chunks);
+  for (; chunk < chunks.limit && exceptions.size() < kMaxExceptions;
+       chunk = first_doubtful({chunk + 1, chunks.limit})) {
+    exceptions.push_back({chunk, clean_[chunk]});
+  }
+  return {{chunks.first, chunk}, exceptions};
 }
 
 }  // namespace pageferry

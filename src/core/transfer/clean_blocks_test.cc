@@ -14,8 +14,7 @@ class CleanBlocksTest : public testing::Test {
     Scan scan{{chunk, chunk + 1}, last};
     Findings found(scan);
     found.watch = watch;
-    found.written = {0};
-    clean_.handle_scanned(scan, found);
+    clean_.handle_scanned(found, last);
   }
   void scan_and_read(ChunkIndex chunk, WatchId watch) {
     scan(chunk, watch);
@@ -24,6 +23,7 @@ class CleanBlocksTest : public testing::Test {
 
   const Layout layout_{std::vector<RegionShape>{{2 * kChunkBytes, kBlockBytes}}};
   CleanBlocks clean_{layout_};
+  std::vector<ChunkBlocks> exceptions_;
 };
 
 TEST_F(CleanBlocksTest, ABlockThatWasReadUnderAWatchStaysClean) {
@@ -48,7 +48,8 @@ TEST_F(CleanBlocksTest, NeitherWatchCanSpeakForAGapBetweenThem) {
   WatchId after = clean_.begin_watch();
   scan(kFirst, after, true);
   scan(kSecond, before, true);
-  EXPECT_THAT(clean_.proven({kFirst, kSecond + 1}), testing::ElementsAre(0, 0));
+  MostOf clean = clean_.proven({kFirst, kSecond + 1}, exceptions_);
+  EXPECT_EQ(clean[kFirst] | clean[kSecond], 0);
 }
 
 TEST_F(CleanBlocksTest, FindingsThatNameNoWatchProveNothing) {
@@ -63,7 +64,7 @@ TEST_F(CleanBlocksTest, FindingsThatNameNoWatchProveNothing) {
 TEST_F(CleanBlocksTest, NothingIsProvenBeforeTheLastScan) {
   scan_and_read(kFirst, clean_.begin_watch());
   EXPECT_DEATH(clean_.proven(kFirst, 1), "proven_");
-  EXPECT_DEATH(clean_.proven({kFirst, kSecond}), "proven_");
+  EXPECT_DEATH(clean_.proven({kFirst, kSecond}, exceptions_), "proven_");
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ struct LaneLoad {
   std::optional<InFlight> next;  // Taken, and yet to be sent.
   std::vector<InFlight> flights;
   size_t empty_frames = 0;  // In those.
+  // Of its latest CleanRange, whose frame points here until the lane has sent it.
+  std::vector<ChunkBlocks> exceptions;
 };
 using LaneLoads = std::array<LaneLoad, LaneId::kCount>;
 

@@ -19,7 +19,13 @@ void PendingFaults::add(PageIndex page, Instant now) {
     waiting_.erase(known);
   }
   // A fault that finds no room is not lost: bulk brings every page.
+  has_overflowed_ |= waiting_.size() == kMaxRequests;
   if (waiting_.size() < kMaxRequests) waiting_.push_back(entry);
+}
+
+bool PendingFaults::may_be_awaited(PageRange pages) const {
+  auto is_among = [&](const Waiting& entry) { return pages.contains(entry.request.page); };
+  return has_overflowed_ || std::ranges::any_of(waiting_, is_among);
 }
 
 std::vector<PageRange> PendingFaults::awaited_among(std::span<const PageRange> runs) const {

@@ -25,6 +25,7 @@ class PendingFaults {
   void add(PageIndex page, Instant now);
   // The pages of `runs`, which are in order, that a vCPU waits for.
   std::vector<PageRange> awaited_among(std::span<const PageRange> runs) const;
+  bool may_be_awaited(PageRange pages) const;
   void handle_placed(PageRange pages, Instant now);
   // For a fault that was served by a loan.
   void handle_lent(ChunkIndex chunk, Instant since, Instant now) {
@@ -50,6 +51,7 @@ class PendingFaults {
   void count(SlowFault fault);
 
   std::vector<Waiting> waiting_;  // By serial.
+  bool has_overflowed_ = false;   // So some that are waited for may be unknown.
   uint64_t serial_ = 0;
   std::array<uint64_t, LaneId::kCount> asked_{};  // Each lane has sent all up to this serial,
   std::array<uint64_t, 2> led_{};                 // and each channel.

@@ -1,6 +1,7 @@
 #include "core/transfer/receiver.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pageferry {
 
@@ -13,7 +14,7 @@ Receiver::Receiver(BlockLedger& ledger)
     : ledger_(ledger),
       layout_(ledger.layout()),
       claim_counts_(layout_.chunk_limit().value),
-      may_hold_data_(layout_.chunk_limit().value) {}
+      may_hold_data_(layout_.chunk_limit()) {}
 
 void Receiver::for_each_claim(ChunkIndex chunk, auto use) {
   if (claim_counts_[chunk.value] == 0) return;
@@ -25,7 +26,7 @@ void Receiver::for_each_claim(ChunkIndex chunk, auto use) {
 }
 
 void Receiver::recover() {
-  may_hold_data_.assign(may_hold_data_.size(), true);
+  may_hold_data_.set({{}, layout_.chunk_limit()}, true);
   settled_bytes_ = ledger_.settled().bytes();
   frozen_ = settled_bytes_ > 0;
 
@@ -51,7 +52,7 @@ Result<> Receiver::begin_frame(LaneId lane, Sequence sequence, bool final,
   if (final) freeze();
 
   for (const wire::Update& update : updates) {
-    if (update.data != 0) may_hold_data_[update.chunk.value] = true;
+    if (update.data != 0) may_hold_data_.set(update.chunk, true);
     Claim claim{sequence, update.chunk, final ? update.blocks : 0, update.data | update.zeros};
     claim.lose(final == frozen_ ? ledger_.settled()[update.chunk] : kAllBlocks);
     for_each_claim(claim.chunk, [&](Claim& rival) {
@@ -102,19 +103,24 @@ void Receiver::finish_update(LaneId lane, size_t update, std::vector<PageRange>&
   BlockMask settles = claim.settles;
   claim.lose(kAllBlocks);
   if (settles == 0) return;
-  settle(claim.chunk, {&settles, 1});
+  settle(claim.chunk, settles);
   seal({claim.chunk, claim.chunk + 1}, sealed);
 }
 
-Result<> Receiver::handle_clean_bitmap(const wire::CleanBitmap& bitmap,
-                                       std::vector<PageRange>& sealed) {
-  ChunkRange chunks{bitmap.first, bitmap.first + bitmap.masks.size()};
-  if (!layout_.contains(chunks) ||
-      !layout_.contains(bitmap.first + (chunks.size() - 1), bitmap.masks.back())) {
+Result<> Receiver::handle_clean_range(const MostOf& clean, std::vector<PageRange>& sealed) {
+  ChunkRange chunks = clean.chunks;
+  ChunkIndex last{chunks.limit.value - 1};
+  if (!layout_.contains(chunks) || !layout_.contains(last, clean[last]) ||
+      (layout_.page_bytes(last) == kBlockBytes && chunks.size() > kStepChunks)) {
     return fail("a list of kept blocks is out of range");
   }
   freeze();
-  settle(bitmap.first, bitmap.masks);
+  // A sound source never calls a block unchanged while it is also sending it.
+  if (is_any_being_written(clean)) {
+    for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean[chunk]);
+  } else {
+    settled_bytes_ += ledger_.settled().add(clean);
+  }
   seal(chunks, sealed);
   return {};
 }
@@ -123,19 +129,17 @@ uint64_t Receiver::missing_bytes() const {
   return layout_.bytes() - std::min(settled_bytes_, layout_.bytes());
 }
 
-// A sound source never calls a block unchanged while it is also sending it.
-void Receiver::settle(ChunkIndex first, std::span<const BlockMask> masks) {
+void Receiver::settle(ChunkIndex chunk, BlockMask blocks) {
   // No frame of precopy can write any more.
   PF_CHECK(frozen_);
-  ChunkRange chunks{first, first + masks.size()};
-  BlockMap settled = ledger_.settled();
-  uint64_t bytes = 0;
-  for (ChunkIndex chunk = first; chunk < chunks.limit; ++chunk) {
-    BlockMask blocks = masks[chunk - first] & ~settled[chunk] & ~being_written(chunk);
-    bytes += bytes_of(blocks);
-    settled[chunk] |= blocks;
-  }
-  settled_bytes_ += bytes;
+  settled_bytes_ += ledger_.settled().add(chunk, blocks & ~being_written(chunk));
+}
+
+bool Receiver::is_any_being_written(const MostOf& blocks) const {
+  return std::ranges::any_of(claims_ | std::views::join, [&](const Claim& claim) {
+    BlockMask at_risk = claim.writes | claim.writing;
+    return at_risk != 0 && (at_risk & blocks[claim.chunk]) != 0;
+  });
 }
 
 BlockMask Receiver::being_written(ChunkIndex chunk) {
@@ -146,21 +150,29 @@ BlockMask Receiver::being_written(ChunkIndex chunk) {
 
 void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
   if (layout_.page_bytes(chunks.first) == kBlockBytes) return seal_small(chunks, sealed);
+  // The chunks may begin and end in the middle of a page.
   PageRange pages = layout_.pages(chunks);
-  for (PageIndex page = pages.first; page < pages.limit; ++page) {
-    if (ledger_.is_sealed(page) || !ledger_.is_settled(layout_.footprint(page))) continue;
-    ledger_.seal(page);
-    append(sealed, {page, page + 1});
-  }
+  uint64_t page_chunks = layout_.page_bytes(chunks.first) / kChunkBytes;
+  ChunkIndex first = layout_.footprint(pages.first).chunks.first;
+  Bitmap<PageIndex> seals = ledger_.seals();
+  auto seal_within = [&](ChunkRange settled) {
+    PageRange whole{pages.first + divide_up(settled.first - first, page_chunks),
+                    pages.first + (settled.limit - first) / page_chunks};
+    seals.for_each_run(false, whole, [&](PageRange fresh) { append(sealed, fresh); });
+    seals.set(whole, true);
+  };
+  ledger_.settled().whole_chunks().for_each_run(true, {first, first + pages.size() * page_chunks},
+                                                seal_within);
 }
 
-// Page by page, a CleanBitmap would hold the lock for a millisecond.
+// Page by page, a CleanRange would hold the lock for a millisecond.
 void Receiver::seal_small(ChunkRange chunks, std::vector<PageRange>& sealed) {
   PageRange pages = layout_.pages(chunks);
-  BlockMap settled = ledger_.settled();
+  const BlockSet& settled = ledger_.settled();
+  Bitmap<PageIndex> seals = ledger_.seals();
   for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) {
     PageIndex first = pages.first + (chunk - chunks.first) * kChunkBlocks;
-    BlockMask fresh = ledger_.seal(first, settled[chunk] & first_blocks(pages.limit - first));
+    BlockMask fresh = seals.set_in_word(first, settled[chunk] & first_blocks(pages.limit - first));
     for (BlockRun run : BlockRuns(fresh)) {
       append(sealed, {first + run.first, first + run.first + run.count});
     }

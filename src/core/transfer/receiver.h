@@ -49,11 +49,11 @@ class Receiver {
 
   // These two add the pages that they have sealed to `sealed`. Each page is sealed once.
   void finish_update(LaneId lane, size_t update, std::vector<PageRange>& sealed);
-  Result<> handle_clean_bitmap(const wire::CleanBitmap& bitmap, std::vector<PageRange>& sealed);
+  Result<> handle_clean_range(const MostOf& clean, std::vector<PageRange>& sealed);
 
   uint64_t missing_bytes() const;
-  // False if this agent knows that no data of the chunk has arrived.
-  bool may_hold_data(ChunkIndex chunk) const { return may_hold_data_[chunk.value]; }
+  // All chunks but those of which this agent knows that no data has arrived.
+  const Bitmap<ChunkIndex>& may_hold_data() const { return may_hold_data_; }
 
  private:
   struct Claim {
@@ -71,7 +71,8 @@ class Receiver {
 
   void drop_claims(LaneId lane);
   void for_each_claim(ChunkIndex chunk, auto use);
-  void settle(ChunkIndex first, std::span<const BlockMask> masks);
+  void settle(ChunkIndex chunk, BlockMask blocks);
+  bool is_any_being_written(const MostOf& blocks) const;
   BlockMask being_written(ChunkIndex chunk);
   void seal(ChunkRange chunks, std::vector<PageRange>& sealed);
   void seal_small(ChunkRange chunks, std::vector<PageRange>& sealed);
@@ -80,7 +81,7 @@ class Receiver {
   const Layout& layout_;
   std::array<FixedVector<Claim, kMaxBatchChunks>, LaneId::kCount> claims_;  // Of the latest frames.
   std::vector<uint16_t> claim_counts_;  // By chunk. They spare nearly every search of the claims.
-  std::vector<bool> may_hold_data_;     // By chunk.
+  Owned<Bitmap<ChunkIndex>> may_hold_data_;
   uint64_t settled_bytes_ = 0;
   bool frozen_ = false;
 };

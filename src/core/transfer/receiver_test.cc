@@ -30,7 +30,11 @@ class ReceiverTest : public testing::Test {
   }
   Result<std::vector<PageRange>> keep(uint64_t first, const std::vector<BlockMask>& masks) {
     std::vector<PageRange> sealed;
-    PF_TRY(receiver_.handle_clean_bitmap({{}, {first}, masks}, sealed));
+    std::vector<ChunkBlocks> exceptions;
+    for (size_t i = 0; i < masks.size(); ++i) {
+      if (masks[i] != kAllBlocks) exceptions.push_back({{first + i}, masks[i]});
+    }
+    PF_TRY(receiver_.handle_clean_range({{{first}, {first + masks.size()}}, exceptions}, sealed));
     return sealed;
   }
 
@@ -91,16 +95,33 @@ TEST_F(ReceiverTest, RefusesWhatIsOutOfRange) {
   EXPECT_FALSE(receiver_.begin_frame(kBulkLane, {}, false, {{{.chunk = {9}, .blocks = 1}}}));
   EXPECT_FALSE(receiver_.begin_frame(kBulkLane, {}, false, {{{.chunk = {8}, .blocks = 0b1000}}}));
   EXPECT_FALSE(keep(8, {0b1000}));
+  EXPECT_FALSE(keep(8, {kAllBlocks}));
   EXPECT_FALSE(keep(7, {1, 1}));
   EXPECT_FALSE(keep(UINT64_MAX, {1, 1}));
 }
 
 TEST_F(ReceiverTest, SealsWhatADeadAgentHadOnlySettled) {
-  test_.ledger.settled()[{8}] = 0b010;
+  test_.ledger.settled().add({8}, 0b010);
   receiver_.recover();
   EXPECT_TRUE(receiver_.frozen());
   EXPECT_FALSE(test_.ledger.is_sealed({64}));
   EXPECT_TRUE(test_.ledger.is_sealed({65}));
+}
+
+TEST(Receiver, ARangeSealsThePagesThatItCompletesAndNoOthers) {
+  TestLedger test{{.role = Role::kDestination}, {{200 * kMiB, 2 * kMiB}}};
+  Receiver receiver(test.ledger);
+  auto keep = [&](ChunkRange chunks, const std::vector<ChunkBlocks>& exceptions) {
+    std::vector<PageRange> sealed;
+    EXPECT_TRUE(receiver.handle_clean_range({chunks, exceptions}, sealed));
+    return sealed;
+  };
+  EXPECT_THAT(keep({{3}, {797}}, {{{87}, ~BlockMask{1}}, {{560}, 0}}),
+              ElementsAre(PageRange{{1}, {10}}, PageRange{{11}, {70}}, PageRange{{71}, {99}}));
+  EXPECT_EQ(receiver.missing_bytes(), 7 * kChunkBytes + kBlockBytes);
+  EXPECT_THAT(keep({{0}, {100}}, {{{87}, 1}}),
+              ElementsAre(PageRange{{0}, {1}}, PageRange{{10}, {11}}));
+  EXPECT_EQ(receiver.missing_bytes(), 4 * kChunkBytes);
 }
 
 }  // namespace

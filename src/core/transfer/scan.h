@@ -39,23 +39,42 @@ struct Scan {
   bool last = false;
 };
 
-// What a scan found, for each of its chunks.
+// What a scan found. Until it names a watch, every block counts as written.
 struct Findings {
-  // At first every block counts as written. So it stays, unless something vouches for it.
-  explicit Findings(const Scan& scan)
-      : first(scan.chunks.first), written(scan.chunks.size(), kAllBlocks), hole(written.size()) {}
+  explicit Findings(const Scan& scan) : chunks(scan.chunks) {}
 
-  void mark(const Layout& layout, Extent extent, bool is_written) {
-    layout.for_each_chunk(extent, [&](ChunkIndex chunk, BlockMask blocks) {
-      BlockMask& mask = written[chunk - first];
+  ChunkRange chunks;  // The scan's. Where little was written, it may have gone on through more.
+  WatchId watch;      // Whose word this is. CleanBlocks says how far it is believed.
+  // Both are in rising order. These blocks may have changed since the last scan,
+  std::vector<ChunkBlocks> written;
+  // and none of these chunks is allocated, and any later write to them will be found.
+  std::vector<ChunkRange> holes;
+};
+
+// For tracking that reports runs of pages, written or not. At first every block counts as written.
+class WrittenPages {
+ public:
+  WrittenPages(const Layout& layout, ChunkRange chunks)
+      : layout_(layout), first_(chunks.first), masks_(chunks.size(), kAllBlocks) {}
+
+  void mark(Extent pages, bool is_written) {
+    layout_.for_each_chunk(pages, [&](ChunkIndex chunk, BlockMask blocks) {
+      BlockMask& mask = masks_[chunk - first_];
       mask = is_written ? mask | blocks : mask & ~blocks;
     });
   }
+  std::vector<ChunkBlocks> list() const {
+    std::vector<ChunkBlocks> written;
+    for (size_t i = 0; i < masks_.size(); ++i) {
+      if (masks_[i] != 0) written.push_back({first_ + i, masks_[i]});
+    }
+    return written;
+  }
 
-  ChunkIndex first;
-  WatchId watch;                   // Whose word this is. CleanBlocks says how far it is believed.
-  std::vector<BlockMask> written;  // The blocks that may have changed since the last scan.
-  std::vector<bool> hole;          // None of it is allocated, and any later write will be found.
+ private:
+  const Layout& layout_;
+  const ChunkIndex first_;
+  std::vector<BlockMask> masks_;
 };
 
 }  // namespace pageferry

@@ -50,7 +50,10 @@ Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& 
       bulk_order_(table, fault_scheduler_),
       crew_(lanes_, wakeups),
       tag_queues_{TagQueue(kept_tags_limit), TagQueue(kept_tags_limit)} {
-  for (LaneLoad& lane : lanes_) lane.flights.reserve(kMaxFlights);
+  for (LaneLoad& lane : lanes_) {
+    lane.flights.reserve(kMaxFlights);
+    lane.exceptions.reserve(kMaxExceptions);
+  }
 }
 
 Sender::~Sender() { stop(); }
@@ -313,7 +316,7 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
     retransmit_timed_out(now);
     if (auto part = state_.take()) return InFlight{*part, Priority::kUrgent};
     if (crew_.is_crowded(Channel::kUrgent)) return {};
-    if (auto chunks = has_urgent_bitmap() ? table_.take_clean_bitmap() : std::nullopt)
+    if (auto chunks = has_urgent_range() ? take_clean_range(lane) : std::nullopt)
       return InFlight{*chunks, Priority::kUrgent};
     if (Batch batch = take_for_lane(Channel::kUrgent); !batch.empty())
       return InFlight{batch, Priority::kUrgent};
@@ -321,10 +324,16 @@ std::optional<InFlight> Sender::take(LaneId lane, Instant now) {
   if (!crew_.may_take_bulk(lane, now)) return {};
 
   Priority priority = table_.frozen() ? Priority::kPostcopy : Priority::kPrecopy;
-  if (auto chunks = has_urgent_bitmap() ? std::nullopt : table_.take_clean_bitmap())
+  if (auto chunks = has_urgent_range() ? std::nullopt : take_clean_range(lane))
     return InFlight{*chunks, priority};
   if (Batch batch = take_for_lane(Channel::kBulk); !batch.empty()) return InFlight{batch, priority};
   return {};
+}
+
+std::optional<ChunkRange> Sender::take_clean_range(LaneId lane) {
+  return table_
+      .take_clean_range(needs_bitmaps_ ? kStepChunks : kRangeChunks, lanes_[lane.value].exceptions)
+      .transform([](const MostOf& clean) { return clean.chunks; });
 }
 
 // A fault waits for tags only where it would wait longer for the link: where the pages that are
@@ -375,8 +384,8 @@ Batch Sender::take_urgent(uint64_t room) {
 Batch Sender::take_bulk(uint64_t room) {
   Batch batch;
   uint64_t most = bulk_blocks();
-  ChunkIndex far = table_.sweep() + BlockTable::kLongestWalk;
-  while (room > 0 && !batch.full() && table_.sweep() < far) {
+  uint64_t far = table_.passed_over() + kStepChunks;
+  while (room > 0 && !batch.full() && table_.passed_over() < far) {
     std::optional<Piece> piece =
         bulk_order_.take({std::min(room, most), batch.empty() || room >= most});
     if (!piece) break;
@@ -389,7 +398,7 @@ Batch Sender::take_bulk(uint64_t room) {
 SourceStep Sender::launch(LaneId lane, Instant now) {
   LaneLoad& state = lanes_[lane.value];
   InFlight& flight = *state.next;
-  SourceStep frames = frames_of(flight);
+  SourceStep frames = frames_of(state);
   uint64_t bytes = link_bytes(frames);
   Channel channel = channel_of(flight.priority);
   const auto* batch = std::get_if<Batch>(&flight.payload);
@@ -426,10 +435,11 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
 }
 
 // The destination lets the later of two frames for a block win, so they are numbered as they leave.
-SourceStep Sender::frames_of(InFlight& flight) const {
+SourceStep Sender::frames_of(LaneLoad& lane) const {
+  InFlight& flight = *lane.next;
   flight.first = flight.sequence = sequence_ + 1;
   if (const auto* chunks = std::get_if<ChunkRange>(&flight.payload)) {
-    return wire::CleanBitmap{flight.sequence, chunks->first, table_.clean_masks(*chunks)};
+    return wire::CleanRange{flight.sequence, {*chunks, lane.exceptions}, needs_bitmaps_};
   }
   if (const auto* part = std::get_if<UnsentState::Part>(&flight.payload)) {
     return state_.frame_of(*part, flight.sequence);
@@ -453,7 +463,7 @@ void Sender::deliver(const Payload& payload) {
       fault_scheduler_.handle_delivered(piece);
     }
   } else if (const auto* chunks = std::get_if<ChunkRange>(&payload)) {
-    table_.handle_clean_bitmap_delivered(*chunks);
+    table_.handle_clean_range_delivered(*chunks);
   }
 }
 
@@ -461,7 +471,7 @@ void Sender::release(Payload& payload) {
   if (const auto* batch = std::get_if<Batch>(&payload)) {
     for (const Piece& piece : *batch) release(piece);
   } else if (const auto* chunks = std::get_if<ChunkRange>(&payload)) {
-    table_.release_clean_bitmap(*chunks);
+    table_.release_clean_range(*chunks);
   } else if (const auto* part = std::get_if<UnsentState::Part>(&payload)) {
     state_.release(*part);
   }
@@ -507,11 +517,11 @@ void Sender::retransmit_timed_out(Instant now) {
   }
 }
 
-// For a few KiB, a CleanBitmap frees more memory than any page does. But a small page is less to
-// send than a CleanBitmap, and its vCPU would wait behind all those of a large VM. So a VM that has
+// For a few KiB, a CleanRange frees more memory than any page does. But a small page is less to
+// send than a CleanRange, and its vCPU would wait behind all those of a large VM. So a VM that has
 // only small pages sends them as bulk.
-bool Sender::has_urgent_bitmap() const {
-  return table_.has_clean_bitmap() && table_.layout().has_huge_pages();
+bool Sender::has_urgent_range() const {
+  return table_.has_clean_range() && table_.layout().has_huge_pages();
 }
 
 bool Sender::has_untaken(Channel channel) const {
@@ -526,8 +536,8 @@ bool Sender::has_pool_work(Channel channel) const {
 }
 
 bool Sender::has_lane_work(Channel channel) const {
-  Channel of_bitmaps = has_urgent_bitmap() ? Channel::kUrgent : Channel::kBulk;
-  if (table_.has_clean_bitmap() && channel == of_bitmaps) return true;
+  Channel of_ranges = has_urgent_range() ? Channel::kUrgent : Channel::kBulk;
+  if (table_.has_clean_range() && channel == of_ranges) return true;
   if (tag_queue(channel).has_ready()) return true;
   if (!tag_queue(channel).has_room()) return false;
   return queue(channel).has_ready() || (!queue(channel).uses_pool() && has_untaken(channel));
@@ -542,7 +552,7 @@ bool Sender::has_urgent_work() const {
   const CompareQueue& compared = queue(Channel::kUrgent);
   const TagQueue& asking = tag_queue(Channel::kUrgent);
   bool has_new = compared.has_ready() || (!compared.uses_pool() && fault_scheduler_.wants_help());
-  bool has_more = has_urgent_bitmap() || asking.has_ready() || (has_new && asking.has_room());
+  bool has_more = has_urgent_range() || asking.has_ready() || (has_new && asking.has_room());
   return state_.is_due() || (has_more && !crew_.is_crowded(Channel::kUrgent));
 }
 

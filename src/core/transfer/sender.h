@@ -34,6 +34,7 @@ class Sender {
   Sender(const Sender&) = delete;
   ~Sender();
 
+  void handle_peer_version(uint16_t version) { needs_bitmaps_ = version < wire::kRangeVersion; }
   void handle_lane_up(LaneId lane);
   void handle_lane_down(LaneId lane);
   // The VM is paused: what precopy still has in flight no longer counts.
@@ -83,7 +84,8 @@ class Sender {
   Batch take_for_lane(Channel channel);
   Batch take_urgent(uint64_t room);
   Batch take_bulk(uint64_t room);
-  SourceStep frames_of(InFlight& flight) const;
+  std::optional<ChunkRange> take_clean_range(LaneId lane);
+  SourceStep frames_of(LaneLoad& lane) const;
   void deliver(const Payload& payload);
   void release(Payload& payload);
   void release(const Piece& piece);
@@ -108,7 +110,7 @@ class Sender {
   bool has_pool_work(Channel channel) const;
   bool has_lane_work(Channel channel) const;
   bool needs_more_lanes(Channel channel) const;
-  bool has_urgent_bitmap() const;
+  bool has_urgent_range() const;
   bool has_urgent_work() const;
   bool has_bulk_work(LaneId lane, Instant now) const;
   uint64_t bulk_blocks() const { return flow_.bulk_blocks(); }
@@ -125,6 +127,7 @@ class Sender {
   std::array<bool, 2> pool_is_woken_{};  // By channel.
   std::array<TagQueue, 2> tag_queues_;
   uint64_t tag_requests_ = 0;
+  bool needs_bitmaps_ = false;
   bool stopped_ = false;
   UnsentState state_;
   Sequence sequence_;

@@ -144,7 +144,7 @@ TEST_F(SenderTest, NothingIsComparedOnceTheMigrationHasEnded) {
 TEST_F(SenderTest, OneBatchPassesOverLittleCleanMemory) {
   sender_.freeze();
   for (ChunkIndex chunk; chunk < test_.layout.chunk_limit(); ++chunk)
-    test_.ledger.settled()[chunk] = chunk.value % 2048 == 0 ? ~BlockMask{1} : kAllBlocks;
+    test_.ledger.settled().add(chunk, chunk.value % 2048 == 0 ? ~BlockMask{1} : kAllBlocks);
   EXPECT_EQ(send(kBulkLane).size(), 2);
 }
 

@@ -14,7 +14,7 @@ Batch batch_of(uint64_t chunk, BlockMask comparable = 0b0110) {
 
 TEST(TagQueueTest, AsksOnlyForBlocksThatTheDestinationHoldsAndThatMayHaveChanged) {
   TagQueue queue;
-  EXPECT_EQ(queue.ask(batch_of(5), 1, kStart).value().chunks[0], (wire::ChunkBlocks{{5}, 0b0010}));
+  EXPECT_EQ(queue.ask(batch_of(5), 1, kStart).value().chunks[0], (ChunkBlocks{{5}, 0b0010}));
   EXPECT_FALSE(queue.ask(batch_of(6, 0), 2, kStart));
 }
 

@@ -17,7 +17,7 @@ std::optional<ChunkRange> WriteSampler::next() {
     first_round_ = false;
     return {};
   }
-  chunks_ = {chunks_.limit, std::min(chunks_.limit + kBitmapChunks, end)};
+  chunks_ = {chunks_.limit, std::min(chunks_.limit + kStepChunks, end)};
   return chunks_;
 }
 

@@ -70,8 +70,10 @@ class ArrivingVm : public Vmm {
   virtual void discard_memory() = 0;
 
   virtual std::unique_ptr<FaultReader> read_faults() = 0;
-  // Maps pages into the VM and wakes who waits for them. Returns the bytes newly mapped.
-  virtual Result<uint64_t> place(Extent pages) = 0;
+  // Maps pages into the VM. Returns the bytes newly mapped.
+  virtual Result<uint64_t> place(Extent pages, Wake wake) = 0;
+  // These pages no longer trap.
+  virtual Result<> open(Extent pages) = 0;
   virtual void fill_hole(Extent page) = 0;
   virtual Result<> stop_trapping() = 0;
 
