@@ -48,6 +48,13 @@ Decision Switchover::decide(uint32_t passes) const {
   return converged_.value_or(trend_);
 }
 
+// The pass that turns a log on compares all memory, however little was written. Beside a first pass
+// that found mostly zeros, it would seem to have gained nothing.
+void Switchover::handle_tracking(Tracking tracking) {
+  if (std::exchange(tracking_, tracking) != Tracking::kLog && tracking == Tracking::kLog)
+    last_.reset();
+}
+
 void Switchover::handle_pass(const Pass& pass) {
   using enum Rewritten;
   if (++passes_ == 1) budget_ = whole_budget_ = work_of(pass) / kBudgetDivisor;

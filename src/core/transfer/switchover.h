@@ -50,7 +50,7 @@ class Switchover {
         rewritten_(may_set_aside_ ? Rewritten::kSetAside : Rewritten::kSent) {}
 
   void handle_pass(const Pass& pass);
-  void handle_tracking(Tracking tracking) { tracking_ = tracking; }
+  void handle_tracking(Tracking tracking);
   void handle_lap_over(const Writers& writers);
   void handle_order() { ordered_ = true; }
   // What earlier passes showed no longer holds, so precopy goes on until it stops shrinking again.

@@ -33,6 +33,14 @@ TEST(Switchover, StopsOnceComparingAsMuchAsEverIsWhatTakesTheTime) {
   EXPECT_FALSE(is_due_after({2s, 8 * kGiB, 2 * kGiB, 1s}));
 }
 
+TEST(Switchover, NeverJudgesThePassThatTurnsTheLogOn) {
+  Switchover switchover(-1, 20ms);
+  switchover.handle_pass({40s, 768 * kGiB, 16 * kGiB});
+  switchover.handle_tracking(Tracking::kLog);
+  switchover.handle_pass({15s, 768 * kGiB, 12 * kGiB});
+  EXPECT_FALSE(switchover.is_due(2));
+}
+
 TEST(Switchover, AVmThatConvergesMayWaitForTheRest) {
   Switchover switchover(-1, 20ms);
   EXPECT_FALSE(switchover.is_due(0));
