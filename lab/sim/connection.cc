@@ -78,6 +78,9 @@ Result<const wire::Frame*> Connection::receive() {
     if (*frame == nullptr) continue;
     if (tap_ != nullptr) tap_->note_received(lane_, **frame);
     process_.work([](const Costs& costs) { return costs.frame / 4; });
+    bool is_slow = lane_.channel() == Channel::kBulk &&
+                   lane_.value % kMaxLanesPerChannel < world_.plan.slow_readers;
+    if (is_slow && wire::payload_bytes(**frame) > 0) process_.sleep(world_.plan.slow_reading);
     return frame;
   }
   return nullptr;

@@ -148,6 +148,15 @@ void draw_latecomers(Dice& dice, Plan& plan) {
                    .calls = 101}};
 }
 
+// Where all lanes are slow the link cannot be kept busy, but faults have to be served as ever.
+void draw_readers(Dice& dice, Plan& plan) {
+  draw_crowd(dice, plan, 1, dice.pick({1, 1, 2}));
+  plan.slow_reading = dice.spread(100us, 20ms);
+  plan.slow_readers = dice.pick({1U, 2U, 3U, plan.bulk_lanes});
+  plan.saturating = plan.slow_readers < plan.bulk_lanes;
+  for (VmPlan& vm : plan.vms) vm.shapes[0].bytes /= plan.saturating ? 1 : 8;
+}
+
 // A small buffer, loss, tenants, or agents that are told the wrong rate.
 void draw_packets(Dice& dice, Plan& plan) {
   draw_crowd(dice, plan, 1, dice.pick({1, 1, 2}));
@@ -325,6 +334,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   }
   if (family == Family::kChanges) add_changes(Dice(guest::derive(seed, 110)), plan);
   if (family == Family::kPackets) draw_packets(dice, plan);
+  if (family == Family::kReaders) draw_readers(dice, plan);
   if (family != Family::kMishaps && family != Family::kCapped) return plan;
 
   dice.one_in(40) ? draw_saturation(dice, plan) : draw_storm(dice, plan);
@@ -350,6 +360,10 @@ std::string describe(const Plan& plan) {
                                  plan.urgent_lanes, plan.bulk_lanes, plan.tls ? "TLS" : "no TLS",
                                  plan.punctual ? "punctual" : "tardy");
   if (plan.hiccup_gap) text += fmt::format(", a hiccup in {}", format_duration(*plan.hiccup_gap));
+  if (plan.slow_readers > 0) {
+    text += fmt::format(", {} lanes take {} to read a frame", plan.slow_readers,
+                        format_duration(plan.slow_reading));
+  }
   if (plan.told_rate) text += fmt::format(", told {}", format_rate(*plan.told_rate));
   if (const auto& packets = plan.packets) {
     text +=

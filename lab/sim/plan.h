@@ -132,6 +132,9 @@ struct Plan {
   bool saturating = false;  // There is always data to send, so the link has to be busy.
   // On average this often, the link, an agent or one thread is held up for 0.1 to 5 ms.
   std::optional<Duration> hiccup_gap;
+  // The destination takes this long over each frame of data on the first so many bulk lanes.
+  Duration slow_reading{};
+  unsigned slow_readers = 0;
   std::optional<Costs> costs;  // Of a scenario, whose timing is reported and not checked.
   std::vector<VmPlan> vms;
   std::vector<Mishap> mishaps;
@@ -139,13 +142,15 @@ struct Plan {
 
 // The first draws anything, and the last three do so for VMs with a manager, with a cap, or with
 // inputs that keep changing. The others aim at the link: several hosts that send to one, a noisy
-// machine, a link of packets, and migrations that first see their path through a queue.
+// machine, a link of packets, migrations that first see their path through a queue, and lanes that
+// are read too slowly.
 enum class Family : uint8_t {
   kMishaps,
   kSources,
   kHiccups,
   kLatecomers,
   kPackets,
+  kReaders,
   kManagers,
   kCapped,
   kChanges

@@ -96,6 +96,8 @@ plant(seals_forgotten_by_a_new_agent "it ends" lending/lending.cc
       "note_seals(account, {})" "")
 plant(endless_window "bulk ahead" link/pacer.cc
       "bulk_in_flight() < window" "true" 1 1 --family hiccups)
+plant(timeout_grows_with_the_backlog "fault service" link/flow.cc
+      "round_trip_.least_timeout(" "round_trip_.timeout(" 1 3 --family readers)
 plant(grants_not_told "bulk ahead" link/grantor.cc
       "member.destination.tell(grant);" "" 1 1 --family sources)
 plant(tenants_taken_for_a_slow_link "set share" link/capacity.cc

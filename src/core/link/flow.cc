@@ -47,9 +47,17 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
 }
 
 // The faults of other hosts may be ahead of it, and sending it again would only add to them.
+Instant Flow::leaves_link(const Slot& slot) const {
+  return std::max({slot.booking.ends(), slot.at_best.ends(), due_until_});
+}
+
 Instant Flow::overdue(const Slot& slot) const {
-  return std::max({slot.booking.ends(), slot.at_best.ends(), due_until_}) +
-         round_trip_.timeout(link_rate());
+  return leaves_link(slot) + round_trip_.timeout(link_rate());
+}
+
+Instant Flow::overtaken(const Slot& slot) const {
+  return slot.is_bulk() ? leaves_link(slot) + round_trip_.least_timeout(link_rate())
+                        : overdue(slot);
 }
 
 // The destination can only reckon how long faults will take, and their source may be late or the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/layout.h"
 #include "core/link/link_scheduler.h"
 #include "core/link/round_trip.h"
 #include "wire/frames.h"
@@ -19,6 +20,13 @@ class Flow {
   std::expected<Slot, Wait> bid(LaneId lane, Priority priority, uint64_t bytes, bool long_page,
                                 Instant now);
   Instant overdue(const Slot& slot) const;
+  // From then on, a fault that needs part of it is sent that again. For bulk this does not follow
+  // how late the destination reads, since that is the very wait that the fault is to be spared.
+  Instant overtaken(const Slot& slot) const;
+  // How many batches of bulk the path itself holds, with no queue at either end.
+  size_t batches_on_path() const {
+    return divide_up(link_rate().bytes_in(round_trip()), bulk_blocks() * kBlockBytes);
+  }
   // No bulk goes before this. A grant may bring it forward.
   Instant next_turn() const { return grant_.is_shared() ? granted_.idle_at() : Instant(); }
   void withdraw(LaneId lane) { link_.withdraw(id_, lane); }
@@ -41,6 +49,7 @@ class Flow {
   bool is_contended() const { return link_.capacity().is_contended(); }
 
  private:
+  Instant leaves_link(const Slot& slot) const;
   uint64_t window() const;
 
   const MigrationId id_;

@@ -46,9 +46,8 @@ void RoundTrip::handle_bulk_ack(Duration after) {
 }
 
 // The frames of other lanes may be mixed in with it.
-Duration RoundTrip::timeout(Rate rate) const {
-  return 2 * std::min(bare_, kLongest) + kGrace + 3 * high_lateness_ +
-         rate.time_for(2 * kChunkBytes);
+Duration RoundTrip::least_timeout(Rate rate) const {
+  return 2 * std::min(bare_, kLongest) + kGrace + rate.time_for(2 * kChunkBytes);
 }
 
 }  // namespace pageferry

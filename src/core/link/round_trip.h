@@ -29,7 +29,9 @@ class RoundTrip {
   Duration usual() const { return bare() + usual_lateness_; }
   // Counted from when the frame should have left a link of this rate. Too short, and a slow host
   // or link is sent everything twice, which makes it slower still.
-  Duration timeout(Rate rate) const;
+  Duration timeout(Rate rate) const { return least_timeout(rate) + 3 * high_lateness_; }
+  // The same, if neither host were ever late.
+  Duration least_timeout(Rate rate) const;
 
  private:
   Duration bare_ = Duration::max();

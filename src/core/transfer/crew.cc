@@ -9,6 +9,9 @@ constexpr size_t kUsualLanes = 3;
 // The link does not hold back frames without a payload, so they could queue at the destination, and
 // a fault on their pages would wait for that queue. It reads this many in about a millisecond.
 constexpr size_t kMostEmptyFrames = 256;
+// Scattered blocks and patches are read more slowly than the link brings them. Beyond its share of
+// what the path holds, a bulk lane may have this many batches: about half a millisecond of reading.
+constexpr size_t kMostUnread = 4;
 
 }  // namespace
 
@@ -30,7 +33,14 @@ bool Crew::is_fit(LaneId lane, Instant now) const {
   const std::vector<InFlight>& flights = lanes_[lane.value].flights;
   return up_.contains(lane) && flights.size() < kMaxFlights &&
          lanes_[lane.value].empty_frames < kMostEmptyFrames &&
+         lanes_[lane.value].loaded < most_loaded(lane.channel()) &&
          (flights.empty() || now < flights.front().overdue);
+}
+
+size_t Crew::most_loaded(Channel channel) const {
+  if (channel == Channel::kUrgent) return kMaxFlights;
+  size_t lanes = std::clamp<size_t>((up_ & LaneSet::of(channel)).size(), 1, kUsualLanes);
+  return kMostUnread + divide_up(batches_on_path_, lanes);
 }
 
 LaneSet Crew::fit_lanes(Channel channel, Instant now) const {
@@ -47,8 +57,10 @@ Instant Crew::next_timeout(Instant now) const {
     const std::vector<InFlight>& flights = lanes_[lane.value].flights;
     if (flights.empty()) continue;
     // Once a lane is held up, there is no need to look again at each of its frames in turn.
-    Instant overdue = (flights.front().overdue > now ? flights.front() : flights.back()).overdue;
-    if (overdue > now) next = std::min(next, overdue);
+    for (auto deadline : {&InFlight::overtaken, &InFlight::overdue}) {
+      Instant due = (flights.front().*deadline > now ? flights.front() : flights.back()).*deadline;
+      if (due > now) next = std::min(next, due);
+    }
   }
   return next;
 }

@@ -18,12 +18,13 @@ class Crew {
   void handle_busy(LaneId lane) { idle_.remove(lane); }
   void handle_idle(LaneId lane);
   void handle_ack(LaneId lane, Sequence sequence);
+  void handle_path(size_t batches) { batches_on_path_ = batches; }
   void dismiss() { up_ = {}; }
   LaneSet up() const { return up_; }
   LaneSet idle() const { return idle_; }
 
   // A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is
-  // sent.
+  // sent. Nor does a bulk lane whose reader has a few batches to catch up on.
   bool is_fit(LaneId lane, Instant now) const;
   LaneSet fit_lanes(Channel channel, Instant now) const;
   // When a lane may next be found to be stuck, so that others can take over from it.
@@ -45,10 +46,12 @@ class Crew {
 
  private:
   bool is_staffed(LaneSet lanes) const;
+  size_t most_loaded(Channel channel) const;
   bool urgent_is_stuck(Instant now) const;
 
   const LaneLoads& lanes_;
   Wakeups& wakeups_;
+  size_t batches_on_path_ = 0;
   LaneSet up_;
   LaneSet idle_;                     // Waiting with nothing to send.
   std::array<Sequence, 2> heard_{};  // The latest frame that each channel has delivered.

@@ -40,5 +40,14 @@ TEST_F(CrewTest, BulkLanesCarryFaultsWhileOnlyTheyDeliver) {
   EXPECT_EQ(first_carrier(), urgent(2));
 }
 
+TEST_F(CrewTest, ABulkLaneGetsNoMoreWhileItsReaderIsBehindUnlessThePathIsLong) {
+  lanes_[kBulkLane.value].loaded = lanes_[urgent(0).value].loaded = 12;
+  crew_.handle_path(5);
+  EXPECT_FALSE(crew_.is_fit(kBulkLane, kStart));
+  EXPECT_TRUE(crew_.is_fit(urgent(0), kStart));
+  crew_.handle_path(50);
+  EXPECT_TRUE(crew_.is_fit(kBulkLane, kStart));
+}
+
 }  // namespace
 }  // namespace pageferry

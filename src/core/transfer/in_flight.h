@@ -31,7 +31,8 @@ struct InFlight {
   Sequence first;                  // Of its frames,
   Sequence sequence;               // and the last.
   Slot slot;
-  Instant overdue;
+  Instant overdue;  // Flow says what these two mean.
+  Instant overtaken;
 };
 
 // What one lane carries.
@@ -39,6 +40,7 @@ struct LaneLoad {
   std::optional<InFlight> next;  // Taken, and yet to be sent.
   std::vector<InFlight> flights;
   size_t empty_frames = 0;  // In those.
+  size_t loaded = 0;        // Those that have a payload.
   // Of its latest CleanRange, whose frame points here until the lane has sent it.
   std::vector<ChunkBlocks> exceptions;
 };

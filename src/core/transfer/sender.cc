@@ -18,6 +18,8 @@ constexpr uint64_t kComparisonBatches = 4;
 // up.
 constexpr Duration kTagPatience = 1ms;
 constexpr int kBulkPatienceFactor = 8;
+// So many take 20 us at 25 Gbit.
+constexpr int kFewBlocks = 16;
 
 bool holds(const Payload& payload, auto is_meant) {
   const auto* batch = std::get_if<Batch>(&payload);
@@ -121,19 +123,21 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
   release_bulk(page);
   // The request may have come on the very lane that is stuck, which cannot rescue anything.
   retransmit_timed_out(now);
-  if (page.bytes() == kBlockBytes || flow_.is_contended()) overtake_bulk(page);
+  overtake_bulk(page);
 }
 
-// Bulk on small pages can queue at the destination for tens of milliseconds, since each is
-// allocated and mapped by itself. Sending one again costs next to nothing. On a contended link any
-// bulk may be held up for as long.
+// Sending a few blocks again costs less than waiting to see whether bulk is held up. On a contended
+// link it is likely to be, however much it has of the page.
 void Sender::overtake_bulk(const Footprint& page) {
+  int most = flow_.is_contended() ? kChunkBlocks : kFewBlocks;
   for (LaneLoad& lane : lanes_) {
     for (InFlight& flight : lane.flights) {
       auto* batch = std::get_if<Batch>(&flight.payload);
       if (batch == nullptr || flight.priority != Priority::kPostcopy) continue;
       for (Piece& piece : *batch) {
-        if (page.overlaps(piece.chunk, piece.blocks)) table_.release_part(piece, page.mask);
+        if (!page.overlaps(piece.chunk, piece.blocks)) continue;
+        if (std::popcount(piece.doubtful() & page.mask) > most) continue;
+        table_.release_part(piece, page.mask);
       }
     }
   }
@@ -142,6 +146,7 @@ void Sender::overtake_bulk(const Footprint& page) {
 void Sender::handle_borrow(const Footprint& blocks, Instant now) {
   fault_scheduler_.handle_borrow(blocks, now);
   release_bulk(blocks);
+  overtake_bulk(blocks);
 }
 
 // Bulk that has yet to be sent would wait behind the very fault that needs it.
@@ -170,8 +175,10 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Dura
 
   flow_.handle_ack(last->slot, ack.delay + unread_for, now);
   crew_.handle_ack(lane, ack.sequence);
+  crew_.handle_path(flow_.batches_on_path());
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
     lanes_[lane.value].empty_frames -= flight.empty_frames;
+    lanes_[lane.value].loaded -= flight.payload_bytes > 0 ? 1 : 0;
     deliver(flight.payload);
   }
   flights.erase(flights.begin(), last + 1);
@@ -231,7 +238,9 @@ SourceStep Sender::poll(LaneId lane, Instant now) {
   if (!next) crew_.handle_idle(lane);
   if (has_urgent_work()) crew_.staff(crew_.urgent_carriers(now));
   bool more_bulk = !spare && has_bulk_work(lane, now);
-  if (more_bulk && fresh && next) crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
+  // A lane that is at work has others join it, and one that is unfit has another stand in.
+  if (more_bulk && fresh && (next || !crew_.is_fit(lane, now)))
+    crew_.staff(crew_.fit_lanes(Channel::kBulk, now));
   wake_pool();
 
   if (!next) {
@@ -419,8 +428,10 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   }
   flight.slot = *slot;
   flight.overdue = flow_.overdue(*slot);
+  flight.overtaken = flow_.overtaken(*slot);
   state.flights.push_back(flight);
   state.empty_frames += flight.empty_frames;
+  state.loaded += flight.payload_bytes > 0 ? 1 : 0;
   state.next.reset();
 
   Duration backlog = slot->booking.ends() - now;
@@ -490,7 +501,7 @@ void Sender::release_lane(LaneId lane) {
     release(flight.payload);
   }
   lanes_[lane.value].flights.clear();
-  lanes_[lane.value].empty_frames = 0;
+  lanes_[lane.value].empty_frames = lanes_[lane.value].loaded = 0;
 }
 
 void Sender::release_next(LaneId lane) {
@@ -507,7 +518,7 @@ void Sender::release_next(LaneId lane) {
 void Sender::retransmit_timed_out(Instant now) {
   for (LaneId lane : crew_.up()) {
     for (InFlight& flight : lanes_[lane.value].flights) {
-      if (flight.overdue > now) break;
+      if (flight.overtaken > now) break;
       bool stray_state = std::holds_alternative<UnsentState::Part>(flight.payload) &&
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
