@@ -148,7 +148,7 @@ class Runtime final : public driver::Runtime {
   std::unique_ptr<driver::Event> make_event() override;
   std::unique_ptr<driver::Mutex> make_mutex() override;
   std::unique_ptr<driver::Threads> make_threads() override;
-  void make_punctual(const std::string& name) override;
+  void make_punctual(const std::string& name, Channel work) override;
 
  private:
   Process& process_;

@@ -12,17 +12,17 @@ namespace pageferry::driver {
 HashPool::Client::Client(HashPool& pool, Work work) : pool_(pool), work_(std::move(work)) {
   ScopedLock lock(pool_.mutex_);
   ++pool_.clients_;
-  for (std::vector<Client*>& waiting : pool_.waiting_) waiting.reserve(pool_.clients_);
+  for (Queue& queue : pool_.queues_) queue.waiting.reserve(pool_.clients_);
 }
 
 void HashPool::Client::request(Channel channel) {
   ScopedLock lock(pool_.mutex_);
-  std::vector<Client*>& waiting = pool_.waiting_[std::to_underlying(channel)];
+  auto& [waiting, asleep] = pool_.queues_[std::to_underlying(channel)];
   if (closed_ || std::ranges::count(waiting, this) > 0) return;
   waiting.push_back(this);
-  if (pool_.asleep_.empty()) return;
-  Event* sleeper = pool_.asleep_.back();
-  pool_.asleep_.pop_back();
+  if (asleep.empty()) return;
+  Event* sleeper = asleep.back();
+  asleep.pop_back();
   lock.unlock();
   sleeper->notify();
 }
@@ -31,18 +31,20 @@ void HashPool::Client::close() {
   {
     ScopedLock lock(pool_.mutex_);
     if (!std::exchange(closed_, true)) --pool_.clients_;
-    for (std::vector<Client*>& waiting : pool_.waiting_) std::erase(waiting, this);
+    for (Queue& queue : pool_.queues_) std::erase(queue.waiting, this);
   }
   // A job takes about this long.
   while (running_ > 0) pool_.runtime_.sleep(100us);
 }
 
 HashPool::HashPool(Runtime& runtime, unsigned threads) : runtime_(runtime) {
-  asleep_.reserve(threads);
-  for (unsigned index = 0; index < threads; ++index) {
-    threads_->spawn([this, index, event = events_.emplace_back(runtime.make_event()).get()] {
-      runtime_.make_punctual(fmt::format("hash-{}", index));
-      run(index, *event);
+  for (Queue& queue : queues_) queue.asleep.reserve(threads);
+  for (unsigned index = 0; index < 2 * threads; ++index) {
+    Channel channel = index < threads ? Channel::kUrgent : Channel::kBulk;
+    Event* event = events_.emplace_back(runtime.make_event()).get();
+    threads_->spawn([this, channel, index, event] {
+      runtime_.make_punctual(fmt::format("hash-{}", index), channel);
+      run(channel, index, *event);
     });
   }
 }
@@ -53,16 +55,14 @@ HashPool::~HashPool() {
   for (const std::unique_ptr<Event>& event : events_) event->notify();
 }
 
-void HashPool::run(unsigned index, Event& event) {
+void HashPool::run(Channel channel, unsigned index, Event& event) {
   for (Breaks breaks(runtime_);; breaks.take_if_due()) {
     ScopedLock lock(mutex_);
     if (stopping_) return;
-    std::erase(asleep_, &event);
-    bool urgent = !waiting_[std::to_underlying(Channel::kUrgent)].empty();
-    Channel channel = urgent ? Channel::kUrgent : Channel::kBulk;
-    std::vector<Client*>& waiting = waiting_[std::to_underlying(channel)];
+    auto& [waiting, asleep] = queues_[std::to_underlying(channel)];
+    std::erase(asleep, &event);
     if (waiting.empty()) {
-      asleep_.push_back(&event);
+      asleep.push_back(&event);
       lock.unlock();
       event.wait(kNever);
       breaks.note_rest();

@@ -12,8 +12,9 @@
 
 namespace pageferry::driver {
 
-// The threads that compare guest memory for all of a host's migrations. A free thread serves the
-// client that has waited longest with urgent work, and turns to bulk only if there is none.
+// The threads that compare guest memory for all of a host's migrations. Each channel has threads of
+// its own, so that no fault waits for another VM's bulk. A free one serves the client that has waited
+// longest.
 class HashPool {
  public:
   // One migration's place in the pool, which must outlive it. Any thread may use it.
@@ -41,20 +42,24 @@ class HashPool {
     bool closed_ = false;  // The pool's mutex covers it.
   };
 
+  // It has so many for each channel.
   HashPool(Runtime& runtime, unsigned threads);
   ~HashPool();
 
  private:
-  void run(unsigned index, Event& event);
+  struct Queue {
+    std::vector<Client*> waiting;  // Oldest first.
+    // The thread that slept last is woken first, since its core is the likeliest to be awake.
+    std::vector<Event*> asleep;
+  };
+
+  void run(Channel channel, unsigned index, Event& event);
 
   Runtime& runtime_;
   // It is taken as the core's lock is let go, in a destructor, so it cannot be a driver::Mutex.
   CheckedMutex mutex_;
-  std::array<std::vector<Client*>, 2> waiting_
-      PF_GUARDED_BY(mutex_);                    // By channel, and oldest first.
-  std::vector<std::unique_ptr<Event>> events_;  // One for each thread.
-  // The thread that slept last is woken first, since its core is the likeliest to be awake.
-  std::vector<Event*> asleep_ PF_GUARDED_BY(mutex_);
+  std::array<Queue, 2> queues_ PF_GUARDED_BY(mutex_);  // By channel.
+  std::vector<std::unique_ptr<Event>> events_;         // One for each thread.
   size_t clients_ PF_GUARDED_BY(mutex_) = 0;
   bool stopping_ PF_GUARDED_BY(mutex_) = false;
   const std::unique_ptr<Threads> threads_ = runtime_.make_threads();

@@ -224,7 +224,7 @@ void Incoming::tell_vmm() {
 }
 
 void Incoming::serve_faults() {
-  runtime_.make_punctual("faults");
+  runtime_.make_punctual("faults", Channel::kUrgent);
   std::unique_ptr<FaultReader> reader = vm_->read_faults();
   while (std::optional<std::span<const Fault>> faults = reader->read()) {
     for (Fault fault : *faults)

@@ -12,7 +12,7 @@ constexpr Duration kLendRetry = 20ms;
 }  // namespace
 
 void Lender::run(const Vmm::Done& done) {
-  runtime_.make_punctual("recalls");
+  runtime_.make_punctual("recalls", Channel::kUrgent);
   Result<std::unique_ptr<LendingChannel>> channel = vm_->start_lending(done);
   if (!channel) {
     environment_.log(Environment::Severity::kWarning, "cannot lend pages", channel.error().message,
@@ -31,7 +31,7 @@ void Lender::run(const Vmm::Done& done) {
 }
 
 void Lender::serve_faults() {
-  runtime_.make_punctual("loans");
+  runtime_.make_punctual("loans", Channel::kUrgent);
   std::unique_ptr<FaultReader> reader = channel_->read_faults();
   while (std::optional<std::span<const Fault>> faults = reader->read()) {
     Instant next = now() + kGatherFaults;

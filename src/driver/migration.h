@@ -95,7 +95,7 @@ class Side : public Migration {
   virtual void perform(Task task) = 0;
 
   void do_tasks() {
-    runtime_.make_punctual("tasks");
+    runtime_.make_punctual("tasks", Channel::kBulk);
     while (!await(Task::kNone, [&] { return core_.lock()->is_finished(); }) && !core_.stopped()) {
       perform(look().task);
     }

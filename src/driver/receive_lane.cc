@@ -47,7 +47,7 @@ std::optional<Greeted> ReceiveLane::take_successor() {
 }
 
 void ReceiveLane::run() {
-  runtime_.make_punctual(fmt::format("receive-{}", lane_.value));
+  runtime_.make_punctual(fmt::format("receive-{}", lane_.value), lane_.channel());
   for (Instant down_since = kNever; !core_.stopped();) {
     std::optional<Greeted> greeted = take_successor();
     if (!greeted) {

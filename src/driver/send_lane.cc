@@ -16,7 +16,7 @@ SendLane::SendLane(Context& context, LaneId lane)
 }
 
 void SendLane::run() {
-  runtime_.make_punctual(fmt::format("send-{}", lane_.value));
+  runtime_.make_punctual(fmt::format("send-{}", lane_.value), lane_.channel());
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
     Reconnector::Need need = core_.lock()->need_for(lane_);
     if (reconnector_.take_turn(need, now())) call();

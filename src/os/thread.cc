@@ -3,17 +3,20 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <thread>
 #include <utility>
 
+#include "base/check.h"
+
 namespace pageferry {
 
-void make_punctual(const std::string& name, bool realtime) {
+void make_punctual(const std::string& name, Precedence precedence) {
   ::pthread_setname_np(::pthread_self(), name.substr(0, 15).c_str());
   ::prctl(PR_SET_TIMERSLACK, 1);
-  sched_param priority{.sched_priority = 5};
-  if (realtime) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+  sched_param priority{.sched_priority = std::to_underlying(precedence)};
+  if (precedence != Precedence::kOrdinary) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
 }
 
 Demotion::Demotion() : policy_(::sched_getscheduler(0)) {
@@ -29,12 +32,22 @@ unsigned usable_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-std::unique_lock<std::mutex> lock_eagerly(std::mutex& mutex) {
+unsigned online_cores() { return std::max(::sysconf(_SC_NPROCESSORS_ONLN), 1L); }
+
+EagerMutex::EagerMutex() {
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
+  PF_CHECK(::pthread_mutex_init(&mutex_, &attributes) == 0);
+  ::pthread_mutexattr_destroy(&attributes);
+}
+
+void EagerMutex::lock() {
   for (int tries = 0; tries < 100; ++tries) {
-    if (mutex.try_lock()) return {mutex, std::adopt_lock};
+    if (try_lock()) return;
     for (int i = 0; i < 8; ++i) __builtin_ia32_pause();
   }
-  return std::unique_lock(mutex);
+  PF_CHECK(::pthread_mutex_lock(&mutex_) == 0);
 }
 
 void ThreadGroup::spawn(std::move_only_function<void()> work) {

@@ -13,7 +13,7 @@ namespace {
 using driver::HashPool;
 using enum Channel;
 
-// The pool's only thread is held up in a job until the test lets it go.
+// The pool's only thread for bulk is held up in a job until the test lets it go.
 class HashPoolTest : public testing::Test {
  protected:
   HashPoolTest() {
@@ -31,26 +31,32 @@ class HashPoolTest : public testing::Test {
                             }};
 };
 
-TEST_F(HashPoolTest, UrgentWorkGoesFirstAndMigrationsTakeTurns) {
+TEST_F(HashPoolTest, UrgentWorkDoesNotWaitForBulkThatIsUnderWay) {
+  std::latch done(1);
+  HashPool::Client client(pool_, [&](Channel, unsigned) { done.count_down(); });
+  client.request(kUrgent);
+  done.wait();
+  let_go_.count_down();
+}
+
+TEST_F(HashPoolTest, MigrationsTakeTurns) {
   std::string order;
-  std::latch done(5);
-  auto note = [&](char bulk, char urgent, Channel channel) {
-    order += channel == kUrgent ? urgent : bulk;
+  std::latch done(3);
+  auto note = [&](char letter) {
+    order += letter;
     done.count_down();
   };
-  HashPool::Client greedy(pool_, [&](Channel channel, unsigned) {
-    if (order.empty()) greedy.request(kUrgent);
-    note('a', 'A', channel);
+  HashPool::Client greedy(pool_, [&](Channel, unsigned) {
+    if (order.empty()) greedy.request(kBulk);
+    note('a');
   });
-  HashPool::Client other(pool_, [&](Channel channel, unsigned) { note('b', 'B', channel); });
+  HashPool::Client other(pool_, [&](Channel, unsigned) { note('b'); });
+  greedy.request(kBulk);
   greedy.request(kBulk);
   other.request(kBulk);
-  greedy.request(kUrgent);
-  greedy.request(kUrgent);
-  other.request(kUrgent);
   let_go_.count_down();
   done.wait();
-  EXPECT_EQ(order, "ABAab");
+  EXPECT_EQ(order, "aba");
 }
 
 TEST_F(HashPoolTest, ClosingWaitsForWorkUnderWayAndDropsTheRest) {
@@ -58,9 +64,9 @@ TEST_F(HashPoolTest, ClosingWaitsForWorkUnderWayAndDropsTheRest) {
   EXPECT_EQ(closed.wait_for(50ms), std::future_status::timeout);
 
   HashPool::Client dropped(pool_, [](Channel, unsigned) { ADD_FAILURE(); });
-  dropped.request(kUrgent);
+  dropped.request(kBulk);
   dropped.close();
-  dropped.request(kUrgent);
+  dropped.request(kBulk);
   std::latch done(1);
   HashPool::Client last(pool_, [&](Channel, unsigned) { done.count_down(); });
   last.request(kBulk);

@@ -47,8 +47,13 @@ struct Host {
   }
   const TlsContext* tls_context() const { return tls ? &*tls : nullptr; }
 
-  // With few cores, realtime lanes could take all of them.
-  bool realtime() const { return config.threads.realtime && usable_cores() >= 8; }
+  // With few cores, realtime lanes could take all of them. That does no harm if an operator has set
+  // them aside for the agent, and the host has as many others.
+  bool realtime() const {
+    bool has_own_cores =
+        !config.threads.cpus.empty() && 2 * usable_cores() <= online_cores();
+    return config.threads.realtime && (usable_cores() >= 8 || has_own_cores);
+  }
   // Some cores are left to the lanes, which the pool's realtime threads would otherwise hold up.
   unsigned hash_threads() const {
     return std::min(config.threads.hashing, usable_cores() - usable_cores() / 4);

@@ -16,11 +16,11 @@ struct SystemEvent final : driver::Event {
 };
 
 struct SystemMutex final : driver::Mutex {
-  void lock() override { lock_eagerly(mutex).release(); }
+  void lock() override { mutex.lock(); }
   bool try_lock() override { return mutex.try_lock(); }
   void unlock() override { mutex.unlock(); }
 
-  std::mutex mutex;
+  EagerMutex mutex;
 };
 
 struct SystemThreads final : driver::Threads {
@@ -53,8 +53,9 @@ std::unique_ptr<driver::Threads> SystemRuntime::make_threads() {
   return std::make_unique<SystemThreads>();
 }
 
-void SystemRuntime::make_punctual(const std::string& name) {
-  pageferry::make_punctual(name, realtime_);
+void SystemRuntime::make_punctual(const std::string& name, Channel work) {
+  Precedence wanted = work == Channel::kUrgent ? Precedence::kServesFaults : Precedence::kRealtime;
+  pageferry::make_punctual(name, realtime_ ? wanted : Precedence::kOrdinary);
 }
 
 const EventFd& SystemRuntime::descriptor_of(const driver::Event& event) {

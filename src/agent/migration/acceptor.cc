@@ -27,7 +27,7 @@ Acceptor::Acceptor(const Host& host, Route route, std::vector<Listener> listener
 Acceptor::~Acceptor() { stop_.ring(); }
 
 void Acceptor::run() {
-  make_punctual("reception", false);
+  make_punctual("reception", Precedence::kOrdinary);
   Watchdog::Member member(host_.watchdog, "the thread that accepts peers");
   for (std::vector<pollfd> events;; events.clear()) {
     Instant deadline = kNever;

@@ -28,7 +28,7 @@ Observer::Observer(Host& host, const Layout& layout, std::function<void(Observat
 void Observer::run() {
   // An ordinary thread could lose its core while it holds a lock that faults need. But a
   // realtime one could keep a lane waiting for that core, so it steps down for all the rest.
-  make_punctual("observer", host_.realtime());
+  host_.runtime.make_punctual("observer", Channel::kBulk);
   Instant began = now();
   Instant next_save = began + kLookInterval;
   for (pollfd stop{stop_.fd(), POLLIN}; stop.revents == 0;) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace pageferry::driver {
@@ -57,8 +58,9 @@ class Runtime {
   virtual std::unique_ptr<Mutex> make_mutex() = 0;
   virtual std::unique_ptr<Threads> make_threads() = 0;
 
-  // Names the calling thread, and has it run ahead of ordinary threads where that is allowed.
-  virtual void make_punctual(const std::string& name) = 0;
+  // Names the calling thread, and has it run ahead of ordinary threads where that is allowed. One
+  // whose work is urgent also takes the core of one whose work is bulk.
+  virtual void make_punctual(const std::string& name, Channel work) = 0;
 };
 
 }  // namespace pageferry::driver

@@ -27,7 +27,7 @@ Result<std::unique_ptr<TakeBackThread>> TakeBackThread::start(const OwnMemory& m
   }
   taker->thread_ = start_library_thread("pf-take-back", [=, self = taker.get()] {
     // Faults all over the process wait while a mapping is being changed.
-    make_punctual("pf-take-back", realtime);
+    make_punctual("pf-take-back", realtime ? Precedence::kServesFaults : Precedence::kOrdinary);
     retry_if_short([&] { self->run(); });
   });
   return taker;
