@@ -42,9 +42,13 @@ Result<size_t> BufferedSocket::receive(std::span<std::byte> into) {
 }
 
 Result<> BufferedSocket::send_gathered(std::span<const std::byte> bytes) {
-  if (output_.size() + bytes.size() >= kSendBytes) return send(bytes, MSG_MORE);
-  queue(bytes);
-  return {};
+  if (output_.size() + bytes.size() < kSendBytes) {
+    queue(bytes);
+    return {};
+  }
+  // Without TLS, bytes are sent from where they lie. Records have been queued.
+  if (!bytes.empty()) return send(bytes, MSG_MORE);
+  return send({}, 0, output_.size() < 2 * kSendBytes ? kSendBytes : SIZE_MAX);
 }
 
 Result<bool> BufferedSocket::flush() {
@@ -53,8 +57,9 @@ Result<bool> BufferedSocket::flush() {
 }
 
 // Offers the kernel the queued output and then `bytes`, and queues what it leaves.
-Result<> BufferedSocket::send(std::span<const std::byte> bytes, int flags) {
-  iovec parts[] = {to_iovec(output_.bytes()), to_iovec(bytes)};
+Result<> BufferedSocket::send(std::span<const std::byte> bytes, int flags, size_t most_queued) {
+  std::span queued = output_.bytes().first(std::min(most_queued, output_.size()));
+  iovec parts[] = {to_iovec(queued), to_iovec(bytes)};
   msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
   ssize_t result = ::sendmsg(fd(), &message, flags | MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) return fail_errno("sending");

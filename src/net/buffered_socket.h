@@ -46,9 +46,11 @@ class BufferedSocket {
 
  private:
   static constexpr size_t kReadAheadBytes = 256 * kKiB;
-  static constexpr size_t kSendBytes = 64 * kKiB;
+  // A fifth of a chunk in whole segments, and less than the kernel's largest packet. Whatever is
+  // left behind a packet makes BBR set a timer, which in a VM costs more than the rest of the call.
+  static constexpr size_t kSendBytes = size_t{37} * 1448;
 
-  Result<> send(std::span<const std::byte> bytes, int flags);
+  Result<> send(std::span<const std::byte> bytes, int flags, size_t most_queued = SIZE_MAX);
 
   Fd fd_;
   ArrivalClock arrivals_;
