@@ -139,7 +139,9 @@ def test_agents_of_the_version_before_move_a_vm_and_are_not_asked_for_a_debrief(
         for host in (a, b):
             assert debrief_of(host, staged.id).error == ""
             assert "peer_too_old" in missing(host, staged.id)
-    assert not any(isinstance(f, (Debrief, wire.CleanRange)) or getattr(f, "debriefs", False) for f in seen)
+    assert not any(
+        isinstance(f, (Debrief, wire.CleanRange)) or getattr(f, "debriefs", False) for f in seen
+    )
 
 
 def test_only_a_migrations_own_source_is_debriefed(rig, a, b):

@@ -174,6 +174,7 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
 
   bool has_dirty_log() const override { return vmm_.guest().plan().dirty_log; }
   bool untracked_writes() const override { return vmm_.guest().plan().untracked_writes; }
+  uint64_t tag_memory() const override { return migration_.world().plan.settings.tag_memory; }
 
   void pause(Saved saved) override {
     process_.yield();

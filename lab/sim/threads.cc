@@ -234,6 +234,8 @@ std::unique_ptr<driver::Threads> Runtime::make_threads() {
   return std::make_unique<Threads>(process_, monitor_);
 }
 
-void Runtime::make_punctual(const std::string& name, Channel /*work*/) { process_.scheduler().running->name = name; }
+void Runtime::make_punctual(const std::string& name, Channel /*work*/) {
+  process_.scheduler().running->name = name;
+}
 
 }  // namespace pageferry::sim

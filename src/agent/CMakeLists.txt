@@ -73,6 +73,7 @@ pageferry_test(agent
     host/hash_pool_test.cc
     host/history_test.cc
     host/launcher_test.cc
+    host/spare_memory_test.cc
     host/vm_registry_test.cc
     observing/critical_path_test.cc
     observing/fault_parts_test.cc

@@ -30,7 +30,9 @@ uint64_t BlockLedger::destination_bytes(const Layout& layout) {
 }
 
 BlockLedger::BlockLedger(std::span<std::byte> memory, const Layout& layout)
-    : memory_(memory), layout_(&layout), settled_(words(kHeaderBytes, settled_words(layout)), layout.chunk_limit()) {}
+    : memory_(memory),
+      layout_(&layout),
+      settled_(words(kHeaderBytes, settled_words(layout)), layout.chunk_limit()) {}
 
 bool BlockLedger::is_settled(const Footprint& page) const {
   if (page.chunks.size() == 1) return (page.mask & ~settled_[page.chunks.first]) == 0;
@@ -61,9 +63,7 @@ BlockMap BlockLedger::lent() const {
   return BlockMap(words(seals_offset() + seal_bytes(*layout_), chunk_count()));
 }
 
-uint64_t BlockLedger::second_map_offset() const {
-  return kHeaderBytes + settled_bytes(*layout_);
-}
+uint64_t BlockLedger::second_map_offset() const { return kHeaderBytes + settled_bytes(*layout_); }
 
 std::span<uint64_t> BlockLedger::words(uint64_t offset, uint64_t count) const {
   PF_CHECK(offset + count * sizeof(uint64_t) <= memory_.size());

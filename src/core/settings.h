@@ -15,7 +15,7 @@ struct Settings {
   Duration long_first_pass = 1s;
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;
-  uint64_t tag_memory = 192 * kMiB;
+  uint64_t tag_memory = kMaxVmBytes / kBlockBytes * sizeof(Tags);
 
   struct Lending {
     uint64_t budget_percent = 2;

@@ -13,8 +13,8 @@
 namespace pageferry::driver {
 
 // The threads that compare guest memory for all of a host's migrations. Each channel has threads of
-// its own, so that no fault waits for another VM's bulk. A free one serves the client that has waited
-// longest.
+// its own, so that no fault waits for another VM's bulk. A free one serves the client that has
+// waited longest.
 class HashPool {
  public:
   // One migration's place in the pool, which must outlive it. Any thread may use it.

@@ -6,11 +6,17 @@ namespace {
 // QEMU needs 40 ms for 768 GiB.
 constexpr Duration kLastCollection = 1s;
 
+Settings settings_for(const Host& host, const LeavingVm& vm) {
+  Settings settings = host.options.settings;
+  settings.tag_memory = vm.tag_memory();
+  return settings;
+}
+
 }  // namespace
 
 Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_name,
                    const std::shared_ptr<LeavingVm>& vm)
-    : Side(host, environment, vm, host.link_mutex.get(), host.link, host.options.settings),
+    : Side(host, environment, vm, host.link_mutex.get(), host.link, settings_for(host, *vm)),
       environment_(environment),
       lane_context_{host, core_, environment, environment.ledger().record(), std::move(vm_name),
                     vm} {

@@ -42,7 +42,8 @@ Result<> PageScanner::scan(const Scan& scan, Findings& found) const {
     return tracker_->protect(pages, [&](Extent run) { written.mark(run, true); });
   };
   ChunkIndex from = found.chunks.first;
-  for (ChunkRange hole : found.holes) PF_TRY(scan_data({std::exchange(from, hole.limit), hole.first}));
+  for (ChunkRange hole : found.holes)
+    PF_TRY(scan_data({std::exchange(from, hole.limit), hole.first}));
   PF_TRY(scan_data({from, found.chunks.limit}));
   found.watch = watch_;
   found.written = written.list();

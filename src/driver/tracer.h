@@ -14,8 +14,8 @@ class Tracer {
 
   uint16_t migration() const { return migration_; }
 
-  // A thread's CPU time tells work from waiting for a core. Reading it takes a system call, and only
-  // faults are explained by it, so that begins with this call.
+  // A thread's CPU time tells work from waiting for a core. Reading it takes a system call, and
+  // only faults are explained by it, so that begins with this call.
   void expect_faults() { reads_cpu_time_.store(true, std::memory_order_relaxed); }
 
   // The calling thread turns to something else.

@@ -23,8 +23,9 @@ class FaultQueue {
   // reported again until it is woken. Faults outside the regions are dropped.
   Result<size_t> read(std::span<Fault> faults) const;
 
-  // Maps a run of whole pages of `file` into the VMM as they stand. Pages that are already mapped, or released, are left alone. So are holes among small
-  // pages, whose threads then fault again. Returns the bytes newly mapped.
+  // Maps a run of whole pages of `file` into the VMM as they stand. Pages that are already mapped,
+  // or released, are left alone. So are holes among small pages, whose threads then fault again.
+  // Returns the bytes newly mapped.
   Result<uint64_t> place(Extent pages, const RegionFile& file, Wake wake = Wake::kWaiters) const;
 
   // Gives the VMM a page of zeros if this small page is a hole, and wakes those who wait for it.

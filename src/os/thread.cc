@@ -16,7 +16,8 @@ void make_punctual(const std::string& name, Precedence precedence) {
   ::pthread_setname_np(::pthread_self(), name.substr(0, 15).c_str());
   ::prctl(PR_SET_TIMERSLACK, 1);
   sched_param priority{.sched_priority = std::to_underlying(precedence)};
-  if (precedence != Precedence::kOrdinary) ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+  if (precedence != Precedence::kOrdinary)
+    ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
 }
 
 Demotion::Demotion() : policy_(::sched_getscheduler(0)) {

@@ -17,8 +17,8 @@ namespace pageferry {
 // A thread runs ahead of those of the earlier kinds. The values are priorities of SCHED_FIFO.
 enum class Precedence : uint8_t { kOrdinary = 0, kRealtime = 5, kServesFaults = 6 };
 
-// Names the calling thread, and makes its timers precise. It has that precedence from now on, if the
-// process may give it. Threads that it starts do not.
+// Names the calling thread, and makes its timers precise. It has that precedence from now on, if
+// the process may give it. Threads that it starts do not.
 void make_punctual(const std::string& name, Precedence precedence);
 
 // While it lives, the thread that made it has no realtime priority. That thread must destroy it.

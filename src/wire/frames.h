@@ -325,9 +325,9 @@ struct Debrief {
 };
 
 // The order gives each its type number on the wire: add only at the end.
-using Frame =
-    std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request, Borrow,
-                 Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply, Filler, Debrief, CleanRange>;
+using Frame = std::variant<Hello, Reject, Status, Chunk, CleanBitmap, StatePart, Ack, Request,
+                           Borrow, Prefetch, Prospect, Patches, Mismatch, TagRequest, TagReply,
+                           Filler, Debrief, CleanRange>;
 
 // The bytes that follow a frame.
 uint64_t payload_bytes(const Frame& frame);

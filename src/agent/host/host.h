@@ -10,6 +10,7 @@
 #include "agent/host/history.h"
 #include "agent/host/launcher.h"
 #include "agent/host/metrics.h"
+#include "agent/host/spare_memory.h"
 #include "agent/host/system_runtime.h"
 #include "agent/host/vm_registry.h"
 #include "driver/host.h"
@@ -50,8 +51,7 @@ struct Host {
   // With few cores, realtime lanes could take all of them. That does no harm if an operator has set
   // them aside for the agent, and the host has as many others.
   bool realtime() const {
-    bool has_own_cores =
-        !config.threads.cpus.empty() && 2 * usable_cores() <= online_cores();
+    bool has_own_cores = !config.threads.cpus.empty() && 2 * usable_cores() <= online_cores();
     return config.threads.realtime && (usable_cores() >= 8 || has_own_cores);
   }
   // Some cores are left to the lanes, which the pool's realtime threads would otherwise hold up.
@@ -66,6 +66,7 @@ struct Host {
   VmRegistry vms;
   const TicketOf ticket_of;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
+  SpareMemory spare_memory;
   Metrics metrics;
   mutable Watchdog watchdog;
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.

@@ -77,11 +77,15 @@ Changes Differ::diff_copy(const Piece& piece, std::span<Fingerprint, kChunkBlock
 
 void Differ::note(const Piece& piece, unsigned index, const std::byte* block,
                   std::optional<Fingerprint> fingerprint, Changes& changes) {
-  wire::Recipe recipe = choose_recipe(piece, index, block);
   if (is_zero(block)) {
     changes.zeros |= BlockMask{1} << index;
+    // The first time, the store has those already, and takes no memory for them.
+    uint64_t number = block_number(piece.chunk, index);
+    if (tags_ != nullptr && tags_->keeps(number) && !piece.final && has(piece.comparable, index))
+      tags_->store(number, tags_of_zeros(number));
     return;
   }
+  wire::Recipe recipe = choose_recipe(piece, index, block);
   if (!recipe.is_whole() && !fingerprint) fingerprint = hash_(block);
   data_.push_back({block, recipe, fingerprint.value_or(Fingerprint{})});
   changes.data |= BlockMask{1} << index;

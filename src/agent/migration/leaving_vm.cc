@@ -1,5 +1,6 @@
 #include <future>
 
+#include "agent/host/host_facts.h"
 #include "agent/migration/comparer.h"
 #include "agent/migration/differ.h"
 #include "agent/migration/probes.h"
@@ -133,6 +134,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
   bool has_dirty_log() const override { return vm_->has_dirty_log(); }
   bool untracked_writes() const override { return vm_->untracked_writes(); }
+  uint64_t tag_memory() const override { return tag_memory_.bytes(); }
 
   void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
   void pause(Saved saved) override { vm_->pause(std::move(saved)); }
@@ -189,9 +191,18 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   }
 
  private:
+  // Fingerprints come first, since a migration cannot do without those.
+  uint64_t room_for_tags() const {
+    uint64_t available = available_small_pages().value_or(0);
+    return available - std::min(available, blocks_ * sizeof(Fingerprint));
+  }
+
   const FingerprintKey key_ = file_.ledger().record().key;
-  TagStore tags_{file_.layout().chunk_limit().value * kChunkBlocks,
-                 host_.driver.options.settings.kept_tags_limit().value* kChunkBlocks};
+  const uint64_t blocks_ = file_.layout().chunk_limit().value * kChunkBlocks;
+  const SpareMemory::Share tag_memory_{
+      host_.spare_memory, std::min(host_.config.migration.tag_memory, blocks_ * sizeof(Tags)),
+      room_for_tags()};
+  TagStore tags_{blocks_, tag_memory() / sizeof(Tags) / kChunkBlocks* kChunkBlocks};
   const Comparer comparer_{file_.ledger()};
 };
 

@@ -124,6 +124,12 @@ WordMask zero_words(const std::byte* slice) {
   return tags;
 }
 
+Tags tags_of_zeros(uint64_t number) {
+  Tags tags;
+  tags.fill(tag_of(0, number));
+  return tags;
+}
+
 wire::Recipe Matcher::match(const Tags& held, const Tags& wanted, const std::byte* block,
                             uint64_t number) {
   wire::Recipe recipe{.slices = 0};
@@ -170,18 +176,18 @@ TagStore::~TagStore() {
 
 Tags TagStore::load(uint64_t number) const {
   Slot& shared = slot(number);
-  Slot words;
+  Slot words = blank(number);
   for (size_t i = 0; i < words.size(); ++i) {
-    words[i] = std::atomic_ref(shared[i]).load(std::memory_order_relaxed);
+    words[i] ^= std::atomic_ref(shared[i]).load(std::memory_order_relaxed);
   }
   return std::bit_cast<Tags>(words);
 }
 
 void TagStore::store(uint64_t number, const Tags& tags) {
   Slot& shared = slot(number);
-  auto words = std::bit_cast<Slot>(tags);
+  Slot words = std::bit_cast<Slot>(tags), zeros = blank(number);
   for (size_t i = 0; i < words.size(); ++i) {
-    std::atomic_ref(shared[i]).store(words[i], std::memory_order_relaxed);
+    std::atomic_ref(shared[i]).store(words[i] ^ zeros[i], std::memory_order_relaxed);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -19,6 +20,9 @@ Tags tags_of(const std::byte* block, uint64_t number);
 inline uint64_t block_number(ChunkIndex chunk, unsigned index) {
   return chunk.value * kChunkBlocks + index;
 }
+
+// The same as tags_of() a block of zeros.
+Tags tags_of_zeros(uint64_t number);
 
 // Works out what the destination lacks of a block, from the tags of what it holds. Each lane has
 // its own.
@@ -40,7 +44,8 @@ class Matcher {
 class TagStore {
  public:
   // The first `kept_blocks` have a slot each, and the others share a few for the destination's
-  // latest answers. It takes memory as it is filled, and remembers nothing if there is none.
+  // latest answers. It takes memory as it is filled, and remembers nothing if there is none. At
+  // first it has the tags of zeros, as the destination begins with those.
   TagStore(uint64_t vm_blocks, uint64_t kept_blocks);
   TagStore(const TagStore&) = delete;
   ~TagStore();
@@ -53,6 +58,8 @@ class TagStore {
  private:
   using Slot = std::array<uint64_t, sizeof(Tags) / sizeof(uint64_t)>;
 
+  // A slot holds the difference from this, so that fresh memory stands for zeros.
+  static Slot blank(uint64_t number) { return std::bit_cast<Slot>(tags_of_zeros(number)); }
   Slot& slot(uint64_t number) const {
     return slots_[keeps(number) ? number : kept_ + number % (slots_.size() - kept_)];
   }

@@ -53,6 +53,13 @@ class MatcherTest : public testing::Test {
   Block encoded_;
 };
 
+TEST_F(MatcherTest, AStoreBeginsWithTheTagsOfZeros) {
+  TagStore store(100, 100);
+  EXPECT_EQ(store.load(kNumber), tags_of(Block(kBlockBytes).data(), kNumber));
+  store.store(kNumber, tags_of(old_.data(), kNumber));
+  EXPECT_EQ(store.load(kNumber), tags_of(old_.data(), kNumber));
+}
+
 TEST_F(MatcherTest, AChangedByteCostsItsSlice) {
   for (size_t at = 0; at < kBlockBytes; at += 37) {
     Block wanted = old_;

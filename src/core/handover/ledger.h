@@ -30,7 +30,7 @@ struct Record {
   uint8_t lend_pages = 0;
   uint8_t wants_cancel = 0;       // An operator at the destination does.
   uint8_t has_asked_to_keep = 0;  // The destination has, so the source may have run the VM again.
-  uint8_t has_opened = 0;  // Some of the VM's memory may no longer trap at the destination.
+  uint8_t has_opened = 0;         // Some of the VM's memory may no longer trap at the destination.
   uint64_t span_bytes = 0;        // Chosen by the first destination that lends.
   uint64_t hole_bytes = 0;        // As the source's first Hello said.
   FingerprintKey key{};

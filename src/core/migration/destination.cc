@@ -7,7 +7,8 @@ namespace {
 
 using enum Stage;
 
-// A more pressing task waits for so many pages to be placed, which takes a quarter of a millisecond.
+// A more pressing task waits for so many pages to be placed, which takes a quarter of a
+// millisecond.
 constexpr uint64_t kPagesPerTask = 512;
 // Each run that is opened takes a system call, and splits a mapping of the VMM for good.
 constexpr uint64_t kMostOpenRuns = 256;
@@ -206,9 +207,9 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   return {};
 }
 
-// One CleanRange seals thousands of pages, and placing them would stop its lane for milliseconds. So
-// the lane places only those that vCPUs wait for, and the rest are a task. Those that are opened, or
-// are left at the end, need no placing, since they no longer trap.
+// One CleanRange seals thousands of pages, and placing them would stop its lane for milliseconds.
+// So the lane places only those that vCPUs wait for, and the rest are a task. Those that are
+// opened, or are left at the end, need no placing, since they no longer trap.
 void Destination::leave_unplaced(ChunkRange chunks, std::vector<PageRange>& sealed) {
   sealed = faults_.awaited_among(sealed);
   unplaced_.push_back(chunks);
@@ -246,7 +247,8 @@ PageRange Destination::take_pages(ChunkRange& rest) const {
   return pages;
 }
 
-// While vCPUs fault all over the VM the runs are short anyway, and opening one holds up every fault.
+// While vCPUs fault all over the VM the runs are short anyway, and opening one holds up every
+// fault.
 std::vector<PageRange> Destination::take_runs_to_open() {
   std::vector<PageRange> runs;
   bool is_calm = rest_is_delivered_ || receiver_.missing_bytes() == 0;

@@ -164,7 +164,7 @@ class Destination {
   uint64_t placing_ = 0;
   std::vector<PageRange> sealed_by_update_;  // Kept only to spare allocating it.
   std::vector<ChunkRange> unplaced_;         // Each has sealed pages that nobody is placing.
-  PageBits mapped_;  // Or opened. It may lack some that are.
+  PageBits mapped_;                          // Or opened. It may lack some that are.
   uint64_t placed_twice_ = 0;  // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   uint64_t saved_bytes_ = 0;

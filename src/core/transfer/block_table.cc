@@ -33,7 +33,8 @@ void BlockTable::begin_pass(bool without_aside, bool without_hot) {
   PF_CHECK(!frozen_);
   earlier_pieces_ = pieces_taken_;
   if (std::exchange(sweeping_, true)) stop_deferring();
-  if (!without_aside && std::exchange(aside_count_, 0) > 0) aside_.set({{}, {deferred_.size()}}, false);
+  if (!without_aside && std::exchange(aside_count_, 0) > 0)
+    aside_.set({{}, {deferred_.size()}}, false);
   without_aside_ = without_aside;
   without_hot_ = without_hot;
   scanned_ = sweep_ = {};

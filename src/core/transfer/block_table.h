@@ -191,8 +191,8 @@ class BlockTable {
   Owned<Bitmap<StretchIndex>> aside_;
   uint64_t aside_count_ = 0;
   uint64_t deferred_count_ = 0;
-  Owned<BlockSet> written_;  // By the latest scan,
-  Owned<BlockSet> hot_;      // and by the one before too.
+  Owned<BlockSet> written_;              // By the latest scan,
+  Owned<BlockSet> hot_;                  // and by the one before too.
   std::vector<ChunkBlocks> exceptions_;  // Kept only to spare allocating it.
   uint64_t passed_over_ = 0;
   uint64_t hot_bytes_ = 0;

@@ -117,7 +117,8 @@ Result<> Receiver::handle_clean_range(const MostOf& clean, std::vector<PageRange
   freeze();
   // A sound source never calls a block unchanged while it is also sending it.
   if (is_any_being_written(clean)) {
-    for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk) settle(chunk, clean[chunk]);
+    for (ChunkIndex chunk = chunks.first; chunk < chunks.limit; ++chunk)
+      settle(chunk, clean[chunk]);
   } else {
     settled_bytes_ += ledger_.settled().add(clean);
   }

@@ -68,6 +68,8 @@ class LeavingVm : public Vmm {
   virtual bool has_dirty_log() const = 0;
   // Whether some writes bypass the page tables that a PageTracker watches.
   virtual bool untracked_writes() const = 0;
+  // What it has for tags: the setting, or less if the host is short of memory.
+  virtual uint64_t tag_memory() const = 0;
 
   virtual void pause(Saved saved) = 0;
 
