@@ -86,9 +86,7 @@ void Pace::handle_payload(bool urgent, uint64_t covered_bytes) {
   if (!steady_since(last_payload_) || has_tenants()) return;
   uint64_t ahead = queued(true);
   bulk_ahead_.add(plan_.rate.time_for(ahead));
-  // A rate that has to be found is overshot now and then.
-  uint64_t bound = Plan::kBulkBound + (plan_.told_rate ? kChunkBytes : 0);
-  timeline_.require(ahead <= (plan_.hiccup_gap ? kMostPiledUp : bound), "bulk ahead",
+  timeline_.require(ahead <= (plan_.hiccup_gap ? kMostPiledUp : Plan::kBulkBound), "bulk ahead",
                     "urgent data joined the queue behind {} KiB of bulk, at {:.1f} Gbit/s",
                     ahead / kKiB, rate_.as_gbit());
 }

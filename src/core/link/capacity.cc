@@ -47,6 +47,11 @@ void Capacity::handle_report(const Report& report, Instant now) {
   if (is_contended() && !(bulk && needs_lone_frames())) return;
   prove_rate(report);
   if (report.sent > anchor_.sent + kProofTime) anchor_ = report;
+  // A probe builds up a queue until a report shows that, so it needs reports that come promptly.
+  if (report.held > kMostJitter && rate_ >= nominal_) {
+    rate_ = std::clamp(proven_, nominal_, rate_);
+    calm_rounds_ = 0;
+  }
 
   Round& round = bulk ? bulk_ : urgent_;
   Duration lateness = report.queue - report.expected_queue;
@@ -78,7 +83,10 @@ void Capacity::prove_rate(const Report& report) {
   };
   rate_ = std::max(rate_, std::min(proven(kPrecision + tolerance()), nominal_));
   // Too high a rate does more harm past the nominal one, so that takes more proof.
-  if (time > kProofTime / 2) rate_ = std::max(rate_, std::min(proven(kMostJitter), kFastestRate));
+  if (time <= kProofTime / 2) return;
+  Rate beyond_doubt = std::min(proven(kMostJitter), kFastestRate);
+  rate_ = std::max(rate_, beyond_doubt);
+  proven_ = std::max(std::min(proven_, rate_), beyond_doubt);
 }
 
 // From when the link got to the first of the latest frames until it got to the last.

@@ -25,6 +25,7 @@ class Capacity {
     Duration queue{};
     bool alone = false;  // Nothing of ours should have been in the queue.
     double share = 1;    // Of the link, that was granted to it.
+    Duration held{};     // For so long the hosts kept the report from us.
   };
 
   explicit Capacity(Rate nominal);
@@ -61,6 +62,7 @@ class Capacity {
 
   Rate nominal_;
   Rate rate_;
+  Rate proven_;  // The link has carried this much since it was last found slower.
   // A network that gives faults priority has a queue for each.
   Round urgent_;
   Round bulk_;

@@ -77,7 +77,7 @@ void Flow::handle_ack(const Slot& slot, Duration in_hosts, Instant now) {
   Duration queue =
       round_trip_.measure_queue(slot.bytes, std::max<Duration>(now - slot.sent - in_hosts, 1us));
   if (grant_.is_shared()) queue -= kSharedQueue;
-  link_.handle_report(slot, queue, now);
+  link_.handle_report(slot, queue, now, in_hosts - slot.booking.time);
   round_trip_.handle_ack(now - slot.booking.ends());
   if (!slot.is_bulk()) return;
   Instant started = link_.capacity().is_contended() ? slot.sent : slot.sent + queue;

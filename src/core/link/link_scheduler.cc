@@ -114,11 +114,11 @@ WaitReason LinkScheduler::reason_for(const Pacer& pacer) const {
   return pacer.idle_at() > drained_at_ + kPrecision ? WaitReason::kQueue : WaitReason::kTurn;
 }
 
-void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now) {
+void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now, Duration held) {
   if (slot.position < first_position_) return;
   bool was_contended = capacity_.is_contended();
   capacity_.handle_report({slot.channel, slot.sent, slot.rate, slot.position,
-                           slot.booking.starts - slot.sent, queue, slot.alone, slot.share},
+                           slot.booking.starts - slot.sent, queue, slot.alone, slot.share, held},
                           now);
   if (capacity_.is_contended() != was_contended)
     contention_.set(was_contended ? std::nullopt : std::optional(nominal_ * contended_share_));

@@ -70,8 +70,8 @@ class LinkScheduler {
   void withdraw(MigrationId migration, LaneId lane);
   void forget(MigrationId migration);
 
-  // The frame has arrived, and was queued for this long.
-  void handle_report(const Slot& slot, Duration queue, Instant now);
+  // The frame has arrived, and was queued for this long. The hosts have `held` the report of that.
+  void handle_report(const Slot& slot, Duration queue, Instant now, Duration held = {});
   void handle_lost(const Slot& slot);
 
   // How long the link will be busy with what it has. Negative if it has been idle.
