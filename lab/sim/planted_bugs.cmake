@@ -142,7 +142,7 @@ plant(page_sealed_by_its_last_chunks "right memory|no write after sealing" trans
 plant(opened_before_it_is_sealed "opened when sealed" migration/destination.cc
       "runs.push_back(run)" "runs.push_back(layout.pages(region))")
 plant(open_memory_discarded "right memory" driver/incoming.cc
-      " && ended.has_opened == 0" "")
+      " && ended.has_opened == 0" "" 6841)
 plant(waiter_not_woken "fault service|it ends" driver/receive_lane.cc
       "i < awaited ?" "false ?")
 plant(truncated_chunk_believed "right memory" driver/receive_lane.cc

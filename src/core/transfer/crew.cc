@@ -30,11 +30,24 @@ void Crew::handle_ack(LaneId lane, Sequence sequence) {
 }
 
 bool Crew::is_fit(LaneId lane, Instant now) const {
+  if (!has_room(lane) || is_past(&InFlight::overdue, lane, now)) return false;
+  if (lane.channel() == Channel::kUrgent || !is_past(&InFlight::overtaken, lane, now)) return true;
+  // Lanes that are read late would fill the window, while others that keep up stood idle.
+  for (LaneId other : LaneSet::of(Channel::kBulk)) {
+    if (has_room(other) && !is_past(&InFlight::overtaken, other, now)) return false;
+  }
+  return true;
+}
+
+bool Crew::has_room(LaneId lane) const {
+  const LaneLoad& load = lanes_[lane.value];
+  return up_.contains(lane) && load.flights.size() < kMaxFlights &&
+         load.empty_frames < kMostEmptyFrames && load.loaded < most_loaded(lane.channel());
+}
+
+bool Crew::is_past(Instant InFlight::* deadline, LaneId lane, Instant now) const {
   const std::vector<InFlight>& flights = lanes_[lane.value].flights;
-  return up_.contains(lane) && flights.size() < kMaxFlights &&
-         lanes_[lane.value].empty_frames < kMostEmptyFrames &&
-         lanes_[lane.value].loaded < most_loaded(lane.channel()) &&
-         (flights.empty() || now < flights.front().overdue);
+  return !flights.empty() && now >= flights.front().*deadline;
 }
 
 size_t Crew::most_loaded(Channel channel) const {

@@ -24,7 +24,8 @@ class Crew {
   LaneSet idle() const { return idle_; }
 
   // A lane with an overdue frame gets nothing more. That bounds what a link that has stopped is
-  // sent. Nor does a bulk lane whose reader has a few batches to catch up on.
+  // sent. Nor does a bulk lane whose reader has a few batches to catch up on, or is late while
+  // another's is not.
   bool is_fit(LaneId lane, Instant now) const;
   LaneSet fit_lanes(Channel channel, Instant now) const;
   // When a lane may next be found to be stuck, so that others can take over from it.
@@ -46,6 +47,8 @@ class Crew {
 
  private:
   bool is_staffed(LaneSet lanes) const;
+  bool has_room(LaneId lane) const;
+  bool is_past(Instant InFlight::* deadline, LaneId lane, Instant now) const;
   size_t most_loaded(Channel channel) const;
   bool urgent_is_stuck(Instant now) const;
 

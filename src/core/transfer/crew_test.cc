@@ -49,5 +49,15 @@ TEST_F(CrewTest, ABulkLaneGetsNoMoreWhileItsReaderIsBehindUnlessThePathIsLong) {
   EXPECT_TRUE(crew_.is_fit(kBulkLane, kStart));
 }
 
+TEST_F(CrewTest, ABulkLaneThatIsReadLateMakesWayForOneThatIsNot) {
+  constexpr LaneId kOther = LaneId::of(Channel::kBulk, 1);
+  const InFlight late{.overdue = kNever, .overtaken = kStart};
+  crew_.handle_up(kOther);
+  lanes_[kBulkLane.value].flights.push_back(late);
+  EXPECT_FALSE(crew_.is_fit(kBulkLane, kStart));
+  lanes_[kOther.value].flights.push_back(late);
+  EXPECT_EQ(crew_.fit_lanes(Channel::kBulk, kStart).size(), 2);
+}
+
 }  // namespace
 }  // namespace pageferry
