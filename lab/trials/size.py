@@ -34,5 +34,5 @@ def _measure(gib):
         **common.fault_figures(report),
         "busy_percent": 100 * report["link"]["postcopy_busy_share"],
         **report["agents"],
-        "allowed_mib": 256 + 0.005 * gib * 1024,
+        "allowed_mib": 256 + 0.0125 * gib * 1024,
     }

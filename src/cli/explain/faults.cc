@@ -30,7 +30,7 @@ constexpr Phrase kCauses[] = {
      "Raise threads.hashing on the source. If `pageferry status` there says that tracking is not "
      "the dirty log, mend that first: see the runbook."},
     {Slow::CAUSE_TAGS, "waiting for tags",
-     "Raise migration.tag_memory on the source to a 128th of the VM."},
+     "The source needs a 64th of the VM's size in free memory, and migration.tag_memory unset."},
     {Slow::CAUSE_CORE, "waiting for a core",
      "That host's agent did not get to run. `pageferry check` there says whether it has real-time "
      "priority; give it cores that no vCPU uses with threads.cpus."},

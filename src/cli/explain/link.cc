@@ -36,7 +36,7 @@ constexpr Phrase kReasons[] = {
      "Memory was mostly zeros or had hardly changed, so reading it was the limit. Give the "
      "source's agent more cores with threads.cpus, and leave link.bulk_lanes at 8."},
     {Use::REASON_TAGS, "waiting for tags",
-     "Raise migration.tag_memory on the source to a 128th of the VM."},
+     "The source needs a 64th of the VM's size in free memory, and migration.tag_memory unset."},
     {Use::REASON_SENDING, "in TLS and the socket",
      "Give the source's agent more cores with threads.cpus, and leave link.bulk_lanes at 8."},
     {Use::REASON_LATE_THREAD, "waiting for a core",
