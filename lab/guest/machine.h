@@ -66,7 +66,7 @@ class Machine {
   uint64_t identity() const;
   Fields fields(SavedHeader& header, std::span<uint64_t> pages_taken);
   Result<> require_running() const;
-  Result<uint64_t> running_page_at(uint64_t offset) const;  // Returns its size.
+  Result<uint64_t> running_page_at(uint64_t offset) const;   // Returns its size.
   Result<uint64_t> running_block_at(uint64_t offset) const;  // Returns its size.
   void begin_precopy(Instant time);
   nlohmann::json report_locked();

@@ -5,28 +5,42 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 #include <utility>
 
-#include "base/check.h"
-
 namespace pageferry {
+namespace {
+
+std::atomic<bool> has_realtime_threads = false;
+thread_local Precedence own_precedence = Precedence::kOrdinary;
+
+// Returns whether the calling thread has changed to it.
+bool take(Precedence precedence) {
+  if (precedence == own_precedence) return false;
+  sched_param priority{.sched_priority = std::to_underlying(precedence)};
+  int policy = precedence == Precedence::kOrdinary ? SCHED_OTHER : SCHED_FIFO;
+  if (::sched_setscheduler(0, policy | SCHED_RESET_ON_FORK, &priority) != 0) return false;
+  own_precedence = precedence;
+  return true;
+}
+
+bool promote() {
+  return own_precedence == Precedence::kOrdinary &&
+         has_realtime_threads.load(std::memory_order_relaxed) && take(Precedence::kRealtime);
+}
+
+}  // namespace
 
 void make_punctual(const std::string& name, Precedence precedence) {
   ::pthread_setname_np(::pthread_self(), name.substr(0, 15).c_str());
   ::prctl(PR_SET_TIMERSLACK, 1);
-  sched_param priority{.sched_priority = std::to_underlying(precedence)};
-  if (precedence != Precedence::kOrdinary)
-    ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+  if (take(precedence)) has_realtime_threads = true;
 }
 
-Demotion::Demotion() : policy_(::sched_getscheduler(0)) {
-  ::sched_getparam(0, &priority_);
-  sched_param none{};
-  ::sched_setscheduler(0, SCHED_OTHER | (policy_ & SCHED_RESET_ON_FORK), &none);
-}
+Demotion::Demotion() : before_(own_precedence) { take(Precedence::kOrdinary); }
 
-Demotion::~Demotion() { ::sched_setscheduler(0, policy_, &priority_); }
+Demotion::~Demotion() { take(before_); }
 
 unsigned usable_cores() {
   cpu_set_t cores;
@@ -35,20 +49,28 @@ unsigned usable_cores() {
 
 unsigned online_cores() { return std::max(::sysconf(_SC_NPROCESSORS_ONLN), 1L); }
 
-EagerMutex::EagerMutex() {
-  pthread_mutexattr_t attributes;
-  ::pthread_mutexattr_init(&attributes);
-  ::pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
-  PF_CHECK(::pthread_mutex_init(&mutex_, &attributes) == 0);
-  ::pthread_mutexattr_destroy(&attributes);
-}
-
 void EagerMutex::lock() {
-  for (int tries = 0; tries < 100; ++tries) {
-    if (try_lock()) return;
+  bool promoted = promote();
+  bool locked = false;
+  for (int tries = 0; tries < 100 && !(locked = mutex_.try_lock()); ++tries) {
     for (int i = 0; i < 8; ++i) __builtin_ia32_pause();
   }
-  PF_CHECK(::pthread_mutex_lock(&mutex_) == 0);
+  if (!locked) mutex_.lock();
+  has_promoted_ = promoted;
+}
+
+bool EagerMutex::try_lock() {
+  bool promoted = promote();
+  bool locked = mutex_.try_lock();
+  if (locked) has_promoted_ = promoted;
+  if (!locked && promoted) take(Precedence::kOrdinary);
+  return locked;
+}
+
+void EagerMutex::unlock() {
+  bool promoted = has_promoted_;
+  mutex_.unlock();
+  if (promoted) take(Precedence::kOrdinary);
 }
 
 void ThreadGroup::spawn(std::move_only_function<void()> work) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <pthread.h>
 #include <sched.h>
 
 #include <condition_variable>
@@ -29,8 +28,7 @@ class Demotion {
   ~Demotion();
 
  private:
-  int policy_;
-  sched_param priority_{};
+  const Precedence before_;
 };
 
 // The cores that this thread may run on.
@@ -39,20 +37,20 @@ unsigned usable_cores();
 unsigned online_cores();
 
 // A mutex that is held for a microsecond at a time. lock() tries for a while before it sleeps,
-// because being woken takes some tens of them. Its holder then runs at that thread's priority, so
-// an ordinary thread that has lost its core does not hold up one that serves faults.
+// because being woken takes some tens of them.
+//
+// Where the process has realtime threads, an ordinary one is realtime too while it holds this, or
+// it could lose its core to a vCPU and hold them all up. The kernel's priority inheritance is no
+// use: it hands the lock to a thread that has yet to wake, and then all others sleep in their turn.
 class EagerMutex {
  public:
-  EagerMutex();
-  EagerMutex(const EagerMutex&) = delete;
-  ~EagerMutex() { ::pthread_mutex_destroy(&mutex_); }
-
   void lock();
-  bool try_lock() { return ::pthread_mutex_trylock(&mutex_) == 0; }
-  void unlock() { ::pthread_mutex_unlock(&mutex_); }
+  bool try_lock();
+  void unlock();
 
  private:
-  pthread_mutex_t mutex_{};
+  std::mutex mutex_;
+  bool has_promoted_ = false;  // Its holder.
 };
 
 // Threads that clean up after themselves when they end. The destructor waits for all of them.
