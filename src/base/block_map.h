@@ -29,6 +29,20 @@ class BlockMap {
   std::span<BlockMask> masks_;
 };
 
+// The first mask from `from` on that is not zero, or else their count. It reads a cache line at a
+// time, since a log has three million of them, and nearly all are zero.
+inline size_t skip_zeros(std::span<const BlockMask> masks, size_t from) {
+  constexpr size_t kLine = 8;
+  for (; from + kLine <= masks.size(); from += kLine) {
+    BlockMask any = 0;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kLine; ++i) any |= masks[from + i];
+    if (any != 0) break;
+  }
+  while (from < masks.size() && masks[from] == 0) ++from;
+  return from;
+}
+
 // Neighbouring blocks of one chunk.
 struct BlockRun {
   unsigned first = 0;

@@ -30,6 +30,11 @@ struct Range {
   bool contains(I index) const { return first <= index && index < limit; }
 };
 
+template <typename I>
+bool overlap(Range<I> a, Range<I> b) {
+  return a.first < b.limit && b.first < a.limit;
+}
+
 using MigrationId = Id<struct MigrationTag>;
 // One attempt of the destination to take in a migration, drawn at random. Zero is "none yet".
 using AttemptId = Id<struct AttemptTag>;

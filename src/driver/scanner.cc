@@ -94,9 +94,8 @@ void LogScanner::scan(Findings& found) {
 
 void LogScanner::take(ChunkRange chunks, std::vector<ChunkBlocks>& written) {
   std::span masks = log_->masks().subspan(chunks.first.value, chunks.size());
-  auto is_set = [](BlockMask mask) { return mask != 0; };
-  for (auto at = masks.begin(); (at = std::find_if(at, masks.end(), is_set)) != masks.end(); ++at) {
-    written.push_back({chunks.first + (at - masks.begin()), std::exchange(*at, 0)});
+  for (size_t i = skip_zeros(masks, 0); i < masks.size(); i = skip_zeros(masks, i + 1)) {
+    written.push_back({chunks.first + i, std::exchange(masks[i], 0)});
     if (!in_first_pass_) found_bytes_ += bytes_of(written.back().blocks);
   }
 }

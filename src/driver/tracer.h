@@ -45,13 +45,6 @@ class Tracer {
   std::atomic<bool> reads_cpu_time_ = false;
 };
 
-// From the lowest chunk of some pieces, updates or frames to the highest. There is at least one.
-ChunkRange extent_of(const auto& pieces) {
-  auto [lowest, highest] = std::ranges::minmax_element(
-      pieces, [](const auto& a, const auto& b) { return a.chunk < b.chunk; });
-  return {lowest->chunk, highest->chunk + 1};
-}
-
 // Nothing unless the frame asks for memory that the VM has.
 inline std::optional<ChunkRange> chunks_asked_for(const wire::Frame& frame, const Layout& layout) {
   const auto* request = std::get_if<wire::Request>(&frame);

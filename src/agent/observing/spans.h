@@ -31,8 +31,6 @@ struct Interval {
 // a lock, are moved to when they began.
 std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since);
 
-inline bool overlap(ChunkRange a, ChunkRange b) { return a.first < b.limit && b.first < a.limit; }
-
 // What one thread did from one of its events until the next.
 struct ThreadSpan {
   TraceEvent event;

@@ -15,7 +15,10 @@ constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
 
 }  // namespace
 
-FaultScheduler::FaultScheduler(BlockTable& table) : table_(table) { pages_.reserve(kMaxRequests); }
+FaultScheduler::FaultScheduler(BlockTable& table)
+    : table_(table), has_page_(table.layout().chunk_limit()) {
+  pages_.reserve(kMaxRequests);
+}
 
 bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters, Rate link,
                                     Instant now) {
@@ -39,6 +42,7 @@ bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant no
   // A request that finds no room is not lost: bulk brings every page.
   if (pages_.size() == kMaxRequests || table_.is_settled(footprint)) return false;
   pages_.push_back({footprint, footprint.chunks.first, now, now + leeway, bytes});
+  has_page_.set(footprint.chunks, true);
   return true;
 }
 
@@ -73,7 +77,18 @@ std::optional<Piece> FaultScheduler::take_more(uint64_t room) {
 }
 
 void FaultScheduler::forget_if_settled(const Page& page) {
-  if (table_.is_settled(page.footprint)) pages_.erase(pages_.begin() + (&page - pages_.data()));
+  Footprint gone = page.footprint;
+  if (!table_.is_settled(gone)) return;
+  pages_.erase(pages_.begin() + (&page - pages_.data()));
+  note_gone(gone.chunks);
+}
+
+// Small pages and loans share their chunks with others.
+void FaultScheduler::note_gone(ChunkRange chunks) {
+  has_page_.set(chunks, false);
+  for (const Page& page : pages_) {
+    if (overlap(page.footprint.chunks, chunks)) has_page_.set(page.footprint.chunks, true);
+  }
 }
 
 std::optional<Piece> FaultScheduler::take_borrowed() {
@@ -90,6 +105,7 @@ std::optional<Piece> FaultScheduler::take_borrowed() {
 
 Footprint FaultScheduler::wanted(ChunkIndex chunk) const {
   Footprint wanted{{chunk, chunk + 1}};
+  if (chunk >= table_.layout().chunk_limit() || !has_page_[chunk]) return wanted;
   for (const Page& page : pages_) {
     if (!page.footprint.chunks.contains(chunk)) continue;
     wanted = {{chunk, page.footprint.chunks.limit}, wanted.mask | page.footprint.mask};
@@ -98,13 +114,16 @@ Footprint FaultScheduler::wanted(ChunkIndex chunk) const {
 }
 
 void FaultScheduler::handle_delivered(const Piece& piece) {
-  std::erase_if(pages_, [&](const Page& page) {
-    return !page.is_open() && page.footprint.overlaps(piece.chunk, piece.blocks) &&
-           table_.is_settled(page.footprint);
-  });
+  if (!has_page_[piece.chunk]) return;
+  for (size_t i = pages_.size(); i-- > 0;) {
+    const Page& page = pages_[i];
+    if (!page.is_open() && page.footprint.overlaps(piece.chunk, piece.blocks))
+      forget_if_settled(page);
+  }
 }
 
 void FaultScheduler::handle_released(const Piece& piece) {
+  if (!has_page_[piece.chunk]) return;
   for (Page& page : pages_) {
     if (page.footprint.overlaps(piece.chunk, piece.blocks)) {
       page.next = std::min(page.next, piece.chunk);

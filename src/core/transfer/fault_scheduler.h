@@ -61,10 +61,14 @@ class FaultScheduler {
   std::optional<Piece> take_borrowed();
   Page* choose();
   void forget_if_settled(const Page& page);
+  void note_gone(ChunkRange chunks);
   std::optional<Piece> take_from(Page& page, uint64_t room = kChunkBlocks);
 
   BlockTable& table_;
   std::vector<Page> pages_;  // Oldest first.
+  // The chunks that any of them lies in. In a storm, searching hundreds of pages for each piece of
+  // bulk would take all of the lock's time.
+  Owned<Bitmap<ChunkIndex>> has_page_;
   Ring<std::pair<Footprint, Instant>> borrows_{kMaxRequests};
   uint64_t overtaking_bytes_ = 0;
   Page* taken_from_ = nullptr;  // By the last take(), and valid only until the pages next change.

@@ -20,6 +20,13 @@ using Batch = FixedVector<Piece, kMaxBatchChunks>;
 // Payload that was taken back is replaced by nothing. Its frame still has to be acknowledged.
 using Payload = std::variant<std::monostate, Batch, ChunkRange, UnsentState::Part>;
 
+// From the lowest chunk of some pieces, updates or frames to the highest. There is at least one.
+ChunkRange extent_of(const auto& pieces) {
+  auto [lowest, highest] = std::ranges::minmax_element(
+      pieces, [](const auto& a, const auto& b) { return a.chunk < b.chunk; });
+  return {lowest->chunk, highest->chunk + 1};
+}
+
 // One frame, or those of a batch, from when a lane takes its payload until it is acknowledged.
 struct InFlight {
   Payload payload;
@@ -33,6 +40,8 @@ struct InFlight {
   Slot slot;
   Instant overdue;  // Flow says what these two mean.
   Instant overtaken;
+  bool is_late = false;  // It has been found past the latter, and held nothing that was waited for.
+  ChunkRange extent;     // Of a batch that has been sent.
 };
 
 // What one lane carries.

@@ -129,14 +129,16 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
 // Sending a few blocks again costs less than waiting to see whether bulk is held up. On a contended
 // link it is likely to be, however much it has of the page.
 void Sender::overtake_bulk(const Footprint& page) {
-  int most = flow_.is_contended() ? kChunkBlocks : kFewBlocks;
   for (LaneLoad& lane : lanes_) {
     for (InFlight& flight : lane.flights) {
       auto* batch = std::get_if<Batch>(&flight.payload);
-      if (batch == nullptr || flight.priority != Priority::kPostcopy) continue;
+      if (batch == nullptr || !overlap(flight.extent, page.chunks)) continue;
+      if (flight.priority == Priority::kUrgent && !flight.is_late) continue;
+      int most = flight.is_late || flow_.is_contended() ? kChunkBlocks : kFewBlocks;
       for (Piece& piece : *batch) {
         if (!page.overlaps(piece.chunk, piece.blocks)) continue;
         if (std::popcount(piece.doubtful() & page.mask) > most) continue;
+        fault_scheduler_.handle_released(piece);
         table_.release_part(piece, page.mask);
       }
     }
@@ -421,6 +423,7 @@ SourceStep Sender::launch(LaneId lane, Instant now) {
   if (flight.patched)
     saved_bytes_ += std::get<wire::Patches>(std::get<wire::Frame>(frames)).saved_bytes();
   if (batch != nullptr) {
+    flight.extent = extent_of(*batch);
     for (const Piece& piece : *batch) {
       examined_bytes_ += bytes_of(piece.blocks);
       table_.handle_sent(piece);
@@ -523,7 +526,9 @@ void Sender::retransmit_timed_out(Instant now) {
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
       auto is_wanted = [&](const Piece& piece) { return fault_scheduler_.wants(piece); };
-      if (stray_state || holds(flight.payload, is_wanted)) release(flight.payload);
+      // It is searched once. Later requests look for their own pages.
+      bool was_late = std::exchange(flight.is_late, true);
+      if (stray_state || (!was_late && holds(flight.payload, is_wanted))) release(flight.payload);
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/block_map.h"
 #include "base/limits.h"
 #include "os/memfd.h"
 
@@ -49,8 +50,9 @@ Result<> DirtyLog::collect(ChunkRange chunks) {
       stop();
       return fail("the VMM's dirty log may have missed a write; see the VMM's log");
     }
-    for (size_t i = 0; i < step.size(); ++i) {
-      if (collected_[i] != 0) shared_[step.first.value + i] |= collected_[i];
+    auto masks = std::span(collected_).first(step.size());
+    for (size_t i = skip_zeros(masks, 0); i < masks.size(); i = skip_zeros(masks, i + 1)) {
+      shared_[step.first.value + i] |= masks[i];
     }
     chunks.first = step.limit;
   }
