@@ -15,6 +15,7 @@ wrong.
 - [pacing-in-noise](pacing-in-noise.md): pacing with several VMs, several sources and late threads. *Replaced.*
 - [faults-still-due](faults-still-due.md): a destination tells its sources how many urgent bytes it still waits for. *Replaced.*
 - [grants](grants.md): a destination grants shares of its link, and one measure tells a slow link from a contended one.
+- [unread-bulk](unread-bulk.md): a bound on what a lane has yet to read, and faults that overtake it.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
 - [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
@@ -29,7 +30,8 @@ wrong.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
-- [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults.
+- [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
+- [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
 
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
@@ -43,6 +45,7 @@ wrong.
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
+- [priorities](priorities.md): faults take the cores of bulk, and why no lock inherits priority.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
 
@@ -90,6 +93,7 @@ wrong.
 
 ## Earlier measurements
 [docs/performance.md](../docs/performance.md) has the current figures.
+- [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
 - [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
 - [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
 - [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.

@@ -11,6 +11,9 @@ reading of the block.
 **Choice.** Both, over one table of tags. The source keeps as many as fit in `migration.tag_memory`, by default those of 24 GiB, and asks for
 the rest. Keeping is clearly better where dirty blocks come by the million a second, and asking keeps a VM of 768 GiB within our limit on memory.
 
+> **The default has changed.** At 48 GiB, passes cleaned 3.1 to 5.0 million blocks a second with tags kept, and 2.3 with tags asked for. So the source now keeps them all,
+> as far as half of the host's available memory allows. Blocks of zeros take none, since the table stores how tags differ from theirs.
+
 [delta-trial](delta-trial.md) has the size of slices and tags, rows that shift, compression and the review of the cryptography.
 
 ## Kept against asked

@@ -58,6 +58,11 @@ One is not mended. Under ThreadSanitizer, `test_beyond_the_budget_faults_wait_fo
 found 456 KiB lent, after a peak of the 512 that it expects. The likely cause is the test's: its relay holds only whole
 chunks, so a page with a loan in each chunk arrives and is taken back.
 
+## The tests of explanations
+One run of CI failed because `explain` blamed the wire where a test had planted bulk. The explanation was wrong, and only in some runs:
+a small page came as part of a larger frame of bulk, and all of that frame's time on the link was counted as the page's own. The rest of the frame now counts as bulk.
+We then read the other tests of explanations for the same kind of chance, and took out the races that we found.
+
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a thousand operations
 through the relay once took longer than a timeout of a minute. The random fault tests (`./dev chaos`) use the default

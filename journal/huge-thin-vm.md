@@ -8,6 +8,8 @@ of 156 ms. Little was dirty. But after the pause the source has to tell the dest
 
 **Choice.** Both. A bitmap covers 1 GiB, and a VM that has only small pages waits for none of them.
 
+> **Partly replaced.** Clean memory is now told [in ranges](ranges.md).
+
 All figures are from `./dev bench database --thin` on a busy machine, with a load of 35 to 150 on 32 cores. They show
 causes, and are no benchmark. The first three rows had 4 vCPUs and a profiler, and the rest 12 vCPUs. The *last scan* is
 the one that reads the log of the paused VM, and *bulk* is background transfer.

@@ -9,7 +9,7 @@ background data (*bulk*) queued, so a thread that wakes late either idles the li
 The page also tells how many lanes there are, and why most stay idle until the link needs them.
 
 > **Partly replaced.** [A pool of threads](hash-pool.md) now does most of the hashing, and the rule that bulk gives up
-> its lanes to faults has gone.
+> its lanes to faults has gone. There are now [two priorities](priorities.md).
 
 ## The options (`realtime`, `poll_us`, `pollers`)
 Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae, "Remove
