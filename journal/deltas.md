@@ -38,7 +38,7 @@ bulk lanes, no prefetching and no search for shifted rows. Each cell is the medi
 | asked | 0.73 / 0.82 | 0.71 / 0.77 | 14.0 / 14.6 | 23.0 / 23.3 | 4.7 and 3.9 | 116 |
 
 So for SQLite either will do. small-updates dirties two million blocks a second, and there 128 MiB of tags buy a postcopy that is nine times shorter.
-For a VM of 768 GiB they would be 6 GiB. That is over the limit of 256 MiB and 0.5%, of which fingerprints take 0.39%, so it is the operator's choice.
+For a VM of 768 GiB they would be 6 GiB. That was over the limit of the time, 256 MiB and 0.5%, of which fingerprints take 0.39%. The limit is now 256 MiB and 1.25%.
 
 At first a VM had all its tags kept or none. That made a VM of 25 GiB much worse off than one of 24, for no reason.
 

@@ -18,7 +18,7 @@ The simulator has a new family, `readers`, in which some lanes take long over ea
 | --- | --- | --- |
 | `readers` 2357 | Lanes that were read late each kept within their bound, but together filled the window, while those that kept up stood idle | A late lane gets nothing while another is on time and has room |
 | `readers` 158 | The link's control probed past the nominal rate, and the reports that would have shown the queue lay unread | It probes only while reports come promptly, and otherwise goes by the rate that the link has proved. With that, the `packets` family has its old bound again, and passes 1,500 seeds |
-| full-size | In a storm each late frame was searched again and again, piece by piece, against hundreds of waiting pages, under the source's lock. Faults waited 200 ms for that lock, and lanes timed out | A bit for each chunk says whether a waiting page lies in it. A late frame is searched once, and later requests look only at frames that span their page |
+| full-size | In a storm each late frame was searched again and again, piece by piece, against hundreds of waiting pages, under the source's lock. Faults waited 200 ms for that lock, and lanes timed out | A bit for each chunk says whether a waiting page lies in it. We also tried searching a late frame only once, but a review found a loan that would then miss its rescue |
 
 ## Not done
 A piece can still wait in five places at the source. Bulk still queues only 70 µs while no VM can fault, so each late thread idles the link in precopy.

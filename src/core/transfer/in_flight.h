@@ -40,8 +40,7 @@ struct InFlight {
   Slot slot;
   Instant overdue;  // Flow says what these two mean.
   Instant overtaken;
-  bool is_late = false;  // It has been found past the latter, and held nothing that was waited for.
-  ChunkRange extent;     // Of a batch that has been sent.
+  ChunkRange extent;  // Of a batch that has been sent.
 };
 
 // What one lane carries.

@@ -129,12 +129,12 @@ void Sender::handle_request(const Footprint& page, uint32_t waiters, Instant now
 // Sending a few blocks again costs less than waiting to see whether bulk is held up. On a contended
 // link it is likely to be, however much it has of the page.
 void Sender::overtake_bulk(const Footprint& page) {
+  int most = flow_.is_contended() ? kChunkBlocks : kFewBlocks;
   for (LaneLoad& lane : lanes_) {
     for (InFlight& flight : lane.flights) {
       auto* batch = std::get_if<Batch>(&flight.payload);
-      if (batch == nullptr || !overlap(flight.extent, page.chunks)) continue;
-      if (flight.priority == Priority::kUrgent && !flight.is_late) continue;
-      int most = flight.is_late || flow_.is_contended() ? kChunkBlocks : kFewBlocks;
+      if (batch == nullptr || flight.priority != Priority::kPostcopy) continue;
+      if (!overlap(flight.extent, page.chunks)) continue;
       for (Piece& piece : *batch) {
         if (!page.overlaps(piece.chunk, piece.blocks)) continue;
         if (std::popcount(piece.doubtful() & page.mask) > most) continue;
@@ -453,7 +453,9 @@ SourceStep Sender::frames_of(LaneLoad& lane) const {
   InFlight& flight = *lane.next;
   flight.first = flight.sequence = sequence_ + 1;
   if (const auto* chunks = std::get_if<ChunkRange>(&flight.payload)) {
-    return wire::CleanRange{flight.sequence, {*chunks, lane.exceptions}, needs_bitmaps_};
+    // A peer may claim another version after the range has been taken.
+    bool as_bitmap = needs_bitmaps_ && chunks->size() <= kStepChunks;
+    return wire::CleanRange{flight.sequence, {*chunks, lane.exceptions}, as_bitmap};
   }
   if (const auto* part = std::get_if<UnsentState::Part>(&flight.payload)) {
     return state_.frame_of(*part, flight.sequence);
@@ -526,9 +528,7 @@ void Sender::retransmit_timed_out(Instant now) {
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
       auto is_wanted = [&](const Piece& piece) { return fault_scheduler_.wants(piece); };
-      // It is searched once. Later requests look for their own pages.
-      bool was_late = std::exchange(flight.is_late, true);
-      if (stray_state || (!was_late && holds(flight.payload, is_wanted))) release(flight.payload);
+      if (stray_state || holds(flight.payload, is_wanted)) release(flight.payload);
     }
   }
 }
