@@ -118,9 +118,14 @@ class RewrittenMove(Move):
             self.leaving.ask("refill", offset=offset)
 
 
+def stop(host):
+    host.pause()
+    wait_until(lambda: is_stopped(host.process), "the agent to stop")
+
+
 def test_a_stopped_agent_at_the_source(rig, a, b):
     move = Move(rig, a, b)
-    a.pause()
+    stop(a)
     move.run_until_it_waits()
     let_planted_time_pass()
     a.resume()
@@ -130,10 +135,9 @@ def test_a_stopped_agent_at_the_source(rig, a, b):
 def test_a_stopped_agent_at_the_destination(rig, a, b):
     move = Move(rig, a, b, vm_spec=ONE_FAULT)
     # The answer must not come before the agent has stopped.
-    a.pause()
+    stop(a)
     move.run_until_it_waits()
-    b.pause()
-    wait_until(lambda: is_stopped(b.process), "the agent to stop")
+    stop(b)
     a.resume()
     let_planted_time_pass()
     b.resume()
@@ -199,7 +203,7 @@ def test_urgent_lanes_that_deliver_nothing(rig, a, b, request):
     request.addfinalizer(relay.close)
     move = Move(rig, a, b, over=relay, vm_spec=ONE_FAULT)
     relay.hold(final_memory, "urgent")
-    move.run_until_it_waits()
+    move.run()
     b.wait(move.vm.name, lambda now: now.faults.count > 0)
     relay.release()
     a.set_max_rate(0, move.vm.name)

@@ -40,7 +40,7 @@ def assert_blames(step, a, b, held_s=DELAY_S):
     for told in explanations(a, b):
         blackout = told["blackout"]
         assert blackout["largest"]["cause"] == step, blackout
-        assert blackout["largest"]["ms"] >= 0.9 * held_s * 1000
+        assert blackout["largest"]["ms"] >= (held_s - 0.1 * DELAY_S) * 1000
         assert blackout["explained"] >= 0.9
         assert step in [v["cause"] for v in told["verdicts"] if v["topic"] == "blackout"]
     return {part["cause"]: part["ms"] for part in blackout["parts"]}

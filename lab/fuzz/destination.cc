@@ -267,7 +267,7 @@ class DestinationFuzzer {
       case 4:
         return input_.flag() ? ledger_.scribble(input_) : ledger_.forge(input_);
       case 5:
-        std::ignore = destination_->summary(now_);
+        PF_CHECK(destination_->summary(now_).placed_twice == 0 || ledger_.scribbled());
         return;
       case 6:
         handed_over_ |= destination_->take_over(now_).has_value();
