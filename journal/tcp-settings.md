@@ -27,6 +27,8 @@ misled us. Each row is one run, at 25 Gbit, on a busy machine unless it says oth
 
 Cubic's window falls to some 40 packets at that loss, and fourteen such lanes cannot fill the link whatever we do above them.
 BBR costs up to a core more at the source, presumably for its pacing timers.
+A later trace bore that out: four TLS records are 464 bytes more than the kernel's largest packet, and the remainder set a timer, so that a send took 38 µs in place of 10.
+Records now go in 37 whole segments at a time.
 
 We feared BBR's `PROBE_RTT`, which cuts a window to four packets for 200 ms, every 10 s. In a postcopy of 14 s at 10 Gbit,
 the slowest of 1,607 faults took 31 ms, against 21 with cubic, while the link itself was up to 10 and 19 ms late.

@@ -5,6 +5,7 @@ find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 pageferry_library(agent
   SOURCES
     config/config.cc
+    config/link_rate.cc
     host/command.cc
     host/headroom.cc
     host/history.cc
@@ -70,6 +71,7 @@ install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 pageferry_test(agent
   SOURCES
     config/config_test.cc
+    config/link_rate_test.cc
     host/hash_pool_test.cc
     host/history_test.cc
     host/launcher_test.cc

@@ -86,6 +86,7 @@ Result<> serve(const Options& options) {
                       {"listen", config.link.listen},
                       {"urgent_port", config.link.urgent_port},
                       {"bulk_port", config.link.bulk_port},
+                      {"rate", format_rate(config.link.rate)},
                       {"tls", config.tls.has_value()}});
 
   serve_until_stopped({.reload = [&] { return reload(config, tls, member.get()); },

@@ -22,6 +22,7 @@ void read_keys(ConfigReader& in, Config& config) {
   in.number("link.urgent_dscp", config.link.urgent_dscp, 0, 63);
   in.number("link.bulk_dscp", config.link.bulk_dscp, 0, 63);
   in.words("link.congestion_control", config.link.congestion_control);
+  config.link.rate = rate_of(interfaces_for(config.link.listen));
   in.rate("link.rate", config.link.rate, Rate::gbit(0.01), Rate::gbit(1000));
   in.rate("link.max_rate", config.link.max_rate, kSlowestRate, kFastestRate);
   in.size("link.bulk_ahead", config.link.bulk_ahead, 260 * kKiB, 64 * kMiB);

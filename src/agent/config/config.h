@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/config/link_rate.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -48,8 +49,8 @@ struct Config {
     uint8_t bulk_dscp = 8;
     // The first of these that the host permits is used.
     std::vector<std::string> congestion_control = {"bbr", "cubic"};
-    // What the link can carry, in TCP payload.
-    Rate rate = Rate::gbit(25);
+    // What the link can carry, in TCP payload. A file without it gets that of the interface.
+    Rate rate = kUsualLinkRate;
     // A cap on all that this host sends, until an operator sets another. Zero is none.
     Rate max_rate;
     // What this host takes of `rate` while others keep the link's queue full.
