@@ -36,6 +36,7 @@ Each `Wait` has a reason, which is that of the gate that opens last. A gap goes 
 - **That a request counts once it is read.** The lane that read it may then wait for the lock. Nobody claimed that time, and half of a held lock went to bulk.
 - **That a lane which is not up is a cut.** Under loss the last lanes connect late, and 41% of a fault went to "no lane". Only a lane that has been up counts now.
 - **That a lane without work knows why.** It had said "other lanes have it" and gone to sleep, while those waited for a cap. It now takes their reason.
+- **That the measured rate is the wire's.** Under loss it fell from 25 Gbit to under 0.1, and 65% of a fault of 892 ms was "on the wire", with the advice to use smaller pages. The wire now counts as at least `link.rate`.
 
 ## What it does not see
 - A wait before the agent has read the trap, and the vCPU's own wake-up. The guest's figure is higher by those.

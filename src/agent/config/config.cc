@@ -43,10 +43,11 @@ void read_keys(ConfigReader& in, Config& config) {
   in.time("migration.peer_timeout", config.migration.peer_timeout, 100ms, 24h);
   in.time("migration.pause_timeout", config.migration.pause_timeout, 10ms, 24h);
   // Files from before its removal may spell out the default, and must still do after an upgrade.
+  constexpr std::string_view kRemoved = "migration.early_postcopy";
   bool early_postcopy = false;
-  in.flag("migration.early_postcopy", early_postcopy);
+  in.flag(kRemoved, early_postcopy);
   if (early_postcopy) {
-    in.reject("migration.early_postcopy",
+    in.reject(kRemoved,
               "has been removed, since a manager may start a second copy of a VM after a postcopy "
               "that it did not order. Delete this line, and have the manager order postcopy: see "
               "docs/libvirt.md");

@@ -87,7 +87,7 @@ void Observer::add_up(const v1::Facts& heard) {
   }
   if (!slow_faults_)
     slow_faults_.emplace(host_.driver.events, layout_, latest_.number_in_trace,
-                         host_.driver.options.settings.heartbeat());
+                         host_.config.link.rate, host_.driver.options.settings.heartbeat());
   bool was_complete = recorder_->recording().complete();
   slow_faults_->look(latest_, heard, now());
   recorder_->add(latest_, heard, slow_faults_->list());

@@ -98,10 +98,12 @@ void SlowFaults::look_at_source(const Observation& seen, const List& heard, Inst
   if (news.empty()) return;
 
   Surroundings around(read_events(ring_, since - look_back_), migration_, now);
+  // Loss and queues lower the measured rate, and what they cost is not the wire's.
+  Rate wire = std::max(seen.link_rate, nominal_);
   for (const v1::SlowFault* theirs : news) {
     v1::SlowFault fault;
     fault.set_number(theirs->number());
-    if (auto time = split_at_source(around, *theirs, seen.link_rate, fault))
+    if (auto time = split_at_source(around, *theirs, wire, fault))
       keep(std::move(fault), *time, around);
   }
 }

@@ -18,9 +18,13 @@ class SlowFaults {
   using List = google::protobuf::RepeatedPtrField<v1::SlowFault>;
 
   // The first two outlive it. `migration` is its number in the ring.
-  SlowFaults(const driver::EventRing& ring, const Layout& layout, uint16_t migration,
+  SlowFaults(const driver::EventRing& ring, const Layout& layout, uint16_t migration, Rate nominal,
              Duration heartbeat)
-      : ring_(ring), layout_(layout), migration_(migration), look_back_(heartbeat * 5 / 4) {}
+      : ring_(ring),
+        layout_(layout),
+        migration_(migration),
+        nominal_(nominal),
+        look_back_(heartbeat * 5 / 4) {}
 
   void look(const Observation& seen, const v1::Facts& heard, Instant now);
 
@@ -43,6 +47,7 @@ class SlowFaults {
   const driver::EventRing& ring_;
   const Layout& layout_;
   const uint16_t migration_;
+  const Rate nominal_;
   const Duration look_back_;  // Each lane that is up has an event in so much time.
   Instant started_;
   uint64_t first_number_ = 0;
