@@ -37,6 +37,7 @@ Each `Wait` has a reason, which is that of the gate that opens last. A gap goes 
 - **That a lane which is not up is a cut.** Under loss the last lanes connect late, and 41% of a fault went to "no lane". Only a lane that has been up counts now.
 - **That a lane without work knows why.** It had said "other lanes have it" and gone to sleep, while those waited for a cap. It now takes their reason.
 - **That the measured rate is the wire's.** Under loss it fell from 25 Gbit to under 0.1, and 65% of a fault of 892 ms was "on the wire", with the advice to use smaller pages. The wire now counts as at least `link.rate`.
+- **That waiting out a queue is all the network's.** Reports that came a millisecond late made a wait of 210 ms, behind one frame of our own bulk, count as that. Our bulk now claims its part.
 
 ## What it does not see
 - A wait before the agent has read the trap, and the vCPU's own wake-up. The guest's figure is higher by those.

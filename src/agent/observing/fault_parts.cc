@@ -163,6 +163,8 @@ class Service {
         claim_own_frame(*span->second, carried, page_on_wire);
       } else if (sent->urgent) {
         add(kOthersBytes, kBehindFaults, carried);
+      } else {
+        bulk_.push_back(carried);
       }
     }
   }
@@ -176,6 +178,7 @@ class Service {
       if (holds) {
         claim_stalls(span, time_);
         add(works ? kOwnWork : kQueued, cause_of_own(span), span.time);
+        if (span.is(kWaiting) && span.event.reason == WaitReason::kQueue) claim_bulk(span.time);
       } else if (works && span.event.urgent) {
         claims_.add(kOthersWork, kBehindFaults, span, time_);
       } else if (span.event.thread == last_.event.thread) {
@@ -222,6 +225,11 @@ class Service {
       add(kSentAgain, kResend, {carried.until, taken_});
   }
 
+  // A queue that is waited out is the network's only beyond the bulk that we put into it.
+  void claim_bulk(Interval waited) {
+    for (Interval carried : bulk_) add(kOthersWork, kBehindBulk, carried.within(waited));
+  }
+
   static Cause cause_of_own(const ThreadSpan& span) {
     if (span.is(kComparing)) return kHashing;
     if (span.is(kSending)) return kEncrypting;
@@ -257,6 +265,7 @@ class Service {
   const ChunkRange page_;
   const Interval time_;
   Claims& claims_;
+  std::vector<Interval> bulk_;       // When the link carried bulk that had none of the page.
   Instant taken_ = last_.time.from;  // When its lane began to compare the last frame.
 };
 
