@@ -16,6 +16,12 @@ constexpr Duration kUsualPreparation = 2s;
 
 constexpr Duration kLongestWaitForOthers = 10s;
 
+// A pass that finds nothing never waits for the link. One after another, they would keep a realtime
+// thread busy, and the threads that can end them off its core. So each is followed by a rest as
+// long as itself, within these bounds.
+constexpr Duration kShortestRest = 1ms;
+constexpr Duration kLongestRest = 10ms;
+
 }  // namespace
 
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
@@ -345,6 +351,7 @@ Instant Source::handle_time(Instant now) {
 
   Instant next = std::min(
       {give_up_at(), handover_.expire_lanes(now), stage() < kPausing ? cap_.deadline() : kNever});
+  if (now < rests_until_) next = std::min(next, rests_until_);
   Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due().until : now;
   return commit > now ? std::min(next, commit) : next;
 }
@@ -408,7 +415,7 @@ void Source::step_precopy(Instant now) {
   if (ends_precopy(decision)) return pause(decision, now);
   if (passes_.under_way()) return;
   pass_log_.handle_decision(decision, now);
-  if (decision == Decision::kLinkHalfDown) return;
+  if (decision == Decision::kLinkHalfDown || now < rests_until_) return;
   passes_.begin(now);
   wakeups_.tasks = true;
 }
@@ -433,6 +440,10 @@ PassLog::Entry Source::numbered(PassLog::Entry pass) const {
 
 void Source::end_pass(const PassLog::Entry& pass, Instant now) {
   pass_log_.add(numbered(pass));
+  if (pass.compared_bytes == 0) {
+    rests_until_ = now + std::clamp(pass.length, kShortestRest, kLongestRest);
+    wakeups_.tasks = true;
+  }
   // Only the log can end such a precopy. A whole pass lies between two tries, so a manager that
   // waits for one still gets it.
   if (!may_use_postcopy() && !comparing_fits()) log_restarts_.allow_one_more();

@@ -175,6 +175,7 @@ class Source {
   bool log_failed_in_pause_ = false;
   LogRestarts log_restarts_;
   Instant last_scanned_;
+  Instant rests_until_;                // No pass begins before this.
   bool rest_was_delivered_ = false;    // When the VM was let go.
   bool other_postcopy_there_ = false;  // As the destination last said.
   Instant waiting_since_ = kNever;     // For the postcopy of others.
