@@ -29,7 +29,11 @@ One of those runs of full-size-1g also failed, with a vCPU that waited for a min
 `EagerMutex` gives an ordinary thread the priority of bulk before it takes the lock, and takes that away afterwards. It costs such a thread two system calls, and the lanes nothing.
 A holder can still lose its core to a thread that serves faults. That one runs until it needs the lock, and then sleeps.
 
-## A hang that this brought
+## Two hangs that this brought
 An independent audit gave an agent one core, and its precopy never ended: 217,325 passes in 45 s, with no answer to `status`. While precopy follows a writer for a lap,
 passes may find nothing, and each began at once after the one before. That kept a real-time thread busy, and only the sampler, which has ordinary priority, can end a lap.
 With 8 cores it had merely wasted one. A pass that finds nothing is now followed by a rest of 1 to 10 ms, and that move takes 6 passes.
+
+The next audit gave a destination one core, and 2 of 7 postcopies hung. A lane that overtakes another waits until that has stopped writing the same blocks, and did so by sleeping for 10 µs at a time.
+In a VM such a sleep takes about as much CPU time, and the waiter now had the higher priority, so the writer never ran. The waiter now blocks until it is woken.
+The lesson of both: with two real-time priorities, no thread may poll for what another thread of the agent has to do.

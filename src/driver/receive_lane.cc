@@ -152,7 +152,8 @@ Result<> ReceiveLane::begin(const wire::Frame& frame, Instant arrival) {
 
 Writable ReceiveLane::begin_write() {
   std::optional<Writable> writable;
-  while (!(writable = core_.lock(lane_)->begin_write(lane_))) runtime_.sleep(10us);
+  // This must not poll. The other writer may have a lower priority, and need our core.
+  while (!(writable = core_.begin_write(lane_))) core_.event(lane_).wait(kNever);
   return *writable;
 }
 

@@ -90,6 +90,14 @@ class SharedCore {
     return step;
   }
 
+  // For a destination. After nothing, the lane's event is notified when it should ask again.
+  auto begin_write(LaneId lane) {
+    Access core = lock(lane);
+    auto writable = core->begin_write(lane);
+    if (!writable) asleep_.add(lane);
+    return writable;
+  }
+
   const Tracer& tracer() const { return tracer_; }
   Event& event(LaneId lane) const { return *lane_events_[lane.value]; }
   // A VMM's late answer may notify it after the migration has gone.

@@ -159,8 +159,15 @@ void Destination::finish_state(Instant now) {
   wakeups_.tasks = true;
 }
 
+std::optional<Writable> Destination::begin_write(LaneId lane) {
+  std::optional<Writable> writable = receiver_.begin_write(lane);
+  if (!writable) waiting_to_write_.add(lane);
+  return writable;
+}
+
 void Destination::end_write(LaneId lane) {
   receiver_.end_write(lane);
+  wakeups_.add(std::exchange(waiting_to_write_, {}));
   reading_.remove(lane);
   wakeups_.tasks |= has_ended(stage());
 }

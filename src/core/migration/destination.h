@@ -37,10 +37,11 @@ class Destination {
 
   // Each frame is begun when it has been decoded, and finished once its payload is in and checked.
   // Guest memory is written between begin_write() and end_write(), in any number of goes.
+  // A lane that gets nothing, since another is writing its blocks, is woken when that has ended.
   // `unread_for` is how long it lay in this host before that, for which the link is not to blame.
   Result<> begin_frame(LaneId lane, const wire::Frame& frame, Instant now,
                        Duration unread_for = {});
-  std::optional<Writable> begin_write(LaneId lane) { return receiver_.begin_write(lane); }
+  std::optional<Writable> begin_write(LaneId lane);
   void end_write(LaneId lane);
   // These blocks of one of the frame's updates lacked their fingerprints once they were patched.
   void handle_mismatch(LaneId lane, const wire::Patches& frame, size_t update, BlockMask blocks);
@@ -161,6 +162,7 @@ class Destination {
   const bool began_after_handover_ = stage() >= Stage::kHandedOver;
 
   LaneSet reading_;
+  LaneSet waiting_to_write_;
   uint64_t placing_ = 0;
   std::vector<PageRange> sealed_by_update_;  // Kept only to spare allocating it.
   std::vector<ChunkRange> unplaced_;         // Each has sealed pages that nobody is placing.

@@ -44,6 +44,19 @@ TEST_F(PlacingSmallPages, ALanePlacesWhatIsWaitedForAndATaskTheRest) {
   EXPECT_EQ(destination_->next_task(), Task::kNone);
 }
 
+TEST_F(PlacingSmallPages, ALaneThatOvertakesAWriterIsWokenWhenThatIsDone) {
+  ASSERT_TRUE(destination_->handle_hello({.lane = kUrgentLane}, kStart));
+  for (LaneId lane : {kBulkLane, kUrgentLane}) {
+    wire::Frame frame = wire::Chunk{.sequence = ++sequence_, .blocks = 1, .data = 1, .final = true};
+    ASSERT_TRUE(destination_->begin_frame(lane, frame, kStart));
+    EXPECT_EQ(destination_->begin_write(lane).has_value(), lane == kBulkLane);
+  }
+  std::ignore = destination_->poll_wakeups();
+  destination_->end_write(kBulkLane);
+  EXPECT_TRUE(destination_->poll_wakeups().lanes.contains(kUrgentLane));
+  EXPECT_TRUE(destination_->begin_write(kUrgentLane));
+}
+
 TEST_F(PlacingSmallPages, AVcpuDoesNotWaitForTheTask) {
   EXPECT_THAT(keep({0}, kAllBlocks), IsEmpty());
   EXPECT_TRUE(destination_->handle_fault({5}, kStart));
