@@ -551,3 +551,14 @@ and keep another monitor out instead of recovering from it.
 
 The cures under libvirt were checked at 0c3b617: 195 tries of its chaos and 33 cases by hand, with no breach. The last two were checked at 51a187d: about 300 moves
 with a meddling monitor or under faults, and none. QEMU 10 now and then crashes as it quits while a monitor is busy. It does so without pageferry too, in 6 of 393 tries.
+
+## After the pause in ranges
+Three short audits in a row, each by someone who had not written the code. None found a wrong byte or a lost VM.
+
+| commit | what ran | what it found |
+| --- | --- | --- |
+| 36695b4 | 79 moves with kills and stalled bulk, and a review | [A precopy that hung on one core](priorities.md#two-hangs-that-this-brought). A hostile destination could abort the source by claiming an older version while a range waited for the link. A loan could miss its rescue. Two checks had become weaker |
+| ed2aaa6 | 30 moves with 71 kills around the pause, and agents on one core | A postcopy that hung on one core |
+| 5debafa | 63 moves, 33 with opened ranges, with kills around the pause. 368 on one or two cores, and 105 under mixed faults | Eight VMs that outwrite one link took 3.7 s a pass where the wire needs 2.2, and overran the audit's time limit. That is not explained |
+
+All but the last are mended. None of them tried QEMU, libvirt, or promise 3's timings.

@@ -39,6 +39,18 @@ Each `Wait` has a reason, which is that of the gate that opens last. A gap goes 
 - **That the measured rate is the wire's.** Under loss it fell from 25 Gbit to under 0.1, and 65% of a fault of 892 ms was "on the wire", with the advice to use smaller pages. The wire now counts as at least `link.rate`.
 - **That waiting out a queue is all the network's.** Reports that came a millisecond late made a wait of 210 ms, behind one frame of our own bulk, count as that. Our bulk now claims its part.
 
+## What recording costs
+We sampled both agents' stacks with `perf`, in one run each, on a busy machine. The last column has every reading of the clock, though most are not for recording, so the sums are upper bounds.
+
+| share of the agents' CPU, % | the ring | threads' CPU time | the observer | the clock |
+| --- | --- | --- | --- | --- |
+| busy-2m | 0.16 | 0.64 | 0.34 | 0.91 |
+| database-2m | 0.13 | 0.24 | 0.57 | 0.91 |
+| lend-database-2m | 0.14 | 0.27 | 0.69 | 1.05 |
+| storm-2m | 0.28 | 1.28 | **2.56** | 1.80 |
+
+That is about 2%, against a limit of 3, but 4 to 6% in the storm. Most of that is the observer, which reads the ring again whenever the slowest faults have changed. It does so at ordinary priority.
+
 ## What it does not see
 - A wait before the agent has read the trap, and the vCPU's own wake-up. The guest's figure is higher by those.
 - Which other source filled a queue. That is "the network".

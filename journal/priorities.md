@@ -29,6 +29,17 @@ One of those runs of full-size-1g also failed, with a vCPU that waited for a min
 `EagerMutex` gives an ordinary thread the priority of bulk before it takes the lock, and takes that away afterwards. It costs such a thread two system calls, and the lanes nothing.
 A holder can still lose its core to a thread that serves faults. That one runs until it needs the lock, and then sleeps.
 
+Three runs each of d463418 and 424e9d0, in turn, on a quiet machine. The latter has [other changes](ranges.md#before-and-after) too.
+
+| | before | after |
+| --- | --- | --- |
+| reserved-cores: fault p99, ms | 38 to 40 | **3.6 to 3.9** |
+| reserved-cores: late, s (must: 0.25) | 1.19 to 1.29 | 0.25 to 0.26 |
+| reserved-cores: total, s | 21 to 22 | 13 to 15 |
+| logged-database-2m: late, s | 0.09 to 0.43 | 0 to 0.02 |
+
+In one run of convoy on another machine, which was void, the VM in postcopy had a p99 of 2.6 ms, where it had had 10 to 12. In one of the three runs of drain a VM still missed its p99.
+
 ## Two hangs that this brought
 An independent audit gave an agent one core, and its precopy never ended: 217,325 passes in 45 s, with no answer to `status`. While precopy follows a writer for a lap,
 passes may find nothing, and each began at once after the one before. That kept a real-time thread busy, and only the sampler, which has ordinary priority, can end a lap.
@@ -36,4 +47,4 @@ With 8 cores it had merely wasted one. A pass that finds nothing is now followed
 
 The next audit gave a destination one core, and 2 of 7 postcopies hung. A lane that overtakes another waits until that has stopped writing the same blocks, and did so by sleeping for 10 µs at a time.
 In a VM such a sleep takes about as much CPU time, and the waiter now had the higher priority, so the writer never ran. The waiter now blocks until it is woken.
-The lesson of both: with two real-time priorities, no thread may poll for what another thread of the agent has to do.
+The lesson of both: with two real-time priorities, no thread may poll at short intervals for what one of lower priority has to do. A third audit made 368 moves on one or two cores, and found no livelock.

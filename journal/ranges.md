@@ -33,3 +33,22 @@ That pass is no longer judged.
 ## How we know that it is right
 Ballast is zeros, so it would hide a wrong range. `tests/test_ranges.py` has real data, and the simulator checks that nothing is opened before it is sealed.
 It finds these planted bugs: an exception that is left out, a page that is sealed by its first or its last chunks alone, a run that is opened too early, and opened memory that is freed.
+
+## Before and after
+These compare d463418 with 424e9d0, which also has [the bound on unread bulk](unread-bulk.md), [two priorities](priorities.md) and all tags.
+They ran three times each, in turn, on a quiet machine. Its host held it up for 66, 17 and 19 s of about 290 before, and for 8 to 10 s after. The first run before was void.
+
+| full-size | before | after | must |
+| --- | --- | --- | --- |
+| blackout, ms | 110, 112, 110 | **29, 25, 23** | 50 |
+| late, s | 15.6, 1.8, 1.5 | 0.27, 0.30, 0.79 | 0.3 |
+| total, s | 105, 135, 134 | 97, 98, 99 | missed in all |
+| fault p99, ms | 184, 90, 66 | **121, 150, 80** | 5 |
+| faults | 5,268, 3,428, 3,245 | 4,860, 4,297, 4,239 | |
+
+On another machine full-size-busy's blackout went from 61 to 75 ms, to 17 in one run, which was void. Of that, 56% was the VMM's reading of its own log, and 4% telling what is clean.
+full-size-1g's slowest fault took 345.7 to 346.0 ms, against 345.8 to 349.6.
+
+**The p99 is not mended.** Precopy still ends with more than fits the pause, so 300 vCPUs meet a storm of a quarter of a second. In a traced run, short passes carried 1.9 to 2.4 GB/s, against
+writes of 2.4, and grew when memory that had been set aside was put back. big-database has the same lottery: a storm in one run of four, with a p99 of 165 ms, and otherwise 2.2 to 3.0 ms.
+Its blackout went from 31 to 39 ms, to 17 to 24.
