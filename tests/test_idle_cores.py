@@ -4,7 +4,7 @@ busy for nothing."""
 import os
 
 import pytest
-from rig import procfs, wait_until
+from rig import PROGRAMS, procfs, wait_until
 from staging import Staged
 from support import move, spec
 
@@ -42,8 +42,10 @@ def test_cores_are_kept_awake_in_postcopy_while_the_peer_is_in_reach(rig):
 
 def test_passes_that_find_nothing_leave_the_only_core_to_others(rig):
     """Precopy follows these writers for a lap, which a thread of ordinary priority has to end."""
+    # A sanitizer's own locks spin, so at realtime priority on one core they never come free.
+    realtime = PROGRAMS.parent.name == "release"
     core = str(max(os.sched_getaffinity(0)))
-    a = rig.host("a", {"threads.cpus": core, "threads.realtime": True, "link.rate": "1Gbit"})
+    a = rig.host("a", {"threads.cpus": core, "threads.realtime": realtime, "link.rate": "1Gbit"})
     b = rig.host("b")
     writers = dict(vcpus=4, pattern="sequential", record="64KiB", write_fraction=1, ops_per_s=3000)
     move(rig.vm(spec("64MiB", "4KiB", [writers])), a, b, over=rig.link(b, gbit=1))
