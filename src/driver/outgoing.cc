@@ -205,7 +205,7 @@ std::optional<Result<>> Outgoing::collect_log(const Scan& scan, Task task) {
                 : kNever;
   Instant asked = now();
   auto collected = ask_vmm(task, [&](auto done) { log_->log().collect(*chunks, done); }, deadline);
-  if (!scan.last) core_.lock()->handle_log_wait(now() - asked);
+  if (!scan.last) core_.lock()->handle_log_wait(now() - asked, now());
   if (scan.last) last_collection_ = {asked, now()};
   if (collected && *collected) log_->handle_collected(scan, *chunks);
   if (collected || !scan.last || (vm_->alive() && now() < deadline)) return collected;

@@ -66,8 +66,11 @@ class Source {
   std::vector<StretchIndex> to_spare(ChunkRange chunks) const { return table_.left_aside(chunks); }
   bool has_short_passes() const { return passes_.leaves_out_hot(); }
   bool may_find_holes(ChunkRange chunks) const { return table_.may_find_holes(chunks, tracking_); }
-  // The VMM took this long to hand in its dirty log, in precopy.
-  void handle_log_wait(Duration time) { throttled_log_wait_ += cap_.throttle() ? time : 0s; }
+  // The VMM took this long to hand in its dirty log, in precopy. It may have been asked before the
+  // pass began.
+  void handle_log_wait(Duration time, Instant now) {
+    if (cap_.throttle()) throttled_log_wait_ += std::min(time, passes_.so_far(now).length);
+  }
   // After the pause, `last_collection` is when the VMM was waited for to hand in its log.
   void handle_scanned(const Scan& scan, const Result<Findings>& found, Instant now,
                       BlackoutSteps::Span last_collection = {});
