@@ -63,6 +63,11 @@ One run of CI failed because `explain` blamed the wire where a test had planted 
 a small page came as part of a larger frame of bulk, and all of that frame's time on the link was counted as the page's own. The rest of the frame now counts as bulk.
 We then read the other tests of explanations for the same kind of chance, and took out the races that we found.
 
+## Two under ThreadSanitizer
+- **A VM paused under a cap of 0**, once. The wait for the log is taken off a throttled pass, and a wait that had begun in the pass before was taken off whole, which can leave nothing of an empty pass.
+  Only the part within the pass counts now. We found no other way to a forecast of 0, but could not repeat the failure in 60 moves. We first blamed a stale clock, which a review ruled out.
+- **An agent with real-time priority on one core hung.** All its urgent lanes spun on a lock of the sanitizer's own. That test has real-time priority only in a release build, which a reviewer agreed with.
+
 ## What still depends on speed
 With about eight times more work than cores, a dry run of 1.5 s of CPU once took over 34 s, and a thousand operations
 through the relay once took longer than a timeout of a minute. The random fault tests (`./dev chaos`) use the default

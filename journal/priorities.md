@@ -44,7 +44,6 @@ In one run of convoy on another machine, which was void, the VM in postcopy had 
 An independent audit gave an agent one core, and its precopy never ended: 217,325 passes in 45 s, with no answer to `status`. While precopy follows a writer for a lap,
 passes may find nothing, and each began at once after the one before. That kept a real-time thread busy, and only the sampler, which has ordinary priority, can end a lap.
 With 8 cores it had merely wasted one. A pass that finds nothing is now followed by a rest of 1 to 10 ms, and that move takes 6 passes.
-That rest let a VM pause under a cap of 0: the wait for the log, which is taken off a throttled pass, could now fall before that pass. Only the part within it counts now. We first blamed a stale clock, which a review ruled out.
 
 The next audit gave a destination one core, and 2 of 7 postcopies hung. A lane that overtakes another waits until that has stopped writing the same blocks, and did so by sleeping for 10 µs at a time.
 In a VM such a sleep takes about as much CPU time, and the waiter now had the higher priority, so the writer never ran. The waiter now blocks until it is woken.
