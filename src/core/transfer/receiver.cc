@@ -155,6 +155,10 @@ void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
   PageRange pages = layout_.pages(chunks);
   uint64_t page_chunks = layout_.page_bytes(chunks.first) / kChunkBytes;
   ChunkIndex first = layout_.footprint(pages.first).chunks.first;
+  ChunkRange all{first, first + pages.size() * page_chunks};
+  const Bitmap<ChunkIndex> whole_chunks = ledger_.settled().whole_chunks();
+  // A page of 1 GiB may have thousands of runs, too many to visit for each chunk that arrives.
+  if (pages.size() == 1 && whole_chunks.find(false, all) < all.limit) return;
   Bitmap<PageIndex> seals = ledger_.seals();
   auto seal_within = [&](ChunkRange settled) {
     PageRange whole{pages.first + divide_up(settled.first - first, page_chunks),
@@ -162,8 +166,7 @@ void Receiver::seal(ChunkRange chunks, std::vector<PageRange>& sealed) {
     seals.for_each_run(false, whole, [&](PageRange fresh) { append(sealed, fresh); });
     seals.set(whole, true);
   };
-  ledger_.settled().whole_chunks().for_each_run(true, {first, first + pages.size() * page_chunks},
-                                                seal_within);
+  whole_chunks.for_each_run(true, all, seal_within);
 }
 
 // Page by page, a CleanRange would hold the lock for a millisecond.
