@@ -52,3 +52,16 @@ full-size-1g's slowest fault took 345.7 to 346.0 ms, against 345.8 to 349.6.
 **The p99 is not mended.** Precopy still ends with more than fits the pause, so 300 vCPUs meet a storm of a quarter of a second. In a traced run, short passes carried 1.9 to 2.4 GB/s, against
 writes of 2.4, and grew when memory that had been set aside was put back. big-database has the same lottery: a storm in one run of four, with a p99 of 165 ms, and otherwise 2.2 to 3.0 ms.
 Its blackout went from 31 to 39 ms, to 17 to 24.
+
+## What got worse
+We turned five of the changes off one at a time, three runs each: the bound on unread bulk, overtaking, the rule on probing, the size of a send, and the two priorities.
+
+| | d463418 | 424e9d0 or later | cause |
+| --- | --- | --- | --- |
+| busy-2m: link busy; total, s | 95.4 to 96.3%; 12.2 to 12.5 | 94.3 to 95.4%; 12.8 to 13.0 | [Probing only with prompt reports](unread-bulk.md). Without that rule it was 95.4 to 96.6%, and 12.2 to 12.4 s. It stays, since it keeps promise 3's bound |
+| logged-database-1g: total, s | 8.7 to 9.0 | 9.6 to 9.8 | The same: 8.8 to 9.1 without it |
+| logged-database-1g: p50; slowest, ms | 27 to 41; 361 to 363 | 62 to 77; 449 to 543 | None of the five. `explain` showed 17 to 21% waiting for the destination's lock, and 11 to 19% for a core there, where there had been next to none |
+
+Sealing visited every run of settled chunks in a page for each chunk that arrived, and a page of 1 GiB has thousands. It now stops at the first gap.
+In three more runs each, three of the six void, the p50 was then 39 to 45 ms against 34 to 47. **But the slowest fault is still worse**: 461 to 492 ms against 379 to 404.
+Postcopy takes 0.49 s where it took 0.40, with the link 76 to 80% busy against 81 to 83. So about a sixth more is sent after the pause, and we have not traced why.
