@@ -75,5 +75,6 @@ The VM had 2 GiB, and moved by pure postcopy with 64 vCPUs that fault. A run tak
 | The slowdown, first | 3 and 2 | Not shown: six were void |
 | The slowdown, second | 5 and 5 | **Worse** in `postcopy_s` (0.718 to 0.802) and `total_s` (0.766 to 0.854), both with p = 0.008. The other 12 figures: not shown |
 | A commit against itself, four batches | none | Not shown: six were void in each |
+| Later, storm-2m on the same code twice: 7 runs each, and 2 void | none | None. The least p was 0.6 |
 
 Those last 24 runs, taken together in spite of being void, show no difference in any figure: the least p is 0.96, though the medians of the slowest fault differ by 48%.
