@@ -19,6 +19,7 @@ wrong.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
 - [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
+- [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
 - [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
 
 ## Finding what has changed
