@@ -1,5 +1,7 @@
 #include "vmm/libvirt/dialogue.h"
 
+#include "vmm/qemu/safety.h"
+
 namespace pageferry::libvirt {
 
 Job* Dialogue::job() {
@@ -25,7 +27,9 @@ void Dialogue::handle_libvirt_line(std::string line) {
 
 void Dialogue::try_command() {
   if (!command_ || command_->is_with_qemu) return;
-  Answer verdict = answer(*command_);
+  Result<Answer> answered = qemu::catching([&]() -> Result<Answer> { return answer(*command_); });
+  Answer verdict =
+      answered ? *std::move(answered) : failure("pageferry: " + answered.error().message);
   if (Json* reply = std::get_if<Json>(&verdict)) {
     if (command_->message.contains("id")) (*reply)["id"] = command_->message["id"];
     domain_.send_to_libvirt(to_line(*reply));

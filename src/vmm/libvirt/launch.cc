@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "vmm/qemu/safety.h"
+
 namespace pageferry::libvirt {
 namespace {
 
@@ -15,8 +17,7 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   std::optional<DomainCommand> domain = read_command(command);
   if (!domain) return qemu::exec(std::move(command));
   if (Result<> found = qemu::check_adapter(adapter); !found) {
-    fmt::print(stderr, "pageferry: only QEMU's own migration can move this domain: {}\n",
-               found.error().message);
+    qemu::say({"only QEMU's own migration can move this domain: ", found.error().message});
     return qemu::exec(std::move(command));
   }
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "vmm/libvirt/launch.h"
+#include "vmm/qemu/safety.h"
 
 namespace {
 
@@ -25,6 +26,6 @@ int main(int count, char** words) {
   fs::path programs = fs::read_symlink("/proc/self/exe", ignored).parent_path();
   pageferry::Result<> ran = pageferry::libvirt::exec_emulator(
       std::move(command), (programs / PAGEFERRY_QEMU_ADAPTER).lexically_normal());
-  fmt::print(stderr, "pageferry: {}\n", ran.error().message);
+  pageferry::qemu::say(ran.error().message);
   return EXIT_FAILURE;
 }

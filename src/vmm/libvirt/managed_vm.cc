@@ -8,21 +8,23 @@ using qemu::Machine;
 
 ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
     : domain_(std::move(domain)), opened_(gate_.install()), requests_(draw_random<uint32_t>()) {
-  in_background([this, socket = std::move(monitor)]() mutable {
-    Result<> opened = open(std::move(socket));
+  Result<> begun = in_background([this, socket = std::move(monitor)]() mutable {
+    Result<> opened = qemu::catching([&] { return open(std::move(socket)); });
+    if (!opened) opened_ = opened;
     if (opened && !domain_.incoming) opened = attach(false);
     if (opened) return;
     qemu::say(fmt::format("the domain cannot move on pageferry for now, because {}",
                           opened.error().message));
   });
+  if (!begun) opened_ = begun;
 }
 
 // An agent that is stopped keeps pageferry_attach() waiting, and libvirt should not.
-void ManagedVm::in_background(std::move_only_function<void()> work) {
+Result<> ManagedVm::in_background(std::move_only_function<void()> work) {
   await_background();
   std::packaged_task<void()> task(std::move(work));
   background_ = task.get_future();
-  qemu::start_thread(std::move(task));
+  return qemu::start_thread("pf-adapter", std::move(task));
 }
 
 void ManagedVm::await_background() {
@@ -156,10 +158,11 @@ void ManagedVm::release_disks() {
 }
 
 void ManagedVm::adopt_vm() {
-  in_background([this] {
+  Result<> begun = in_background([this] {
     if (!opened_) return;
     if (Result<> attached = attach(false); !attached) qemu::say(attached.error().message);
   });
+  if (!begun) qemu::say(begun.error().message);  // prepare_to_leave() attaches it then.
 }
 
 void ManagedVm::finish() {

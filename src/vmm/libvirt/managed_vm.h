@@ -51,7 +51,7 @@ class ManagedVm final : private qemu::Manager {
   void handle_resumed() override;
   void handle_progress(const pageferry_progress& progress) override;
 
-  void in_background(std::move_only_function<void()> work);
+  Result<> in_background(std::move_only_function<void()> work);
   void await_background();
   Result<> open(Fd monitor);
   Result<> attach(bool incoming);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include "os/descriptor.h"
 #include "vmm/libvirt/dialogue.h"
@@ -15,6 +16,8 @@
 
 namespace pageferry::libvirt {
 namespace {
+
+constexpr Duration kRestAfterFailure = 100ms;
 
 // Gives the dialogue its sockets, and its VM.
 class Proxy final : private Domain {
@@ -31,6 +34,7 @@ class Proxy final : private Domain {
   void drain();
 
  private:
+  bool take_turn();
   void serve_libvirt(bool may_accept);
 
   Instant now() override { return pageferry::now(); }
@@ -64,7 +68,8 @@ class Proxy final : private Domain {
   const int qemu_socket_;
   LineSocket qemu_{Fd(qemu_socket_)};
   std::optional<LineSocket> libvirt_;
-  Fd commands_fd_;  // What came with libvirt's present command.
+  bool is_called_ = false;  // libvirt waits at the listener.
+  Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
   Fd connection_;  // libvirt's, to the other QEMU.
   ManagedVm vm_;
@@ -73,33 +78,42 @@ class Proxy final : private Domain {
 };
 
 void Proxy::run() {
-  bool is_called = false;
   for (;;) {
-    ManagedVm::News news = vm_.take_news();
-    while (std::optional<LineSocket::Line> line = qemu_.receive()) {
-      dialogue_.handle_qemu_line(line->text);
-    }
-    if (qemu_.is_closed()) break;
-    if (news.resumed) dialogue_.handle_resumed();
-    for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);
-    serve_libvirt(is_called);
-    Instant deadline = dialogue_.handle_time();
-
-    bool is_ready = dialogue_.is_ready();
-    pollfd fds[] = {libvirt_ ? libvirt_->poll_request(is_ready)
-                             : pollfd{is_ready ? listener_.get() : -1, POLLIN},
-                    port_ ? port_->poll_request() : pollfd{-1}, qemu_.poll_request(true),
-                    vm_.poll_request()};
-    wait_for(fds, deadline);
-    is_called = !libvirt_ && fds[0].revents != 0;
-    qemu_.flush();
-    if (fds[1].revents != 0 && (connection_ = port_->advance())) {
-      port_.reset();
-      dialogue_.handle_stream();
-    }
+    Result<bool> goes_on = qemu::catching([&]() -> Result<bool> { return take_turn(); });
+    if (goes_on && !*goes_on) break;
+    if (goes_on) continue;
+    // The domain runs on, and libvirt still needs its monitor.
+    qemu::say(goes_on.error().message);
+    std::this_thread::sleep_for(kRestAfterFailure);
   }
   if (libvirt_) libvirt_->flush();
   ended_.set_value();
+}
+
+// Returns false when QEMU has closed its monitor.
+bool Proxy::take_turn() {
+  ManagedVm::News news = vm_.take_news();
+  while (std::optional<LineSocket::Line> line = qemu_.receive()) {
+    dialogue_.handle_qemu_line(line->text);
+  }
+  if (qemu_.is_closed()) return false;
+  if (news.resumed) dialogue_.handle_resumed();
+  for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);
+  serve_libvirt(is_called_);
+  Instant deadline = dialogue_.handle_time();
+
+  bool is_ready = dialogue_.is_ready();
+  pollfd fds[] = {
+      libvirt_ ? libvirt_->poll_request(is_ready) : pollfd{is_ready ? listener_.get() : -1, POLLIN},
+      port_ ? port_->poll_request() : pollfd{-1}, qemu_.poll_request(true), vm_.poll_request()};
+  wait_for(fds, deadline);
+  is_called_ = !libvirt_ && fds[0].revents != 0;
+  qemu_.flush();
+  if (fds[1].revents != 0 && (connection_ = port_->advance())) {
+    port_.reset();
+    dialogue_.handle_stream();
+  }
+  return true;
 }
 
 void Proxy::serve_libvirt(bool may_accept) {
@@ -155,7 +169,10 @@ Proxy* running = nullptr;  // atexit() gives a function no context.
   std::optional<Orders> orders = take_orders();
   if (!orders) return;
   running = new Proxy(*orders);  // QEMU may call into it until the very end.
-  qemu::start_thread([] { running->run(); });
+  if (Result<> started = qemu::start_thread("pf-proxy", [] { running->run(); }); !started) {
+    qemu::say(started.error().message);
+    ::_exit(EXIT_FAILURE);  // There is no VM yet.
+  }
   std::atexit([] { running->drain(); });
 }
 

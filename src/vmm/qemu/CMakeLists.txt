@@ -1,7 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 
 # What needs neither libpageferry nor a monitor. `pageferry run` uses it too.
-pageferry_library(qemu SOURCES gate.cc hazards.cc launch.cc LINKS pf_os)
+pageferry_library(qemu SOURCES gate.cc hazards.cc launch.cc safety.cc LINKS pf_os)
 
 # The adapter. It reaches the agent through libpageferry's C API alone.
 add_library(pageferry-qemu MODULE
@@ -15,4 +15,4 @@ set_target_properties(pageferry-qemu PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/pageferry)
 install(TARGETS pageferry-qemu DESTINATION lib/pageferry)
 
-pageferry_test(qemu SOURCES gate_test.cc hazards_test.cc)
+pageferry_test(qemu SOURCES gate_test.cc hazards_test.cc safety_test.cc)

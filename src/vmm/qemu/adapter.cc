@@ -3,10 +3,8 @@
 
 #include "vmm/qemu/adapter.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <thread>
 
 #include "os/wait.h"
@@ -23,16 +21,6 @@ constexpr int kExitRefused = 5;
 constexpr Duration kPatienceForDisks = 5s;
 
 Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
-
-// The JSON library throws at an answer of an unexpected shape. That must fail the step, and not end
-// the process that runs the VM.
-Result<> catching(auto step) {
-  try {
-    return step();
-  } catch (const std::exception& exception) {
-    return fail("this QEMU is not understood: {}", exception.what());
-  }
-}
 
 Result<> attempt(auto step) {
   Result<> result = catching(step);
@@ -103,6 +91,7 @@ void ended(void* context, pageferry_ending ending) {
 // After a failure the agent compares memory, and tries the log again later. So a reason that
 // stays the same is told only once.
 int use_log(void* context, auto step) {
+  MemoryPatience patience;
   Adapter& adapter = adapter_of(context);
   Result<> result =
       with_machine(adapter, [&](Machine& machine) { return step(machine.dirty_log()); });
@@ -150,6 +139,7 @@ void lift_throttle(void* context) {
 }
 
 void pass_on_progress(void* context, const pageferry_progress* progress) {
+  MemoryPatience patience;
   adapter_of(context).manager->handle_progress(*progress);
 }
 
@@ -169,16 +159,16 @@ Result<> obey(const Orders& orders, Gate& gate) {
   if (!orders) return;
   auto* gate = new Gate;  // QEMU may call it until the very end.
   if (!attempt([&] { return gate->install(); })) ::_exit(kExitRefused);
-  start_thread([orders = *std::move(orders), gate] {
+  auto body = [orders = *std::move(orders), gate] {
     Result<> attached = attempt([&] { return obey(orders, *gate); });
     if (attached) return;
     ::_exit(attached.error().kind == Error::Kind::kRefused ? kExitRefused : kExitError);
-  });
+  };
+  // There is no VM yet.
+  if (!attempt([&] { return start_thread("pf-adapter", std::move(body)); })) ::_exit(kExitError);
 }
 
 }  // namespace
-
-void say(std::string_view text) { fmt::print(stderr, "pageferry: {}\n", text); }
 
 Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>& step) {
   std::scoped_lock lock(adapter.starting);
@@ -209,14 +199,6 @@ Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool inc
   if (vm == nullptr) return fail("{}", pageferry_last_error());
   if (*pageferry_last_error() != '\0') say(pageferry_last_error());
   return vm;
-}
-
-void start_thread(std::move_only_function<void()> body) {
-  sigset_t all, before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread(std::move(body)).detach();
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 }  // namespace pageferry::qemu

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "vmm/qemu/machine.h"
+#include "vmm/qemu/safety.h"
 
 // Joins libpageferry's callbacks to the QEMU that this process is.
 namespace pageferry::qemu {
@@ -32,18 +33,11 @@ struct Adapter {
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };
 
-// Writes a line to QEMU's stderr.
-void say(std::string_view text);
-
 // Takes a step once no other thread uses the machine, and its settings are as they should be.
 Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>& step);
 
 // The machine has to be open, and nobody else may be using it. `ticket` is for a manager.
 Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,
                              uint64_t ticket = 0);
-
-// QEMU reads its signals from a signalfd, which sees only those that no thread would take. So this
-// starts a thread that takes none, and is never joined.
-void start_thread(std::move_only_function<void()> body);
 
 }  // namespace pageferry::qemu

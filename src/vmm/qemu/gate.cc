@@ -5,6 +5,8 @@
 #include <climits>
 #include <cstdlib>
 
+#include "vmm/qemu/safety.h"
+
 namespace pageferry::qemu {
 namespace {
 
@@ -66,12 +68,10 @@ void Gate::pass(std::string_view what) {
   ScopedLock lock(mutex_);
   if (state_ == State::kSaving) state_ = State::kSpoiled;
   if (state_ == State::kLoading) {
-    fmt::print(stderr, "pageferry: QEMU was told to {} a VM that it was still loading\n", what);
+    say({"QEMU was told to ", what, " a VM that it was still loading"});
     ::_exit(EXIT_FAILURE);
   }
-  if (state_ == State::kShut) {
-    fmt::print(stderr, "pageferry: the {} waits until this host owns the VM\n", what);
-  }
+  if (state_ == State::kShut) say({"the ", what, " waits until this host owns the VM"});
   changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return state_ != State::kShut; });
   if (state_ == State::kMoved) ::_exit(EXIT_SUCCESS);
 }

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "vmm/qemu/kvm_clock.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -47,9 +47,9 @@ Hints Hints::gather(const Exports& qemu, Monitor& monitor, const Ram& ram) {
 
 void Hints::fetch(const Ram& ram) const {
   for (Spot page : std::span(pages).first(std::min<size_t>(count, pages.size()))) {
-    // Only a thread that waits makes a page urgent.
+    // Only a thread that waits makes a page urgent. Without one, the load fetches it.
     if (const volatile char* address = ram.address_of(page)) {
-      std::thread([address] { [[maybe_unused]] char byte = *address; }).detach();
+      std::ignore = start_thread("pf-hint", [address] { [[maybe_unused]] char byte = *address; });
     }
   }
 }

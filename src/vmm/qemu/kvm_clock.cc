@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/units.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -41,6 +42,7 @@ struct Answers {
 
 // Runs on the vCPU's thread, as the ioctl has to.
 void answer(Vcpu* vcpu, std::shared_ptr<Answers>* share) {
+  MemoryPatience patience;
   std::unique_ptr<std::shared_ptr<Answers>> owner(share);
   Answers& answers = **share;
   Registers registers;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -108,6 +109,7 @@ Result<> Machine::save(pageferry_state* state) {
   Preamble preamble{.on_resume = on_resume_, .hints = hints_};
   struct stat file{};
   if (::fstat(stream.get(), &file) != 0) return fail_errno("measuring QEMU's device state");
+  MemoryPatience patience(false);  // This may be much, and the VM stands still meanwhile.
   std::vector<char> bytes(file.st_size);
   if (::pread(stream.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) {
     return fail_errno("reading QEMU's device state");
