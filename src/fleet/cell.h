@@ -108,6 +108,7 @@ class Cell {
   std::vector<Host*> candidates(const Placer& placer);
   void give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice);
   bool plan_all(Placer& placer, Host& host, Placer::Choice choice);
+  bool has_hosts_to_patch() const;
   bool has_turn_in_progress() const;
 
   // cell_judge.cc

@@ -32,7 +32,8 @@ void Cell::judge_endings(Host& from) {
 
 void Cell::judge(const Host& from, const Ending& ending) {
   const v1::Migration& migration = ending.migration;
-  if (!is_active(intent_.rollout()) || migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  if (!is_active(intent_.rollout()) && !counts_for_rollout(intent_, from.name)) return;
+  if (migration.outcome() == v1::OUTCOME_CANCELLED) return;
   v1::Rollout& current = *intent_.mutable_rollout();
   bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
   current.set_moves_failed(current.moves_failed() + (failed ? 1 : 0));

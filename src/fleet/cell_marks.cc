@@ -147,7 +147,7 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
   if (!host.closed) return false;
   mark.set_granted_boot(host.facts.boot_id());
-  mark.set_patches(awaits_rollout(intent_, name));
+  mark.set_patches(counts_for_rollout(intent_, name));
   mark.clear_steady();
   set_mark(name, mark);
   news_.push_back(fmt::format("{} may reboot", name));

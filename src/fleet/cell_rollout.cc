@@ -51,7 +51,8 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
     current.set_hosts(unpatched.size());
   }
   *current.mutable_plan() = plan;
-  if (is_new || current.state() == v1::Rollout::STATE_ABORTED) restart_rollout();
+  bool has_left_some = current.state() == v1::Rollout::STATE_DONE && has_hosts_to_patch();
+  if (is_new || has_left_some || current.state() == v1::Rollout::STATE_ABORTED) restart_rollout();
   touch();
   return rollout();
 }
@@ -96,8 +97,7 @@ Result<v1::RolloutStatus> Cell::abort_rollout() {
 // VMs fit on patched ones, unless nothing else is happening that could make room.
 void Cell::advance_rollout(Placer& placer) {
   if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
-  auto is_left_alone = [&](const auto& entry) { return mark_of(intent_, entry.first).cordoned(); };
-  if (std::ranges::all_of(intent_.unpatched(), is_left_alone) && !has_turn_in_progress()) {
+  if (!has_hosts_to_patch() && !has_turn_in_progress()) {
     intent_.mutable_rollout()->set_state(v1::Rollout::STATE_DONE);
     news_.emplace_back("the rollout is done");
     return touch();
@@ -153,6 +153,11 @@ bool Cell::plan_all(Placer& placer, Host& host, Placer::Choice choice) {
   std::vector<Placement> placements = placer.place_all(host, unplaced_vms(host), choice);
   plan(host, placements);
   return placements.empty() || !placements.front().to.empty();
+}
+
+bool Cell::has_hosts_to_patch() const {
+  auto is_left_alone = [&](const auto& entry) { return mark_of(intent_, entry.first).cordoned(); };
+  return !std::ranges::all_of(intent_.unpatched(), is_left_alone);
 }
 
 bool Cell::has_turn_in_progress() const {

@@ -126,7 +126,10 @@ v1::RolloutStatus Cell::rollout() const {
     auto host = hosts_.find(name);
     bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty() &&
                   !host->second.may_have_unseen_vms();
-    if (!is_out(mark) && (mark.cordoned() || !is_fit)) *status.add_held_up() = describe(name);
+    if (current.state() == v1::Rollout::STATE_DONE ||
+        (!is_out(mark) && (mark.cordoned() || !is_fit))) {
+      *status.add_held_up() = describe(name);
+    }
   }
   for (auto* hosts : {status.mutable_out(), status.mutable_held_up()}) {
     std::sort(hosts->begin(), hosts->end(), [](auto& a, auto& b) { return a.name() < b.name(); });

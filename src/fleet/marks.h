@@ -32,6 +32,12 @@ inline bool awaits_rollout(const v1::Intent& intent, const std::string& host) {
   return is_active(intent.rollout()) && intent.unpatched().contains(host);
 }
 
+// A rollout that has ended without a host still counts its moves and its reboot.
+inline bool counts_for_rollout(const v1::Intent& intent, const std::string& host) {
+  return intent.rollout().state() != v1::Rollout::STATE_ABORTED &&
+         intent.unpatched().contains(host);
+}
+
 // A drain's cap goes before the rollout's. Null if the host's moves have none.
 inline const v1::PostcopyCap* postcopy_cap_of(const v1::Intent& intent, const std::string& host) {
   const v1::Mark& mark = mark_of(intent, host);

@@ -414,5 +414,33 @@ TEST_F(Rollout, WithoutOneHostsTakeTurnsByAsking) {
   EXPECT_THAT(out(), IsEmpty());
 }
 
+TEST_F(Rollout, GoesBackForAHostThatWasCordonedWhenItEnded) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  patch("a");
+  ASSERT_TRUE(cell_->cordon("b"));
+  pass();
+  start(1, 1);
+  ASSERT_TRUE(cell_->uncordon("b"));
+  pass();
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+  ASSERT_EQ(cell_->rollout().held_up_size(), 1);
+  start(1, 1);
+  EXPECT_THAT(out(), ElementsAre("b"));
+  patch("b");
+  EXPECT_EQ(cell_->rollout().patched(), 2);
+}
+
+TEST_F(Rollout, CountsTheMovesAndTheRebootOfAHostWhoseDrainEndedIt) {
+  start_with_one_move();
+  drain("busy");
+  ASSERT_EQ(state(), v1::Rollout::STATE_DONE);
+  end_move("busy", "vm");
+  patch("busy");
+  EXPECT_EQ(cell_->rollout().patched(), 2);
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

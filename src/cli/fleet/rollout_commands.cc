@@ -67,7 +67,16 @@ Exit follow(const Options& options, FleetClient& client, Answers answers) {
   PF_TRY(report(options, answers));
   bool stopped_short =
       any_is(answers, v1::Rollout::STATE_PAUSED) || any_is(answers, v1::Rollout::STATE_ABORTED);
-  return stopped_short ? kRolloutStopped : kOk;
+  if (stopped_short) return kRolloutStopped;
+  for (const auto& [cell, answer] : answers) {
+    auto left =
+        std::ranges::find(answer->held_up(), v1::HostStatus::STATE_READY, &v1::HostStatus::state);
+    if (left == answer->held_up().end()) continue;
+    return give_up(kRolloutStopped,
+                   "{} is in service and not patched; repeat `pageferry rollout start --name {}`",
+                   left->name(), answer->rollout().plan().name());
+  }
+  return kOk;
 }
 
 Exit order(const Options& options, FleetClient::Method<v1::CellRef, v1::RolloutStatus> method) {
