@@ -53,11 +53,16 @@ class Operator:
             status = self._run("rollout status")
         return status["rollout"]["state"] == "STATE_DONE"
 
+    def _put_back(self, host):
+        """The rollout may have ended without it, as it does without any host that is cordoned."""
+        self._run(f"uncordon {host}")
+        self._run(self._start)
+
     def _cordon(self, host):
         self._run(f"cordon {host}")
         self._watch(6)
         self._run(f"cordon {host}")
-        self._run(f"uncordon {host}")
+        self._put_back(host)
 
     def _drain(self, host):
         self._run(f"drain {host} --dry-run")
@@ -66,7 +71,7 @@ class Operator:
         self._watch(1)
         self._run(f"drain {host} --deadline 20s")
         self._watch(2)
-        self._run(f"uncordon {host}")
+        self._put_back(host)
 
     def _pause(self, _host):
         self._run("rollout pause")
