@@ -36,6 +36,9 @@ void Cell::recall(v1::Intent intent) {
   intent_ = std::move(intent);
   recalled_ = intent_.version();
   trusts_intent_ = false;
+  for (auto& [name, host] : hosts_) {
+    std::erase_if(host.leaving, [](const auto& entry) { return !entry.second.is_ordered(); });
+  }
   // Other hosts may have been cut off too, and have a later one still.
   if (!in_roll_call()) call_roll();
 }
@@ -79,6 +82,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
 
   for (auto& [name, host] : hosts_) judge_endings(host);
   adopt_grants();
+  tend_claims();
   tend_copies();
   tend_witnesses();
   if (!is_deciding()) return take_orders();
@@ -93,7 +97,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
     plan_drains(placer);
     advance_rollout(placer);
   }
-  tend_doors(placer);
+  tend_doors();
   return take_orders();
 }
 
@@ -101,6 +105,11 @@ int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }
 
 // With the time in it, a version also outranks those of a history that has been lost.
 void Cell::touch() { intent_.set_version(std::max<uint64_t>(intent_.version() + 1, unix_ms())); }
+
+Host* Cell::find_host(std::string_view name) {
+  auto found = hosts_.find(name);
+  return found == hosts_.end() ? nullptr : &found->second;
+}
 
 std::vector<Cell::Dispatch> Cell::take_orders() {
   std::vector<Dispatch> dispatches;

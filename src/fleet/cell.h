@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -74,6 +75,7 @@ class Cell {
   int64_t unix_ms() const;
   void call_roll();
   void touch();
+  Host* find_host(std::string_view name);
   bool is_deciding() const { return trusts_intent_ && !intent_.lost_changes(); }
   std::vector<Dispatch> take_orders();
 
@@ -91,6 +93,14 @@ class Cell {
   void take_back_rebooted();
   bool is_to_be_emptied(const Host& host) const;
 
+  // cell_claims.cc
+  bool has_room_for_a_claim() const;
+  uint64_t add_claim(const Host& from, const Move& move);
+  bool has_claim(const std::string& from) const;
+  void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);
+  void tend_claims();
+  void list_arrivals();
+
   // cell_moves.cc
   void handle_ending(Host& from, const Ending& ending);
   void drop_stale_plans();
@@ -99,7 +109,7 @@ class Cell {
   void start_moves(Placer& placer);
   void start_move(Host& from, Move& move);
   void hurry(Host& host);
-  void tend_doors(const Placer& placer);
+  void tend_doors();
   Duration time_to_empty(const Host& host) const;
 
   // cell_rollout.cc

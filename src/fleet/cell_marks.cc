@@ -17,6 +17,9 @@ Result<> check_empty(const Host& host) {
     return fail(kRefused, "{} migrations are under way on it", host.migrations.size());
   }
   if (host.may_have_unseen_vms()) return fail(kRefused, "{}", host.facts.unaccounted());
+  if (const Arrival* arrival = host.expected()) {
+    return fail(kRefused, "{} may be on its way to it from {}", arrival->vm.name, arrival->from);
+  }
   if (!host.is_empty()) return fail(kRefused, "it still has VMs");
   return {};
 }
@@ -25,7 +28,7 @@ Result<> check_empty(const Host& host) {
 
 Result<> Cell::check_known(const std::string& name) const {
   if (hosts_.contains(name) || intent_.marks().contains(name)) return {};
-  if (awaits_rollout(intent_, name)) return {};
+  if (awaits_rollout(intent_, name) || has_claim(name)) return {};
   return fail(kNotFound, "no host named {} has reported; see `pageferry hosts`", name);
 }
 
@@ -69,7 +72,11 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   // A grant cannot be taken back, so its host stays out. Only a person can tell one that is gone
   // for good from one that is rebooting.
   if (is_out(mark) && !mark.granted_boot().empty()) mark.set_turn(true);
-  if (dead) mark.clear_turn();
+  if (dead) {
+    mark.clear_turn();
+    drop_claims([&](const v1::Claim& claim) { return claim.from() == name; });
+    if (Host* host = find_host(name)) host->leaving.clear();
+  }
   mark.clear_cordoned();
   mark.clear_drain();
   mark.clear_deadline_unix_ms();

@@ -10,13 +10,14 @@ namespace {
 
 constexpr Duration kFirstRetry = 500ms;
 constexpr int kMostDoublings = 8;
-// By then a move has reached its destination, whose own reports count it, or has failed.
-constexpr Duration kLongSilence = 1min;
 // How much longer than its wire time a move is expected to take.
 constexpr double kMoveOverhead = 1.5;
 
-bool is_planned(const std::pair<const std::string, Move>& entry) {
-  return entry.second.stage == Move::Stage::kPlanned;
+// Whether closing the door now could turn away a VM that is on its way.
+bool awaits_a_caller(const Host& host) {
+  return std::ranges::any_of(host.arrivals, [&](const Arrival& arrival) {
+    return !arrival.is_dormant && !host.is_receiving(arrival.vm.name);
+  });
 }
 
 }  // namespace
@@ -39,19 +40,16 @@ void Cell::handle_ending(Host& from, const Ending& ending) {
 
 void Cell::drop_stale_plans() {
   std::vector<std::pair<Host*, std::string>> stale;
-  std::vector<Host*> forsaken;
   Placer placer(hosts_, intent_, policy_);
   for (auto& [name, host] : hosts_) {
     host.homeless.clear();
-    if (now_ > host.heard + kLongSilence) forsaken.push_back(&host);
     bool is_wanted = !host.leaving.empty() && host.present && is_to_be_emptied(host);
     for (const auto& entry : host.leaving) {
-      if (!is_planned(entry) || (is_wanted && placer.still_fits(entry.second))) continue;
+      if (entry.second.is_ordered() || (is_wanted && placer.still_fits(entry.second))) continue;
       stale.emplace_back(&host, entry.first);
     }
   }
   for (const auto& [host, vm] : stale) host->leaving.erase(vm);
-  for (Host* host : forsaken) host->leaving.clear();
 }
 
 void Cell::plan_drains(Placer& placer) {
@@ -74,15 +72,23 @@ void Cell::plan(Host& host, const std::vector<Placement>& placements) {
   }
 }
 
+// While too few witnesses can confirm a claim, drains go on with the store's word for it.
 void Cell::start_moves(Placer& placer) {
+  uint64_t kept = can_confirm() ? safe_ : stored_;
   for (auto& [name, host] : hosts_) {
     if (host.leaving.empty() || !host.present || !is_to_be_emptied(host)) continue;
     if (mark_of(intent_, name).version() > safe_) continue;
     for (const Vm& vm : host.vms) {
       auto entry = host.leaving.find(vm.name);
-      if (entry == host.leaving.end() || !is_planned(*entry)) continue;
+      if (entry == host.leaving.end() || entry->second.is_ordered()) continue;
       Move& move = entry->second;
-      if (placer.still_fits(move) && placer.take_links(host, move)) start_move(host, move);
+      if (!placer.still_fits(move)) continue;
+      if (move.stage == Move::Stage::kClaimed) {
+        if (move.claimed_in <= kept) start_move(host, move);
+      } else if (has_room_for_a_claim() && placer.take_links(host, move)) {
+        move.stage = Move::Stage::kClaimed;
+        move.claimed_in = add_claim(host, move);
+      }
     }
   }
 }
@@ -106,7 +112,7 @@ void Cell::hurry(Host& host) {
   int64_t deadline = mark_of(intent_, host.name).deadline_unix_ms();
   if (deadline == 0 || unix_ms() + time_to_empty(host) / 1ms < deadline) return;
   for (auto& [name, move] : host.leaving) {
-    if (move.stage == Move::Stage::kPlanned && !move.vm.managed) move.hurried = true;
+    if (!move.is_ordered() && !move.vm.managed) move.hurried = true;
     if (move.phase != v1::PHASE_PRECOPY || std::exchange(move.hurried, true)) continue;
     host.outbox.add_switch_over(name);
     host.ask();
@@ -125,13 +131,13 @@ Duration Cell::time_to_empty(const Host& host) const {
 }
 
 // A host that is out is closed once what was on its way there has got in.
-void Cell::tend_doors(const Placer& placer) {
+void Cell::tend_doors() {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
     if (!host.present || host.obeyed < host.door_orders || mark.version() > safe_) continue;
     bool granted = may_reboot(mark, host);
     bool closed = mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || granted;
-    if (host.awaits_door || (closed != host.closed && !(closed && placer.expects_arrivals(host)))) {
+    if (host.awaits_door || (closed != host.closed && !(closed && awaits_a_caller(host)))) {
       host.outbox.set_closed(closed);
     }
     // A disk that has failed is tried again only when orders are due anyway.

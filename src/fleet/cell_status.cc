@@ -21,6 +21,8 @@ v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host) {
                                                         : v1::HostStatus::STATE_DRAINING;
 }
 
+bool is_in_doubt(const Arrival& arrival) { return arrival.is_stray && arrival.vm.managed; }
+
 void add_departures(const Host& host, bool all, v1::HostStatus& status) {
   for (const Vm& vm : host.vms) {
     auto move = host.leaving.find(vm.name);
@@ -62,6 +64,9 @@ v1::HostStatus Cell::describe(const std::string& name) const {
   status.set_unpatched(is_unpatched);
   status.set_unaccounted(host.facts.unaccounted());
   status.set_disk_problem(host.disk_problem);
+  if (const Arrival* arrival = host.expected(); arrival != nullptr && host.migrations.empty()) {
+    status.set_expects(fmt::format("{} from {}", arrival->vm.name, arrival->from));
+  }
   status.set_vms(host.vms.size() - std::ranges::count(host.vms, v1::Vm::STATE_GONE, &Vm::state));
   for (uint64_t page : Memory::kPageSizes) {
     if (host.free.on(page) <= 0) continue;
@@ -125,7 +130,8 @@ v1::RolloutStatus Cell::rollout() const {
     const v1::Mark& mark = mark_of(intent_, name);
     auto host = hosts_.find(name);
     bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty() &&
-                  !host->second.may_have_unseen_vms();
+                  !host->second.may_have_unseen_vms() &&
+                  std::ranges::none_of(host->second.arrivals, is_in_doubt);
     if (current.state() == v1::Rollout::STATE_DONE ||
         (!is_out(mark) && (mark.cordoned() || !is_fit))) {
       *status.add_held_up() = describe(name);

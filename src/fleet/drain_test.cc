@@ -67,9 +67,11 @@ TEST_F(Drain, SharesALinkBetweenEightMovesOfWhichTwoAreBig) {
   drain("b");
   EXPECT_THAT(moving(), SizeIs(8));
   end_move("a", "small-a0");
+  pass(50ms);  // The next move's claim has to be confirmed.
   EXPECT_THAT(moving(), SizeIs(8));
   EXPECT_FALSE(moving().contains("big-b0"));
   end_move("a", "big-a0");
+  pass(50ms);
   EXPECT_TRUE(moving().contains("big-b0"));
 }
 
@@ -164,6 +166,80 @@ TEST_F(Drain, ANewPlannerTakesOverMovesAndTheRoomThatTheyHold) {
   EXPECT_EQ(moving(), (Moves{{"first", "to"}}));
   end_move("a", "first");
   EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+}
+
+TEST_F(Drain, AMoveKeepsItsRoomThoughANewPlannerNeverHearsItsSource) {
+  drain_two_towards_room_for_one();
+  hosts_["a"].silent = true;
+  elect(10min);
+  EXPECT_EQ(moving(), (Moves{{"first", "to"}}));
+  ASSERT_TRUE(cell_->uncordon("a", /*dead=*/true));
+  pass();
+  EXPECT_EQ(moving()["second"], "to");
+}
+
+TEST_F(Drain, AMoveKeepsItsRoomWhileItsVmmIsNotAttached) {
+  drain_two_towards_room_for_one();
+  v1::Report& report = hosts_["a"].report;
+  report.clear_vms();
+  report.clear_migrations();
+  report.mutable_facts()->set_unaccounted("a VMM is stalled");
+  restart_agent("a");
+  pass(10min);
+  EXPECT_THAT(moving(), IsEmpty());
+  report.mutable_facts()->clear_unaccounted();
+  pass();
+  EXPECT_EQ(moving(), (Moves{{"second", "to"}}));
+}
+
+TEST_F(Drain, CountsAMoveOfWhichOnlyItsDestinationTells) {
+  for (const char* host : {"a", "to"}) add_host(host, 100);
+  add_vm("a", "big", 60);
+  add_vm("a", "db.2", 1);
+  add_vm("a", "small", 1);
+  v1::Migration& by_hand = *hosts_["to"].report.add_migrations();
+  by_hand.set_role(v1::ROLE_DESTINATION);
+  by_hand.set_vm("db.1");
+  by_hand.set_peer("elsewhere");
+  by_hand.set_memory_bytes(60 * kGiB);
+  elect();
+  drain("a");
+  EXPECT_EQ(moving(), (Moves{{"db.1", "elsewhere"}, {"small", "to"}}));
+}
+
+TEST_F(Drain, ADeadSourceKeepsNoHostFromItsRebootUnlessItWasSendingADomain) {
+  for (const char* host : {"a", "for-domain", "for-vm"}) add_host(host, 100);
+  add_vm("a", "domain", 70);
+  add_vm("a", "vm", 60);
+  hosts_["a"].report.mutable_vms(0)->set_managed(true);
+  elect();
+  drain("a");
+  ASSERT_EQ(moving(), (Moves{{"domain", "for-domain"}, {"vm", "for-vm"}}));
+  drain("for-domain");
+  drain("for-vm");
+  restart_agent("for-domain");
+  pass();
+  EXPECT_FALSE(may_reboot("for-domain"));
+
+  hosts_["a"].silent = true;
+  elect(10min);
+  EXPECT_TRUE(may_reboot("for-vm"));
+  EXPECT_FALSE(may_reboot("for-domain"));
+  EXPECT_EQ(cell_->status("for-domain")->state(), v1::HostStatus::STATE_DRAINING);
+  EXPECT_EQ(cell_->status("for-domain")->expects(), "domain from a");
+  ASSERT_TRUE(cell_->uncordon("a", /*dead=*/true));
+  EXPECT_TRUE(may_reboot("for-domain"));
+}
+
+TEST_F(Drain, GoesOnWhileTheWitnessesAreSilent) {
+  for (const char* host : {"a", "b", "c", "d", "e"}) add_host(host, 10);
+  add_vm("a", "vm", 20);
+  elect();
+  drain("a");
+  for (const char* host : {"c", "d", "e"}) hosts_[host].silent = true;
+  add_pool("b", 100, 2 * kMiB);
+  pass(kFleetSilence + 1s);
+  EXPECT_EQ(moving()["vm"], "b");
 }
 
 }  // namespace

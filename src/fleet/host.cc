@@ -14,12 +14,7 @@ bool has_ended(const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPE
 std::vector<Vm> vms_of(const v1::Report& report, const Policy& policy) {
   std::vector<Vm> vms;
   for (const v1::Vm& vm : report.vms()) {
-    if (vm.state() == v1::Vm::STATE_WAITING) continue;
-    size_t separator = vm.name().find_last_of(policy.group_separators);
-    std::string group =
-        vm.name().substr(0, separator == std::string::npos ? separator : separator + 1);
-    vms.push_back({vm.name(), std::move(group), Memory::of(vm.regions()), vm.state(), vm.managed(),
-                   vm.obstacle()});
+    if (vm.state() != v1::Vm::STATE_WAITING) vms.push_back(vm_of(vm, policy));
   }
   std::ranges::stable_sort(vms, std::greater(), [](const Vm& vm) { return vm.memory.total(); });
   return vms;
@@ -66,7 +61,7 @@ std::vector<Ending> take_endings(Host& host, const v1::Report& report) {
   std::vector<Ending> endings;
   std::erase_if(host.leaving, [&](const auto& entry) {
     const auto& [name, move] = entry;
-    if (move.stage == Move::Stage::kPlanned) return host.find(name) == nullptr;
+    if (!move.is_ordered()) return host.find(name) == nullptr;
     if (host.obeyed < move.orders || is_leaving(host, name)) return false;
     endings.push_back({move, ended[name]});
     return true;
@@ -75,6 +70,14 @@ std::vector<Ending> take_endings(Host& host, const v1::Report& report) {
 }
 
 }  // namespace
+
+Vm vm_of(const v1::Vm& vm, const Policy& policy) {
+  size_t separator = vm.name().find_last_of(policy.group_separators);
+  std::string group =
+      vm.name().substr(0, separator == std::string::npos ? separator : separator + 1);
+  return {vm.name(),  std::move(group), Memory::of(vm.regions()),
+          vm.state(), vm.managed(),     vm.obstacle()};
+}
 
 uint32_t digest_of(const v1::Migration& migration) {
   return XXH32(migration.id().data(), migration.id().size(), 0);
@@ -92,6 +95,7 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   report_number = report.number();
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
   facts = report.facts();
+  if (!may_have_unseen_vms()) accounted = now;
   closed = report.closed();
   awaits_door = !report.has_closed();
   granted = report.granted();
@@ -131,10 +135,21 @@ const Vm* Host::find(std::string_view vm) const {
   return found == vms.end() ? nullptr : &*found;
 }
 
+bool Host::is_receiving(std::string_view vm) const {
+  return std::ranges::any_of(migrations, [&](const v1::Migration& m) {
+    return m.role() == v1::ROLE_DESTINATION && m.vm() == vm;
+  });
+}
+
+const Arrival* Host::expected() const {
+  auto found = std::ranges::find(arrivals, false, &Arrival::is_dormant);
+  return found == arrivals.end() ? nullptr : &*found;
+}
+
 bool Host::is_empty() const {
   auto is_gone = [](const Vm& vm) { return vm.state == v1::Vm::STATE_GONE; };
   return !may_have_unseen_vms() && migrations.empty() && landings.empty() &&
-         std::ranges::all_of(vms, is_gone);
+         expected() == nullptr && std::ranges::all_of(vms, is_gone);
 }
 
 }  // namespace pageferry::fleet

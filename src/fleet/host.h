@@ -21,9 +21,13 @@ struct Vm {
   std::string obstacle;
 };
 
+Vm vm_of(const v1::Vm& vm, const Policy& policy);
+
 // A VM's way off its host. From the start it holds room at the destination.
 struct Move {
-  enum class Stage { kPlanned, kOrdered, kUnderWay };
+  enum class Stage { kPlanned, kClaimed, kOrdered, kUnderWay };
+
+  bool is_ordered() const { return stage >= Stage::kOrdered; }
 
   Vm vm;
   std::string to;
@@ -31,6 +35,17 @@ struct Move {
   uint64_t orders = 0;  // The number of the source's orders that started it.
   v1::Phase phase = v1::PHASE_UNSPECIFIED;
   bool hurried = false;
+  uint64_t claimed_in = 0;  // The version of the intent that first had its claim.
+};
+
+// A move as its destination has to reckon with it.
+struct Arrival {
+  Vm vm;
+  std::string from;
+  // Its source does not tell of it, so only a claim or the destination's own report does.
+  bool is_stray = false;
+  // It has been so for long, and a closed door would stop it. It holds its room and nothing else.
+  bool is_dormant = false;
 };
 
 // A move that is over for its source. It holds its room until the destination has reported again.
@@ -69,6 +84,9 @@ struct Host {
   bool offer_copy(uint64_t version);
 
   const Vm* find(std::string_view vm) const;
+  bool is_receiving(std::string_view vm) const;
+  // The first arrival that is not dormant, or null.
+  const Arrival* expected() const;
   // It runs no VM, serves no pages, and is owed none, and its agent has proof that it sees every
   // VMM.
   bool is_empty() const;
@@ -78,6 +96,7 @@ struct Host {
   std::string name;
   bool present = false;
   Instant heard;
+  Instant accounted;  // When it last reported with every VMM attached.
   uint64_t report_number = 0;
   uint64_t obeyed = 0;
   v1::HostFacts facts;
@@ -91,6 +110,7 @@ struct Host {
   uint64_t copy_version = 0;
 
   std::map<std::string, Move> leaving;
+  std::vector<Arrival> arrivals;  // As of the latest poll.
   std::vector<Landing> landings;
   std::map<std::string, Setback> setbacks;
   std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.

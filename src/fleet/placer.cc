@@ -48,9 +48,22 @@ Placer::Placer(const Hosts& hosts, const v1::Intent& intent, const Policy& polic
 }
 
 void Placer::count_moves(const Host& host) {
-  if (host.migrations.empty() && host.landings.empty() && host.leaving.empty()) return;
+  if (host.migrations.empty() && host.landings.empty() && host.leaving.empty() &&
+      host.arrivals.empty()) {
+    return;
+  }
   Room& room = *room_of(host.name);
   for (const v1::Migration& m : host.migrations) use_link(room, m.vm(), m.memory_bytes());
+  for (const Arrival& arrival : host.arrivals) {
+    if (!arrival.is_stray) continue;
+    claim(room, arrival.vm);
+    if (arrival.is_dormant) continue;
+    use_link(room, arrival.vm.name, arrival.vm.memory.total());
+    if (Room* from = room_of(arrival.from);
+        from != nullptr && !host.is_receiving(arrival.vm.name)) {
+      use_link(*from, arrival.vm.name, arrival.vm.memory.total());
+    }
+  }
   for (const Landing& landing : host.landings) claim(room, landing.vm);
   for (const auto& [name, move] : host.leaving) {
     Room* to = room_of(move.to);
@@ -128,8 +141,8 @@ bool Placer::has_rival(const Room& room, const Vm& vm) {
 }
 
 bool Placer::expects_arrivals(const Host& host) const {
-  return !room_of(host.name)->coming.empty() ||
-         std::ranges::count(host.migrations, v1::ROLE_DESTINATION, &v1::Migration::role) > 0;
+  return std::ssize(room_of(host.name)->coming) >
+         std::ranges::count(host.arrivals, true, &Arrival::is_dormant);
 }
 
 bool Placer::still_fits(const Move& move) const {

@@ -33,7 +33,9 @@ std::string state_of(const v1::HostStatus& host) {
 // What keeps a host from being rebooted, apart from the VMs that it lists.
 std::string trouble_of(const v1::HostStatus& host) {
   if (host.silent()) return "";
-  return host.unaccounted().empty() ? host.disk_problem() : host.unaccounted();
+  if (!host.unaccounted().empty()) return host.unaccounted();
+  if (!host.disk_problem().empty() || host.expects().empty()) return host.disk_problem();
+  return "it expects " + host.expects();
 }
 
 std::string summary_of(const v1::HostStatus& host) {

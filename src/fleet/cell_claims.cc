@@ -1,0 +1,128 @@
+// How a move keeps its room, whoever restarts or falls silent.
+//
+// Until a move has reached its destination only its source knows of it, and that may be unheard, or
+// have an agent that has yet to hear of the move from its VMM. So a claim is stored before each
+// order, and stays until a report proves that the move is over.
+
+#include <algorithm>
+
+#include "fleet/cell.h"
+
+namespace pageferry::fleet {
+namespace {
+
+// By then a move has reached its destination, whose own reports count it, unless it stands still.
+constexpr Duration kLongSilence = 1min;
+// Moves wait beyond this, so that the intent stays small.
+constexpr int kMostClaims = 1024;
+
+void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
+  v1::Region& region = *vm.add_regions();
+  region.set_bytes(bytes);
+  region.set_page_bytes(page_bytes);
+}
+
+// Whether the source's own list of moves has it.
+bool is_told(const Host* from, const std::string& vm, const std::string& to) {
+  if (from == nullptr) return false;
+  auto move = from->leaving.find(vm);
+  return move != from->leaving.end() && move->second.to == to &&
+         move->second.stage != Move::Stage::kPlanned;
+}
+
+// For a move that is not told. Either host is null if it has not been heard.
+bool is_over(const v1::Claim& claim, const Host* from, const Host* to) {
+  const std::string& name = claim.vm().name();
+  bool hears_source = from != nullptr && from->present;
+  bool hears_destination = to != nullptr && to->present;
+  if (const Vm* stayed = hears_source ? from->find(name) : nullptr) {
+    return stayed->state != v1::Vm::STATE_LEAVING || from->leaving.contains(name);
+  }
+  // libvirt lists a domain as soon as it has begun to arrive.
+  const Vm* there = hears_destination ? to->find(name) : nullptr;
+  bool runs_there = there != nullptr && there->state == v1::Vm::STATE_RUNNING;
+  if (runs_there && (hears_source || !claim.vm().managed())) return true;
+  return hears_source && !from->may_have_unseen_vms() &&
+         !(hears_destination && to->is_receiving(name));
+}
+
+// Its pages are not known until a VMM has taken it, so it holds room on those of each size.
+v1::Vm guess_vm(const v1::Migration& migration) {
+  v1::Vm vm;
+  vm.set_name(migration.vm());
+  for (uint64_t page : Memory::kPageSizes) add_region(vm, migration.memory_bytes(), page);
+  return vm;
+}
+
+}  // namespace
+
+bool Cell::has_room_for_a_claim() const { return intent_.claims_size() < kMostClaims; }
+
+// Returns the version that has it.
+uint64_t Cell::add_claim(const Host& from, const Move& move) {
+  v1::Claim& claim = *intent_.add_claims();
+  claim.set_from(from.name);
+  claim.set_to(move.to);
+  v1::Vm& vm = *claim.mutable_vm();
+  vm.set_name(move.vm.name);
+  vm.set_managed(move.vm.managed);
+  for (uint64_t page : Memory::kPageSizes) {
+    if (move.vm.memory.on(page) > 0) add_region(vm, move.vm.memory.on(page), page);
+  }
+  touch();
+  return intent_.version();
+}
+
+bool Cell::has_claim(const std::string& from) const {
+  return std::ranges::count(intent_.claims(), from, &v1::Claim::from) > 0;
+}
+
+void Cell::drop_claims(const std::function<bool(const v1::Claim&)>& is_void) {
+  auto& claims = *intent_.mutable_claims();
+  auto kept_end = std::remove_if(claims.begin(), claims.end(), is_void);
+  if (kept_end == claims.end()) return;
+  claims.erase(kept_end, claims.end());
+  touch();
+}
+
+void Cell::tend_claims() {
+  for (auto& [name, host] : hosts_) {
+    if (now_ > host.heard + kLongSilence) host.leaving.clear();
+  }
+  drop_claims([&](const v1::Claim& claim) {
+    Host* from = find_host(claim.from());
+    Host* to = find_host(claim.to());
+    if (is_told(from, claim.vm().name(), claim.to()) || !is_over(claim, from, to)) return false;
+    if (to != nullptr) to->landings.push_back({vm_of(claim.vm(), policy_), to->ask()});
+    return true;
+  });
+  list_arrivals();
+}
+
+void Cell::list_arrivals() {
+  for (auto& [name, host] : hosts_) host.arrivals.clear();
+  for (const auto& [name, host] : hosts_) {
+    for (const auto& [vm, move] : host.leaving) {
+      Host* to = move.is_ordered() ? find_host(move.to) : nullptr;
+      if (to != nullptr) to->arrivals.push_back({move.vm, name});
+    }
+  }
+  for (const v1::Claim& claim : intent_.claims()) {
+    Host* from = find_host(claim.from());
+    Host* to = find_host(claim.to());
+    if (to == nullptr || is_told(from, claim.vm().name(), claim.to())) continue;
+    Instant since = from != nullptr ? std::max(began_, from->accounted) : began_;
+    // A closed door does not stop QEMU's own migration.
+    bool is_dormant = now_ > since + kLongSilence && !claim.vm().managed();
+    to->arrivals.push_back({vm_of(claim.vm(), policy_), claim.from(), true, is_dormant});
+  }
+  for (auto& [name, host] : hosts_) {
+    for (const v1::Migration& m : host.migrations) {
+      auto is_it = [&](const Arrival& arrival) { return arrival.vm.name == m.vm(); };
+      if (m.role() != v1::ROLE_DESTINATION || std::ranges::any_of(host.arrivals, is_it)) continue;
+      host.arrivals.push_back({vm_of(guess_vm(m), policy_), m.peer(), true});
+    }
+  }
+}
+
+}  // namespace pageferry::fleet
