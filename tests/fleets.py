@@ -1,14 +1,17 @@
 """What the tests of a fleet's orders and answers share."""
 
 import contextlib
+import os
 import select
 import socket
 import threading
 import time
+from pathlib import Path
 
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from rig import RigError, wait_until
+from rig.process import Process
 
 CELL = "east"
 ROLLOUT = ["rollout", "start", "--name", "june", "--max-fault-p99", "1h"]
@@ -26,6 +29,26 @@ def start_fleet(rig, vms, **configs):
     count = sum(map(len, vms.values()))
     wait_until(lambda: sum(h["vms"] for h in plane.hosts().values()) == count, "VMs", every=0.2)
     return plane, *machines
+
+
+def fake_domain(rig, run_dir, name):
+    """It is only libvirt's two files, and a process that looks like a QEMU with 16 MiB."""
+    run_dir.mkdir(exist_ok=True)
+    qemu = rig.adopt(Process(["sh", "-c", "sleep 900; exit", "-m", "16"], os.devnull))
+    wait_until(lambda: b"\0-m\0" in Path(f"/proc/{qemu.pid}/cmdline").read_bytes(), "a QEMU")
+    (run_dir / f"{name}.pid").write_text(str(qemu.pid))
+    (run_dir / f"{name}.xml").touch()
+
+
+def refusal(machine):
+    """Why a planner that hears the host's agent will not let it reboot."""
+
+    def ask():
+        status, body = machine.ask("pre-reboot")
+        assert status != 200
+        return status == 409 and "not reporting" not in body and body
+
+    return wait_until(ask, "a refusal", every=0.2)
 
 
 def happens(condition, seconds):

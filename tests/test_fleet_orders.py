@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from fleets import Forwarder, fail_over, start_fleet
+from fleets import Forwarder, await_grant, fail_over, fake_domain, happens, refusal, start_fleet
 from rig import wait_until
 from rig.network import loopback_address
 
@@ -37,3 +37,27 @@ def test_a_move_keeps_its_room_though_its_source_cannot_tell_of_it(rig, fault):
     for port in (7420, 7421):
         Forwarder(road, c.place.address, port)
     wait_until(c.vmms.needed, "a VM to reach c")
+
+
+def test_no_reboot_is_granted_to_a_host_that_the_planner_is_sending_a_domain(rig):
+    """The command is slow to reach the destination, as ssh or Nova may be."""
+    run_dir, gate, runs = (rig.directory / name for name in ("qemu", "gate", "runs"))
+    fake_domain(rig, run_dir, "db")
+    script = f"exec </dev/null; echo >>{runs}; while [ -e {gate} ]; do sleep 0.1; done"
+    move = ["sh", "-c", f"{script}; rm {run_dir}/db.*"]
+    gate.touch()
+    plane, a, b = start_fleet(rig, dict(a=[], b=[]))
+    a.host.config |= {"libvirt.run_dir": run_dir, "libvirt.migrate_command": move}
+    a.restart_agent()
+    plane.ask("drain", "a", "--detach")
+    wait_until(runs.exists, "the command to start")
+    plane.ask("drain", "b", "--detach")
+
+    for machine in (b, a):
+        machine.restart_agent(disk="empty")
+        plane.await_hosts(2)
+        assert not happens(lambda: b.ask("pre-reboot")[0] == 200, 2)
+    assert "db may be on its way to it from a" in refusal(b)
+    gate.unlink()
+    await_grant(b)
+    assert runs.read_text() == "\n"

@@ -51,7 +51,7 @@ pageferry_library(agent
     libvirt/domains.cc
     libvirt/libvirt_control.cc
     libvirt/libvirtd.cc
-    libvirt/ordered_move.cc
+    libvirt/order_file.cc libvirt/ordered_move.cc
     membership/disk_store.cc
     membership/fleet_member.cc
     membership/planner_call.cc

@@ -75,7 +75,7 @@ Result<> serve(const Options& options) {
   Sockets sockets = PF_TRY(Sockets::open(config));
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
-  LibvirtControl control(agent, config.libvirt);
+  LibvirtControl control(agent, config.libvirt, config.local.vmm_socket.native() + ".orders");
   ApiServer api(std::move(sockets.api), control);
   std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(

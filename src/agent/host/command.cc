@@ -59,6 +59,9 @@ Result<pid_t> spawn(Command& command) {
   if (command.errors != nullptr) {
     posix_spawn_file_actions_adddup2(&files, command.errors->get(), STDERR_FILENO);
   }
+  if (command.input != nullptr) {
+    posix_spawn_file_actions_adddup2(&files, command.input->get(), STDIN_FILENO);
+  }
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 
   posix_spawnattr_t attributes;

@@ -33,6 +33,19 @@ auto latest_of(const OrderedMove& move, std::vector<v1::Migration>& all) {
 
 }  // namespace
 
+LibvirtControl::LibvirtControl(Control& agent, const Config::Libvirt& config,
+                               std::filesystem::path orders_dir)
+    : agent_(agent),
+      command_(config.migrate_command),
+      domains_(std::make_shared<Domains>(config.run_dir)),
+      orders_dir_(std::move(orders_dir)) {
+  Moves moves;
+  for (OrderFile& file : OrderFile::find_all(orders_dir_)) {
+    moves.push_back(OrderedMove::adopt(std::move(file), domains_));
+  }
+  moves_.store(std::move(moves));
+}
+
 Result<v1::Migration> LibvirtControl::migrate(const v1::MigrateRequest& request) {
   // The agent itself refuses a domain that is attached, and knows of no other.
   std::vector<v1::Vm> domains = domains_->list().value_or(std::vector<v1::Vm>());
@@ -50,7 +63,7 @@ Result<v1::Migration> LibvirtControl::migrate(const v1::MigrateRequest& request)
     if (std::ranges::any_of(moves, moves_it)) {
       return fail(kRefused, "{} is being moved already", request.vm());
     }
-    moves.push_back(PF_TRY(OrderedMove::start(command_, *domain, request, domains_)));
+    moves.push_back(PF_TRY(OrderedMove::start(command_, *domain, request, domains_, orders_dir_)));
     if (moves.size() > kRememberedMoves && !moves.front().is_running()) moves.pop_front();
     return moves.back().status(nullptr);
   });

@@ -14,10 +14,8 @@ namespace pageferry {
 // and an order to move one goes to libvirt through the operator's command. All else is the agent's.
 class LibvirtControl final : public Control {
  public:
-  LibvirtControl(Control& agent, const Config::Libvirt& config)
-      : agent_(agent),
-        command_(config.migrate_command),
-        domains_(std::make_shared<Domains>(config.run_dir)) {}
+  // `orders_dir` is where it keeps the commands that are running, for the next agent.
+  LibvirtControl(Control& agent, const Config::Libvirt& config, std::filesystem::path orders_dir);
 
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
   Result<v1::Migration> status(std::string_view id_or_vm) override;
@@ -52,7 +50,8 @@ class LibvirtControl final : public Control {
   Control& agent_;
   const std::vector<std::string> command_;
   const std::shared_ptr<Domains> domains_;
-  Synchronized<Moves> moves_;  // Oldest first. They are forgotten when the agent restarts.
+  const std::filesystem::path orders_dir_;
+  Synchronized<Moves> moves_;  // Oldest first. A restart forgets those that have ended.
 };
 
 }  // namespace pageferry

@@ -62,7 +62,8 @@ class OrderedMoves : public testing::Test {
 
   LibvirtControl& run(const std::string& script) {
     return control_.emplace(
-        agent_, Config::Libvirt{dir_.path(), {"sh", "-c", "cd $0; " + script, dir_.path()}});
+        agent_, Config::Libvirt{dir_.path(), {"sh", "-c", "cd $0; " + script, dir_.path()}},
+        dir_ / "orders");
   }
 
   v1::Migration ending_of(const std::string& id) {
@@ -84,7 +85,7 @@ class OrderedMoves : public testing::Test {
 };
 
 TEST_F(OrderedMoves, NeverReachTheAgent) {
-  LibvirtControl control(agent_, {dir_.path()});
+  LibvirtControl control(agent_, {dir_.path()}, dir_ / "orders");
   EXPECT_THAT(control.migrate(request_).error().message, HasSubstr("libvirt.migrate_command"));
   EXPECT_THAT(control.vms().back().obstacle(), HasSubstr("libvirt.migrate_command"));
   request_.set_verify(true);
@@ -122,6 +123,15 @@ TEST_F(OrderedMoves, ShowTheMigrationThatTheyLedToAndEndWithTheCommand) {
   EXPECT_EQ(control.status("web")->waiting_for(), "libvirt");
   dir_.write("go", "");
   EXPECT_EQ(ending_of(order.id()).DebugString(), ours.DebugString());
+}
+
+TEST_F(OrderedMoves, AreFollowedByTheNextAgent) {
+  std::string id = run("until [ -e go ]; do sleep 0.01; done").migrate(request_)->id();
+  LibvirtControl& next = run("true");
+  EXPECT_EQ(next.status("web")->waiting_for(), "libvirt");
+  EXPECT_EQ(next.migrate(request_).error().kind, Error::Kind::kRefused);
+  dir_.write("go", "");
+  EXPECT_EQ(ending_of(id).outcome(), v1::OUTCOME_FAILED);
 }
 
 TEST_F(OrderedMoves, DoNotWaitForAQemuThatLibvirtHasEnded) {

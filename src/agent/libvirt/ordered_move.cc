@@ -44,7 +44,8 @@ Result<bool> is_here(Domains& domains, const std::string& name) {
 
 Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, const v1::Vm& domain,
                                        const v1::MigrateRequest& request,
-                                       std::shared_ptr<Domains> domains) {
+                                       std::shared_ptr<Domains> domains,
+                                       const std::filesystem::path& dir) {
   auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
   std::string peer = request.destination_name().empty() ? address : request.destination_name();
   PF_TRY(validate_host(address));
@@ -65,23 +66,49 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
 
   auto errors = std::make_shared<Fd>(::memfd_create("pageferry-errors", MFD_CLOEXEC));
   if (!*errors) return fail_errno("making a file for what libvirt.migrate_command says");
-  auto on_exit = [errors, domains = std::move(domains), exit = move.exit_,
+  Fd lock;
+  OrderFile file = PF_TRY(OrderFile::create(dir, order, lock));
+  auto on_exit = [errors, file, domains = std::move(domains), exit = move.exit_,
                   vm = domain.name()](std::optional<std::string> how) {
     if (std::string said = last_words(*errors); how && !said.empty()) *how += ": " + said;
+    file.remove();
     exit->store(judge(how, is_here(*domains, vm)));
   };
   Result<> started =
       start_command({.words = {command.begin(), command.end()},
                      .variables = {"PAGEFERRY_VM=" + domain.name(), "PAGEFERRY_DESTINATION=" + peer,
                                    "PAGEFERRY_DESTINATION_ADDRESS=" + address},
-                     .errors = errors.get()},
+                     .errors = errors.get(),
+                     .input = &lock,
+                     .on_start = [&](pid_t process) { file.note_process(process); }},
                     std::move(on_exit));
   if (!started) {
+    file.remove();
     return fail(Error::Kind::kRefused, "{}; check libvirt.migrate_command",
                 started.error().message);
   }
   log::info("asked libvirt to move a domain", {{"vm", domain.name()}, {"peer", peer}});
   return move;
+}
+
+OrderedMove OrderedMove::adopt(OrderFile file, std::shared_ptr<Domains> domains) {
+  OrderedMove move;
+  move.order_ = file.order();
+  move.exit_ = std::make_shared<Synchronized<std::optional<Exit>>>();
+  move.file_ = std::move(file);
+  move.domains_ = std::move(domains);
+  std::ignore = move.exit();  // One that has ended did not lead to what begins from now on.
+  return move;
+}
+
+std::optional<OrderedMove::Exit> OrderedMove::exit() const {
+  return exit_->with([&](std::optional<Exit>& exit) {
+    if (!exit && file_ && !file_->may_be_running()) {
+      exit = judge("ended after the agent that started it", is_here(*domains_, vm()));
+      file_->remove();
+    }
+    return exit;
+  });
 }
 
 OrderedMove::Exit OrderedMove::judge(const std::optional<std::string>& failure,
@@ -95,14 +122,14 @@ OrderedMove::Exit OrderedMove::judge(const std::optional<std::string>& failure,
 }
 
 bool OrderedMove::led_to(const v1::Migration& migration) const {
-  std::optional<Exit> exit = exit_->load();
+  std::optional<Exit> exit = this->exit();
   return migration.role() == v1::ROLE_SOURCE && migration.vm() == vm() &&
          migration.started_unix_ms() >= order_.started_unix_ms() &&
          (!exit || migration.started_unix_ms() <= exit->unix_ms);
 }
 
 v1::Migration OrderedMove::status(const v1::Migration* ours) const {
-  std::optional<Exit> exit = exit_->load();
+  std::optional<Exit> exit = this->exit();
   v1::Migration status = ours != nullptr ? *ours : order_;
   status.set_peer(order_.peer());
   if (ours != nullptr && ours->outcome() == v1::OUTCOME_UNSPECIFIED) return status;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "agent/libvirt/domains.h"
+#include "agent/libvirt/order_file.h"
 #include "base/synchronized.h"
 #include "base/units.h"
 #include "pageferry/v1/agent.pb.h"
@@ -16,14 +17,17 @@ namespace pageferry {
 // migration of the agent's own may come of it or not. Any thread may use it.
 class OrderedMove {
  public:
-  // `domains` tells whether the domain is still here when the command exits.
+  // `domains` tells whether the domain is still here when the command exits. `dir` gets its file.
   static Result<OrderedMove> start(std::span<const std::string> command, const v1::Vm& domain,
                                    const v1::MigrateRequest& request,
-                                   std::shared_ptr<Domains> domains);
+                                   std::shared_ptr<Domains> domains,
+                                   const std::filesystem::path& dir);
+  // Follows one that an earlier agent started. Its exit status cannot be had.
+  static OrderedMove adopt(OrderFile file, std::shared_ptr<Domains> domains);
 
   const std::string& id() const { return order_.id(); }
   const std::string& vm() const { return order_.vm(); }
-  bool is_running() const { return !exit_->load(); }
+  bool is_running() const { return !exit(); }
 
   // Whether the agent began that migration of the domain while the command ran.
   bool led_to(const v1::Migration& migration) const;
@@ -39,9 +43,13 @@ class OrderedMove {
   };
 
   static Exit judge(const std::optional<std::string>& failure, Result<bool> is_here);
+  std::optional<Exit> exit() const;
 
   v1::Migration order_;
   std::shared_ptr<Synchronized<std::optional<Exit>>> exit_;
+  // Only if it was adopted.
+  std::optional<OrderFile> file_;
+  std::shared_ptr<Domains> domains_;
 };
 
 }  // namespace pageferry

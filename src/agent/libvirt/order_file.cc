@@ -1,0 +1,83 @@
+#include "agent/libvirt/order_file.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "agent/host/state_file.h"
+#include "os/process.h"
+
+namespace pageferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kOrder = ".order";
+constexpr std::string_view kLock = ".lock";
+constexpr std::string_view kProcess = ".process";
+
+// One that nobody has reaped is still in /proc.
+bool may_live(pid_t process, uint64_t born) {
+  Fd handle(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
+  if (!handle) return errno != ESRCH;
+  pollfd exit{handle.get(), POLLIN};
+  if (::poll(&exit, 1, 0) > 0) return false;
+  Result<Birth> birth = birth_of(process);
+  return !birth || birth->ticks_since_boot == born;
+}
+
+}  // namespace
+
+Result<OrderFile> OrderFile::create(const fs::path& dir, const v1::Migration& order, Fd& lock) {
+  OrderFile file;
+  file.dir_ = dir;
+  file.order_ = order;
+  PF_TRY(state_file::write(file.path(kOrder), order));
+  lock = Fd(::open(file.path(kLock).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  auto failure = fail_errno("locking {}", file.path(kLock).native());
+  file.remove();
+  return failure;
+}
+
+std::vector<OrderFile> OrderFile::find_all(const fs::path& dir) {
+  std::vector<OrderFile> files;
+  std::error_code error;
+  for (fs::directory_iterator entry(dir, error), end; entry != end; entry.increment(error)) {
+    OrderFile file;
+    file.dir_ = dir;
+    if (entry->path().extension() == kOrder && state_file::read(entry->path(), file.order_)) {
+      files.push_back(std::move(file));
+    }
+  }
+  return files;
+}
+
+// If this fails, the lock goes on standing for it.
+void OrderFile::note_process(pid_t process) const {
+  if (Result<Birth> birth = birth_of(process)) {
+    std::ofstream(path(kProcess)) << fmt::format("{} {}\n", process, birth->ticks_since_boot);
+  }
+}
+
+bool OrderFile::may_be_running() const {
+  pid_t process = 0;
+  uint64_t born = 0;
+  if (std::ifstream(path(kProcess)) >> process >> born) return may_live(process, born);
+  Fd lock(::open(path(kLock).c_str(), O_RDONLY | O_CLOEXEC));
+  return lock ? ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0 : errno != ENOENT;
+}
+
+void OrderFile::remove() const {
+  for (std::string_view extension : {kProcess, kLock, kOrder}) ::unlink(path(extension).c_str());
+}
+
+fs::path OrderFile::path(std::string_view extension) const {
+  return dir_ / fmt::format("{}{}", order_.id(), extension);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "os/fd.h"
+#include "pageferry/v1/agent.pb.h"
+
+namespace pageferry {
+
+// Tells the next agent of a run of `libvirt.migrate_command`, which outlives this one. It lies
+// beside the sockets, so it lasts for as long as the boot and does not depend on the disk.
+//
+// The command's process is named in it once it has started. Until then a lock stands for it, which
+// the command inherits as its stdin.
+class OrderFile {
+ public:
+  // `lock` gets the descriptor for the command.
+  static Result<OrderFile> create(const std::filesystem::path& dir, const v1::Migration& order,
+                                  Fd& lock);
+  // Those that earlier agents have left.
+  static std::vector<OrderFile> find_all(const std::filesystem::path& dir);
+
+  const v1::Migration& order() const { return order_; }
+  void note_process(pid_t process) const;
+  // It is false only if the kernel says that the command has gone.
+  bool may_be_running() const;
+  void remove() const;
+
+ private:
+  std::filesystem::path path(std::string_view extension) const;
+
+  std::filesystem::path dir_;
+  v1::Migration order_;
+};
+
+}  // namespace pageferry
