@@ -61,3 +61,29 @@ def test_no_reboot_is_granted_to_a_host_that_the_planner_is_sending_a_domain(rig
     gate.unlink()
     await_grant(b)
     assert runs.read_text() == "\n"
+
+
+@pytest.mark.parametrize("sender", ["planner", "operator"])
+def test_a_vm_that_is_arriving_keeps_its_room_on_small_pages(rig, sender):
+    """b has room for one. The link is so slow that its kernel's figure may stay as it is."""
+    plane, a, b = start_fleet(rig, dict(a=["db", "web"], b=[]))
+    a.host.set_max_rate(0.001)
+    meminfo = rig.directory / "meminfo"
+    meminfo.write_text(f"MemAvailable: {17 << 10} kB\n")
+    b.host.stop()
+    b.host.config["fleet.memory"] = []
+    bind = 'mount --bind "$0" /proc/meminfo && exec "$@"'
+    b.host.agent_wrapper = ["unshare", "--mount", "sh", "-c", bind, meminfo]
+    b.host.start()
+    wait_until(lambda: int(plane.hosts()["b"]["free"][0]["bytes"]) == 17 << 20, "b", every=0.2)
+
+    if sender == "planner":
+        plane.ask("drain", "a", "--detach")
+        wait_until(lambda: plane.hosts()["b"]["vms"], "a VM to begin to arrive", every=0.1)
+        assert not happens(lambda: len(a.host.migrations()) > 1, 2)
+    else:
+        a.host.migrate("db", b.host)
+        wait_until(lambda: a.host.status("db").phase == "precopy", "db to begin to arrive")
+        a.host.migrate("web", b.host)
+        wait_until(lambda: a.host.status("web").phase != "prepare", "an answer for web")
+        assert "no room" in a.host.status("web").reason

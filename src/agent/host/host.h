@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "agent/host/spare_memory.h"
 #include "agent/host/system_runtime.h"
 #include "agent/host/vm_registry.h"
+#include "base/synchronized.h"
 #include "driver/host.h"
 #include "net/tls_context.h"
 #include "os/thread.h"
@@ -67,6 +69,8 @@ struct Host {
   const TicketOf ticket_of;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   SpareMemory spare_memory;
+  // The VMs that have been found room for, and how much of each will stay a hole.
+  Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;
   Metrics metrics;
   mutable Watchdog watchdog;
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.

@@ -14,9 +14,12 @@ uint64_t held_by(std::span<const v1::Vm> vms, uint64_t page_bytes) {
   uint64_t bytes = 0;
   for (const v1::Vm& vm : vms) {
     if (vm.state() == v1::Vm::STATE_WAITING) continue;
+    uint64_t size = 0;
     for (const v1::Region& region : vm.regions()) {
-      if (region.page_bytes() == page_bytes) bytes += region.bytes();
+      if (region.page_bytes() == page_bytes) size += region.bytes();
     }
+    // Small pages are taken only as they arrive or are touched, and the kernel calls the rest free.
+    bytes += size - (page_bytes == 4 * kKiB ? std::min(size, vm.unallocated_bytes()) : 0);
   }
   return bytes;
 }

@@ -162,14 +162,17 @@ size_t VmRegistry::size() const {
 
 std::vector<v1::Vm> VmRegistry::list() const {
   ScopedLock lock(mutex_);
+  const std::vector<Entry> entries = entries_;
+  lock.unlock();
   std::vector<v1::Vm> vms;
-  for (const Entry& entry : entries_) {
+  for (const Entry& entry : entries) {
     v1::Vm& vm = vms.emplace_back();
     vm.set_name(entry.vm->name());
     vm.set_state(entry.state);
     vm.set_pid(entry.vm->pid());
     vm.set_presence_id(entry.vm->presence_id());
     vm.set_managed(entry.vm->is_managed());
+    vm.set_unallocated_bytes(entry.vm->memory().hole_bytes());
     for (RegionShape shape : entry.vm->memory().shapes()) {
       v1::Region& region = *vm.add_regions();
       region.set_bytes(shape.bytes);

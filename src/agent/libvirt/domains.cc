@@ -66,6 +66,22 @@ void read_command_line(const fs::path& file, v1::Vm& vm) {
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
 }
 
+// QEMU's own memory counts as the guest's, which is off by little.
+uint64_t unallocated_bytes(const fs::path& status, const v1::Vm& vm) {
+  uint64_t bytes = 0;
+  for (const v1::Region& region : vm.regions()) {
+    if (region.page_bytes() == 4 * kKiB) bytes += region.bytes();
+  }
+  std::ifstream in(status);
+  for (std::string word; bytes > 0 && in >> word;) {
+    uint64_t kib = 0;
+    if ((word == "RssAnon:" || word == "RssShmem:") && in >> kib) {
+      bytes -= std::min(bytes, kib * kKiB);
+    }
+  }
+  return bytes;
+}
+
 bool is_uuid(std::string_view name) {
   auto fits = [](char letter, char form) {
     return form == '-' ? letter == '-' : std::isxdigit(static_cast<unsigned char>(letter)) != 0;
@@ -92,7 +108,10 @@ Result<std::vector<v1::Vm>> Domains::list() {
   Known found;
   for (const std::string& name : PF_TRY(names())) found[name] = describe(name, before);
   std::vector<v1::Vm> domains;
-  for (const auto& [name, vm] : found) domains.push_back(vm);
+  for (const auto& [name, vm] : found) {
+    domains.emplace_back(vm).set_unallocated_bytes(
+        unallocated_bytes(proc_ / std::to_string(vm.pid()) / "status", vm));
+  }
   known_.store(std::move(found));
   return domains;
 }

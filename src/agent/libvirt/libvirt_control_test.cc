@@ -27,6 +27,7 @@ TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
   dir.write("proc/8/cmdline",
             "qemu\0-m\0"
             "16\0-object\0not json\0-uuid\0ab-cd\0"sv);
+  dir.write("proc/8/status", "RssAnon:\t 4096 kB\nRssFile:\t 999 kB\nRssShmem:\t 2048 kB\n");
 
   Domains domains(dir / "run", dir / "proc");
   std::vector<v1::Vm> all = *domains.list();
@@ -34,6 +35,7 @@ TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
   EXPECT_EQ(all[0].regions(0).ShortDebugString(), "bytes: 4194304 page_bytes: 2097152");
   EXPECT_EQ(all[1].name(), "ab-cd");
   EXPECT_EQ(all[1].regions(0).ShortDebugString(), "bytes: 16777216 page_bytes: 4096");
+  EXPECT_EQ(all[1].unallocated_bytes(), 10 * kMiB);
   EXPECT_TRUE(all[2].regions().empty());
   EXPECT_TRUE(domains.check_all_among(all));
   EXPECT_FALSE(domains.check_all_among(std::span(all).first(2)));

@@ -91,5 +91,16 @@ TEST(HostFacts, LeaveOutHugePagesThatOthersHoldOrHaveReserved) {
   EXPECT_THAT(memory_for_vms(vms, root / ""), Contains(RegionShape{85 * kGiB, kGiB}));
 }
 
+TEST(HostFacts, DoNotCountSmallPagesTwiceThatAVmHasYetToTake) {
+  ScratchDir root;
+  root.write("proc/meminfo", "MemAvailable: 20480 kB\n");
+  std::vector<v1::Vm> vms(1);
+  vms[0].set_unallocated_bytes(12 * kMiB);
+  v1::Region& region = *vms[0].add_regions();
+  region.set_bytes(16 * kMiB);
+  region.set_page_bytes(4 * kKiB);
+  EXPECT_THAT(memory_for_vms(vms, root / ""), Contains(RegionShape{24 * kMiB, 4 * kKiB}));
+}
+
 }  // namespace
 }  // namespace pageferry

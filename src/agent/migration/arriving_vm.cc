@@ -120,6 +120,9 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
       : SessionVm(host, file, std::move(vm)), stop_(stop) {
     memory_.allow_writes();
   }
+  ~ArrivingSessionVm() override {
+    host_.arriving_holes.with([&](auto& arriving) { arriving.erase(vm_.get()); });
+  }
 
   void begin(Done done) override {
     vm_->begin(file_.fd(), file_.ledger().seals_offset(), std::move(done));
@@ -130,7 +133,19 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
 
   Result<> prepare_memory(uint64_t hole_bytes) override {
     PF_TRY(memory_.prepare_for_arrival());
-    return memory_.check_room(hole_bytes, PF_TRY(available_small_pages()));
+    // The kernel calls free what other arriving VMs have yet to take.
+    return host_.arriving_holes.with([&](auto& arriving) -> Result<> {
+      uint64_t promised = 0;
+      for (const auto& [other, holes] : arriving) {
+        if (other == vm_.get() || !other->alive() || other->gone()) continue;
+        uint64_t missing = other->memory().hole_bytes();
+        promised += missing - std::min(missing, holes);
+      }
+      uint64_t available = PF_TRY(available_small_pages());
+      PF_TRY(memory_.check_room(hole_bytes, available - std::min(available, promised)));
+      arriving[vm_.get()] = hole_bytes;
+      return {};
+    });
   }
   Result<> allocate(Extent extent) override { return memory_.allocate(extent); }
   std::span<std::byte> memory(Extent extent) override {
