@@ -1,9 +1,13 @@
 """A fleet's orders hold, whatever restarts or comes late. The planners have their defaults."""
 
 import contextlib
+import socket
+import ssl
 
 import pytest
-from fleets import Forwarder, await_grant, fail_over, fake_domain, happens, refusal, start_fleet
+from fleet.machine import FLEETLOCK_PORT
+from fleets import CELL, Forwarder, await_grant, fail_over, fake_domain, give_back, happens
+from fleets import refusal, start_fleet
 from rig import wait_until
 from rig.network import loopback_address
 
@@ -87,3 +91,22 @@ def test_a_vm_that_is_arriving_keeps_its_room_on_small_pages(rig, sender):
         a.host.migrate("web", b.host)
         wait_until(lambda: a.host.status("web").phase != "prepare", "an answer for web")
         assert "no room" in a.host.status("web").reason
+
+
+def test_an_old_steady_state_that_comes_late_takes_no_grant_back(rig):
+    plane, a, b = start_fleet(rig, dict(a=[], b=[]))
+    planner, road = plane.active_planner(CELL).address, loopback_address()
+    network = Forwarder(road, planner, FLEETLOCK_PORT)
+    network.flowing.clear()
+
+    # The reboot agent starts, and says so. It gives up on the first try, and the second works.
+    context = ssl.create_default_context(cafile=a.host.config["tls.ca"])
+    context.load_cert_chain(a.host.config["tls.certificate"], a.host.config["tls.key"])
+    connection = socket.create_connection((road, FLEETLOCK_PORT))
+    with context.wrap_socket(connection, server_hostname=planner) as first:
+        head = "POST /v1/steady-state HTTP/1.1\r\nfleet-lock-protocol: true\r\n"
+        first.sendall(f"{head}Content-Length: 2\r\n\r\n{{}}".encode())
+    give_back(a)
+    await_grant(a)
+    network.flowing.set()
+    assert not happens(lambda: plane.hosts()["a"]["state"] != "STATE_REBOOTING", 3)

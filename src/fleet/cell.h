@@ -66,9 +66,10 @@ class Cell {
 
   // For reboot agents, once the roll call is over. ask_to_reboot() returns a ticket for
   // grant_reboot(), which says false until it can tell. A refusal says what the host waits for.
-  Result<uint64_t> ask_to_reboot(const std::string& name);
+  // A request was written after `begun`. It fails if the host may have asked the opposite since.
+  Result<uint64_t> ask_to_reboot(const std::string& name, Instant begun = kNever);
   Result<bool> grant_reboot(const std::string& name, uint64_t ticket);
-  void handle_steady(const std::string& name);
+  Result<> handle_steady(const std::string& name, Instant begun = kNever);
 
  private:
   // cell.cc
@@ -87,6 +88,7 @@ class Cell {
 
   // cell_marks.cc
   Result<> check_known(const std::string& name) const;
+  Result<> check_is_fresh(Instant begun, Instant opposite) const;
   Result<Host*> find_present(const std::string& name);
   void set_mark(const std::string& name, v1::Mark mark);
   void adopt_grants();
@@ -140,6 +142,7 @@ class Cell {
   Instant next_survey_;
 
   Hosts hosts_;
+  std::map<std::string, Instant> gave_back_;  // When each host last gave the lock back.
   v1::Intent intent_;
   bool trusts_intent_ = false;
   uint64_t recalled_ = 0;  // Or else the latest version that is known to have been missed.

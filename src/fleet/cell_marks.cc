@@ -114,8 +114,16 @@ bool Cell::is_to_be_emptied(const Host& host) const {
   return mark.drain() || (mark.turn() && !is_paused);
 }
 
-Result<uint64_t> Cell::ask_to_reboot(const std::string& name) {
+// FleetLock has no token, so only its age tells a request that was given up long ago. Whatever an
+// earlier planner answered, it did so before the roll call was over.
+Result<> Cell::check_is_fresh(Instant begun, Instant opposite) const {
+  if (begun >= std::max(roll_call_ends_, opposite)) return {};
+  return fail("this request may be older than another of the host's; send it again");
+}
+
+Result<uint64_t> Cell::ask_to_reboot(const std::string& name, Instant begun) {
   if (!is_deciding()) return fail("{}", doubt());
+  PF_TRY(check_is_fresh(begun, gave_back_[name]));
   Host& host = *PF_TRY(find_present(name));
   v1::Mark mark = mark_of(intent_, name);
   if (has_rebooted(mark, host)) return fail(kRefused, "it has had its turn; send steady-state");
@@ -146,8 +154,10 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
       return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
     }
     // Former witnesses are still needed, and this host may be one.
-    return host.closed && host.granted && host.obeyed >= host.door_orders &&
-           mark.version() <= safe_ && intent_.witnesses().former().empty();
+    bool is_kept = host.closed && host.granted && host.obeyed >= host.door_orders &&
+                   mark.version() <= safe_ && intent_.witnesses().former().empty();
+    if (is_kept) host.told_yes = now_;
+    return is_kept;
   }
 
   if (!is_to_be_emptied(host)) return fail(kRefused, "the rollout is paused or was aborted");
@@ -161,7 +171,10 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   return false;
 }
 
-void Cell::handle_steady(const std::string& name) {
+Result<> Cell::handle_steady(const std::string& name, Instant begun) {
+  const Host* host = find_host(name);
+  PF_TRY(check_is_fresh(begun, host != nullptr ? host->told_yes : Instant()));
+  gave_back_[name] = now_;
   v1::Mark mark = mark_of(intent_, name);
   if (!mark.granted_boot().empty()) {
     mark.set_steady(true);
@@ -169,6 +182,7 @@ void Cell::handle_steady(const std::string& name) {
     mark.clear_turn();
   }
   set_mark(name, mark);
+  return {};
 }
 
 // A host's own grant outranks an intent that has lost it.

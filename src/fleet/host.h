@@ -106,6 +106,7 @@ struct Host {
   bool closed = false;
   bool awaits_door = false;  // Its agent is new, and makes VMs wait until it is opened or closed.
   bool granted = false;
+  Instant told_yes;  // When its reboot agent last was.
   std::string disk_problem;
   uint64_t copy_version = 0;
 

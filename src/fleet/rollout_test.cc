@@ -167,7 +167,7 @@ TEST_F(Rollout, AGrantIsMendedFromEitherSideUntilItIsGivenBack) {
   EXPECT_THAT(out(), ElementsAre("a"));
   EXPECT_FALSE(may_reboot("b"));
 
-  cell_->handle_steady("a");
+  ASSERT_TRUE(cell_->handle_steady("a"));
   pass();
   EXPECT_THAT(out(), IsEmpty());
   EXPECT_FALSE(hosts_["a"].report.granted() || hosts_["a"].report.closed());
@@ -178,7 +178,7 @@ TEST_F(Rollout, OnlyANewBootIdCountsAsPatched) {
   elect();
   start(1, 1);
   ASSERT_TRUE(may_reboot("a"));
-  cell_->handle_steady("a");
+  ASSERT_TRUE(cell_->handle_steady("a"));
   pass();
   EXPECT_EQ(cell_->rollout().patched(), 0);
   patch("a");
@@ -440,6 +440,24 @@ TEST_F(Rollout, CountsTheMovesAndTheRebootOfAHostWhoseDrainEndedIt) {
   patch("busy");
   EXPECT_EQ(cell_->rollout().patched(), 2);
   EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+}
+
+TEST_F(Rollout, ALateRequestUndoesNoLaterOneOfItsHost) {
+  add_host("a", 100);
+  elect();
+  Instant before_the_grant = now_;
+  ASSERT_TRUE(may_reboot("a"));
+  EXPECT_FALSE(cell_->handle_steady("a", before_the_grant));
+  Instant in_the_last_term = now_;
+  elect();
+  EXPECT_FALSE(cell_->handle_steady("a", in_the_last_term));
+
+  Instant before_giving_back = now_;
+  pass();
+  ASSERT_TRUE(cell_->handle_steady("a", now_));
+  pass();
+  EXPECT_FALSE(cell_->ask_to_reboot("a", before_giving_back));
+  EXPECT_THAT(out(), IsEmpty());
 }
 
 }  // namespace

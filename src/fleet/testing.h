@@ -120,7 +120,7 @@ class CellTest : public testing::Test {
     report.mutable_facts()->set_boot_id(report.facts().boot_id() + "+");
     report.clear_granted();
     restart_agent(host);
-    cell_->handle_steady(host);
+    ASSERT_TRUE(cell_->handle_steady(host));
     pass();
   }
 

@@ -8,6 +8,7 @@
 #include "net/endpoint.h"
 #include "net/openssl.h"
 #include "os/fd.h"
+#include "os/wait.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -17,6 +18,13 @@ using httplib::Response;
 
 // A request keeps its thread while it waits for the host's agent.
 constexpr size_t kThreads = 32;
+
+// One thread serves a connection. Its client was still waiting at this time, since it needs our
+// half of the handshake to write its request.
+Instant& handshake_began() {
+  thread_local Instant began;
+  return began;
+}
 
 void refuse(Response& response, int status, std::string_view kind, std::string_view why) {
   response.status = status;
@@ -47,6 +55,11 @@ bool require_certificates(SSL_CTX& context, SSL_CTX* checked) {
   SSL_CTX_get0_chain_certs(checked, &chain);
   SSL_CTX_set1_cert_store(&context, SSL_CTX_get_cert_store(checked));
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_info_callback(&context, [](const SSL* ssl, int where, int) {
+    if ((where & SSL_CB_LOOP) != 0 && SSL_get_state(ssl) == TLS_ST_SR_CLNT_HELLO) {
+      handshake_began() = now();
+    }
+  });
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
   return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
          SSL_CTX_set_num_tickets(&context, 0) == 1 &&
@@ -68,11 +81,12 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
   server->set_keep_alive_max_count(1);
   server->set_tcp_nodelay(true);
   server->Post("/v1/pre-reboot", [&leader](const Request& request, Response& response) {
-    serve(request, response, [&](const std::string& host) { return leader.grant_reboot(host); });
+    serve(request, response,
+          [&](const std::string& host) { return leader.grant_reboot(host, handshake_began()); });
   });
   server->Post("/v1/steady-state", [&leader](const Request& request, Response& response) {
     serve(request, response, [&](const std::string& host) {
-      return leader.change([&](Cell& cell) { return cell.handle_steady(host), Result<>(); });
+      return leader.change([&](Cell& cell) { return cell.handle_steady(host, handshake_began()); });
     });
   });
   if (!server->bind_to_port(config.listen, config.fleetlock_port)) {

@@ -207,10 +207,10 @@ Result<> Leader::change(const std::function<Result<>(Cell&)>& action, Doubt doub
                [&]() PF_REQUIRES(mutex_) { return cell_->safe_version() >= version; });
 }
 
-Result<> Leader::grant_reboot(const std::string& host) {
+Result<> Leader::grant_reboot(const std::string& host, Instant begun) {
   ScopedLock lock(mutex_);
   PF_TRY(check_active());
-  uint64_t ticket = PF_TRY(cell_->ask_to_reboot(host));
+  uint64_t ticket = PF_TRY(cell_->ask_to_reboot(host, begun));
   return await(lock, "the host's agent",
                [&]() PF_REQUIRES(mutex_) { return cell_->grant_reboot(host, ticket); });
 }

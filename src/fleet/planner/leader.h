@@ -47,8 +47,8 @@ class Leader {
   Result<> look(const std::function<Result<>(Cell&)>& action);
   Result<> change(const std::function<Result<>(Cell&)>& action, Doubt doubt = Doubt::kHeed);
 
-  // Succeeds only if the host may reboot now.
-  Result<> grant_reboot(const std::string& host);
+  // Succeeds only if the host may reboot now. The request was written after `begun`.
+  Result<> grant_reboot(const std::string& host, Instant begun);
 
  private:
   void stand_for_election(std::stop_token stop);
