@@ -63,7 +63,7 @@ pageferry_library(agent
     sockets.cc
   LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
 
-add_executable(pageferry-agent main.cc waiting_libc.cc)
+add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
 install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})

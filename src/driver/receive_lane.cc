@@ -59,6 +59,8 @@ void ReceiveLane::run() {
     tracer_.begin(lane_, {.activity = Activity::kReading});
     Result<> served = core_.lock(lane_)->handle_hello(greeted->hello, now());
     if (served) served = serve(*greeted->connection);
+    // Or its last wait would stay open until the lane is back, and seem to have been overslept.
+    tracer_.begin(lane_, {.activity = Activity::kDown});
     down_since = now();
     frame_ = nullptr;
     core_.lock(lane_)->handle_lane_down(lane_, now());

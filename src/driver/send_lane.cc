@@ -27,7 +27,11 @@ void SendLane::run() {
 void SendLane::call() {
   Result<> served = connect_and_serve();
   vm_.reset();
-  if (has_been_up_) down_since_ = std::min(down_since_, now());
+  if (has_been_up_) {
+    // This ends the lane's last span, with the CPU time that tells work from a stall.
+    tracer_.begin(lane_, {.activity = Activity::kDown});
+    down_since_ = std::min(down_since_, now());
+  }
   Error why = served ? Error{} : served.error();
   core_.lock(lane_)->handle_lane_down(lane_, why, now());
   if (reconnector_.handle_down(now()) && !served) {
