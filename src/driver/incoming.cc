@@ -9,6 +9,10 @@ namespace {
 // The kernel zeroes about 12 GB a second on each.
 constexpr unsigned kAllocatingThreads = 4;
 
+// A host that is short of memory may decline a call of the userfaultfd for long.
+constexpr Duration kRestAfterFailedPlacing = 1ms;
+constexpr Duration kRestAfterFailedRelease = 20ms;
+
 }  // namespace
 
 Incoming::Incoming(Host& host, DestinationEnvironment& environment, std::shared_ptr<ArrivingVm> vm)
@@ -35,8 +39,9 @@ void Incoming::run() {
   Stage stage = core_.lock()->stage();
   if (stage != Stage::kPreparing && !has_ended(stage)) {
     lane_context_.placement->start(*threads_, [](const Result<>&) {});
-    threads_->spawn([this] { serve_faults(); });
   }
+  if (stage != Stage::kPreparing && (!has_ended(stage) || stage == Stage::kCompleted))
+    threads_->spawn([this] { serve_faults(); });
   do_tasks();
   if (vm_) vm_->stop_waiting();
   // No lane is started once the core is stopped.
@@ -201,10 +206,16 @@ void Incoming::place() {
 }
 
 void Incoming::release() {
-  if (vm_) vm_->stop_waiting();
-  if (Result<> released = fate() == Fate::kArrived ? vm_->stop_trapping() : Result<>(); !released) {
-    warn("cannot stop trapping", released.error().message);
+  Result<> released = fate() == Fate::kArrived ? vm_->stop_trapping() : Result<>();
+  // A vCPU that traps once the migration is over waits for ever. So faults are still served, and
+  // the core asks for this task again.
+  if (!released && vm_->alive()) {
+    if (!std::exchange(has_failed_to_release_, true))
+      warn("cannot stop trapping", released.error().message);
+    core_.lock()->handle_kernel_failure(released.error(), now());
+    return runtime_.sleep(kRestAfterFailedRelease);
   }
+  if (vm_) vm_->stop_waiting();
   core_.lock()->handle_done(Task::kRelease);
 }
 
@@ -241,17 +252,23 @@ void Incoming::serve_fault(PageIndex page, ThreadId thread) {
     sealed = core->handle_fault(page, now(), thread);
     after = core->waiting_pages();
   }
-  if (sealed) {
-    Extent extent = layout_.extent(PageRange{page, page + 1});
-    if (extent.bytes == kBlockBytes) vm_->fill_hole(extent);
-    lane_context_.place({page, page + 1});
-  }
+  if (sealed) place_for_fault(page);
   if (after == before) return;
   Footprint footprint = layout_.footprint(page);
   tracer_.note({}, TraceEvent{.activity = Activity::kTrapped}.with(footprint.chunks));
   uint64_t bytes = footprint.bytes();
   host_.with_grantor(
       [&](Grantor& grantor) { grantor.handle_fault(lane_context_.attempt, bytes, now()); });
+}
+
+void Incoming::place_for_fault(PageIndex page) {
+  Extent extent = layout_.extent(PageRange{page, page + 1});
+  bool is_small = extent.bytes == kBlockBytes;
+  if (is_small) vm_->fill_hole(extent);
+  if (lane_context_.place({page, page + 1})) return;
+  // The vCPU faults again. A huge page is a hole only if the VMM has punched it since it came.
+  if (!is_small) vm_->fill_hole(extent);
+  runtime_.sleep(kRestAfterFailedPlacing);
 }
 
 }  // namespace pageferry::driver

@@ -38,12 +38,14 @@ class Incoming : public Side<Destination, ArrivingVm> {
   void tell_vmm();
   void serve_faults();
   void serve_fault(PageIndex page, ThreadId thread);
+  void place_for_fault(PageIndex page);
 
   DestinationEnvironment& environment_;
   ReceiveLane::Context lane_context_;
   CheckedMutex lanes_mutex_;
   std::array<std::unique_ptr<ReceiveLane>, LaneId::kCount> lanes_ PF_GUARDED_BY(lanes_mutex_);
   Breaks breaks_{runtime_};  // Of the task thread.
+  bool has_failed_to_release_ = false;
   const std::unique_ptr<Threads> threads_ = runtime_.make_threads();
 };
 

@@ -26,11 +26,15 @@ std::optional<TraceEvent> event_for(const wire::Frame& frame) {
 
 }  // namespace
 
-void ReceiveLane::Context::place(PageRange pages, Wake wake, std::optional<LaneId> lane) const {
+bool ReceiveLane::Context::place(PageRange pages, Wake wake, std::optional<LaneId> lane) const {
   Extent extent = layout.extent(pages);
-  // If this fails, the pages stay sealed. Their vCPUs go on when trapping ends, at the latest.
+  // If this fails, the pages stay sealed, and their vCPUs fault again.
   Result<uint64_t> mapped = vm->place(extent, wake);
-  core.lock(lane)->handle_placed(pages, mapped == extent.bytes, environment.runtime().now());
+  auto locked = core.lock(lane);
+  Instant now = environment.runtime().now();
+  if (!mapped) locked->handle_kernel_failure(mapped.error(), now);
+  locked->handle_placed(pages, mapped == extent.bytes, now);
+  return mapped.has_value();
 }
 
 void ReceiveLane::adopt(Greeted greeted) {

@@ -36,8 +36,8 @@ class ReceiveLane {
     Synchronized<std::vector<std::byte>> state;
     std::unique_ptr<PlacementDriver> placement = std::make_unique<PlacementDriver>();
 
-    // Maps sealed pages into the VM.
-    void place(PageRange pages, Wake wake = Wake::kWaiters, std::optional<LaneId> lane = {}) const;
+    // Maps sealed pages into the VM. Returns false if the kernel has declined.
+    bool place(PageRange pages, Wake wake = Wake::kWaiters, std::optional<LaneId> lane = {}) const;
   };
 
   ReceiveLane(Context& context, LaneId lane)

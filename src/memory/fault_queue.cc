@@ -75,8 +75,10 @@ Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file, Wake wa
     } else if (errno == EFAULT && page_bytes == kBlockBytes) {
       done = next_data(file, pages.offset + done + page_bytes) - pages.offset;
     } else {
-      // That includes EAGAIN with no progress, which takes a feature that adopt() refuses.
-      return fail_errno("placing a page of region {}", pages.region);
+      // Such as ENOMEM, or EAGAIN if a page table has just gone.
+      auto failure = fail_errno("placing a page of region {}", pages.region);
+      userfaultfd_.wake(start, pages.bytes);
+      return failure;
     }
   }
   // The kernel wakes only those who wait for the pages that it has just mapped.

@@ -25,7 +25,7 @@ class FaultQueue {
 
   // Maps a run of whole pages of `file` into the VMM as they stand. Pages that are already mapped,
   // or released, are left alone. So are holes among small pages, whose threads then fault again.
-  // Returns the bytes newly mapped.
+  // Returns the bytes newly mapped. If it fails, whoever waits for the pages faults again too.
   Result<uint64_t> place(Extent pages, const RegionFile& file, Wake wake = Wake::kWaiters) const;
 
   // Gives the VMM a page of zeros if this small page is a hole, and wakes those who wait for it.

@@ -51,8 +51,8 @@ class GuestMemory {
   // Destination: fills the extent with zeros. Small pages are freed instead.
   void zero(Extent extent) const;
 
-  // Source: maps the extent for reading, so that sending it takes no page faults. Once the mapping
-  // is no longer intact, it only checks that peek() can stand in.
+  // Maps the extent for reading, so that sending it takes no page faults. That allocates its holes.
+  // Once the mapping is no longer intact, it only checks that peek() can stand in.
   Result<> prefault(Extent extent) const;
 
   // Copies bytes out without mapping them. Unlike a touch, it allocates nothing where the file has

@@ -197,7 +197,11 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     return vm_->faults().place(pages, memory_.files()[pages.region], wake);
   }
   Result<> open(Extent pages) override { return vm_->faults().release(pages); }
-  void fill_hole(Extent page) override { vm_->faults().fill_hole(page); }
+  void fill_hole(Extent page) override {
+    if (page.bytes == kBlockBytes) return vm_->faults().fill_hole(page);
+    // Unlike a touch, this does not break our mapping if there is no page to be had.
+    std::ignore = memory_.prefault(page);
+  }
   Result<> stop_trapping() override { return vm_->faults().release(); }
 
   Result<std::unique_ptr<driver::LendingChannel>> start_lending(Done done) override {

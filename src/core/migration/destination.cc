@@ -286,6 +286,11 @@ void Destination::handle_grant(const wire::Grant& grant) {
 }
 
 bool Destination::handle_fault(PageIndex page, Instant now, ThreadId thread) {
+  // A VM that has arrived traps until it is released, and all its pages are here.
+  if (stage() == kCompleted && handover_.next_task(arrival()) == Task::kRelease) {
+    ++placing_;
+    return true;
+  }
   if (has_ended(stage())) return false;
   // Only a VMM's scribbling can have sealed a page before its memory is ready.
   if (stage() != kPreparing && ledger_.is_sealed(page)) {
@@ -419,6 +424,9 @@ void Destination::observe(Observation& into, Instant now) const {
 }
 
 std::string Destination::waiting_for(Instant now) const {
+  bool traps = !has_ended(stage()) || handover_.next_task(arrival()) == Task::kRelease;
+  if (auto failure = kernel_trouble_.reason(now); failure && traps)
+    return fmt::format("the kernel here, which keeps failing ({})", *failure);
   if (has_ended(stage())) return {};
   if (const auto& vmm_failure = handover_.vmm_failure()) {
     return fmt::format("the VMM here to {} the VM, which keeps failing ({})",

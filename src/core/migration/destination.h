@@ -8,6 +8,7 @@
 #include "core/handover/destination_handover.h"
 #include "core/link/lane_status.h"
 #include "core/migration/observation.h"
+#include "core/migration/trouble.h"
 #include "core/migration/summary.h"
 #include "core/terms.h"
 #include "core/transfer/pending_faults.h"
@@ -76,6 +77,10 @@ class Destination {
   // Follows each placing, however it went. `mapped` is true if the kernel mapped all of them anew,
   // which it also does for a page that it has unmapped meanwhile, as when it swaps.
   void handle_placed(PageRange pages, bool mapped, Instant now);
+  // The kernel has declined to place pages, or to stop trapping. The driver tries again.
+  void handle_kernel_failure(const Error& why, Instant now) {
+    kernel_trouble_.note(why.message, now);
+  }
   // For a way of placing pages that has threads of its own.
   Placement& placement() { return *placement_; }
 
@@ -172,6 +177,7 @@ class Destination {
   uint64_t saved_bytes_ = 0;
   wire::Progress progress_;
   std::optional<wire::Reason> shortage_;
+  Trouble kernel_trouble_;
 };
 
 }  // namespace pageferry

@@ -74,6 +74,7 @@ class ArrivingVm : public Vmm {
   virtual Result<uint64_t> place(Extent pages, Wake wake) = 0;
   // These pages no longer trap.
   virtual Result<> open(Extent pages) = 0;
+  // Gives a sealed page zeros if it is a hole. A huge one has yet to be placed then. It may fail.
   virtual void fill_hole(Extent page) = 0;
   virtual Result<> stop_trapping() = 0;
 
