@@ -14,7 +14,10 @@ constexpr uint64_t kPagesPerTask = 512;
 constexpr uint64_t kMostOpenRuns = 256;
 
 std::unique_ptr<Placement> choose_placement(Ledger& ledger, const Settings& settings,
-                                            PendingFaults& faults, Stalls& stalls) {
+                                            Receiver& receiver, PendingFaults& faults,
+                                            Stalls& stalls) {
+  // Lending reads the seals as it is made, so those that a killed agent left out come first.
+  if (ledger.stage() != kPreparing) receiver.recover();
   if (ledger.record().lend_pages == 0) return std::make_unique<WholePages>();
   return std::make_unique<Lending>(ledger, settings.lending, faults, stalls);
 }
@@ -30,9 +33,8 @@ Destination::Destination(Ledger& ledger, const Settings& settings, Instant now)
                 }),
       lane_status_(settings, now),
       receiver_(ledger),
-      placement_(choose_placement(ledger, settings, faults_, stalls_)) {
+      placement_(choose_placement(ledger, settings, receiver_, faults_, stalls_)) {
   if (stage() == kPreparing) return;
-  receiver_.recover();
   if (stage() >= kPaused) receiver_.freeze();
   mapped_ = PageBits(ledger.layout().page_limit());
 }
