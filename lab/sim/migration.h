@@ -34,7 +34,7 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
 
   driver::Runtime& runtime() override { return runtime_; }
   Ledger& ledger() override { return ledger_; }
-  void populate_ledger() override {}
+  Result<> populate_ledger() override { return {}; }
   void remember(bool ended) override;
   void expect_faults(bool /*expected*/) override {}
   void tell_manager() override {}

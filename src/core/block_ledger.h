@@ -14,6 +14,9 @@ namespace pageferry {
 // handover/ledger.h adds who owns the VM.
 class BlockLedger {
  public:
+  // The maps come after this much, which is left to the derived class.
+  static constexpr uint64_t kHeaderBytes = 4 * kKiB;
+
   const Layout& layout() const { return *layout_; }
 
   // The blocks that are final at the destination. Nothing is ever written to them again. The source
@@ -38,9 +41,6 @@ class BlockLedger {
   BlockMap lent() const;
 
  protected:
-  // The maps come after this much, which is left to the derived class.
-  static constexpr uint64_t kHeaderBytes = 4 * kKiB;
-
   // Both include the header.
   static uint64_t source_bytes(const Layout& layout);
   static uint64_t destination_bytes(const Layout& layout);

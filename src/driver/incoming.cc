@@ -91,6 +91,8 @@ void Incoming::perform(Task task) {
 
 void Incoming::prepare() {
   std::optional<Result<>> result = vm_ ? Result<>() : find_vmm();
+  // Not before a VMM is there, or any peer could have us take that memory.
+  if (result && *result) result = environment_.populate_ledger();
   if (result && *result) {
     result = ask_vmm(Task::kPrepare, [&](auto done) { vm_->begin(done); });
   }
@@ -103,7 +105,6 @@ void Incoming::prepare() {
     result = allocate();
   }
   if (!result) return;
-  if (*result) environment_.populate_ledger();
   if (*result) threads_->spawn([this] { serve_faults(); });
   Destination::PageBits page_bits(*result ? layout_.page_limit() : PageIndex());
   core_.lock()->handle_prepared(*result, now(), std::move(page_bits));

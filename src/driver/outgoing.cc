@@ -96,7 +96,8 @@ void Outgoing::perform(Task task) {
 
 void Outgoing::prepare() {
   environment_.remember(false);
-  environment_.populate_ledger();
+  if (Result<> had = environment_.populate_ledger(); !had)
+    return core_.lock()->handle_prepared(had, now());
   if (lane_context_.record.cap.is_set() && !throttler_) throttler_.emplace(runtime_, core_, vm_);
   bool precopies = lane_context_.record.fixed_passes != 0;
   bool logs = precopies && vm_->has_dirty_log();

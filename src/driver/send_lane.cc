@@ -148,6 +148,8 @@ Result<> SendLane::diff(Batch& batch) {
   auto core = core_.lock(lane_);
   if (read) core->handle_diffed(lane_, batch, reader_->patches().size());
   if (!read && read.error().kind == Error::Kind::kInvalid) core->handle_memory_lost(now());
+  if (!read && read.error().kind == Error::Kind::kRefused)
+    core->handle_unreadable(read.error(), now());
   return read;
 }
 

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <mutex>
@@ -19,11 +20,13 @@ struct GuardedMapping::Guard {
   std::atomic<std::byte*> start;
   std::atomic<uint64_t> bytes;
   std::atomic<bool> broken;
+  std::atomic<OnPoison> on_poison;
 };
 
 namespace {
 
 using Guard = GuardedMapping::Guard;
+using OnPoison = GuardedMapping::OnPoison;
 
 // Our only global, because a signal handler can be given no argument.
 constinit struct {
@@ -44,12 +47,13 @@ bool map_scratch(std::byte* start, uint64_t bytes) {
 
 // Scattered scratch pages would each cost a mapping, of which a process has few, so the first bad
 // touch covers the whole region. Those who are copying it see `broken` once they have finished.
-bool cover(const void* address) {
+bool cover(const void* address, bool is_poisoned) {
   for (Guard& guard : registry.guards) {
     std::byte* start = guard.start;
     uint64_t bytes = guard.bytes;
     uint64_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(start);
     if (start == nullptr || offset >= bytes || start != guard.start) continue;
+    if (is_poisoned && guard.on_poison != OnPoison::kBreak) return false;
     // A thread that loses this race faults again until the winner has mapped.
     return guard.broken.exchange(true) || map_scratch(start, bytes);
   }
@@ -58,7 +62,8 @@ bool cover(const void* address) {
 
 void on_sigbus(int signal, siginfo_t* info, void* context) {
   int saved_errno = errno;
-  bool covered = info->si_code == BUS_ADRERR && cover(info->si_addr);
+  bool is_poisoned = info->si_code == BUS_MCEERR_AR;
+  bool covered = (info->si_code == BUS_ADRERR || is_poisoned) && cover(info->si_addr, is_poisoned);
   errno = saved_errno;
   if (covered) return;
 
@@ -68,7 +73,7 @@ void on_sigbus(int signal, siginfo_t* info, void* context) {
   ::raise(SIGBUS);
 }
 
-Guard* take_guard(std::span<std::byte> bytes) {
+Guard* take_guard(std::span<std::byte> bytes, OnPoison on_poison) {
   std::lock_guard lock(registry.mutex);
   if (!std::exchange(registry.installed, true)) {
     struct sigaction handler{};
@@ -80,6 +85,7 @@ Guard* take_guard(std::span<std::byte> bytes) {
     if (guard.start != nullptr) continue;
     guard.bytes = bytes.size();
     guard.broken = false;
+    guard.on_poison = on_poison;
     guard.start = bytes.data();
     return &guard;
   }
@@ -88,12 +94,12 @@ Guard* take_guard(std::span<std::byte> bytes) {
 
 }  // namespace
 
-Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint64_t bytes) {
+Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint64_t bytes, OnPoison on_poison) {
   void* start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        file.get(), static_cast<off_t>(offset));
   if (start == MAP_FAILED) return fail_errno("mapping guest memory for reading and writing");
   std::span mapped(static_cast<std::byte*>(start), bytes);
-  Guard* guard = take_guard(mapped);
+  Guard* guard = take_guard(mapped, on_poison);
   if (guard == nullptr) {
     ::munmap(start, bytes);
     return fail(Error::Kind::kRefused, "mapping guest memory: this host has too many regions");
@@ -106,6 +112,19 @@ Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint
 }
 
 bool GuardedMapping::intact() const { return !guard_->broken; }
+
+Result<> GuardedMapping::allocate(std::span<const std::byte> part) const {
+  uint64_t first = part.data() - bytes_.data();
+  uint64_t limit = first + part.size();
+  PF_CHECK(limit <= bytes_.size());
+  // Each call holds the lock on our address space, and any thread that needs memory waits.
+  constexpr uint64_t kStep = 2 * kMiB;
+  for (uint64_t at = first - first % kBlockBytes; at < limit; at += kStep) {
+    if (::madvise(&bytes_[at], std::min(kStep, limit - at), MADV_POPULATE_WRITE) != 0)
+      return fail("this host has no memory left");
+  }
+  return intact() ? Result<>() : fail("this host had no memory left");
+}
 
 void GuardedMapping::Unmap::operator()(Guard* guard) const {
   uint64_t bytes = guard->bytes;

@@ -14,10 +14,18 @@ namespace pageferry {
 // first mapping installs a handler for SIGBUS, which passes on any signal that is not for it.
 class GuardedMapping {
  public:
-  static Result<GuardedMapping> map(const Fd& file, uint64_t offset, uint64_t bytes);
+  // A page may be poisoned by a memory error. Only a mapping whose users all ask intact() may
+  // survive touching one. For any other the process had better end.
+  enum class OnPoison : uint8_t { kEndProcess, kBreak };
+
+  static Result<GuardedMapping> map(const Fd& file, uint64_t offset, uint64_t bytes,
+                                    OnPoison on_poison = OnPoison::kEndProcess);
 
   std::span<std::byte> bytes() const { return bytes_; }
   bool intact() const;
+  // Has the pages under `part` of bytes() now. If the host has none to give, this fails, where a
+  // first touch would break the mapping.
+  Result<> allocate(std::span<const std::byte> part) const;
 
   struct Guard;
 

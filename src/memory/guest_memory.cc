@@ -34,7 +34,7 @@ Result<GuestMemory> GuestMemory::map(std::span<const RegionFile> regions) {
   memory.layout_ = PF_TRY(validate_regions(regions));
   for (const auto& [fd, offset, bytes, vmm_address, numa] : regions) {
     Fd copy = PF_TRY(duplicate(fd.get()));
-    memory.mappings_.push_back(PF_TRY(GuardedMapping::map(copy, offset, bytes)));
+    memory.mappings_.push_back(PF_TRY(GuardedMapping::map(copy, offset, bytes, GuardedMapping::OnPoison::kBreak)));
     memory.files_.push_back({std::move(copy), offset, bytes, vmm_address, numa});
   }
   return memory;
@@ -103,11 +103,13 @@ Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> 
   PF_CHECK(offset <= file.bytes && into.size() <= file.bytes - offset);
   ssize_t count =
       ::pread(file.fd.get(), into.data(), into.size(), static_cast<off_t>(file.offset + offset));
-  if (count < 0) return fail_errno("reading guest memory");
+  if (count < 0 && errno != EIO) return fail_errno("reading guest memory");
   if (count == std::ssize(into)) return {};
-  return has_shrunk(file)
-             ? fail(Error::Kind::kInvalid, "reading guest memory: the VMM has shrunk its file")
-             : fail("reading guest memory: the kernel gave only a part");
+  if (has_shrunk(file))
+    return fail(Error::Kind::kInvalid, "reading guest memory: the VMM has shrunk its file");
+  return fail(Error::Kind::kRefused,
+              "the page at {:#x} of region {} cannot be read; look for a memory error in dmesg",
+              offset + std::max<ssize_t>(count, 0), region);
 }
 
 uint64_t GuestMemory::allocated_bytes(size_t region) const {

@@ -56,7 +56,8 @@ class GuestMemory {
   Result<> prefault(Extent extent) const;
 
   // Copies bytes out without mapping them. Unlike a touch, it allocates nothing where the file has
-  // a hole, which reads as zeros. kInvalid means that the file has shrunk.
+  // a hole, which reads as zeros. kInvalid means that the file has shrunk, and kRefused that the
+  // kernel has lost a page, as to a memory error.
   Result<> peek(size_t region, uint64_t offset, std::span<std::byte> into) const;
 
   // The memory that the region's file holds now, up to the region's size.
@@ -68,9 +69,10 @@ class GuestMemory {
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard() const;
 
-  // False once a touch has found no memory behind it, as when the VMM has shrunk its file. From
-  // then on its region reads as zeros and loses writes, so ask after copying and before trusting
-  // the copy. A system call that is given such an address fails with EFAULT instead.
+  // False once a touch has found no memory behind it, as when the VMM has shrunk its file, or a
+  // poisoned page. From then on its region reads as zeros and loses writes, so ask after copying
+  // and before trusting the copy. A system call that is given such an address fails with EFAULT
+  // instead.
   bool intact() const;
 
  private:

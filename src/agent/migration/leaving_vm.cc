@@ -15,9 +15,9 @@ using Done = driver::Vmm::Done;
 
 class MemoryReader final : public driver::BatchReader {
  public:
-  MemoryReader(const GuestMemory& memory, const Ledger& ledger, const FingerprintKey& key,
+  MemoryReader(const GuestMemory& memory, const LedgerFile& file, const FingerprintKey& key,
                TagStore* tags)
-      : memory_(memory), ledger_(ledger), differ_(key, tags) {}
+      : memory_(memory), file_(file), ledger_(file.ledger()), differ_(key, tags) {}
 
   Result<> diff(Batch& batch) override {
     differ_.begin_batch();
@@ -30,6 +30,9 @@ class MemoryReader final : public driver::BatchReader {
     }
     for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
     differ_.end_batch();
+    // A fingerprint that was not kept would later vouch for bytes that these have replaced.
+    if (!file_.intact() && !std::ranges::all_of(batch, &Piece::final))
+      return fail(Error::Kind::kRefused, "the migration's ledger has lost its memory");
     return check_data();
   }
 
@@ -52,6 +55,8 @@ class MemoryReader final : public driver::BatchReader {
   Result<Changes> diff(const Piece& piece) {
     Extent chunk = extent_of(piece);
     std::span fingerprints = ledger_.fingerprints(piece.chunk);
+    if (!piece.final && piece.comparable == 0 && piece.doubtful() != 0)
+      PF_TRY(file_.populate_fingerprints(piece.chunk));
     if (!memory_.has_small_pages(chunk.region) && memory_.intact()) {
       used_mapping_ = true;
       return differ_.diff(piece, memory_.at(chunk.region, chunk.offset), fingerprints);
@@ -67,6 +72,7 @@ class MemoryReader final : public driver::BatchReader {
   }
 
   const GuestMemory& memory_;
+  const LedgerFile& file_;
   const Ledger& ledger_;  // Only its layout and fingerprints, which need no lock.
   Differ differ_;
   bool used_mapping_ = false;  // For the batch at hand.
@@ -159,7 +165,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
     return pageferry::next_data(vm_->memory().files()[region], offset);
   }
   std::unique_ptr<driver::BatchReader> make_reader() override {
-    return std::make_unique<MemoryReader>(vm_->memory(), file_.ledger(), key_, &tags_);
+    return std::make_unique<MemoryReader>(vm_->memory(), file_, key_, &tags_);
   }
   void note_tags(const wire::TagReply& reply) override {
     const Tags* tags = reply.tags.begin();
@@ -187,6 +193,9 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
     uint64_t bytes = file_.layout().chunk_limit().value * sizeof(BlockMask);
     Fd masks = PF_TRY(create_memfd("pageferry-dirty-log", bytes));
     GuardedMapping mapping = PF_TRY(GuardedMapping::map(masks, 0, bytes));
+    // A page that the host refused at its first touch would end the VMM with SIGBUS.
+    if (Result<> had = mapping.allocate(mapping.bytes()); !had)
+      return fail("making the dirty log's masks: {}", had.error().message);
     return std::make_unique<SharedLog>(*vm_, std::move(masks), std::move(mapping));
   }
 

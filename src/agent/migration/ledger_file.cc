@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -67,6 +66,7 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   uint64_t bytes = Ledger::bytes_for(record.role, Layout(shapes));
   Fd memfd = PF_TRY(create_memfd(memfd_name(route_and_ticket_of(vm, record)).c_str(), bytes));
   auto file = PF_TRY(map(std::move(memfd), shapes));
+  PF_TRY(file->allocate(file->mapping_.bytes().first(Ledger::kHeaderBytes)));
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
   return file;
 }
@@ -88,10 +88,21 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::map(Fd memfd, std::span<const Re
   return std::unique_ptr<LedgerFile>(new LedgerFile(std::move(memfd), std::move(mapping), shapes));
 }
 
-void LedgerFile::populate() const {
+Result<> LedgerFile::allocate(std::span<const std::byte> part) const {
+  Result<> had = mapping_.allocate(part);
+  if (had) return {};
+  return fail(Error::Kind::kRefused, "keeping the migration's ledger: {}; free some, and try again",
+              had.error().message);
+}
+
+Result<> LedgerFile::populate() const {
   std::span bytes = mapping_.bytes();
   if (ledger_->record().role == Role::kSource) bytes = bytes.first(ledger_->fingerprints_offset());
-  ::madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
+  return allocate(bytes);
+}
+
+Result<> LedgerFile::populate_fingerprints(ChunkIndex chunk) const {
+  return allocate(std::as_bytes(ledger_->fingerprints(chunk)));
 }
 
 void LedgerFile::drop_fingerprints() const {

@@ -27,11 +27,18 @@ class LedgerFile {
   const Fd& fd() const { return fd_; }
   const Layout& layout() const { return layout_; }
   Ledger& ledger() { return *ledger_; }
+  const Ledger& ledger() const { return *ledger_; }
   bool is_spent() const { return Ledger::is_spent(mapping_.bytes()); }
 
-  // Has the memory of the bitmaps now. The core would otherwise trap on them, under its lock, just
+  // The memfd is sparse, and a host that is short of memory may refuse one of its pages. All that
+  // is written from then on is lost with the agent, so nothing may be touched before it is had.
+  //
+  // Has the memory of the bitmaps. The core would otherwise also trap on them, under its lock, just
   // when the first faults are served.
-  void populate() const;
+  Result<> populate() const;
+  // Has that of a chunk's fingerprints. A thin VM needs few of them. It fails with kRefused.
+  Result<> populate_fingerprints(ChunkIndex chunk) const;
+  bool intact() const { return mapping_.intact(); }
 
   // Gives back the memory of a source's fingerprints, which the VMM would hold until it next moves.
   void drop_fingerprints() const;
@@ -41,6 +48,7 @@ class LedgerFile {
       : fd_(std::move(fd)), mapping_(std::move(mapping)), layout_(shapes) {}
 
   static Result<std::unique_ptr<LedgerFile>> map(Fd memfd, std::span<const RegionShape> shapes);
+  Result<> allocate(std::span<const std::byte> part) const;
 
   Fd fd_;
   GuardedMapping mapping_;

@@ -42,7 +42,7 @@ class Migration : protected virtual driver::Environment {
 
   driver::Runtime& runtime() override { return host_.runtime; }
   Ledger& ledger() override { return file_->ledger(); }
-  void populate_ledger() override { file_->populate(); }
+  Result<> populate_ledger() override { return file_->populate(); }
   void remember(bool ended) override;
   void expect_faults(bool expected) override;
   void tell_manager() override;

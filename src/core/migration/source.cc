@@ -163,6 +163,11 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   }
 }
 
+void Source::handle_unreadable(const Error& why, Instant now) {
+  unreadable_.note(why.message, now);
+  if (handover_.may_give_up()) handover_.give_up(why.message, now);
+}
+
 Reconnector::Need Source::need_for(LaneId lane) const {
   if (!lane_status_.has(lane.channel())) return Reconnector::Need::kAnyLane;
   return sender_.has_flights(lane) ? Reconnector::Need::kThisLane : Reconnector::Need::kNone;
@@ -610,6 +615,7 @@ std::string Source::waiting_for(Instant now) const {
   Task task = next_task();
   if (task == Task::kResume) return "the VMM here to resume the VM";
   if (has_ended(stage())) return {};
+  if (auto why = unreadable_.reason(now)) return fmt::format("memory here: {}", *why);
   if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
   }

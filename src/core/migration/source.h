@@ -8,6 +8,7 @@
 #include "core/link/lane_status.h"
 #include "core/link/reconnector.h"
 #include "core/migration/observation.h"
+#include "core/migration/trouble.h"
 #include "core/migration/summary.h"
 #include "core/terms.h"
 #include "core/transfer/log_restarts.h"
@@ -39,6 +40,9 @@ class Source {
   void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0) {
     sender_.handle_diffed(lane, batch, patch_bytes);
   }
+  // A batch could not be read. That fails the migration while the VM can still run on here. Later
+  // the lanes keep trying, and the status says why.
+  void handle_unreadable(const Error& why, Instant now);
 
   // The host's hash pool. Each comparison has to be handed back, even if it could not be made.
   std::optional<Comparison> poll_comparison(Channel channel);
@@ -188,6 +192,7 @@ class Source {
   wire::FaultTimes faults_;
   std::optional<wire::LendingFigures> lending_;
   std::string last_trouble_;
+  Trouble unreadable_;
   unsigned refusals_ = 0;
 };
 

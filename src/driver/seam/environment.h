@@ -21,7 +21,7 @@ class Environment {
 
   virtual Ledger& ledger() = 0;
   // Has the memory of the ledger's bitmaps now, so that the core does not trap on them later.
-  virtual void populate_ledger() = 0;
+  virtual Result<> populate_ledger() = 0;
 
   // Writes the migration into the host's history on disk. The ledger is the truth, so a disk that
   // fails stops nothing.
