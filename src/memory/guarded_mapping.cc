@@ -94,7 +94,8 @@ Guard* take_guard(std::span<std::byte> bytes, OnPoison on_poison) {
 
 }  // namespace
 
-Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint64_t bytes, OnPoison on_poison) {
+Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint64_t bytes,
+                                           OnPoison on_poison) {
   void* start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        file.get(), static_cast<off_t>(offset));
   if (start == MAP_FAILED) return fail_errno("mapping guest memory for reading and writing");

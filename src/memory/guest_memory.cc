@@ -34,7 +34,8 @@ Result<GuestMemory> GuestMemory::map(std::span<const RegionFile> regions) {
   memory.layout_ = PF_TRY(validate_regions(regions));
   for (const auto& [fd, offset, bytes, vmm_address, numa] : regions) {
     Fd copy = PF_TRY(duplicate(fd.get()));
-    memory.mappings_.push_back(PF_TRY(GuardedMapping::map(copy, offset, bytes, GuardedMapping::OnPoison::kBreak)));
+    memory.mappings_.push_back(
+        PF_TRY(GuardedMapping::map(copy, offset, bytes, GuardedMapping::OnPoison::kBreak)));
     memory.files_.push_back({std::move(copy), offset, bytes, vmm_address, numa});
   }
   return memory;

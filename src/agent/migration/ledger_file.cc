@@ -79,6 +79,7 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view 
   if (!sound && Ledger::is_spent(file->mapping_.bytes())) return nullptr;
   PF_TRY(sound);
   file->ledger_ = PF_TRY(ledger);
+  file->is_inherited_ = true;
   return file;
 }
 

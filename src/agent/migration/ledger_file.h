@@ -28,6 +28,8 @@ class LedgerFile {
   const Layout& layout() const { return layout_; }
   Ledger& ledger() { return *ledger_; }
   const Ledger& ledger() const { return *ledger_; }
+  // Whether an earlier agent began its migration.
+  bool is_inherited() const { return is_inherited_; }
   bool is_spent() const { return Ledger::is_spent(mapping_.bytes()); }
 
   // The memfd is sparse, and a host that is short of memory may refuse one of its pages. All that
@@ -54,6 +56,7 @@ class LedgerFile {
   GuardedMapping mapping_;
   Layout layout_;
   std::optional<Ledger> ledger_;
+  bool is_inherited_ = false;
 };
 
 }  // namespace pageferry

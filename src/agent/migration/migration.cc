@@ -14,7 +14,8 @@ Migration::Migration(Host& host, std::unique_ptr<LedgerFile> file, std::string v
     : host_(host),
       file_(std::move(file)),
       vm_name_(std::move(vm_name)),
-      observer_(host, file_->layout(), [this](Observation& into) { driver().observe(into); }),
+      observer_(host, file_->layout(), file_->is_inherited(),
+                [this](Observation& into) { driver().observe(into); }),
       status_writer_(vm_name_, file_->ledger(), host.tls.has_value()) {}
 
 void Migration::run() {

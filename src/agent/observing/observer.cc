@@ -17,10 +17,12 @@ uint64_t largest_page(const Layout& layout) {
 
 }  // namespace
 
-Observer::Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe)
+Observer::Observer(Host& host, const Layout& layout, bool is_inherited,
+                   std::function<void(Observation&)> observe)
     : host_(host),
       layout_(layout),
       page_bytes_(largest_page(layout)),
+      is_inherited_(is_inherited),
       observe_(std::move(observe)) {
   for (Observation* seen : {&before_, &latest_}) seen->stalls.reserve(Stalls::kMaxThreads);
 }
@@ -82,7 +84,8 @@ void Observer::add_up(const v1::Facts& heard) {
     recorder_.emplace(Recorder::Setting{page_bytes_, host_.config.link.rate,
                                         [this](ThreadId thread) PF_REQUIRES(mutex_) {
                                           return thread_names_.find(vmm_, thread);
-                                        }},
+                                        },
+                                        is_inherited_},
                       host_.history->recording(id));
   }
   if (!slow_faults_)

@@ -18,8 +18,10 @@ namespace pageferry {
 // migration's report and the peer's. Any thread may use it.
 class Observer {
  public:
-  // `observe` is the only thing that takes the core's lock.
-  Observer(Host& host, const Layout& layout, std::function<void(Observation&)> observe);
+  // `observe` is the only thing that takes the core's lock. A migration `is_inherited` if an
+  // earlier agent began it.
+  Observer(Host& host, const Layout& layout, bool is_inherited,
+           std::function<void(Observation&)> observe);
 
   // Looks until stop(), and now and then writes the recording into the history.
   void run();
@@ -42,6 +44,7 @@ class Observer {
   Host& host_;
   const Layout& layout_;
   const uint64_t page_bytes_;
+  const bool is_inherited_;
   const std::function<void(Observation&)> observe_;
   std::atomic<pid_t> vmm_ = 0;
   Notes notes_;

@@ -121,7 +121,7 @@ void Recorder::add(const Observation& seen, const v1::Facts& heard,
 v1::SourceFacts Recorder::source_facts(const Observation& seen) const {
   const Summary& summary = seen.summary;
   v1::SourceFacts facts = earlier_.facts().source();
-  facts.set_restarted(earlier_.has_facts());
+  facts.set_restarted(earlier_.has_facts() || setting_.is_inherited);
   facts.set_link_bytes_per_s(setting_.link_rate.bytes_in(1s));
   facts.set_examined_bytes(facts.examined_bytes() + seen.examined_bytes);
   if (seen.round_trip > 0s) facts.set_round_trip_ns(to_ns(seen.round_trip));
@@ -146,7 +146,7 @@ v1::DestinationFacts Recorder::destination_facts(const Observation& seen) {
   }
 
   v1::DestinationFacts facts;
-  facts.set_restarted(earlier_.has_facts());
+  facts.set_restarted(earlier_.has_facts() || setting_.is_inherited);
   facts.set_faults(times.count());
   facts.set_p50_ns(to_ns(times.quantile(0.5)));
   facts.set_p99_ns(to_ns(times.quantile(0.99)));

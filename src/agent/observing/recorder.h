@@ -19,6 +19,8 @@ class Recorder {
     Rate link_rate;
     // Asked once for each thread. A name may be empty. A thread that is not the VMM's has none.
     std::function<std::optional<std::string>(ThreadId)> name_of;
+    // An earlier agent began the migration. What it recorded may have been lost.
+    bool is_inherited = false;
   };
 
   // `earlier` is what an agent before this one recorded, or empty.
