@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import shutil
 
 import pytest
 import wire
@@ -216,3 +217,24 @@ def test_a_debrief_is_bounded_and_changes_no_ending(rig, a, b, lie):
         assert error in debrief_of(b, staged.id).error
         staged.assert_moves()
     assert explain(b, staged.id)["slow_faults"]
+
+
+@pytest.mark.parametrize("disk", ["kept", "emptied"])
+def test_it_says_that_it_lacks_what_a_restart_has_lost(rig, a, b, disk):
+    vm = rig.vm(spec("16MiB", "4KiB"))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    arriving.hold("load")
+    move = a.migrate(vm.name, b, precopy_passes=3).id
+    arriving.wait("held")
+    recording = a.config["state_dir"] / f"{move}.recording"
+    wait_until(lambda: recording.exists() and recording.stat().st_size, "a recording")
+
+    a.kill()
+    if disk == "emptied":
+        shutil.rmtree(a.config["state_dir"])
+    restart(a)
+    arriving.release()
+    assert_moved(vm, a, b, leaving, arriving)
+    for host in (a, b):
+        explained = json.loads(host.cli("explain", move, "--json").stdout)
+        assert explained["missing"], f"it has lost all passes, and says: {explained['passes']}"

@@ -68,6 +68,8 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   auto file = PF_TRY(map(std::move(memfd), shapes));
   PF_TRY(file->allocate(file->mapping_.bytes().first(Ledger::kHeaderBytes)));
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
+  // A source looks at its bitmaps at once. A destination has only a peer's word for their size.
+  if (record.role == Role::kSource) PF_TRY(file->populate());
   return file;
 }
 

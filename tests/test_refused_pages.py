@@ -1,0 +1,144 @@
+"""A page that the host refuses, or has lost to a memory error, harms no VM and stops no agent."""
+
+import os
+import struct
+from pathlib import Path
+
+import pytest
+from rig import procfs, wait_until
+from rig.api import ApiError
+from rig.process import Process
+from rig.units import MiB
+from shims import preloading
+from support import ENDLESS, QUERIES, assert_healthy, assert_moved, need_hugetlb, spec
+from wire import BLOCK, CHUNK, Hello, Lane
+
+pytestmark = pytest.mark.heavy
+
+BUS_ADRERR, BUS_MCEERR_AR = 2, 4
+PLENTY = MiB
+
+
+def host_with_little_room(rig, name, memfd, room):
+    """A host whose memfds of that name can be given only `room` bytes."""
+    (folder := rig.directory / "tmpfs").mkdir()
+    script = f'mount -t tmpfs -o size={room + BLOCK} tmpfs "$0" && echo >"$0/up" && exec sleep inf'
+    holder = rig.adopt(Process(["unshare", "--mount", "sh", "-c", script, folder], os.devnull))
+    folder = Path(f"/proc/{holder.pid}/root{folder}")
+    wait_until(lambda: (folder / "up").exists() and (folder / "up").stat().st_size, "the tmpfs")
+    host = rig.host(name, start=False)
+    host.wrapper = preloading(rig, "no_room_for_memfd.c", SHORT_MEMFD=memfd, SHORT_TMPFS=folder)
+    host.start()
+    return host
+
+
+@pytest.mark.parametrize("room", [PLENTY, 0])
+def test_no_room_for_the_masks_of_the_log_loses_no_vm(rig, b, room):
+    a = host_with_little_room(rig, "a", "pageferry-dirty-log", room)
+    vm = rig.vm(spec("16MiB", "4KiB", dirty_log=True))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b)
+    assert_moved(vm, a, b, leaving, arriving)
+
+
+# This VM's ledger has a page for its header, two for its bitmaps, and 256 KiB of fingerprints.
+@pytest.mark.parametrize("room", [PLENTY, 128 << 10, BLOCK, 0])
+def test_no_room_for_the_sources_ledger_leaves_no_stale_byte(rig, b, room):
+    a = host_with_little_room(rig, "a", "pageferry-ledger", room)
+    vm = rig.vm(spec("64MiB", "4KiB", groups=[]))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    try:
+        a.migrate(vm.name, b, precopy_passes=ENDLESS)
+        now = a.wait(vm.name, lambda now: now.outcome or now.passes >= 2)
+        refusal = now.reason
+    except ApiError as error:
+        refusal = str(error)
+    if refusal:
+        assert room < PLENTY and "this host has no memory left" in refusal
+        assert_healthy(leaving)
+        return
+
+    # As a balloon does. No scan may see a part of the chunk gone.
+    a.pause()
+    for offset in range(0, CHUNK, BLOCK):
+        leaving.ask("punch", offset=offset)
+    a.resume()
+    a.switch_over(vm.name)
+    assert a.wait(vm.name).outcome == "completed"
+    arriving.ending()
+    assert arriving.verify()["bad_units"] == 0
+
+
+@pytest.mark.parametrize("room", [BLOCK, 0])
+def test_no_room_for_the_destinations_ledger_leaves_the_vm_at_the_source(rig, a, room):
+    b = host_with_little_room(rig, "b", "pageferry-ledger", room)
+    vm = rig.vm(spec("64MiB", "4KiB"))
+    leaving, _ = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b)
+    ended = a.wait(vm.name)
+    assert ended.outcome == "failed" and "this host has no memory left" in ended.reason
+    assert_healthy(leaving)
+
+
+def test_a_peers_hello_does_not_take_the_hosts_memory(rig):
+    b = rig.host("b", {"launcher.command": ["true"], "launcher.timeout": "1h"})
+    largest = struct.pack("<QQ", 16 << 40, 4096)
+    lane = Lane.dial(b, rig.certificate("c"), Hello(id=1, may_begin=True, vm=b"x", shapes=largest))
+    lane.receive()
+    files = procfs.descriptors(b.process.pid, "memfd:")
+    taken = sum(Path(file).stat().st_blocks * 512 for file in files)
+    assert taken < 64 * MiB, f"one hello has taken {taken >> 20} MiB"
+
+
+def host_with_a_bad_page(rig, code):
+    """The host `a`. Once its file `poison` exists, a VM of 22 MiB has lost its last page."""
+    host = rig.host("a", start=False)
+    host.poison = rig.directory / "poison"
+    host.agent_wrapper = preloading(
+        rig, "poison_a_page.c", POISON_WHEN=host.poison, POISON_BYTES=22 * MiB, POISON_CODE=code
+    )
+    host.start()
+    return host
+
+
+def poison(host):
+    host.poison.touch()
+    wait_until(lambda: " ---s " in Path(f"/proc/{host.process.pid}/maps").read_text(), "poison")
+
+
+def half_used(rig, memory):
+    vm = rig.vm(spec(memory, "2MiB", [{**QUERIES, "range": [0, 0.5]}]))
+    need_hugetlb(vm)
+    return vm
+
+
+@pytest.mark.parametrize("code", [BUS_MCEERR_AR, BUS_ADRERR])
+def test_a_poisoned_page_in_postcopy_is_named_and_stops_no_other_vm(rig, b, code):
+    a = host_with_a_bad_page(rig, code)
+    sick, healthy = half_used(rig, "22MiB"), half_used(rig, "64MiB")
+    for vm in (sick, healthy):
+        leaving, arriving = vm.boot(a), vm.expect(b)
+        # Faults pass the cap, which only makes postcopy last.
+        a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+        arriving.wait("resumed")
+    poison(a)
+
+    a.set_max_rate(0, sick.name)
+    stuck = a.wait(sick.name, lambda now: "cannot be read" in now.waiting_for)
+    page = int(stuck.waiting_for.split("the page at ")[1].split()[0], 16)
+    assert 20 * MiB <= page < 22 * MiB and not stuck.outcome
+    a.set_max_rate(0, healthy.name)
+    assert_moved(healthy, a, b, leaving, arriving)
+
+
+def test_a_poisoned_page_in_precopy_fails_the_move_and_the_vm_runs_on(rig, b):
+    a = host_with_a_bad_page(rig, BUS_MCEERR_AR)
+    vm = half_used(rig, "22MiB")
+    leaving, _ = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, ENDLESS, max_rate_gbit=0.001)
+    a.wait(vm.name, lambda now: now.transferred_bytes > 0)
+    poison(a)
+    a.set_max_rate(0, vm.name)
+    ended = a.wait(vm.name)
+    assert ended.outcome == "failed" and "look for a memory error" in ended.reason
+    assert_healthy(leaving)
