@@ -67,6 +67,7 @@ def test_no_room_for_the_sources_ledger_leaves_no_stale_byte(rig, b, room):
     assert a.wait(vm.name).outcome == "completed"
     arriving.ending()
     assert arriving.verify()["bad_units"] == 0
+    assert room == PLENTY, "it has moved with a ledger that no later agent could have read"
 
 
 @pytest.mark.parametrize("room", [BLOCK, 0])

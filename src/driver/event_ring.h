@@ -56,7 +56,7 @@ struct TraceEvent {
   Duration length{};  // Of a wait at most, or of what has just ended.
   Sequence frame;
   uint32_t first_chunk = 0;
-  uint32_t bytes = 0;
+  uint32_t bytes = 0;  // Of a frame. For a request, how far into its first chunk the page begins.
   uint16_t chunks = 0;
   uint16_t migration = 0;
   TraceThread thread;

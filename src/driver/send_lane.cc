@@ -108,10 +108,13 @@ void SendLane::trace(const SourceStep& step, bool urgent) const {
 }
 
 void SendLane::trace(const wire::Frame& heard, Duration unread_for) const {
-  if (auto chunks = chunks_asked_for(heard, context_.environment.ledger().layout())) {
-    tracer_.note(lane_,
-                 TraceEvent{.length = unread_for, .activity = Activity::kHeard}.with(*chunks));
-  }
+  const Layout& layout = context_.environment.ledger().layout();
+  std::optional<ChunkRange> chunks = chunks_asked_for(heard, layout);
+  if (!chunks) return;
+  TraceEvent event{.length = unread_for, .activity = Activity::kHeard};
+  if (const auto* request = std::get_if<wire::Request>(&heard))
+    event.bytes = std::countr_zero(layout.footprint(request->page).mask) * kBlockBytes;
+  tracer_.note(lane_, event.with(*chunks));
 }
 
 Result<> SendLane::sleep(Connection& connection, Instant until) {

@@ -325,7 +325,12 @@ std::optional<Interval> split_at_source(const Surroundings& around, const v1::Sl
   const ThreadSpan* hearing = nullptr;
   Instant arrived = most.until;
   Instant known_from = std::max(most.from, around.events.front().time);
-  if (auto requests = moments(around, kHeard, most, page); !requests.empty()) {
+  // Requests for a neighbour in the same chunk are repeated on other lanes, and may come late.
+  auto is_for_page = [&](const TraceEvent& request) {
+    return !heard.has_block() || request.bytes == heard.block() * kBlockBytes;
+  };
+  if (auto requests = moments(around, kHeard, most, page) | std::views::filter(is_for_page);
+      !requests.empty()) {
     const TraceEvent& request = requests.front();
     known_from = request.time;
     arrived = std::max(most.from, request.time - request.length);

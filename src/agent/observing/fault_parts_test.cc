@@ -89,6 +89,22 @@ TEST_F(FaultParts, ASmallPageInAFrameOfBulkWaitsForTheRestOfThatFrame) {
   EXPECT_EQ(parts_of(100us).at(Fault::CAUSE_BEHIND_BULK), 75us);
 }
 
+TEST_F(FaultParts, ALateRequestForAnotherSmallPageOfTheChunkIsNotTheFaults) {
+  constexpr ChunkRange kChunk{{8}, {9}};
+  at(-20ms, LaneId{1}, {.bytes = 3 * kBlockBytes, .activity = kHeard}, kChunk);
+  at(0us, kUrgentLane, {.bytes = 5 * kBlockBytes, .activity = kHeard}, kChunk);
+  sends(0us, kUrgentLane, 1, kChunk);
+  Fault heard;
+  heard.set_chunk(kChunk.first.value);
+  heard.set_block(5);
+  heard.set_bytes(kBlockBytes);
+  heard.set_frame(1);
+  heard.set_length_ns(Duration(1s).count());
+  heard.set_away_ns(heard.length_ns());
+  EXPECT_EQ(split_at_source(around(), heard, kLink, fault_).value().length(), 100us);
+  EXPECT_FALSE(parts_of(100us).contains(Fault::CAUSE_UNEXPLAINED));
+}
+
 TEST_F(FaultParts, CpuTimeTellsSlowWorkFromAThreadThatDidNotRun) {
   sleeps(-1ms, kUrgentLane);
   hears_request(0us, 300us);

@@ -73,6 +73,8 @@ void SlowFaults::look_at_destination(const Observation& seen, Instant now) {
     fault.set_number(number_of(slow));
     fault.set_chunk(page.chunks.first.value);
     fault.set_bytes(page.bytes());
+    if (page.bytes() == kBlockBytes && !slow.lent_from)
+      fault.set_block(std::countr_zero(page.mask));
     fault.set_epoch(seen.epoch.value);
     split_at_destination(around, time, page.chunks, fault);
     keep(std::move(fault), time, around);
@@ -177,7 +179,7 @@ v1::Trace SlowFaults::trace() const {
     into.set_thread(thread->second);
     into.set_activity(static_cast<v1::Trace::Event::Activity>(event.activity));
     into.set_urgent(event.urgent);
-    into.set_bytes(event.bytes);
+    if (event.activity != Activity::kHeard) into.set_bytes(event.bytes);
     if (is_ours) describe(event, started_, into);
   }
   return trace;
