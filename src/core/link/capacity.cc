@@ -19,6 +19,11 @@ constexpr Duration kProofTime = 5ms;
 // begin small, since the limit is likely to be near, and are whole after so many calm rounds.
 constexpr double kStepBytes = 32 * kKiB;
 constexpr double kRoundsToWholeStep = 48;
+// A queue of this much that stands for a whole round shows that the link is full.
+constexpr uint64_t kSignBytes = 96 * kKiB;
+// The round that is under way, the one whose frames are in flight, and one to show their queue.
+constexpr int kRoundsToSettle = 3;
+constexpr Duration kLatenessThatUnsettles = 15us;
 // After this many late rounds a slower link would have been caught up with.
 constexpr int kRoundsToSuspect = 4;
 // How long it is believed that the link is contended, or no faster than its nominal rate. Finding
@@ -45,12 +50,14 @@ void Capacity::handle_report(const Report& report, Instant now) {
   if (is_contended() && !needs_lone_frames() && now >= contended_until_)
     bulk_ = {.late_before = kRoundsToSuspect};
   if (is_contended() && !(bulk && needs_lone_frames())) return;
+  if (rate_ != nominal_) unsettled_rounds_ = kRoundsToSettle;
   prove_rate(report);
   if (report.sent > anchor_.sent + kProofTime) anchor_ = report;
   // A probe builds up a queue until a report shows that, so it needs reports that come promptly.
   if (report.held > kMostJitter && rate_ >= nominal_) {
     rate_ = std::clamp(proven_, nominal_, rate_);
     calm_rounds_ = 0;
+    next_probe_ = std::max(next_probe_, now + kProofTime);
   }
 
   Round& round = bulk ? bulk_ : urgent_;
@@ -102,6 +109,9 @@ Rate Capacity::latest_carried() const {
 
 void Capacity::judge(const Round& round, bool bulk, Instant now) {
   Duration spread = round.lateness / round.reports - round.least_lateness;
+  if (bulk && unsettled_rounds_ > 0) --unsettled_rounds_;
+  // A link that is only a little slower is never late enough to slow down for.
+  if (round.least_lateness > kLatenessThatUnsettles) unsettled_rounds_ = kRoundsToSettle;
   if (bulk) jitter_ += (std::min(spread, kMostJitter) - jitter_) / 16;
   // While it is contended, only lone frames are judged, and what those carry is no measure of it.
   bool shows_rate = !is_contended();
@@ -117,6 +127,7 @@ void Capacity::judge(const Round& round, bool bulk, Instant now) {
         now + std::clamp(kRoundTripsOfBelief * round.least_trip, kBelief, kLongestBelief);
     urgent_ = {};
     rate_ = nominal_;
+    unsettled_rounds_ = 0;
   } else {
     (bulk ? bulk_ : urgent_).late_before = round.late_before + 1;
     // One late round may be a stall.
@@ -138,24 +149,31 @@ void Capacity::slow_down(const Round& round, Instant now) {
   next_probe_ = now + kBelief;
 }
 
-// Past the nominal rate, the first sign of a queue is enough to turn back. It then goes a little
-// under that rate, so that the queue is gone before frames have their full size again.
+// The rate never rises over a queue, and falls if the link carries less even so. Past the nominal
+// rate, the first sign of a queue is enough to turn back. It then goes a little under that rate, so
+// that the queue drains.
 void Capacity::speed_up(const Round& round, Instant now) {
-  double step = std::min(kStepBytes / to_seconds(now - round.began), rate_.bytes_per_second / 16);
+  double longest_step = kStepBytes / to_seconds(now - round.began);
+  double step = std::min(longest_step, rate_.bytes_per_second / 16);
   auto after = [&](double steps) { return Rate{rate_.bytes_per_second + steps * step}; };
-  auto faster = [&] { return after(std::min(2.0, ++calm_rounds_ / kRoundsToWholeStep)); };
-  Duration sign = jitter_ / 2 + std::min(kBulkLead, rate_.time_for(kChunkBytes / 2));
+  auto faster = [&] {
+    return after(std::min({2.0, longest_step / step, ++calm_rounds_ / kRoundsToWholeStep}));
+  };
+  Duration sign = jitter_ / 2 + std::min(kBulkLead, rate_.time_for(kSignBytes));
 
-  if (rate_ < nominal_) {
-    rate_ = std::min(faster(), nominal_);
-    if (rate_ == nominal_) calm_rounds_ = 0;
-  } else if (round.least_queue > sign) {
+  if (round.least_queue > sign) {
     calm_rounds_ = 0;
-    if (rate_ == nominal_) return;
+    if (round.carried < after(-0.5) && rate_ <= nominal_)
+      rate_ = std::max(after(-1), std::min(kSlowestRate, rate_));
+    if (rate_ <= nominal_) return;
     rate_ = after(after(-1) > nominal_ ? -1 : -3);
     next_probe_ = now + kBelief;
+  } else if (rate_ < nominal_) {
+    rate_ = std::min(faster(), nominal_);
+    if (rate_ == nominal_) calm_rounds_ = 0;
   } else if (5 * round.paced > 4 * round.reports && (rate_ > nominal_ || now >= next_probe_)) {
-    rate_ = std::min(faster(), kFastestRate);
+    // Gaps between our frames can empty the queue of a link that is no faster.
+    if (round.carried >= after(-1)) rate_ = std::min(faster(), kFastestRate);
   }
 }
 

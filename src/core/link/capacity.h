@@ -34,6 +34,9 @@ class Capacity {
 
   Rate rate() const { return rate_; }
   Rate nominal() const { return nominal_; }
+  // The rate is the nominal one, and frames have been on time at it for long enough that reports
+  // have shown any queue that another rate has left.
+  bool is_settled() const { return rate_ == nominal_ && unsettled_rounds_ == 0; }
   bool is_contended() const { return contended_until_ != Instant(); }
   // Frames of bulk should go one at a time, to show whose the queue is.
   bool needs_lone_frames() const;
@@ -71,6 +74,7 @@ class Capacity {
   Report anchor_;  // From which a rate is proven.
   // How much later than the most punctual of its round a frame usually is.
   Duration jitter_;
+  int unsettled_rounds_ = 0;
   int calm_rounds_ = 0;  // Since the last sign of a queue.
   Instant next_probe_;
   Instant contended_until_;

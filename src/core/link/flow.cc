@@ -17,13 +17,14 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
   LinkScheduler::Bid bid{id_, lane, priority, bytes, long_page};
   bool bulk = priority != Priority::kUrgent;
   if (bulk) {
-    bid.alone = !round_trip_.has_bare_sample(bytes, now);
+    bid.alone = round_trip_.wants_bare_sample(bytes, now) && !has_tried_alone_;
     bid.window = window();
     bid.timeout = 2 * round_trip_.timeout(link_rate());
     Wait turn{limit_.next_turn(), WaitReason::kRateCap};
+    turn.hold_until(sample_due_, WaitReason::kMeasuring);
     if (grant_.is_shared()) {
       auto full = granted_.poll_window(window() * grant_.bulk_share(), bid.timeout, now);
-      turn.hold_until(std::max(next_turn(), full ? full->until : now), WaitReason::kGrant);
+      turn.hold_until(std::max(granted_turn(), full ? full->until : now), WaitReason::kGrant);
     }
     if (now < turn.until) {
       withdraw(lane);
@@ -34,8 +35,10 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
   }
   std::expected<Slot, Wait> slot = link_.bid(bid, now);
   if (!slot) return slot;
-  if (slot->alone) round_trip_.handle_sent_alone(bytes, now);
+  if (slot->alone) round_trip_.handle_sent_alone(now);
   if (bulk) {
+    has_tried_alone_ |= bid.alone;
+    if (!round_trip_.has_bare_sample(bytes)) sample_due_ = overtaken(*slot);
     slot->share = grant_.bulk_share();
     Rate whole = link_.capacity().is_contended() ? link_.rate() : link_rate();
     Duration time = (whole * grant_.bulk_share()).time_for(bytes);
@@ -74,8 +77,10 @@ void Flow::handle_grant(const wire::Grant& grant, Instant now) {
 }
 
 void Flow::handle_ack(const Slot& slot, Duration in_hosts, Instant now) {
-  Duration queue =
-      round_trip_.measure_queue(slot.bytes, std::max<Duration>(now - slot.sent - in_hosts, 1us));
+  has_tried_alone_ = false;
+  sample_due_ = {};
+  Duration queue = round_trip_.measure_queue(slot.bytes, slot.alone,
+                                             std::max<Duration>(now - slot.sent - in_hosts, 1us));
   if (grant_.is_shared()) queue -= kSharedQueue;
   link_.handle_report(slot, queue, now, in_hosts - slot.booking.time);
   round_trip_.handle_ack(now - slot.booking.ends());
@@ -90,9 +95,9 @@ void Flow::handle_lost(const Slot& slot) {
   if (slot.is_bulk()) granted_.handle_lost(slot.in_grant);
 }
 
-// One frame from each source may reach the queue at the same time.
+// One frame from each source may reach the queue at the same time, however small its share is.
 uint64_t Flow::bulk_blocks() const {
-  double share = std::clamp(1.25 * grant_.bulk_share(), 1.0 / 16, 1.0);
+  double share = std::clamp(1.25 * grant_.bulk_share(), 1.0 / 16, grant_.is_shared() ? 0.625 : 1);
   return std::min<uint64_t>(link_.bulk_blocks(), share * kChunkBlocks);
 }
 

@@ -27,8 +27,8 @@ class Flow {
   size_t batches_on_path() const {
     return divide_up(link_rate().bytes_in(round_trip()), bulk_blocks() * kBlockBytes);
   }
-  // No bulk goes before this. A grant may bring it forward.
-  Instant next_turn() const { return grant_.is_shared() ? granted_.idle_at() : Instant(); }
+  // No bulk goes before this. An acknowledgement or its grant may bring it forward.
+  Instant next_turn() const { return std::max(granted_turn(), sample_due_); }
   void withdraw(LaneId lane) { link_.withdraw(id_, lane); }
   void leave() { link_.forget(id_); }
 
@@ -49,12 +49,17 @@ class Flow {
   bool is_contended() const { return link_.capacity().is_contended(); }
 
  private:
+  Instant granted_turn() const { return grant_.is_shared() ? granted_.idle_at() : Instant(); }
   Instant leaves_link(const Slot& slot) const;
   uint64_t window() const;
 
   const MigrationId id_;
   LinkScheduler& link_;
   RoundTrip round_trip_;
+  // Since the last acknowledgement, a frame has asked to go alone. Until the next, no other does,
+  // or a migration whose lanes are silent would keep the link empty.
+  bool has_tried_alone_ = false;
+  Instant sample_due_;  // If there is none yet, bulk waits for that frame until then.
   wire::Grant grant_;
   Pacer granted_;
   Instant faults_until_;

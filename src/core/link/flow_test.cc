@@ -22,12 +22,11 @@ class FlowTest : public testing::Test {
 
   FlowTest() { flow_.handle_greeting(kRoundTrip); }
 
-  Figures run(Duration length, Priority priority = Priority::kPostcopy) {
+  Figures run(Duration length, Priority priority = Priority::kPostcopy, bool withdraws = true) {
     uint64_t sent = 0, most = 0;
     LaneId lane = LaneId::of(channel_of(priority), 0);
     for (Instant end = now_ + length; now_ < end; now_ += 2us) {
-      for (; !acks_.empty() && acks_.front().due <= now_; acks_.pop_front())
-        flow_.handle_ack(acks_.front().slot, acks_.front().in_hosts, now_);
+      take_acks();
       if (!acks_.empty() && now_ > acks_.front().overdue) continue;  // As a Crew would.
       uint64_t bytes =
           priority == Priority::kUrgent ? kChunkBytes : flow_.bulk_blocks() * kBlockBytes;
@@ -42,8 +41,13 @@ class FlowTest : public testing::Test {
       sent += bytes;
       most = std::max(most, rate_.bytes_in(idle_at_ - now_));
     }
-    flow_.withdraw(lane);
+    if (withdraws) flow_.withdraw(lane);
     return {Rate{sent / to_seconds(length)}.as_gbit(), most};
+  }
+
+  void take_acks() {
+    for (; !acks_.empty() && acks_.front().due <= now_; acks_.pop_front())
+      flow_.handle_ack(acks_.front().slot, acks_.front().in_hosts, now_);
   }
 
   void expect_fills(double gbit) {
@@ -87,6 +91,66 @@ TEST_F(FlowTest, FindsTheRateOfASlowerLinkAndKeepsItsQueueShort) {
     expect_fills(gbit);
     EXPECT_FALSE(link_.capacity().is_contended());
   }
+}
+
+// A fault may come at any moment, so this looks at the queue behind every frame of bulk.
+TEST_F(FlowTest, LeavesSlackWhileItLooksForTheRateOfALinkThatIsALittleSlower) {
+  for (double gbit : {16.0, 22.7, 24.0, 24.4, 24.7, 24.85}) {
+    rate_ = Rate::gbit(gbit);
+    run(50ms);
+    for (int turn = 0; turn < 100; ++turn) {
+      run(500us, Priority::kUrgent);
+      run(1ms, Priority::kPostcopy);
+      ASSERT_LE(run(1ms + turn * 100us).most_queued, kBound - 16 * kKiB) << gbit << " " << turn;
+    }
+  }
+}
+
+TEST_F(FlowTest, DoesNotTakeALinkForFasterBecauseGapsEmptyItsQueue) {
+  double most = 0;
+  for (int turn = 0; turn < 1000; ++turn) {
+    run(300us);
+    for (Instant end = now_ + 100us; now_ < end; now_ += 2us) take_acks();
+    most = std::max(most, link_.capacity().rate().as_gbit());
+  }
+  EXPECT_LT(most, 26);
+}
+
+TEST_F(FlowTest, KeepsFramesSmallUntilTheQueueOfAProbeHasBeenSeen) {
+  while (link_.capacity().rate() <= kNominal) run(100us);
+  unread_for_ = 400us;  // Which ends the probe at once.
+  while (link_.capacity().rate() > link_.capacity().nominal()) run(2us);
+  EXPECT_LT(flow_.bulk_blocks(), kChunkBlocks);
+  run(10ms);
+  EXPECT_EQ(flow_.bulk_blocks(), kChunkBlocks);
+}
+
+// Otherwise the queue that the second frame met would pass for the path's delay.
+TEST_F(FlowTest, SendsAnotherFrameAloneIfTheFirstIsNotAcknowledged) {
+  auto send = [&] {
+    for (;; now_ += 1us) {
+      if (auto slot = flow_.bid({8}, Priority::kPrecopy, kChunkBytes, false, now_)) return *slot;
+    }
+  };
+  ASSERT_TRUE(send().alone);
+  Slot second = send();
+  ASSERT_FALSE(second.alone);
+  flow_.handle_ack(second, 0s, now_ += kRoundTrip + 50us);
+  Slot third = send();
+  EXPECT_TRUE(third.alone);
+  EXPECT_GT(send().sent, third.sent + kRoundTrip) << "bulk waits for the sample";
+}
+
+TEST_F(FlowTest, AMigrationWhoseLanesAreSilentGetsNoMoreThanItsTurn) {
+  Flow silent({2}, link_);
+  silent.handle_greeting(kRoundTrip / 2);  // So its timeouts are the shorter ones.
+  run(10ms);
+  double gbit = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    (void)silent.bid({8}, Priority::kPrecopy, kChunkBytes, false, now_);
+    gbit += run(2us, Priority::kPostcopy, false).gbit / 20'000;
+  }
+  EXPECT_GT(gbit, 15);
 }
 
 TEST_F(FlowTest, ReportsThatComeOutOfTurnDoNotHideASlowerLink) {

@@ -51,7 +51,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
             .rate = capacity_.rate(),
             .position = std::exchange(position_, position_ + bid.bytes),
             .bytes = bid.bytes,
-            .alone = pacer_.bulk_in_flight() == 0 && now >= pacer_.idle_at()};
+            .alone = pacer_.bulk_in_flight() == 0 && now >= pacer_.idle_at() + ignored_queue()};
   slot.booking = pacer_.book(slot.rate.time_for(bid.bytes), slot.is_bulk() ? bid.bytes : 0, now);
   slot.at_best = urgent_pacer_.book((best_rate() * bid.share).time_for(bid.bytes), 0, now);
   best_idle_at_ = std::max(best_idle_at_, now) + best_rate().time_for(bid.bytes);
@@ -86,6 +86,7 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
   bool alone = bid.alone || capacity_.needs_lone_frames();
   uint64_t ahead = 0;
   uint64_t window = alone ? 1 : bid.window;
+  Duration timeout = bid.timeout;
   bool long_page = bid.long_page;
   // The strictest terms of any waiter hold for all, or it would never find the queue short enough.
   for (auto other = waiters_.begin(); other != waiters_.end(); ++other) {
@@ -93,6 +94,7 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
     bool urgent = other->channel == Channel::kUrgent;
     if (other < waiter && (urgent || other->bid.alone || !bid.alone)) ahead += other->bid.bytes;
     if (urgent) long_page &= other->bid.long_page;
+    if (!urgent) timeout = std::min(timeout, other->bid.timeout);
     window = std::min(window, other->bid.alone && !bid.alone ? 0 : other->bid.window);
   }
   if (waiter->channel == Channel::kUrgent) {
@@ -101,9 +103,12 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
             reason_for(urgent_pacer_)};
   }
   Duration wait = capacity_.rate().time_for(ahead);
-  Wait turn{std::max(pacer_.idle_at(), best_idle_at_) + wait - (alone ? 0s : bulk_lead(bid.bytes)),
+  // A lone frame also waits out the queue that is otherwise ignored.
+  Duration lead = alone ? -ignored_queue() : bulk_lead(bid.bytes);
+  Wait turn{std::max(pacer_.idle_at(), best_idle_at_) + wait - lead,
             alone ? WaitReason::kMeasuring : reason_for(pacer_)};
-  if (auto full = pacer_.poll_window(window, bid.timeout, now))
+  // A link that has stopped is tried by each migration in turn, since only some may be silent.
+  if (auto full = pacer_.poll_window(window, timeout + wait, now))
     turn.hold_until(full->until + wait, window <= 1 ? WaitReason::kMeasuring : full->reason);
   turn.hold_until(limit_.next_turn(ahead), WaitReason::kRateCap);
   turn.hold_until(contention_.next_turn(ahead), WaitReason::kContended);
@@ -124,7 +129,7 @@ void LinkScheduler::handle_report(const Slot& slot, Duration queue, Instant now,
     contention_.set(was_contended ? std::nullopt : std::optional(nominal_ * contended_share_));
   // The queue of others cannot be waited out.
   Instant started = capacity_.is_contended() ? slot.sent : slot.sent + queue;
-  started -= std::min(kPrecision, capacity_.rate().time_for(kIgnoredBytes));
+  started -= ignored_queue();
   pacer_.handle_report(slot.booking, started, now);
   urgent_pacer_.handle_report(slot.at_best, started, now);
 }
@@ -153,18 +158,22 @@ void LinkScheduler::forget(MigrationId migration) {
 
 // Where the rate is a measured one, smaller frames leave room for its errors.
 uint64_t LinkScheduler::bulk_blocks() const {
-  if (capacity_.rate() == capacity_.nominal()) return kChunkBlocks;
+  if (capacity_.is_settled()) return kChunkBlocks;
   return capacity_.rate() > nominal_ * 0.5 ? kChunkBlocks / 2 : kChunkBlocks / 4;
 }
 
-// Heartbeats and handshakes are not paced, and take a little of the room too, as does the queue
-// that is ignored.
+Duration LinkScheduler::ignored_queue() const {
+  return std::min(kPrecision, capacity_.rate().time_for(kIgnoredBytes));
+}
+
+// The queue that is ignored takes some of the room, and as much again is left for heartbeats and
+// handshakes, which are not paced. A rate that may be too high builds up a queue for a round trip
+// before any report shows it, so then most of the room is left.
 Duration LinkScheduler::bulk_lead(uint64_t bytes) const {
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, bytes);
-  room = capacity_.rate() == capacity_.nominal()
-             ? room - std::min<uint64_t>(room, kIgnoredBytes * 3 / 2)
-             : room / 2;
-  return std::min(kBulkLead, capacity_.rate().time_for(room));
+  room = capacity_.is_settled() ? room - std::min<uint64_t>(room, 2 * kIgnoredBytes) : room / 3;
+  Duration lead = std::min(kBulkLead, capacity_.rate().time_for(room));
+  return lead - std::min(lead, pacer_.slip());
 }
 
 auto LinkScheduler::find(MigrationId migration, LaneId lane) -> Waiters::iterator {

@@ -114,6 +114,7 @@ class LinkScheduler {
   Wait turn_of(Waiters::iterator waiter, Instant now);
   WaitReason reason_for(const Pacer& pacer) const;
   void count_busy(uint64_t bytes, Instant now);
+  Duration ignored_queue() const;
   Duration bulk_lead(uint64_t bytes) const;
   Rate best_rate() const { return std::max(capacity_.rate(), capacity_.nominal()); }
 

@@ -15,9 +15,12 @@ Instant Pacer::idle_at() const {
   return std::max(counted_idle_at_, std::ranges::min(origins_) + booked_);
 }
 
+Duration Pacer::slip() const { return std::max<Duration>(std::ranges::min(slips_), 0s); }
+
 std::optional<Wait> Pacer::poll_window(uint64_t window, Duration timeout, Instant now) const {
   if (bulk_in_flight() < window || now >= last_bulk_ + timeout) return {};
-  return Wait{now + std::max(kShortestPoll, (now - last_bulk_) / 8), WaitReason::kWindow};
+  Instant poll = now + std::max(kShortestPoll, (now - last_bulk_) / 8);
+  return Wait{std::min(poll, last_bulk_ + timeout), WaitReason::kWindow};
 }
 
 Pacer::Booking Pacer::book(Duration time, uint64_t bulk_bytes, Instant earliest) {
@@ -33,6 +36,7 @@ void Pacer::handle_report(const Booking& booking, Instant started, Instant now) 
   furthest_ = booking;
   // Only what was sent after it can still be queued, whatever was booked.
   Instant latest = now - booking.time;
+  slips_[reports_ % kWitnesses] = started - booking.starts;
   origins_[reports_++ % kWitnesses] = std::min(started, latest) - booking.place;
   counted_idle_at_ = std::min(counted_idle_at_, latest + booked_ - booking.place);
 }

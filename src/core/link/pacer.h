@@ -33,6 +33,9 @@ class Pacer {
   };
 
   Instant idle_at() const;
+  // How much longer the queue was than the schedule said, by the latest reports. A schedule that
+  // runs too fast is wrong by as much again before the next ones come.
+  Duration slip() const;
   // The bulk that was sent after the furthest frame that has arrived. What a frame has overtaken
   // may be stuck in its lane, but is no longer in the queue.
   uint64_t bulk_in_flight() const { return bulk_bytes_ - furthest_.bulk_bytes; }
@@ -49,6 +52,7 @@ class Pacer {
   Duration booked_{};
   Instant counted_idle_at_;
   std::array<Instant, kWitnesses> origins_{};  // When the schedule began, by each report.
+  std::array<Duration, kWitnesses> slips_{};
   int64_t reports_ = 0;
   uint64_t bulk_bytes_ = 0;
   Instant last_bulk_;

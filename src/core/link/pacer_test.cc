@@ -75,6 +75,20 @@ TEST_F(WindowTest, TriesALinkThatHasStoppedWithOneFrameAtATime) {
   }
 }
 
+TEST_F(WindowTest, MigrationsTakeTurnsToTryALinkThatHasStopped) {
+  fill(1);
+  std::array<int, 2> wins{};
+  for (Instant end = now_ + 10 * kTimeout; now_ < end; now_ += 10us) {
+    for (uint64_t i : {0, 1}) {
+      LinkScheduler::Bid bid{{2 + i}, {8}, Priority::kPrecopy, kChunkBytes};
+      bid.window = 8 * kChunkBytes;
+      bid.timeout = kTimeout + i * 1ms;
+      wins[i] += link_.bid(bid, now_) ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(wins[0], wins[1], 1);
+}
+
 TEST_F(WindowTest, StuckFramesCountOnlyUntilTheyAreOvertaken) {
   fill(1);
   now_ += kTimeout;

@@ -14,20 +14,18 @@ constexpr Duration kGrace = 500us;
 
 }  // namespace
 
-bool RoundTrip::has_bare_sample(uint64_t bytes, Instant now) const {
-  return is_measured_ && now < sample_expires_ &&
-         largest_alone_ >= (bytes < kLargeFrameBytes ? 1 : kLargeFrameBytes);
+bool RoundTrip::has_bare_sample(uint64_t bytes) const {
+  return largest_alone_ >= (bytes < kLargeFrameBytes ? 1 : kLargeFrameBytes);
 }
 
 // The first sample may have met the queue of others, which shrinks once we have taken a share. So
 // it is taken again, ever more rarely.
-void RoundTrip::handle_sent_alone(uint64_t bytes, Instant now) {
-  largest_alone_ = std::max(largest_alone_, bytes);
+void RoundTrip::handle_sent_alone(Instant now) {
   if (now >= sample_expires_) sample_expires_ = now + std::exchange(sample_life_, 4 * sample_life_);
 }
 
-Duration RoundTrip::measure_queue(uint64_t bytes, Duration on_path) {
-  is_measured_ = true;
+Duration RoundTrip::measure_queue(uint64_t bytes, bool alone, Duration on_path) {
+  if (alone) largest_alone_ = std::max(largest_alone_, bytes);
   bare_ = std::min(bare_, on_path);
   if (bytes < kLargeFrameBytes) return on_path - bare_;
   bare_for_large_ = std::min({bare_for_large_, on_path, bare_ + kLongestStart});

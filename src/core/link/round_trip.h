@@ -12,12 +12,16 @@ class RoundTrip {
   static constexpr Duration kLongest = 100ms;
 
   void handle_greeting(Duration time) { bare_ = std::min(bare_, time); }
-  // A frame of each size has to cross an empty link, or our own queue would pass for delay.
-  bool has_bare_sample(uint64_t bytes, Instant now) const;
-  void handle_sent_alone(uint64_t bytes, Instant now);
+  // A frame of each size has to cross an empty link, or our own queue would pass for delay. Only
+  // its acknowledgement makes it a sample, and that may be late or lost.
+  bool has_bare_sample(uint64_t bytes) const;
+  bool wants_bare_sample(uint64_t bytes, Instant now) const {
+    return !has_bare_sample(bytes) || now >= sample_expires_;
+  }
+  void handle_sent_alone(Instant now);
   // Returns how long a frame was queued, whose first bytes and acknowledgement spent `on_path`
   // between the two kernels. So neither a late reader nor the hosts' clocks have a part in it.
-  Duration measure_queue(uint64_t bytes, Duration on_path);
+  Duration measure_queue(uint64_t bytes, bool alone, Duration on_path);
   // An acknowledgement came this long after its frame should have left the link,
   void handle_ack(Duration after);
   // and, for bulk, after it did. If this took in the queue, a window would feed on its own queue.
@@ -36,8 +40,7 @@ class RoundTrip {
  private:
   Duration bare_ = Duration::max();
   Duration bare_for_large_ = Duration::max();
-  bool is_measured_ = false;  // A greeting may have been held up.
-  uint64_t largest_alone_ = 0;
+  uint64_t largest_alone_ = 0;  // A greeting does not count, as it may have been held up.
   Instant sample_expires_;
   Duration sample_life_ = kLongest / 4;
   Duration high_lateness_{};

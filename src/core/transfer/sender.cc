@@ -166,7 +166,10 @@ void Sender::release_bulk(const Footprint& page) {
 Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Duration unread_for) {
   Instant turn = flow_.next_turn();
   flow_.handle_grant(ack.grant, now);
-  if (flow_.next_turn() < turn) wakeups_.add(crew_.held(Channel::kBulk));
+  auto wake_if_sooner = [&] {
+    if (flow_.next_turn() < turn) wakeups_.add(crew_.held(Channel::kBulk));
+  };
+  wake_if_sooner();
   if (ack.sequence == Sequence{}) return {};
 
   std::vector<InFlight>& flights = lanes_[lane.value].flights;
@@ -176,6 +179,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Dura
   if (ack.sequence != last->sequence) return {};  // The rest of its batch is still to come.
 
   flow_.handle_ack(last->slot, ack.delay + unread_for, now);
+  wake_if_sooner();
   crew_.handle_ack(lane, ack.sequence);
   crew_.handle_path(flow_.batches_on_path());
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
