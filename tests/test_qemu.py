@@ -15,6 +15,10 @@ pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
 SMALL = [("192MiB", "4KiB")]
 SHARED_RAM = "-object memory-backend-memfd,id=ram,size=64M,share=on -machine memory-backend=ram"
+PMEM = (
+    "-m slots=1,maxmem=1G -object memory-backend-memfd,id=more,size=4M,share=on "
+    "-device virtio-pmem-pci,memdev=more"
+)
 
 
 @pytest.fixture
@@ -169,12 +173,19 @@ def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
         (f"{SHARED_RAM} -readconfig balloon.cfg", "a balloon punches holes"),
         (f"{SHARED_RAM} -netdev vhost-user,id=n,chardev=c", "another process maps"),
         (f"{SHARED_RAM} -device vfio-pci,host=01:00.0", "passthrough"),
+        (f"{SHARED_RAM} -device hv-balloon", "punches holes"),
+        (f"{SHARED_RAM} -blockdev nvme,node-name=d,device=0000:01:00.0", "block driver nvme"),
+        (f"{SHARED_RAM} -drive file=disk,format=raw,snapshot=on", "overlay would stay behind"),
+        (f"{SHARED_RAM} -drive file=disk,format=raw,cache=unsafe", "has cache=unsafe"),
+        (f"{SHARED_RAM} -blockdev file,node-name=d,filename=disk,cache.no-flush=on", "no-flush"),
+        (f"{SHARED_RAM} {PMEM}", "nor logs the writes"),
     ],
 )
 def test_an_unsafe_qemu_is_refused_with_the_reason(rig, a, qemu, options, reason):
     if reason == "has no file" and qemu != QEMU:
         pytest.skip("QEMU 10 gives shared anonymous memory a memfd, so it can be moved")
     (rig.directory / "balloon.cfg").write_text('[device]\ndriver = "virtio-balloon-pci"\n')
+    (rig.directory / "disk").write_bytes(bytes(1 << 20))
     command = [qemu, "-m", "64M", "-nodefaults", "-display", "none", *options.split()]
     refusal = subprocess.run(
         a.cli_command("run", "--name", "db1", "--", *command),

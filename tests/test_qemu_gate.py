@@ -1,12 +1,14 @@
 """Whatever is typed at a monitor, a QEMU runs or resets only a VM that it owns."""
 
 import contextlib
+import os
 import time
 
 import pytest
 from counting import Counting
 from relay import Relay
-from rig import wait_until
+from rig import RigError, wait_until
+from test_qemu_settings import held_before_the_handover
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -44,3 +46,53 @@ def test_a_monitor_cannot_run_or_reset_a_vm_that_is_not_its_own(rig, a, b, qemu,
     else:
         assert arriving.process.wait() == 1
         leaving.await_counting()
+
+
+@pytest.mark.parametrize("outcome", ["completed", "cancelled"])
+def test_a_stop_that_the_move_would_undo_is_refused(rig, a, b, qemu, outcome):
+    leaving, arriving = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
+    leaving.await_counting()
+
+    def assert_refuses(vm):
+        with pytest.raises(RigError, match="pageferry is moving"):
+            vm.monitor.execute("stop")
+        assert "pageferry is moving" in vm.human("stop")
+
+    assert_refuses(arriving)
+    with held_before_the_handover(a, b):
+        assert_refuses(leaving)
+        assert_refuses(arriving)
+        if outcome == "cancelled":
+            a.cancel("db1")
+    owner = arriving if outcome == "completed" else leaving
+    owner.await_counting()
+    owner.monitor.execute("stop")
+    assert owner.status() == "paused"
+
+
+def test_a_stop_behind_a_held_cont_holds(rig, a, b, qemu):
+    leaving, _ = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
+    leaving.await_counting()
+    with held_before_the_handover(a, b):
+        leaving.monitor.send("cont")
+        leaving.monitor.send("stop")
+        wait_until(lambda: "waits until" in leaving.log.read_text(), "QEMU to take the command")
+        a.cancel("db1")
+    for command in ("cont", "stop"):
+        leaving.monitor.answer(command)
+    assert leaving.status() == "paused"
+
+
+def test_a_held_reset_has_reset_no_device(rig, a, b, qemu):
+    """This device writes four bytes at each reset. A TPM may wipe all memory then."""
+    spot = 12 << 20
+    options = ["-device", f"loader,addr={spot},data=1,data-len=4"]
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    leaving.await_counting()
+    os.pwrite(leaving.memory.fileno(), b"kept", spot)
+    with held_before_the_handover(a, b):
+        leaving.monitor.send("system_reset")
+        wait_until(lambda: "waits until" in leaving.log.read_text(), "QEMU to take the command")
+        assert leaving.read(spot, 4) == b"kept"
+    assert arriving.read(spot, 4) == b"kept"

@@ -158,3 +158,17 @@ def test_a_vm_stays_if_a_backend_was_replaced_by_its_like(a, b, start):
     assert a.wait("db1").outcome == "failed"
     assert "memory backends have changed" in vm.log.read_text()
     vm.await_counting()
+
+
+def test_settings_that_qemu_refuses_in_postcopy_are_put_back_after_it(rig, a, b, qemu):
+    """QEMU tries its own userfaultfd on the memory, which is still registered with ours."""
+    options = ["-global", "migration.x-background-snapshot=on"]
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    os.pwrite(leaving.memory.fileno(), os.urandom(4 << 20), SPOT)
+    found = leaving.settings()
+    a.migrate("db1", b, precopy_passes=0, max_rate_gbit=0.001)
+    wait_until(lambda: arriving.status() == "running", "the VM to run")
+    a.set_max_rate(0, "db1")
+    assert a.wait("db1").outcome == b.wait("db1").outcome == "completed"
+    wait_until(lambda: arriving.settings() == found, "the settings to be put back", timeout=30)

@@ -32,6 +32,8 @@ Answer Arrival::answer(const std::string& command) {
   if (command == "query-migrate") return success({{"status", status_}});
   // libvirt hears "completed" just before the agent has done.
   if (command == "migrate") return owns_vm_ ? Hold{} : await_handover();
+  bool plugs = command == "device_add" || command == "netdev_add";  // QEMU refuses both until then.
+  if (owns_vm_ && plugs && status_ == "completed" && !is_over()) return Hold{};
   if (owns_vm_) return Pass{};
   if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
   // libvirt ends its job by resetting QEMU's settings. Ours go first, or they would undo that.

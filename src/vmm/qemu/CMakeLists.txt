@@ -1,11 +1,12 @@
 find_package(nlohmann_json REQUIRED)
 
 # What needs neither libpageferry nor a monitor. `pageferry run` uses it too.
-pageferry_library(qemu SOURCES gate.cc hazards.cc launch.cc safety.cc LINKS pf_os)
+pageferry_library(qemu SOURCES commands.cc gate.cc hazards.cc launch.cc run_commands.cc safety.cc
+  LINKS pf_os)
 
 # The adapter. It reaches the agent through libpageferry's C API alone.
 add_library(pageferry-qemu MODULE
-  adapter.cc blocker.cc commands.cc dirty_log.cc hints.cc inspection.cc kvm_clock.cc log_guard.cc
+  adapter.cc blocker.cc dirty_log.cc hints.cc inspection.cc inventory.cc kvm_clock.cc log_guard.cc
   machine.cc monitor.cc ram.cc run_state.cc settings.cc)
 target_link_libraries(pageferry-qemu PRIVATE pageferry pf_qemu nlohmann_json::nlohmann_json)
 target_link_options(pageferry-qemu PRIVATE LINKER:--exclude-libs=ALL)

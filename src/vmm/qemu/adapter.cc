@@ -17,8 +17,10 @@ namespace {
 constexpr int kExitError = 1;
 constexpr int kExitRefused = 5;
 
-// A destination that has claimed a manager's VM in vain holds its disks for up to a second.
+// A destination that has claimed a manager's VM in vain holds its disks for up to a second. Storage
+// may also be slow to let go of the source's lock.
 constexpr Duration kPatienceForDisks = 5s;
+constexpr Duration kRestoreInterval = 1s;
 
 Adapter& adapter_of(void* context) { return *static_cast<Adapter*>(context); }
 
@@ -56,7 +58,8 @@ int load(void* context, const void* state, size_t length) {
 int resume(void* context) {
   Adapter& adapter = adapter_of(context);
   int status = take_step(context, [&](Machine& machine) {
-    Instant deadline = now() + (adapter.manager != nullptr ? kPatienceForDisks : 0s);
+    Instant deadline =
+        now() + (adapter.manager != nullptr || adapter.arriving ? kPatienceForDisks : 0s);
     Result<> resumed;
     while (!(resumed = catching([&] { return machine.resume(); })) && now() < deadline) {
       std::this_thread::sleep_for(10ms);
@@ -75,17 +78,34 @@ int resume(void* context) {
   return 0;
 }
 
+// QEMU refuses some settings while the memory is still registered with our userfaultfd.
+void keep_restoring(Adapter& adapter) {
+  auto has_restored = [&adapter] {
+    return with_machine(adapter, [](Machine& machine) { return machine.finish_restoring(); });
+  };
+  if (has_restored()) return;
+  std::ignore = attempt([&] {
+    return start_thread("pf-restore", [has_restored] {
+      while (!has_restored()) std::this_thread::sleep_for(kRestoreInterval);
+    });
+  });
+}
+
 void ended(void* context, pageferry_ending ending) {
   if (ending == PAGEFERRY_DISCARDED) {
     // QEMU's main thread may be waiting for a page, so it cannot be asked.
     say("this copy of the VM was discarded; `pageferry status` says why");
     ::_exit(kExitError);
   }
+  MemoryPatience patience;
   adapter_of(context).arriving = false;
   adapter_of(context).log_failure.clear();
   take_step(context, [&](Machine& machine) {
-    return ending == PAGEFERRY_MOVED ? machine.quit() : Result<>();
+    if (ending == PAGEFERRY_MOVED) return machine.quit();
+    machine.handle_ending();
+    return Result<>();
   });
+  if (ending != PAGEFERRY_MOVED) keep_restoring(adapter_of(context));
 }
 
 // After a failure the agent compares memory, and tries the log again later. So a reason that

@@ -8,10 +8,6 @@
 namespace pageferry::qemu {
 namespace {
 
-void refuse(void* monitor, const void* /*arguments*/) {
-  exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", kRefusal);
-}
-
 // The words of an exported array. There are none if its size cannot be told.
 std::span<void*> words_of(void** array) {
   Dl_info place{};
@@ -21,6 +17,24 @@ std::span<void*> words_of(void** array) {
 }
 
 }  // namespace
+
+// The human monitor has no way to disable a command. Its handlers are found by their addresses, so
+// the layout of its table does not matter.
+Result<void**> find_human_handler(const char* name) {
+  Linker link;
+  link("monitor_printf");
+  void** start = link("hmp_cmds");
+  PF_TRY(link.check());
+  std::span table = words_of(start);
+  void* handler = exported(name);
+  auto slot = std::ranges::find(table, handler);
+  if (handler != nullptr && slot != table.end()) return &*slot;
+  return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
+}
+
+void refuse_human(void* monitor, const void* /*arguments*/) {
+  exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", kRefusal);
+}
 
 Commands Commands::that_copy() {
   return {{"migrate", "snapshot-save", "snapshot-load", "xen-save-devices-state",
@@ -32,19 +46,30 @@ Commands Commands::that_set_capabilities() {
   return {{"migrate-set-capabilities"}, {"hmp_migrate_set_capability"}};
 }
 
-// The human monitor has no way to disable a command. Its handlers are found by their addresses, so
-// the layout of its table does not matter.
+Commands Commands::that_plug(bool managed) {
+  if (managed) return {{"device_add", "netdev_add"}, {"hmp_device_add", "hmp_netdev_add"}};
+  return {{"blockdev-change-medium", "blockdev-insert-medium", "blockdev-mirror", "blockdev-reopen",
+           "blockdev-snapshot", "blockdev-snapshot-sync", "device_add", "drive-mirror",
+           "netdev_add", "object-add", "transaction", "x-blockdev-change"},
+          {"hmp_change", "hmp_device_add", "hmp_drive_mirror", "hmp_netdev_add", "hmp_object_add",
+           "hmp_snapshot_blkdev"}};
+}
+
+Commands Commands::that_disturb_a_switchover() {
+  return {{"block-commit", "block-export-add", "block-stream", "block_resize", "blockdev-add",
+           "blockdev-backup", "blockdev-remove-medium", "blockdev-set-active",
+           "change-backing-file", "device_del", "drive-backup", "dump-guest-memory", "eject",
+           "nbd-server-add", "netdev_del", "x-blockdev-amend"},
+          {"hmp_block_resize", "hmp_block_stream", "hmp_commit", "hmp_device_del", "hmp_drive_add",
+           "hmp_drive_backup", "hmp_drive_del", "hmp_dump_guest_memory", "hmp_eject",
+           "hmp_nbd_server_add", "hmp_nbd_server_start", "hmp_netdev_del"}};
+}
+
 Result<> Commands::find() {
-  link_("monitor_printf");
   PF_TRY(link_.check());
-  std::span table = words_of(hmp_table_);
   for (const char* name : hmp_names_) {
-    void* handler = exported(name);
-    auto slot = std::ranges::find(table, handler);
-    if (handler == nullptr || slot == table.end()) {
-      return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
-    }
-    hmp_handlers_.push_back({&*slot, handler});
+    void** slot = PF_TRY(find_human_handler(name));
+    hmp_handlers_.push_back({slot, *slot});
   }
   return {};
 }
@@ -58,7 +83,7 @@ void Commands::set_enabled(bool enabled) {
     }
   }
   for (const Handler& handler : hmp_handlers_) {
-    *handler.slot = enabled ? handler.original : reinterpret_cast<void*>(refuse);
+    *handler.slot = enabled ? handler.original : reinterpret_cast<void*>(refuse_human);
   }
 }
 

@@ -9,12 +9,22 @@ namespace pageferry::qemu {
 inline constexpr const char* kRefusal =
     "pageferry is moving this VM; try again when the move has ended";
 
+// Where the human monitor's table has the handler of this name.
+Result<void**> find_human_handler(const char* name);
+// A handler for that table, which answers with kRefusal.
+void refuse_human(void* monitor, const void* arguments);
+
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {
  public:
   // Those that migrate a VM, or save or load a snapshot.
   static Commands that_copy();
   static Commands that_set_capabilities();
+  // Those that could give the guest a device or a block driver that reaches its memory. A manager
+  // needs some of them for its migration, and keeps its users' away from the disks by itself.
+  static Commands that_plug(bool managed);
+  // The others that start a block job, take or change a disk, unplug a device, or make `cont` fail.
+  static Commands that_disturb_a_switchover();
 
   Result<> find();
 
@@ -39,7 +49,6 @@ class Commands {
   void (*enable_)(void* commands, const char* name) = link_("qmp_enable_command");
   void (*disable_)(void* commands, const char* name,
                    const char* reason) = link_("qmp_disable_command");
-  void** hmp_table_ = link_("hmp_cmds");
 
   std::vector<Handler> hmp_handlers_;
 };

@@ -69,6 +69,7 @@ struct Exports {
                                    uint64_t* offset) = link("qemu_ram_block_from_host");
   void (*memory_region_ref)(MemoryRegion*) = link("memory_region_ref");
   bool (*memory_region_is_mapped)(MemoryRegion*) = link("memory_region_is_mapped");
+  bool (*ram_is_migratable)(RamBlock*) = link("qemu_ram_is_migratable");
   // A bit for each user of QEMU's dirty log.
   const unsigned* global_dirty_tracking = link("global_dirty_tracking");
 };

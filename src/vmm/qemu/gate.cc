@@ -15,9 +15,16 @@ using AddRunStateHandler = void*(void (*)(void* context, bool running, int state
                                  int priority);
 using AddResetHandler = void(void (*)(void* context), void* context);
 
-void hook_reset(void* gate) {
-  exported<AddResetHandler>("qemu_register_reset")(
-      [](void* self) { static_cast<Gate*>(self)->pass("reset"); }, gate);
+using AddInitializer = void(void (*)(), int kind);
+
+// QEMU runs this kind of initializer once it knows its types, and before it makes any device.
+constexpr int kModuleInitMigration = 0;
+
+Gate* installed = nullptr;  // QEMU gives an initializer no context.
+
+void hook_reset() {
+  exported<AddResetHandler>("qemu_register_reset")([](void*) { installed->pass("reset"); },
+                                                   nullptr);
 }
 
 }  // namespace
@@ -25,7 +32,8 @@ void hook_reset(void* gate) {
 Result<> Gate::install() {
   auto* on_run_state = exported<AddRunStateHandler>("qemu_add_vm_change_state_handler_prio");
   auto* on_machine_built = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
-  if (on_run_state == nullptr || on_machine_built == nullptr ||
+  auto* add_initializer = exported<AddInitializer>("register_module_init");
+  if (on_run_state == nullptr || on_machine_built == nullptr || add_initializer == nullptr ||
       exported("qemu_register_reset") == nullptr) {
     return fail(Error::Kind::kRefused,
                 "this program exports none of QEMU's hooks, so nothing could keep the VM from "
@@ -36,15 +44,16 @@ Result<> Gate::install() {
         if (running) static_cast<Gate*>(gate)->pass("start");
       },
       this, INT_MIN);
+  // QEMU resets in the order of registration, and a device may write memory as it is reset. From
+  // QEMU 9 on a reset handler is an object, and none can be made before main().
+  installed = this;
   if (exported("qemu_register_resettable") == nullptr) {
-    hook_reset(this);
-    return {};
+    hook_reset();
+  } else {
+    add_initializer(hook_reset, kModuleInitMigration);
   }
-  // From QEMU 9 on, a reset handler is an object, and none can be made before main(). This still
-  // comes before the handler that writes ROM images into memory.
-  machine_built_.context = this;
-  machine_built_.notify = [](Notifier* self, void*) {
-    hook_reset(self->context);
+  machine_built_.notify = [](Notifier*, void*) {
+    installed->has_commands_ = catching([] { return installed->commands_.install(); });
     return 0;
   };
   on_machine_built(&machine_built_);
@@ -56,6 +65,11 @@ Result<> Gate::shut() {
   if (state_ == State::kSpoiled) return fail("the VM was started or reset while it was saved");
   state_ = State::kShut;
   return {};
+}
+
+bool Gate::is_loading() {
+  ScopedLock lock(mutex_);
+  return state_ == State::kLoading;
 }
 
 void Gate::enter(State state) {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/mutex.h"
-#include "vmm/qemu/exports.h"
+#include "vmm/qemu/run_commands.h"
 
 namespace pageferry::qemu {
 
@@ -16,12 +16,16 @@ class Gate {
  public:
   // Hooks into the QEMU that this process is. Call it before main(), to come before QEMU's devices.
   Result<> install();
+  // Once QEMU has built its machine, this says whether commands() stands ahead of QEMU's.
+  Result<> has_commands() const { return has_commands_; }
+  RunCommands& commands() { return commands_; }
 
   // QEMU is about to write or read the device state. It cannot finish that while pass() waits, so
   // the gate is not shut yet. At the source, a start or reset spoils the state, and shut() fails.
   // At the destination it ends the process, and the VM stays at the source.
   void expect_save() { enter(State::kSaving); }
   void expect_load() { enter(State::kLoading); }
+  bool is_loading();
   Result<> shut();
   void open() { enter(State::kOpen); }
   // The VM has moved. Whoever waits or comes later ends the process.
@@ -36,6 +40,8 @@ class Gate {
   void enter(State state);
 
   Notifier machine_built_;
+  RunCommands commands_{*this};
+  Result<> has_commands_;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   State state_ PF_GUARDED_BY(mutex_) = State::kOpen;

@@ -24,7 +24,9 @@ constexpr std::string_view kEncrypted = "the host cannot read an encrypted guest
 // By the start of the type's name.
 constexpr Hazard kTypes[] = {
     {"virtio-balloon", "a balloon punches holes in memory that is still arriving"},
+    {"hv-balloon", kPunchesHoles},
     {"virtio-mem", kPunchesHoles},
+    {"virtio-pmem", "QEMU neither migrates its memory nor logs the writes to it"},
     {"vhost-user", kOtherProcess},
     {"x-pci-proxy", kOtherProcess},
     {"ivshmem", "its memory is shared with other processes, which stay behind"},
@@ -32,6 +34,13 @@ constexpr Hazard kTypes[] = {
     {"vhost-vdpa", kPassthrough},
     {"sev-", kEncrypted},
     {"tdx-", kEncrypted},
+};
+
+// By the start of the driver's name.
+constexpr Hazard kBlockDrivers[] = {
+    {"virtio-blk-vhost-user", kOtherProcess},
+    {"virtio-blk-", kPassthrough},
+    {"nvme", kPassthrough},
 };
 
 constexpr Hazard kOptions[] = {
@@ -61,6 +70,16 @@ Result<> check_type(std::string_view type) {
   return {};
 }
 
+Result<> check_block_driver(std::string_view driver) {
+  for (auto [name, why] : kBlockDrivers) {
+    if (driver.starts_with(name)) {
+      return fail(kRefused, "a VM with the block driver {} cannot be moved safely: {}. Use another",
+                  driver, why);
+    }
+  }
+  return {};
+}
+
 Result<> check_command(std::span<const std::string> command) {
   if (command.empty() ||
       !std::filesystem::path(command[0]).filename().string().starts_with("qemu")) {
@@ -77,6 +96,9 @@ Result<> check_command(std::span<const std::string> command) {
     bool typed =
         option == "-device" || option == "-netdev" || option == "-nic" || option == "-object";
     if (typed && i + 1 < command.size()) PF_TRY(check_type(type_in(command[++i])));
+    if (option == "-blockdev" && i + 1 < command.size()) {
+      PF_TRY(check_block_driver(type_in(command[++i])));
+    }
   }
   return {};
 }

@@ -12,6 +12,9 @@ namespace pageferry::qemu {
 // Checks a type of device, network backend or object, by QEMU's name for it.
 Result<> check_type(std::string_view type);
 
+// Checks the driver of a block node.
+Result<> check_block_driver(std::string_view driver);
+
 // Checks a command line, program first. This catches the usual spellings before QEMU has opened
 // anything. The adapter has the last word, since it asks QEMU what was really built.
 Result<> check_command(std::span<const std::string> command);

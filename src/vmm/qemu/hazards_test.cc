@@ -28,6 +28,16 @@ TEST(Hazards, AreFoundInEverySpelling) {
   EXPECT_THAT(objection({"-m", "1G", "-daemonize"}), HasSubstr("fork"));
 }
 
+TEST(Hazards, IncludeEveryBalloonAndBlockDriversThatReachGuestMemory) {
+  EXPECT_THAT(objection({"-device", "hv-balloon"}), HasSubstr("punches holes"));
+  EXPECT_THAT(objection({"-blockdev", "driver=virtio-blk-vhost-user,path=s"}),
+              HasSubstr("another process"));
+  for (std::string driver : {"nvme", "virtio-blk-vhost-vdpa", "virtio-blk-vfio-pci"}) {
+    EXPECT_THAT(objection({"-blockdev", driver + ",node-name=d"}), HasSubstr("passthrough"));
+  }
+  EXPECT_EQ(objection({"-blockdev", "file,node-name=nvme", "-device", "nvme,drive=nvme"}), "");
+}
+
 TEST(Hazards, AreNotSeenInNames) {
   EXPECT_EQ(objection({"-name", "vfio", "-device", "virtio-net-pci,id=vhost-user", "-device"}), "");
 }

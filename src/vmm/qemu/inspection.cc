@@ -1,6 +1,7 @@
 #include "vmm/qemu/inspection.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <sstream>
 
 #include "vmm/qemu/hazards.h"
@@ -11,16 +12,11 @@ namespace {
 using Error::Kind::kRefused;
 
 Result<> check_children(Monitor& monitor, std::string_view path, bool managed) {
-  constexpr std::string_view kChild = "child<";
-  for (const Json& property : PF_TRY(monitor.execute("qom-list", {{"path", path}}))) {
-    std::string type = property.value("type", "");
-    if (!type.starts_with(kChild)) continue;
-    type = type.substr(kChild.size(), type.size() - kChild.size() - 1);
+  for (const auto& [id, type] : PF_TRY(children_of(monitor, path))) {
     if (managed && type.starts_with("virtio-balloon")) continue;
     PF_TRY(check_type(type));
     if (type != "memory-backend-file") continue;
 
-    std::string id = property.value("name", "");
     Json where = {{"path", fmt::format("{}/{}", path, id)}, {"property", "discard-data"}};
     if (PF_TRY(monitor.execute("qom-get", where)) == true) {
       return fail(kRefused,
@@ -41,13 +37,57 @@ Result<> check_networks(Monitor& monitor) {
   return {};
 }
 
+// A manager decides by itself whether a cache is safe, and its user can overrule that.
+Result<> check_disks(Monitor& monitor, bool managed) {
+  for (const Json& node : PF_TRY(monitor.execute("query-named-block-nodes", {{"flat", true}}))) {
+    PF_TRY(check_block_driver(node.value("drv", "")));
+    if (managed || node.value("ro", false) || !node.at("cache").value("no-flush", false)) continue;
+    std::filesystem::path file = node.value("file", "");
+    if (file.stem() == "vl") {  // QEMU names a temporary overlay so, and never flushes one.
+      return fail(kRefused,
+                  "a disk has snapshot=on, and its temporary overlay would stay behind. Give it an "
+                  "overlay on shared storage");
+    }
+    return fail(kRefused,
+                "the disk {} has cache=unsafe or no-flush, so its last writes would stay in this "
+                "host's cache. Use cache=none or cache=writeback",
+                file.native());
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
-  for (const char* path : {"/objects", "/machine/peripheral", "/machine/peripheral-anon"}) {
-    PF_TRY(check_children(monitor, path, managed));
+Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path) {
+  constexpr std::string_view kChild = "child<";
+  std::vector<Child> children;
+  for (const Json& property : PF_TRY(monitor.execute("qom-list", {{"path", path}}))) {
+    std::string type = property.value("type", "");
+    if (!type.starts_with(kChild)) continue;
+    children.push_back(
+        {property.value("name", ""), type.substr(kChild.size(), type.size() - kChild.size() - 1)});
   }
+  return children;
+}
+
+// A job goes on while the disks are inactive, and then skips what it should copy, or aborts QEMU.
+// libvirt copies disks along by mirrors, and ends those itself before QEMU lets go of the disks.
+Result<> check_no_jobs(Monitor& monitor, bool managed) {
+  for (const Json& job : PF_TRY(monitor.execute("query-jobs"))) {
+    std::string type = job.value("type", "");
+    if (job.value("status", "") == "concluded" || (managed && type == "mirror")) continue;
+    return fail(kRefused,
+                "QEMU's {} job {} is under way, and would spoil a disk. Let it end, or cancel it",
+                type, job.value("id", ""));
+  }
+  return {};
+}
+
+Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
+  PF_TRY(check_children(monitor, "/objects", managed));
+  for (const char* path : kDevicePaths) PF_TRY(check_children(monitor, path, managed));
   PF_TRY(check_networks(monitor));
+  PF_TRY(check_disks(monitor, managed));
 
   std::vector<Backend> backends;
   for (const Json& backend : PF_TRY(monitor.execute("query-memdev"))) {

@@ -15,6 +15,20 @@ struct Backend {
   auto operator<=>(const Backend&) const = default;
 };
 
+// Where QEMU keeps the devices of `-device` and `device_add`.
+inline constexpr const char* kDevicePaths[] = {"/machine/peripheral", "/machine/peripheral-anon"};
+
+// One of QEMU's objects.
+struct Child {
+  std::string id;
+  std::string type;
+};
+
+Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path);
+
+// Refuses a machine on whose disks a job is working.
+Result<> check_no_jobs(Monitor& monitor, bool managed);
+
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
 // is allowed only under a manager, which holds off discards during a move.

@@ -28,25 +28,49 @@ Result<> Machine::open() {
   ram_ = PF_TRY(Ram::find(qemu_, monitor_, backends_));
   PF_TRY(run_state_.install());
   PF_TRY(settings_.install());
+  PF_TRY(gate_.has_commands());
+  if (!managed_) started_with_ = PF_TRY(take_inventory(monitor_));
   BigLock lock(qemu_);
+  PF_TRY(plugging_.find());
+  if (!managed_) PF_TRY(disturbing_.find());
   return blocker_.install();
 }
 
 Result<> Machine::check_movable() {
-  if (PF_TRY(inspect(monitor_, managed_)) == backends_ && ram_.is_plugged_in(qemu_)) return {};
-  return fail(kRefused, "the VM's memory backends have changed since it started");
+  if (PF_TRY(inspect(monitor_, managed_)) != backends_ || !ram_.is_plugged_in(qemu_)) {
+    return fail(kRefused, "the VM's memory backends have changed since it started");
+  }
+  PF_TRY(check_no_jobs(monitor_, managed_));
+  if (managed_) return {};
+  present_ = PF_TRY(take_inventory(monitor_));
+  return {};
 }
 
 Result<> Machine::expect_vm() {
-  if (!expects_vm_) PF_TRY(prepare_stream(Settings::Side::kDestination));
+  if (expects_vm_) return {};
+  is_arriving_ = true;
+  hold_commands();
+  if (!managed_) PF_TRY(check_movable());
+  PF_TRY(prepare_stream(Settings::Side::kDestination));
   expects_vm_ = true;
   return {};
+}
+
+// A manager keeps its users' commands out by itself, and needs some of these for its migration.
+void Machine::hold_commands() {
+  if (managed_) return;
+  BigLock lock(qemu_);
+  plugging_.set_enabled(false);
+  disturbing_.set_enabled(false);
+  gate_.commands().refuse_stops(true);
 }
 
 Result<> Machine::hold_discards(bool held) {
   auto* disable_discards = exported<int(bool)>("ram_block_discard_disable");
   BigLock lock(qemu_);
-  if (disable_discards != nullptr && disable_discards(held) == 0) return {};
+  bool is_done = disable_discards != nullptr && disable_discards(held) == 0;
+  plugging_.set_enabled(!held || !is_done);
+  if (is_done) return {};
   return fail(kRefused, "QEMU cannot be kept from discarding guest memory");
 }
 
@@ -71,6 +95,8 @@ Result<std::string> Machine::status() {
 
 Result<> Machine::pause() {
   on_resume_ = OnResume::kNothing;
+  owes_restoring_ = false;
+  hold_commands();
   PF_TRY(check_movable());
   hints_ = Hints::gather(qemu_, monitor_, ram_);
   PF_TRY(prepare_stream(Settings::Side::kSource));
@@ -106,7 +132,13 @@ Result<> Machine::write_stream() {
 
 Result<> Machine::save(pageferry_state* state) {
   Fd stream = std::move(stream_);
-  Preamble preamble{.on_resume = on_resume_, .hints = hints_};
+  Inventory needs = changes(started_with_, present_);
+  for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
+  Preamble preamble{
+      .format = needs.empty() ? kPlain : kChanged, .on_resume = on_resume_, .hints = hints_};
+  needs.insert(ram_.inventory().begin(), ram_.inventory().end());
+  std::string inventory = Json(needs).dump();
+  Trailer trailer{.inventory_bytes = inventory.size()};
   struct stat file{};
   if (::fstat(stream.get(), &file) != 0) return fail_errno("measuring QEMU's device state");
   MemoryPatience patience(false);  // This may be much, and the VM stands still meanwhile.
@@ -115,7 +147,9 @@ Result<> Machine::save(pageferry_state* state) {
     return fail_errno("reading QEMU's device state");
   }
   if (pageferry_state_append(state, &preamble, sizeof preamble) != 0 ||
-      pageferry_state_append(state, bytes.data(), bytes.size()) != 0) {
+      pageferry_state_append(state, bytes.data(), bytes.size()) != 0 ||
+      pageferry_state_append(state, inventory.data(), inventory.size()) != 0 ||
+      pageferry_state_append(state, &trailer, sizeof trailer) != 0) {
     return fail("{}; give the VM less video memory", pageferry_last_error());
   }
   return {};
@@ -123,17 +157,18 @@ Result<> Machine::save(pageferry_state* state) {
 
 Result<> Machine::load(std::span<const char> state) {
   Preamble preamble;
+  if (state.size() >= sizeof preamble) std::memcpy(&preamble, state.data(), sizeof preamble);
   if (state.size() < sizeof preamble ||
-      !std::ranges::equal(state.first(preamble.format.size()), preamble.format)) {
+      (preamble.format != kPlain && preamble.format != kChanged)) {
     return fail("the VM's state is not from `pageferry run`, or is from another version");
   }
-  std::memcpy(&preamble, state.data(), sizeof preamble);
+  state = PF_TRY(check_inventory(state.subspan(sizeof preamble)));
   preamble.hints.fetch(ram_);
   on_resume_ = managed_ ? OnResume::kNothing : preamble.on_resume;
   PF_TRY(expect_vm());
+  PF_TRY(settings_.renew(managed_));
 
   Fd stream = std::move(stream_);
-  state = state.subspan(sizeof preamble);
   if (::pwrite(stream.get(), state.data(), state.size(), 0) != std::ssize(state)) {
     return fail_errno("writing QEMU's device state");
   }
@@ -142,11 +177,31 @@ Result<> Machine::load(std::span<const char> state) {
   if (::fcntl(stream.get(), F_ADD_SEALS, F_SEAL_WRITE) != 0) {
     return fail_errno("sealing QEMU's device state");
   }
-  // QEMU remembers a `cont` that it got while it waited, and would run the VM before the handover.
-  PF_TRY(monitor_.execute("stop"));
-  gate_.expect_load();
+  {
+    BigLock lock(qemu_);
+    gate_.commands().forget_cont();
+    gate_.expect_load();
+  }
   PF_TRY(monitor_.migrate("migrate-incoming", {{"uri", kStreamUri}}));
   return gate_.shut();
+}
+
+Result<std::span<const char>> Machine::check_inventory(std::span<const char> state) {
+  Trailer trailer;
+  if (state.size() < sizeof trailer) return state;
+  size_t end = state.size() - sizeof trailer;
+  std::memcpy(&trailer, &state[end], sizeof trailer);
+  if (trailer.format != kInventory || trailer.inventory_bytes > end) return state;
+
+  std::span text = state.subspan(end - trailer.inventory_bytes, trailer.inventory_bytes);
+  auto needs = Json::parse(text.begin(), text.end()).get<Inventory>();
+  Inventory own = present_;
+  own.insert(ram_.inventory().begin(), ram_.inventory().end());
+  PF_TRY(check_same(needs, own));
+  for (const auto& [thing, _] : needs) {
+    if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
+  }
+  return state.first(end - text.size());
 }
 
 Result<> Machine::resume() {
@@ -154,14 +209,40 @@ Result<> Machine::resume() {
   // For a moment after it has written the stream, QEMU would refuse to go on.
   while (has_saved_ && PF_TRY(status()) == "finish-migrate") std::this_thread::sleep_for(100us);
   has_saved_ = false;
-  if (on_resume_ == OnResume::kStayPaused) return run_state_.settle_paused();
-  if (on_resume_ == OnResume::kRun) PF_TRY(monitor_.execute("cont"));
+  if (on_resume_ == OnResume::kStayPaused) PF_TRY(run_state_.settle_paused());
+  if (on_resume_ == OnResume::kRun) {
+    // A `cont` that was held may have run it already, and a `stop` have come behind that.
+    PF_TRY(monitor_.execute("cont",
+                            managed_ ? Json::object() : Json{{RunCommands::kUnlessStopped, true}}));
+  }
+  gate_.commands().refuse_stops(false);
   return {};
 }
 
 Result<> Machine::restore() {
   dirty_log_.after_resume();
-  return settings_.restore();
+  if (!managed_) {
+    BigLock lock(qemu_);
+    disturbing_.set_enabled(true);
+    // What is plugged in now might read memory that has yet to arrive.
+    plugging_.set_enabled(!is_arriving_);
+  }
+  Result<> restored = settings_.restore();
+  owes_restoring_ = !restored;
+  return restored;
+}
+
+Result<> Machine::finish_restoring() {
+  if (owes_restoring_) PF_TRY(settings_.restore());
+  owes_restoring_ = false;
+  return {};
+}
+
+void Machine::handle_ending() {
+  gate_.commands().refuse_stops(false);
+  if (!std::exchange(is_arriving_, false) || managed_) return;
+  BigLock lock(qemu_);
+  plugging_.set_enabled(true);
 }
 
 Result<> Machine::quit() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -28,7 +29,7 @@ class Machine {
   Result<> check_movable();
   // Readies QEMU for load(), unless that has been done.
   Result<> expect_vm();
-  // While they are held off, a balloon frees no memory.
+  // While they are held off, a balloon frees no memory, and no device can be plugged in.
   Result<> hold_discards(bool held);
   // While they are held off, QEMU refuses `savevm` and `migrate`, as during its own migration.
   Result<> hold_copies(bool held);
@@ -53,18 +54,38 @@ class Machine {
   Result<> restore();
   // Only QEMU's migration settings, which are not needed once the VM has been saved or loaded.
   Result<> restore_settings() { return settings_.restore(); }
+  // The move is over, and the VM is here, so devices may be plugged in again.
+  void handle_ending();
+  // Tries again if the latest restore() has failed, and no move has begun since.
+  Result<> finish_restoring();
   Result<> quit();
 
  private:
   enum class OnResume : uint64_t { kNothing, kRun, kStayPaused };
 
-  // Our state is this, and then QEMU's stream.
+  using Format = std::array<char, 8>;
+  static constexpr Format kPlain = {'P', 'F', 'Q', 'E', 'M', 'U', '0', '2'};
+  // The same, of a VM whose disks or devices have changed. An adapter that would pass over the
+  // trailer refuses this.
+  static constexpr Format kChanged = {'P', 'F', 'Q', 'E', 'M', 'U', '0', '3'};
+  static constexpr Format kInventory = {'P', 'F', 'I', 'N', 'V', 'E', 'N', 'T'};
+
+  // Our state is this, QEMU's stream, the inventory that the destination must match, as JSON, and
+  // the trailer. Older adapters send neither of the last two, and QEMU does not read that far.
   struct Preamble {
-    std::array<char, 8> format = {'P', 'F', 'Q', 'E', 'M', 'U', '0', '2'};
+    Format format = kPlain;
     OnResume on_resume = OnResume::kNothing;
     Hints hints;
   };
 
+  struct Trailer {
+    uint64_t inventory_bytes = 0;
+    Format format = kInventory;
+  };
+
+  // Returns the state without its inventory.
+  Result<std::span<const char>> check_inventory(std::span<const char> state);
+  void hold_commands();
   Result<> prepare_stream(Settings::Side side);
   Result<> write_stream();
   Result<std::string> status();
@@ -77,6 +98,13 @@ class Machine {
   RunState run_state_{qemu_};
   std::vector<Backend> backends_;
   Ram ram_;
+  // Without a manager, all that a destination knows of the VM is the command line that it started
+  // with. So it has to match what has changed since, here or on an earlier host.
+  Inventory started_with_;
+  Inventory present_;
+  std::set<std::string> changed_earlier_;
+  Commands plugging_ = Commands::that_plug(managed_);
+  Commands disturbing_ = Commands::that_disturb_a_switchover();
   Blocker blocker_;
   Settings settings_{qemu_, monitor_, ram_, blocker_};
   DirtyLog dirty_log_{qemu_, monitor_, ram_, blocker_};
@@ -84,6 +112,8 @@ class Machine {
   Fd stream_;
   Hints hints_;
   OnResume on_resume_ = OnResume::kRun;
+  bool is_arriving_ = false;
+  bool owes_restoring_ = false;
   bool has_saved_ = false;  // Or tried to, since it was last resumed.
 };
 

@@ -26,9 +26,15 @@ Result<uintptr_t> host_address(Monitor& monitor, uint64_t guest_address) {
   return at == std::string::npos ? 0 : from_hex(answer.substr(at + kBefore.size()));
 }
 
+// Of a backend, in this process and as the guest's addresses count it.
+struct Start {
+  uintptr_t host;
+  uint64_t guest;
+};
+
 // QEMU tells no backend's address, but it tells where the guest sees a part of it, in lines like
 //   0000000100000000-000000017fffffff (prio 0, ram): ram0 @00000000c0000000
-Result<uintptr_t> start_of(Monitor& monitor, const Backend& backend) {
+Result<Start> start_of(Monitor& monitor, const Backend& backend) {
   const std::regex part(
       R"((\w+)-\w+ \(prio -?\d+, (?:nv-)?ram\): (?:/objects/)?(\S+)(?: @(\w+))?)");
   std::istringstream lines(PF_TRY(monitor.human("info mtree -f")));
@@ -39,7 +45,8 @@ Result<uintptr_t> start_of(Monitor& monitor, const Backend& backend) {
     std::smatch match;
     if (!in_guest_view || !std::regex_search(line, match, part) || match[2] != backend.id) continue;
     uintptr_t address = PF_TRY(host_address(monitor, from_hex(match[1])));
-    if (address != 0) return address - from_hex(match[3]);
+    if (address != 0)
+      return Start{address - from_hex(match[3]), from_hex(match[1]) - from_hex(match[3])};
   }
   return fail(kRefused, "the memory backend {} is not part of the guest's RAM. Remove it",
               backend.id);
@@ -75,8 +82,10 @@ Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
 Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Backend> backends) {
   Ram ram;
   for (const Backend& backend : backends) {
-    uintptr_t start = PF_TRY(start_of(monitor, backend));
-    pageferry_region region = PF_TRY(region_at(start, backend));
+    Start start = PF_TRY(start_of(monitor, backend));
+    ram.inventory_["the memory backend " + backend.id] =
+        fmt::format("{} bytes at {:#x}", backend.bytes, start.guest);
+    pageferry_region region = PF_TRY(region_at(start.host, backend));
     if (::flock(region.fd, LOCK_EX | LOCK_NB) != 0) {
       return fail(kRefused,
                   "the file of the memory backend {} is in use by another VM. Give mem-path a "
@@ -91,6 +100,12 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     uint64_t offset = 0;
     ram.blocks_.push_back({qemu.memory_region_from_host(region.address, &offset),
                            qemu.ram_block_from_host(region.address, false, &offset)});
+    if (!qemu.ram_is_migratable(ram.blocks_.back().block)) {
+      return fail(
+          kRefused,
+          "QEMU neither migrates the memory backend {} nor logs the writes to it. Remove it",
+          backend.id);
+    }
     qemu.memory_region_ref(ram.blocks_.back().region);
   }
   return ram;

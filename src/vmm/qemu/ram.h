@@ -7,6 +7,7 @@
 #include "pageferry.h"
 #include "vmm/qemu/exports.h"
 #include "vmm/qemu/inspection.h"
+#include "vmm/qemu/inventory.h"
 
 namespace pageferry::qemu {
 
@@ -34,6 +35,8 @@ class Ram {
   std::span<const pageferry_region> regions() const { return regions_; }
   // In the same order.
   std::span<const Block> blocks() const { return blocks_; }
+  // Each backend's name, size and place in the guest.
+  const Inventory& inventory() const { return inventory_; }
 
   // False if a backend has been unplugged, even if another has taken its name and its place.
   bool is_plugged_in(const Exports& qemu) const;
@@ -48,6 +51,7 @@ class Ram {
   std::vector<pageferry_region> regions_;
   std::vector<Block> blocks_;
   std::vector<uint64_t> page_bytes_;
+  Inventory inventory_;
 };
 
 }  // namespace pageferry::qemu

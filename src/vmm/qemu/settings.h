@@ -22,6 +22,8 @@ class Settings {
   // Call restore() afterwards even if this fails. A manager's pause-before-switchover stays as it
   // is.
   Result<> apply(Side side, bool managed);
+  // Undoes what other monitors have done to the capabilities since apply().
+  Result<> renew(bool managed) { return set_capabilities(managed); }
   // Keeps every monitor from changing a capability until thaw(), which is due even if this fails.
   // It does so if one has been changed since apply().
   Result<> freeze(bool managed);

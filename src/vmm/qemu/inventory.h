@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "vmm/qemu/monitor.h"
+
+// What QEMU's own stream does not check of a destination, and the VM cannot do without.
+namespace pageferry::qemu {
+
+// Each thing, such as "the disk vda", and what it is. One that is not there is absent or empty.
+using Inventory = std::map<std::string, std::string>;
+
+// The files behind each disk, and how many devices of each type were added to the machine.
+Result<Inventory> take_inventory(Monitor& monitor);
+
+// All that is not as it was, as it is now.
+Inventory changes(const Inventory& before, const Inventory& now);
+
+// Fails, naming the first difference, unless this destination has all as the source has it.
+Result<> check_same(const Inventory& sources, const Inventory& own);
+
+}  // namespace pageferry::qemu

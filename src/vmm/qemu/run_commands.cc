@@ -1,0 +1,73 @@
+#include "vmm/qemu/run_commands.h"
+
+#include "vmm/qemu/commands.h"
+#include "vmm/qemu/gate.h"
+
+namespace pageferry::qemu {
+namespace {
+
+RunCommands* installed = nullptr;  // QEMU gives a command no context.
+
+}  // namespace
+
+Result<> RunCommands::install() {
+  PF_TRY(link_.check());
+  installed = this;
+  PF_TRY(wrap(
+      "cont", "hmp_cont",
+      [](void* arguments, void* answer, QemuError** error) {
+        bool unless_stopped = installed->has_argument_(arguments, kUnlessStopped) != 0;
+        installed->drop_argument_(arguments, kUnlessStopped);
+        if (installed->admits_cont(unless_stopped)) installed->qmp_cont_(arguments, answer, error);
+      },
+      [](void* monitor, const void* arguments) {
+        if (installed->admits_cont(false)) installed->human_cont_(monitor, arguments);
+      }));
+  return wrap(
+      "stop", "hmp_stop",
+      [](void* arguments, void* answer, QemuError** error) {
+        if (installed->admits_stop()) return installed->qmp_stop_(arguments, answer, error);
+        installed->make_error_(error, __FILE__, __LINE__, "RunCommands", "%s", kRefusal);
+      },
+      [](void* monitor, const void* arguments) {
+        (installed->admits_stop() ? installed->human_stop_ : refuse_human)(monitor, arguments);
+      });
+}
+
+Result<> RunCommands::wrap(const char* name, const char* human_name, QmpHandler* qmp,
+                           HumanHandler* human) {
+  void** slot = PF_TRY(find_human_handler(human_name));
+  QmpCommand* command = find_command_(qmp_commands_, name);
+  if (command == nullptr || (command->handler != qmp_cont_ && command->handler != qmp_stop_)) {
+    return fail(Error::Kind::kRefused, "this QEMU's command {} has an unknown layout", name);
+  }
+  command->handler = qmp;
+  *slot = reinterpret_cast<void*>(human);
+  return {};
+}
+
+void RunCommands::refuse_stops(bool refused) {
+  refuses_stops_ = refused;
+  if (refused) was_stopped_ = false;
+}
+
+bool RunCommands::admits_stop() {
+  if (refuses_stops_ && !is_in("running")) return false;
+  was_stopped_ = true;
+  return true;
+}
+
+bool RunCommands::admits_cont(bool unless_stopped) {
+  if (unless_stopped && was_stopped_) return false;
+  was_stopped_ = false;
+  if (is_in("inmigrate")) {
+    // That is all that QEMU 10 does. 7.2 would also read the disks' tables now, and never again.
+    if (!gate_.is_loading()) *starts_after_load_ = 1;
+    return false;
+  }
+  // In these two states the command does nothing.
+  if (!is_in("running") && !is_in("finish-migrate")) gate_.pass("start");
+  return true;
+}
+
+}  // namespace pageferry::qemu

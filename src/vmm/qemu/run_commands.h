@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu {
+
+class Gate;
+
+// Stands ahead of `cont` and `stop`, in QMP and in the human monitor. QEMU's `cont` takes the disks
+// before it starts the VM, which is too soon for the gate's hook, and a `stop` of a VM that stands
+// still calls no hook at all. There is one in a process, and it lasts until QEMU exits.
+class RunCommands {
+ public:
+  // An argument that makes a `cont` do nothing if another monitor has last said `stop`.
+  static constexpr const char* kUnlessStopped = "x-pageferry-unless-stopped";
+
+  explicit RunCommands(Gate& gate) : gate_(gate) {}
+
+  // Call it on QEMU's main thread, before that serves a monitor.
+  Result<> install();
+
+  // While this is set, a `stop` of a VM that stands still is refused, since the move would undo it.
+  // Setting it needs a BigLock, and forgets earlier stops.
+  void refuse_stops(bool refused);
+  // QEMU remembers a `cont` that it got while it waited, and would run the VM as it has loaded it.
+  // This needs a BigLock.
+  void forget_cont() { *starts_after_load_ = 0; }
+
+ private:
+  using QmpHandler = void(void* arguments, void* answer, QemuError** error);
+  using HumanHandler = void(void* monitor, const void* arguments);
+
+  // The start of QEMU's QmpCommand.
+  struct QmpCommand {
+    const char* name;
+    QmpHandler* handler;
+  };
+
+  Result<> wrap(const char* name, const char* human_name, QmpHandler*, HumanHandler*);
+  // Whether QEMU's own handler is to run.
+  bool admits_cont(bool unless_stopped);
+  bool admits_stop();
+  bool is_in(const char* state) const { return is_(parse_enum_(states_, state, -1, nullptr)); }
+
+  Linker link_;
+  void* qmp_commands_ = link_("qmp_commands");
+  QmpCommand* (*find_command_)(void* commands, const char* name) = link_("qmp_find_command");
+  QmpHandler* qmp_cont_ = link_("qmp_marshal_cont");
+  QmpHandler* qmp_stop_ = link_("qmp_marshal_stop");
+  HumanHandler* human_cont_ = link_("hmp_cont");
+  HumanHandler* human_stop_ = link_("hmp_stop");
+  void (*make_error_)(QemuError** error, const char* file, int line, const char* function,
+                      const char* format, ...) = link_("error_setg_internal");
+  int (*has_argument_)(void* arguments, const char* name) = link_("qdict_haskey");
+  void (*drop_argument_)(void* arguments, const char* name) = link_("qdict_del");
+  const void* states_ = link_("RunState_lookup");
+  int (*parse_enum_)(const void* names, const char* name, int otherwise,
+                     QemuError** error) = link_("qapi_enum_parse");
+  bool (*is_)(int state) = link_("runstate_check");
+  int* starts_after_load_ = link_("autostart");
+
+  Gate& gate_;
+  std::atomic<bool> refuses_stops_ = false;
+  bool was_stopped_ = false;  // Under QEMU's big lock.
+};
+
+}  // namespace pageferry::qemu

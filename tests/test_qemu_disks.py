@@ -1,0 +1,269 @@
+"""What the guest has flushed is there after a move, and only the host that owns the VM takes its
+disks. What would break that is refused with its reason, and the VM runs on."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+from counting import Counting
+from relay import Relay
+from rig import RigError, wait_until
+from rig.process import Process
+from rig.units import MiB
+from test_qemu_settings import held_before_the_handover
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+ENDLESS = 1_000_000_000
+REFUSAL = "pageferry is moving this VM"
+
+
+def image(rig, *options, name="disk"):
+    file = rig.directory / f"{name}.qcow2"
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", *options, file, "2G"], check=True)
+    return file
+
+
+def drive(file):
+    return ["-drive", f"file={file},format=qcow2,if=virtio,id=disk"]
+
+
+def write(vm, offset=0):
+    assert vm.human(f'qemu-io disk "write -P 0x5A {offset} 64k"') == ""
+    assert vm.human('qemu-io disk "flush"') == ""
+
+
+def when_allowed(vm, command, arguments):
+    """The destination may hear of the ending a moment after the source has told of it."""
+
+    def is_accepted():
+        try:
+            vm.monitor.execute(command, arguments)
+        except RigError as error:
+            assert REFUSAL in str(error)
+            return False
+        return True
+
+    wait_until(is_accepted, f"QEMU to accept {command}")
+
+
+def holds_the_write(vm, offset=0):
+    """Asks QEMU for what its guest would read there."""
+    socket = vm.log.with_suffix(".nbd")
+    address = {"type": "unix", "data": {"path": str(socket)}}
+    vm.monitor.execute("nbd-server-start", {"addr": address})
+    when_allowed(vm, "nbd-server-add", {"device": "disk"})
+    command = ["qemu-io", "-r", "-f", "raw", "-c", f"read -P 0x5A {offset} 64k"]
+    read = subprocess.run([*command, f"nbd+unix:///disk?socket={socket}"], capture_output=True)
+    vm.monitor.execute("nbd-server-stop")
+    assert b"read 65536/65536" in read.stdout
+    return read.returncode == 0
+
+
+def move(source, destination):
+    source.migrate("db1", destination)
+    return finish(source, destination)
+
+
+def finish(source, destination):
+    outcome = source.wait("db1").outcome
+    wait_until(lambda: not (source.vms() and destination.vms()), "one QEMU to exit")
+    return outcome
+
+
+def in_precopy(a, b):
+    a.migrate("db1", b, precopy_passes=ENDLESS)
+    a.wait("db1", lambda migration: migration.passes >= 2)
+
+
+def add_an_overlay(rig, vm):
+    overlay = rig.directory / "overlay.qcow2"
+    vm.monitor.execute("blockdev-snapshot-sync", {"device": "disk", "snapshot-file": str(overlay)})
+    return overlay
+
+
+def test_a_vm_whose_disk_has_got_an_overlay_moves_only_where_that_is_known(rig, a, b, qemu):
+    """A live backup starts so. It comes in precopy, when the destination has opened its disk."""
+    old = drive(image(rig))
+    vm, refusing = Counting(rig, a, qemu, *old), Counting(rig, b, qemu, *old, incoming=True)
+    in_precopy(a, b)
+    new = drive(add_an_overlay(rig, vm))
+    write(vm)
+    a.switch_over("db1")
+    assert finish(a, b) == "failed"
+    assert "overlay.qcow2 over" in refusing.log.read_text()
+    vm.await_counting()
+
+    vm = Counting(rig, b, qemu, *new, incoming=True)
+    assert move(a, b) == "completed" and holds_the_write(vm)
+
+    Counting(rig, a, qemu, *old, incoming=True)
+    assert move(b, a) == "failed" and holds_the_write(vm)
+
+
+def test_a_device_that_was_plugged_in_is_not_left_behind(rig, a, b, qemu):
+    """It has no state, so QEMU's stream would not tell."""
+    vm, refusing = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
+    in_precopy(a, b)
+    vm.monitor.execute("device_add", {"driver": "pci-testdev", "addr": "5"})
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and "pci-testdev" in refusing.log.read_text()
+    vm = Counting(rig, b, qemu, "-device", "pci-testdev,addr=5", incoming=True)
+    assert move(a, b) == "completed"
+    vm.await_counting()
+
+
+@pytest.mark.parametrize("passes", [1, 0], ids=["log", "no-log"])
+def test_a_destination_with_other_backends_gets_no_vm(rig, a, b, qemu, passes):
+    """By the order of their names, the two DIMMs would change places."""
+
+    def dimms(*names):
+        options = ["-m", "slots=2,maxmem=1G"]
+        for name in names:
+            options += ["-object", f"memory-backend-memfd,id={name},size=4M,share=on"]
+            options += ["-device", f"pc-dimm,memdev={name}"]
+        return options
+
+    vm = Counting(rig, a, qemu, *dimms("mem8", "mem9"))
+    for names in (("mem9", "mem10"), ("mem9", "mem8")):
+        Counting(rig, b, qemu, *dimms(*names), incoming=True)
+        a.migrate("db1", b, precopy_passes=passes)
+        assert finish(a, b) == "failed"
+        wait_until(lambda: vm.status() == "running", "the VM to run")
+
+
+@pytest.mark.parametrize("job", ["block-stream", "drive-mirror"])
+def test_a_vm_stays_during_a_block_job_and_moves_after_it(rig, a, b, qemu, job):
+    base = image(rig, name="base")
+    subprocess.run(["qemu-io", "-c", "write -P 0x5A 0 8M", base], check=True, capture_output=True)
+    file = image(rig, "-b", base, "-F", "qcow2")
+    vm = Counting(rig, a, qemu, *drive(file))
+    Counting(rig, b, qemu, *drive(file), incoming=True)
+    in_precopy(a, b)
+    mirror = {"target": f"{file}.copy", "sync": "full"} if job == "drive-mirror" else {}
+    vm.monitor.execute(job, {"device": "disk", "speed": 1, **mirror})
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and "job disk is under way" in vm.log.read_text()
+    vm.await_counting()
+
+    if mirror:
+        vm.monitor.execute("block-job-cancel", {"device": "disk", "force": True})
+    else:
+        vm.monitor.execute("block-job-set-speed", {"device": "disk", "speed": 0})
+    wait_until(lambda: not vm.monitor.execute("query-jobs"), "the job to end")
+    vm = Counting(rig, b, qemu, *drive(file), incoming=True)
+    assert move(a, b) == "completed"
+    assert all(holds_the_write(vm, f"{at}M") for at in range(8))
+
+
+def assert_refuses(vm, command, arguments=None):
+    with pytest.raises(RigError, match=REFUSAL):
+        vm.monitor.execute(command, arguments)
+
+
+def test_no_job_overlay_or_device_gets_into_a_switchover(rig, a, b, qemu):
+    options = drive(image(rig))
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    overlay = {"device": "disk", "snapshot-file": str(rig.directory / "overlay")}
+
+    def assert_refuses_all(vm):
+        assert_refuses(vm, "block-stream", {"device": "disk"})
+        assert_refuses(vm, "blockdev-snapshot-sync", overlay)
+        assert_refuses(vm, "transaction", {"actions": []})
+        assert_refuses(vm, "device_add", {"driver": "pci-testdev"})
+        for line in ("block_stream disk", "commit all", "device_add pci-testdev"):
+            assert REFUSAL in vm.human(line)
+
+    assert_refuses_all(arriving)
+    with held_before_the_handover(a, b):
+        assert_refuses_all(leaving)
+        assert_refuses_all(arriving)
+        a.cancel("db1")
+    when_allowed(leaving, "device_add", {"driver": "pci-testdev"})
+    when_allowed(leaving, "blockdev-snapshot-sync", overlay)
+
+
+def test_no_device_is_plugged_in_until_all_memory_has_arrived(rig, a, b, qemu):
+    """A vhost-user disk would save zeros for a page that is still on its way."""
+    leaving, arriving = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
+    os.pwrite(leaving.memory.fileno(), os.urandom(15 * MiB), MiB)
+    a.migrate("db1", b, precopy_passes=0, max_rate_gbit=0.001)
+    wait_until(lambda: arriving.status() == "running", "the VM to run")
+    for vm in (leaving, arriving):
+        assert_refuses(vm, "device_add", {"driver": "pci-testdev"})
+    a.set_max_rate(0, "db1")
+    assert finish(a, b) == "completed"
+    when_allowed(arriving, "device_add", {"driver": "pci-testdev"})
+
+
+@pytest.fixture(params=["qmp", "human"])
+def give_cont(request):
+    def give(vm):
+        if request.param == "qmp":
+            vm.monitor.send("cont")
+        else:
+            vm.monitor.send("human-monitor-command", {"command-line": "cont"})
+        wait_until(lambda: "waits until" in vm.log.read_text(), "QEMU to take the command")
+
+    return give
+
+
+def test_a_cont_takes_no_disk_before_its_host_owns_the_vm(rig, a, b, qemu, give_cont):
+    file = image(rig)
+    leaving = Counting(rig, a, qemu, *drive(file))
+    arriving = Counting(rig, b, qemu, *drive(file), incoming=True)
+    leaving.await_counting()
+    with held_before_the_handover(a, b):
+        for vm in (leaving, arriving):
+            give_cont(vm)
+            # It takes the lock for writing, as the QEMU that gets the VM will have to.
+            subprocess.run(["qemu-io", "-c", "flush", file], check=True)
+    arriving.await_counting()
+
+
+def without_locks(rig, file):
+    """Shared storage on which one host cannot lock another out, as with iSCSI, a SAN or Ceph."""
+    subprocess.run(["truncate", "-s", "64M", file], check=True)  # NBD cannot grow a file.
+    socket = rig.directory / "storage.sock"
+    command = ["qemu-nbd", "-f", "raw", "--shared", 4, "--persistent", "-k", socket, file]
+    rig.adopt(Process(command, rig.directory / "storage.log"))
+    wait_until(socket.exists, "the storage")
+    return f"nbd+unix:///?socket={socket}"
+
+
+def test_a_cont_at_a_waiting_destination_loses_no_write(rig, a, b, qemu):
+    """QEMU 7.2 would read the image's tables at that `cont`, and never again."""
+    options = drive(without_locks(rig, image(rig)))
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    arriving.monitor.execute("cont")
+    assert arriving.human("cont") == ""
+    write(leaving, "1G")
+    assert move(a, b) == "completed"
+    arriving.await_counting()
+    assert holds_the_write(arriving, "1G")
+
+
+def test_a_cont_at_the_source_does_not_write_the_image_after_the_handover(
+    rig, a, b, qemu, give_cont
+):
+    """The source would take the destination's image for one that needs repair."""
+    file = image(rig, "-o", "lazy_refcounts=on")
+    options = drive(without_locks(rig, file))
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    leaving.await_counting()
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.PAUSED)  # It has handed the VM over, and hears of no ending.
+        a.migrate("db1", relay, precopy_passes=1)
+        wait_until(lambda: arriving.status() == "running", "the VM to run at the destination")
+        write(arriving, "1G")
+        before = file.read_bytes()
+        give_cont(leaving)
+        has_changed = file.read_bytes() != before
+        relay.release()
+        assert a.wait("db1").outcome == "completed"
+    assert not has_changed
