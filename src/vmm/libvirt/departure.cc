@@ -153,6 +153,11 @@ void Departure::handle_progress(const Progress& progress) {
   }
   std::optional<Progress> before = std::exchange(progress_, progress);
   if (!before || before->figures.passes != progress.figures.passes) {
+    // Figures may skip passes, and `virsh migrate --postcopy-after-precopy` acts on the second
+    // alone.
+    if (progress.figures.passes > 1 && (!before || before->figures.passes == 0)) {
+      send_event("MIGRATION_PASS", {{"pass", 2}});
+    }
     send_event("MIGRATION_PASS", {{"pass", progress.figures.passes + 1}});
   }
   if (!before || before->phase != progress.phase) follow_phase();

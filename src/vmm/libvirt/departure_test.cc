@@ -53,6 +53,15 @@ class Leaving : public testing::Test, protected TestDomain {
   bool wants_vm() const { return (orders.flags & PAGEFERRY_WANT_VM) != 0; }
 };
 
+TEST_F(Leaving, LibvirtHearsOfTheSecondPassHoweverShortItWas) {
+  run_to_precopy();
+  for (unsigned done : {3, 7}) {
+    progress.figures.passes = done;
+    agent_says(PAGEFERRY_PHASE_COPYING);
+  }
+  EXPECT_THAT(passes, ElementsAre(1, 2, 4, 8));
+}
+
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   migrate();
   agent_says(PAGEFERRY_PHASE_COPYING);

@@ -70,6 +70,7 @@ class TestDomain : private Domain {
   // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
   Lines to_libvirt;
   Lines to_qemu;
+  std::vector<uint64_t> passes;  // That libvirt was told of.
   Json last_reply;
   Json last_passed;
   std::string logged;
@@ -87,6 +88,7 @@ class TestDomain : private Domain {
     if (message.contains("event")) {
       std::string status = text_in(member(message, "data"), "status");
       if (!status.empty()) to_libvirt.push_back(status);
+      if (auto pass = number_in(member(message, "data"), "pass")) passes.push_back(*pass);
       return;
     }
     to_libvirt.push_back(text_in(message, "id") + (message.contains("error") ? " failed" : " ok"));
