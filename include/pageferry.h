@@ -126,12 +126,15 @@ enum {
   /* The guest may be slowed down until the rest of its memory fits in the downtime. */
   PAGEFERRY_ALLOW_THROTTLE = 1 << 3,
   /* An agent that runs without TLS refuses to begin. */
-  PAGEFERRY_REQUIRE_TLS = 1 << 4
+  PAGEFERRY_REQUIRE_TLS = 1 << 4,
+  /* At the destination, PAGEFERRY_WANT_VM stands until the next orders. With this it also lapses,
+   * however late the agent reads it, when CLOCK_MONOTONIC reaches `max_downtime_ms`. */
+  PAGEFERRY_CLAIM_LAPSES = 1 << 5
 };
 
 typedef struct pageferry_orders {
   unsigned flags;
-  /* At the destination, all the rest is 0. At the source, a new number begins a migration. */
+  /* At the destination, `request` is 0. At the source, a new number begins a migration. */
   uint64_t request;
   const char* destination; /* An IP address. */
   uint64_t max_downtime_ms;
@@ -143,6 +146,8 @@ typedef enum pageferry_phase {
   PAGEFERRY_PHASE_REFUSED = 1,
   PAGEFERRY_PHASE_COPYING = 2,
   PAGEFERRY_PHASE_OFFERED = 3,
+  /* With postcopy, the source says so only when it hears that the destination owns the VM. After a
+   * restart, its agent may go back to PAGEFERRY_PHASE_OFFERED until it has heard that again. */
   PAGEFERRY_PHASE_HANDED_OVER = 4,
   PAGEFERRY_PHASE_COMPLETED = 5,
   /* It was cancelled, or has failed. A pause that is under way should give up. */

@@ -21,7 +21,7 @@ One run each, with different seeds, on a machine with a load of 60 to 240 on 32 
 All eight of QEMU's were with `--postcopy`, at or just after the handover. Those that never settled got `--postcopy-resume` or `virsh resume` for 40 s.
 Where the destination's libvirtd died at that moment, its successor ended the destination's QEMU, for both movers. pageferry's source had not
 given the VM up yet, and ran on. libvirt does not expect that, and keeps its job even over a restart. Nothing that we can say on the monitor
-ends the job without ending the domain, so [the guide](../docs/libvirt.md#when-a-daemon-dies) has the operator delete it.
+ends the job without ending the domain, so the guide had the operator delete it, [until that was mended](bug-postcopy-told-too-early.md).
 
 ## What it found
 | in | what | now |

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION, OLDEST_VERSION = 6, 4
+VERSION, OLDEST_VERSION = 7, 4
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE, DEBRIEF_PART = 64 << 20, 4096
@@ -61,6 +61,7 @@ class Status(NamedTuple):
     claims: bool = False
     other_postcopy: bool = False
     rest_is_delivered: bool = False
+    source_time: int = 0
 
 
 class Chunk(NamedTuple):
@@ -172,7 +173,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBB"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBq"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

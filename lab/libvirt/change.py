@@ -188,7 +188,8 @@ def _snapshot(attempt, by_monitor):
 
 
 def _cancel(attempt, _):
-    _try(attempt.source, "domjobabort", attempt.domain.name)
+    with contextlib.suppress(VirshError):
+        attempt.move.abort()
     yield
 
 

@@ -23,13 +23,14 @@ class Cloud(Site):
 
     `storage` is a folder that all hosts see at the same path, as they would over NFS.
     QEMU 7.2's own postcopy needs `qemu_user` to be root, or a sysctl that the whole machine shares.
-    libvirt gives a silent peer up after six times `keepalive_s`.
+    libvirt gives a silent peer up after six times `keepalive_s`. `packages` is a folder of unpacked
+    ones, which the hosts have in place of this machine's libvirt and QEMU.
     """
 
-    def __init__(self, rig, qemu_user="libvirt-qemu", keepalive_s=30):
+    def __init__(self, rig, qemu_user="libvirt-qemu", keepalive_s=30, packages=""):
         super().__init__(rig)
         self.qemu_user, self.domains, self.members = qemu_user, [], []
-        self.keepalive_s = keepalive_s
+        self.keepalive_s, self.packages = keepalive_s, packages
         self._free_addresses = iter(range(100, 255))
         network.ip(
             "link add br1 address 02:00:00:00:00:02 type bridge",

@@ -111,7 +111,8 @@ class LibvirtHost:
     def start(self):
         script = [Path(__file__).with_name("host.sh"), self.name, self.folder]
         command = ["unshare", "--net", "--mount", "--uts", "--ipc", *script]
-        holder = self._rig.adopt(Process([*command, self._rig.programs.parent, QEMU_UID], self.log))
+        command += [self._rig.programs.parent, QEMU_UID, self._cloud.packages]
+        holder = self._rig.adopt(Process(command, self.log))
 
         def is_ready():
             if not holder.alive:
@@ -146,6 +147,11 @@ class LibvirtHost:
 
     def allow_cleartext_fallback(self):
         (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()
+
+    def replace_file(self, path, file):
+        """The daemons here, and their QEMUs, find that file at `path`."""
+        inside = ["nsenter", "-t", str(self._init), "--mount"]
+        subprocess.run([*inside, "mount", "--bind", file, path], check=True)
 
     def set_up_migration_tls(self):
         """Gives QEMU the agent's certificate, for `virsh migrate --tls`."""
@@ -280,6 +286,15 @@ class LibvirtHost:
 
     def mend(self):
         network.ip(f"link set {self.name}-host master br1", wrapper=self._cloud.in_network)
+
+    @contextlib.contextmanager
+    def deaf(self):
+        """Meanwhile all that is sent to this host is dropped, and what it sends gets through."""
+        tc = [*self._cloud.in_network, "tc", "qdisc"]
+        where = ["dev", f"{self.name}-host", "root"]
+        subprocess.run([*tc, "add", *where, "pfifo", "limit", "0"], check=True)
+        yield
+        subprocess.run([*tc, "delete", *where], check=True)
 
     def reset_connections(self):
         subprocess.run([*self.wrapper, "ss", "-tK", "src", self.address], capture_output=True)

@@ -1,8 +1,8 @@
 #!/bin/sh
 # Makes fresh namespaces look like a host with libvirt and pageferry installed, and holds them.
-# usage: host.sh NAME FOLDER BUILD QEMU_UID
+# usage: host.sh NAME FOLDER BUILD QEMU_UID [PACKAGES]
 set -eu
-name=$1 folder=$2 build=$3 qemu=$4
+name=$1 folder=$2 build=$3 qemu=$4 packages=${5:-}
 
 hostname "$name"
 umount --lazy /sys
@@ -26,6 +26,13 @@ done
 cd /
 mount --move "$folder/dev" /dev
 
+if [ -n "$packages" ]; then
+  mount -t overlay -o "lowerdir=$packages/usr:/usr" none /usr
+  # This machine's drivers and modules would not load.
+  for modules in /usr/lib/x86_64-linux-gnu/libvirt /usr/lib/x86_64-linux-gnu/qemu; do
+    mount --bind "$packages$modules" $modules
+  done
+fi
 mount -t overlay -o "lowerdir=$folder/etc:/etc" none /etc
 mount --bind "$folder/etc/libvirt" /etc/libvirt
 mount --bind "$folder/etc/pageferry" /etc/pageferry

@@ -18,6 +18,7 @@ class Move:
 
     def __init__(self, domain, source, destination, *flags):
         self.domain, self.source, self.destination = domain, source, destination
+        self.was_aborted = False
         rig = domain.cloud.rig
         self._began_ms = int(time.time() * 1000)
         self._log_starts = {h: len(h.domain_log(domain.name)) for h in (source, destination)}
@@ -48,6 +49,11 @@ class Move:
             return condition(job) and job
 
         return wait_until(poll, "the migration to get on", every=0.02)
+
+    def abort(self):
+        """Raises VirshError if `domjobabort` is refused."""
+        self.source.virsh("domjobabort", self.domain.name)
+        self.was_aborted = True
 
     def succeed(self):
         """Waits until virsh has succeeded, and the destination alone has the domain."""

@@ -116,7 +116,12 @@ class Referee:
         self._domain.audit()
 
     def _why_undone(self, attempt, owner):
-        """Once virsh has succeeded, its caller may count on the source never running the domain."""
+        """Once virsh has succeeded, its caller may count on the source never running the domain.
+
+        Once `domjobabort` has, its caller may count on the domain's staying.
+        """
+        if attempt.move.was_aborted and owner is not attempt.source:
+            return "it has moved, though `domjobabort` succeeded"
         if not attempt.succeeded_at:
             return None
         if self.vcpus.has_run(attempt.source, since=attempt.succeeded_at):
@@ -197,7 +202,7 @@ class Referee:
                 if not afoot and len(states) <= 1 and are_well:
                     return True
                 if time.monotonic() > since + _STUCK_S:
-                    words.append(self._intervene(attempt, states))
+                    words.extend(filter(None, [self._intervene(attempt, states)]))
                     since = time.monotonic()
 
         try:
@@ -215,7 +220,7 @@ class Referee:
         return next(iter(seen), None)
 
     def _intervene(self, attempt, states):
-        """Does what libvirt's manual or docs/libvirt.md asks of an operator."""
+        """Does what libvirt's manual or docs/libvirt.md asks of an operator, if anything."""
         name, source, destination = self._domain.name, attempt.source, attempt.destination
         for host in (host for host, state in states.items() if state.startswith("shut off")):
             host.kill_libvirtd()
@@ -228,6 +233,9 @@ class Referee:
             )
             destination.start_libvirtd()
             return "after libvirt was made to forget a QEMU that never started"
+        # On pageferry no postcopy needs an operator, and neither does a copy beside one that runs.
+        if not self._native and re.search("post-copy|running", str(states.values())):
+            return None
         if len(states) == 2 and "post-copy failed" in str(states.values()):
             Move(
                 self._domain, source, destination, "--postcopy", "--postcopy-resume"

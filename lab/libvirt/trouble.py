@@ -51,7 +51,7 @@ def _cut(host):
 
 def _abort(move):
     with contextlib.suppress(VirshError):
-        move.source.virsh("domjobabort", move.domain.name)
+        move.abort()
 
 
 # A fault that lasts is a generator, which yields between its start and its end.

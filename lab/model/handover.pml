@@ -84,6 +84,8 @@ bool is_alone; /* The source will never hear from the destination again. */
 
 #ifdef BUG_SOURCE_TIMES_OUT
 #define s_may_give_up (s_stage <= HANDED_OVER)
+#elif defined(BUG_MANAGED_OFFER_NEEDS_STATE) /* A restarted agent asks for it, and that fails. */
+#define s_may_give_up (s_stage < HANDED_OVER && !(s_offered && s_has_state))
 #else
 #define s_may_give_up (s_stage < HANDED_OVER && !s_offered)
 #endif
@@ -109,7 +111,7 @@ bool is_alone; /* The source will never hear from the destination again. */
 #ifdef BUG_STATE_NOT_SAVED_AGAIN
 #define s_wants_state (s_stage == PAUSING)
 #else
-#define s_wants_state ((s_stage == PAUSING || s_stage == PAUSED) && !s_has_state)
+#define s_wants_state ((s_stage == PAUSING || s_stage == PAUSED) && !s_has_state && !s_offered)
 #endif
 
 #ifdef BUG_CANCEL_NEEDS_NO_VMM
@@ -296,6 +298,13 @@ end:
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
   :: d_step { b <= attempts -> kill_destination_agent(); disk_attempt = b; disk_stage = PREPARING }
 
+/* A claim is a lease, so none that was made counts any more once its manager has given up. */
+#ifdef BUG_MANAGED_CLAIM_NEVER_LAPSES
+#define claims_lapse() skip
+#else
+#define claims_lapse() s_claimed = false; d_said[1] = d_said[1] & ~(1 << CLAIMED)
+#endif
+
 #define can_live (!abandoned && s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
 
 init {
@@ -314,6 +323,7 @@ progress:
               s_claimed = false }
 #ifdef MANAGED
   :: d_step { wants_at_source = true }
+  :: d_step { wants_at_destination && s_stage == PAUSED -> wants_at_destination = false; claims_lapse() }
 #endif
   /* For each attempt: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
   d_suffers(1)

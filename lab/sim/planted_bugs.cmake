@@ -165,7 +165,7 @@ plant(mismatch_taken_for_delivered "right memory|it ends|fault service" transfer
 plant(patch_of_a_lost_block "no write after sealing" driver/receive_lane.cc
       "(writable[i] & block.mask()) != 0" "true")
 plant(handover_unclaimed "source stays whole" handover/source_handover.cc
-      "is_offered() && claimed_" "is_offered()" 1 3 --family managers)
+      "is_offered() && now < claim_lapses_" "is_offered()" 1 3 --family managers)
 plant(kept_after_handover "one runner" handover/source_handover.cc
       "if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled"
       "if (!has_ended(stage()) && !vmm_gone_) ledger_.advance(kCancelled" 1 3 --family managers)

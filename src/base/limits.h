@@ -56,4 +56,7 @@ inline constexpr size_t kMaxLanesPerChannel = 8;
 inline constexpr size_t kMaxFlights = 512;    // Frames that one lane has yet to see acknowledged.
 inline constexpr size_t kMaxRequests = 4096;  // Pages that one VM waits for at once.
 
+// How old a claim may be when the source hands the VM over on it. A round trip has to fit in it.
+inline constexpr Duration kClaimLease = 1s;
+
 }  // namespace pageferry

@@ -9,6 +9,7 @@ namespace pageferry {
 struct Terms {
   // The VM is to be this host's. At the source that cancels, and at the destination it claims.
   bool wants_vm = false;
+  Instant claim_lapses = kNever;  // Only at the destination.
 
   // Only a source uses the rest.
   // Switch to postcopy now. Until then, the VM is offered only with all its memory: a manager knows

@@ -17,10 +17,11 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 6;
+inline constexpr uint16_t kVersion = 7;
 inline constexpr uint16_t kOldestVersion = 4;   // That this agent can still speak.
 inline constexpr uint16_t kDebriefVersion = 5;  // The first that has a Debrief,
-inline constexpr uint16_t kRangeVersion = 6;    // and a CleanRange.
+inline constexpr uint16_t kRangeVersion = 6;    // a CleanRange,
+inline constexpr uint16_t kLeaseVersion = 7;    // and a time in its claims.
 
 using Reason = Text<kMaxReasonBytes>;
 
@@ -127,6 +128,9 @@ struct Status {
   bool other_postcopy = false;
   // From the source: postcopy has only the stretches that precopy had set aside. Also a hint.
   bool rest_is_delivered = false;
+  // From the source, how long its migration has been under way. The destination sends the latest
+  // back, and so proves that its claim is no older.
+  Duration source_time{};
 
   bool operator==(const Status&) const = default;
 };

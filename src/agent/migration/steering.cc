@@ -11,6 +11,11 @@ constexpr std::chrono::milliseconds kLongestDowntime = 2000s;
 pageferry_phase phase_of(const Summary& summary) {
   Stage stage = summary.record.stage;
   if (stage == Stage::kCompleted && summary.cleaned_up) return PAGEFERRY_PHASE_COMPLETED;
+  // The VM comes back if the destination refuses it, and no manager undoes a postcopy.
+  if (stage == Stage::kHandedOver && summary.offer == wire::Offer::kWithPostcopy &&
+      summary.may_be_refused) {
+    return PAGEFERRY_PHASE_OFFERED;
+  }
   if (stage == Stage::kCompleted || stage == Stage::kHandedOver) return PAGEFERRY_PHASE_HANDED_OVER;
   if (has_ended(stage)) {
     bool has_stayed = stays_at_source(stage) && summary.cleaned_up;
@@ -43,12 +48,16 @@ uint64_t throttle_percent(const v1::Throttle& throttle) {
 }  // namespace
 
 Terms terms_of(const vmm::Steer& orders) {
-  return {.wants_vm = orders.has(PAGEFERRY_WANT_VM),
-          .starts_postcopy =
-              orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
-          .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),
-          .max_downtime = std::chrono::milliseconds(
-              std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
+  bool lapses = orders.has(PAGEFERRY_CLAIM_LAPSES) &&
+                orders.max_downtime_ms < static_cast<uint64_t>(kNever.time_since_epoch() / 1ms);
+  return {
+      .wants_vm = orders.has(PAGEFERRY_WANT_VM),
+      .claim_lapses = lapses ? Instant(std::chrono::milliseconds(orders.max_downtime_ms)) : kNever,
+      .starts_postcopy =
+          orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
+      .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),
+      .max_downtime = std::chrono::milliseconds(
+          std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
 }
 
 std::optional<Rate> max_rate_of(const vmm::Steer& orders) {

@@ -15,7 +15,7 @@ DestinationHandover::DestinationHandover(Ledger& ledger, const Settings& setting
                                          std::function<void()> on_ending)
     : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
 
-wire::Status DestinationHandover::take_status() {
+wire::Status DestinationHandover::take_status(Instant now) {
   const Record& record = ledger_.record();
   if (asks_to_keep() && record.has_asked_to_keep == 0) {
     ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
@@ -24,7 +24,8 @@ wire::Status DestinationHandover::take_status() {
           .attempt = record.attempt,
           .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
           .asks_to_keep = asks_to_keep(),
-          .claims = claims_};
+          .claims = claims(now),
+          .source_time = source_time_};
 }
 
 Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
@@ -39,6 +40,7 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
     ledger_.update([](Record& record) { record.source_has_paused = 1; });
   }
+  source_time_ = std::max(source_time_, status.source_time);
   if (status.offer > offer_) {
     offer_ = status.offer;
     wakeups_.tasks = true;
@@ -166,8 +168,11 @@ Result<> DestinationHandover::take_over(const Arrival& arrival, Instant silent_s
   return {};
 }
 
-bool DestinationHandover::claim() {
-  if (stage() != kPaused || std::exchange(claims_, true)) return false;
+bool DestinationHandover::claim_until(Instant lapses, Instant now) {
+  if (stage() != kPaused) return false;
+  bool claimed = claims(now);
+  claim_lapses_ = lapses;
+  if (claimed || !claims(now)) return false;
   wakeups_.everyone();
   return true;
 }

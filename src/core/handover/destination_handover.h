@@ -37,7 +37,7 @@ class DestinationHandover {
     return has_ended(stage()) && !is_cleaned_up() ? Stage::kPreparing : stage();
   }
   // The handover's fields of a Status, which then counts as sent.
-  wire::Status take_status();
+  wire::Status take_status(Instant now);
   // Fails if the status cannot be true.
   Result<> handle_status(const wire::Status& status, const Arrival& arrival, Instant now);
 
@@ -73,8 +73,9 @@ class DestinationHandover {
   // The manager. What the source has offered is known only once the VM is loaded here. A claim is
   // put to the source, which answers by handing the VM over or by ending the migration.
   wire::Offer offer() const { return stage() >= Stage::kPaused ? offer_ : wire::Offer::kNone; }
-  // Returns whether that is news to the source.
-  bool claim();
+  // Takes the place of the claim before. Returns whether it is news to the source.
+  bool claim_until(Instant lapses, Instant now);
+  bool claims(Instant now) const { return stage() == Stage::kPaused && now < claim_lapses_; }
 
   bool holds_whole_vm(const Arrival& arrival) const {
     return (arrival.has_state || stage() >= Stage::kPaused) && arrival.missing_bytes == 0;
@@ -109,7 +110,8 @@ class DestinationHandover {
   Instant retry_at_ = kNever;
   std::optional<wire::Reason> source_lost_;
   wire::Offer offer_ = wire::Offer::kNone;
-  bool claims_ = false;
+  Instant claim_lapses_;
+  Duration source_time_{};  // The latest that it has told.
   CleanUp clean_up_;
 };
 

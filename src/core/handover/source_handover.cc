@@ -1,5 +1,7 @@
 #include "core/handover/source_handover.h"
 
+#include "base/limits.h"
+
 namespace pageferry {
 namespace {
 
@@ -42,7 +44,6 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     asked_to_keep_ = status.reason;
     wakeups_.tasks = true;
   }
-  claimed_ |= status.claims;
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
@@ -60,6 +61,15 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
   } else {
     advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
   }
+}
+
+// Of an older destination's claim we know only how long it has lain here.
+void SourceHandover::handle_claim(const wire::Status& status, Instant now, Duration unread_for) {
+  Instant started = ledger_.record().started;
+  if (status.source_time < 0s || status.source_time > now - started) return;
+  Instant made =
+      status.version >= wire::kLeaseVersion ? started + status.source_time : now - unread_for;
+  claim_lapses_ = std::max(claim_lapses_, made + kClaimLease);
 }
 
 void SourceHandover::start_copying(Instant now) {
@@ -84,7 +94,7 @@ void SourceHandover::let_go(bool whole, Instant now) {
 }
 
 void SourceHandover::hand_over_if_claimed(Instant now) {
-  if (is_loaded() && is_offered() && claimed_) advance(kHandedOver, now);
+  if (is_loaded() && is_offered() && now < claim_lapses_) advance(kHandedOver, now);
 }
 
 Task SourceHandover::next_task() const {
@@ -94,6 +104,8 @@ Task SourceHandover::next_task() const {
     return clean_up_.next_task();
   }
   if (stage() < kPausing && !prepared_) return Task::kPrepare;
+  // The destination of an offered VM has loaded its state already.
+  if (is_offered()) return Task::kNone;
   if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Task::kPause;
   return Task::kNone;
 }
@@ -150,6 +162,8 @@ void SourceHandover::keep_if_asked(Instant now) {
 }
 
 void SourceHandover::give_up(std::string_view reason, Instant now) {
+  // Its manager may be ending the VMM here, in favour of the copy that this would have discarded.
+  if (ledger_.record().offer == wire::Offer::kWhole) return;
   if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
 }
 

@@ -35,6 +35,9 @@ class SourceHandover {
   // true. Only one that has passed goes to handle_status().
   Result<> admit_status(const wire::Status& status);
   void handle_status(const wire::Status& status, Instant now);
+  // The status claims the VM. That counts only for kClaimLease from when it is known to have been
+  // so: since then the manager may have given up, or its host may have gone.
+  void handle_claim(const wire::Status& status, Instant now, Duration unread_for);
 
   // The steps forward. Each may be taken only while its condition holds.
   bool may_start_copying() const {
@@ -66,7 +69,7 @@ class SourceHandover {
   void keep_if_asked(Instant now);
   // The VM can still stay here, and its manager has not been offered it.
   bool may_give_up() const { return stage() < Stage::kHandedOver && !vmm_gone_ && !is_offered(); }
-  // Ends the migration, unless the VM has been handed over.
+  // Ends the migration, unless the VM has been handed over, or offered with all its memory.
   void give_up(std::string_view reason, Instant now);
   // When to give up, if the destination's silence will be too long at `unreachable_at`.
   // A manager may allow the paused VM `max_downtime` on top of the usual timeout.
@@ -109,7 +112,7 @@ class SourceHandover {
 
   Stage peer_stage_ = Stage::kPreparing;
   std::optional<wire::Reason> asked_to_keep_;
-  bool claimed_ = false;
+  Instant claim_lapses_;
   Instant peer_resumed_ = kNever;
 };
 

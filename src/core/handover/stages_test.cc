@@ -46,11 +46,11 @@ TEST(Stages, ADestinationTellsAnEndingOnlyOnceItIsOnTheDisk) {
   DestinationSide destination(kCopying);
   destination.handover.give_up("why", kStart);
   for (Task task : {Task::kRelease, Task::kRecordEnding, Task::kTellVmm}) {
-    EXPECT_FALSE(has_ended(destination.handover.take_status().stage));
+    EXPECT_FALSE(has_ended(destination.handover.take_status(kStart).stage));
     ASSERT_EQ(destination.handover.next_task({}), task);
     destination.handover.handle_done(task);
   }
-  EXPECT_EQ(destination.handover.take_status().stage, kFailed);
+  EXPECT_EQ(destination.handover.take_status(kStart).stage, kFailed);
 }
 
 TEST(Stages, NothingButTheDestinationsPromiseGivesAVmBack) {

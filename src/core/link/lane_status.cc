@@ -1,5 +1,7 @@
 #include "core/link/lane_status.h"
 
+#include "base/limits.h"
+
 namespace pageferry {
 
 LaneStatus::LaneStatus(const Settings& settings, Instant now)
@@ -42,10 +44,11 @@ std::string LaneStatus::describe_outage(std::string_view peer, Instant now) cons
   return fmt::format("{} {}, out of reach for {}", what, peer, format_duration(now - since));
 }
 
-bool LaneStatus::take_status_turn(LaneId lane, wire::Stage stage, Instant now) {
+bool LaneStatus::take_status_turn(LaneId lane, wire::Stage stage, Instant now, bool renews_claim) {
   Lane& state = lanes_[lane.value];
   if (state.told == stage && now < state.next_heartbeat) return false;
-  state = {stage, now + settings_.heartbeat()};
+  state = {stage, now + std::min(settings_.heartbeat(),
+                                 renews_claim ? kClaimLease / 10 : Duration::max())};
   return true;
 }
 

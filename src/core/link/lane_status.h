@@ -34,7 +34,8 @@ class LaneStatus {
   std::string describe_outage(std::string_view peer, Instant now) const;
 
   // True if the lane has to send a Status now, which then counts as sent.
-  bool take_status_turn(LaneId lane, wire::Stage stage, Instant now);
+  // While it `renews_claim`, the next is due well within kClaimLease, whatever the settings.
+  bool take_status_turn(LaneId lane, wire::Stage stage, Instant now, bool renews_claim);
   // Makes every lane owe one, for news that is not a change of stage.
   void tell_again() {
     for (Lane& lane : lanes_) lane.told.reset();

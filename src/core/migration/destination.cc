@@ -69,7 +69,8 @@ void Destination::drop(LaneId lane, Instant now) {
 DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (!lane_status_.up().contains(lane)) return HangUp{};
   Stage told = handover_.stage_to_tell();
-  if (lane_status_.take_status_turn(lane, told, now)) return take_status();
+  if (lane_status_.take_status_turn(lane, told, now, handover_.claims(now)))
+    return take_status(now);
   if (handover_.is_cleaned_up()) return HangUp{};
   if (receiver_.frozen()) {
     if (std::optional<wire::Request> request = faults_.poll(lane, now)) return *request;
@@ -89,8 +90,8 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   return Wait{lane_status_.next_heartbeat(lane), WaitReason::kNothingToSend};
 }
 
-wire::Status Destination::take_status() {
-  wire::Status status = handover_.take_status();
+wire::Status Destination::take_status(Instant now) {
+  wire::Status status = handover_.take_status(now);
   status.faults = faults_.times();
   status.lending = placement_->figures();
   return status;

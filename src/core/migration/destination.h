@@ -109,8 +109,9 @@ class Destination {
   void observe(Observation& into, Instant now) const;
 
   // The manager, if the VM has one.
-  void steer(const Terms& terms, Instant /*now*/) {
-    if (terms.wants_vm && handover_.claim()) lane_status_.tell_again();
+  void steer(const Terms& terms, Instant now) {
+    if (handover_.claim_until(terms.wants_vm ? terms.claim_lapses : now, now))
+      lane_status_.tell_again();
   }
   wire::Offer offer() const { return handover_.offer(); }
 
@@ -132,7 +133,7 @@ class Destination {
   };
 
   Result<> handle_status(const wire::Status& status, Instant now);
-  wire::Status take_status();
+  wire::Status take_status(Instant now);
   Result<> admit(LaneId lane, const wire::TagRequest& request);
   void finish_updates(LaneId lane, std::span<const wire::Update> updates,
                       std::vector<PageRange>& sealed, Instant now);

@@ -93,6 +93,48 @@ TEST_F(Managed, AKeepThatComesTooLateLoses) {
   EXPECT_EQ(source_->stage(), kCompleted);
 }
 
+TEST_F(Managed, AClaimThatTheNetworkHasDelayedCountsForNothing) {
+  run_to_offer();
+  claim();
+  wire::Frame delayed = std::get<wire::Frame>(destination_->poll_lane(kUrgentLane, now_));
+  ASSERT_TRUE(std::get<wire::Status>(delayed).claims);
+  EXPECT_TRUE(source_->handle_frame(kUrgentLane, delayed, now_ += kClaimLease));
+  EXPECT_EQ(source_->stage(), kPaused);
+
+  // One that still stands is renewed.
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
+TEST_F(Managed, AnOlderDestinationsClaimCountsUnlessItHasLainUnread) {
+  run_to_offer();
+  wire::Status status{kPaused, {7}};
+  status.version = wire::kLeaseVersion - 1;
+  status.claims = true;
+  EXPECT_TRUE(source_->handle_frame(kUrgentLane, status, now_ += 1h, kClaimLease));
+  EXPECT_EQ(source_->stage(), kPaused);
+  EXPECT_TRUE(source_->handle_frame(kUrgentLane, status, now_));
+  EXPECT_EQ(source_->stage(), kHandedOver);
+}
+
+TEST_F(Managed, NoClaimIsMadeOnOrdersThatWereWithdrawnOrHaveLapsed) {
+  run_to_offer();
+  for (Terms later : {Terms{}, Terms{.wants_vm = true, .claim_lapses = now_}}) {
+    claim();
+    destination_->steer(later, now_);
+    idle();
+    EXPECT_EQ(source_->stage(), kPaused);
+  }
+}
+
+TEST_F(Managed, NoFailureOfTheSourcesTakesTheOfferOfAWholeVmBack) {
+  run_to_offer();
+  restart_source();
+  EXPECT_NE(source_->next_task(), Task::kPause);
+  source_->handle_paused(fail("too many open files"), now_);
+  EXPECT_EQ(source_->stage(), kPaused);
+}
+
 TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
   run_to_offer();
   restart_source();

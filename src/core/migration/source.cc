@@ -73,6 +73,7 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
 
   if (const auto* status = std::get_if<wire::Status>(&frame)) {
     PF_TRY(handle_status(lane, *status, now));
+    if (status->claims) handover_.handle_claim(*status, now, unread_for);
   } else if (const auto* reject = std::get_if<wire::Reject>(&frame)) {
     return fail(reject->for_good ? Error::Kind::kInvalid : kRefused, "{}", reject->reason.view());
   } else if (has_ended(stage())) {
@@ -176,14 +177,16 @@ Reconnector::Need Source::need_for(LaneId lane) const {
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!handover_.needs_lanes()) return HangUp{};
   if (!lane_status_.up().contains(lane)) return Wait{kNever, WaitReason::kNoLane};
-  if (lane_status_.take_status_turn(lane, stage(), now)) {
+  if (lane_status_.take_status_turn(lane, stage(), now,
+                                    stage() == kPaused && handover_.is_offered())) {
     const Record& record = ledger_.record();
     return wire::Status{.stage = stage(),
                         .attempt = record.attempt,
                         .reason = record.reason,
                         .progress = progress(),
                         .offer = record.offer,
-                        .rest_is_delivered = rest_was_delivered_};
+                        .rest_is_delivered = rest_was_delivered_,
+                        .source_time = now - record.started};
   }
 
   bool had_scan = table_.next_scan().has_value();
@@ -560,6 +563,7 @@ Summary Source::summary(Instant now) const {
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .offer = offer(),
+          .may_be_refused = handover_.peer_resumed() == kNever,
           .backlog = table_.frozen() ? std::nullopt : cap_.backlog(),
           .progress = progress(),
           .faults = faults_,

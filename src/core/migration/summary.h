@@ -14,6 +14,7 @@ struct Summary {
   bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
   std::string waiting_for;
   wire::Offer offer = wire::Offer::kNone;
+  bool may_be_refused = false;     // This source has yet to hear that the destination owns the VM.
   std::optional<Backlog> backlog;  // In precopy, from the end of its first pass.
   wire::Progress progress;
   wire::FaultTimes faults;

@@ -1,5 +1,7 @@
 #include "vmm/libvirt/arrival.h"
 
+#include "base/limits.h"
+
 namespace pageferry::libvirt {
 namespace {
 
@@ -7,12 +9,17 @@ namespace {
 constexpr Duration kLongestClaim = 1s;
 // How long a user's command to a paused domain waits for the handover. An agent restarts sooner.
 constexpr Duration kPatienceForHandover = 5s;
+// Each order claims the VM for so long, however late the agent reads it.
+constexpr Duration kClaimTime = 500ms;
+// No claim is made for the last of that wait, so that all have lapsed when the command fails.
+constexpr Duration kTimeToWithdraw = kClaimTime + kClaimLease + 500ms;
+static_assert(kTimeToWithdraw < kPatienceForHandover / 2);
+constexpr Duration kRunAgainAfter = 100ms;
 
 }  // namespace
 
 Result<std::unique_ptr<Arrival>> Arrival::begin(Domain& domain, const Preferences& preferences,
                                                 const std::string& uri) {
-  constexpr std::string_view kTcp = "tcp:";
   if (!uri.starts_with(kTcp)) return fail("libvirt does not migrate it straight over TCP");
   PF_TRY(preferences.check());
   PF_TRY(domain.await_vm(uri.substr(kTcp.size())));
@@ -34,14 +41,31 @@ Answer Arrival::answer(const std::string& command) {
   if (command == "migrate") return owns_vm_ ? Hold{} : await_handover();
   bool plugs = command == "device_add" || command == "netdev_add";  // QEMU refuses both until then.
   if (owns_vm_ && plugs && status_ == "completed" && !is_over()) return Hold{};
+  if (command == "cont" && owns_vm_ && runs_again_at_ != kNever) {
+    if (domain_.now() < runs_again_at_) return Hold{};
+    runs_again_at_ = kNever;
+  }
+  // libvirt ends its job by resetting QEMU's settings.
+  bool finishes = command == "migrate-set-capabilities" && offered_;
+  libvirt_has_finished_ |= finishes;
   if (owns_vm_) return Pass{};
   if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
-  // libvirt ends its job by resetting QEMU's settings. Ours go first, or they would undo that.
-  if (command == "migrate-set-capabilities" && offered_) {
-    libvirt_has_finished_ = true;
-    domain_.restore_settings();
-  }
+  // A reset waits for the handover, and would block the monitor through which a claim has to come.
+  if (status_ != "setup" && may_reset(command)) return refuse_reset();
+  // Ours go first, or they would undo that.
+  if (finishes) domain_.restore_settings();
   return Pass{};
+}
+
+// Within its job, libvirt answers a `cont` that fails by killing this QEMU, which has the only copy
+// that may run. The disks may only be in use for a moment, as after a slow claim.
+bool Arrival::tries_again(const std::string& command, const std::string& why) {
+  if (command != "cont" || !owns_vm_ || libvirt_has_finished_) return false;
+  if (std::exchange(why_not_running_, why) != why) {
+    domain_.log(fmt::format("the domain is this host's, and runs once this is mended: {}", why));
+  }
+  runs_again_at_ = domain_.now() + kRunAgainAfter;
+  return true;
 }
 
 // A `cont` fails if the disks cannot be had, and libvirt then goes back to the source. So they are
@@ -62,6 +86,7 @@ Answer Arrival::await_handover() {
   held_since_ = std::min(held_since_, domain_.now());
   if (domain_.now() < held_since_ + kPatienceForHandover) return Hold{};
   held_since_ = kNever;
+  claims_ = false;
   return failure(
       "pageferry: all of the domain is here, but its source has not handed it over. See what "
       "`pageferry status` waits for. If the source's agent was down when libvirt ended the domain "
@@ -75,7 +100,13 @@ void Arrival::handle_resumed() {
 
 void Arrival::steer() {
   next_steer_ = domain_.now() + kSteerInterval;
-  std::ignore = domain_.steer({.flags = claims_ ? unsigned{PAGEFERRY_WANT_VM} : 0});
+  bool withdraws = held_since_ <= domain_.now() - (kPatienceForHandover - kTimeToWithdraw);
+  pageferry_orders orders{};
+  if (claims_ && !withdraws) {
+    orders.flags = PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES;
+    orders.max_downtime_ms = (domain_.now() + kClaimTime).time_since_epoch() / 1ms;
+  }
+  std::ignore = domain_.steer(orders);
 }
 
 void Arrival::handle_progress(const Progress& progress) {
@@ -96,7 +127,7 @@ void Arrival::handle_progress(const Progress& progress) {
 }
 
 Instant Arrival::handle_time() {
-  if (is_over()) return kNever;
+  if (is_over()) return runs_again_at_;
   if (took_disks_ < domain_.now() - kLongestClaim) {
     took_disks_ = kNever;
     domain_.release_disks();

@@ -22,6 +22,7 @@ class Arrival final : public Job {
   static void prepare_qemu(Domain& domain, const Preferences& preferences);
 
   Answer answer(const std::string& command) override;
+  bool tries_again(const std::string& command, const std::string& why) override;
   void handle_progress(const Progress& progress) override;
   Instant handle_time() override;
 
@@ -42,7 +43,9 @@ class Arrival final : public Job {
   bool libvirt_has_finished_ = false;
   Instant held_since_ = kNever;  // Of a command that came after that.
   Instant next_steer_;
-  Instant took_disks_ = kNever;  // While it has them only in the hope of getting the VM.
+  Instant took_disks_ = kNever;     // While it has them only in the hope of getting the VM.
+  Instant runs_again_at_ = kNever;  // After a `cont` that QEMU has refused.
+  std::string why_not_running_;
 };
 
 }  // namespace pageferry::libvirt

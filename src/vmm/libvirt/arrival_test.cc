@@ -33,7 +33,7 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
   EXPECT_EQ(orders.flags, 0);
 
   command("cont");
-  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
   EXPECT_THAT(to_qemu, ElementsAre("query-block"));
   wait(1h);
   // A libvirtd that restarted now would find the domain paused, and kill it as it starts to run.
@@ -50,7 +50,7 @@ TEST_F(Arriving, ADomainThatStaysPausedIsNotClaimedUntilItIsResumed) {
   EXPECT_EQ(orders.flags, 0);
   EXPECT_FALSE(has_disks);
   command("cont");
-  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM);
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
   EXPECT_FALSE(dialogue.is_ready());
   hand_over();
   EXPECT_EQ(to_libvirt.back(), "cont ok");
@@ -68,6 +68,51 @@ TEST_F(Arriving, APausedDomainThatWasNotHandedOverNeitherRunsNorMovesOn) {
     EXPECT_EQ(to_libvirt.back(), name + " failed");
   }
   EXPECT_THAT(to_qemu, IsEmpty());
+}
+
+TEST_F(Arriving, AClaimHasLapsedWhenItsCommandFails) {
+  run_to_offer();
+  set_capabilities({});
+  command("cont");
+  EXPECT_NE(orders.max_downtime_ms, 0);
+  wait(3s);
+  EXPECT_EQ(orders.flags, 0);
+  EXPECT_FALSE(dialogue.is_ready());
+  for (int i = 0; i < 2; ++i) wait(2s);
+  EXPECT_EQ(to_libvirt.back(), "cont failed");
+  EXPECT_EQ(orders.flags, 0);
+
+  command("cont");
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
+  EXPECT_TRUE(has_disks);
+}
+
+TEST_F(Arriving, LibvirtsContDoesNotFailOnceTheVmIsThisHosts) {
+  run_to_offer();
+  command("cont");
+  qemus_reply = failure("locked");
+  hand_over();
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  for (int i = 0; i < 3; ++i) wait(1h);
+  EXPECT_FALSE(dialogue.is_ready());
+  EXPECT_THAT(logged, HasSubstr("locked"));
+  qemus_reply = success();
+  wait(1s);
+  EXPECT_EQ(to_libvirt.back(), "cont ok");
+
+  set_capabilities({});
+  qemus_reply = failure("locked");
+  command("cont");
+  EXPECT_EQ(to_libvirt.back(), "cont failed") << "a user's is another matter";
+}
+
+TEST_F(Arriving, AResetIsRefusedUntilTheHandover) {
+  run_to_offer();
+  for (const char* name : {"system_reset", "human-monitor-command"}) command(name);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  hand_over();
+  command("system_reset");
+  EXPECT_THAT(to_qemu, ElementsAre("system_reset"));
 }
 
 TEST_F(Arriving, PostcopyCompletesWhenTheAgentSaysSo) {

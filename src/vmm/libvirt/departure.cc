@@ -10,12 +10,13 @@ namespace {
 constexpr Duration kPatienceToAgree = 10s;
 constexpr Duration kPatienceInPrecopy = 30s;
 constexpr Duration kPatienceToCancel = 2s;
+constexpr Duration kReminderInterval = 1s;
 
 }  // namespace
 
 Result<std::unique_ptr<Departure>> Departure::begin(Domain& domain, const Preferences& preferences,
                                                     const Json& command, std::string destination) {
-  PF_TRY(preferences.check());
+  PF_TRY(preferences.check_flags());
   PF_TRY(domain.check_definition());
   std::unique_ptr<Departure> job(new Departure(domain, preferences));
   job->arguments_ = member(command, "arguments");
@@ -27,6 +28,8 @@ Result<std::unique_ptr<Departure>> Departure::begin(Domain& domain, const Prefer
 }
 
 Result<> Departure::ask_agent() {
+  if (destination_.empty()) return fail("libvirt names its destination in a way that is not known");
+  PF_TRY(preferences_.check());
   request_ = PF_TRY(domain_.prepare_to_leave(preferences_.has("postcopy-ram")));
   return steer();
 }
@@ -34,7 +37,7 @@ Result<> Departure::ask_agent() {
 Answer Departure::answer(const std::string& command) {
   if (command == "query-migrate") return success(report());
   if (command == "migrate_cancel") return answer_cancel();
-  bool awaits_decision = status_ == "completed" && is_in(PAGEFERRY_PHASE_OFFERED) && !wants_vm_;
+  bool awaits_decision = completed_ != kNever && is_in(PAGEFERRY_PHASE_OFFERED) && !wants_vm_;
   if (command == "migrate-set-capabilities" && awaits_decision) return leave_undecided();
   if (command == "migrate") {
     if (!deserted_) return failure("There's a migration process in progress");
@@ -47,9 +50,7 @@ Answer Departure::answer(const std::string& command) {
   }
   if (is_over()) return Pass{};
   // The reset of a saved VM waits for libvirt's decision, and would block libvirt's monitor.
-  if (stopped_ != kNever && (command == "system_reset" || command == "human-monitor-command")) {
-    return failure("the domain is being handed over; try again once the migration has ended");
-  }
+  if (stopped_ != kNever && may_reset(command)) return refuse_reset();
   if (command == "migrate-pause") {
     return failure("pageferry's postcopy cannot be paused; it recovers from a cut by itself");
   }
@@ -61,13 +62,25 @@ Answer Departure::answer(const std::string& command) {
   return Pass{};
 }
 
-// As in QEMU, it does nothing to a migration that has completed. libvirt goes on to the
-// destination.
+// It succeeds only if the VM stays. The offer of a whole VM cannot be taken back: if that is to
+// stay paused, of which we are not told, libvirt may be about to end this QEMU.
 Answer Departure::answer_cancel() {
-  if (is_over() || status_ == "completed") return success();
+  if (is_handed_over()) return refuse_as_handed_over();
+  if (is_over()) return success();
+  if (completed_ != kNever && !wants_vm_) {
+    return failure(fmt::format(
+        "pageferry: too late to abort, since all of the domain is on {} and libvirt has gone on to "
+        "take it over there. See what `pageferry status` waits for, and destroy neither copy",
+        destination_));
+  }
   keep_vm();
-  if (offered_ == kNever) show("cancelling");
+  if (offered_ != kNever) return Hold{};  // A claim may come first.
+  show("cancelling");
   return success();
+}
+
+Json Departure::refuse_as_handed_over() const {
+  return failure(fmt::format("the domain has been handed over, and runs on {}", destination_));
 }
 
 // libvirt ends its job by resetting QEMU's settings. After "completed" it may do so without knowing
@@ -90,8 +103,7 @@ Answer Departure::answer_desertion(const std::string& command) {
     domain_.log("libvirt has given the migration up, but the domain runs at the destination");
     if (is_over()) domain_.send_to_qemu(own_command("quit"));
   }
-  if (command != "cont") return success();
-  return failure(fmt::format("the domain has been handed over, and runs on {}", destination_));
+  return command == "cont" ? refuse_as_handed_over() : success();
 }
 
 void Departure::keep_vm() {
@@ -123,7 +135,7 @@ Result<> Departure::steer() {
   // As in QEMU, no limit holds while the VM is stopped, unless that is for postcopy, which has one
   // of its own.
   bool is_stopped = stopped_ != kNever;
-  bool in_postcopy = status_ == "postcopy-active" || (is_stopped && starts_postcopy_);
+  bool in_postcopy = (progress_ && progress_->with_postcopy) || (is_stopped && starts_postcopy_);
   uint64_t max_rate = in_postcopy  ? preferences_.max_postcopy_bandwidth
                       : is_stopped ? 0
                                    : preferences_.max_bandwidth;
@@ -148,9 +160,13 @@ void Departure::handle_progress(const Progress& progress) {
   if (!is_agreed()) {
     agreed_ = heard_;
     domain_.log(fmt::format("moving the domain to {}", destination_));
-    domain_.send_to_qemu(own_command("closefd", {{"fdname", "migrate"}}));
+    if (text_in(arguments_, "uri") == "fd:migrate") {
+      domain_.send_to_qemu(own_command("closefd", {{"fdname", "migrate"}}));
+    }
     if (status_ == "setup") show("active");
   }
+  // An agent that has restarted has yet to hear again that the destination owns the VM.
+  if (is_handed_over() && progress.phase == PAGEFERRY_PHASE_OFFERED) return;
   std::optional<Progress> before = std::exchange(progress_, progress);
   if (!before || before->figures.passes != progress.figures.passes) {
     // Figures may skip passes, and `virsh migrate --postcopy-after-precopy` acts on the second
@@ -172,7 +188,9 @@ void Departure::follow_phase() {
   if (is_in(PAGEFERRY_PHASE_COPYING) || (wants_vm_ && !is_handed_over())) return;
 
   offered_ = std::min(offered_, domain_.now());
-  if (progress_->with_postcopy) show("postcopy-active");
+  // libvirt never takes a VM back once it has heard of postcopy, so it hears of that only when the
+  // destination owns the VM. Until then "completed" sends it on to the destination just as well.
+  if (progress_->with_postcopy) show(is_handed_over() ? "postcopy-active" : "completed");
   if (!progress_->with_postcopy || is_in(PAGEFERRY_PHASE_COMPLETED)) {
     // From here on virsh may succeed, and its caller start the domain anew at the destination.
     if (completed_ == kNever) domain_.leave_running_to_libvirt();
@@ -185,7 +203,17 @@ void Departure::follow_phase() {
   if (deserted_) domain_.send_to_qemu(own_command("quit"));
 }
 
+// A libvirtd that has given a postcopy up ends its job, and this QEMU, only on a "completed" that
+// comes after that. Nothing tells us when it has.
+Instant Departure::remind_of_completion() {
+  if (next_reminder_ == kNever) next_reminder_ = domain_.now() + kReminderInterval;
+  if (domain_.now() < next_reminder_) return next_reminder_;
+  send_event("MIGRATION", {{"status", "completed"}});
+  return next_reminder_ = domain_.now() + kReminderInterval;
+}
+
 Instant Departure::handle_time() {
+  if (is_in(PAGEFERRY_PHASE_COMPLETED) && progress_->with_postcopy) return remind_of_completion();
   if (is_over() || obstacle_) return kNever;
   Duration patience = wants_vm_     ? kPatienceToCancel
                       : is_agreed() ? kPatienceInPrecopy
@@ -253,10 +281,9 @@ Json Departure::report() const {
   if (!is_agreed() || !error_.empty()) return report;
 
   const pageferry_figures& figures = progress_->figures;
-  bool is_completed = status_ == "completed";
   report["total-time"] = (std::min(completed_, domain_.now()) - began_) / 1ms;
   report["setup-time"] = (agreed_ - began_) / 1ms;
-  if (is_completed) {
+  if (status_ == "completed") {
     report["downtime"] = (offered_ - std::min(stopped_, offered_)) / 1ms;
   } else if (figures.expected_downtime_ms > 0) {
     report["expected-downtime"] = figures.expected_downtime_ms;
@@ -264,7 +291,7 @@ Json Departure::report() const {
   if (figures.throttle_percent > 0) report["cpu-throttle-percentage"] = figures.throttle_percent;
   report["ram"] = {{"total", figures.memory_bytes},
                    {"transferred", figures.transferred_bytes},
-                   {"remaining", is_completed ? 0 : figures.remaining_bytes},
+                   {"remaining", completed_ != kNever ? 0 : figures.remaining_bytes},
                    {"mbps", static_cast<double>(figures.bytes_per_second) * 8 / 1e6},
                    {"page-size", kBlockBytes},
                    {"dirty-pages-rate", figures.dirty_bytes_per_second / kBlockBytes},

@@ -9,15 +9,15 @@ namespace pageferry::libvirt {
 //   setup            the agents are agreeing. If they do not, see fall_back()
 //   active           precopy
 //   pre-switchover   the VM has stopped. This, `migrate-continue` and "device" are QEMU's own
-//   completed        the VM is offered with all its memory, or postcopy has ended
-//   postcopy-active  it is offered with some still to come
+//   completed        the VM is offered
+//   postcopy-active  the destination owns it, with memory still to come. "completed" follows again
 //
 // libvirt then runs the VM at the destination, or gives up and runs it here. It can do the second
 // until it has done the first, and then "cancelled" or "failed" may follow even "completed".
 class Departure final : public Job {
  public:
   // Fails only if the domain's definition or the move's flags call for QEMU's own migration.
-  // `command` is libvirt's `migrate`.
+  // `command` is libvirt's `migrate`, and `destination` is empty if that names none that we know.
   static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
                                                   const Json& command, std::string destination);
 
@@ -36,12 +36,14 @@ class Departure final : public Job {
   Departure(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
 
   Answer answer_cancel();
+  Json refuse_as_handed_over() const;
   Answer leave_undecided();
   Answer answer_desertion(const std::string& command);
   void keep_vm();
   void cancel_save();
   Result<> steer();
   void follow_phase();
+  Instant remind_of_completion();
   Result<> ask_agent();
   void do_without_agent();
   // Has QEMU's own migration take over, if that uses TLS or the operator has allowed it without.
@@ -76,7 +78,8 @@ class Departure final : public Job {
   Instant agreed_ = kNever;
   Instant stopped_ = kNever;
   Instant offered_ = kNever;
-  Instant completed_ = kNever;
+  Instant completed_ = kNever;  // From when all memory is at the destination.
+  Instant next_reminder_ = kNever;
 };
 
 }  // namespace pageferry::libvirt

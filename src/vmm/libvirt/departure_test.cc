@@ -111,6 +111,57 @@ TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
   EXPECT_EQ(to_libvirt.back(), "completed");
 }
 
+TEST_F(Leaving, LibvirtHearsOfPostcopyOnlyWhenTheVmCannotComeBack) {
+  progress.figures.remaining_bytes = 5;
+  run_to_precopy({"postcopy-ram"});
+  offer(true);
+  EXPECT_EQ(to_libvirt.back(), "completed");
+  EXPECT_EQ(report()["ram"]["remaining"], 5);
+  set_capabilities({});
+  EXPECT_TRUE(wants_vm()) << "libvirt has given up, and cannot have finished at the destination";
+  agent_says(PAGEFERRY_PHASE_STAYED, true);
+  EXPECT_THAT(to_libvirt, Not(Contains("postcopy-active")));
+}
+
+TEST_F(Leaving, ARestartedAgentDoesNotTakePostcopyBack) {
+  run_to_offer(true);
+  for (auto phase : {PAGEFERRY_PHASE_HANDED_OVER, PAGEFERRY_PHASE_OFFERED}) agent_says(phase, true);
+  command("cont");
+  EXPECT_THAT(to_libvirt, ElementsAre("postcopy-active", "cont failed"));
+}
+
+TEST_F(Leaving, TheEndOfAPostcopyIsToldAgainUntilLibvirtEndsThisCopy) {
+  run_to_offer(true);
+  agent_says(PAGEFERRY_PHASE_COMPLETED, true);
+  forget();
+  for (int i = 0; i < 4; ++i) wait(500ms);
+  EXPECT_THAT(to_libvirt, ElementsAre("completed", "completed"));
+}
+
+TEST_F(Leaving, QemusOwnConnectionNamesTheDestinationToo) {
+  set_capabilities({"postcopy-ram"});
+  forget();
+  command("migrate", {{"uri", "tcp:beta:49152"}});
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  EXPECT_STREQ(orders.destination, "10.0.0.2");
+  EXPECT_THAT(to_qemu, IsEmpty());
+}
+
+TEST_F(Leaving, CapabilitiesThatOnlyTuneQemusOwnStreamAreNotShownToLibvirt) {
+  Json events = {{"capability", "events"}};
+  qemus_reply =
+      success({{{"capability", "postcopy-preempt"}}, events, {{"capability", "switchover-ack"}}});
+  command("query-migrate-capabilities");
+  EXPECT_EQ(last_reply["return"], Json::array({events}));
+}
+
+TEST_F(Leaving, AUriThatIsNotKnownIsNotTheUsersChoice) {
+  set_capabilities({"pause-before-switchover"});
+  forget();
+  command("migrate", {{"channels", Json::array()}});
+  EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters"));
+}
+
 TEST_F(Leaving, AResetIsRefusedFromThePauseOn) {
   run_to_precopy();
   command("system_reset");
@@ -191,7 +242,8 @@ class Hindered : public Leaving, public testing::WithParamInterface<std::string>
   void try_to_migrate() {
     if (GetParam() == "no agent") agent = fail("no agent");
     if (GetParam() == "name is taken") movable = fail("name is taken");
-    migrate();
+    if (GetParam() == "names its destination") peer = "";
+    migrate(GetParam() == "from-the-future" ? Lines{GetParam()} : Lines{});
     progress.reason = GetParam();
     if (GetParam() == "reset") agent_says(PAGEFERRY_PHASE_REFUSED);
     if (GetParam() == "does not answer") wait(11s);
@@ -204,7 +256,8 @@ class Hindered : public Leaving, public testing::WithParamInterface<std::string>
   }
 };
 INSTANTIATE_TEST_SUITE_P(By, Hindered,
-                         testing::Values("no agent", "name is taken", "reset", "does not answer"));
+                         testing::Values("no agent", "name is taken", "reset", "does not answer",
+                                         "from-the-future", "names its destination"));
 
 TEST_P(Hindered, TheMoveFailsUnlessQemuItselfHasTls) {
   command("migrate-set-parameters", {{"tls-creds", "tls0"}});
@@ -330,17 +383,28 @@ TEST_F(Leaving, AnOfferThatCrossesACancelIsNotPassedOn) {
   EXPECT_THAT(to_libvirt, Not(Contains("completed")));
 }
 
-TEST_F(Leaving, ACancelStillCountsInPostcopyButNotOnceCompleted) {
+TEST_F(Leaving, ACancelOfAnOfferWithPostcopySucceedsOnlyIfTheVmStays) {
   run_to_offer(true);
   command("migrate_cancel");
   EXPECT_TRUE(wants_vm());
+  EXPECT_THAT(to_libvirt, IsEmpty());
   agent_says(PAGEFERRY_PHASE_STAYED);
-  EXPECT_EQ(to_libvirt.back(), "cancelled");
+  EXPECT_THAT(to_libvirt, ElementsAre("cancelled", "migrate_cancel ok"));
 
+  run_to_offer(true);
+  command("migrate_cancel");
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER, true);
+  EXPECT_EQ(to_libvirt.back(), "migrate_cancel failed");
+}
+
+TEST_F(Leaving, ACancelOfTheOfferOfAWholeVmIsRefused) {
   run_to_offer(false);
   command("migrate_cancel");
   wait(100ms);
   EXPECT_FALSE(wants_vm());
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  command("migrate_cancel");
+  EXPECT_THAT(to_libvirt, ElementsAre("migrate_cancel failed", "migrate_cancel failed"));
 }
 
 TEST_F(Leaving, LibvirtCanResumeAVmThatItHasSeenComplete) {

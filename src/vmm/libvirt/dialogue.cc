@@ -41,7 +41,7 @@ void Dialogue::try_command() {
 }
 
 Answer Dialogue::answer(Command& command) {
-  std::string name = text_in(command.message, "execute");
+  std::string name = command.name();
   const Json& arguments = member(command.message, "arguments");
   if (name == "qmp_capabilities" && !std::exchange(negotiated_, true)) return success();
   if (name == "migrate") return answer_migrate(command.message);
@@ -80,13 +80,19 @@ Answer Dialogue::answer_migrate(const Json& command) {
   std::optional<std::string> destination = std::exchange(destination_, {});
   const Json& arguments = member(command, "arguments");
   if (member(arguments, "resume") == true) return Pass{};
-  if (text_in(arguments, "uri") != "fd:migrate") destination.reset();
+  std::string uri = text_in(arguments, "uri");
+  if (uri != "fd:migrate") destination.reset();
+  // libvirt 11 has QEMU connect by itself whenever postcopy is permitted.
+  if (uri.starts_with(kTcp)) destination = domain_.resolve(uri.substr(kTcp.size()));
   // Saving, dumping and snapshots are migrations too, but not ones that libvirt pauses.
   if (!destination && !preferences_.has("pause-before-switchover")) return Pass{};
 
+  // Only --tunnelled and --migrateuri lead to these.
+  bool is_chosen =
+      (uri == "fd:migrate" && !destination) || uri.starts_with("unix:") || uri.starts_with("rdma:");
   Result<std::unique_ptr<Departure>> begun =
-      destination ? Departure::begin(domain_, preferences_, command, *destination)
-                  : fail("libvirt does not migrate it over one TCP connection");
+      is_chosen ? fail("libvirt does not migrate it over one TCP connection")
+                : Departure::begin(domain_, preferences_, command, destination.value_or(""));
   if (!begun) {
     why_native_ = begun.error().message;
     log_fallback(domain_, why_native_);
@@ -121,6 +127,11 @@ void Dialogue::handle_qemu_line(const std::string& line) {
   Json message = parse(line);
   if (message.contains("event")) return handle_event(message, line);
   if (member(message, "id") == Job::kOwnId) return handle_own_reply(message);
+  if (command_ && message.contains("error") && job() != nullptr &&
+      job()->tries_again(command_->name(), text_in(member(message, "error"), "desc"))) {
+    command_->is_with_qemu = false;
+    return;
+  }
   pass_on_reply(std::move(message), line);
   if (command_ && command_->is_with_qemu) command_.reset();
 }
@@ -130,6 +141,11 @@ void Dialogue::pass_on_reply(Json reply, const std::string& line) {
   if (std::optional<Json> instead = std::exchange(doomed_, {})) {
     (*instead)["id"] = member(reply, "id");
     return domain_.send_to_libvirt(to_line(*instead));
+  }
+  if (command_ && command_->name() == "query-migrate-capabilities" &&
+      member(reply, "return").is_array()) {
+    reply["return"] = without_hidden_capabilities(member(reply, "return"));
+    return domain_.send_to_libvirt(to_line(reply));
   }
   std::string error = text_in(member(reply, "return"), "error-desc");
   std::string why = departure_ ? departure_->obstacle().value_or("") : why_native_;

@@ -33,6 +33,8 @@ class Dialogue {
     std::string line;
     Json message;
     bool is_with_qemu = false;
+
+    std::string name() const { return text_in(message, "execute"); }
   };
 
   void try_command();

@@ -42,8 +42,10 @@ class Domain {
   virtual void await_settings() = 0;
 
   // The IP address to which the descriptor with libvirt's present command is connected, if it is.
-  // The connection is then held open until finish().
+  // It is empty if the connection has broken. That is held open until finish().
   virtual std::optional<std::string> keep_connection() = 0;
+  // The IP address of "host:port". It is empty if there is none. This may wait for the resolver.
+  virtual std::string resolve(const std::string& address) = 0;
   // Fails if the domain was started with something that pageferry cannot move, such as private
   // memory. Neither the guest, an agent nor the network has a say in this.
   virtual Result<> check_definition() = 0;

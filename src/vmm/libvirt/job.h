@@ -23,6 +23,11 @@ class Job {
 
   // A command that is held is asked about again after everything that happens.
   virtual Answer answer(const std::string& command) = 0;
+  // QEMU has refused a command that was passed. True if libvirt is not to hear of that, and the
+  // command is to be asked about again.
+  virtual bool tries_again(const std::string& /*command*/, const std::string& /*why*/) {
+    return false;
+  }
   // QEMU's own events tell of the migration that carries the device state, and libvirt sees none.
   virtual void handle_qemu_status(const std::string& /*status*/) {}
   virtual void handle_progress(const Progress& progress) = 0;
@@ -44,6 +49,12 @@ class Job {
   void show(std::string_view status);
   void send_event(std::string_view name, Json data);
   static std::string own_command(std::string_view name, Json arguments = Json::object());
+  static bool may_reset(std::string_view command) {
+    return command == "system_reset" || command == "human-monitor-command";
+  }
+  static Json refuse_reset() {
+    return failure("the domain is being handed over; try again once the migration has ended");
+  }
   void end(bool yields = false);
 
   Domain& domain_;

@@ -1,9 +1,12 @@
 #include "vmm/libvirt/launch.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 
+#include "vmm/libvirt/domain.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::libvirt {
@@ -11,14 +14,27 @@ namespace {
 
 constexpr const char* kOrders = "PAGEFERRY_LIBVIRT_ORDERS";
 
+// Nothing would be there to keep QEMU's own migration from sending memory in the clear.
+Result<> exec_without_proxy(std::vector<std::string> command, std::string_view why) {
+  if (::access(kPermissionFile, F_OK) != 0) {
+    return fail(
+        "the domain was not started, since only QEMU's own migration could move it: {}. Mend that, "
+        "name QEMU itself as the emulator, or allow it by creating {}",
+        why, kPermissionFile);
+  }
+  qemu::say({"only QEMU's own migration can move this domain: ", why});
+  return qemu::exec(std::move(command));
+}
+
 }  // namespace
 
 Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::path& adapter) {
   std::optional<DomainCommand> domain = read_command(command);
-  if (!domain) return qemu::exec(std::move(command));
+  // libvirt's probes have no UUID.
+  if (!domain && std::ranges::count(command, "-uuid") == 0) return qemu::exec(std::move(command));
+  if (!domain) return exec_without_proxy(std::move(command), "its monitor was not found");
   if (Result<> found = qemu::check_adapter(adapter); !found) {
-    qemu::say({"only QEMU's own migration can move this domain: ", found.error().message});
-    return qemu::exec(std::move(command));
+    return exec_without_proxy(std::move(command), found.error().message);
   }
 
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());

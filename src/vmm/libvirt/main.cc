@@ -9,8 +9,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kHostsChoice = "/etc/pageferry/qemu";
+
 std::string real_qemu() {
-  constexpr const char* kHostsChoice = "/etc/pageferry/qemu";
   if (const char* chosen = std::getenv("PAGEFERRY_QEMU")) return chosen;
   std::error_code missing;
   fs::path linked = fs::canonical(kHostsChoice, missing);
@@ -23,6 +24,11 @@ int main(int count, char** words) {
   std::vector<std::string> command{real_qemu()};
   if (count > 1) command.insert(command.end(), words + 1, words + count);
   std::error_code ignored;
+  if (fs::equivalent(command[0], "/proc/self/exe", ignored)) {
+    pageferry::qemu::say(fmt::format("{} is this program, and not QEMU. Link {} to the real QEMU",
+                                     command[0], kHostsChoice));
+    return EXIT_FAILURE;
+  }
   fs::path programs = fs::read_symlink("/proc/self/exe", ignored).parent_path();
   pageferry::Result<> ran = pageferry::libvirt::exec_emulator(
       std::move(command), (programs / PAGEFERRY_QEMU_ADAPTER).lexically_normal());

@@ -81,7 +81,7 @@ void ManagedVm::await_settings() {
 
 Result<> ManagedVm::check_definition() {
   await_background();
-  return !opened_ && opened_.error().kind == Error::Kind::kRefused ? opened_ : Result<>();
+  return adapter_ && adapter_->machine.refuses_definition() ? opened_ : Result<>();
 }
 
 Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {

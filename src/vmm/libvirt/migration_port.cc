@@ -7,32 +7,51 @@
 #include <memory>
 
 namespace pageferry::libvirt {
+namespace {
 
-std::optional<std::string> peer_address(const Fd& socket) {
-  sockaddr_storage peer{};
-  socklen_t size = sizeof peer;
-  auto* address = reinterpret_cast<sockaddr*>(&peer);
-  std::array<char, NI_MAXHOST> host{};
-  if (::getpeername(socket.get(), address, &size) != 0 ||
-      (peer.ss_family != AF_INET && peer.ss_family != AF_INET6) ||
-      ::getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
-    return {};
-  }
-  return host.data();
-}
+using Addresses = std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)>;
 
-Result<MigrationPort> MigrationPort::listen(const std::string& address) {
+Result<Addresses> look_up(const std::string& address, int flags) {
   size_t colon = address.rfind(':');
   if (colon == std::string::npos) return fail("{} names no port", address);
   std::string host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 
-  addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
+  addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (int error = ::getaddrinfo(host.c_str(), address.substr(colon + 1).c_str(), &hints, &found)) {
     return fail("looking up {}: {}", address, ::gai_strerror(error));
   }
-  std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
+  return Addresses(found, ::freeaddrinfo);
+}
+
+std::string as_text(const sockaddr* address, socklen_t size) {
+  std::array<char, NI_MAXHOST> host{};
+  int error = ::getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return error == 0 ? host.data() : "";
+}
+
+}  // namespace
+
+std::optional<std::string> peer_address(const Fd& socket) {
+  int family = AF_UNSPEC;
+  socklen_t size = sizeof family;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_DOMAIN, &family, &size);
+  if (family != AF_INET && family != AF_INET6) return {};
+
+  sockaddr_storage peer{};
+  size = sizeof peer;
+  auto* address = reinterpret_cast<sockaddr*>(&peer);
+  return ::getpeername(socket.get(), address, &size) == 0 ? as_text(address, size) : "";
+}
+
+std::string first_address_of(const std::string& address) {
+  Result<Addresses> found = look_up(address, AI_ADDRCONFIG);
+  return found ? as_text((*found)->ai_addr, (*found)->ai_addrlen) : "";
+}
+
+Result<MigrationPort> MigrationPort::listen(const std::string& address) {
+  Addresses found = PF_TRY(look_up(address, AI_PASSIVE));
   // QEMU would listen on all of them.
   if (found->ai_next != nullptr) return fail("{} stands for more than one address", address);
 

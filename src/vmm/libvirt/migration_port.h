@@ -11,8 +11,10 @@
 // and reads nothing from it, so that a QEMU without pageferry may be at its other end.
 namespace pageferry::libvirt {
 
-// The IP address at the other end, if this is such a connection.
+// The IP address at the other end, if this is such a connection. It is empty if that has broken.
 std::optional<std::string> peer_address(const Fd& socket);
+// The IP address of "host:port" or "[v6]:port" that QEMU would try first. Empty if there is none.
+std::string first_address_of(const std::string& address);
 
 // The port on which the destination's QEMU would wait for that connection.
 class MigrationPort {

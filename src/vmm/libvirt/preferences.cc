@@ -8,8 +8,20 @@ namespace {
 constexpr std::string_view kHonoured[] = {"auto-converge",       "events",
                                           "late-block-activate", "pause-before-switchover",
                                           "postcopy-ram",        "return-path"};
+// Only a flag of the move turns these on: --parallel, --compressed and --rdma-pin-all.
+constexpr const char* kChosen[] = {"multifd", "compress", "xbzrle", "rdma-pin-all"};
+// Where QEMU has these, libvirt turns them on by itself. They only tune QEMU's own stream.
+constexpr std::string_view kHidden[] = {"postcopy-preempt", "switchover-ack"};
 
 }  // namespace
+
+Json without_hidden_capabilities(const Json& list) {
+  Json shown = Json::array();
+  for (const Json& entry : list) {
+    if (std::ranges::count(kHidden, text_in(entry, "capability")) == 0) shown.push_back(entry);
+  }
+  return shown;
+}
 
 void Preferences::set_capabilities(const Json& arguments) {
   for (const Json& entry : member(arguments, "capabilities")) {
@@ -27,6 +39,13 @@ void Preferences::set_parameters(const Json& arguments) {
       number_in(arguments, "max-postcopy-bandwidth").value_or(max_postcopy_bandwidth);
   downtime_ms = number_in(arguments, "downtime-limit").value_or(downtime_ms);
   if (arguments.contains("tls-creds")) tls = !text_in(arguments, "tls-creds").empty();
+}
+
+Result<> Preferences::check_flags() const {
+  for (const char* capability : kChosen) {
+    if (has(capability)) return fail("libvirt asks for QEMU's {}", capability);
+  }
+  return {};
 }
 
 Result<> Preferences::check() const {

@@ -23,6 +23,11 @@ struct Preferences {
   bool has(const char* capability) const { return capabilities.contains(capability); }
   // Fails if libvirt has asked for something that only QEMU's own migration does.
   Result<> check() const;
+  // Fails only if that is the user's own choice, by a flag of the move.
+  Result<> check_flags() const;
 };
+
+// What libvirt is shown of QEMU's answer to `query-migrate-capabilities`.
+Json without_hidden_capabilities(const Json& list);
 
 }  // namespace pageferry::libvirt

@@ -48,6 +48,7 @@ class Proxy final : private Domain {
   Result<> steer(const pageferry_orders& orders) override { return vm_.steer(orders); }
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
+  std::string resolve(const std::string& address) override { return first_address_of(address); }
   Result<> check_definition() override { return vm_.check_definition(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {

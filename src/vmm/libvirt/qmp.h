@@ -9,6 +9,9 @@ namespace pageferry::libvirt {
 
 using Json = nlohmann::json;
 
+// How the URI of a migration begins that goes on with "host:port".
+inline constexpr std::string_view kTcp = "tcp:";
+
 // Null if there is no such member.
 inline const Json& member(const Json& object, const char* name) {
   static const Json kNull;

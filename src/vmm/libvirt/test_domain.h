@@ -21,7 +21,7 @@ class TestDomain : private Domain {
     to_qemu.clear();
   }
 
-  // QEMU succeeds at once, if it gets the command.
+  // QEMU answers at once, if it gets the command.
   void command(const std::string& name, Json arguments = Json::object()) {
     dialogue.handle_libvirt_line(
         to_line({{"execute", name}, {"arguments", std::move(arguments)}, {"id", name}}));
@@ -52,13 +52,16 @@ class TestDomain : private Domain {
   void settle() {
     dialogue.handle_time();
     if (!passed_id_) return;
-    qemu_sends({{"return", Json::object()}, {"id", *std::exchange(passed_id_, {})}});
+    Json reply = qemus_reply;
+    reply["id"] = *std::exchange(passed_id_, {});
+    qemu_sends(reply);
   }
 
   Dialogue dialogue;
   Progress progress;
 
   // How the world answers.
+  Json qemus_reply = success();
   std::optional<std::string> peer = "10.0.0.2";
   Result<> definition;
   bool is_permitted = false;
@@ -109,6 +112,7 @@ class TestDomain : private Domain {
   }
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
+  std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
   Result<> check_definition() override { return definition; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
   Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {

@@ -23,9 +23,13 @@ constexpr std::string_view kStreamUri = "fd:pageferry";
 }  // namespace
 
 Result<> Machine::open() {
-  backends_ = PF_TRY(inspect(monitor_, managed_));
+  auto of_definition = [this](auto result) {
+    refuses_definition_ = !result && result.error().kind == kRefused;
+    return result;
+  };
+  backends_ = PF_TRY(of_definition(inspect(monitor_, managed_)));
   PF_TRY(qemu_.link.check());
-  ram_ = PF_TRY(Ram::find(qemu_, monitor_, backends_));
+  ram_ = PF_TRY(of_definition(Ram::find(qemu_, monitor_, backends_)));
   PF_TRY(run_state_.install());
   PF_TRY(settings_.install());
   PF_TRY(gate_.has_commands());

@@ -25,7 +25,9 @@ class Machine {
 
   // Refuses a QEMU that cannot be moved safely.
   Result<> open();
-  // So does this, for what has been plugged in since.
+  // Whether that was for what the VM was started with, and not for anything about QEMU itself.
+  bool refuses_definition() const { return refuses_definition_; }
+  // Refuses what has been plugged in since.
   Result<> check_movable();
   // Readies QEMU for load(), unless that has been done.
   Result<> expect_vm();
@@ -114,6 +116,7 @@ class Machine {
   OnResume on_resume_ = OnResume::kRun;
   bool is_arriving_ = false;
   bool owes_restoring_ = false;
+  bool refuses_definition_ = false;
   bool has_saved_ = false;  // Or tried to, since it was last resumed.
 };
 

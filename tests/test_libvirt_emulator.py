@@ -1,0 +1,102 @@
+"""pageferry-qemu under a libvirt, with a QEMU or on a host that is not as it expects."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import test_libvirt
+from libvirt import EMULATOR, NATIVE, Cloud, Move, VirshError
+from libvirt.wiretap import Wiretap
+from qemu import Client, versions
+from test_libvirt import A_MINUTE_MS, aborted, booted, moved, switched_over
+
+cloud, hosts, wiretap = test_libvirt.cloud, test_libvirt.hosts, test_libvirt.wiretap
+pytestmark = pytest.mark.heavy
+
+
+def with_secrets(cloud, **options):
+    domain = booted(cloud, **options)
+    with Client(cloud) as client:
+        client.await_writes()
+    return domain
+
+
+def stays_unseen(domain, source, destination, wiretap, *flags):
+    """Returns what virsh says."""
+    source.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
+    move = Move(domain, source, destination, *flags)
+    move.process.wait()
+    assert not wiretap.take_secrets()
+    assert "allow-cleartext-fallback" in move.fail()
+    return move.said()
+
+
+def test_a_capability_that_libvirt_adds_does_not_send_memory_in_the_clear(cloud, hosts, wiretap):
+    """A backup's checkpoint has libvirt turn `dirty-bitmaps` on."""
+    alpha, beta = hosts
+    domain = with_secrets(cloud)
+    alpha.virsh("checkpoint-create-as", "db1", "nightly")
+    disk = cloud.storage / "new.qcow2"
+
+    def flags():
+        subprocess.run(["qemu-img", "create", "-qf", "qcow2", disk, "32M"], check=True)
+        shutil.chown(disk, domain.disk.stat().st_uid)
+        return "--copy-storage-all", "--xml", domain.changed_xml({domain.disk: disk})
+
+    assert "dirty-bitmaps" in stays_unseen(domain, alpha, beta, wiretap, *flags())
+    alpha.allow_cleartext_fallback()
+    assert "dirty-bitmaps" in moved(domain, alpha, beta, *flags()).why_native()
+    assert wiretap.take_secrets()
+
+
+@pytest.mark.parametrize("symbol", ["hmp_loadvm", "memory_region_is_mapped"])
+def test_an_upgrade_of_qemu_does_not_send_memory_in_the_clear(cloud, hosts, wiretap, symbol):
+    """The new QEMU has renamed one of its internal functions."""
+    program, name = Path(NATIVE).read_bytes(), f"\0{symbol}\0".encode()
+    (newer := cloud.storage / "qemu").write_bytes(program.replace(name, name.upper(), 1))
+    newer.chmod(0o755)
+    for host in hosts:
+        host.replace_file(NATIVE, newer)
+    assert "this QEMU" in stays_unseen(with_secrets(cloud, memory="small"), *hosts, wiretap)
+
+
+def test_a_domain_does_not_start_without_the_adapter_unless_it_may_move_in_the_clear(cloud):
+    (alpha,) = cloud.hosts("alpha")
+    (alone := cloud.storage / "bin").mkdir()
+    emulator = shutil.copy(cloud.rig.programs / "pageferry-qemu", alone)
+    with pytest.raises(VirshError, match="not started.*allow-cleartext-fallback"):
+        booted(cloud, emulator=emulator)
+    alpha.allow_cleartext_fallback()
+    alpha.virsh("create", cloud.domains[0].xml())
+
+
+def test_libvirt_11_moves_a_domain_on_pageferry_and_never_in_the_clear(rig):
+    try:
+        cloud = Cloud(rig, packages=versions.newer_libvirt(rig.programs))
+    except versions.NoSuchQemu as error:
+        pytest.skip(str(error))
+    alpha, beta = cloud.hosts("alpha", "beta")
+    assert int(alpha.virsh("--version").split(".")[0]) >= 11
+    with Wiretap(cloud, alpha) as wiretap:
+        domain = with_secrets(cloud)
+        aborted(domain, alpha, beta)
+        moved(domain, alpha, beta, "--p2p", "--auto-converge").by_pageferry()
+        moved(domain, beta, alpha, "--postcopy").by_pageferry()
+        early = switched_over(domain, alpha, beta, "--p2p")
+        early.succeed()
+        assert early.by_pageferry().postcopy_s > 0
+        assert not wiretap.take_secrets()
+
+        alpha.agent.kill()
+        for flags in ((), ("--postcopy",)):
+            stays_unseen(domain, beta, alpha, wiretap, *flags)
+    domain.audit()
+
+
+def test_it_does_not_run_itself_for_ever(rig):
+    """It is at QEMU's own path, and there is no /etc/pageferry/qemu."""
+    script = f'mount --bind "$0" {NATIVE} && exec {NATIVE} -version'
+    command = ["unshare", "--mount", "sh", "-c", script, rig.programs / Path(EMULATOR).name]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and "is this program" in done.stderr

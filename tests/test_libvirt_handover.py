@@ -1,0 +1,352 @@
+"""Faults between the offer of a domain and its handover, with two real libvirtds."""
+
+import contextlib
+import ctypes
+import os
+import resource
+import signal
+import subprocess
+import time
+
+import pytest
+import test_libvirt
+from libvirt import Cloud, LoadedDomain, Move, VirshError
+from rig import procfs, wait_until
+from rig.process import Process
+from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer, moved, switched_over
+
+cloud, hosts = test_libvirt.cloud, test_libvirt.hosts
+pytestmark = pytest.mark.heavy
+
+# More than a claim counts for.
+LEASE_S = 1.5
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WALL = 17, 0x4206, 0x4207, 0x40000000
+
+
+def told(host, command):
+    """How often the host's libvirtd has given a QEMU that command."""
+    return sum(f'"execute":"{command}"' in line for line in host.dialogue())
+
+
+@contextlib.contextmanager
+def until_told(host, command):
+    before = told(host, command)
+    yield
+    wait_until(lambda: told(host, command) > before, f"libvirt's {command}", every=0.02)
+
+
+def let_it_claim(destination):
+    with until_told(destination, "cont"):
+        destination.signal_libvirtd(signal.SIGCONT)
+
+
+def held_at_the_offer_with_postcopy(domain, source, destination):
+    move = Move(domain, source, destination, "--postcopy", *CRAWL)
+    move.await_progress()
+    destination.signal_libvirtd(signal.SIGSTOP)
+    source.virsh("migrate-setspeed", domain.name, 20, "--postcopy")
+    source.virsh("migrate-postcopy", domain.name)
+    wait_until(lambda: "manager" in source.agent.status(domain.name).waiting_for, "the offer")
+    return move
+
+
+def both_copies_paused(domain, source, destination):
+    """`virsh migrate --suspend` has succeeded, and the source's libvirtd missed its last step."""
+    move = held_at_the_offer(domain, source, destination, "--suspend")
+    source.kill_libvirtd()
+    destination.signal_libvirtd(signal.SIGCONT)
+    assert move.process.wait() == 0
+    with until_told(source, "migrate-set-capabilities"):
+        source.start_libvirtd()
+    source.virsh("qemu-monitor-command", domain.name, "query-status")
+
+
+def runs_on(host):
+    """Returns once libvirt takes the domain for an ordinary one that runs."""
+
+    def is_ordinary():
+        state = host.state("db1")
+        is_running = state and state.startswith("running") and "post-copy" not in state
+        return is_running and not host.job("db1")["Job type"]
+
+    wait_until(is_ordinary, f"the domain to run on {host.name}", every=0.05)
+
+
+@contextlib.contextmanager
+def agents_cut_off(source):
+    """The agents cannot reach each other, and libvirt's own connections are left alone."""
+    rule = "ipproto tcp dport 7420-7421 prohibit"
+    script = f"ip rule add {rule}; ss -tK dport = :7420 or dport = :7421"
+    subprocess.run([*source.wrapper, "sh", "-c", script], capture_output=True, check=True)
+    yield
+    subprocess.run([*source.wrapper, "sh", "-c", f"ip rule delete {rule}"], check=True)
+
+
+@contextlib.contextmanager
+def callbacks_held(qemu):
+    """Stops libpageferry's thread for callbacks, only so that the moment can be picked."""
+    (thread,) = (t for t, name in procfs.threads(qemu, "comm").items() if "pf-callback" in name)
+    ptrace = ctypes.CDLL(None).ptrace
+    assert ptrace(PTRACE_SEIZE, int(thread), None, None) == 0
+    assert ptrace(PTRACE_INTERRUPT, int(thread), None, None) == 0
+    os.waitpid(int(thread), WALL)
+    yield
+    ptrace(PTRACE_DETACH, int(thread), None, None)
+
+
+# An offer with postcopy that comes to nothing.
+
+
+def test_a_domain_is_ordinary_again_after_the_destinations_libvirtd_died_at_the_offer(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer_with_postcopy(domain, alpha, beta)
+    beta.kill_libvirtd()
+    assert move.process.wait() != 0
+    beta.start_libvirtd()
+    runs_on(alpha)
+    alpha.virsh("suspend db1; resume db1")
+    wait_until(lambda: not beta.state("db1"), "the other copy to go")
+    moved(domain, alpha, beta).by_pageferry()
+    domain.audit()
+
+
+def test_a_domain_is_ordinary_again_after_the_sources_libvirtd_hung_at_the_offer(rig):
+    cloud = Cloud(rig, keepalive_s=2)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = booted(cloud)
+    move = Move(domain, alpha, beta, "--postcopy", *CRAWL)
+    move.await_progress()
+
+    # The destination's agent holds the offer up, so that libvirtd stops just before it hears of it.
+    alpha.virsh("migrate-setspeed", "db1", 20, "--postcopy")
+    beta.agent.pause()
+    alpha.virsh("migrate-postcopy", "db1")
+    wait_until(lambda: '"status":"device"' in move.dialogue(alpha), "QEMU to save the devices")
+    alpha.signal_libvirtd(signal.SIGSTOP)
+    beta.agent.resume()
+    wait_until(lambda: 'postcopy-active"' in move.dialogue(beta), "the offer")
+    time.sleep(0.5)
+
+    # libvirtd acts on the offer before it reads of the failure.
+    alpha.agent.pause()
+    assert move.process.wait() != 0
+    alpha.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: "controls migration" in alpha.log.read_text(), "libvirtd to miss virsh")
+    alpha.agent.resume()
+    runs_on(alpha)
+    alpha.virsh("suspend db1; resume db1")
+    domain.audit()
+
+
+def test_a_later_move_can_be_aborted_after_an_offer_with_postcopy_has_lapsed(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
+    domain = booted(cloud)
+    move = held_at_the_offer_with_postcopy(domain, alpha, beta)
+    with agents_cut_off(alpha):
+        beta.signal_libvirtd(signal.SIGCONT)
+        assert alpha.agent.wait("db1").outcome == "failed"
+    move.fail()
+    runs_on(alpha)
+    Move(domain, alpha, beta, *CRAWL).await_progress()
+    alpha.virsh("domjobabort", "db1")
+
+
+def test_a_domain_is_ordinary_again_after_its_destination_has_refused_the_handover(cloud, hosts):
+    """The claim is on its way as the destination's QEMU dies."""
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer_with_postcopy(domain, alpha, beta)
+    with beta.deaf():
+        let_it_claim(beta)
+        # On a slow machine the claim may have lapsed, and the source then simply keeps the domain.
+        time.sleep(0.2)
+        beta.kill_qemu("db1")
+        beta.agent.wait("db1")
+    move.fail()
+    runs_on(alpha)
+    domain.audit()
+
+
+# `domjobabort` at the offer.
+
+
+def test_an_abort_keeps_a_domain_that_is_offered_with_postcopy(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer_with_postcopy(domain, alpha, beta)
+    alpha.virsh("domjobabort", "db1")
+    domain.audit()
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.fail()
+    runs_on(alpha)
+
+
+@pytest.mark.parametrize("then", ["mend", "give up"])
+def test_an_abort_of_the_offer_of_a_whole_domain_is_refused(cloud, hosts, then):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta)
+    beta.agent.kill()
+    let_it_claim(beta)
+    with pytest.raises(VirshError, match="too late to abort.*destroy neither copy"):
+        alpha.virsh("domjobabort", "db1")
+
+    if then == "give up":
+        with until_told(alpha, "migrate-set-capabilities"):
+            move.process.kill()
+        alpha.virsh("resume", "db1")
+        domain.audit()
+    beta.agent.start()
+    move.succeed() if then == "mend" else move.fail()
+    runs_on(beta if then == "mend" else alpha)
+    domain.audit()
+
+
+# Claims.
+
+
+def test_a_resume_that_has_failed_chooses_nothing(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    both_copies_paused(domain, alpha, beta)
+    alpha.agent.kill()
+    with pytest.raises(VirshError, match="has not handed it over"):
+        beta.virsh("resume", "db1")
+    alpha.agent.start()
+    wait_until(lambda: "out of reach" not in beta.agent.status("db1").waiting_for, "the lanes")
+    time.sleep(LEASE_S)
+    beta.virsh("destroy", "db1")
+    alpha.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_nor_does_one_that_the_destinations_agent_reads_too_late(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    both_copies_paused(domain, alpha, beta)
+    beta.agent.pause()
+    with pytest.raises(VirshError, match="has not handed it over"):
+        beta.virsh("resume", "db1")
+    beta.agent.resume()
+    time.sleep(LEASE_S)
+    alpha.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_a_domain_stays_if_its_destination_is_lost_while_the_claim_lies_unread(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta)
+    alpha.agent.pause()
+    let_it_claim(beta)
+    time.sleep(0.5)
+
+    # The destination's host reboots. The domain has never run there.
+    beta.signal_libvirtd(signal.SIGSTOP)
+    beta.agent.kill()
+    beta.kill_qemu("db1")
+    time.sleep(LEASE_S)
+    alpha.agent.resume()
+    alpha.agent.wait("db1", lambda m: "out of reach" in m.waiting_for)
+    beta.kill_libvirtd()
+    beta.start_libvirtd()
+    beta.agent.start()
+    move.fail()
+    runs_on(alpha)
+    domain.audit()
+
+
+def test_a_reset_at_the_destination_cannot_hang_the_handover(cloud, hosts):
+    alpha, beta = hosts
+    domain = LoadedDomain(cloud)
+    domain.fields["on_reboot"] = "restart"
+    domain.boot(alpha)
+    both_copies_paused(domain, alpha, beta)
+    with pytest.raises(VirshError, match="being handed over"):
+        beta.virsh("reset", "db1")
+    assert "being handed over" in beta.virsh("qemu-monitor-command", "db1", "system_reset")
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+# After the step that libvirt cannot take back.
+
+
+@pytest.mark.parametrize("claim", ["slow", "prompt"])
+def test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain(cloud, hosts, claim):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta)
+
+    def open_disk():
+        """As a backup would."""
+        command = ["qemu-io", "-r", "-c", "read 0 512", "-c", "sleep 600000", domain.disk]
+        (log := cloud.rig.directory / "reader.out").write_text("")
+        reader = cloud.rig.adopt(Process(["stdbuf", "-oL", *command], log))
+        wait_until(lambda: "read 512" in log.read_text() or not reader.alive, "the reader")
+        return reader.alive and reader
+
+    if claim == "slow":
+        alpha.agent.pause()
+        let_it_claim(beta)
+        time.sleep(2)  # The destination takes the disks, and lets go of them after a second.
+        reader = wait_until(open_disk, "the disk to be free", every=0.2)
+        alpha.agent.resume()
+        wait_until(lambda: "runs once this is mended" in beta.domain_log("db1"), "the `cont`")
+        reader.kill()
+        move.succeed()
+    else:
+        reader = open_disk()
+        let_it_claim(beta)
+        wait_until(lambda: not beta.qemu("db1"), "libvirt to give the destination up")
+        reader.kill()
+        move.fail()
+        if alpha.state("db1").startswith("paused"):  # It may have tried while the disk was busy.
+            alpha.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_a_paused_domain_survives_a_restarted_agent_that_is_short_of_descriptors(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+
+    # The destination finishes, and the source's libvirtd is slow to end its QEMU.
+    alpha.signal_libvirtd(signal.SIGSTOP)
+    with until_told(beta, "migrate-set-capabilities"):
+        beta.signal_libvirtd(signal.SIGCONT)
+
+    alpha.agent.kill()
+    with callbacks_held(alpha.qemu("db1")):
+        alpha.agent.start()
+        alpha.agent.wait("db1", lambda migration: migration.phase == "handover")
+        time.sleep(1)
+        agent = alpha.agent.process.pid
+        limits = resource.prlimit(agent, resource.RLIMIT_NOFILE)
+        resource.prlimit(agent, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(1)
+    resource.prlimit(agent, resource.RLIMIT_NOFILE, limits)
+
+    alpha.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    assert beta.agent.wait("db1").outcome == "completed"
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_the_source_lets_go_of_a_domain_whose_virsh_died_as_postcopy_ended(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = switched_over(domain, alpha, beta, "--postcopy-bandwidth", "1")
+    wait_until(lambda: beta.state("db1") == "running (post-copy)", "postcopy")
+
+    # The destination's libvirtd is slow to tell virsh.
+    beta.signal_libvirtd(signal.SIGSTOP)
+    alpha.virsh("migrate-setspeed", "db1", FLAT_OUT, "--postcopy")
+    wait_until(lambda: "the domain has moved" in alpha.domain_log("db1"), "the move to complete")
+    move.process.kill()
+    beta.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: not alpha.qemu("db1"), "the source's QEMU to end")
+    runs_on(beta)
+    domain.audit()
