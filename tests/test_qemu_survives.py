@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 from pathlib import Path
 from types import SimpleNamespace
@@ -116,3 +117,27 @@ def test_a_domain_that_arrives_natively_needs_no_new_thread(rig):
         move.process.wait()
         states = alpha.state("db1"), beta.state("db1")
     assert states == (None, "running (migrated)"), (move.said(), beta.domain_log("db1")[-400:])
+
+
+GO, REPORTS = 0x2000, 0x2004
+# Waits for GO, and then reports the status of CPU 0 to ACPI for ever, and counts in REPORTS. QEMU
+# makes an event of each.
+REPORT_FOR_EVER = bytes.fromhex(
+    "803e002000 74f9  ba00af 6631c0 66ef 66ef b205 b002 ee b208 66ef 66ff060420 ebf7"
+)
+
+
+def own_memory(vm):
+    status = Path(f"/proc/{vm.process.pid}/status").read_text()
+    return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024
+
+
+def test_a_guests_events_do_not_pile_up_in_its_qemu(rig, a, qemu):
+    """Each would keep some 180 bytes."""
+    vm = Counting(rig, a, qemu, first=REPORT_FOR_EVER)
+    wait_until(lambda: vm.status() == "running", "the VM to run")
+    vm.monitor.close()
+    before = own_memory(vm)
+    os.pwrite(vm.memory.fileno(), b"\1", GO)
+    wait_until(lambda: int.from_bytes(vm.read(REPORTS, 4), "little") > 200_000, "the reports")
+    assert own_memory(vm) - before < 16 * MiB

@@ -37,7 +37,6 @@ Result<> ManagedVm::open(Fd monitor) {
   PF_TRY(opened_);
   adapter_.reset(new qemu::Adapter{Machine(*std::move(greeted), gate_, /*managed=*/true), this});
   opened_ = with_machine(*adapter_, [](Machine& machine) { return machine.open(); });
-  // Nobody reads this monitor from now on, and QEMU would keep its events for ever.
   if (!opened_) adapter_->machine.hang_up();
   return opened_;
 }
@@ -90,7 +89,9 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   auto prepare = [&](Machine& machine) -> Result<> {
     PF_TRY(machine.check_movable());
     // Without the log, the VM would stand still while all its memory is compared.
-    if (!may_use_postcopy) PF_TRY(machine.dirty_log().check_usable());
+    if (Result<> log = may_use_postcopy ? Result<>() : machine.dirty_log().check_usable(); !log) {
+      return fail("it can move only with --postcopy: {}", log.error().message);
+    }
     PF_TRY(machine.hold_copies(true));
     Result<> held = machine.hold_discards(true);
     if (!held) std::ignore = machine.hold_copies(false);

@@ -48,7 +48,8 @@ Result<> DirtyLog::check_usable() {
   PF_TRY(link_.check());
   if (*uses_kvm_ && uses_dirty_ring_())
     return fail("KVM's dirty ring can overflow, and then misses writes");
-  return {};
+  BigLock lock(qemu_);
+  return devices_.check_all_known();
 }
 
 Result<> DirtyLog::start() {
@@ -116,6 +117,11 @@ Result<> DirtyLog::collect(Spot start, uint64_t length, uint64_t* bitmap) {
   uint64_t address = offset_of_(ram_.blocks()[start.region].block) + start.offset;
   std::span words(bitmap, divide_up(length, kBytesPerWord));
   if (read(address / kBytesPerWord, words) && !saved_) take(start, length, words);
+  for (Spot block : unmarked_) {
+    uint64_t offset = block.offset - start.offset;
+    if (block.region != start.region || offset >= length) continue;
+    words[offset / kBytesPerWord] |= 1ULL << offset % kBytesPerWord / kBlockBytes;
+  }
   if (uint64_t rest = length % kBytesPerWord / kBlockBytes) words.back() &= (1ULL << rest) - 1;
   return guard_.check();
 }
@@ -170,7 +176,14 @@ void DirtyLog::stop() {
   if (on_ && !saved_) turn_off();
 }
 
+void DirtyLog::after_stop() {
+  if (!on_) return;
+  BigLock lock(qemu_);
+  unmarked_ = devices_.unmarked_blocks();
+}
+
 void DirtyLog::after_resume() {
+  unmarked_.clear();
   guard_.expect_own_migration(false);
   saved_ = false;
   if (!wanted_) stop();

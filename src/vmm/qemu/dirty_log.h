@@ -21,7 +21,7 @@ class DirtyLog {
   DirtyLog(const Exports& qemu, Monitor& monitor, const Ram& ram, Blocker& blocker)
       : qemu_(qemu), monitor_(monitor), ram_(ram), blocker_(blocker) {}
 
-  // Fails for a QEMU whose log cannot be trusted.
+  // Fails for a QEMU, or a machine, whose log cannot be trusted.
   Result<> check_usable();
 
   // The log may be started again after stop(), whatever had made it fail. stop() may be called at
@@ -32,7 +32,9 @@ class DirtyLog {
 
   // The adapter's migration is about to start, and no other can.
   void before_save() { guard_.expect_own_migration(true); }
-  // It has stopped the VM, and made the last sync. From now on nothing here takes QEMU's big lock,
+  // It has stopped the VM, and made the last sync.
+  void after_stop();
+  // The gate is shut. From now on nothing here takes QEMU's big lock,
   // so nothing can wait behind a command that the gate holds.
   void after_save() { saved_ = true; }
   // The gate is open again. If stop() has been called meanwhile, it takes effect now.
@@ -74,7 +76,9 @@ class DirtyLog {
   Monitor& monitor_;
   const Ram& ram_;
   Blocker& blocker_;
-  LogGuard guard_{ram_};
+  Devices devices_{ram_};
+  LogGuard guard_{ram_, devices_};
+  std::vector<Spot> unmarked_;     // Blocks that count as written, once the VM has stopped.
   std::vector<uint64_t*> pieces_;  // Of QEMU's bitmap, which never move.
   bool wanted_ = false;
   bool on_ = false;

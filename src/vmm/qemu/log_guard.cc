@@ -28,6 +28,7 @@ Result<Fd> watch_files(const Ram& ram) {
 
 Result<> LogGuard::start() {
   PF_TRY(link_.check());
+  PF_TRY(devices_.check_all_known());
   Fd changes = PF_TRY(watch_files(ram_));
   if (disable_discards_(true) != 0) return fail("a device needs to discard guest memory");
   file_changes_ = std::move(changes);
@@ -62,6 +63,14 @@ void LogGuard::add_hooks() {
     }
   };
   add_listener_(&listener_, guest_address_space_);
+
+  device_listener_.guard = this;
+  device_listener_.realize = [](DeviceListener* self, Object* device) {
+    if (!self->guard->devices_.is_known(device)) {
+      self->guard->distrust("a device was plugged in that is not known to log all that it writes");
+    }
+  };
+  add_device_listener_(&device_listener_);
 
   // The blocker keeps other migrations out. Should one get past it, no stale byte may arrive.
   notifier_.context = this;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "os/fd.h"
-#include "vmm/qemu/ram.h"
+#include "vmm/qemu/devices.h"
 
 namespace pageferry::qemu {
 
@@ -12,7 +12,7 @@ namespace pageferry::qemu {
 // away. QEMU calls into it, so it lasts until QEMU exits.
 class LogGuard {
  public:
-  explicit LogGuard(const Ram& ram) : ram_(ram) {}
+  LogGuard(const Ram& ram, const Devices& devices) : ram_(ram), devices_(devices) {}
 
   // These two need a BigLock. Between them QEMU discards no memory, whatever a balloon asks for.
   Result<> start();
@@ -39,18 +39,28 @@ class LogGuard {
     LogGuard* guard = nullptr;
   };
 
+  // QEMU's DeviceListener, with room to spare.
+  struct DeviceListener {
+    void (*realize)(DeviceListener* self, Object* device) = nullptr;
+    void* rest[16] = {};
+    LogGuard* guard = nullptr;
+  };
+
   void add_hooks();
   void distrust(const char* reason);
 
   Linker link_;
   void* guest_address_space_ = link_("address_space_memory");
   void (*add_listener_)(Listener*, void* address_space) = link_("memory_listener_register");
+  void (*add_device_listener_)(DeviceListener*) = link_("device_listener_register");
   void (*on_migration_step_)(Notifier*) = link_("precopy_add_notifier");
   void (*on_reset_)(void (*)(void* context), void* context) = link_("qemu_register_reset");
   int (*disable_discards_)(bool) = link_("ram_block_discard_disable");
 
   const Ram& ram_;
+  const Devices& devices_;
   Listener listener_;
+  DeviceListener device_listener_;
   Notifier notifier_;
   Fd file_changes_;
   std::atomic<bool> own_migration_ = false;

@@ -113,6 +113,7 @@ Result<> Machine::pause() {
     return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
   }
   PF_TRY(write_stream());
+  dirty_log_.after_stop();
   PF_TRY(gate_.shut());
   dirty_log_.after_save();
   return {};

@@ -4,33 +4,117 @@
 #include <unistd.h>
 
 #include <array>
+#include <condition_variable>
 #include <cstring>
+#include <deque>
 
-#include "os/wait.h"
+#include "base/mutex.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
 
 constexpr Duration kLongestSilence = 100ms;
 
+bool is_ending(std::string_view status) {
+  return status == "completed" || status == "failed" || status == "cancelled";
+}
+
 }  // namespace
 
+// What the thread that reads shares with the one that asks.
+class Monitor::Inbox {
+ public:
+  explicit Inbox(Fd socket) : socket_(std::move(socket)) {}
+
+  int fd() const { return socket_.get(); }
+
+  void read_until_closed() {
+    Result<> read;
+    while (read) read = catching([&] { return read_more(); });
+    ::shutdown(fd(), SHUT_RDWR);  // Or QEMU would keep its events.
+    ScopedLock lock(mutex_);
+    open_ = std::move(read);
+    changed_.notify_all();
+  }
+
+  // The greeting is the first.
+  Result<Json> take_answer() {
+    ScopedLock lock(mutex_);
+    changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; });
+    if (answers_.empty()) return std::unexpected(open_.error());
+    Json answer = std::move(answers_.front());
+    answers_.pop_front();
+    return answer;
+  }
+
+  void forget_migration() {
+    ScopedLock lock(mutex_);
+    migration_status_.clear();
+  }
+
+  // The status of the latest event, as soon as that is an ending, or else after `patience`.
+  std::string await_migration(Duration patience) {
+    ScopedLock lock(mutex_);
+    changed_.wait_for(lock, patience,
+                      [&]() PF_REQUIRES(mutex_) { return is_ending(migration_status_) || !open_; });
+    return migration_status_;
+  }
+
+ private:
+  Result<> read_more() {
+    std::array<char, 16384> buffer;
+    ssize_t count = ::read(fd(), buffer.data(), buffer.size());
+    if (count == 0) return fail("QEMU has closed its monitor");
+    if (count < 0) return errno == EINTR ? Result<>() : fail_errno("reading from QEMU's monitor");
+    size_t start = 0, end = unread_.size();
+    unread_.append(buffer.data(), count);
+    for (; (end = unread_.find('\n', end)) != std::string::npos; start = ++end) {
+      PF_TRY(handle_line(std::string_view(unread_).substr(start, end - start)));
+    }
+    unread_.erase(0, start);
+    return {};
+  }
+
+  Result<> handle_line(std::string_view line) {
+    // A guest decides how fast events come, so those of no use are not even parsed.
+    if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
+    Json message = Json::parse(line, nullptr, false);
+    if (!message.is_object()) return fail("QEMU's monitor sent something that is not QMP");
+    ScopedLock lock(mutex_);
+    if (!message.contains("event")) {
+      answers_.push_back(std::move(message));
+    } else if (message["event"] == "MIGRATION") {
+      migration_status_ = message["data"].value("status", "");
+    }
+    changed_.notify_all();
+    return {};
+  }
+
+  const Fd socket_;
+  std::string unread_;
+  CheckedMutex mutex_;
+  std::condition_variable changed_;
+  Result<> open_ PF_GUARDED_BY(mutex_);
+  std::deque<Json> answers_ PF_GUARDED_BY(mutex_);
+  std::string migration_status_ PF_GUARDED_BY(mutex_);
+};
+
 Result<Monitor> Monitor::open(Fd socket) {
-  Monitor monitor(std::move(socket));
-  PF_TRY(monitor.receive());  // The greeting.
+  Monitor monitor(std::make_shared<Inbox>(std::move(socket)));
+  PF_TRY(start_thread("pf-monitor", [inbox = monitor.inbox_] { inbox->read_until_closed(); }));
+  PF_TRY(monitor.inbox_->take_answer());
   PF_TRY(monitor.execute("qmp_capabilities"));
   return monitor;
 }
 
+void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
+
 Result<Json> Monitor::execute(std::string_view command, Json arguments, int fd) {
   PF_TRY(send(Json{{"execute", command}, {"arguments", std::move(arguments)}}.dump(), fd));
-  for (;;) {
-    Json message = PF_TRY(receive());
-    if (message.contains("return")) return std::move(message["return"]);
-    if (message.contains("error")) {
-      return fail("QEMU's {} failed: {}", command, message["error"].value("desc", ""));
-    }
-  }
+  Json answer = PF_TRY(inbox_->take_answer());
+  if (answer.contains("return")) return std::move(answer["return"]);
+  return fail("QEMU's {} failed: {}", command, answer.at("error").value("desc", ""));
 }
 
 Result<std::string> Monitor::human(std::string_view command_line) {
@@ -39,27 +123,16 @@ Result<std::string> Monitor::human(std::string_view command_line) {
 }
 
 Result<> Monitor::migrate(std::string_view command, Json arguments) {
-  migration_status_.clear();
+  inbox_->forget_migration();
   PF_TRY(execute(command, std::move(arguments)));
-  while (migration_status_ != "completed") {
-    if (migration_status_ == "failed" || migration_status_ == "cancelled") {
-      Json report = PF_TRY(execute("query-migrate"));
-      return fail("QEMU's {} failed: {}", command, report.value("error-desc", migration_status_));
-    }
-    if (hears_within(kLongestSilence)) {
-      PF_TRY(receive());
-    } else {  // Another monitor may have turned a waiting destination's events off.
-      migration_status_ = PF_TRY(execute("query-migrate")).value("status", "");
-    }
+  std::string status;
+  while (!is_ending(status = inbox_->await_migration(kLongestSilence))) {
+    // Another monitor may have turned a waiting destination's events off.
+    if (is_ending(status = PF_TRY(execute("query-migrate")).value("status", ""))) break;
   }
-  return {};
-}
-
-bool Monitor::hears_within(Duration time) const {
-  pollfd socket{.fd = socket_.get(), .events = POLLIN};
-  if (unread_.contains('\n')) return true;
-  wait_for({&socket, 1}, now() + time);
-  return socket.revents != 0;
+  if (status == "completed") return {};
+  Json report = PF_TRY(execute("query-migrate"));
+  return fail("QEMU's {} failed: {}", command, report.value("error-desc", status));
 }
 
 Result<> Monitor::send(std::string_view text, int fd) {
@@ -76,28 +149,10 @@ Result<> Monitor::send(std::string_view text, int fd) {
     std::memcpy(CMSG_DATA(header), &fd, sizeof fd);
   }
   // A command is far smaller than the socket's buffer, and only one is ever outstanding.
-  if (::sendmsg(socket_.get(), &message, MSG_NOSIGNAL) != std::ssize(text)) {
+  if (::sendmsg(inbox_->fd(), &message, MSG_NOSIGNAL) != std::ssize(text)) {
     return fail_errno("writing to QEMU's monitor");
   }
   return {};
-}
-
-Result<Json> Monitor::receive() {
-  size_t end = 0;
-  while ((end = unread_.find('\n')) == std::string::npos) {
-    std::array<char, 16384> buffer;
-    ssize_t count = ::read(socket_.get(), buffer.data(), buffer.size());
-    if (count == 0) return fail("QEMU has closed its monitor");
-    if (count < 0 && errno != EINTR) return fail_errno("reading from QEMU's monitor");
-    if (count > 0) unread_.append(buffer.data(), count);
-  }
-  Json message = Json::parse(std::string_view(unread_).substr(0, end), nullptr, false);
-  unread_.erase(0, end + 1);
-  if (!message.is_object()) return fail("QEMU's monitor sent something that is not QMP");
-  if (message.value("event", "") == "MIGRATION") {
-    migration_status_ = message["data"].value("status", "");
-  }
-  return message;
 }
 
 }  // namespace pageferry::qemu

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -12,6 +13,9 @@ using Json = nlohmann::json;
 
 // A QMP connection to QEMU, for one thread at a time. Calls wait for as long as QEMU takes, which
 // may be for a page that has yet to arrive. The agent has the timeouts.
+//
+// QEMU keeps each event until it has been read, and a guest can cause any number. So a thread reads
+// the socket all the time.
 class Monitor {
  public:
   // Returns once QEMU has built its machine.
@@ -26,18 +30,16 @@ class Monitor {
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
   Result<> migrate(std::string_view command, Json arguments);
 
-  void close() { socket_ = Fd(); }
+  void close();
 
  private:
-  explicit Monitor(Fd socket) : socket_(std::move(socket)) {}
+  class Inbox;
+
+  explicit Monitor(std::shared_ptr<Inbox> inbox) : inbox_(std::move(inbox)) {}
 
   Result<> send(std::string_view text, int fd);
-  Result<Json> receive();
-  bool hears_within(Duration time) const;
 
-  Fd socket_;
-  std::string unread_;
-  std::string migration_status_;  // From the latest event or query.
+  std::shared_ptr<Inbox> inbox_;
 };
 
 }  // namespace pageferry::qemu

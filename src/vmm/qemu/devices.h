@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "vmm/qemu/ram.h"
+
+namespace pageferry::qemu {
+
+// One of QEMU's objects, such as a device.
+struct Object;
+
+// What is known of how QEMU's devices write guest memory. One that writes through a pointer of its
+// own has to mark the dirty log itself, and some do not. So the log is believed only in a machine
+// whose devices are all on a list. Each method needs a BigLock.
+class Devices {
+ public:
+  explicit Devices(const Ram& ram) : ram_(ram) {}
+
+  // Fails, naming a device that is not on the list. Call it before the others.
+  Result<> check_all_known() const;
+  bool is_known(Object* device) const;
+
+  // The blocks that known devices may have written without a mark, in a VM that has stopped.
+  std::vector<Spot> unmarked_blocks() const;
+
+ private:
+  // All of that type below `parent`, at any depth.
+  std::vector<Object*> find(Object* parent, const char* type) const;
+  void add_blocks_at(uintptr_t pointer, std::vector<Spot>& blocks) const;
+
+  Linker link_;
+  Object* (*root_)() = link_("object_get_root");
+  int (*for_each_below_)(Object*, int (*)(Object*, void* context),
+                         void* context) = link_("object_child_foreach_recursive");
+  Object* (*cast_)(Object*, const char* type) = link_("object_dynamic_cast");
+  const char* (*type_of_)(const Object*) = link_("object_get_typename");
+
+  const Ram& ram_;
+};
+
+}  // namespace pageferry::qemu
