@@ -49,8 +49,6 @@ def _add_quiet_vm(rng, episode, pass_s):
         spec = {"mib": 16, "page_size": rng.choice(("4KiB", "2MiB"))}
     else:
         spec = {"mib": LARGE_MIB, "page_size": "2MiB", "zero_fraction": 1 - data_mib / LARGE_MIB}
-        # However long it writes, it has no more to send than the other VMs together.
-        group["range"] = [0, data_mib / LARGE_MIB]
         # Its first pass is long at under half of the link's rate, and short otherwise.
         episode.long_first_pass_s = 2 * pass_s * LARGE_MIB / (2 * data_mib)
     spec |= {"memory": f"{spec['mib']}MiB", "groups": [group], "dirty_log": True}

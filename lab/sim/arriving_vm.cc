@@ -47,6 +47,8 @@ class Channel final : public driver::LendingChannel {
                                     vmm_.block_fault_event(), stopped_);
   }
 
+  void wake_all() override { vmm_.wake_blocks(0, UINT64_MAX); }
+
   void lend(Extent blocks) override {
     migration_.process().yield();
     migration_.process().work([](const Costs& costs) { return costs.map_call; });
@@ -142,6 +144,11 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
     vmm_.wake_all();
     return std::make_unique<Reader>(migration_, vmm_, &sim::Vmm::read_fault, vmm_.fault_event(),
                                     stopped_);
+  }
+
+  void wake_all() override {
+    vmm_.wake_all();
+    vmm_.fault_event().notify();
   }
 
   Result<uint64_t> place(Extent extent, Wake wake) override {

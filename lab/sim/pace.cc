@@ -28,6 +28,9 @@ Pace::Enqueued Pace::enqueue(uint64_t offered, bool bulk, Channel channel) {
   uint64_t bytes = std::min(offered, room(first_class ? urgent_idle_at_ : idle_at_));
   mover_bytes_ += bytes;
   dropped_bytes_ += offered - bytes;
+  if (plan_.most_sent && mover_bytes_ > *plan_.most_sent) {
+    timeline_.require(false, "few copies", "{} have been sent", format_size(mover_bytes_));
+  }
   // The time is taken from the others' next packets, as those that are queued have been given
   // theirs.
   if (first_class) {
@@ -90,6 +93,8 @@ void Pace::handle_payload(bool urgent, uint64_t covered_bytes) {
                     "urgent data joined the queue behind {} KiB of bulk, at {:.1f} Gbit/s",
                     ahead / kKiB, rate_.as_gbit());
 }
+
+void Pace::count_as_urgent(uint64_t covered_bytes) { urgent_bytes_ += covered_bytes; }
 
 void Pace::check_wait(Mark since, uint64_t page_bytes) {
   if (!steady_since(since.time)) return;

@@ -175,6 +175,32 @@ void draw_packets(Dice& dice, Plan& plan) {
   }
 }
 
+// Storms on a path that is far longer or slower than the target's, of which the agents may know
+// nothing. Its queue has no end, so the timeouts allow for all memory to stand in it.
+void draw_paths(Dice& dice, Plan& plan) {
+  bool is_long = dice.one_in(2);
+  bool is_slow = !is_long || dice.one_in(4);
+  if (is_long) plan.delay = dice.spread(5ms, 400ms);
+  plan.rate = Rate::gbit(is_slow ? dice.pick({0.004, 0.02, 0.1}) : dice.pick({0.5, 1.0}));
+  if (is_slow && !dice.one_in(4)) plan.told_rate = Rate::gbit(dice.pick({1.0, 4.0, 25.0}));
+  plan.urgent_lanes = plan.bulk_lanes = dice.pick({2U, 8U, 8U});
+  plan.punctual = false;
+  uint64_t bytes = dice.between(16, 48) * 2 * kMiB;
+  plan.vms.push_back({.shapes = {{bytes, dice.pick({kBlockBytes, 2 * kMiB, 2 * kMiB})}},
+                      .passes = 0,
+                      .vcpus = static_cast<unsigned>(dice.spread(1, 64)),
+                      .think = dice.spread(100us, 20ms)});
+  Settings& settings = plan.settings;
+  settings.silence += 24 * plan.delay + 2 * plan.rate.time_for(bytes);
+  settings.peer_timeout += 4 * settings.silence;
+  settings.pause_timeout += 4 * settings.silence;
+  if (dice.one_in(4)) {
+    plan.mishaps.push_back(draw_mishap(dice, draw_kind(dice, kCorrupt), 1));
+  } else {
+    plan.most_sent = bytes * 3 / 2 + 16 * kMiB;
+  }
+}
+
 // Budgets and counts of mappings are small enough to be reached.
 void draw_lending(Dice dice, Plan& plan) {
   plan.settings.lending = {.budget_percent = 0,
@@ -334,6 +360,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   }
   if (family == Family::kChanges) add_changes(Dice(guest::derive(seed, 110)), plan);
   if (family == Family::kPackets) draw_packets(dice, plan);
+  if (family == Family::kPaths) draw_paths(dice, plan);
   if (family == Family::kReaders) draw_readers(dice, plan);
   if (family != Family::kMishaps && family != Family::kCapped) return plan;
 

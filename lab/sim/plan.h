@@ -135,15 +135,16 @@ struct Plan {
   // The destination takes this long over each frame of data on the first so many bulk lanes.
   Duration slow_reading{};
   unsigned slow_readers = 0;
-  std::optional<Costs> costs;  // Of a scenario, whose timing is reported and not checked.
+  std::optional<uint64_t> most_sent;  // Bytes in all, where nothing is lost or written meanwhile.
+  std::optional<Costs> costs;         // Of a scenario, whose timing is reported and not checked.
   std::vector<VmPlan> vms;
   std::vector<Mishap> mishaps;
 };
 
 // The first draws anything, and the last three do so for VMs with a manager, with a cap, or with
 // inputs that keep changing. The others aim at the link: several hosts that send to one, a noisy
-// machine, a link of packets, migrations that first see their path through a queue, and lanes that
-// are read too slowly.
+// machine, a link of packets, migrations that first see their path through a queue, lanes that
+// are read too slowly, and paths that are very long or slow.
 enum class Family : uint8_t {
   kMishaps,
   kSources,
@@ -151,6 +152,7 @@ enum class Family : uint8_t {
   kLatecomers,
   kPackets,
   kReaders,
+  kPaths,
   kManagers,
   kCapped,
   kChanges

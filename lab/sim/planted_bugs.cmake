@@ -110,6 +110,8 @@ spoil(hidden_queue link/round_trip.cc "return largest_alone_" "return true || la
 plant(queue_taken_for_the_path "bulk ahead" link/round_trip.cc
       "bare_ = std::min(bare_, on_path)" "if (bare_ == Duration::max()) bare_ = on_path"
       1 3 --family latecomers)
+plant(copies_without_end "few copies" transfer/sender.cc
+      "resends_.allow(flight)" "true" 1 3 --family paths)
 plant(writes_before_the_log "right memory" transfer/clean_blocks.cc
       "std::clamp(watched_, first, limit)" "limit")
 plant(gap_in_the_log "right memory" transfer/clean_blocks.cc

@@ -119,16 +119,6 @@ bool Run::has_nowhere_to_run(size_t vm) {
                              &Vmm::has_failed_to_load);
 }
 
-// A pause that has to bring all memory yields to other VMs' faults, and one of those can outlast
-// it.
-bool Run::can_be_starved(size_t vm) const {
-  const Plan& plan = world_.plan;
-  return plan.rate.time_for(kGiB) > plan.settings.pause_timeout &&
-         std::ranges::any_of(guests_, [&](const Guest& other) {
-           return other.number() != vm && other.layout().has_pages_of(kGiB);
-         });
-}
-
 void Run::call_operator(size_t vm) {
   for (Role side : {Role::kSource, Role::kDestination}) {
     bool waiting = false;
@@ -158,7 +148,6 @@ void Run::judge(size_t vm, Tally& tally) {
   // Short outages must not even end the migration. Long ones may, before the handover.
   bool may_stay =
       fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
-  may_stay |= fate.manager && can_be_starved(vm);
   may_stay |=
       fate.manager && fate.manager->may_refuse_comparing() && fate.source->has_lost_log_in_pause();
   may_stay |= !fate.manager && guest.plan().cap.is_set();

@@ -73,7 +73,6 @@ class Run {
   bool has_settled(size_t vm);
   bool has_lost_a_ledger(size_t vm) const;
   bool has_nowhere_to_run(size_t vm);
-  bool can_be_starved(size_t vm) const;
   void call_operator(size_t vm);
   void judge(size_t vm, Tally& tally);
 

@@ -84,6 +84,7 @@ class Vmm {
   void fill_hole(PageIndex page);
   // Reports every waiting vCPU anew.
   void wake_all();
+  void wake_blocks(uint64_t first, uint64_t limit);
   Event& fault_event() { return fault_event_; }
   std::optional<uint64_t> read_fault();
   void release();
@@ -121,7 +122,6 @@ class Vmm {
   void trap(PageIndex page, std::function<void()> retry);
   void wake(PageRange pages);
   void take_back();
-  void wake_blocks(uint64_t first, uint64_t limit);
 
   World& world_;
   Guest& guest_;

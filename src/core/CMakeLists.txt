@@ -36,6 +36,7 @@ pageferry_library(core
     transfer/postcopy_cap.cc
     transfer/read_ahead.cc
     transfer/receiver.cc
+    transfer/resends.cc
     transfer/rewrites.cc
     transfer/sender.cc
     transfer/switchover.cc
@@ -76,6 +77,7 @@ pageferry_test(core
     transfer/postcopy_cap_test.cc
     transfer/read_ahead_test.cc
     transfer/receiver_test.cc
+    transfer/resends_test.cc
     transfer/rewrites_test.cc
     transfer/sender_test.cc
     transfer/switchover_test.cc

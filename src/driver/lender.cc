@@ -56,16 +56,21 @@ void Lender::hand_in(std::span<const Fault> faults) {
 void Lender::lend() {
   std::optional<Loan> loan;
   do {
-    bool recall = false;
+    bool recall = false, wakes_all = false;
     {
       auto core = core_.lock();
       Lending& lending = Lending::of(core->placement());
       if (loan) lending.handle_lent(*loan, now());
       loan = lending.poll_loan();
       recall = lending.has_recall();
+      wakes_all = !loan && (lending.poll_wake_all() || core->poll_wake_all());
     }
     if (loan) copy(*loan);
     if (recall) recall_event_->notify();
+    if (wakes_all) {
+      channel_->wake_all();
+      vm_->wake_all();
+    }
   } while (loan);
 }
 

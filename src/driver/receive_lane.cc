@@ -30,10 +30,15 @@ bool ReceiveLane::Context::place(PageRange pages, Wake wake, std::optional<LaneI
   Extent extent = layout.extent(pages);
   // If this fails, the pages stay sealed, and their vCPUs fault again.
   Result<uint64_t> mapped = vm->place(extent, wake);
-  auto locked = core.lock(lane);
-  Instant now = environment.runtime().now();
-  if (!mapped) locked->handle_kernel_failure(mapped.error(), now);
-  locked->handle_placed(pages, mapped == extent.bytes, now);
+  bool wakes_all = false;
+  {
+    auto locked = core.lock(lane);
+    Instant now = environment.runtime().now();
+    if (!mapped) locked->handle_kernel_failure(mapped.error(), now);
+    locked->handle_placed(pages, mapped == extent.bytes, now);
+    wakes_all = locked->poll_wake_all();
+  }
+  if (wakes_all) vm->wake_all();
   return mapped.has_value();
 }
 

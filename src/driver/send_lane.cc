@@ -3,6 +3,12 @@
 #include "driver/breaks.h"
 
 namespace pageferry::driver {
+namespace {
+
+constexpr size_t kOverAnyMtu = 12 * kKiB;  // Jumbo frames have about 9,000 bytes.
+constexpr std::array<char, kMaxNotesBytes> kPadding{};
+
+}  // namespace
 
 SendLane::SendLane(Context& context, LaneId lane)
     : context_(context),
@@ -172,9 +178,15 @@ Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {
 }
 
 Result<> SendLane::send(Connection& connection, const wire::Frame& frame) {
+  const auto* part = std::get_if<wire::StatePart>(&frame);
+  // No VM is handed over before its state has arrived. So that must not fit through a path that
+  // drops large packets, and would carry none of its memory.
+  if (part != nullptr && part->state_bytes < kOverAnyMtu) {
+    for (size_t sent = 0; sent < kOverAnyMtu; sent += kPadding.size())
+      PF_TRY(connection.send(wire::Filler{{kPadding.data(), kPadding.size()}}));
+  }
   PF_TRY(connection.send(frame));
   if (uint64_t bytes = wire::payload_bytes(frame); bytes > 0) {
-    const auto* part = std::get_if<wire::StatePart>(&frame);
     PF_TRY(connection.send_payload(part != nullptr
                                        ? std::span(context_.state).subspan(part->offset, bytes)
                                        : reader_->patches()));

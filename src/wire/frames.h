@@ -309,7 +309,8 @@ struct Prospect {
 };
 
 // Both ways. It means nothing, and is sent for TCP's sake: to reveal that the bytes before it were
-// lost, or to open a new lane's window. The padding lies in memory that the frame does not own.
+// lost, to open a new lane's window, or to try the path with packets of full size. The padding lies
+// in memory that the frame does not own.
 struct Filler {
   std::string_view padding;
 

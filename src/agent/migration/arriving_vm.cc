@@ -76,6 +76,10 @@ class LendingSocket final : public driver::LendingChannel {
                                          "the thread for the loans to " + vm_.name());
   }
 
+  void wake_all() override {
+    for (const FaultQueue& queue : queues_) queue.wake_all();
+  }
+
   void lend(Extent blocks) override {
     const GuestMemory& memory = vm_.memory();
     const FaultQueue& queue = queues_[vmm::queue_at(memory.shapes()[blocks.region], blocks.offset)];
@@ -193,6 +197,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     return std::make_unique<QueueReader>(std::span(&vm_->faults(), 1), stop_, host_.watchdog,
                                          "the thread for the faults of " + vm_->name());
   }
+  void wake_all() override { vm_->faults().wake_all(); }
   Result<uint64_t> place(Extent pages, Wake wake) override {
     return vm_->faults().place(pages, memory_.files()[pages.region], wake);
   }

@@ -27,10 +27,12 @@ class Borrowers {
 
   Borrowers() { waiting_.reserve(kMaxRequests); }
 
-  // One that finds no room is not lost: bulk brings every page, and taking it back wakes all.
-  void add(Borrower borrower) {
+  // False if there is no room.
+  bool add(Borrower borrower) {
+    if (waiting_.size() == kMaxRequests) return false;
     borrower.serial = ++serial_;
-    if (waiting_.size() < kMaxRequests) waiting_.push_back(borrower);
+    waiting_.push_back(borrower);
+    return true;
   }
 
   // Calls `serve(borrower)` for each in `chunks` whose block is settled, and forgets those.
@@ -45,6 +47,7 @@ class Borrowers {
   }
 
   bool empty() const { return waiting_.empty(); }
+  size_t size() const { return waiting_.size(); }
 
   void handle_lane_up(LaneId lane) { asked_[lane.value] = 0; }
   // Only a lane that `leads` asks for what nobody has yet.

@@ -100,7 +100,7 @@ bool Lending::borrow(const Waiter& waiter, bool its_turn, Instant now) {
   if (BlockMask settled = ledger_.settled()[chunk]; (settled & touched) != 0) {
     lend({chunk, blocks & settled}, now);
   } else {
-    borrowers_.add({chunk, touched, blocks, since});
+    has_overflowed_ |= !borrowers_.add({chunk, touched, blocks, since});
     news_ = true;
   }
   return true;
@@ -111,6 +111,7 @@ void Lending::starve(const Waiter& waiter) {
   waiter.account->starves = true;
   close_around(*waiter.account);
   if (!waiter.account->lends()) return await_vmm(waiter);
+  has_overflowed_ |= starved_.full();
   if (!starved_.full()) starved_.push(waiter);
   feed_starved(waiter.since);
 }
@@ -185,6 +186,11 @@ void Lending::handle_settled(ChunkRange chunks, std::vector<PageRange>& sealed, 
     return true;
   });
   feed_starved(now);
+}
+
+bool Lending::poll_wake_all() {
+  return std::max(borrowers_.size(), starved_.size()) <= kMaxRequests / 2 &&
+         std::exchange(has_overflowed_, false);
 }
 
 std::optional<wire::Frame> Lending::poll_lane(LaneId lane, LaneSet up, Instant now) {

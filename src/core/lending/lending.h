@@ -62,6 +62,9 @@ class Lending final : public Placement {
   std::optional<Loan> poll_loan();
   void handle_lent(const Loan& loan, Instant now);
 
+  // As for PendingFaults, but of the threads that wait for a loan.
+  bool poll_wake_all();
+
   // Begins and ends rounds, after which there may be loans and recalls. Call it after the VMM's
   // answers, when has_recall() says so, and at the time that it returns.
   Instant plan_recalls(Instant now);
@@ -139,6 +142,7 @@ class Lending final : public Placement {
   // A fault that finds a queue full is not lost: bulk brings every page, and taking it back wakes
   // all who wait for it.
   Borrowers borrowers_;
+  bool has_overflowed_ = false;
   Ring<wire::Prefetch> prefetches_{kMaxRequests};
   Ring<Loan> loans_{kMaxRequests};
   Ring<std::pair<Loan, Instant>> held_{kMaxRequests};  // By a round, and since when.

@@ -9,6 +9,8 @@ constexpr Duration kLeeway = 50us;
 constexpr Duration kSharedQueue = 35us;
 // What is due may be a guess, so one grant holds bulk back for no more than this much.
 constexpr uint64_t kLongestHold = 4 * kMiB;
+// A paused VM keeps one part in so many of its share while other hosts have faults.
+constexpr int kPressingPart = 4;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
   LinkScheduler::Bid bid{id_, lane, priority, bytes, long_page};
   bool bulk = priority != Priority::kUrgent;
   if (bulk) {
-    bid.alone = round_trip_.wants_bare_sample(bytes, now) && !has_tried_alone_;
+    bid.pressing = is_pressing_;
+    bid.alone = round_trip_.wants_bare_sample(bytes, now) && !has_tried_alone_ && !is_pressing_;
     bid.window = window();
     bid.timeout = 2 * round_trip_.timeout(link_rate());
     Wait turn{limit_.next_turn(), WaitReason::kRateCap};
@@ -43,10 +46,16 @@ std::expected<Slot, Wait> Flow::bid(LaneId lane, Priority priority, uint64_t byt
     Rate whole = link_.capacity().is_contended() ? link_.rate() : link_rate();
     Duration time = (whole * grant_.bulk_share()).time_for(bytes);
     slot->in_grant = granted_.book(grant_.is_shared() ? time : 0s, bytes, now - kLeeway);
+    pressing_turn_ = now + kPressingPart * time;
   }
   limit_.handle_sent(bytes, now);
   limited_time_ += rate().time_for(bytes) - link_.rate().time_for(bytes);
   return slot;
+}
+
+Instant Flow::granted_turn() const {
+  if (!grant_.is_shared()) return {};
+  return std::min(granted_.idle_at(), is_pressing_ ? pressing_turn_ : kNever);
 }
 
 // The faults of other hosts may be ahead of it, and sending it again would only add to them.

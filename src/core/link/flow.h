@@ -23,6 +23,10 @@ class Flow {
   // From then on, a fault that needs part of it is sent that again. For bulk this does not follow
   // how late the destination reads, since that is the very wait that the fault is to be spared.
   Instant overtaken(const Slot& slot) const;
+  // An acknowledgement that comes now shows that neither the path nor a host has held it up.
+  bool is_prompt(const Slot& slot, Instant now) const {
+    return now < slot.at_best.ends() + round_trip_.least_timeout(link_.capacity().nominal());
+  }
   // How many batches of bulk the path itself holds, with no queue at either end.
   size_t batches_on_path() const {
     return divide_up(link_rate().bytes_in(round_trip()), bulk_blocks() * kBlockBytes);
@@ -38,6 +42,9 @@ class Flow {
   void handle_ack(const Slot& slot, Duration in_hosts, Instant now);
   void handle_lost(const Slot& slot);
 
+  // The VM stands still until its bulk has arrived, so the faults of others must not starve that.
+  void set_pressing(bool is_pressing) { is_pressing_ = is_pressing; }
+
   RateLimit& limit() { return limit_; }
   // The most that bulk can get, and a running total of how long it could not have gone faster.
   Rate rate() const { return limit_.applied_to(link_.rate() * grant_.bulk_share()); }
@@ -49,7 +56,7 @@ class Flow {
   bool is_contended() const { return link_.capacity().is_contended(); }
 
  private:
-  Instant granted_turn() const { return grant_.is_shared() ? granted_.idle_at() : Instant(); }
+  Instant granted_turn() const;
   Instant leaves_link(const Slot& slot) const;
   uint64_t window() const;
 
@@ -62,6 +69,8 @@ class Flow {
   Instant sample_due_;  // If there is none yet, bulk waits for that frame until then.
   wire::Grant grant_;
   Pacer granted_;
+  bool is_pressing_ = false;
+  Instant pressing_turn_;  // Whatever the faults of other hosts have booked in that schedule.
   Instant faults_until_;
   Instant due_until_;
   RateLimit limit_;

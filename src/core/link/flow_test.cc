@@ -258,6 +258,26 @@ TEST_F(FlowTest, WaitsForFaultsThatComeLateAndThenSendsNoFasterThanItsShare) {
   EXPECT_LT(run(2ms).gbit, 25.0 / 4);
 }
 
+TEST_F(FlowTest, APausedVmIsNotStarvedByTheFaultsOfOtherHosts) {
+  flow_.handle_grant({now_, wire::Grant::kWhole / 2}, now_);
+  run(10ms);
+  flow_.set_pressing(true);
+  double gbit = 0;
+  for (int news = 0; news < 100; ++news) {
+    flow_.handle_grant({now_, wire::Grant::kWhole / 2, 1, 0s, 4 * kMiB}, now_);
+    gbit += run(500us).gbit / 100;
+  }
+  EXPECT_NEAR(gbit, 25.0 / 8, 0.5);
+}
+
+TEST_F(FlowTest, AFrameIsNotOverdueBeforeItsAcknowledgementCanHaveCome) {
+  Flow far({2}, link_);
+  Slot first = far.bid({0}, Priority::kUrgent, kChunkBytes, false, now_).value();
+  far.handle_ack(first, 0s, now_ += 600ms);
+  Slot second = far.bid({8}, Priority::kPostcopy, kChunkBytes, false, now_ += 1s).value();
+  EXPECT_GT(far.overtaken(second), now_ + 600ms);
+}
+
 TEST_F(FlowTest, ACapHoldsBulkAndNotFaults) {
   flow_.limit().set(Rate::gbit(2));
   EXPECT_NEAR(run(100ms).gbit, 2, 0.1);

@@ -44,7 +44,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   waiter->expected = turn.until;
   if (now < turn.until) return std::unexpected(turn);
 
-  int64_t& turn_now = fairness_[std::to_underlying(waiter->channel)].turn_now;
+  int64_t& turn_now = fairness_[std::to_underlying(waiter->line)].turn_now;
   turn_now = std::max(turn_now, waiter->turn);
   Slot slot{.channel = waiter->channel,
             .sent = now,
@@ -55,6 +55,7 @@ std::expected<Slot, Wait> LinkScheduler::bid(const Bid& bid, Instant now) {
   slot.booking = pacer_.book(slot.rate.time_for(bid.bytes), slot.is_bulk() ? bid.bytes : 0, now);
   slot.at_best = urgent_pacer_.book((best_rate() * bid.share).time_for(bid.bytes), 0, now);
   best_idle_at_ = std::max(best_idle_at_, now) + best_rate().time_for(bid.bytes);
+  if (slot.is_bulk()) bulk_ends_ = slot.booking.ends();
   limit_.handle_sent(bid.bytes, now);
   contention_.handle_sent(bid.bytes, now);
   busy_time_ += rate().time_for(bid.bytes);
@@ -88,14 +89,17 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
   uint64_t window = alone ? 1 : bid.window;
   Duration timeout = bid.timeout;
   bool long_page = bid.long_page;
+  bool among_faults = false;
   // The strictest terms of any waiter hold for all, or it would never find the queue short enough.
   for (auto other = waiters_.begin(); other != waiters_.end(); ++other) {
     if (other == waiter || now >= other->expected + kAbsence) continue;
     bool urgent = other->channel == Channel::kUrgent;
     if (other < waiter && (urgent || other->bid.alone || !bid.alone)) ahead += other->bid.bytes;
     if (urgent) long_page &= other->bid.long_page;
+    among_faults |= urgent;
     if (!urgent) timeout = std::min(timeout, other->bid.timeout);
-    window = std::min(window, other->bid.alone && !bid.alone ? 0 : other->bid.window);
+    window =
+        std::min(window, other->bid.alone && !bid.alone && !bid.pressing ? 0 : other->bid.window);
   }
   if (waiter->channel == Channel::kUrgent) {
     Duration lead = long_page ? kLongPageLead : kUrgentLead;
@@ -107,9 +111,18 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
   Duration lead = alone ? -ignored_queue() : bulk_lead(bid.bytes);
   Wait turn{std::max(pacer_.idle_at(), best_idle_at_) + wait - lead,
             alone ? WaitReason::kMeasuring : reason_for(pacer_)};
+  // It joins the queue of the faults, but no more of that may be bulk than ever.
+  bool joins_faults = bid.pressing && among_faults;
+  if (joins_faults) {
+    turn = {std::max(urgent_pacer_.idle_at() + best_rate().time_for(ahead) - kUrgentLead,
+                     bulk_ends_ - lead),
+            WaitReason::kTurn};
+  }
   // A link that has stopped is tried by each migration in turn, since only some may be silent.
   if (auto full = pacer_.poll_window(window, timeout + wait, now))
     turn.hold_until(full->until + wait, window <= 1 ? WaitReason::kMeasuring : full->reason);
+  // Faults run up a debt with these two, which would never let it go.
+  if (joins_faults) return turn;
   turn.hold_until(limit_.next_turn(ahead), WaitReason::kRateCap);
   turn.hold_until(contention_.next_turn(ahead), WaitReason::kContended);
   return turn;
@@ -152,7 +165,7 @@ void LinkScheduler::forget(MigrationId migration) {
   capacity_ = Capacity(nominal_);
   pacer_ = urgent_pacer_ = {};
   first_position_ = position_;
-  best_idle_at_ = {};
+  best_idle_at_ = bulk_ends_ = {};
   contention_.set({});
 }
 
@@ -185,14 +198,16 @@ auto LinkScheduler::find(MigrationId migration, LaneId lane) -> Waiters::iterato
 auto LinkScheduler::enqueue(const Bid& bid) -> Waiters::iterator {
   bool urgent = bid.priority == Priority::kUrgent;
   Channel channel = channel_of(bid.priority);
-  Fairness& fairness = fairness_[std::to_underlying(channel)];
+  Channel line = bid.pressing ? Channel::kUrgent : channel;
+  Fairness& fairness = fairness_[std::to_underlying(line)];
   int64_t& next_turn = fairness.next_turn[bid.migration];
 
-  Waiter waiter{bid, channel, std::max(next_turn, fairness.turn_now - (urgent ? kQuietCredit : 0))};
+  Waiter waiter{bid, channel, line,
+                std::max(next_turn, fairness.turn_now - (urgent ? kQuietCredit : 0))};
   int64_t cost = bid.priority == Priority::kPrecopy ? kPrecopyCost : 1;
   next_turn = waiter.turn + cost * static_cast<int64_t>(bid.bytes);
 
-  auto order = [](const Waiter& w) { return std::pair(w.channel, w.turn); };
+  auto order = [](const Waiter& w) { return std::pair(w.line, w.turn); };
   return waiters_.insert(std::ranges::upper_bound(waiters_, order(waiter), {}, order), waiter);
 }
 

@@ -57,7 +57,8 @@ class LinkScheduler {
     // For bulk: how much may be in flight, as in Pacer::poll_window().
     uint64_t window = UINT64_MAX;
     Duration timeout{};
-    bool alone = false;  // It is to go when the link is empty.
+    bool alone = false;     // It is to go when the link is empty.
+    bool pressing = false;  // A paused VM waits for it, so it takes turns with urgent frames.
   };
 
   // No more than `bulk_bound` bytes of bulk are queued ahead of an urgent frame, unless others keep
@@ -104,6 +105,7 @@ class LinkScheduler {
   struct Waiter {
     Bid bid;
     Channel channel;
+    Channel line;  // In which it waits.
     int64_t turn;
     Instant expected;  // When it was told to bid again.
   };
@@ -127,6 +129,7 @@ class LinkScheduler {
   Pacer pacer_;
   Pacer urgent_pacer_;
   Instant best_idle_at_;  // Early reports let faults pass even that rate, but not bulk.
+  Instant bulk_ends_;     // In the schedule as it was when the last bulk was sent.
   RateLimit limit_;
   RateLimit contention_;
   uint64_t position_ = 0;
@@ -136,7 +139,7 @@ class LinkScheduler {
   LinkUse use_;
   LastAnswers last_answers_;
   Postcopies<MigrationId> postcopies_;
-  std::array<Fairness, 2> fairness_;  // By channel.
+  std::array<Fairness, 2> fairness_;  // By line.
   Waiters waiters_;                   // In the order in which they should go.
 };
 

@@ -47,6 +47,15 @@ TEST_F(LinkSchedulerTest, SendsNoBulkWhileAnyVmHasUrgentFrames) {
   EXPECT_EQ(wins[2], 0);
 }
 
+TEST_F(LinkSchedulerTest, APausedVmsBulkTakesTurnsWithAStormWhateverTheHostsCap) {
+  link_.limit().set(Rate::gbit(1));
+  Bid paused = bid_of(2, 8, kPostcopy);
+  paused.pressing = true;
+  auto wins = contend({bid_of(1, 0, kUrgent), bid_of(1, 1, kUrgent), paused}, 50ms);
+  EXPECT_GT(4 * wins[2], wins[0] + wins[1]);
+  EXPECT_LE(wins[2], wins[0] + wins[1]);
+}
+
 TEST_F(LinkSchedulerTest, LetsAQuietVmSendAPageAheadOfAStorm) {
   contend({bid_of(1, 0, kUrgent)}, 50ms);
   link_.withdraw({1}, {0});

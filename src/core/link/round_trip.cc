@@ -25,6 +25,7 @@ void RoundTrip::handle_sent_alone(Instant now) {
 }
 
 Duration RoundTrip::measure_queue(uint64_t bytes, bool alone, Duration on_path) {
+  is_measured_ = true;
   if (alone) largest_alone_ = std::max(largest_alone_, bytes);
   bare_ = std::min(bare_, on_path);
   if (bytes < kLargeFrameBytes) return on_path - bare_;
@@ -43,9 +44,11 @@ void RoundTrip::handle_bulk_ack(Duration after) {
   usual_lateness_ += std::clamp(lateness - usual_lateness_, -step, 2 * step);
 }
 
-// The frames of other lanes may be mixed in with it.
+// The frames of other lanes may be mixed in with it. However long the path, a frame is not overdue
+// before it could have been acknowledged. But greetings alone may all have been held up.
 Duration RoundTrip::least_timeout(Rate rate) const {
-  return 2 * std::min(bare_, kLongest) + kGrace + rate.time_for(2 * kChunkBytes);
+  Duration bounded = std::min(bare_, kLongest);
+  return (is_measured_ ? bare_ : bounded) + bounded + kGrace + rate.time_for(2 * kChunkBytes);
 }
 
 }  // namespace pageferry

@@ -8,7 +8,7 @@ namespace pageferry {
 // has to be in flight, and when a frame is overdue.
 class RoundTrip {
  public:
-  // No wait follows a round trip or a lateness further than this, which may be of a stall.
+  // No wait follows a greeting or a lateness further than this, which may be of a stall.
   static constexpr Duration kLongest = 100ms;
 
   void handle_greeting(Duration time) { bare_ = std::min(bare_, time); }
@@ -40,6 +40,7 @@ class RoundTrip {
  private:
   Duration bare_ = Duration::max();
   Duration bare_for_large_ = Duration::max();
+  bool is_measured_ = false;
   uint64_t largest_alone_ = 0;  // A greeting does not count, as it may have been held up.
   Instant sample_expires_;
   Duration sample_life_ = kLongest / 4;

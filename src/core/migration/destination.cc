@@ -208,6 +208,7 @@ Result<> Destination::finish_frame(LaneId lane, const wire::Frame& frame,
   } else {
     return {};
   }
+  last_arrival_ = now;
   if (Lane& state = lanes_[lane.value]; !state.in_batch)
     state.unacknowledged = {sequence, state.arrival};
   for (PageRange pages : sealed) placed_twice_ += mapped_.count(pages);
@@ -456,6 +457,13 @@ std::string Destination::waiting_for(Instant now) const {
   }
   if (handover_.asks_to_keep()) {
     return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
+  }
+  if (outage.empty() && stage() == kHandedOver && receiver_.missing_bytes() > 0) {
+    Duration nothing_for = std::min(stalls_.longest_wait(now), now - last_arrival_);
+    if (nothing_for >= settings_.notable_wait()) {
+      return fmt::format("memory from {}, of which none has arrived for {}", peer(),
+                         format_duration(nothing_for));
+    }
   }
   if (outage.empty() || (stage() < kPaused && !handover_.knows_of_pause(arrival()))) return outage;
   if (stage() < kHandedOver) {

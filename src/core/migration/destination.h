@@ -81,6 +81,8 @@ class Destination {
   void handle_kernel_failure(const Error& why, Instant now) {
     kernel_trouble_.note(why.message, now);
   }
+  // True if every thread that waits for a page is to be woken now, so that it faults again.
+  bool poll_wake_all() { return faults_.poll_wake_all(); }
   // For a way of placing pages that has threads of its own.
   Placement& placement() { return *placement_; }
 
@@ -176,6 +178,7 @@ class Destination {
   uint64_t placed_twice_ = 0;  // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
+  Instant last_arrival_;  // Of a whole frame of memory or state.
   wire::Progress progress_;
   std::optional<wire::Reason> shortage_;
   Trouble kernel_trouble_;

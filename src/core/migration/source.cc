@@ -80,10 +80,15 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     return {};
   } else if (ack != nullptr && carrying) {
     PF_TRY(sender_.handle_ack(lane, *ack, now, unread_for));
+    if (ack->sequence != Sequence{}) unanswered_.handle_ack(now);
   } else if (mismatch != nullptr && carrying) {
     PF_TRY(sender_.handle_mismatch(lane, *mismatch));
   } else if (tags != nullptr && carrying) {
     sender_.handle_tags(tags->request.serial, now);
+  } else if (sender_.is_swamped() &&
+             (request != nullptr || std::holds_alternative<wire::Borrow>(frame))) {
+    // So none is lost: the lane's next connection asks again for all that is still waited for.
+    return fail("too many pages are asked for at once");
   } else if (request != nullptr && carrying && table_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);
@@ -341,6 +346,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
 Instant Source::handle_time(Instant now) {
   // It is decided here and not on the lane, because this thread has just looked at the VMM.
   handover_.keep_if_asked(now);
+  Instant next_look = look_for_answers(now);
   if (now >= give_up_at()) {
     handover_.give_up(
         stage() >= kPausing && !handover_.is_offered()
@@ -359,6 +365,7 @@ Instant Source::handle_time(Instant now) {
 
   Instant next = std::min(
       {give_up_at(), handover_.expire_lanes(now), stage() < kPausing ? cap_.deadline() : kNever});
+  next = std::min(next, next_look);
   if (now < rests_until_) next = std::min(next, rests_until_);
   Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due().until : now;
   return commit > now ? std::min(next, commit) : next;
@@ -371,6 +378,7 @@ void Source::step(Instant now) {
     idle_.start(now);
   }
   if (handover_.may_pause()) step_precopy(now);
+  sender_.flow().set_pressing(stage() == kPaused && !may_use_postcopy());
   if (stage() >= kPausing && !has_ended(stage())) {
     uint64_t remaining = table_.frozen() ? table_.remaining_bytes() : ledger_.layout().bytes();
     link_.postcopies().handle_progress(ledger_.record().id, remaining, now);
@@ -528,6 +536,20 @@ Instant Source::unreachable_at() const {
   return deadline;
 }
 
+// A channel without lanes has a timeout of its own, and so has the pause.
+Instant Source::look_for_answers(Instant now) {
+  if (stage() == kPreparing || has_ended(stage())) return kNever;
+  Instant next =
+      unanswered_.look(sender_.has_flights() && lane_status_.degraded_since() == kNever, now);
+  if (stage() == kCopying && unanswered_.time() >= settings_.peer_timeout) {
+    handover_.give_up(fmt::format("gave up waiting for {}; check the path's MTU, and that new "
+                                  "connections get through",
+                                  waiting_for(now)),
+                      now);
+  }
+  return next;
+}
+
 Result<> Source::switch_over(Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   if (ledger_.record().is_managed()) {
@@ -622,6 +644,10 @@ std::string Source::waiting_for(Instant now) const {
   if (auto why = unreadable_.reason(now)) return fmt::format("memory here: {}", *why);
   if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);
+  }
+  if (unanswered_.time() >= settings_.notable_wait() && !handover_.is_offered()) {
+    return fmt::format("{} to acknowledge what was sent, which it has not for {}", peer(),
+                       format_duration(unanswered_.time()));
   }
   if (stage() == kPreparing && task != Task::kPrepare &&
       ledger_.record().started < now - kUsualPreparation - settings_.notable_wait()) {

@@ -7,6 +7,7 @@
 #include "core/link/idle_account.h"
 #include "core/link/lane_status.h"
 #include "core/link/reconnector.h"
+#include "core/link/unanswered.h"
 #include "core/migration/observation.h"
 #include "core/migration/summary.h"
 #include "core/migration/trouble.h"
@@ -154,6 +155,7 @@ class Source {
   bool puts_off_for_others(Instant now);
   bool must_wait_for_others(Instant now) const;
   Instant unreachable_at() const;
+  Instant look_for_answers(Instant now);
   wire::Progress progress() const;
   std::string waiting_for(Instant now) const;
   std::string_view peer() const { return ledger_.record().peer.view(); }
@@ -164,6 +166,7 @@ class Source {
   SourceHandover handover_;
   LinkScheduler& link_;
   LaneStatus lane_status_;
+  Unanswered unanswered_{settings_.notable_wait() / 4};
   BlockTable table_;
   Sender sender_;
   Passes passes_;

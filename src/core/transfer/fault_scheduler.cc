@@ -17,7 +17,7 @@ constexpr uint64_t kOvertakingBytes = 3 * kChunkBytes;
 
 FaultScheduler::FaultScheduler(BlockTable& table)
     : table_(table), has_page_(table.layout().chunk_limit()) {
-  pages_.reserve(kMaxRequests);
+  pages_.reserve(kMostPages);
 }
 
 bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters, Rate link,
@@ -30,7 +30,11 @@ bool FaultScheduler::handle_request(const Footprint& footprint, uint32_t waiters
 }
 
 void FaultScheduler::handle_borrow(const Footprint& blocks, Instant now) {
-  if (!borrows_.full()) borrows_.push({blocks, now});
+  if (borrows_.full()) {
+    add(blocks, {}, now);
+  } else {
+    borrows_.push({blocks, now});
+  }
 }
 
 bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant now, uint64_t bytes) {
@@ -39,8 +43,7 @@ bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant no
     page.due = std::min(page.due, page.asked + leeway);
     return false;
   }
-  // A request that finds no room is not lost: bulk brings every page.
-  if (pages_.size() == kMaxRequests || table_.is_settled(footprint)) return false;
+  if (full() || table_.is_settled(footprint)) return false;
   pages_.push_back({footprint, footprint.chunks.first, now, now + leeway, bytes});
   has_page_.set(footprint.chunks, true);
   return true;

@@ -40,7 +40,8 @@ struct InFlight {
   Slot slot;
   Instant overdue;  // Flow says what these two mean.
   Instant overtaken;
-  ChunkRange extent;  // Of a batch that has been sent.
+  uint64_t charged_bytes = 0;  // By Resends, for taking it back.
+  ChunkRange extent;           // Of a batch that has been sent.
 };
 
 // What one lane carries.

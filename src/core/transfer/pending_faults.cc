@@ -18,7 +18,6 @@ void PendingFaults::add(PageIndex page, Instant now) {
     entry.since = known->since;
     waiting_.erase(known);
   }
-  // A fault that finds no room is not lost: bulk brings every page.
   has_overflowed_ |= waiting_.size() == kMaxRequests;
   if (waiting_.size() < kMaxRequests) waiting_.push_back(entry);
 }

@@ -27,6 +27,11 @@ class PendingFaults {
   std::vector<PageRange> awaited_among(std::span<const PageRange> runs) const;
   bool may_be_awaited(PageRange pages) const;
   void handle_placed(PageRange pages, Instant now);
+  // A fault that finds no room is forgotten, and the kernel reports it only once. This is true when
+  // there is room again, and all waiting threads have to be woken so that they fault again.
+  bool poll_wake_all() {
+    return waiting_.size() <= kMaxRequests / 2 && std::exchange(has_overflowed_, false);
+  }
   // For a fault that was served by a loan.
   void handle_lent(ChunkIndex chunk, Instant since, Instant now) {
     count({.lent_from = chunk, .trapped = since, .length = now - since});

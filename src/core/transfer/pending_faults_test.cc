@@ -74,5 +74,15 @@ TEST(PendingFaults, AFloodTakesBoundedMemory) {
   EXPECT_EQ(drain(faults, kUrgentLane).size(), kMaxRequests);
 }
 
+TEST(PendingFaults, ThoseThatFoundNoRoomAreWokenOnceThereIsSome) {
+  PendingFaults faults;
+  for (uint64_t page = 0; page < kMaxRequests; ++page) faults.add({page}, kStart);
+  faults.add({kMaxRequests}, kStart);
+  EXPECT_FALSE(faults.poll_wake_all());
+  faults.handle_placed({{0}, {kMaxRequests / 2}}, kStart);
+  EXPECT_TRUE(faults.poll_wake_all());
+  EXPECT_FALSE(faults.poll_wake_all());
+}
+
 }  // namespace
 }  // namespace pageferry

@@ -50,6 +50,7 @@ Sender::Sender(MigrationId id, BlockTable& table, LinkScheduler& link, Wakeups& 
       wakeups_(wakeups),
       fault_scheduler_(table),
       bulk_order_(table, fault_scheduler_),
+      resends_(table.layout()),
       crew_(lanes_, wakeups),
       tag_queues_{TagQueue(kept_tags_limit), TagQueue(kept_tags_limit)} {
   for (LaneLoad& lane : lanes_) {
@@ -185,6 +186,7 @@ Result<> Sender::handle_ack(LaneId lane, const wire::Ack& ack, Instant now, Dura
   for (const InFlight& flight : std::span(flights.begin(), last + 1)) {
     lanes_[lane.value].empty_frames -= flight.empty_frames;
     lanes_[lane.value].loaded -= flight.payload_bytes > 0 ? 1 : 0;
+    resends_.handle_ack(flight, flow_.is_prompt(flight.slot, now));
     deliver(flight.payload);
   }
   flights.erase(flights.begin(), last + 1);
@@ -296,6 +298,10 @@ void Sender::wake_pool() {
     if (pool_is_woken_[index] || !has_pool_work(channel)) continue;
     pool_is_woken_[index] = wakeups_.hash_pool[index] = true;
   }
+}
+
+bool Sender::has_flights() const {
+  return std::ranges::any_of(lanes_, [](const LaneLoad& lane) { return !lane.flights.empty(); });
 }
 
 WaitReason Sender::why_lanes_are_idle(Instant now) const {
@@ -507,6 +513,7 @@ void Sender::release(const Piece& piece) {
 void Sender::release_lane(LaneId lane) {
   for (InFlight& flight : lanes_[lane.value].flights) {
     flow_.handle_lost(flight.slot);
+    resends_.handle_lost(flight);
     release(flight.payload);
   }
   lanes_[lane.value].flights.clear();
@@ -532,7 +539,8 @@ void Sender::retransmit_timed_out(Instant now) {
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
       auto is_wanted = [&](const Piece& piece) { return fault_scheduler_.wants(piece); };
-      if (stray_state || holds(flight.payload, is_wanted)) release(flight.payload);
+      if (stray_state || (holds(flight.payload, is_wanted) && resends_.allow(flight)))
+        release(flight.payload);
     }
   }
 }

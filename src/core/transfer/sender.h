@@ -9,6 +9,7 @@
 #include "core/transfer/compare_queue.h"
 #include "core/transfer/crew.h"
 #include "core/transfer/fault_scheduler.h"
+#include "core/transfer/resends.h"
 #include "core/transfer/state_parts.h"
 #include "core/transfer/tag_queue.h"
 
@@ -46,6 +47,8 @@ class Sender {
   // Sends nothing more, and leaves the link.
   void stop();
 
+  // So many pages are asked for that one more would be forgotten. A destination waits for fewer.
+  bool is_swamped() const { return fault_scheduler_.full(); }
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
   void handle_prefetch(const wire::Prefetch& prefetch) { bulk_order_.handle_prefetch(prefetch); }
   void handle_borrow(const Footprint& blocks, Instant now);
@@ -68,6 +71,7 @@ class Sender {
   }
   uint64_t examined_bytes() const { return examined_bytes_; }
   bool has_flights(LaneId lane) const { return !lanes_[lane.value].flights.empty(); }
+  bool has_flights() const;
   uint64_t sent_bytes() const { return sent_bytes_; }
   uint64_t saved_bytes() const { return saved_bytes_; }
   Flow& flow() { return flow_; }
@@ -120,6 +124,7 @@ class Sender {
   Wakeups& wakeups_;
   FaultScheduler fault_scheduler_;
   BulkOrder bulk_order_;
+  Resends resends_;
 
   LaneLoads lanes_;
   Crew crew_;

@@ -30,6 +30,8 @@ constexpr uint64_t kBudgetDivisor = 4;
 // It also ends once so many in a row have each been larger than the one before.
 constexpr int kPatience = 8;
 constexpr double kLeniencyPerPass = 0.01;
+// No leniency makes up for a pass that happened to find next to nothing, so this many end it.
+constexpr int kLongestPatience = 8 * kPatience;
 
 bool shrinks(uint64_t from, uint64_t to) {
   return static_cast<double>(to) < static_cast<double>(from) * kLeastGain;
@@ -144,6 +146,7 @@ Decision Switchover::trend(const Pass& pass, bool gains_much, bool bound_by_comp
   passes_since_least_ = work < least_work_ ? 0 : passes_since_least_ + 1;
   least_work_ = std::min(least_work_, work);
   growing_passes_ = last_ && work > work_of(*last_) ? growing_passes_ + 1 : 0;
+  if (passes_since_least_ >= kLongestPatience && last_) return kStoppedShrinking;
   // With no pass to compare this one with, the reason for beginning anew still stands.
   if (gains_much) return last_ ? kShrinking : trend_;
   Decision no_gain = bound_by_comparing ? kBoundByComparing : kStoppedShrinking;

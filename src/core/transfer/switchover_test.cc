@@ -251,6 +251,20 @@ TEST(Switchover, WithALogEightPassesInARowThatGrowEndPrecopy) {
   }
 }
 
+TEST(Switchover, WithALogOnePassThatFindsNothingDoesNotKeepPrecopyGoing) {
+  for (bool one_is_empty : {false, true}) {
+    Switchover switchover(-1, 40ms);
+    switchover.handle_tracking(Tracking::kLog);
+    switchover.handle_pass({300s, 768 * kGiB, 768 * kGiB});
+    uint32_t passes = 1;
+    for (; !switchover.is_due(passes) && passes < 1000; ++passes) {
+      uint64_t bytes = one_is_empty && passes == 3 ? 0 : 8 * kKiB;
+      switchover.handle_pass({50ms, bytes, bytes});
+    }
+    EXPECT_LT(passes, 100) << one_is_empty;
+  }
+}
+
 TEST(Switchover, AFixedCountHoldsUnlessAnOperatorSaysNow) {
   Switchover switchover(2, 20ms);
   EXPECT_EQ(switchover.rewritten(), kSent);

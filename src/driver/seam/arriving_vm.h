@@ -30,6 +30,7 @@ class LendingChannel {
 
   // For faults on the small pages that stand in for huge ones.
   virtual std::unique_ptr<FaultReader> read_faults() = 0;
+  virtual void wake_all() = 0;
   // Copies blocks into those small pages, and wakes who waits for them. It may fail unnoticed.
   virtual void lend(Extent blocks) = 0;
 
@@ -70,6 +71,8 @@ class ArrivingVm : public Vmm {
   virtual void discard_memory() = 0;
 
   virtual std::unique_ptr<FaultReader> read_faults() = 0;
+  // Each thread that waits for a page faults again.
+  virtual void wake_all() = 0;
   // Maps pages into the VM. Returns the bytes newly mapped.
   virtual Result<uint64_t> place(Extent pages, Wake wake) = 0;
   // These pages no longer trap.
