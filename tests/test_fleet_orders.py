@@ -110,3 +110,13 @@ def test_an_old_steady_state_that_comes_late_takes_no_grant_back(rig):
     await_grant(a)
     network.flowing.set()
     assert not happens(lambda: plane.hosts()["a"]["state"] != "STATE_REBOOTING", 3)
+
+
+def test_a_host_cannot_swell_the_intent_that_all_others_have_to_carry(rig):
+    plane, a, evil = start_fleet(rig, dict(a=[], evil=[]))
+    evil.host.kill()
+    evil.host.config["fleet.boot_id_file"].write_text("b" * 600_000)
+    evil.host.start()
+    log = rig.directory / "evil.log"
+    wait_until(lambda: "too long" in log.read_text() or evil.ask("pre-reboot")[0] == 200, "news")
+    assert plane.hosts()["evil"]["silent"]

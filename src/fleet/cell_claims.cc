@@ -93,7 +93,7 @@ void Cell::tend_claims() {
     Host* from = find_host(claim.from());
     Host* to = find_host(claim.to());
     if (is_told(from, claim.vm().name(), claim.to()) || !is_over(claim, from, to)) return false;
-    if (to != nullptr) to->landings.push_back({vm_of(claim.vm(), policy_), to->ask()});
+    if (to != nullptr) to->await_landing(vm_of(claim.vm(), policy_));
     return true;
   });
   list_arrivals();

@@ -24,9 +24,7 @@ bool awaits_a_caller(const Host& host) {
 
 void Cell::handle_ending(Host& from, const Ending& ending) {
   const auto& [move, migration] = ending;
-  if (auto to = hosts_.find(move.to); to != hosts_.end()) {
-    to->second.landings.push_back({move.vm, to->second.ask()});
-  }
+  if (Host* to = find_host(move.to)) to->await_landing(move.vm);
   if (migration.outcome() != v1::OUTCOME_UNSPECIFIED &&
       migration.outcome() != v1::OUTCOME_COMPLETED) {
     Setback& setback = from.setbacks[move.vm.name];

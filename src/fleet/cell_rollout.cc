@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "fleet/cell.h"
 #include "fleet/marks.h"
 
@@ -13,6 +14,9 @@ using enum Placer::Choice;
 
 Result<> validate(const v1::RolloutPlan& plan) {
   if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
+  if (plan.name().size() > kMaxHostBytes) {
+    return fail(kInvalid, "a rollout's name has at most {} letters", kMaxHostBytes);
+  }
   if (plan.max_out_per_cell() == 0 || plan.max_out_per_rack() == 0 || plan.max_failures() == 0 ||
       !(plan.max_fault_p99_ms() > 0)) {
     return fail(kInvalid, "each limit of a rollout must be above 0");

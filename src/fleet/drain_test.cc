@@ -242,5 +242,24 @@ TEST_F(Drain, GoesOnWhileTheWitnessesAreSilent) {
   EXPECT_EQ(moving()["vm"], "b");
 }
 
+TEST(Report, IsRefusedIfANameOrAListIsBeyondAllBounds) {
+  auto passes = [](auto change) {
+    v1::Report report;
+    report.add_vms()->set_name("db");
+    report.add_migrations()->set_vm("db");
+    change(report);
+    return check_bounds(report).has_value();
+  };
+  const std::string huge(600'000, 'x');
+  EXPECT_TRUE(passes([](v1::Report& r) { r.mutable_facts()->set_rack(std::string(253, 'r')); }));
+  EXPECT_FALSE(passes([&](v1::Report& r) { r.mutable_facts()->set_rack(huge); }));
+  EXPECT_FALSE(passes([&](v1::Report& r) { r.mutable_facts()->set_boot_id(huge); }));
+  EXPECT_FALSE(passes([&](v1::Report& r) { r.mutable_vms(0)->set_name(huge); }));
+  EXPECT_FALSE(passes([&](v1::Report& r) { r.mutable_migrations(0)->set_reason(huge); }));
+  EXPECT_FALSE(passes([](v1::Report& r) {
+    for (int i = 0; i < 1000; ++i) r.add_migrations();
+  }));
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

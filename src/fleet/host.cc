@@ -3,11 +3,20 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/fleet_timing.h"
+#include "base/limits.h"
 
 namespace pageferry::fleet {
 namespace {
+
+// libvirt's domains come on top of the agent's own limits, and are named as files are.
+constexpr int kMostVms = 4 * kMaxVms;
+constexpr int kMostUnderWay = 8 * kMaxMigrations;
+constexpr int kMostMigrations = 2048;
+constexpr size_t kMostNameBytes = 255;
+constexpr size_t kMostTextBytes = 2048;
 
 bool has_ended(const v1::Migration& m) { return m.outcome() != v1::OUTCOME_UNSPECIFIED; }
 
@@ -50,7 +59,9 @@ std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& 
       if (host.ended.size() > 2 * kRetoldEndings) host.ended.pop_front();
     }
     auto known = host.leaving.find(m.vm());
-    host.unjudged.push_back({known != host.leaving.end() ? known->second : Move(), m});
+    if (std::ssize(host.unjudged) < kMostMigrations) {
+      host.unjudged.push_back({known != host.leaving.end() ? known->second : Move(), m});
+    }
     latest[m.vm()] = m;
   }
   return latest;
@@ -81,6 +92,28 @@ Vm vm_of(const v1::Vm& vm, const Policy& policy) {
 
 uint32_t digest_of(const v1::Migration& migration) {
   return XXH32(migration.id().data(), migration.id().size(), 0);
+}
+
+Result<> check_bounds(const v1::Report& report) {
+  if (report.vms_size() > kMostVms || report.migrations_size() > kMostMigrations ||
+      std::ranges::count_if(report.migrations(), std::not_fn(has_ended)) > kMostUnderWay) {
+    return fail("its report has too many VMs or migrations");
+  }
+  const v1::HostFacts& facts = report.facts();
+  size_t name = std::max(facts.rack().size(), facts.boot_id().size());
+  size_t text =
+      std::max({facts.address().size(), facts.unaccounted().size(), report.disk_problem().size()});
+  size_t obstacle = 0;
+  for (const v1::Vm& vm : report.vms()) {
+    name = std::max(name, vm.name().size());
+    obstacle = std::max(obstacle, vm.obstacle().size());
+  }
+  for (const v1::Migration& m : report.migrations()) {
+    name = std::max({name, m.vm().size(), m.peer().size()});
+    text = std::max(text, m.reason().size());
+  }
+  if (name <= kMostNameBytes && obstacle <= kMaxReasonBytes && text <= kMostTextBytes) return {};
+  return fail("its report has a name or a text that is too long");
 }
 
 void Host::rejoin() {
@@ -120,6 +153,11 @@ uint64_t Host::ask() {
   outbox.set_report_now(true);
   outbox_due = true;
   return next_orders;
+}
+
+// A host that is owed this many does not report, and is sent nothing.
+void Host::await_landing(Vm vm) {
+  if (std::ssize(landings) < kMostUnderWay) landings.push_back({std::move(vm), ask()});
 }
 
 bool Host::offer_copy(uint64_t version) {

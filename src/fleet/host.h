@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "fleet/memory.h"
 #include "fleet/policy.h"
 #include "pageferry/v1/fleet.pb.h"
@@ -71,6 +72,10 @@ struct Ending {
 // Stands for a migration's id in the intent. It is the same in every planner.
 uint32_t digest_of(const v1::Migration& migration);
 
+// Fails for a report that no sound agent would send. Some of a report goes into the intent, which
+// every host's first report has to carry, and much of it is gone through in each poll.
+Result<> check_bounds(const v1::Report& report);
+
 // What a planner knows of one host. All of it comes from that host's reports, or can be forgotten.
 struct Host {
   // The agent has begun a new call, so orders that it has not obeyed by now never will be.
@@ -80,6 +85,8 @@ struct Host {
 
   // Asks for a report. It has come once `obeyed` reaches the number that this returns.
   uint64_t ask();
+  // Holds room for a VM until it has reported again.
+  void await_landing(Vm vm);
   // Has the next orders carry the intent, unless this version was offered. Returns whether they do.
   bool offer_copy(uint64_t version);
 

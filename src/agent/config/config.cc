@@ -101,6 +101,7 @@ void read_fleet(ConfigReader& in, Config::Fleet& fleet) {
   in.words("fleet.planners", fleet.planners);
   in.text("fleet.cell", fleet.cell);
   in.text("fleet.rack", fleet.rack);
+  if (fleet.rack.size() > kMaxHostBytes) in.reject("fleet.rack", "has at most 253 letters");
   in.text("fleet.address", fleet.address);
   read_pools(in, "fleet.memory", fleet.memory);
   in.path("fleet.boot_id_file", fleet.boot_id_file);

@@ -138,6 +138,7 @@ void Leader::give_orders(std::stop_token stop) {
 }
 
 void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& report) {
+  if (Result<> sound = check_bounds(report); !sound) return stream.hang_up(sound.error().message);
   std::optional<v1::Intent> copy;
   if (report.number() == 1) {
     copy = unseal(report.copy(), key_.load());

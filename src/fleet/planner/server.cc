@@ -134,7 +134,8 @@ Result<std::unique_ptr<Server>> Server::start(const PlannerConfig& config,
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 10'000);
-  builder.SetMaxReceiveMessageSize(kMiB);
+  // A first report carries the intent, and etcd stores none of over 1.5 MiB unless it is told to.
+  builder.SetMaxReceiveMessageSize(3 * kMiB);
   builder.RegisterService(server->operators_.get());
   builder.RegisterService(server->hosts_.get());
   server->server_ = builder.BuildAndStart();
