@@ -12,16 +12,18 @@ namespace {
 constexpr Duration kSurveyInterval = 100ms;
 // A roll call goes on for up to twice its time while new hosts keep coming at most this far apart.
 constexpr Duration kStragglerTime = 500ms;
+constexpr size_t kRememberedTerms = 256;
 
 }  // namespace
 
 // An earlier planner's lease may have vanished with etcd's data, unknown to it. So the roll call
 // outlasts any lease, and gives each agent time to leave a silent planner and find this one.
-Cell::Cell(std::string name, Policy policy, Instant now, int64_t unix_ms)
+Cell::Cell(std::string name, Policy policy, Instant now, int64_t unix_ms, uint64_t term)
     : name_(std::move(name)),
       policy_(std::move(policy)),
       began_(now),
       began_unix_ms_(unix_ms),
+      term_(term),
       now_(now) {
   call_roll();
 }
@@ -32,7 +34,16 @@ void Cell::call_roll() {
 }
 
 void Cell::recall(v1::Intent intent) {
-  if (intent.version() <= intent_.version()) return;
+  for (const auto& [term, version] : intent.lineage()) {
+    shown_[term] = std::max(shown_[term], version);
+  }
+  highest_shown_ = std::max(highest_shown_, intent.version());
+  // Clocks may differ, so a higher version does not prove that this term's changes are older.
+  if (intent.version() <= intent_.version() || intent_.lineage().contains(term_)) {
+    if (!trusts_intent_) return;
+    if (take_in_lineages() || intent.version() > intent_.version()) stop_for_lost_changes();
+    return;
+  }
   intent_ = std::move(intent);
   recalled_ = intent_.version();
   trusts_intent_ = false;
@@ -50,6 +61,25 @@ bool Cell::has_missed(uint64_t version) const {
 
 void Cell::handle_missed(uint64_t version) {
   recalled_ = version;
+  stop_for_lost_changes();
+}
+
+// Returns whether any had a change that the intent lacks. That is told only once.
+bool Cell::take_in_lineages() {
+  bool has_lost = false;
+  for (auto [term, version] : std::exchange(shown_, {})) {
+    auto known = intent_.lineage().find(term);
+    if (version <= (known != intent_.lineage().end() ? known->second : intent_.lineage_begins())) {
+      continue;
+    }
+    note_version(term, version);
+    has_lost = true;
+  }
+  return has_lost;
+}
+
+void Cell::stop_for_lost_changes() {
+  news_.emplace_back("changes were lost with etcd's data; check cordons, drains and the rollout");
   intent_.set_lost_changes(true);
   touch();
 }
@@ -80,6 +110,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   trusts_intent_ = trusts_intent_ || (!in_roll_call() && has_heard_witnesses());
   if (!trusts_intent_) return take_orders();
 
+  if (take_in_lineages()) stop_for_lost_changes();
   for (auto& [name, host] : hosts_) judge_endings(host);
   adopt_grants();
   tend_claims();
@@ -104,7 +135,22 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
 int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }
 
 // With the time in it, a version also outranks those of a history that has been lost.
-void Cell::touch() { intent_.set_version(std::max<uint64_t>(intent_.version() + 1, unix_ms())); }
+void Cell::touch() {
+  intent_.set_version(
+      std::max<uint64_t>(std::max(intent_.version(), highest_shown_) + 1, unix_ms()));
+  note_version(term_, intent_.version());
+}
+
+void Cell::note_version(uint64_t term, uint64_t version) {
+  auto& lineage = *intent_.mutable_lineage();
+  lineage[term] = version;
+  if (lineage.size() <= kRememberedTerms) return;
+  auto oldest = std::min_element(lineage.begin(), lineage.end(), [&](auto& a, auto& b) {
+    return std::pair(a.first == term_, a.second) < std::pair(b.first == term_, b.second);
+  });
+  intent_.set_lineage_begins(std::max(intent_.lineage_begins(), oldest->second));
+  lineage.erase(oldest);
+}
 
 Host* Cell::find_host(std::string_view name) {
   auto found = hosts_.find(name);

@@ -26,12 +26,15 @@ class Cell {
     v1::Orders orders;
   };
 
-  // `unix_ms` is the wall time at `now`. The caller has yet to store any intent.
-  Cell(std::string name, Policy policy, Instant now, int64_t unix_ms);
+  // `unix_ms` is the wall time at `now`. The caller has yet to store any intent. No other term of
+  // the cell has the id `term`.
+  Cell(std::string name, Policy policy, Instant now, int64_t unix_ms, uint64_t term);
 
-  // Takes an intent that the store or a host had, if it is the latest yet.
+  // Takes an intent that the store or a host had, if it is the latest yet and this term has changed
+  // nothing. If it has changes that the cell then goes on without, the cell stops.
   void recall(v1::Intent intent);
-  // Whether an earlier term stored this version, and this one has gone on from an older one.
+  // Whether an earlier term stored this version, and this one has gone on from an older one. Unlike
+  // the lineage, this also tells of changes by planners that are too old to keep one.
   bool has_missed(uint64_t version) const;
   // Stops the cell's own decisions for that, until an operator accepts the intent.
   void handle_missed(uint64_t version);
@@ -76,6 +79,9 @@ class Cell {
   int64_t unix_ms() const;
   void call_roll();
   void touch();
+  void note_version(uint64_t term, uint64_t version);
+  bool take_in_lineages();
+  void stop_for_lost_changes();
   Host* find_host(std::string_view name);
   bool is_deciding() const { return trusts_intent_ && !intent_.lost_changes(); }
   std::vector<Dispatch> take_orders();
@@ -136,6 +142,7 @@ class Cell {
   const Policy policy_;
   const Instant began_;
   const int64_t began_unix_ms_;
+  const uint64_t term_;
   Instant roll_call_began_;
   Instant roll_call_ends_;
   Instant now_;
@@ -146,6 +153,8 @@ class Cell {
   v1::Intent intent_;
   bool trusts_intent_ = false;
   uint64_t recalled_ = 0;  // Or else the latest version that is known to have been missed.
+  std::map<uint64_t, uint64_t> shown_;  // The lineages that have yet to be compared with ours.
+  uint64_t highest_shown_ = 0;
   uint64_t stored_ = 0;
   uint64_t safe_ = 0;
   std::vector<std::string> news_;

@@ -154,7 +154,7 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
       return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
     }
     // Former witnesses are still needed, and this host may be one.
-    bool is_kept = host.closed && host.granted && host.obeyed >= host.door_orders &&
+    bool is_kept = host.closed && keeps_grant(mark, host) && host.obeyed >= host.door_orders &&
                    mark.version() <= safe_ && intent_.witnesses().former().empty();
     if (is_kept) host.told_yes = now_;
     return is_kept;
@@ -163,6 +163,8 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   if (!is_to_be_emptied(host)) return fail(kRefused, "the rollout is paused or was aborted");
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
   if (!host.closed) return false;
+  touch();
+  mark.set_grant(intent_.version());
   mark.set_granted_boot(host.facts.boot_id());
   mark.set_patches(counts_for_rollout(intent_, name));
   mark.clear_steady();
@@ -190,10 +192,12 @@ void Cell::adopt_grants() {
   for (const auto& [name, host] : hosts_) {
     if (!host.granted || !host.present) continue;
     v1::Mark mark = mark_of(intent_, name);
-    if (mark.granted_boot() == host.facts.boot_id()) continue;
+    bool is_same_boot = mark.granted_boot() == host.facts.boot_id();
+    if (is_same_boot && host.grant.value_or(0) <= mark.grant()) continue;
     mark.set_turn(true);
     mark.set_granted_boot(host.facts.boot_id());
-    mark.clear_patches();
+    mark.set_grant(host.grant.value_or(0));
+    if (!is_same_boot) mark.clear_patches();
     mark.clear_steady();
     set_mark(name, mark);
     news_.push_back(fmt::format("{} holds a grant that the intent had lost", name));
@@ -216,6 +220,7 @@ void Cell::take_back_rebooted() {
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
     mark.clear_turn();
     mark.clear_granted_boot();
+    mark.clear_grant();
     mark.clear_patches();
     mark.clear_steady();
     set_mark(name, mark);

@@ -139,8 +139,10 @@ void Cell::tend_doors() {
       host.outbox.set_closed(closed);
     }
     // A disk that has failed is tried again only when orders are due anyway.
-    if (granted != host.granted && (host.disk_problem.empty() || host.outbox_due)) {
+    bool differs = granted ? !keeps_grant(mark, host) : host.granted;
+    if (differs && (host.disk_problem.empty() || host.outbox_due)) {
       host.outbox.set_granted(granted);
+      host.outbox.set_grant(mark.grant());
     }
     if (host.outbox.has_closed() || host.outbox.has_granted()) host.door_orders = host.ask();
   }

@@ -132,6 +132,7 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   closed = report.closed();
   awaits_door = !report.has_closed();
   granted = report.granted();
+  grant = report.has_grant() ? std::optional(report.grant()) : std::nullopt;
   disk_problem = report.disk_problem();
   // Only a first report has a seal to check. Later ones repeat the version, even of a bad copy.
   if (report.number() == 1) copy_offered = report.copy().version();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -113,7 +114,8 @@ struct Host {
   bool closed = false;
   bool awaits_door = false;  // Its agent is new, and makes VMs wait until it is opened or closed.
   bool granted = false;
-  Instant told_yes;  // When its reboot agent last was.
+  std::optional<uint64_t> grant;  // Its number, unless the agent is too old to keep one.
+  Instant told_yes;               // When its reboot agent last was.
   std::string disk_problem;
   uint64_t copy_version = 0;
 

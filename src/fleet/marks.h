@@ -19,6 +19,11 @@ inline bool may_reboot(const v1::Mark& mark, const Host& host) {
          !mark.steady();
 }
 
+// The host's disk has that very grant.
+inline bool keeps_grant(const v1::Mark& mark, const Host& host) {
+  return host.granted && host.grant.value_or(mark.grant()) == mark.grant();
+}
+
 inline bool has_rebooted(const v1::Mark& mark, const Host& host) {
   return !mark.granted_boot().empty() && mark.granted_boot() != host.facts.boot_id();
 }

@@ -50,7 +50,8 @@ class CellTest : public testing::Test {
   // starts the new cell.
   void elect(Duration time = kPlannerLease + 100ms) {
     bool is_first = !cell_;
-    cell_.emplace("cell", policy_, now_, 1'000'000 + now_.time_since_epoch() / 1ms);
+    cell_.emplace("cell", policy_, now_, 1'000'000 + (now_ + clock_ahead_).time_since_epoch() / 1ms,
+                  ++terms_);
     cell_->recall(store_);
     for (auto& [name, host] : hosts_) {
       host.report.set_number(0);
@@ -143,6 +144,8 @@ class CellTest : public testing::Test {
   v1::Intent store_;
   bool store_works_ = true;
   Instant now_ = Instant() + 1h;
+  Duration clock_ahead_ = 0s;  // Of the next planner.
+  uint64_t terms_ = 0;
   std::optional<Cell> cell_;
 
  private:
@@ -170,6 +173,7 @@ class CellTest : public testing::Test {
     host.report.set_obeyed(orders.number());
     bool disk_works = host.report.disk_problem().empty();
     if (orders.has_granted()) host.report.set_granted(orders.granted() && disk_works);
+    if (orders.has_granted()) host.report.set_grant(orders.grant());
     if (orders.has_closed()) host.report.set_closed(orders.closed() || host.report.granted());
     if (orders.has_copy() && disk_works) {
       host.report.mutable_copy()->set_version((host.copy = store_).version());

@@ -163,5 +163,93 @@ TEST_F(Witnesses, APlannerThatTrustsItsIntentHasEveryConfirmedChange) {
   EXPECT_GT(stopped, 10);
 }
 
+// The first planner's clock is an hour ahead, and only one host hears of its last change.
+TEST_F(Witnesses, AnUnconfirmedChangeFromAFastClockUndoesNoConfirmedOne) {
+  for (bool is_same_planner : {true, false}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    start_with(5);
+    clock_ahead_ = 1h;
+    elect();
+    v1::Intent old = store_;
+    for (const char* host : {"1", "2", "3", "4"}) hosts_[host].silent = true;
+    ASSERT_FALSE(cordon("0"));
+
+    store_ = old;
+    for (auto& [name, host] : hosts_) host.silent = name == "0";
+    clock_ahead_ = 0s;
+    elect();
+    ASSERT_TRUE(cordon("1"));
+    restart_agent("0");
+    is_same_planner ? pass(kPlannerLease + 1s) : elect();
+    EXPECT_THAT(cell_->doubt(), HasSubstr("were lost"));
+    EXPECT_TRUE(is_cordoned("1") || !is_same_planner);
+
+    ASSERT_TRUE(cell_->accept_intent());
+    ASSERT_TRUE(cordon("1"));
+    elect();
+    EXPECT_EQ(cell_->doubt(), "");
+  }
+}
+
+TEST_F(Witnesses, ALossThatShowsOnlyUnderALaterPlannerStopsItOnce) {
+  start_with(3);
+  v1::Intent old = store_;
+  ASSERT_TRUE(cordon("1"));
+  v1::Intent lost = store_;
+  store_ = old;
+  for (const char* host : {"0", "1"}) restart_agent(host, old);
+  hosts_["2"].silent = true;
+  elect();
+  ASSERT_TRUE(cordon("0"));
+  elect();
+  ASSERT_EQ(cell_->doubt(), "");
+
+  restart_agent("2");
+  pass();
+  EXPECT_THAT(cell_->doubt(), HasSubstr("were lost"));
+  ASSERT_TRUE(cell_->accept_intent());
+  pass();
+  restart_agent("2", lost);
+  restart_agent("1", old);
+  elect();
+  EXPECT_EQ(cell_->doubt(), "");
+}
+
+TEST_F(Witnesses, ACopyFromManyTermsAgoStopsNothing) {
+  start_with(3);
+  v1::Intent ancient = store_;
+  for (int term = 0; term < 300; ++term) {
+    elect();
+    ASSERT_TRUE(term % 2 == 0 ? cell_->cordon("0") : cell_->uncordon("0"));
+    pass(200ms);
+  }
+  restart_agent("2", ancient);
+  pass();
+  EXPECT_EQ(cell_->doubt(), "");
+  EXPECT_LT(store_.ByteSizeLong(), 8 * kKiB);
+}
+
+// An old intent says that the lock was given back, and the host has taken it again since.
+TEST_F(Witnesses, AnOldSteadyStateTakesNoLaterGrantFromAHostsDisk) {
+  start_with(2);
+  add_vm("1", "vm", 10);
+  ASSERT_TRUE(may_reboot("0"));
+  ASSERT_TRUE(cell_->handle_steady("0"));
+  v1::Intent old = cell_->intent();
+  pass();
+  ASSERT_TRUE(may_reboot("0"));
+
+  store_ = old;
+  for (const char* host : {"0", "1"}) restart_agent(host, old);
+  hosts_["0"].report.set_granted(true);
+  elect();
+  pass();
+  drain("1");
+  EXPECT_TRUE(hosts_["0"].report.granted());
+  EXPECT_THAT(moving(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

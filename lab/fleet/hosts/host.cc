@@ -36,7 +36,7 @@ Host::Host(World& world, const nlohmann::json& plan, Credentials credentials)
 
 void Host::boot() {
   closed_ = true;
-  store_.set_granted(false);
+  store_.set_granted(false, 0);
   facts_.set_boot_id(facts_.boot_id() + "1");
   std::vector<std::shared_ptr<grpc::Channel>> planners;
   for (const std::string& address : world_.planners) {

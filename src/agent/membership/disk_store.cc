@@ -28,7 +28,7 @@ DiskStore::DiskStore(const fs::path& dir, std::string boot_id, std::function<voi
       grant_file_(dir / "fleet.grant"),
       boot_id_(std::move(boot_id)),
       wake_(std::move(wake)),
-      granted_(read_or_empty<v1::Grant>(grant_file_).boot_id() == boot_id_),
+      grant_(read_or_empty<v1::Grant>(grant_file_)),
       copy_(read_or_empty<v1::SealedIntent>(copy_file_)),
       writer_(std::bind_front(&DiskStore::write_copies, this)) {}
 
@@ -54,10 +54,11 @@ void DiskStore::keep_copy(v1::SealedIntent copy) {
 }
 
 // A grant that cannot be erased comes back after a restart, which only keeps the host out.
-void DiskStore::set_granted(bool granted) {
+void DiskStore::set_granted(bool granted, uint64_t number) {
   v1::Grant grant;
   if (granted) grant.set_boot_id(boot_id_);
-  granted_ = write(grant_file_, grant) && granted;
+  grant.set_number(number);
+  grant_ = write(grant_file_, grant) ? grant : v1::Grant();
 }
 
 void DiskStore::write_copies(std::stop_token stop) {

@@ -24,8 +24,9 @@ class DiskStore final : public Store {
   v1::SealedIntent copy() const override;
   uint64_t copy_version() const override;
   void keep_copy(v1::SealedIntent copy) override;
-  bool granted() const override { return granted_; }
-  void set_granted(bool granted) override;
+  bool granted() const override { return grant_.boot_id() == boot_id_; }
+  uint64_t grant_number() const override { return grant_.number(); }
+  void set_granted(bool granted, uint64_t number) override;
   std::string problem() const override;
 
  private:
@@ -36,7 +37,7 @@ class DiskStore final : public Store {
   const std::filesystem::path grant_file_;
   const std::string boot_id_;
   const std::function<void()> wake_;
-  bool granted_ = false;
+  v1::Grant grant_;
 
   mutable CheckedMutex mutex_;
   std::condition_variable_any offered_;

@@ -85,7 +85,7 @@ Result<> Uplink::listen() {
 }
 
 void Uplink::obey(const v1::Orders& orders) {
-  if (orders.has_granted()) store_.set_granted(orders.granted());
+  if (orders.has_granted()) store_.set_granted(orders.granted(), orders.grant());
   if (orders.has_closed() || store_.granted()) set_closed(orders.closed() || store_.granted());
   for (const v1::MigrateRequest& request : orders.migrate()) {
     Result<v1::Migration> started = control_.migrate(request);
@@ -118,6 +118,7 @@ void Uplink::report() {
   *report.mutable_facts() = facts_(vms);
   if (closed_) report.set_closed(*closed_);
   report.set_granted(store_.granted());
+  report.set_grant(store_.grant_number());
   report.set_disk_problem(printable(store_.problem()));
   if (report.number() == 1) *report.mutable_copy() = store_.copy();
 

@@ -55,10 +55,11 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
 TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
   ScratchDir dir;
   auto open = [&](const char* boot_id) { return DiskStore(dir / "state", boot_id, [] {}); };
-  open("first").set_granted(true);
+  open("first").set_granted(true, 7);
+  EXPECT_EQ(open("first").grant_number(), 7);
   EXPECT_TRUE(open("first").granted());
   EXPECT_FALSE(open("second").granted());
-  open("first").set_granted(false);
+  open("first").set_granted(false, 0);
   EXPECT_FALSE(open("first").granted());
 }
 
@@ -71,7 +72,7 @@ TEST(DiskStore, ClaimsNothingThatItCouldNotWriteAndTriesAgain) {
   DiskStore store(dir / "state", "boot", [] {});
   store.keep_copy(copy);
   while (store.problem().empty()) std::this_thread::sleep_for(1ms);
-  store.set_granted(true);
+  store.set_granted(true, 7);
   EXPECT_FALSE(store.granted());
   EXPECT_EQ(store.copy_version(), 0);
 

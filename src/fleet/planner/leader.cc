@@ -4,6 +4,7 @@
 
 #include "base/fleet_timing.h"
 #include "daemon/log.h"
+#include "os/random.h"
 #include "os/wait.h"
 
 namespace pageferry::fleet {
@@ -76,7 +77,7 @@ void Leader::serve_term(LeaderLease& lease, std::stop_token stop) {
   v1::Intent intent = lease.found();
   ScopedLock lock(mutex_);
   ++terms_;
-  cell_.emplace(config_.cell, config_.limits, now(), unix_ms());
+  cell_.emplace(config_.cell, config_.limits, now(), unix_ms(), draw_random<uint64_t>());
   cell_->recall(intent);
   stored_.Clear();
 
@@ -156,12 +157,12 @@ void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& repo
   if (copy && copy->version() > cell_->intent().version()) {
     log::warn("etcd was behind a host's copy of the intent",
               {{"host", host}, {"had", cell_->intent().version()}, {"now", copy->version()}});
-    cell_->recall(*std::move(copy));
   } else if (copy && cell_->has_missed(copy->version())) {
     log::error("changes were lost with etcd's data; check cordons, drains and the rollout",
                {{"host", host}, {"its_copy", copy->version()}});
     cell_->handle_missed(copy->version());
   }
+  if (copy) cell_->recall(*std::move(copy));
   cell_->handle_report(host, report, now());
 }
 
