@@ -1,7 +1,9 @@
 """What a fleet's commands say, and how they exit, is true. The planners have their defaults."""
 
 import pytest
-from fleets import ROLLOUT, patch, start_fleet, status
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
+from fleets import CELL, ROLLOUT, patch, start_fleet, status
 from rig import wait_until
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
@@ -20,3 +22,24 @@ def test_a_host_that_was_cordoned_for_a_moment_can_still_be_patched(rig):
     assert plane.ask(*ROLLOUT, "--detach")[0]["rollout"]["state"] == "STATE_RUNNING"
     patch(b)
     assert plane.ask("rollout", "status", "--watch")[-1]["patched"] == 2
+
+
+def test_an_order_reaches_a_host_that_has_moved_to_another_cell(rig):
+    plane = ControlPlane(rig, [CELL, "west"], 1, etcd_folder=rig.truths)
+    a, b, c = (
+        Machine(rig, name, cell, f"rack-{name}", plane.addresses(cell), "64MiB")
+        for name, cell in (("a", CELL), ("b", CELL), ("c", "west"))
+    )
+    plane.await_hosts(3)
+    b.host.config |= {"fleet.cell": "west", "fleet.planners": plane.addresses("west")}
+    b.restart_agent()
+
+    def cells_that_hear_it():
+        hosts = plane.ask("hosts")[0]["hosts"]
+        return [host["cell"] for host in hosts if host["name"] == "b" and not host["silent"]]
+
+    wait_until(lambda: cells_that_hear_it() == ["west"], "b to report", every=0.2)
+    assert plane.ask("cordon", "b")[0]["cell"] == "west"
+    b.host.kill()
+    wait_until(lambda: not cells_that_hear_it(), "silence", every=0.2)
+    assert "--cell" in plane.cli("uncordon", "b").stderr

@@ -3,12 +3,14 @@
 import contextlib
 import socket
 import ssl
+import subprocess
 
 import pytest
 from fleet.machine import FLEETLOCK_PORT
 from fleets import CELL, Forwarder, await_grant, fail_over, fake_domain, give_back, happens
 from fleets import refusal, start_fleet
 from rig import wait_until
+from rig.host import write_toml
 from rig.network import loopback_address
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
@@ -120,3 +122,24 @@ def test_a_host_cannot_swell_the_intent_that_all_others_have_to_carry(rig):
     log = rig.directory / "evil.log"
     wait_until(lambda: "too long" in log.read_text() or evil.ask("pre-reboot")[0] == 200, "news")
     assert plane.hosts()["evil"]["silent"]
+
+
+def test_an_old_uncordon_that_comes_late_ends_no_later_drain(rig):
+    """Each try is held up at another point of its call, and given up."""
+    plane, a = start_fleet(rig, dict(a=[]))
+    planner, networks, tries = plane.active_planner(CELL).address, [], []
+    certificate = plane.authority.issue("operator", "alex")
+    for round_trips in range(2, 6):
+        road, file = loopback_address(), rig.directory / f"bad-network-{round_trips}.toml"
+        networks.append(Forwarder(road, planner, 7430, round_trips))
+        networks[-1].flowing.clear()
+        write_toml(file, {"planners": [f"{CELL}={road}"], **certificate})
+        command = [rig.programs / "pageferry", "uncordon", "a", "--patience", "1s", "--fleet", file]
+        tries.append(subprocess.Popen(command))
+    assert 3 in [it.wait() for it in tries]
+
+    plane.ask("uncordon", "a")
+    plane.ask("drain", "a")
+    for network in networks:
+        network.flowing.set()
+    assert not happens(lambda: plane.hosts()["a"]["state"] == "STATE_READY", 3)

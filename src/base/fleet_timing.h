@@ -13,6 +13,10 @@ inline constexpr Duration kFleetSilence = 3s;
 inline constexpr Duration kOrderLife = 2s;
 // A planner's lease in etcd. It gives orders only while at least kOrderLife of it is left.
 inline constexpr Duration kPlannerLease = 4s;
+// An operator's order is void this long after its ticket was given, by when its command has given
+// up.
+inline constexpr Duration kTicketLife = 5s;
+inline constexpr const char* kTicketKey = "pageferry-ticket-bin";
 // An agent tells each new planner how this many of its latest moves ended.
 inline constexpr size_t kRetoldEndings = 64;
 

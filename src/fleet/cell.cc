@@ -80,6 +80,7 @@ bool Cell::take_in_lineages() {
 
 void Cell::stop_for_lost_changes() {
   news_.emplace_back("changes were lost with etcd's data; check cordons, drains and the rollout");
+  note_order(kIntentSubject);  // Whoever accepts the intent has to have seen this.
   intent_.set_lost_changes(true);
   touch();
 }
@@ -130,6 +131,22 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   }
   tend_doors();
   return take_orders();
+}
+
+v1::Ticket Cell::ticket() const {
+  v1::Ticket ticket;
+  ticket.set_term(term_);
+  ticket.set_orders_taken(orders_taken_);
+  ticket.set_unix_ms(unix_ms());
+  return ticket;
+}
+
+Result<> Cell::check_ticket(const v1::Ticket& ticket, const std::string& subject) const {
+  auto latest = latest_orders_.find(subject);
+  bool is_overtaken = latest != latest_orders_.end() && latest->second > ticket.orders_taken();
+  bool is_old = ticket.term() != term_ || ticket.unix_ms() < unix_ms() - kTicketLife / 1ms;
+  if (is_overtaken || is_old) return fail("the order came too late, and was not carried out");
+  return {};
 }
 
 int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }

@@ -20,6 +20,8 @@ namespace pageferry::fleet {
 // change. A first host or a newer intent that comes after the roll call starts another.
 class Cell {
  public:
+  static constexpr const char* kIntentSubject = "intent";
+
   struct Dispatch {
     std::string host;
     // If they have a `copy`, the caller is to put in it the latest intent that it has stored.
@@ -55,6 +57,10 @@ class Cell {
   std::vector<std::string> take_news() { return std::exchange(news_, {}); }
 
   // For operators, once the roll call is over. fleet.proto has the contracts.
+  // An order's `subject` is the same for all that can undo one another.
+  v1::Ticket ticket() const;
+  Result<> check_ticket(const v1::Ticket& ticket, const std::string& subject) const;
+  void note_order(const std::string& subject) { latest_orders_[subject] = ++orders_taken_; }
   v1::ListHostsResponse list() const;
   Result<v1::HostStatus> status(const std::string& name) const;
   Result<v1::HostStatus> cordon(const std::string& name);
@@ -150,6 +156,8 @@ class Cell {
 
   Hosts hosts_;
   std::map<std::string, Instant> gave_back_;  // When each host last gave the lock back.
+  uint64_t orders_taken_ = 0;
+  std::map<std::string, uint64_t> latest_orders_;  // By subject.
   v1::Intent intent_;
   bool trusts_intent_ = false;
   uint64_t recalled_ = 0;  // Or else the latest version that is known to have been missed.

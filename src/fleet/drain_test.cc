@@ -261,5 +261,20 @@ TEST(Report, IsRefusedIfANameOrAListIsBeyondAllBounds) {
   }));
 }
 
+TEST_F(Drain, AnOrderIsVoidOnceItIsOvertakenOrOldOrItsPlannerHasGone) {
+  add_host("a", 100);
+  elect();
+  v1::Ticket ticket = cell_->ticket();
+  cell_->note_order("host a");
+  EXPECT_FALSE(cell_->check_ticket(ticket, "host a"));
+  EXPECT_TRUE(cell_->check_ticket(cell_->ticket(), "host a"));
+  EXPECT_TRUE(cell_->check_ticket(ticket, "host b"));
+  pass(kTicketLife + 1s);
+  EXPECT_FALSE(cell_->check_ticket(ticket, "host b"));
+  ticket = cell_->ticket();
+  elect();
+  EXPECT_FALSE(cell_->check_ticket(ticket, "host b"));
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include "base/fleet_timing.h"
 #include "cli/keep_grpc.h"
 #include "cli/watch.h"
 #include "daemon/config_reader.h"
@@ -69,7 +70,7 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
 }
 
 FleetClient::Answers<void> FleetClient::call_cells(const Call& call, Duration patience,
-                                                   bool one_is_enough) {
+                                                   const std::function<bool()>& is_enough) {
   Answers<void> outcomes;
   for (Instant deadline = now() + patience;;) {
     bool is_waiting = false;
@@ -77,10 +78,9 @@ FleetClient::Answers<void> FleetClient::call_cells(const Call& call, Duration pa
       auto [outcome, is_first] = outcomes.try_emplace(name);
       auto is_open = [&] { return !outcome->second && outcome->second.error().code == kNoAgent; };
       if (is_first || is_open()) outcome->second = call_cell(name, cell, call);
-      if (outcome->second && one_is_enough) return {*outcome};
       is_waiting = is_waiting || is_open();
     }
-    if (!is_waiting || now() >= deadline) return outcomes;
+    if (!is_waiting || is_enough() || now() >= deadline) return outcomes;
     if (interrupted_within(kRetryInterval)) deadline = {};
   }
 }
@@ -107,14 +107,46 @@ OrFailure<void> FleetClient::call_cell(const std::string& name, Cell& cell, cons
                  reasons);
 }
 
-OrFailure<v1::HostStatus> FleetClient::choose(const Answers<v1::HostStatus>& answers) {
-  // That one cell does not know the host says less than any other answer.
-  auto best = std::ranges::find_if(answers, [](const auto& entry) {
-    return entry.second || entry.second.error().code != kNotFound;
-  });
-  if (best == answers.end()) return answers.begin()->second;
-  if (best->second) std::erase_if(cells_, [&](auto& cell) { return cell.first != best->first; });
-  return best->second;
+grpc::Status FleetClient::add_ticket(Stub& stub, grpc::ClientContext& context) {
+  grpc::ClientContext own;
+  own.set_deadline(context.deadline());
+  v1::Ticket ticket;
+  grpc::Status status = stub.GetTicket(&own, {}, &ticket);
+  if (status.error_code() == grpc::UNIMPLEMENTED) return grpc::Status::OK;
+  if (status.ok()) context.AddMetadata(kTicketKey, ticket.SerializeAsString());
+  context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+  return status;
+}
+
+// A cell remembers a host that has left it. So a host belongs to the one cell that hears it, or
+// else to the only one that knows it.
+OrFailure<void> FleetClient::keep_to_cell_of(const std::string& host) {
+  if (cells_.size() == 1) return {};
+  v1::HostRef ref;
+  ref.set_host(host);
+  std::vector<std::string> knowing, hearing;
+  auto call = [&](const std::string& cell, Stub& stub, grpc::ClientContext* context) {
+    v1::HostStatus reply;
+    grpc::Status status = stub.GetHost(context, ref, &reply);
+    if (status.ok()) knowing.push_back(cell);
+    if (status.ok() && !reply.silent()) hearing.push_back(cell);
+    return status;
+  };
+  Answers<void> answers = call_cells(call, patience_, [&] { return !hearing.empty(); });
+  for (const auto& [cell, answer] : answers) {
+    if (!hearing.empty() || answer || answer.error().code == kNotFound) continue;
+    if (knowing.empty()) return answer;
+    return give_up(answer.error().code, "{}. If {} is in cell {}, say so with --cell",
+                   answer.error().message, host, knowing.front());
+  }
+  if (knowing.empty()) return answers.begin()->second;
+  const std::vector<std::string>& best = hearing.empty() ? knowing : hearing;
+  if (best.size() > 1) {
+    return give_up(kRefused, "the cells {} and {} both know {}; name one with --cell", best[0],
+                   best[1], host);
+  }
+  std::erase_if(cells_, [&](const auto& cell) { return cell.first != best.front(); });
+  return {};
 }
 
 }  // namespace pageferry::cli

@@ -27,23 +27,31 @@ class FleetClient {
   // Asks each cell once.
   template <typename Request, typename Reply>
   Answers<Reply> poll(Method<Request, Reply> method, const Request& request) {
-    return gather(method, request, 0s, false);
+    return gather(method, request, 0s, Kind::kQuestion);
   }
 
   // Asks each cell, and waits for those that have no active planner.
   template <typename Request, typename Reply>
   Answers<Reply> ask(Method<Request, Reply> method, const Request& request) {
-    return gather(method, request, patience_, false);
+    return gather(method, request, patience_, Kind::kQuestion);
   }
 
-  // Asks until a cell knows the request's host, and from then on speaks to that cell alone.
+  // The same for a call that changes something. A try that it has given up on is void.
+  template <typename Request, typename Reply>
+  Answers<Reply> order(Method<Request, Reply> method, const Request& request) {
+    return gather(method, request, patience_, Kind::kOrder);
+  }
+
+  // Finds the cell of the request's host, and from then on speaks to that cell alone.
   template <typename Request>
-  OrFailure<v1::HostStatus> ask_about_host(Method<Request, v1::HostStatus> method,
+  OrFailure<v1::HostStatus> order_for_host(Method<Request, v1::HostStatus> method,
                                            const Request& request) {
-    return choose(gather(method, request, patience_, true));
+    PF_TRY(keep_to_cell_of(request.host()));
+    return order(method, request).begin()->second;
   }
 
  private:
+  enum class Kind { kQuestion, kOrder };
   struct Cell {
     std::vector<std::shared_ptr<grpc::Channel>> planners;
     size_t active = 0;
@@ -52,22 +60,28 @@ class FleetClient {
 
   template <typename Request, typename Reply>
   Answers<Reply> gather(Method<Request, Reply> method, const Request& request, Duration patience,
-                        bool one_is_enough) {
+                        Kind kind) {
     std::map<std::string, Reply> replies;
     auto call = [&](const std::string& cell, Stub& stub, grpc::ClientContext* context) {
+      if (kind == Kind::kOrder) {
+        if (grpc::Status got = add_ticket(stub, *context); !got.ok()) return got;
+      }
       return (stub.*method)(context, request, &replies[cell]);
     };
     Answers<Reply> answers;
-    for (auto& [cell, outcome] : call_cells(call, patience, one_is_enough)) {
+    for (auto& [cell, outcome] : call_cells(call, patience, [] { return false; })) {
       answers.emplace(cell, outcome ? OrFailure<Reply>(std::move(replies[cell]))
                                     : std::unexpected(outcome.error()));
     }
     return answers;
   }
 
-  Answers<void> call_cells(const Call& call, Duration patience, bool one_is_enough);
+  // It stops waiting for the rest once `is_enough`.
+  Answers<void> call_cells(const Call& call, Duration patience,
+                           const std::function<bool()>& is_enough);
   static OrFailure<void> call_cell(const std::string& name, Cell& cell, const Call& call);
-  OrFailure<v1::HostStatus> choose(const Answers<v1::HostStatus>& answers);
+  static grpc::Status add_ticket(Stub& stub, grpc::ClientContext& context);
+  OrFailure<void> keep_to_cell_of(const std::string& host);
 
   std::map<std::string, Cell> cells_;
   Duration patience_{};

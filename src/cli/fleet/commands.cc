@@ -22,7 +22,7 @@ v1::HostRef ref_to(const Options& options) {
 
 Exit set_cordon(const Options& options, auto method, const auto& request) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
-  v1::HostStatus host = PF_TRY(client.ask_about_host(method, request));
+  v1::HostStatus host = PF_TRY(client.order_for_host(method, request));
   // Those of a drain that has just been ended would read as if it went on.
   if (host.state() == v1::HostStatus::STATE_READY) host.clear_departures();
   print(options.json ? json_line(host) : describe(host));
@@ -51,8 +51,7 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
 }
 
 Exit list_hosts(const Options& options,
-                FleetClient::Method<v1::CellRef, v1::ListHostsResponse> method) {
-  auto answers = PF_TRY(FleetClient::open(options.fleet)).ask(method, v1::CellRef());
+                const FleetClient::Answers<v1::ListHostsResponse>& answers) {
   v1::ListHostsResponse all;
   for (const auto& [cell, answer] : answers) {
     if (answer) all.MergeFrom(*answer);
@@ -65,9 +64,15 @@ Exit list_hosts(const Options& options,
 
 }  // namespace
 
-Exit hosts(const Options& options) { return list_hosts(options, &Stub::ListHosts); }
+Exit hosts(const Options& options) {
+  FleetClient client = PF_TRY(FleetClient::open(options.fleet));
+  return list_hosts(options, client.ask(&Stub::ListHosts, v1::CellRef()));
+}
 
-Exit accept_intent(const Options& options) { return list_hosts(options, &Stub::AcceptIntent); }
+Exit accept_intent(const Options& options) {
+  FleetClient client = PF_TRY(FleetClient::open(options.fleet));
+  return list_hosts(options, client.order(&Stub::AcceptIntent, v1::CellRef()));
+}
 
 Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon, ref_to(options)); }
 
@@ -85,7 +90,7 @@ Exit drain(const Options& options) {
   request.set_dry_run(options.fleet.dry_run);
   request.set_deadline_s(to_seconds(options.fleet.deadline));
   if (options.postcopy_cap) *request.mutable_postcopy_cap() = *options.postcopy_cap;
-  v1::HostStatus host = PF_TRY(client.ask_about_host(&Stub::Drain, request));
+  v1::HostStatus host = PF_TRY(client.order_for_host(&Stub::Drain, request));
   if (request.dry_run()) {
     print(options.json ? json_line(host) : describe_dry_run(host));
     return has_homeless(host) ? kNotDrained : kOk;

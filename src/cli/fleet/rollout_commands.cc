@@ -80,7 +80,7 @@ Exit follow(const Options& options, FleetClient& client, Answers answers) {
 }
 
 Exit order(const Options& options, FleetClient::Method<v1::CellRef, v1::RolloutStatus> method) {
-  return report(options, PF_TRY(FleetClient::open(options.fleet)).ask(method, v1::CellRef()));
+  return report(options, PF_TRY(FleetClient::open(options.fleet)).order(method, v1::CellRef()));
 }
 
 }  // namespace
@@ -96,14 +96,14 @@ Exit rollout_start(const Options& options) {
   plan.set_max_fault_p99_ms(to_seconds(fleet.max_fault_p99) * 1e3);
   if (options.postcopy_cap) *plan.mutable_postcopy_cap() = *options.postcopy_cap;
   FleetClient client = PF_TRY(FleetClient::open(fleet));
-  Answers answers = client.ask(&Stub::StartRollout, plan);
+  Answers answers = client.order(&Stub::StartRollout, plan);
   return options.detach ? report(options, answers) : follow(options, client, std::move(answers));
 }
 
 Exit rollout_status(const Options& options) {
-  if (!options.watch) return order(options, &Stub::GetRollout);
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
-  return follow(options, client, client.ask(&Stub::GetRollout, v1::CellRef()));
+  Answers answers = client.ask(&Stub::GetRollout, v1::CellRef());
+  return options.watch ? follow(options, client, std::move(answers)) : report(options, answers);
 }
 
 Exit rollout_pause(const Options& options) { return order(options, &Stub::PauseRollout); }

@@ -1,5 +1,6 @@
 #include "fleet/planner/server.h"
 
+#include "base/fleet_timing.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
 #include "fleet/planner/session.h"
@@ -31,73 +32,105 @@ Status status_of(const Result<>& result) {
           printable(result.error().message)};
 }
 
+// One that cannot be read is of no term.
+std::optional<v1::Ticket> ticket_of(const Context& call) {
+  auto found = call.client_metadata().find(kTicketKey);
+  if (found == call.client_metadata().end()) return std::nullopt;
+  v1::Ticket ticket;
+  if (!ticket.ParseFromString({found->second.data(), found->second.size()})) ticket.Clear();
+  return ticket;
+}
+
+// A call that changes nothing has no words.
+struct Order {
+  std::string words;  // For the log.
+  std::string subject;
+  Leader::Doubt doubt = Leader::Doubt::kHeed;
+};
+
+Order about_host(std::string words, const std::string& host) {
+  return {std::move(words), "host " + host};
+}
+Order about_rollout(const std::string& words) { return {"rollout " + words, "rollout"}; }
+
 class OperatorService final : public v1::Fleet::Service {
  public:
   OperatorService(Leader& leader, TlsContext tls) : leader_(leader), tls_(std::move(tls)) {}
 
+  Status GetTicket(Context* call, const v1::CellRef*, v1::Ticket* reply) override {
+    return serve(call, {}, reply, [](Cell& cell) { return cell.ticket(); });
+  }
   Status ListHosts(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
-    return serve(call, "", reply, [](Cell& cell) { return cell.list(); });
+    return serve(call, {}, reply, [](Cell& cell) { return cell.list(); });
   }
   Status GetHost(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
-    return serve(call, "", reply, [&](Cell& cell) { return cell.status(ref->host()); });
+    return serve(call, {}, reply, [&](Cell& cell) { return cell.status(ref->host()); });
   }
   Status Cordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
-    return serve(call, "cordon " + ref->host(), reply,
+    return serve(call, about_host("cordon " + ref->host(), ref->host()), reply,
                  [&](Cell& cell) { return cell.cordon(ref->host()); });
   }
   Status Uncordon(Context* call, const v1::UncordonRequest* request,
                   v1::HostStatus* reply) override {
-    return serve(call, "uncordon " + request->host() + (request->dead() ? " --dead" : ""), reply,
+    std::string words = "uncordon " + request->host() + (request->dead() ? " --dead" : "");
+    return serve(call, about_host(words, request->host()), reply,
                  [&](Cell& cell) { return cell.uncordon(request->host(), request->dead()); });
   }
   Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
-    return serve(call, request->dry_run() ? "" : "drain " + request->host(), reply,
-                 [&](Cell& cell) { return cell.drain(*request); });
+    return serve(call,
+                 about_host(request->dry_run() ? "" : "drain " + request->host(), request->host()),
+                 reply, [&](Cell& cell) { return cell.drain(*request); });
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
       PF_TRY(cell.accept_intent());
       return cell.list();
     };
-    return serve(call, "accept-intent", reply, accept, Leader::Doubt::kIgnore);
+    return serve(call, {"accept-intent", Cell::kIntentSubject, Leader::Doubt::kIgnore}, reply,
+                 accept);
   }
 
   Status StartRollout(Context* call, const v1::RolloutPlan* plan,
                       v1::RolloutStatus* reply) override {
-    return serve(call, "rollout start " + plan->ShortDebugString(), reply,
+    return serve(call, about_rollout("start " + plan->ShortDebugString()), reply,
                  [&](Cell& cell) { return cell.start_rollout(*plan); });
   }
   Status GetRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, "", reply, [](Cell& cell) { return cell.rollout(); });
+    return serve(call, {}, reply, [](Cell& cell) { return cell.rollout(); });
   }
   Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, "rollout pause", reply,
+    return serve(call, about_rollout("pause"), reply,
                  [](Cell& cell) { return cell.pause_rollout("an operator paused it"); });
   }
   Status ResumeRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, "rollout resume", reply, [](Cell& cell) { return cell.resume_rollout(); });
+    return serve(call, about_rollout("resume"), reply,
+                 [](Cell& cell) { return cell.resume_rollout(); });
   }
   Status AbortRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, "rollout abort", reply, [](Cell& cell) { return cell.abort_rollout(); });
+    return serve(call, about_rollout("abort"), reply,
+                 [](Cell& cell) { return cell.abort_rollout(); });
   }
 
  private:
-  // `order` is for the log. It is empty for a call that changes nothing.
   template <typename Reply>
-  Status serve(Context* call, const std::string& order, Reply* reply, auto ask,
-               Leader::Doubt doubt = Leader::Doubt::kHeed) {
+  Status serve(Context* call, const Order& order, Reply* reply, auto ask) {
     std::string caller = caller_of(*call, tls_);
     if (!is_operator_name(caller)) {
-      log::warn("turned away a caller who is no operator", {{"caller", caller}, {"order", order}});
+      log::warn("turned away a caller who is no operator",
+                {{"caller", caller}, {"order", order.words}});
       return {grpc::PERMISSION_DENIED,
               "this needs an operator's certificate; make one with `pageferry certs operator`"};
     }
     auto action = [&](Cell& cell) -> Result<> {
+      if (auto ticket = ticket_of(*call)) PF_TRY(cell.check_ticket(*ticket, order.subject));
       *reply = PF_TRY(Result<Reply>(ask(cell)));
-      if (!order.empty()) log::info("order", {{"operator", caller}, {"order", order}});
+      if (order.words.empty()) return {};
+      cell.note_order(order.subject);
+      log::info("order", {{"operator", caller}, {"order", order.words}});
       return {};
     };
-    return status_of(order.empty() ? leader_.look(action) : leader_.change(action, doubt));
+    return status_of(order.words.empty() ? leader_.look(action)
+                                         : leader_.change(action, order.doubt));
   }
 
   Leader& leader_;
