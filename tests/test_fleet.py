@@ -176,9 +176,14 @@ def test_a_move_that_only_an_old_disk_tells_of_does_not_block_a_reboot(rig, hear
     for planner in plane.planners[CELL] * (not heard):
         planner.start()
 
+    def paused_because():
+        return plane.ask("rollout", "status")[0]["rollout"]["paused_because"]
+
+    if not heard:
+        assert "may have lost the VM" in wait_until(paused_because, "a pause", every=0.2)
+        plane.ask("rollout", "resume")
     await_grant(a)
-    rollout = plane.ask("rollout", "status")[0]["rollout"]
-    assert ("may have lost the VM" in rollout["paused_because"]) != heard
+    assert not paused_because()
     assert not a.host.status("db").outcome and b.vmms.needed()["db"].verify()["identical"]
 
 

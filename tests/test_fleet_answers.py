@@ -3,7 +3,7 @@
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, ROLLOUT, patch, start_fleet, status
+from fleets import CELL, ROLLOUT, fail_over, patch, refusal, start_fleet, status
 from rig import wait_until
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
@@ -43,3 +43,27 @@ def test_an_order_reaches_a_host_that_has_moved_to_another_cell(rig):
     b.host.kill()
     wait_until(lambda: not cells_that_hear_it(), "silence", every=0.2)
     assert "--cell" in plane.cli("uncordon", "b").stderr
+
+
+def test_a_rollout_is_not_done_without_a_host_that_was_away_as_it_began(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    c.host.kill()
+    fail_over(plane)
+    assert plane.ask(*ROLLOUT, "--detach")[0]["rollout"]["hosts"] == 3
+    for machine in (a, b):
+        patch(machine)
+    assert "not patched: c is ready, silent" in plane.cli("rollout", "status").stdout
+    plane.ask("uncordon", "c", "--forget")
+    assert plane.ask("rollout", "status", "--watch")[-1]["patched"] == 2
+    assert list(plane.hosts()) == ["a", "b"]
+
+
+def test_a_reboot_that_was_refused_for_the_disk_is_not_granted(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    a.restart_agent(disk="full")
+    plane.await_hosts(3)
+    plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
+    wait_until(lambda: "No space left" in refusal(a), "a refusal")
+    plane.ask("rollout", "pause")
+    a.restart_agent()
+    assert "paused" in refusal(a)

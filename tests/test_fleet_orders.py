@@ -8,7 +8,7 @@ import subprocess
 import pytest
 from fleet.machine import FLEETLOCK_PORT
 from fleets import CELL, Forwarder, await_grant, fail_over, fake_domain, give_back, happens
-from fleets import refusal, start_fleet
+from fleets import ROLLOUT, refusal, start_fleet
 from rig import wait_until
 from rig.host import write_toml
 from rig.network import loopback_address
@@ -143,3 +143,19 @@ def test_an_old_uncordon_that_comes_late_ends_no_later_drain(rig):
     for network in networks:
         network.flowing.set()
     assert not happens(lambda: plane.hosts()["a"]["state"] == "STATE_READY", 3)
+
+
+def test_a_cordon_a_pause_and_an_abort_each_stop_what_they_are_to(rig):
+    plane, a, b = start_fleet(rig, dict(a=["db"], b=[]))
+    plane.ask("cordon", "b")
+    a.host.migrate("db", b.host)
+    assert "cordoned" in a.host.wait("db").reason
+    assert "cordoned" in refusal(b)
+
+    plane.ask(*ROLLOUT, "--detach")
+    plane.ask("rollout", "pause")
+    plane.ask("drain", "b")
+    assert "paused" in refusal(b)
+    plane.ask("rollout", "abort")
+    plane.ask("uncordon", "b")
+    assert "aborted" in refusal(b)

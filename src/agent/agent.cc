@@ -517,7 +517,8 @@ Result<> Agent::check_open_to(const std::string& peer, Door door) const {
                 "that host takes no VMs from {}; add it to migration.sources there", peer);
   }
   if (door == Door::kClosed) {
-    return fail(Error::Kind::kRefused, "that host is being drained; uncordon it, or name another");
+    return fail(Error::Kind::kRefused,
+                "that host is cordoned or being drained; uncordon it, or name another");
   }
   if (door == Door::kAwaitingPlanner) {
     return fail("that host has yet to hear from its planner whether it may take VMs");

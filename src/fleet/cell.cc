@@ -113,12 +113,15 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
 
   if (take_in_lineages()) stop_for_lost_changes();
   for (auto& [name, host] : hosts_) judge_endings(host);
+  enroll_hosts();
   adopt_grants();
   tend_claims();
   tend_copies();
   tend_witnesses();
+  drop_blank_marks();
   if (!is_deciding()) return take_orders();
 
+  take_back_untold_grants();
   take_back_rebooted();
   bool surveys = now >= next_survey_;
   if (surveys) drop_stale_plans();
@@ -131,6 +134,16 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   }
   tend_doors();
   return take_orders();
+}
+
+uint64_t Cell::ask_for_report(const std::string& name) {
+  Host* host = find_host(name);
+  return host != nullptr && host->present ? host->ask() : 0;
+}
+
+bool Cell::has_reported(const std::string& name, uint64_t asked) const {
+  auto host = hosts_.find(name);
+  return host == hosts_.end() || !host->second.present || host->second.obeyed >= asked;
 }
 
 v1::Ticket Cell::ticket() const {

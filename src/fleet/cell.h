@@ -65,6 +65,7 @@ class Cell {
   Result<v1::HostStatus> status(const std::string& name) const;
   Result<v1::HostStatus> cordon(const std::string& name);
   Result<v1::HostStatus> uncordon(const std::string& name, bool dead = false);
+  Result<v1::HostStatus> forget(const std::string& name);
   Result<v1::HostStatus> drain(const v1::DrainRequest& request);
   Result<> accept_intent();
   v1::RolloutStatus rollout() const;
@@ -72,6 +73,11 @@ class Cell {
   Result<v1::RolloutStatus> pause_rollout(std::string_view why);
   Result<v1::RolloutStatus> resume_rollout();
   Result<v1::RolloutStatus> abort_rollout();
+
+  // Asks a host for a report that is written from now on, and returns a number for has_reported().
+  uint64_t ask_for_report(const std::string& name);
+  // Whether that has come, or the host is silent.
+  bool has_reported(const std::string& name, uint64_t asked) const;
 
   // For reboot agents, once the roll call is over. ask_to_reboot() returns a ticket for
   // grant_reboot(), which says false until it can tell. A refusal says what the host waits for.
@@ -103,7 +109,12 @@ class Cell {
   Result<> check_is_fresh(Instant begun, Instant opposite) const;
   Result<Host*> find_present(const std::string& name);
   void set_mark(const std::string& name, v1::Mark mark);
+  void drop_blank_marks();
+  std::string rack_of(const std::string& name) const;
+  void enroll_hosts();
+  Result<> check_rollout_lets_reboot(const std::string& name) const;
   void adopt_grants();
+  void take_back_untold_grants();
   void take_back_rebooted();
   bool is_to_be_emptied(const Host& host) const;
 

@@ -24,10 +24,18 @@ Result<> check_empty(const Host& host) {
   return {};
 }
 
+// Its host counts as out for as long as it may reboot.
+void hold_out_for_grant(v1::Mark& mark) {
+  if (!mark.turn()) mark.set_turn_is_for_grant(true);
+  mark.set_turn(true);
+}
+
 }  // namespace
 
 Result<> Cell::check_known(const std::string& name) const {
-  if (hosts_.contains(name) || intent_.marks().contains(name)) return {};
+  auto host = hosts_.find(name);
+  if (host != hosts_.end() && !host->second.is_forgotten) return {};
+  if (intent_.hosts().contains(name) || intent_.marks().contains(name)) return {};
   if (awaits_rollout(intent_, name) || has_claim(name)) return {};
   return fail(kNotFound, "no host named {} has reported; see `pageferry hosts`", name);
 }
@@ -41,26 +49,53 @@ Result<Host*> Cell::find_present(const std::string& name) {
 void Cell::set_mark(const std::string& name, v1::Mark mark) {
   if (google::protobuf::util::MessageDifferencer::Equals(mark, mark_of(intent_, name))) return;
   touch();
-  if (!mark.cordoned() && !is_out(mark) && mark.granted_boot().empty()) {
-    intent_.mutable_marks()->erase(name);
-    return;
-  }
-  if (auto found = hosts_.find(name); found != hosts_.end()) {
-    const Host& host = found->second;
-    mark.set_rack(host.facts.rack());
-    if (!intent_.marks().contains(name)) {
-      mark.mutable_counted()->Assign(host.ended.begin(), host.ended.end());
-    }
+  mark.set_rack(rack_of(name));
+  if (const Host* host = find_host(name); host != nullptr && !intent_.marks().contains(name)) {
+    mark.mutable_counted()->Assign(host->ended.begin(), host->ended.end());
   }
   mark.set_version(intent_.version());
   (*intent_.mutable_marks())[name] = std::move(mark);
+}
+
+// This needs no write, since a planner that finds one in the store drops it too.
+void Cell::drop_blank_marks() {
+  auto& marks = *intent_.mutable_marks();
+  for (auto mark = marks.begin(); mark != marks.end();) {
+    bool is_spent = is_blank(mark->second) && mark->second.version() <= safe_;
+    mark = is_spent ? marks.erase(mark) : std::next(mark);
+  }
+}
+
+std::string Cell::rack_of(const std::string& name) const {
+  if (hosts_.contains(name)) return hosts_.at(name).facts.rack();
+  if (intent_.hosts().contains(name)) return intent_.hosts().at(name).rack();
+  if (intent_.unpatched().contains(name)) return intent_.unpatched().at(name);
+  return mark_of(intent_, name).rack();
+}
+
+// A host that is new to the cell cannot be told from one that was away, so it joins the rollout.
+// One that an older planner started has not noted its hosts, and would take those that it has
+// patched.
+void Cell::enroll_hosts() {
+  for (const auto& [name, host] : hosts_) {
+    auto member = intent_.hosts().find(name);
+    bool is_new = member == intent_.hosts().end();
+    if (host.is_forgotten || (!is_new && member->second.rack() == host.facts.rack())) continue;
+    (*intent_.mutable_hosts())[name].set_rack(host.facts.rack());
+    touch();
+    const v1::Rollout& rollout = intent_.rollout();
+    bool may_join = rollout.started_unix_ms() != 0 && rollout.state() != v1::Rollout::STATE_DONE;
+    if (!is_new || !may_join || intent_.unpatched().contains(name)) continue;
+    (*intent_.mutable_unpatched())[name] = host.facts.rack();
+    intent_.mutable_rollout()->set_hosts(rollout.hosts() + 1);
+  }
 }
 
 Result<v1::HostStatus> Cell::cordon(const std::string& name) {
   PF_TRY(check_known(name));
   v1::Mark mark = mark_of(intent_, name);
   mark.set_cordoned(true);
-  if (mark.granted_boot().empty() && awaits_rollout(intent_, name)) mark.clear_turn();
+  if (mark.granted_boot().empty()) mark.clear_turn();
   set_mark(name, mark);
   return describe(name);
 }
@@ -71,7 +106,7 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   v1::Mark mark = mark_of(intent_, name);
   // A grant cannot be taken back, so its host stays out. Only a person can tell one that is gone
   // for good from one that is rebooting.
-  if (is_out(mark) && !mark.granted_boot().empty()) mark.set_turn(true);
+  if (is_out(mark) && !mark.granted_boot().empty()) hold_out_for_grant(mark);
   if (dead) {
     mark.clear_turn();
     drop_claims([&](const v1::Claim& claim) { return claim.from() == name; });
@@ -82,6 +117,19 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   mark.clear_deadline_unix_ms();
   mark.clear_postcopy_cap();
   set_mark(name, mark);
+  return describe(name);
+}
+
+// If it reports after all it is a new host, and its disk tells of any grant.
+Result<v1::HostStatus> Cell::forget(const std::string& name) {
+  if (check_known(name)) PF_TRY(uncordon(name, /*dead=*/true));
+  intent_.mutable_marks()->erase(name);
+  intent_.mutable_hosts()->erase(name);
+  if (intent_.mutable_unpatched()->erase(name) > 0) {
+    intent_.mutable_rollout()->set_hosts(intent_.rollout().hosts() - 1);
+  }
+  if (Host* host = find_host(name)) host->is_forgotten = true;
+  touch();
   return describe(name);
 }
 
@@ -114,6 +162,16 @@ bool Cell::is_to_be_emptied(const Host& host) const {
   return mark.drain() || (mark.turn() && !is_paused);
 }
 
+// Reboot agents go on asking for the patch that a rollout was stopped for.
+Result<> Cell::check_rollout_lets_reboot(const std::string& name) const {
+  v1::Rollout::State state = intent_.rollout().state();
+  if (state == v1::Rollout::STATE_PAUSED) return fail(kRefused, "the rollout is paused");
+  if (state == v1::Rollout::STATE_ABORTED && intent_.unpatched().contains(name)) {
+    return fail(kRefused, "its rollout was aborted; start that again, or another");
+  }
+  return {};
+}
+
 // FleetLock has no token, so only its age tells a request that was given up long ago. Whatever an
 // earlier planner answered, it did so before the roll call was over.
 Result<> Cell::check_is_fresh(Instant begun, Instant opposite) const {
@@ -129,6 +187,8 @@ Result<uint64_t> Cell::ask_to_reboot(const std::string& name, Instant begun) {
   if (has_rebooted(mark, host)) return fail(kRefused, "it has had its turn; send steady-state");
   if (!is_out(mark) && !may_reboot(mark, host)) {
     if (is_active(intent_.rollout())) return fail(kRefused, "the rollout has not given it a turn");
+    if (mark.cordoned()) return fail(kRefused, "it is cordoned");
+    PF_TRY(check_rollout_lets_reboot(name));
     auto out = std::ranges::count_if(intent_.marks(), [](auto& m) { return m.second.turn(); });
     if (out >= policy_.unplanned_reboots) {
       return fail(kRefused, "there is no rollout, and {} hosts have a turn already", out);
@@ -156,15 +216,19 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
     // Former witnesses are still needed, and this host may be one.
     bool is_kept = host.closed && keeps_grant(mark, host) && host.obeyed >= host.door_orders &&
                    mark.version() <= safe_ && intent_.witnesses().former().empty();
-    if (is_kept) host.told_yes = now_;
+    if (is_kept) host.told_yes = now_, host.untold_grant = 0;
     return is_kept;
   }
 
-  if (!is_to_be_emptied(host)) return fail(kRefused, "the rollout is paused or was aborted");
+  PF_TRY(check_rollout_lets_reboot(name));
+  if (!is_out(mark)) return fail(kRefused, "it has lost its turn");
+  if (!host.disk_problem.empty()) {
+    return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
+  }
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
   if (!host.closed) return false;
   touch();
-  mark.set_grant(intent_.version());
+  mark.set_grant(host.untold_grant = intent_.version());
   mark.set_granted_boot(host.facts.boot_id());
   mark.set_patches(counts_for_rollout(intent_, name));
   mark.clear_steady();
@@ -187,20 +251,43 @@ Result<> Cell::handle_steady(const std::string& name, Instant begun) {
   return {};
 }
 
-// A host's own grant outranks an intent that has lost it.
+// A host's own grant outranks an intent that has lost it, and one that was called dead and is back
+// with a grant is out again.
 void Cell::adopt_grants() {
   for (const auto& [name, host] : hosts_) {
-    if (!host.granted || !host.present) continue;
+    if (!host.present || (!host.granted && !intent_.marks().contains(name))) continue;
     v1::Mark mark = mark_of(intent_, name);
+    if (may_reboot(mark, host) && !is_out(mark)) {
+      hold_out_for_grant(mark);
+      set_mark(name, mark);
+    }
+    uint64_t number = host.grant.value_or(0);
+    bool was_returned = number != 0 && number <= intent_.hosts().at(name).returned_grant();
     bool is_same_boot = mark.granted_boot() == host.facts.boot_id();
-    if (is_same_boot && host.grant.value_or(0) <= mark.grant()) continue;
-    mark.set_turn(true);
+    if (!host.granted || was_returned || (is_same_boot && number <= mark.grant())) continue;
+    hold_out_for_grant(mark);
     mark.set_granted_boot(host.facts.boot_id());
-    mark.set_grant(host.grant.value_or(0));
+    mark.set_grant(number);
     if (!is_same_boot) mark.clear_patches();
     mark.clear_steady();
     set_mark(name, mark);
     news_.push_back(fmt::format("{} holds a grant that the intent had lost", name));
+  }
+}
+
+// Nobody holds such a grant, so it goes back once the host cannot keep it or has rebooted without.
+void Cell::take_back_untold_grants() {
+  for (auto& [name, host] : hosts_) {
+    if (host.untold_grant == 0 || !host.present) continue;
+    v1::Mark mark = mark_of(intent_, name);
+    bool cannot_keep = !host.granted && !host.disk_problem.empty();
+    if (mark.grant() == host.untold_grant) {
+      if (!cannot_keep && !has_rebooted(mark, host)) continue;
+      mark.set_steady(true);
+      mark.clear_patches();
+      set_mark(name, mark);
+    }
+    host.untold_grant = 0;
   }
 }
 
@@ -215,10 +302,13 @@ void Cell::take_back_rebooted() {
     if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool rebooted = has_rebooted(mark, **host);
-    if (!rebooted && awaits_rollout(intent_, name)) continue;
     if (rebooted && mark.patches()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
-    mark.clear_turn();
+    bool is_still_its_turn =
+        !rebooted && awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
+    if (!is_still_its_turn) mark.clear_turn();
+    (*intent_.mutable_hosts())[name].set_returned_grant(mark.grant());
+    mark.clear_turn_is_for_grant();
     mark.clear_granted_boot();
     mark.clear_grant();
     mark.clear_patches();

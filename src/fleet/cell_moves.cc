@@ -75,7 +75,9 @@ void Cell::start_moves(Placer& placer) {
   uint64_t kept = can_confirm() ? safe_ : stored_;
   for (auto& [name, host] : hosts_) {
     if (host.leaving.empty() || !host.present || !is_to_be_emptied(host)) continue;
-    if (mark_of(intent_, name).version() > safe_) continue;
+    const v1::Mark& mark = mark_of(intent_, name);
+    if (mark.version() > safe_ || (!mark.drain() && intent_.rollout().ordered_in() > safe_))
+      continue;
     for (const Vm& vm : host.vms) {
       auto entry = host.leaving.find(vm.name);
       if (entry == host.leaving.end() || entry->second.is_ordered()) continue;
@@ -111,6 +113,7 @@ void Cell::hurry(Host& host) {
   if (deadline == 0 || unix_ms() + time_to_empty(host) / 1ms < deadline) return;
   for (auto& [name, move] : host.leaving) {
     if (!move.is_ordered() && !move.vm.managed) move.hurried = true;
+    if (mark_of(intent_, host.name).version() > safe_) continue;
     if (move.phase != v1::PHASE_PRECOPY || std::exchange(move.hurried, true)) continue;
     host.outbox.add_switch_over(name);
     host.ask();
@@ -128,13 +131,13 @@ Duration Cell::time_to_empty(const Host& host) const {
   return host.link().time_for(static_cast<uint64_t>(std::max(0.0, bytes) * kMoveOverhead));
 }
 
-// A host that is out is closed once what was on its way there has got in.
+// A host that is cordoned or out is closed once what was on its way there has got in.
 void Cell::tend_doors() {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
     if (!host.present || host.obeyed < host.door_orders || mark.version() > safe_) continue;
     bool granted = may_reboot(mark, host);
-    bool closed = mark.drain() || (mark.turn() && !has_rebooted(mark, host)) || granted;
+    bool closed = mark.cordoned() || (mark.turn() && !has_rebooted(mark, host)) || granted;
     if (host.awaits_door || (closed != host.closed && !(closed && awaits_a_caller(host)))) {
       host.outbox.set_closed(closed);
     }

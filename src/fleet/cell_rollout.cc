@@ -44,20 +44,24 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
                 current.plan().name());
   }
   if (is_new) {
-    auto& unpatched = *intent_.mutable_unpatched();
-    unpatched.clear();
+    enroll_hosts();
     for (auto& [name, mark] : *intent_.mutable_marks()) {
-      unpatched[name] = mark.rack();
+      std::string rack = rack_of(name);
+      (*intent_.mutable_hosts())[name].set_rack(rack);
       mark.clear_patches();
     }
-    for (const auto& [name, host] : hosts_) unpatched[name] = host.facts.rack();
+    auto& unpatched = *intent_.mutable_unpatched();
+    unpatched.clear();
+    for (const auto& [name, member] : intent_.hosts()) unpatched[name] = member.rack();
     current.Clear();
+    current.set_started_unix_ms(unix_ms());
     current.set_hosts(unpatched.size());
   }
   *current.mutable_plan() = plan;
   bool has_left_some = current.state() == v1::Rollout::STATE_DONE && has_hosts_to_patch();
   if (is_new || has_left_some || current.state() == v1::Rollout::STATE_ABORTED) restart_rollout();
   touch();
+  current.set_ordered_in(intent_.version());
   return rollout();
 }
 
@@ -69,6 +73,7 @@ void Cell::restart_rollout() {
   current.set_patched_at_resume(current.hosts() - intent_.unpatched().size());
   current.clear_latest_failed();
   touch();
+  current.set_ordered_in(intent_.version());
 }
 
 Result<v1::RolloutStatus> Cell::pause_rollout(std::string_view why) {
@@ -133,7 +138,7 @@ void Cell::give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choi
   uint32_t out = 0;
   std::map<std::string, uint32_t> out_of_rack;
   for (const auto& [name, mark] : intent_.marks()) {
-    if (is_out(mark)) ++out, ++out_of_rack[mark.rack()];
+    if (is_out(mark)) ++out, ++out_of_rack[rack_of(name)];
   }
   for (Host* host : hosts) {
     if (out >= limits.max_out_per_cell()) return;
@@ -166,6 +171,7 @@ bool Cell::has_hosts_to_patch() const {
 
 bool Cell::has_turn_in_progress() const {
   return std::ranges::any_of(intent_.marks(), [&](const auto& entry) {
+    if (is_blank(entry.second)) return true;  // Its room is about to be back.
     auto host = hosts_.find(entry.first);
     bool is_stuck = host != hosts_.end() && !host->second.homeless.empty();
     return entry.second.turn() && !entry.second.cordoned() && !is_stuck;

@@ -56,9 +56,7 @@ v1::HostStatus Cell::describe(const std::string& name) const {
   v1::HostStatus status;
   status.set_name(name);
   status.set_cell(name_);
-  status.set_rack(&host != &unheard ? host.facts.rack()
-                  : is_unpatched    ? intent_.unpatched().at(name)
-                                    : mark.rack());
+  status.set_rack(rack_of(name));
   status.set_state(state_of(mark, host));
   status.set_silent(!host.present);
   status.set_unpatched(is_unpatched);
@@ -104,7 +102,10 @@ Result<v1::HostStatus> Cell::status(const std::string& name) const {
 
 v1::ListHostsResponse Cell::list() const {
   std::set<std::string> names;
-  for (const auto& entry : hosts_) names.insert(entry.first);
+  for (const auto& [name, host] : hosts_) {
+    if (!host.is_forgotten) names.insert(name);
+  }
+  for (const auto& entry : intent_.hosts()) names.insert(entry.first);
   for (const auto& entry : intent_.marks()) names.insert(entry.first);
   for (const auto& entry : intent_.unpatched()) {
     if (is_active(intent_.rollout())) names.insert(entry.first);

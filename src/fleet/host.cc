@@ -124,6 +124,7 @@ void Host::rejoin() {
 
 std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy, Instant now) {
   present = true;
+  is_forgotten = false;
   heard = now;
   report_number = report.number();
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));

@@ -103,6 +103,7 @@ struct Host {
 
   std::string name;
   bool present = false;
+  bool is_forgotten = false;  // By an operator, until it reports again.
   Instant heard;
   Instant accounted;  // When it last reported with every VMM attached.
   uint64_t report_number = 0;
@@ -116,6 +117,7 @@ struct Host {
   bool granted = false;
   std::optional<uint64_t> grant;  // Its number, unless the agent is too old to keep one.
   Instant told_yes;               // When its reboot agent last was.
+  uint64_t untold_grant = 0;      // One of this term that its reboot agent has never been told of.
   std::string disk_problem;
   uint64_t copy_version = 0;
 

@@ -13,6 +13,11 @@ inline const v1::Mark& mark_of(const v1::Intent& intent, const std::string& host
 // It is being emptied, is empty, or is rebooting.
 inline bool is_out(const v1::Mark& mark) { return mark.drain() || mark.turn(); }
 
+// It only stands for its own removal.
+inline bool is_blank(const v1::Mark& mark) {
+  return !mark.cordoned() && !is_out(mark) && mark.granted_boot().empty();
+}
+
 // It has been allowed to reboot, and may yet do so.
 inline bool may_reboot(const v1::Mark& mark, const Host& host) {
   return !mark.granted_boot().empty() && mark.granted_boot() == host.facts.boot_id() &&

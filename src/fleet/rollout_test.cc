@@ -460,5 +460,160 @@ TEST_F(Rollout, ALateRequestUndoesNoLaterOneOfItsHost) {
   EXPECT_THAT(out(), IsEmpty());
 }
 
+TEST_F(Rollout, WaitsForAHostThatWasAwayAsItBeganUntilThatIsForgotten) {
+  for (const char* host : {"a", "away", "b"}) add_host(host, 100);
+  elect();
+  hosts_["away"].silent = true;
+  pass(kFleetSilence + 1s);
+  elect();
+  start(3, 3);
+  add_host("new", 100);
+  pass();
+  for (const char* host : {"a", "b", "new"}) patch(host);
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  ASSERT_EQ(cell_->rollout().held_up_size(), 1);
+  EXPECT_FALSE(cell_->forget("a"));
+  ASSERT_TRUE(cell_->forget("away"));
+  pass();
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+  EXPECT_EQ(cell_->rollout().rollout().hosts(), 3);
+  EXPECT_EQ(cell_->list().hosts_size(), 3);
+}
+
+TEST_F(Rollout, GrantsNothingNewOnceItIsStoppedEvenToAHostThatIsDrained) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  std::ignore = cell_->pause_rollout("a bad patch");
+  drain("b");
+  EXPECT_FALSE(may_reboot("b"));
+  std::ignore = cell_->abort_rollout();
+  pass();
+  EXPECT_FALSE(may_reboot("a"));
+  EXPECT_FALSE(may_reboot("b"));
+  start(1, 1, "july");
+  EXPECT_TRUE(may_reboot("b"));
+}
+
+TEST_F(Rollout, ACordonedHostHasNoTurnByAsking) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "giant", 200);
+  elect();
+  EXPECT_FALSE(may_reboot("a"));
+  ASSERT_THAT(out(), ElementsAre("a"));
+  ASSERT_TRUE(cell_->cordon("a"));
+  EXPECT_FALSE(may_reboot("a"));
+  EXPECT_THAT(out(), IsEmpty());
+}
+
+TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  uint64_t ticket = cell_->ask_to_reboot("a").value();
+  pass(200ms);
+  ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+  hosts_["a"].report.set_disk_problem("it has just filled up");
+  pass();
+  EXPECT_FALSE(may_reboot("a"));
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+  hosts_["a"].report.clear_disk_problem();
+  reboot("a");
+  EXPECT_EQ(cell_->rollout().patched(), 0);
+}
+
+TEST_F(Rollout, ACrashAfterTheLockWentBackUnusedIsNoPatch) {
+  add_host("a", 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  ASSERT_TRUE(cell_->handle_steady("a"));
+  pass();
+  reboot("a");
+  EXPECT_EQ(cell_->rollout().patched(), 0);
+}
+
+TEST_F(Rollout, AHostThatWasCalledDeadIsOutAgainWithItsGrantAndThenWaitsForATurn) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  hosts_["a"].silent = true;
+  pass(kFleetSilence + 1s);
+  ASSERT_TRUE(cell_->uncordon("a", /*dead=*/true));
+  pass();
+  restart_agent("a");
+  pass();
+  EXPECT_THAT(out(), ElementsAre("a", "b"));
+  ASSERT_TRUE(cell_->handle_steady("a"));
+  pass();
+  EXPECT_THAT(out(), ElementsAre("b"));
+  patch("b");
+  patch("a");
+}
+
+TEST_F(Rollout, ADrainedHostThatGivesItsGrantBackUnusedHasNoTurnBeyondTheLimits) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  drain("b");
+  ASSERT_TRUE(may_reboot("b"));
+  ASSERT_TRUE(cell_->handle_steady("b"));
+  ASSERT_TRUE(cell_->uncordon("b"));
+  pass();
+  EXPECT_THAT(out(), ElementsAre("a"));
+}
+
+TEST_F(Rollout, AnOldDiskBringsNoGrantBackThatWasReturned) {
+  add_host("a", 100);
+  elect();
+  ASSERT_TRUE(may_reboot("a"));
+  v1::Report old = hosts_["a"].report;
+  ASSERT_TRUE(cell_->handle_steady("a"));
+  pass();
+  hosts_["a"].report = old;
+  restart_agent("a");
+  pass();
+  EXPECT_THAT(out(), IsEmpty());
+  EXPECT_FALSE(hosts_["a"].report.granted());
+}
+
+TEST_F(Rollout, AHostThatIsDrainedWhileItIsUnheardCountsInItsRack) {
+  add_host("a", 100, "own");
+  for (const char* host : {"b", "c"}) add_host(host, 100, "shared");
+  elect();
+  start(1, 1);
+  hosts_["b"].silent = true;
+  elect();
+  drain("b");
+  start(3, 1);
+  EXPECT_THAT(out(), ElementsAre("a", "b"));
+}
+
+TEST_F(Rollout, NeitherAnUncordonNorAResumeIsActedOnUntilItIsConfirmed) {
+  for (bool resumes : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"c", "d", "e"}) add_host(host, 0);
+    for (const char* host : {"a", "b"}) add_host(host, 100);
+    add_vm("a", "vm", 10);
+    elect();
+    ASSERT_TRUE(cell_->cordon("b"));
+    ASSERT_FALSE(may_reboot("a"));
+    start(1, 1);
+    if (resumes)
+      std::ignore = cell_->pause_rollout("for a moment"), std::ignore = cell_->uncordon("b");
+    pass();
+    for (const char* host : {"c", "d", "e"}) hosts_[host].silent = true;
+    ASSERT_TRUE(resumes ? cell_->resume_rollout().has_value() : cell_->uncordon("b").has_value());
+    pass(10s);
+    EXPECT_THAT(moving(), IsEmpty());
+    restart_agent("c");
+    pass();
+    EXPECT_EQ(moving()["vm"], "b");
+  }
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

@@ -25,7 +25,9 @@ Exit set_cordon(const Options& options, auto method, const auto& request) {
   v1::HostStatus host = PF_TRY(client.order_for_host(method, request));
   // Those of a drain that has just been ended would read as if it went on.
   if (host.state() == v1::HostStatus::STATE_READY) host.clear_departures();
-  print(options.json ? json_line(host) : describe(host));
+  print(options.json           ? json_line(host)
+        : options.fleet.forget ? host.name() + " is forgotten.\n"
+                               : describe(host));
   return kOk;
 }
 
@@ -79,7 +81,8 @@ Exit cordon(const Options& options) { return set_cordon(options, &Stub::Cordon, 
 Exit uncordon(const Options& options) {
   v1::UncordonRequest request;
   request.set_host(options.target);
-  request.set_dead(options.fleet.dead);
+  request.set_dead(options.fleet.dead || options.fleet.forget);
+  request.set_forget(options.fleet.forget);
   return set_cordon(options, &Stub::Uncordon, request);
 }
 

@@ -49,8 +49,10 @@ void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   add(app, "hosts", hosts, "List a fleet's hosts");
   add(app, "accept-intent", accept_intent, "Start a new cell, or one that may have lost orders");
   add_for_host("cordon", cordon, "Move no more VMs to a host");
-  add_for_host("uncordon", uncordon, "Put a host back into service, and end its drain")
-      .add_flag("--dead", fleet.dead, "It will not be back soon: let another host have its turn");
+  CLI::App& back =
+      add_for_host("uncordon", uncordon, "Put a host back into service, and end its drain");
+  back.add_flag("--dead", fleet.dead, "It will not be back soon: let another host have its turn");
+  back.add_flag("--forget", fleet.forget, "It has left the cell: let no rollout wait for it");
   CLI::App& emptying = add_for_host("drain", drain, "Cordon a host, and move every VM off it");
   emptying.add_flag("--dry-run", fleet.dry_run, "Only say where each VM would go");
   add_time(emptying, "--deadline", fleet.deadline, "Cut precopy short to be done in this time");

@@ -14,6 +14,7 @@ struct FleetOptions {
   Duration patience = 30s;
 
   bool dead = false;
+  bool forget = false;
   bool dry_run = false;
   Duration deadline = 0s;
 

@@ -209,6 +209,14 @@ Result<> Leader::change(const std::function<Result<>(Cell&)>& action, Doubt doub
                [&]() PF_REQUIRES(mutex_) { return cell_->safe_version() >= version; });
 }
 
+Result<> Leader::hear_anew(const std::string& host) {
+  ScopedLock lock(mutex_);
+  PF_TRY(check_active());
+  uint64_t asked = cell_->ask_for_report(host);
+  return await(lock, "the host's agent",
+               [&]() PF_REQUIRES(mutex_) { return cell_->has_reported(host, asked); });
+}
+
 Result<> Leader::grant_reboot(const std::string& host, Instant begun) {
   ScopedLock lock(mutex_);
   PF_TRY(check_active());

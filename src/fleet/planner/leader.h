@@ -47,6 +47,9 @@ class Leader {
   Result<> look(const std::function<Result<>(Cell&)>& action);
   Result<> change(const std::function<Result<>(Cell&)>& action, Doubt doubt = Doubt::kHeed);
 
+  // Waits until the host has reported anew, and has had all orders so far, or else is silent.
+  Result<> hear_anew(const std::string& host);
+
   // Succeeds only if the host may reboot now. The request was written after `begun`.
   Result<> grant_reboot(const std::string& host, Instant begun);
 

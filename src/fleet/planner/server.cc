@@ -67,19 +67,25 @@ class OperatorService final : public v1::Fleet::Service {
     return serve(call, {}, reply, [&](Cell& cell) { return cell.status(ref->host()); });
   }
   Status Cordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
-    return serve(call, about_host("cordon " + ref->host(), ref->host()), reply,
-                 [&](Cell& cell) { return cell.cordon(ref->host()); });
+    return set_door(call, "cordon " + ref->host(), ref->host(), reply,
+                    [&](Cell& cell) { return cell.cordon(ref->host()); });
   }
   Status Uncordon(Context* call, const v1::UncordonRequest* request,
                   v1::HostStatus* reply) override {
-    std::string words = "uncordon " + request->host() + (request->dead() ? " --dead" : "");
-    return serve(call, about_host(words, request->host()), reply,
-                 [&](Cell& cell) { return cell.uncordon(request->host(), request->dead()); });
+    const std::string& host = request->host();
+    const char* flag = request->forget() ? " --forget" : request->dead() ? " --dead" : "";
+    return set_door(call, "uncordon " + host + flag, host, reply, [&](Cell& cell) {
+      return request->forget() ? cell.forget(host) : cell.uncordon(host, request->dead());
+    });
   }
   Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
-    return serve(call,
-                 about_host(request->dry_run() ? "" : "drain " + request->host(), request->host()),
-                 reply, [&](Cell& cell) { return cell.drain(*request); });
+    const std::string& host = request->host();
+    // That a host is empty is said only of a report that is later than the question.
+    if (is_operator_name(caller_of(*call, tls_))) {
+      if (Result<> heard = leader_.hear_anew(host); !heard) return status_of(heard);
+    }
+    return serve(call, about_host(request->dry_run() ? "" : "drain " + host, host), reply,
+                 [&](Cell& cell) { return cell.drain(*request); });
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
@@ -112,6 +118,14 @@ class OperatorService final : public v1::Fleet::Service {
   }
 
  private:
+  // The order stands whether or not the host has heard of it by the time of the answer.
+  Status set_door(Context* call, const std::string& words, const std::string& host,
+                  v1::HostStatus* reply, auto ask) {
+    Status status = serve(call, about_host(words, host), reply, ask);
+    if (status.ok()) std::ignore = leader_.hear_anew(host);
+    return status;
+  }
+
   template <typename Reply>
   Status serve(Context* call, const Order& order, Reply* reply, auto ask) {
     std::string caller = caller_of(*call, tls_);
