@@ -1,10 +1,15 @@
 """What a fleet's commands say, and how they exit, is true. The planners have their defaults."""
 
+import os
+import signal
+import subprocess
+
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, ROLLOUT, fail_over, patch, refusal, start_fleet, status
+from fleets import CELL, ROLLOUT, await_grant, fail_over, patch, refusal, start_fleet, status
 from rig import wait_until
+from rig.process import Process
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
 
@@ -67,3 +72,116 @@ def test_a_reboot_that_was_refused_for_the_disk_is_not_granted(rig):
     plane.ask("rollout", "pause")
     a.restart_agent()
     assert "paused" in refusal(a)
+
+
+def impatient(plane, *arguments):
+    return [*plane.cli_command(*arguments)[:-1], "2s"]
+
+
+def test_a_watched_rollout_does_not_succeed_when_its_cell_stops(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+
+    def lose_etcd():
+        a.host.pause()
+        plane.etcd[0].wipe()
+        plane.etcd[0].start()
+
+    with subprocess.Popen(plane.cli_command(*ROLLOUT), stdout=subprocess.PIPE) as watch:
+        assert b"june is running" in watch.stdout.readline()
+        fail_over(plane, lose_etcd)
+        late = subprocess.run(impatient(plane, "rollout", "status", "--watch"), capture_output=True)
+        a.host.resume()
+        assert late.returncode == 3
+        patch(a)
+        assert b"june is done" in watch.communicate()[0] and watch.returncode == 0
+
+
+def test_a_watched_drain_waits_for_a_planner_no_longer_than_its_patience(rig):
+    plane, a = start_fleet(rig, dict(a=["db"]))
+    plane.ask("drain", "a", "--detach")
+    watch = rig.adopt(Process(impatient(plane, "drain", "a"), rig.directory / "watch.log"))
+    wait_until(
+        lambda: "draining" in (rig.directory / "watch.log").read_text() or not watch.alive, "a line"
+    )
+    for planner in plane.planners[CELL]:
+        planner.kill()
+    assert watch.wait() == 3
+
+
+def test_a_drain_succeeds_only_on_a_host_that_is_known_to_be_empty(rig):
+    plane, a, b = start_fleet(rig, dict(a=[], b=[]))
+    plane.ask("cordon", "b")
+
+    def drain(*options):
+        return plane.cli("drain", "a", *options).returncode
+
+    plane.ask("drain", "a")
+    a.host.pause()
+    assert drain("--deadline", "1s") == 13, "its last report is older than the command"
+    a.host.resume()
+    await_grant(a)
+    a.host.kill()
+    assert drain("--deadline", "1s") == 13, "it may be back, without its agent"
+
+    # The VM starts with the host. The reboot agent has yet to give the lock back.
+    a.reboot()
+    a.vmms.boot("db", "16MiB")
+    plane.await_hosts(2)
+    assert drain("--deadline", "1s") == 13
+
+
+def test_a_dry_run_says_that_a_vmm_which_is_not_attached_would_stay(rig):
+    plane, a, b = start_fleet(rig, dict(a=["db"], b=[]))
+    with a.vmms.needed()["db"].stalled():
+        a.restart_agent()
+        wait_until(lambda: plane.hosts()["a"]["unaccounted"], "a report", every=0.2)
+        rehearsal = plane.cli("drain", "a", "--dry-run")
+    assert rehearsal.returncode == 13 and "not attached" in rehearsal.stdout
+
+
+def drain_into_postcopy(rig):
+    """Returns while `db` is in postcopy from a to b, over a slow link."""
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
+    a.host.set_max_rate(0.001)
+    plane.ask("cordon", "c")
+    plane.ask("drain", "a", "--detach")
+    wait_until(lambda: [m for m in a.host.migrations() if m.phase == "precopy"], "the move")
+    a.vmms.needed()["db"].tell(do="on", point="pause", action="hold")
+    a.host.switch_over("db")
+    wait_until(lambda: any(entry["event"] == "held" for entry in a.record), "the pause")
+    plane.ask(*ROLLOUT, "--detach")
+    a.vmms.needed()["db"].tell(do="release")
+    wait_until(b.vmms.needed, "postcopy")
+    return plane, a, b
+
+
+def test_a_drain_that_has_lost_a_vm_does_not_succeed(rig):
+    plane, a, b = drain_into_postcopy(rig)
+    os.kill(b.vmms.needed()["db"].pid, signal.SIGKILL)
+    assert a.host.wait("db").outcome == "lost"
+    drain = plane.cli("drain", "a")
+    assert drain.returncode == 13 and "db was LOST" in drain.stdout
+
+
+def test_a_vm_that_is_lost_with_its_source_pauses_the_rollout(rig):
+    plane, a, b = drain_into_postcopy(rig)
+    a.host.kill()
+    a.vmms.end_all()
+    wait_until(lambda: b.host.cli("abandon", "db", "--yes").returncode == 0, "abandon", every=0.5)
+    assert b.host.wait("db").outcome == "lost"
+    wait_until(lambda: "LOST" in status(plane)["rollout"]["paused_because"], "a pause", every=0.2)
+
+
+def test_moves_from_before_a_rollout_are_not_judged_in_it(rig):
+    broken = {"launcher.command": ["false"]}
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]), b=broken)
+    for _ in range(3):
+        a.host.migrate("db", b.host)
+        assert a.host.wait("db").outcome == "failed"
+    a.host.kill()
+    fail_over(plane)
+    plane.ask("cordon", "a")
+    plane.ask(*ROLLOUT, "--detach")
+    a.host.start()
+    plane.await_hosts(3)
+    assert not int(status(plane)["rollout"]["moves_failed"])

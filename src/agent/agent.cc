@@ -327,7 +327,9 @@ void Agent::run(std::shared_ptr<Migration> migration) {
   if (stopping_) return;
   migrations_.push_back(migration);
   migration_threads_.spawn([this, appointment, migration = std::move(migration)]() mutable {
+    tell_of_change();
     migration->run();
+    tell_of_change();
     farewells_.add(to_string(migration->record().id));
     Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
                        migration->trace()};
@@ -337,6 +339,12 @@ void Agent::run(std::shared_ptr<Migration> migration) {
     }
     migration.reset();  // The VM's memory is not kept for the debrief.
     debriefs_.hold(*appointment, own);
+  });
+}
+
+void Agent::tell_of_change() {
+  on_change_.with([](const std::function<void()>& wake) {
+    if (wake) wake();
   });
 }
 
@@ -394,10 +402,12 @@ void Agent::serve_vmm(Fd socket) {
   }
   if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
 
+  tell_of_change();
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->serve([&](const vmm::Steer& orders) { steer(vm, orders); });
   log::info("VMM detached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   host_.vms.remove(vm);
+  tell_of_change();
   for (const auto& migration : under_way()) migration->driver().nudge();
 }
 

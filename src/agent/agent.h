@@ -41,6 +41,7 @@ class Agent : public Control {
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override { return host_.vms.list(); }
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
+  void on_change(std::function<void()> wake) override { on_change_.store(std::move(wake)); }
 
   // agent_metrics.cc
   std::vector<prometheus::MetricFamily> metrics();
@@ -77,6 +78,7 @@ class Agent : public Control {
 
   Result<std::shared_ptr<Migration>> begin_outgoing(const Vm& vm, const Record& record);
   void run(std::shared_ptr<Migration> migration);
+  void tell_of_change();
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
@@ -96,6 +98,7 @@ class Agent : public Control {
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
   std::deque<Refusal> refusals_;               // The latest. Only the acceptor's thread uses them.
+  Synchronized<std::function<void()>> on_change_;
 
   EventFd stop_;
   ThreadGroup migration_threads_;

@@ -93,6 +93,10 @@ void Cell::handle_report(const std::string& name, const v1::Report& report, Inst
   }
   Host& host = hosts_[name];
   host.name = name;
+  const std::string& granted = mark_of(intent_, name).granted_boot();
+  if (!granted.empty() && granted == host.facts.boot_id() && granted != report.facts().boot_id()) {
+    longest_reboot_ = std::max<Duration>(longest_reboot_, now - host.heard);
+  }
   if (report.number() == 1) host.rejoin();
   for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
   if (trusts_intent_) judge_endings(host);
@@ -116,6 +120,7 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   enroll_hosts();
   adopt_grants();
   tend_claims();
+  drop_false_losses();
   tend_copies();
   tend_witnesses();
   drop_blank_marks();

@@ -21,6 +21,7 @@ namespace pageferry::fleet {
 class Cell {
  public:
   static constexpr const char* kIntentSubject = "intent";
+  static constexpr const char* kRolloutSubject = "rollout";
 
   struct Dispatch {
     std::string host;
@@ -122,6 +123,7 @@ class Cell {
   bool has_room_for_a_claim() const;
   uint64_t add_claim(const Host& from, const Move& move);
   bool has_claim(const std::string& from) const;
+  bool has_claim(const std::string& from, const std::string& vm, const std::string& to) const;
   void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);
   void tend_claims();
   void list_arrivals();
@@ -144,11 +146,16 @@ class Cell {
   void give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice);
   bool plan_all(Placer& placer, Host& host, Placer::Choice choice);
   bool has_hosts_to_patch() const;
-  bool has_turn_in_progress() const;
+  bool has_stalled(const std::string& name) const;
+  bool has_turn_in_progress(bool stalled_too = true) const;
 
   // cell_judge.cc
-  void judge_endings(Host& from);
-  void judge(const Host& from, const Ending& ending);
+  void judge_endings(Host& host);
+  void note_loss(const std::string& from, const v1::Migration& migration);
+  bool shows_up(const v1::Loss& loss, bool must_run) const;
+  void drop_false_losses();
+  void judge(const Host& teller, const Ending& ending, const std::string& from,
+             const std::string& to);
   double fault_limit_ms(const Host& from, const Ending& ending) const;
 
   // cell_status.cc
@@ -164,6 +171,7 @@ class Cell {
   Instant roll_call_ends_;
   Instant now_;
   Instant next_survey_;
+  Duration longest_reboot_ = 0s;  // Of those that this term has seen.
 
   Hosts hosts_;
   std::map<std::string, Instant> gave_back_;  // When each host last gave the lock back.

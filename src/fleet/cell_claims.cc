@@ -77,6 +77,12 @@ bool Cell::has_claim(const std::string& from) const {
   return std::ranges::count(intent_.claims(), from, &v1::Claim::from) > 0;
 }
 
+bool Cell::has_claim(const std::string& from, const std::string& vm, const std::string& to) const {
+  return std::ranges::any_of(intent_.claims(), [&](const v1::Claim& claim) {
+    return claim.from() == from && claim.vm().name() == vm && claim.to() == to;
+  });
+}
+
 void Cell::drop_claims(const std::function<bool(const v1::Claim&)>& is_void) {
   auto& claims = *intent_.mutable_claims();
   auto kept_end = std::remove_if(claims.begin(), claims.end(), is_void);

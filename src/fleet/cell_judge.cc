@@ -10,30 +10,90 @@ namespace pageferry::fleet {
 namespace {
 
 constexpr int kJudgedMoves = 100;
+constexpr int kCountedLosses = 256;
+constexpr int kLossesOfADrain = 16;
+
+bool is_lost(const v1::Migration& migration) { return migration.outcome() == v1::OUTCOME_LOST; }
 
 }  // namespace
 
 // The counts and the mark are stored together, and agents retell their endings to a new planner.
 // So each move counts once, whichever planners die. That needs no write for each move.
-void Cell::judge_endings(Host& from) {
-  if (from.unjudged.empty()) return;
-  auto mark = intent_.mutable_marks()->find(from.name);
+void Cell::judge_endings(Host& host) {
+  if (host.unjudged.empty()) return;
+  auto mark = intent_.mutable_marks()->find(host.name);
   bool is_marked = mark != intent_.mutable_marks()->end();
-  for (const Ending& ending : std::exchange(from.unjudged, {})) {
-    // Without a mark, a move that was not seen under way may be from long ago.
-    bool is_new = !ending.move.to.empty();
-    if (is_marked && !ending.migration.id().empty()) {
-      is_new = std::ranges::count(mark->second.counted(), digest_of(ending.migration)) == 0;
+  for (const Ending& ending : std::exchange(host.unjudged, {})) {
+    const v1::Migration& migration = ending.migration;
+    bool is_source = migration.role() == v1::ROLE_SOURCE;
+    const std::string& from = is_source ? host.name : migration.peer();
+    const std::string& to = is_source ? migration.peer() : host.name;
+    bool was_seen = !ending.move.to.empty();
+    if (is_source && !migration.id().empty()) {
+      // Without a mark, a move that was not seen under way may have been counted long ago.
+      bool is_fresh = !ending.is_retold && now_ < ending.at + kFleetSilence;
+      if (is_marked ? std::ranges::count(mark->second.counted(), digest_of(migration)) > 0
+                    : !was_seen && !is_fresh) {
+        continue;
+      }
     }
-    if (is_new) judge(from, ending);
+    bool is_current = was_seen || has_claim(from, migration.vm(), to);
+    if (is_current) note_loss(from, migration);
+    int64_t ended_unix_ms = unix_ms() + (ending.at - now_) / 1ms;
+    if ((is_current && is_source) || ended_unix_ms >= intent_.rollout().started_unix_ms()) {
+      judge(host, ending, from, to);
+    }
   }
-  if (is_marked) mark->second.mutable_counted()->Assign(from.ended.begin(), from.ended.end());
+  if (is_marked) mark->second.mutable_counted()->Assign(host.ended.begin(), host.ended.end());
 }
 
-void Cell::judge(const Host& from, const Ending& ending) {
+// It changes the mark in place, since the drain's other moves need not wait for that.
+void Cell::note_loss(const std::string& from, const v1::Migration& migration) {
+  if (!is_lost(migration) && migration.outcome() != v1::OUTCOME_UNKNOWN) return;
+  if (!mark_of(intent_, from).drain()) return;
+  auto& losses = *intent_.mutable_marks()->at(from).mutable_losses();
+  auto loss = std::ranges::find(losses, migration.vm(), &v1::Loss::vm);
+  if (loss == losses.end()) {
+    // One that is sure is never taken back, so at least the drain does not succeed.
+    if (losses.size() < kLossesOfADrain) losses.Add()->set_unsure(true);
+    loss = std::prev(losses.end());
+  }
+  if (!loss->unsure()) return;
+  loss->set_vm(migration.vm());
+  loss->set_unsure(!is_lost(migration));
+  if (is_lost(migration) && migration.role() == v1::ROLE_SOURCE)
+    loss->set_lost_by(migration.peer());
+  touch();
+}
+
+bool Cell::shows_up(const v1::Loss& loss, bool must_run) const {
+  return loss.unsure() && std::ranges::any_of(hosts_, [&](const auto& entry) {
+           const Vm* vm = entry.second.present ? entry.second.find(loss.vm()) : nullptr;
+           return vm != nullptr && (!must_run || vm->state == v1::Vm::STATE_RUNNING);
+         });
+}
+
+void Cell::drop_false_losses() {
+  for (auto& [name, mark] : *intent_.mutable_marks()) {
+    auto& losses = *mark.mutable_losses();
+    auto found = std::ranges::find_if(losses, [&](auto& loss) { return shows_up(loss, true); });
+    if (found == losses.end()) continue;
+    losses.erase(found);
+    touch();
+  }
+}
+
+// `teller` is one of the move's two hosts.
+void Cell::judge(const Host& teller, const Ending& ending, const std::string& from,
+                 const std::string& to) {
   const v1::Migration& migration = ending.migration;
-  if (!is_active(intent_.rollout()) && !counts_for_rollout(intent_, from.name)) return;
+  if (!is_active(intent_.rollout()) && !counts_for_rollout(intent_, from)) return;
   if (migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  auto& counted = *intent_.mutable_counted_losses();
+  if (std::ranges::count(counted, digest_of(migration)) > 0) return;
+  if (is_lost(migration) && !migration.id().empty()) counted.Add(digest_of(migration));
+  if (counted.size() > kCountedLosses) counted.erase(counted.begin());
+
   v1::Rollout& current = *intent_.mutable_rollout();
   bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
   current.set_moves_failed(current.moves_failed() + (failed ? 1 : 0));
@@ -44,8 +104,8 @@ void Cell::judge(const Host& from, const Ending& ending) {
   if (latest.size() > kJudgedMoves) latest.erase(latest.begin());
 
   size_t failures = std::ranges::count(latest, true);
-  double limit_ms = fault_limit_ms(from, ending);
-  std::string route = fmt::format("{} from {} to {}", migration.vm(), from.name, migration.peer());
+  double limit_ms = fault_limit_ms(teller, ending);
+  std::string route = fmt::format("{} from {} to {}", migration.vm(), from, to);
   std::string why;
   if (migration.outcome() == v1::OUTCOME_LOST) {
     why = fmt::format("the move of {} LOST the VM", route);
@@ -57,6 +117,12 @@ void Cell::judge(const Host& from, const Ending& ending) {
   } else if (migration.faults().p99_ms() > limit_ms) {
     why = fmt::format("the move of {} had a fault p99 of {:.1f} ms, and its limit is {:.1f} ms",
                       route, migration.faults().p99_ms(), limit_ms);
+  }
+  // Whoever is about to resume it has to hear of this.
+  bool is_grave = is_lost(migration) || migration.outcome() == v1::OUTCOME_UNKNOWN;
+  if (is_grave && current.state() == v1::Rollout::STATE_PAUSED) {
+    current.set_paused_because(why);
+    note_order(kRolloutSubject);
   }
   if (!why.empty()) std::ignore = pause_rollout(why);
 }

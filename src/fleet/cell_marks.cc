@@ -116,6 +116,7 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   mark.clear_drain();
   mark.clear_deadline_unix_ms();
   mark.clear_postcopy_cap();
+  mark.clear_losses();
   set_mark(name, mark);
   return describe(name);
 }
@@ -135,11 +136,19 @@ Result<v1::HostStatus> Cell::forget(const std::string& name) {
 
 Result<v1::HostStatus> Cell::drain(const v1::DrainRequest& request) {
   const std::string& name = request.host();
+  if (!trusts_intent_) return fail("{}", doubt());
   PF_TRY(check_known(name));
   if (!is_within_a_year(request.deadline_s())) {
     return fail(kInvalid, "the deadline must be within a year from now");
   }
   PF_TRY(validate(request.postcopy_cap()));
+  // A deadline would overrule the cap in the end.
+  bool has_deadline = request.deadline_s() > 0 || mark_of(intent_, name).deadline_unix_ms() != 0;
+  if (Host* host = find_host(name);
+      host != nullptr && request.has_postcopy_cap() && !has_deadline) {
+    auto domain = std::ranges::find(host->vms, true, &Vm::managed);
+    if (domain != host->vms.end()) return fail(kRefused, "{}: {}", domain->name, kNoCapForDomains);
+  }
   if (request.dry_run()) return rehearse_drain(*PF_TRY(find_present(name)));
 
   v1::Mark mark = mark_of(intent_, name);

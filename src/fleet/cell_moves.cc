@@ -23,13 +23,14 @@ bool awaits_a_caller(const Host& host) {
 }  // namespace
 
 void Cell::handle_ending(Host& from, const Ending& ending) {
-  const auto& [move, migration] = ending;
+  const Move& move = ending.move;
+  const v1::Migration& migration = ending.migration;
   if (Host* to = find_host(move.to)) to->await_landing(move.vm);
   if (migration.outcome() != v1::OUTCOME_UNSPECIFIED &&
       migration.outcome() != v1::OUTCOME_COMPLETED) {
     Setback& setback = from.setbacks[move.vm.name];
     setback.retry = from.heard + kFirstRetry * (1 << std::min(setback.count++, kMostDoublings));
-    setback.at = move.to;
+    if (hosts_.contains(move.to)) ++setback.counts[move.to];
     setback.reason =
         fmt::format("its move to {} did not complete: {}", move.to, migration.reason());
     news_.push_back(fmt::format("{} on {}: {}", move.vm.name, from.name, setback.reason));
@@ -43,7 +44,8 @@ void Cell::drop_stale_plans() {
     host.homeless.clear();
     bool is_wanted = !host.leaving.empty() && host.present && is_to_be_emptied(host);
     for (const auto& entry : host.leaving) {
-      if (entry.second.is_ordered() || (is_wanted && placer.still_fits(entry.second))) continue;
+      if (entry.second.is_ordered() || (is_wanted && placer.still_fits(host, entry.second)))
+        continue;
       stale.emplace_back(&host, entry.first);
     }
   }
@@ -52,14 +54,17 @@ void Cell::drop_stale_plans() {
 
 void Cell::plan_drains(Placer& placer) {
   for (auto& [name, host] : hosts_) {
+    host.is_hurried = false;
     if (!host.present || !is_to_be_emptied(host)) continue;
+    int64_t deadline = mark_of(intent_, name).deadline_unix_ms();
+    host.is_hurried = deadline != 0 && unix_ms() + time_to_empty(host) / 1ms >= deadline;
     std::vector<const Vm*> vms = unplaced_vms(host);
     std::erase_if(vms, [&](const Vm* vm) {
       auto setback = host.setbacks.find(vm->name);
       return setback != host.setbacks.end() && now_ < setback->second.retry;
     });
     plan(host, placer.place(host, vms));
-    hurry(host);
+    if (host.is_hurried) hurry(host);
   }
 }
 
@@ -82,7 +87,7 @@ void Cell::start_moves(Placer& placer) {
       auto entry = host.leaving.find(vm.name);
       if (entry == host.leaving.end() || entry->second.is_ordered()) continue;
       Move& move = entry->second;
-      if (!placer.still_fits(move)) continue;
+      if (!placer.still_fits(host, move)) continue;
       if (move.stage == Move::Stage::kClaimed) {
         if (move.claimed_in <= kept) start_move(host, move);
       } else if (has_room_for_a_claim() && placer.take_links(host, move)) {
@@ -100,17 +105,15 @@ void Cell::start_move(Host& from, Move& move) {
   request.set_destination(to.address());
   request.set_bulk_port(to.bulk_port());
   request.set_destination_name(move.to);
-  if (move.hurried) request.set_precopy_passes(0);
+  if (move.hurried && !move.vm.managed) request.set_precopy_passes(0);
   const v1::PostcopyCap* cap = postcopy_cap_of(intent_, from.name);
-  if (cap != nullptr && !move.hurried) *request.mutable_postcopy_cap() = *cap;
+  if (cap != nullptr && !move.hurried && !move.vm.managed) *request.mutable_postcopy_cap() = *cap;
   move.stage = Move::Stage::kOrdered;
   move.orders = from.ask();
 }
 
 // Without precopy each page crosses the link once, which is the least time that a move can take.
 void Cell::hurry(Host& host) {
-  int64_t deadline = mark_of(intent_, host.name).deadline_unix_ms();
-  if (deadline == 0 || unix_ms() + time_to_empty(host) / 1ms < deadline) return;
   for (auto& [name, move] : host.leaving) {
     if (!move.is_ordered() && !move.vm.managed) move.hurried = true;
     if (mark_of(intent_, host.name).version() > safe_) continue;

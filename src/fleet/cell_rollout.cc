@@ -12,6 +12,10 @@ namespace {
 using enum Error::Kind;
 using enum Placer::Choice;
 
+// For how long others wait for the room of a host that is silent, or cannot be let reboot.
+constexpr Duration kLeastPatience = 1min;
+constexpr Duration kMostPatience = 1h;
+
 Result<> validate(const v1::RolloutPlan& plan) {
   if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
   if (plan.name().size() > kMaxHostBytes) {
@@ -113,7 +117,7 @@ void Cell::advance_rollout(Placer& placer) {
   }
   std::vector<Host*> hosts = candidates(placer);
   give_turns(placer, hosts, kPatchedOnly);
-  if (has_turn_in_progress()) return;
+  if (has_turn_in_progress(/*stalled_too=*/false)) return;
   Placer with_nothing_kept(hosts_, intent_, policy_);
   give_turns(with_nothing_kept, hosts, kAnyHost);
 }
@@ -169,12 +173,21 @@ bool Cell::has_hosts_to_patch() const {
   return !std::ranges::all_of(intent_.unpatched(), is_left_alone);
 }
 
-bool Cell::has_turn_in_progress() const {
+// Such a host keeps its turn and its grant, and the rollout does not end without it. The others
+// only stop waiting for its room, so taking a slow reboot for a stall costs at most a second move.
+bool Cell::has_stalled(const std::string& name) const {
+  auto host = hosts_.find(name);
+  Instant since = host != hosts_.end() ? std::max(began_, host->second.sound) : began_;
+  return now_ > since + std::clamp(2 * longest_reboot_, kLeastPatience, kMostPatience);
+}
+
+bool Cell::has_turn_in_progress(bool stalled_too) const {
   return std::ranges::any_of(intent_.marks(), [&](const auto& entry) {
     if (is_blank(entry.second)) return true;  // Its room is about to be back.
     auto host = hosts_.find(entry.first);
     bool is_stuck = host != hosts_.end() && !host->second.homeless.empty();
-    return entry.second.turn() && !entry.second.cordoned() && !is_stuck;
+    return entry.second.turn() && !entry.second.cordoned() && !is_stuck &&
+           (stalled_too || !has_stalled(entry.first));
   });
 }
 

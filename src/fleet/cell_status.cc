@@ -9,16 +9,17 @@
 namespace pageferry::fleet {
 namespace {
 
-v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host) {
-  if (!mark.granted_boot().empty() &&
+v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host, bool has_claim) {
+  bool is_drained = host.present && host.closed && host.is_empty() && !has_claim;
+  bool is_draining = mark.drain() && host.present && !is_drained;
+  if (!mark.granted_boot().empty() && !is_draining &&
       (!mark.steady() || has_rebooted(mark, host) || !host.present)) {
     return v1::HostStatus::STATE_REBOOTING;
   }
   if (!is_out(mark)) {
     return mark.cordoned() ? v1::HostStatus::STATE_CORDONED : v1::HostStatus::STATE_READY;
   }
-  return host.present && host.closed && host.is_empty() ? v1::HostStatus::STATE_DRAINED
-                                                        : v1::HostStatus::STATE_DRAINING;
+  return is_drained ? v1::HostStatus::STATE_DRAINED : v1::HostStatus::STATE_DRAINING;
 }
 
 bool is_in_doubt(const Arrival& arrival) { return arrival.is_stray && arrival.vm.managed; }
@@ -45,6 +46,20 @@ void add_departures(const Host& host, bool all, v1::HostStatus& status) {
   }
 }
 
+// Those that may still be on their way, though the host does not show them.
+void add_claimed_departures(const v1::Intent& intent, v1::HostStatus& status) {
+  for (const v1::Claim& claim : intent.claims()) {
+    if (claim.from() != status.name() ||
+        std::ranges::count(status.departures(), claim.vm().name(), &v1::Departure::vm) > 0) {
+      continue;
+    }
+    v1::Departure& departure = *status.add_departures();
+    departure.set_vm(claim.vm().name());
+    departure.set_bytes(Memory::of(claim.vm().regions()).total());
+    departure.set_to(claim.to());
+  }
+}
+
 }  // namespace
 
 v1::HostStatus Cell::describe(const std::string& name) const {
@@ -57,7 +72,7 @@ v1::HostStatus Cell::describe(const std::string& name) const {
   status.set_name(name);
   status.set_cell(name_);
   status.set_rack(rack_of(name));
-  status.set_state(state_of(mark, host));
+  status.set_state(state_of(mark, host, is_out(mark) && has_claim(name)));
   status.set_silent(!host.present);
   status.set_unpatched(is_unpatched);
   status.set_unaccounted(host.facts.unaccounted());
@@ -73,6 +88,10 @@ v1::HostStatus Cell::describe(const std::string& name) const {
     pool.set_bytes(host.free.on(page));
   }
   add_departures(host, is_out(mark), status);
+  if (is_out(mark)) add_claimed_departures(intent_, status);
+  for (const v1::Loss& loss : mark.losses()) {
+    if (!shows_up(loss, /*must_run=*/false)) *status.add_losses() = loss;
+  }
   if (status.state() == v1::HostStatus::STATE_DRAINING) {
     status.set_time_left_s(to_seconds(time_to_empty(host)));
     status.set_overdue(mark.deadline_unix_ms() != 0 && unix_ms() > mark.deadline_unix_ms());
@@ -96,6 +115,7 @@ v1::HostStatus Cell::rehearse_drain(const Host& host) const {
 }
 
 Result<v1::HostStatus> Cell::status(const std::string& name) const {
+  if (!trusts_intent_) return fail("{}", doubt());
   PF_TRY(check_known(name));
   return describe(name);
 }
@@ -133,7 +153,7 @@ v1::RolloutStatus Cell::rollout() const {
     bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty() &&
                   !host->second.may_have_unseen_vms() &&
                   std::ranges::none_of(host->second.arrivals, is_in_doubt);
-    if (current.state() == v1::Rollout::STATE_DONE ||
+    if (current.state() == v1::Rollout::STATE_DONE || (mark.turn() && has_stalled(name)) ||
         (!is_out(mark) && (mark.cordoned() || !is_fit))) {
       *status.add_held_up() = describe(name);
     }

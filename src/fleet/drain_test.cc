@@ -276,5 +276,89 @@ TEST_F(Drain, AnOrderIsVoidOnceItIsOvertakenOrOldOrItsPlannerHasGone) {
   EXPECT_FALSE(cell_->check_ticket(ticket, "host b"));
 }
 
+TEST_F(Drain, IsNotHiddenByARebootThatIsOver) {
+  add_host("a", 100);
+  elect();
+  ASSERT_TRUE(may_reboot("a"));
+  hosts_["a"].report.mutable_facts()->set_boot_id("second");
+  hosts_["a"].report.clear_granted();
+  add_vm("a", "vm", 10);
+  EXPECT_EQ(drain("a").state(), v1::HostStatus::STATE_DRAINING);
+}
+
+TEST_F(Drain, TellsOfALostVmUntilItIsEndedAndSendsNoMoreThatWay) {
+  policy_.moves_per_link = 1;
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "first", 20);
+  add_vm("a", "second", 10);
+  elect();
+  drain("a");
+  end_move("a", "first", v1::OUTCOME_LOST);
+  pass();
+  elect();
+  EXPECT_THAT(moving(), IsEmpty());
+  ASSERT_THAT(cell_->status("a")->losses(), SizeIs(1));
+  EXPECT_THAT(cell_->status("a")->departures(0).problem(), HasSubstr("have lost a VM"));
+  ASSERT_TRUE(cell_->uncordon("a"));
+  EXPECT_THAT(drain("a").losses(), IsEmpty());
+  EXPECT_THAT(moving(), SizeIs(1));
+}
+
+TEST_F(Drain, TellsOfAVmWhoseEndingIsUnknownUntilItShowsUp) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  drain("a");
+  end_move("a", "vm", v1::OUTCOME_UNKNOWN);
+  ASSERT_THAT(cell_->status("a")->losses(), SizeIs(1));
+  add_vm("b", "vm", 10);
+  pass();
+  hosts_["b"].report.clear_vms();
+  pass();
+  EXPECT_THAT(cell_->status("a")->losses(), IsEmpty());
+}
+
+TEST_F(Drain, GetsPastTwoDestinationsThatFail) {
+  for (const char* host : {"a", "b", "c", "d"}) add_host(host, 100);
+  add_vm("a", "vm", 10);
+  elect();
+  drain("a");
+  for (int failures = 0; failures < 2; ++failures) {
+    end_move("a", "vm", v1::OUTCOME_FAILED);
+    pass(2s);
+  }
+  EXPECT_EQ(moving()["vm"], "d");
+}
+
+TEST_F(Drain, RefusesACapForADomainUnlessADeadlineWillOverruleIt) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "domain", 10);
+  hosts_["a"].report.mutable_vms(0)->set_managed(true);
+  elect();
+  v1::DrainRequest request;
+  request.set_host("a");
+  request.mutable_postcopy_cap()->set_max_postcopy_s(1);
+  EXPECT_FALSE(cell_->drain(request));
+  request.set_deadline_s(20);
+  ASSERT_TRUE(cell_->drain(request));
+  pass();
+  EXPECT_THAT(cell_->status("a")->departures(0).problem(), HasSubstr("--max-postcopy"));
+  pass(15s);
+  v1::Orders orders = std::ranges::max(hosts_["a"].received, {}, &v1::Orders::migrate_size);
+  ASSERT_EQ(orders.migrate_size(), 1);
+  EXPECT_FALSE(orders.migrate(0).has_postcopy_cap() || orders.migrate(0).has_precopy_passes());
+}
+
+TEST_F(Drain, CutsPrecopyShortAgainIfThatOrderWasVoid) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "vm", 50);
+  elect();
+  drain("a", false, 30);
+  pass(5s);
+  hosts_["a"].report.set_voided(hosts_["a"].report.obeyed());
+  pass();
+  EXPECT_EQ(std::ranges::count(hosts_["a"].received, 1, &v1::Orders::switch_over_size), 2);
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

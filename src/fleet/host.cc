@@ -48,21 +48,35 @@ void follow_departures(Host& host) {
   }
 }
 
+// Only the host's own clock is compared with itself.
+Instant end_of(const v1::Migration& m, const v1::Report& report, Instant now) {
+  constexpr double kYearS = 365 * 86400;
+  double age_s =
+      (static_cast<double>(report.unix_ms()) - static_cast<double>(m.started_unix_ms())) / 1e3 -
+      m.total_s();
+  bool is_known = m.started_unix_ms() != 0 && m.outcome() != v1::OUTCOME_UNKNOWN && age_s > 0;
+  return is_known ? now - from_seconds(std::min(age_s, kYearS)) : now;
+}
+
 // Returns the endings that are news, by VM. One that never started has no id, and is told once.
 std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& report) {
   std::map<std::string, v1::Migration> latest;
   for (const v1::Migration& m : report.migrations()) {
-    if (m.role() != v1::ROLE_SOURCE || !has_ended(m)) continue;
+    bool is_source = m.role() == v1::ROLE_SOURCE;
+    if (is_source ? !has_ended(m) : m.outcome() != v1::OUTCOME_LOST) continue;
     if (!m.id().empty()) {
       if (std::ranges::count(host.ended, digest_of(m)) > 0) continue;
       host.ended.push_back(digest_of(m));
       if (host.ended.size() > 2 * kRetoldEndings) host.ended.pop_front();
     }
     auto known = host.leaving.find(m.vm());
+    bool was_seen = is_source && known != host.leaving.end() && known->second.is_ordered() &&
+                    !is_leaving(host, m.vm());
     if (std::ssize(host.unjudged) < kMostMigrations) {
-      host.unjudged.push_back({known != host.leaving.end() ? known->second : Move(), m});
+      host.unjudged.push_back({was_seen ? known->second : Move(), m, report.number() == 1,
+                               end_of(m, report, host.heard)});
     }
-    latest[m.vm()] = m;
+    if (is_source) latest[m.vm()] = m;
   }
   return latest;
 }
@@ -135,6 +149,11 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   granted = report.granted();
   grant = report.has_grant() ? std::optional(report.grant()) : std::nullopt;
   disk_problem = report.disk_problem();
+  if (disk_problem.empty() && !may_have_unseen_vms()) sound = now;
+  // An order to switch over may have been among those that were lost.
+  if (std::exchange(voided, report.voided()) != report.voided() || report.number() == 1) {
+    for (auto& [vm, move] : leaving) move.hurried = move.hurried && !move.is_ordered();
+  }
   // Only a first report has a seal to check. Later ones repeat the version, even of a bad copy.
   if (report.number() == 1) copy_offered = report.copy().version();
   if (report.copy().version() <= copy_offered) copy_version = report.copy().version();

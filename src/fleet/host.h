@@ -58,8 +58,10 @@ struct Landing {
 
 // What became of a VM's latest moves, if they failed.
 struct Setback {
+  int at(const std::string& host) const { return counts.contains(host) ? counts.at(host) : 0; }
+
   int count = 0;
-  std::string at;
+  std::map<std::string, int> counts;  // By destination.
   std::string reason;
   Instant retry;
 };
@@ -68,6 +70,8 @@ struct Setback {
 struct Ending {
   Move move;
   v1::Migration migration;
+  bool is_retold = false;
+  Instant at;  // When it ended, or else when that was heard.
 };
 
 // Stands for a migration's id in the intent. It is the same in every planner.
@@ -105,9 +109,11 @@ struct Host {
   bool present = false;
   bool is_forgotten = false;  // By an operator, until it reports again.
   Instant heard;
+  Instant sound;      // When it last reported with nothing that keeps it from a reboot but its VMs.
   Instant accounted;  // When it last reported with every VMM attached.
   uint64_t report_number = 0;
   uint64_t obeyed = 0;
+  uint64_t voided = 0;
   v1::HostFacts facts;
   Memory free;
   std::vector<Vm> vms;                    // Those that hold memory, biggest first.
@@ -121,13 +127,14 @@ struct Host {
   std::string disk_problem;
   uint64_t copy_version = 0;
 
+  bool is_hurried = false;  // The deadline of its drain is at risk.
   std::map<std::string, Move> leaving;
   std::vector<Arrival> arrivals;  // As of the latest poll.
   std::vector<Landing> landings;
   std::map<std::string, Setback> setbacks;
   std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.
-  std::deque<uint32_t> ended;                   // Digests of the latest moves off it.
-  std::vector<Ending> unjudged;                 // Also those of which only the end was heard.
+  std::deque<uint32_t> ended;    // Digests of the latest moves off it, or lost on it.
+  std::vector<Ending> unjudged;  // Also those of which only the end was heard.
 
   v1::Orders outbox;
   uint64_t next_orders = 1;

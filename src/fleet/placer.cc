@@ -35,7 +35,7 @@ std::vector<const Vm*> unplaced_vms(const Host& host) {
 }
 
 Placer::Placer(const Hosts& hosts, const v1::Intent& intent, const Policy& policy)
-    : policy_(policy) {
+    : intent_(intent), policy_(policy) {
   rooms_.reserve(hosts.size());
   for (const auto& [name, host] : hosts) {
     rooms_.push_back({.host = &host,
@@ -77,7 +77,8 @@ void Placer::count_moves(const Host& host) {
 std::vector<Placement> Placer::place(const Host& from, std::span<const Vm* const> vms) {
   Duration drain_time = wire_time(from, vms);
   std::vector<Placement> placements;
-  for (const Vm* vm : vms) placements.push_back(place_one(from, *vm, drain_time, Choice::kAnyHost));
+  for (const Vm* vm : vms)
+    placements.push_back(place_one(from, *vm, drain_time, Choice::kAnyHost, is_capped(from)));
   return placements;
 }
 
@@ -86,7 +87,8 @@ std::vector<Placement> Placer::place_all(const Host& from, std::span<const Vm* c
   Duration drain_time = wire_time(from, vms);
   std::vector<Placement> placements;
   for (const Vm* vm : vms) {
-    Placement placement = place_one(from, *vm, drain_time, choice);
+    Placement placement =
+        place_one(from, *vm, drain_time, choice, intent_.rollout().plan().has_postcopy_cap());
     if (placement.to.empty()) {
       for (; !placements.empty(); placements.pop_back()) release(*room_of(placements.back().to));
       return {placement};
@@ -97,11 +99,14 @@ std::vector<Placement> Placer::place_all(const Host& from, std::span<const Vm* c
 }
 
 // The tightest fit keeps whole hosts free for the biggest VMs, so it comes last but decides most.
-Placement Placer::place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice) {
-  if (!vm.obstacle.empty()) return {&vm, "", choice == Choice::kAnyHost ? vm.obstacle : ""};
+Placement Placer::place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice,
+                            bool is_capped) {
+  std::string obstacle =
+      vm.obstacle.empty() && vm.managed && is_capped ? kNoCapForDomains : vm.obstacle;
+  if (!obstacle.empty()) return {&vm, "", choice == Choice::kAnyHost ? obstacle : ""};
   auto setback = from.setbacks.find(vm.name);
   auto rank = [&](const Room& room) {
-    bool failed_there = setback != from.setbacks.end() && setback->second.at == room.host->name;
+    int failed_there = setback != from.setbacks.end() ? setback->second.at(room.host->name) : 0;
     // A scarce pool is worth waiting for a busy link.
     uint64_t ahead = vm.memory.is_scarce() ? 0 : room.coming_bytes;
     Duration queue = room.host->link().time_for(ahead + vm.memory.total());
@@ -112,7 +117,8 @@ Placement Placer::place_one(const Host& from, const Vm& vm, Duration drain_time,
   for (Room& room : rooms_) {
     if (!room.open || (choice == Choice::kPatchedOnly && !room.patched)) continue;
     if (!room.free.covers(vm.memory) || room.host == &from) continue;
-    if ((best == nullptr || rank(room) < rank(*best)) && !has_rival(room, vm)) best = &room;
+    if (best != nullptr && !(rank(room) < rank(*best))) continue;
+    if (!has_rival(room, vm) && !has_lost_a_vm(room, from)) best = &room;
   }
   if (best == nullptr) return {&vm, "", choice == Choice::kAnyHost ? explain(from, vm) : ""};
   claim(*best, vm);
@@ -125,11 +131,25 @@ std::string Placer::explain(const Host& from, const Vm& vm) const {
   for (const Room& room : rooms_) {
     if (!room.open || room.host == &from) continue;
     ++open;
-    if (room.free.covers(vm.memory)) ++roomy;
+    if (!room.free.covers(vm.memory)) continue;
+    ++roomy;
+    if (!has_rival(room, vm)) {
+      return fmt::format("only hosts that have lost a VM of this drain could take it, such as {}",
+                         room.host->name);
+    }
   }
   if (open == 0) return "every other host is cordoned, out or silent";
   if (roomy == 0) return fmt::format("no host in service has {} free", describe(vm.memory));
   return fmt::format("every host with room for it has a VM of its group, {}*", vm.group);
+}
+
+bool Placer::is_capped(const Host& from) const {
+  return !from.is_hurried && postcopy_cap_of(intent_, from.name) != nullptr;
+}
+
+bool Placer::has_lost_a_vm(const Room& room, const Host& from) const {
+  return std::ranges::count(mark_of(intent_, from.name).losses(), room.host->name,
+                            &v1::Loss::lost_by) > 0;
 }
 
 bool Placer::has_rival(const Room& room, const Vm& vm) {
@@ -145,9 +165,10 @@ bool Placer::expects_arrivals(const Host& host) const {
          std::ranges::count(host.arrivals, true, &Arrival::is_dormant);
 }
 
-bool Placer::still_fits(const Move& move) const {
+bool Placer::still_fits(const Host& from, const Move& move) const {
   const Room* room = room_of(move.to);
   if (room == nullptr || !room->open || has_rival(*room, move.vm)) return false;
+  if (has_lost_a_vm(*room, from) || (move.vm.managed && is_capped(from))) return false;
   Memory without_it = room->free;
   without_it += move.vm.memory;
   return without_it.covers(move.vm.memory);

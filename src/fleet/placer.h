@@ -10,6 +10,9 @@
 
 namespace pageferry::fleet {
 
+inline constexpr const char* kNoCapForDomains =
+    "it is libvirt's, and takes no --max-postcopy; set any limit in libvirt.migrate_command";
+
 struct Placement {
   const Vm* vm = nullptr;
   std::string to;       // Empty if it fits nowhere...
@@ -17,7 +20,8 @@ struct Placement {
 };
 
 // The room on every host and its link, once all moves are counted. It is made for one round of
-// decisions, and refers to `hosts`: no report may be taken in, and no move dropped, while it lives.
+// decisions, and refers to `hosts` and `intent`: no report may be taken in, and no move dropped,
+// while it lives.
 class Placer {
  public:
   enum class Choice { kAnyHost, kPatchedOnly };
@@ -33,8 +37,8 @@ class Placer {
   void close(const Host& host) { room_of(host.name)->open = false; }
   // Whether any move is meant for the host, or is under way to it.
   bool expects_arrivals(const Host& host) const;
-  // Whether a planned move's destination can still take it.
-  bool still_fits(const Move& move) const;
+  // Whether a planned move can still be made, and its destination can still take it.
+  bool still_fits(const Host& from, const Move& move) const;
   // Takes a place on both links for a planned move, if each has one left.
   bool take_links(const Host& from, const Move& move);
 
@@ -59,10 +63,14 @@ class Placer {
   void claim(Room& room, const Vm& vm);
   void release(Room& room);
   void use_link(Room& room, std::string_view vm, uint64_t bytes);
-  Placement place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice);
+  Placement place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice,
+                      bool is_capped);
+  bool is_capped(const Host& from) const;
+  bool has_lost_a_vm(const Room& room, const Host& from) const;
   std::string explain(const Host& from, const Vm& vm) const;
   static bool has_rival(const Room& room, const Vm& vm);
 
+  const v1::Intent& intent_;
   const Policy& policy_;
   std::vector<Room> rooms_;  // In the order of their names.
 };

@@ -615,5 +615,92 @@ TEST_F(Rollout, NeitherAnUncordonNorAResumeIsActedOnUntilItIsConfirmed) {
   }
 }
 
+TEST_F(Rollout, PausesItselfOnceForAVmThatWasLostWithItsSource) {
+  start_with_one_move();
+  hosts_["busy"].silent = true;
+  v1::Migration& abandoned = hosts_["spare"].ended.emplace_back(migration("busy", "vm"));
+  abandoned.set_role(v1::ROLE_DESTINATION);
+  abandoned.set_peer("busy");
+  abandoned.set_outcome(v1::OUTCOME_LOST);
+  elect();
+  ASSERT_TRUE(cell_->accept_intent());
+  pass();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("from busy to spare LOST"));
+  std::ignore = cell_->resume_rollout();
+  restart_agent("busy");
+  end_move("busy", "vm", v1::OUTCOME_LOST);
+  pass();
+  elect();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 1);
+}
+
+TEST_F(Rollout, TellsOfAVmThatIsLostWhileItIsPaused) {
+  start_with_one_move();
+  std::ignore = cell_->pause_rollout("an operator paused it");
+  end_move("busy", "vm", v1::OUTCOME_LOST);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("LOST"));
+}
+
+TEST_F(Rollout, JudgesNoMoveThatEndedBeforeIt) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  v1::Migration& before = hosts_["c"].ended.emplace_back();
+  before.set_id("before the rollout");
+  before.set_role(v1::ROLE_SOURCE);
+  before.set_outcome(v1::OUTCOME_LOST);
+  before.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  pass();
+  start(1, 1);
+  hosts_["c"].silent = true;
+  elect();
+  ASSERT_TRUE(cell_->cordon("c"));
+  restart_agent("c");
+  pass();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
+TEST_F(Rollout, GoesOnWithTheRestButDoesNotEndWhileAHostIsNotBack) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  add_vm("b", "vm-b", 20);
+  add_vm("c", "vm-c", 10);
+  elect();
+  start(10, 10);
+  ASSERT_TRUE(may_reboot("a"));
+  hosts_["a"].silent = true;
+  pass(50s);
+  EXPECT_THAT(moving(), IsEmpty());
+  pass(15s);
+  ASSERT_EQ(moving(), (Moves{{"vm-b", "c"}}));
+  EXPECT_EQ(cell_->rollout().held_up(0).name(), "a");
+  end_move("b", "vm-b");
+  patch("b");
+  end_move("c", "vm-b");
+  end_move("c", "vm-c");
+  patch("c");
+  pass(10min);
+  EXPECT_THAT(out(), ElementsAre("a"));
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+  reboot("a");
+  EXPECT_EQ(cell_->rollout().patched(), 3);
+}
+
+TEST_F(Rollout, LearnsHowLongARebootTakes) {
+  for (const char* host : {"a", "b", "c", "d"}) add_host(host, host[0] == 'a' ? 0 : 100);
+  add_vm("c", "vm-c", 20);
+  add_vm("d", "vm-d", 10);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  hosts_["a"].silent = true;
+  pass(10min);
+  reboot("a");
+  start(10, 10);
+  ASSERT_TRUE(may_reboot("b"));
+  hosts_["b"].silent = true;
+  pass(15min);
+  EXPECT_THAT(moving(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

@@ -153,6 +153,7 @@ class CellTest : public testing::Test {
     if (host.silent) return;
     host.report.set_number(host.report.number() + 1);
     v1::Report told = host.report;
+    told.set_unix_ms(now_.time_since_epoch() / 1ms);
     if (told.number() == 1) {
       told.mutable_migrations()->Add(host.ended.begin(), host.ended.end());
       cell_->recall(host.copy);

@@ -41,6 +41,9 @@ class Control {
   // A closed host refuses migrations that have not yet reached it. Until the first call, a host of
   // a fleet makes them wait, and any other is open.
   virtual void set_closed(bool closed) = 0;
+  // Has `wake`, which must not wait, called when a migration begins or ends or a VMM comes or goes.
+  // It replaces the one before, which is not called again. By default none is.
+  virtual void on_change(std::function<void()> /*wake*/) {}
 };
 
 }  // namespace pageferry

@@ -78,6 +78,7 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
   std::unique_ptr<FleetMember> member(new FleetMember(config, control, fixed.boot_id()));
   member->uplink_ = std::make_unique<Uplink>(control, member->store_, std::move(planners), facts,
                                              [&bell = member->bell_] { bell.ring(); });
+  control.on_change([&bell = member->bell_] { bell.ring(); });
   member->thread_ = std::jthread(std::bind_front(&FleetMember::run, member.get()));
   return member;
 }
@@ -89,6 +90,7 @@ FleetMember::FleetMember(const Config& config, Control& control, const std::stri
       store_(config.state_dir, boot_id, [this] { bell_.ring(); }) {}
 
 FleetMember::~FleetMember() {
+  control_.on_change({});
   thread_.request_stop();
   bell_.ring();
 }

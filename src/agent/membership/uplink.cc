@@ -67,7 +67,11 @@ Result<> Uplink::listen() {
     if (session_.obeyed == 0) log::info("attending a planner");
     // The lease under which late orders were given may have run out. The next report shows that
     // they had no effect, and a planner that is still in office gives them again.
-    if (now() <= answered->second + kOrderLife) obey(orders);
+    if (now() <= answered->second + kOrderLife) {
+      obey(orders);
+    } else {
+      session_.voided = orders.number();
+    }
     if (orders.has_copy()) store_.keep_copy(orders.copy());
     if (orders.report_now()) session_.report_due = {};
     session_.obeyed = orders.number();
@@ -115,6 +119,8 @@ void Uplink::report() {
 
   report.set_number(++session_.reports);
   report.set_obeyed(session_.obeyed);
+  report.set_voided(session_.voided);
+  report.set_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   *report.mutable_facts() = facts_(vms);
   if (closed_) report.set_closed(*closed_);
   report.set_granted(store_.granted());
@@ -164,15 +170,20 @@ void Uplink::add_migrations(std::vector<v1::Migration> all, v1::Report& report) 
   size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
   for (size_t i = all.size(); i > 0 && to_retell > 0; --i) {
     const v1::Migration& m = all[i - 1];
-    if (m.role() != v1::ROLE_SOURCE || m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    if (m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
+    if (m.role() != v1::ROLE_SOURCE && m.outcome() != v1::OUTCOME_LOST) continue;
     under_way_[m.id()] = m.vm();
     --to_retell;
   }
   follow_new_ids(all);
+  const std::set<std::string> had_ended = std::exchange(ended_, {});
   for (v1::Migration& migration : all) {
     bool has_ended = migration.outcome() != v1::OUTCOME_UNSPECIFIED;
     if (!has_ended) under_way_[migration.id()] = migration.vm();
-    if (has_ended && under_way_.erase(migration.id()) == 0) continue;
+    if (has_ended) ended_.insert(migration.id());
+    // It may have begun and ended between two looks.
+    bool is_news = session_.reports > 0 && !had_ended.contains(migration.id());
+    if (has_ended && under_way_.erase(migration.id()) == 0 && !is_news) continue;
     *report.add_migrations() = printable(std::move(migration));
   }
   for (v1::Migration& failed : not_started_) *report.add_migrations() = std::move(failed);

@@ -40,6 +40,7 @@ class Uplink {
     uint64_t reports = 0;
     std::map<uint64_t, Instant> written;  // When each report was, of those not yet overtaken.
     uint64_t obeyed = 0;
+    uint64_t voided = 0;
     Instant heard;
     int unanswered = 0;  // Reports since then.
     Instant report_due;
@@ -69,6 +70,7 @@ class Uplink {
 
   // The migrations whose endings are yet to be reported: each one's VM, by its id.
   std::map<std::string, std::string> under_way_;
+  std::set<std::string> ended_;    // The ids of those that had ended by the last look.
   std::set<std::string> orphans_;  // The ids of those that only the disk tells of, and no VMM will.
   std::vector<v1::Migration> not_started_;
   std::optional<bool> closed_;  // Unset until a planner or the store has said.

@@ -5,6 +5,7 @@
 #include "cli/fleet/text.h"
 #include "cli/text.h"
 #include "cli/watch.h"
+#include "os/wait.h"
 
 namespace pageferry::cli {
 namespace {
@@ -31,12 +32,24 @@ Exit set_cordon(const Options& options, auto method, const auto& request) {
   return kOk;
 }
 
-// A planner that is away is no reason to stop: the drain goes on when one is back.
+// A host that is silent may be back from its reboot, with VMs and without its agent.
+bool is_unknown(const v1::HostStatus& host) {
+  return host.state() == v1::HostStatus::STATE_REBOOTING && host.silent();
+}
+
+bool goes_on(const v1::HostStatus& host) {
+  bool has_failed = !host.losses().empty() && (host.vms() == 0 || has_homeless(host));
+  return host.state() == v1::HostStatus::STATE_DRAINING && !host.overdue() && !has_failed;
+}
+
+// A planner that is away for a moment is no reason to stop: the drain goes on when one is back.
 OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& client,
                                       v1::HostStatus host) {
   LiveText live;
   std::string trouble;
-  while (host.state() == v1::HostStatus::STATE_DRAINING && !host.overdue()) {
+  Instant answered = now();
+  Instant deadline = options.fleet.deadline > 0s ? now() + options.fleet.deadline : kNever;
+  while (goes_on(host) || (is_unknown(host) && now() < deadline)) {
     options.json ? print(json_line(host)) : live.show(trouble + describe(host));
     if (interrupted_within(kWatchInterval)) {
       return give_up(kInterrupted,
@@ -45,9 +58,11 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
                      host.name());
     }
     OrFailure<v1::HostStatus> next = client.poll(&Stub::GetHost, ref_to(options)).begin()->second;
-    if (!next && next.error().code != kNoAgent) return next;
+    if (!next && (next.error().code != kNoAgent || now() > answered + options.fleet.patience)) {
+      return next;
+    }
     trouble = next ? "" : "Waiting for a planner.\n";
-    if (next) host = *std::move(next);
+    if (next) host = *std::move(next), answered = now();
   }
   return host;
 }
@@ -96,15 +111,23 @@ Exit drain(const Options& options) {
   v1::HostStatus host = PF_TRY(client.order_for_host(&Stub::Drain, request));
   if (request.dry_run()) {
     print(options.json ? json_line(host) : describe_dry_run(host));
-    return has_homeless(host) ? kNotDrained : kOk;
+    return would_leave_vms(host) ? kNotDrained : kOk;
   }
   if (!options.detach) host = PF_TRY(watch_drain(options, client, host));
   print(options.json ? json_line(host) : describe(host));
 
   if (options.detach) return kOk;
-  if (host.overdue()) return give_up(kNotDrained, "the deadline has passed, and the drain goes on");
+  if (!host.losses().empty()) {
+    return give_up(kNotDrained,
+                   "the drain has lost a VM, or may have. It says so until `pageferry uncordon {}`",
+                   host.name());
+  }
+  if (host.overdue() || is_unknown(host)) {
+    return give_up(kNotDrained, "the deadline has passed, and the drain goes on");
+  }
   bool is_empty = host.state() == v1::HostStatus::STATE_DRAINED ||
-                  host.state() == v1::HostStatus::STATE_REBOOTING;
+                  (host.state() == v1::HostStatus::STATE_REBOOTING && host.vms() == 0 &&
+                   host.unaccounted().empty() && host.expects().empty());
   if (!is_empty) return give_up(kNotDrained, "somebody has uncordoned {}", host.name());
   return kOk;
 }

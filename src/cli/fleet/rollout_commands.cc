@@ -8,6 +8,7 @@
 #include "cli/fleet/text.h"
 #include "cli/text.h"
 #include "cli/watch.h"
+#include "os/wait.h"
 
 namespace pageferry::cli {
 namespace {
@@ -40,11 +41,46 @@ bool any_is(const Answers& answers, v1::Rollout::State state) {
       answers, [&](const auto& entry) { return entry.second->rollout().state() == state; });
 }
 
-// A planner that is away is no reason to stop: the rollout goes on when one is back.
+// What a cell that has stopped says of its rollout may be out of date.
+bool has_stopped(const Answers::value_type& entry) { return !entry.second->doubt().empty(); }
+
+// What a watch knows of one cell.
+struct Watched {
+  std::string name;          // Of its rollout, once it has told that beyond doubt.
+  bool is_over = false;      // That rollout was not running at that time.
+  Instant answered = now();  // When it last did.
+};
+
+// Returns whether the answer is about the rollout that is being watched.
+OrFailure<bool> take_in(const Options& options, const std::string& cell,
+                        const OrFailure<v1::RolloutStatus>& answer, Watched& watched) {
+  if (!answer && answer.error().code != kNoAgent) return std::unexpected(answer.error());
+  if (!answer || !answer->doubt().empty()) {
+    if (watched.is_over) return false;
+    if (now() <= watched.answered + options.fleet.patience) return answer.has_value();
+    if (!answer) return std::unexpected(answer.error());
+    return give_up(kNoAgent, "cell {} has stopped: {}", cell, answer->doubt());
+  }
+  const v1::Rollout& rollout = answer->rollout();
+  if (watched.name.empty()) watched.name = rollout.plan().name();
+  if (watched.name != rollout.plan().name()) {
+    if (watched.is_over) return false;
+    return give_up(kRolloutStopped,
+                   "cell {} no longer has the rollout {}, and its end was not seen", cell,
+                   watched.name);
+  }
+  watched.is_over = rollout.state() != v1::Rollout::STATE_RUNNING;
+  watched.answered = now();
+  return true;
+}
+
+// A planner that is away for a moment is no reason to stop: the rollout goes on when one is back.
 OrFailure<void> watch_until_stopped(const Options& options, FleetClient& client, Answers& latest) {
   LiveText live;
   std::string trouble;
-  while (any_is(latest, v1::Rollout::STATE_RUNNING)) {
+  std::map<std::string, Watched> watched;
+  for (const auto& [cell, answer] : latest) PF_TRY(take_in(options, cell, answer, watched[cell]));
+  while (any_is(latest, v1::Rollout::STATE_RUNNING) || std::ranges::any_of(latest, has_stopped)) {
     options.json ? print(text_of(options, latest)) : live.show(trouble + text_of(options, latest));
     if (interrupted_within(kWatchInterval)) {
       return give_up(kInterrupted,
@@ -53,9 +89,9 @@ OrFailure<void> watch_until_stopped(const Options& options, FleetClient& client,
     }
     trouble.clear();
     for (auto& [cell, answer] : client.poll(&Stub::GetRollout, v1::CellRef())) {
-      if (!answer && answer.error().code != kNoAgent) return std::unexpected(answer.error());
       if (!answer) trouble += fmt::format("Waiting for a planner of cell {}.\n", cell);
-      if (answer) latest.at(cell) = std::move(answer);
+      bool is_ours = PF_TRY(take_in(options, cell, answer, watched[cell]));
+      if (is_ours) latest.at(cell) = std::move(answer);
     }
   }
   return {};

@@ -60,6 +60,15 @@ std::string departures_of(const v1::HostStatus& host) {
   return align(rows);
 }
 
+std::string losses_of(const v1::HostStatus& host) {
+  std::string text;
+  for (const v1::Loss& loss : host.losses()) {
+    text += fmt::format("{} {} on its way from {}.\n", loss.vm(),
+                        loss.unsure() ? "may have been lost" : "was LOST", host.name());
+  }
+  return text;
+}
+
 std::string headline_of(const v1::HostStatus& host) {
   std::string line = summary_of(host);
   if (host.state() != v1::HostStatus::STATE_DRAINING || host.vms() == 0) return line;
@@ -73,6 +82,9 @@ std::string headline_of(const v1::HostStatus& host) {
 
 std::string hold_up_of(const v1::HostStatus& host) {
   auto stuck = std::ranges::find_if(host.departures(), is_homeless);
+  if (host.state() == v1::HostStatus::STATE_REBOOTING && host.silent()) {
+    return host.name() + " has yet to come back from its reboot";
+  }
   if (stuck == host.departures().end()) return summary_of(host);
   return fmt::format("{} cannot be emptied: {} {}", host.name(), stuck->vm(), state_of(*stuck));
 }
@@ -119,6 +131,10 @@ bool has_homeless(const v1::HostStatus& host) {
   return std::ranges::any_of(host.departures(), is_homeless);
 }
 
+bool would_leave_vms(const v1::HostStatus& host) {
+  return has_homeless(host) || !host.unaccounted().empty();
+}
+
 std::string table(const v1::ListHostsResponse& list) {
   if (list.hosts().empty()) return "No host has reported.\n";
   std::vector<Row> rows = {
@@ -135,6 +151,7 @@ std::string table(const v1::ListHostsResponse& list) {
   std::string text = align(rows);
   for (const v1::HostStatus& host : list.hosts()) {
     if (!trouble_of(host).empty()) text += fmt::format("{}: {}.\n", host.name(), trouble_of(host));
+    text += losses_of(host);
   }
   for (const auto& [cell, doubt] : std::map(list.doubts().begin(), list.doubts().end())) {
     text += fmt::format("Cell {} has stopped: {}.\n", cell, doubt);
@@ -143,13 +160,14 @@ std::string table(const v1::ListHostsResponse& list) {
 }
 
 std::string describe(const v1::HostStatus& host) {
-  return headline_of(host) + ".\n" + departures_of(host);
+  return headline_of(host) + ".\n" + departures_of(host) + losses_of(host);
 }
 
 std::string describe_dry_run(const v1::HostStatus& host) {
-  return fmt::format("Draining {} would take about {}{}. Nothing has been changed.\n{}",
+  return fmt::format("Draining {} would take about {}{}. Nothing has been changed.\n{}{}",
                      host.name(), roughly(host.time_left_s()),
-                     has_homeless(host) ? ", and leave VMs behind" : "", departures_of(host));
+                     would_leave_vms(host) ? ", and leave VMs behind" : "", departures_of(host),
+                     host.unaccounted().empty() ? "" : "Not listed: " + host.unaccounted() + ".\n");
 }
 
 std::string describe(std::span<const v1::RolloutStatus> cells) {

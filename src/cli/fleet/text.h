@@ -16,5 +16,7 @@ std::string describe(std::span<const v1::RolloutStatus> cells);
 
 // Whether a VM of the host has nowhere to go, in a dry run.
 bool has_homeless(const v1::HostStatus& host);
+// For a dry run: it has such a VM, or may have one that its agent does not see.
+bool would_leave_vms(const v1::HostStatus& host);
 
 }  // namespace pageferry::cli

@@ -51,7 +51,9 @@ struct Order {
 Order about_host(std::string words, const std::string& host) {
   return {std::move(words), "host " + host};
 }
-Order about_rollout(const std::string& words) { return {"rollout " + words, "rollout"}; }
+Order about_rollout(const std::string& words) {
+  return {"rollout " + words, Cell::kRolloutSubject};
+}
 
 class OperatorService final : public v1::Fleet::Service {
  public:
