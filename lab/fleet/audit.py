@@ -5,6 +5,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from rig import wait_until
+
 from . import chaos, promises
 from .chaos import BIG_VM, CELL, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK, OUTAGE_S
 from .meddler import Operator
@@ -51,6 +53,8 @@ def run(rig, options):
     operator = Operator(rig.programs, *files, dice, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
 
     began, rolling = time.monotonic(), ThreadPoolExecutor().submit(operator.roll, PATIENCE_S)
+    wait_until(lambda: any(entry.get("reply") for entry in operator.record), "the rollout to start")
+    chaos.start_reboot_agents(machines)
     time.sleep(1)
     faults = Faults(rig, random.Random(options.seed), network, plane, machines)
     for name in faults.rounds():

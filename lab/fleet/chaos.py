@@ -147,7 +147,7 @@ def start_cell(rig, options):
     """Returns the network, the control plane, the machines, and the names of their VMs."""
     print(f"Seed {options.seed}. Starting etcd, planners and {options.hosts} hosts.", flush=True)
     network = Network(rig)
-    limits = {"unplanned_reboots": 0, "big_vm": BIG_VM}
+    limits = {"big_vm": BIG_VM}
     plane = ControlPlane(rig, [CELL], limits=limits, place=network.place)
     count, machines, vms = options.hosts, [], []
     for n in range(count):
@@ -157,9 +157,14 @@ def start_cell(rig, options):
         for name, size in sizes.items() if n >= count // 10 else ():
             machines[-1].vmms.boot(name, size)
             vms.append(name)
-        machines[-1].start_reboot_agent(reboot_s=3)
     plane.await_hosts(count)
     return network, plane, machines, vms
+
+
+def start_reboot_agents(machines):
+    """Each reboots once, so one that asked before the rollout would never be patched by it."""
+    for machine in machines:
+        machine.start_reboot_agent(reboot_s=3)
 
 
 def _is_rebooted(machine):
@@ -173,6 +178,7 @@ def run(rig, options):
     plane.ask(
         *start, "--max-out-per-cell", MAX_OUT_PER_CELL, "--max-out-per-rack", MAX_OUT_PER_RACK
     )
+    start_reboot_agents(machines)
 
     began, faults = time.monotonic(), Faults(random.Random(options.seed), network, plane, machines)
     for name, _ in zip(faults.rounds(), range(2 * options.hosts)):
