@@ -12,6 +12,7 @@ from fleets import ROLLOUT, refusal, start_fleet
 from rig import wait_until
 from rig.host import write_toml
 from rig.network import loopback_address
+from support import TAKEN, reload
 
 pytestmark = pytest.mark.usefixtures("grpc_over_tls")
 
@@ -159,3 +160,31 @@ def test_a_cordon_a_pause_and_an_abort_each_stop_what_they_are_to(rig):
     plane.ask("rollout", "abort")
     plane.ask("uncordon", "b")
     assert "aborted" in refusal(b)
+
+
+def test_no_reboot_is_granted_over_vms_that_booted_under_another_socket_path(rig):
+    plane, a = start_fleet(rig, dict(a=["db"]))
+    a.host.config["local.vmm_socket"] = a.host.directory / "elsewhere.sock"
+    for disk in ("empty", "intact"):
+        a.restart_agent(disk)
+        wait_until(lambda: "set local.vmm_socket back" in refusal(a), "a refusal", every=0.2)
+
+
+def test_a_planners_key_may_be_renewed_while_it_calls_the_roll(rig):
+    plane, *machines = start_fleet(rig, dict(a=[], b=[], c=[]))
+    first = plane.active_planner(CELL)
+    (second,) = set(plane.planners[CELL]) - {first}
+    for machine in machines:
+        machine.host.pause()
+    first.kill()
+    wait_until(second.is_active, "the other planner to take over", every=0.1)
+    for end in ("crt", "key"):
+        (plane.authority.folder / f"{CELL}.planner.{end}").unlink()
+    plane.authority.issue("planner", CELL, plane.addresses(CELL))
+    assert reload(second)["event"] == TAKEN
+    copies = [machine.host.config["state_dir"] / "fleet.intent" for machine in machines]
+    sealed = [copy.read_bytes() for copy in copies]
+    for machine in machines:
+        machine.host.resume()
+    wait_until(lambda: not plane.ask("hosts")[0]["doubts"], "the cell to go on", every=0.2)
+    wait_until(lambda: all(c.read_bytes() not in sealed for c in copies), "copies with a new seal")

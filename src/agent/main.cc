@@ -76,10 +76,10 @@ Result<> serve(const Options& options) {
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
   LibvirtControl control(agent, config.libvirt, config.local.vmm_socket.native() + ".orders");
-  ApiServer api(std::move(sockets.api), control);
-  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
       config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
+  ApiServer api(std::move(sockets.api), control);
+  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},

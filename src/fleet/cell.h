@@ -51,6 +51,8 @@ class Cell {
   std::string doubt() const;
 
   void handle_report(const std::string& name, const v1::Report& report, Instant now);
+  // Has a host that has reported be given the intent again, even if it has that version.
+  void replace_copy(const std::string& name) { hosts_.at(name).needs_copy = true; }
   void handle_hang_up(const std::string& name);
   // Decides, and returns what to tell the hosts. Call it often, but only while the lease holds.
   std::vector<Dispatch> poll(Instant now);

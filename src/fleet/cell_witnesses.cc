@@ -129,6 +129,7 @@ void Cell::tend_copies() {
   std::vector<uint64_t> versions;
   for (auto& [name, host] : hosts_) {
     if (!host.present) continue;
+    if (stored_ != 0 && std::exchange(host.needs_copy, false)) host.copy_offered = 0;
     if (is_among(witnesses.hosts(), host) || is_among(witnesses.former(), host)) {
       versions.push_back(std::min(host.copy_version, stored_));
       if (host.offer_copy(stored_)) host.ask();

@@ -126,6 +126,7 @@ struct Host {
   uint64_t untold_grant = 0;      // One of this term that its reboot agent has never been told of.
   std::string disk_problem;
   uint64_t copy_version = 0;
+  bool needs_copy = false;
 
   bool is_hurried = false;  // The deadline of its drain is at risk.
   std::map<std::string, Move> leaving;

@@ -54,6 +54,17 @@ Result<> check_unlocked(const Directory& directory, off_t begin, off_t end) {
   return {};
 }
 
+Result<> check_directories(const std::vector<Directory>& directories,
+                           std::vector<PresenceId> attached) {
+  std::ranges::sort(attached);
+  for (const Directory& directory : directories) {
+    off_t gap = 0;
+    for (off_t id : attached) PF_TRY(check_unlocked(directory, std::exchange(gap, id + 1), id));
+    PF_TRY(check_unlocked(directory, gap, kIds));
+  }
+  return {};
+}
+
 }  // namespace
 
 // The locks belong to the open file, so the VMM does not lose them when it closes another
@@ -72,13 +83,13 @@ Result<std::vector<Fd>> declare_presence(const fs::path& socket, PresenceId id) 
 }
 
 Result<> check_all_attached(const fs::path& socket, std::vector<PresenceId> attached) {
-  std::ranges::sort(attached);
-  for (const Directory& directory : PF_TRY(open_directories(socket, /*must_exist=*/true))) {
-    off_t gap = 0;
-    for (off_t id : attached) PF_TRY(check_unlocked(directory, std::exchange(gap, id + 1), id));
-    PF_TRY(check_unlocked(directory, gap, kIds));
-  }
-  return {};
+  return check_directories(PF_TRY(open_directories(socket, /*must_exist=*/true)),
+                           std::move(attached));
+}
+
+Result<> check_none_left_at(const fs::path& socket, std::vector<PresenceId> attached) {
+  return check_directories(PF_TRY(open_directories(socket, /*must_exist=*/false)),
+                           std::move(attached));
 }
 
 }  // namespace pageferry::vmm

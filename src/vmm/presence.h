@@ -27,5 +27,7 @@ Result<std::vector<Fd>> declare_presence(const std::filesystem::path& socket, Pr
 
 // Succeeds only if the kernel says that no VMM of this socket lives but those in `attached`.
 Result<> check_all_attached(const std::filesystem::path& socket, std::vector<PresenceId> attached);
+// The same for a socket that is no longer served, whose directory may have gone.
+Result<> check_none_left_at(const std::filesystem::path& socket, std::vector<PresenceId> attached);
 
 }  // namespace pageferry::vmm

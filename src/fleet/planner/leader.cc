@@ -40,6 +40,7 @@ void Leader::replace_keys(Etcd store, const SealKey& key) {
   if (std::optional<v1::Intent> intent = unseal(stored_, key_.load())) {
     stored_ = seal(*intent, key);
   }
+  if (key != key_.load()) former_key_.store(key_.load());
   key_.store(key);
   fresh_store_ = std::move(store);
 }
@@ -141,12 +142,18 @@ void Leader::give_orders(std::stop_token stop) {
 void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& report) {
   if (Result<> sound = check_bounds(report); !sound) return stream.hang_up(sound.error().message);
   std::optional<v1::Intent> copy;
+  std::optional<v1::Intent> former_copy;
   if (report.number() == 1) {
     copy = unseal(report.copy(), key_.load());
-    if (!copy) report.clear_copy();
+    std::optional<SealKey> former_key = former_key_.load();
+    if (!copy && former_key) former_copy = unseal(report.copy(), *former_key);
   }
   ScopedLock lock(mutex_);
   if (!cell_) return stream.hang_up(kStandingBy);
+  // The former key may have been stolen. So such a copy shows only that its host has nothing newer.
+  bool has_former_seal =
+      former_copy && !cell_->trusts_intent() && former_copy->version() <= cell_->intent().version();
+  if (report.number() == 1 && !copy && !has_former_seal) report.clear_copy();
   if (report.number() == 1) {
     AgentStream* older = std::exchange(streams_[host], &stream);
     if (older != nullptr && older != &stream) older->hang_up("this host has called again");
@@ -164,6 +171,7 @@ void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& repo
   }
   if (copy) cell_->recall(*std::move(copy));
   cell_->handle_report(host, report, now());
+  if (has_former_seal) cell_->replace_copy(host);
 }
 
 void Leader::forget(const std::string& host, const AgentStream& stream) {

@@ -68,6 +68,7 @@ class Leader {
 
   const PlannerConfig config_;
   Synchronized<SealKey> key_;
+  Synchronized<std::optional<SealKey>> former_key_;
   Etcd store_;
   Instant next_complaint_;
 
