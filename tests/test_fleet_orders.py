@@ -188,3 +188,8 @@ def test_a_planners_key_may_be_renewed_while_it_calls_the_roll(rig):
         machine.host.resume()
     wait_until(lambda: not plane.ask("hosts")[0]["doubts"], "the cell to go on", every=0.2)
     wait_until(lambda: all(c.read_bytes() not in sealed for c in copies), "copies with a new seal")
+
+
+def test_a_planner_is_elected_though_its_key_was_copied_without_a_lease(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    fail_over(plane, lambda: plane.etcd[0].ctl("put", f"/pageferry/{CELL}/planner", "a copy"))

@@ -123,7 +123,6 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   drop_false_losses();
   tend_copies();
   tend_witnesses();
-  drop_blank_marks();
   if (!is_deciding()) return take_orders();
 
   take_back_untold_grants();
@@ -138,6 +137,8 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
     advance_rollout(placer);
   }
   tend_doors();
+  drop_blank_marks();
+  drop_met_deadlines();
   return take_orders();
 }
 

@@ -113,6 +113,7 @@ class Cell {
   Result<Host*> find_present(const std::string& name);
   void set_mark(const std::string& name, v1::Mark mark);
   void drop_blank_marks();
+  void drop_met_deadlines();
   std::string rack_of(const std::string& name) const;
   void enroll_hosts();
   Result<> check_rollout_lets_reboot(const std::string& name) const;

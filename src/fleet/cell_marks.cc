@@ -61,8 +61,21 @@ void Cell::set_mark(const std::string& name, v1::Mark mark) {
 void Cell::drop_blank_marks() {
   auto& marks = *intent_.mutable_marks();
   for (auto mark = marks.begin(); mark != marks.end();) {
-    bool is_spent = is_blank(mark->second) && mark->second.version() <= safe_;
+    const Host* host = find_host(mark->first);
+    bool is_opening = host != nullptr && host->present && host->obeyed < host->door_orders;
+    bool is_spent = is_blank(mark->second) && mark->second.version() <= safe_ && !is_opening;
     mark = is_spent ? marks.erase(mark) : std::next(mark);
+  }
+}
+
+// A host that was emptied in time is not overdue when it is then powered off.
+void Cell::drop_met_deadlines() {
+  for (auto& [name, mark] : *intent_.mutable_marks()) {
+    const Host* host = mark.deadline_unix_ms() != 0 ? find_host(name) : nullptr;
+    if (host == nullptr || !host->present || !host->closed || !host->is_empty()) continue;
+    if (has_claim(name)) continue;
+    mark.clear_deadline_unix_ms();
+    touch();
   }
 }
 

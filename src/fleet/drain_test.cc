@@ -360,5 +360,14 @@ TEST_F(Drain, CutsPrecopyShortAgainIfThatOrderWasVoid) {
   EXPECT_EQ(std::ranges::count(hosts_["a"].received, 1, &v1::Orders::switch_over_size), 2);
 }
 
+TEST_F(Drain, ThatEndedInTimeIsNotOverdueOnceItsHostIsOff) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  drain("a", false, 5);
+  hosts_["a"].silent = true;
+  pass(10s);
+  EXPECT_FALSE(cell_->status("a")->overdue());
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

@@ -43,7 +43,8 @@ Result<std::optional<LeaderLease>> LeaderLease::try_take(Etcd& store, const std:
                                                          const std::string& holder) {
   LeaderLease lease(store, cell);
   etcd::TxnRequest request;
-  require_revision(request, lease.planner_key_, 0);
+  // The key is missing, or was copied from another etcd and would never expire.
+  require_lease(request, lease.planner_key_, 0);
   if (!PF_TRY(store.transact(request)).succeeded()) return std::nullopt;
 
   lease.expiry_ = now() + kPlannerLease;
