@@ -1,8 +1,10 @@
-"""Libraries of this folder that are preloaded into a program, to act out a fault of its host."""
+"""The C files of this folder: libraries that act out a fault of a host, and small VMMs."""
 
 import os
 import subprocess
 from pathlib import Path
+
+from rig.guest import Guest
 
 
 def preloading(rig, source, **variables):
@@ -14,3 +16,19 @@ def preloading(rig, source, **variables):
     asan = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     variables |= {"LD_PRELOAD": shim, "ASAN_OPTIONS": asan}
     return ["env", *(f"{name}={value}" for name, value in variables.items())]
+
+
+def c_vmm(rig, source):
+    """Builds a VMM, and returns a function that starts it with its arguments."""
+    here, library = Path(__file__).parent, rig.programs.parent / "lib"
+    program = rig.directory / Path(source).stem
+    flags = [f"-I{here.parent / 'include'}", f"-L{library}", f"-Wl,-rpath,{library}"]
+    command = ["cc", "-o", program, here / source, *flags, "-lpageferry", "-pthread"]
+    subprocess.run(command, check=True)
+
+    def start(*words):
+        guest = Guest([program, *words], program.with_suffix(".log"))
+        rig.adopt(guest.process)
+        return guest
+
+    return start

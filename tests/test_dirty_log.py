@@ -409,3 +409,17 @@ def test_pages_are_lent_to_a_logged_vm(rig, a, b, verify):
     status = a.status(vm.name)
     assert (status.tracking, status.missed_blocks) == ("log", 0)
     assert status.lending.peak_bytes > 0
+
+
+def test_a_log_that_failed_to_start_is_started_again(rig, a, b):
+    vm = rig.vm(spec("32MiB", dirty_log=True))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("start")
+    leaving.hold("start_log")
+    a.migrate(vm.name, b, ENDLESS)
+    leaving.wait("held")
+    leaving.ask("on", point="start_log", action="none")
+    leaving.ask("release", fail=True)
+    assert leaving.await_event("log_started", timeout=25), a.cli("status", vm.name).stdout
+    a.switch_over(vm.name)
+    assert_moved(vm, a, b, leaving, arriving)

@@ -1,22 +1,18 @@
 """A page that the kernel declines to map is mapped later, and no vCPU is forgotten."""
 
 import shutil
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from rig import wait_until
-from rig.guest import Guest
 from rig.process import Process
 from rig.units import MiB
-from shims import preloading
+from shims import c_vmm, preloading
 from staging import restart
 from support import ENDLESS, QUERIES, assert_moved, assert_runs_on, need_hugetlb, spec
 
 pytestmark = pytest.mark.heavy
 
-HERE = Path(__file__).parent
 CALLS = {"none": 99, "unregister": 1, "continue": 7}
 # Faults pass a cap on the rate, which only makes postcopy last.
 LONG_POSTCOPY = dict(precopy_passes=0, max_rate_gbit=0.001)
@@ -25,15 +21,10 @@ READERS = {**QUERIES, "write_fraction": 0}
 
 @pytest.fixture
 def small_vmm(rig):
-    program, library = rig.directory / "small_vmm", rig.programs.parent / "lib"
-    flags = [f"-I{HERE.parent / 'include'}", f"-L{library}", f"-Wl,-rpath,{library}"]
-    subprocess.run(
-        ["cc", "-o", program, HERE / "small_vmm.c", *flags, "-lpageferry", "-pthread"], check=True
-    )
+    run = c_vmm(rig, "small_vmm.c")
 
     def start(host, *words):
-        guest = Guest([program, host.vmm_socket, *words], rig.directory / "small_vmm.log")
-        rig.adopt(guest.process)
+        guest = run(host.vmm_socket, *words)
         guest.wait("ready")
         return guest
 

@@ -7,10 +7,11 @@ from fake_vmm import PAUSE, RESUME, FakeVmm
 from rig import ApiError, wait_until
 from rig.network import loopback_address
 from rig.units import MiB
+from support import spec
 
 CONTENT = random.Random(1).randbytes(MiB)
 # As pageferry.h has them.
-WANT_VM = 1
+WANT_VM, ALLOW_THROTTLE = 1, 8
 REFUSED, OFFERED, COMPLETED = 1, 3, 5
 
 
@@ -80,3 +81,16 @@ def test_an_order_reaches_only_a_vmm_with_the_same_ticket(rig, a, b):
         assert not victim.commands and PAUSE not in source.commands
     assert not a.migrations() and not b.migrations()
     assert not (rig.directory / "launched").exists()
+
+
+def test_a_guest_is_slowed_only_while_its_manager_allows_that(rig, a, b):
+    vm = rig.vm(spec("32MiB", "4KiB", dirty_log=True), flags=["--ticket", "7"])
+    leaving, _ = vm.boot(a), vm.expect(b)
+
+    def is_throttled_under(flags):
+        leaving.ask("steer", flags=flags, request=1, destination=b.name, max_downtime_ms=0)
+        return leaving.report()["throttled"]
+
+    wait_until(lambda: not is_throttled_under(0) and a.migrations(), "the migration to begin")
+    wait_until(lambda: is_throttled_under(ALLOW_THROTTLE), "a throttle")
+    wait_until(lambda: not is_throttled_under(0), "the throttle to end")

@@ -33,6 +33,7 @@ def test_a_cap_on_a_migration_outlives_the_agent_and_can_be_lifted(rig, a, b):
     assert a.status(vm.name).max_rate_gbit == pytest.approx(0.002)
     assert_sends_at_most(a, [vm], 2)
     assert a.cli("max-rate", "1bit", vm.name).returncode == 2
+    assert a.cli("max-rate", "0Mbit", vm.name).returncode == 2
     assert a.cli("max-rate", "none", vm.name).returncode == 0
     assert_moved(vm, a, b, leaving, arriving)
 

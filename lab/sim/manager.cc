@@ -5,6 +5,7 @@ namespace pageferry::sim {
 Manager::Manager(World& world, Guest& guest, Host& source, Host& destination)
     : world_(world), guest_(guest), source_(source), destination_(destination) {
   terms_.allows_postcopy = guest.plan().manager->allows_postcopy;
+  terms_.allows_throttle = guest.plan().cap.may_throttle != 0;
   world_.timeline.after({}, [this] { steer(); });
 }
 

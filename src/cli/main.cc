@@ -81,6 +81,9 @@ class CommandLine {
     auto parse = [this, name](const std::string& text) {
       Result<Rate> rate = text == "none" ? Rate() : parse_rate(text);
       if (!rate) throw CLI::ValidationError(name, rate.error().message);
+      // To the agent, zero means that there is no cap.
+      if (*rate == Rate() && text != "none")
+        throw CLI::ValidationError(name, "a cap cannot be zero; to have no cap, say none");
       options_.max_rate = *rate;
     };
     return command.add_option_function<std::string>(name, parse, about)->type_name("RATE");

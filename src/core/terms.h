@@ -17,6 +17,7 @@ struct Terms {
   bool starts_postcopy = false;
   bool allows_postcopy = false;  // It may yet order that.
   Duration max_downtime{};       // Without postcopy, the VM is paused once the rest fits in this.
+  bool allows_throttle = false;  // The guest may be slowed until it does.
 
   bool operator==(const Terms&) const = default;
 };

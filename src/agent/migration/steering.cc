@@ -57,7 +57,8 @@ Terms terms_of(const vmm::Steer& orders) {
           orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
       .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),
       .max_downtime = std::chrono::milliseconds(
-          std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count()))};
+          std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count())),
+      .allows_throttle = orders.has(PAGEFERRY_ALLOW_THROTTLE)};
 }
 
 std::optional<Rate> max_rate_of(const vmm::Steer& orders) {

@@ -44,6 +44,7 @@ class SourceHandover {
     return is_ready_in(Stage::kPreparing) && prepared_ && peer_stage_ == Stage::kCopying;
   }
   void start_copying(Instant now);
+  bool is_prepared() const { return prepared_; }
   bool may_pause() const { return is_ready_in(Stage::kCopying) && prepared_; }
   void pause(Instant now);
   // The VM is loaded at the destination, and has been neither offered nor handed over.

@@ -104,6 +104,20 @@ TEST_F(Precopying, SoDoesOneThatHasNoLog) {
   EXPECT_THAT(reason(), HasSubstr("the VMM has none"));
 }
 
+TEST_F(Precopying, ARestartedAgentDoesNotJudgeBeforeItKnowsWhetherThereIsALog) {
+  manage({.max_downtime = 30ms});
+  source_->handle_log_offered();
+  start_copying();
+  now_ += 1min;
+  restart_source();
+  manage({.max_downtime = 30ms});
+  source_->handle_time(now_);
+  source_->handle_log_offered();
+  source_->handle_prepared({}, now_);
+  source_->handle_time(now_);
+  EXPECT_EQ(source_->stage(), kCopying) << reason();
+}
+
 TEST_F(Precopying, ItGoesOnWhileTheManagerMayOrderPostcopyOrAllowsEnoughDowntime) {
   manage({.allows_postcopy = true, .max_downtime = 30ms});
   source_->handle_log_offered();

@@ -261,7 +261,7 @@ void Source::handle_log_offered() {
 }
 
 bool Source::wants_log(Instant now) const {
-  return has_log_ && tracking_ == Tracking::kComparing && stage() <= kCopying &&
+  return has_log_ && tracking_ != Tracking::kLog && stage() <= kCopying &&
          (!log_is_put_off_ || ledger_.record().passes > 0) && log_restarts_.is_due(now);
 }
 
@@ -276,7 +276,8 @@ void Source::handle_log_failure(std::string_view why, Instant now) {
 bool Source::must_compare_in_pause(Instant now) const {
   if (tracking_ != Tracking::kComparing || may_use_postcopy()) return false;
   if (stage() != kCopying) return log_failed_in_pause_ && handover_.may_give_up();
-  if (terms_.allows_postcopy) return false;
+  // A restarted agent hears of the log only as it prepares.
+  if (terms_.allows_postcopy || !handover_.is_prepared()) return false;
   return has_log_ ? log_restarts_.are_used_up()
                   : now > ledger_.record().started + LogRestarts::kPatience;
 }
@@ -570,6 +571,11 @@ Result<> Source::set_max_rate(std::optional<Rate> rate) {
 }
 
 void Source::steer(const Terms& terms, Instant now) {
+  // Unlike the rest, this is in the ledger, so a restarted agent may have to change it back.
+  if (terms.allows_throttle != (cap_.record().may_throttle != 0)) {
+    cap_.set_may_throttle(terms.allows_throttle);
+    ledger_.update([&](Record& record) { record.cap = cap_.record(); });
+  }
   if (terms == std::exchange(terms_, terms)) return;
   if (terms.wants_vm) handover_.keep(now);
   // Until postcopy is ordered, the ledger's cap of zero holds up the pause.

@@ -28,6 +28,7 @@ class PostcopyCap {
   const Cap& record() const { return cap_; }
 
   void set_max_blackout(Duration max_blackout) { max_blackout_ = max_blackout; }
+  void set_may_throttle(bool may) { cap_.may_throttle = may ? 1 : 0; }
   void handle_throttling(Throttling throttling) { throttling_ = throttling; }
   // Work after the pause that no pass shows and no throttle shortens: comparing all memory.
   void handle_comparing(Duration time) { comparing_ = time; }

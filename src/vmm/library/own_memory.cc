@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/units.h"
 #include "os/descriptor.h"
+#include "os/wait.h"
 #include "vmm/stripes.h"
 
 namespace pageferry::vmm {
@@ -16,6 +19,8 @@ namespace {
 
 // Each step holds the address space's lock, which would stall the VMM's own mmap() calls.
 constexpr uint64_t kPopulateStepBytes = 16 * kMiB;
+// An agent lets go of a VM's memory a moment after its VMM has exited.
+constexpr Duration kPatienceForFile = 1s;
 
 std::byte* start_of(const RegionFile& file) {
   return reinterpret_cast<std::byte*>(file.vmm_address);
@@ -45,6 +50,38 @@ Result<> check_mapped(const RegionFile& file, size_t region) {
               region);
 }
 
+// A lock belongs to the open file, which the agent shares. So it lasts for as long as either of us
+// has the memory, also once the VMM has died. It stands for the region's range, but lies far beyond
+// the file's end, out of the way of locks that the VMM has for its own purposes.
+struct flock lock_for(const RegionFile& file, short type) {
+  constexpr uint64_t kBeyondAnyFile = uint64_t{1} << 62;
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(kBeyondAnyFile + file.offset),
+          .l_len = static_cast<off_t>(file.bytes)};
+}
+
+Result<> declare_use(const RegionFile& file) {
+  struct flock lock = lock_for(file, F_RDLCK);
+  // A lock on the whole file that is in the way keeps an incoming VM out just as well.
+  if (::fcntl(file.fd.get(), F_OFD_SETLK, &lock) == 0 || errno == EAGAIN) return {};
+  return fail_errno("locking the file of the VM's memory");
+}
+
+Result<> await_sole_use(const RegionFile& file, size_t region) {
+  for (Instant deadline = now() + kPatienceForFile;; std::this_thread::sleep_for(10ms)) {
+    struct flock lock = lock_for(file, F_WRLCK);
+    if (::fcntl(file.fd.get(), F_OFD_GETLK, &lock) != 0)
+      return fail_errno("looking for other users of region {}", region);
+    if (lock.l_type == F_UNLCK || lock.l_pid == ::getpid()) return {};
+    if (now() < deadline) continue;
+    return fail(Error::Kind::kRefused,
+                "region {}: its file is in use by another VM, or by an agent that still sends one; "
+                "give the incoming VM a file of its own",
+                region);
+  }
+}
+
 }  // namespace
 
 Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
@@ -57,6 +94,7 @@ Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
   for (size_t region = 0; region < files.size(); ++region) {
     RegionFile& file = files[region];
     PF_TRY(check_mapped(file, region));
+    PF_TRY(declare_use(file));
     file.numa = PF_TRY(numa_policy_at(start_of(file), layout.shapes()[region].page_bytes));
   }
   Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
@@ -81,6 +119,8 @@ std::vector<int> OwnMemory::descriptors() const {
 }
 
 Result<> OwnMemory::expect_vm() const {
+  for (size_t region = 0; region < files_.size(); ++region)
+    PF_TRY(await_sole_use(files_[region], region));
   PF_TRY(userfaultfd_.watch(layout_, Userfaultfd::Watch::kAbsentPages));
   // This unmaps the pages too, even locked ones, which MADV_DONTNEED would refuse. It also lets the
   // agent count on zeros wherever it writes nothing.

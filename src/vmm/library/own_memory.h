@@ -26,7 +26,8 @@ class OwnMemory {
   std::vector<int> descriptors() const;
   int userfaultfd() const { return userfaultfd_.fd(); }
 
-  // Empties the regions, and makes every touch wait until an agent has placed its page.
+  // Empties the regions, and makes every touch wait until an agent has placed its page. It refuses
+  // if they are still another VM's.
   Result<> expect_vm() const;
 
   // Makes the userfaultfds that lending needs, while the VMM still has the right to.

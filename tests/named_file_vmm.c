@@ -1,0 +1,46 @@
+// usage: named_file_vmm SOCKET NAME FILE boot|incoming
+// A VMM with no vCPUs, whose memory is a named file. Each word holds its own number plus one, and
+// each line of input has it count those that do not.
+
+#include <fcntl.h>
+#include <pageferry.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { kBytes = 16 << 20, kWords = kBytes / sizeof(uint64_t) };
+
+static int say(const char* event) { return dprintf(1, "{\"event\":\"%s\"}\n", event) < 0; }
+static int on_pause(void* context) { return 0; }
+static int on_save(void* context, pageferry_state* state) { return 0; }
+static int on_load(void* context, const void* state, size_t bytes) { return 0; }
+static int on_resume(void* context) { return say("resumed"); }
+static void on_ended(void* context, pageferry_ending ending) {
+  if (ending == PAGEFERRY_MOVED || ending == PAGEFERRY_DISCARDED) _exit(0);
+}
+
+int main(int count, char** words) {
+  int incoming = strcmp(words[4], "incoming") == 0, fd = open(words[3], O_RDWR | O_CREAT, 0600);
+  if (ftruncate(fd, kBytes) != 0) return 1;
+  uint64_t* memory = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  for (size_t i = 0; !incoming && i < kWords; ++i) memory[i] = i + 1;
+  pageferry_region region = {memory, kBytes, fd, 0};
+  pageferry_options options = {sizeof options,
+                               words[1],
+                               words[2],
+                               &region,
+                               1,
+                               incoming,
+                               {on_pause, on_save, on_load, on_resume, on_ended}};
+  if (pageferry_attach(&options) == NULL) {
+    dprintf(1, "{\"event\":\"attached\",\"error\":\"%s\"}\n", pageferry_last_error());
+    return 1;
+  }
+  dprintf(1, "{\"event\":\"attached\",\"error\":\"\"}\n");
+  for (char line[99]; fgets(line, sizeof line, stdin) != NULL;) {
+    size_t wrong = 0;
+    for (size_t i = 0; i < kWords; ++i) wrong += memory[i] != i + 1;
+    dprintf(1, "{\"event\":\"report\",\"wrong_words\":%zu}\n", wrong);
+  }
+}
