@@ -104,12 +104,20 @@ enum {
   PAGEFERRY_INCOMING = 1 << 0,
   /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or
    * through a second mapping. Every page is then compared after the pause, rather than trusted,
-   * unless a dirty log vouches for it. */
+   * unless a dirty log vouches for it.
+   *
+   * It keeps such writes from being lost. It is off because postcopy then lasts as long as it
+   * takes to hash the VM, which was not measured for this flag alone. Set it unless every write
+   * goes through the attached mapping. See journal/write-tracking-evidence.md. */
   PAGEFERRY_UNTRACKED_WRITES = 1 << 1,
   /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
    * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the
    * VMM must not pin guest memory for long, nor change its mappings in any way. Afterwards it has
-   * to repeat any madvise(), mbind() or mlock(). See docs/lending.md. */
+   * to repeat any madvise(), mbind() or mlock(). See docs/lending.md.
+   *
+   * Lending cut the p99 of 300 faults at once from 192 ms to 3.8 ms, but halved a database's
+   * operations in postcopy. This is off because of those rules. Set it if the VMM can keep them:
+   * each migration still has to ask for lending. See journal/page-lending.md. */
   PAGEFERRY_ALLOW_LENDING = 1 << 2
 };
 
@@ -120,15 +128,31 @@ enum {
 enum {
   PAGEFERRY_WANT_VM = 1 << 0,
   /* Without this, the VM is offered only when all its memory is at the destination. With it, that
-   * is still so until PAGEFERRY_START_POSTCOPY. */
+   * is still so until PAGEFERRY_START_POSTCOPY.
+   *
+   * It lets a guest move that writes faster than the link carries. No gain was measured for this
+   * flag alone. It is off because in postcopy the loss of either host loses the VM. Set it if
+   * the manager's user has allowed postcopy. See journal/libvirt-handover.md. */
   PAGEFERRY_ALLOW_POSTCOPY = 1 << 1,
   PAGEFERRY_START_POSTCOPY = 1 << 2,
-  /* The guest may be slowed down until the rest of its memory fits in the downtime. */
+  /* The guest may be slowed down until the rest of its memory fits in the downtime.
+   *
+   * It lets such a guest move without postcopy. No gain was measured for this flag alone. It is
+   * off because the guest's writers pay for it. Set it if the manager's user has allowed that,
+   * as with --auto-converge. See journal/postcopy-cap.md. */
   PAGEFERRY_ALLOW_THROTTLE = 1 << 3,
-  /* An agent that runs without TLS refuses to begin. */
+  /* An agent that runs without TLS refuses to begin.
+   *
+   * It keeps a promise of encryption whatever the agent's flags are, and has no cost to measure.
+   * It is off because only the manager knows whether its user has asked for TLS. Set it then.
+   * See journal/libvirt-proxy.md. */
   PAGEFERRY_REQUIRE_TLS = 1 << 4,
   /* At the destination, PAGEFERRY_WANT_VM stands until the next orders. With this it also lapses,
-   * however late the agent reads it, when CLOCK_MONOTONIC reaches `max_downtime_ms`. */
+   * however late the agent reads it, when CLOCK_MONOTONIC reaches `max_downtime_ms`.
+   *
+   * It keeps a claim that was given up from taking the VM later, and has no gain in speed to
+   * measure. It is off because the claim then has to be repeated, with a time. Set it if the
+   * manager can stop waiting for the VM. See journal/bug-stale-claim.md. */
   PAGEFERRY_CLAIM_LAPSES = 1 << 5
 };
 

@@ -121,6 +121,7 @@ class CommandLine {
         .add_option("--precopy-passes", options_.precopy_passes,
                     "Switch over after N passes; 0 is pure postcopy [the agent decides]")
         ->type_name("N");
+    // The rest are off by default. MigrateRequest in agent.proto says why, and when to use each.
     add_cap_options(command, options_.postcopy_cap);
     command.add_flag("--verify", options_.verify,
                      "Compare all memory after the pause, and count what tracking missed");

@@ -13,7 +13,10 @@ struct TlsFiles {
   std::filesystem::path ca = "/etc/pageferry/ca.crt";
   std::filesystem::path certificate = "/etc/pageferry/host.crt";
   std::filesystem::path key = "/etc/pageferry/host.key";
-  std::filesystem::path crl;  // Empty: none is revoked.
+  // Empty: none is revoked. A list shuts a stolen key out, and its cost was not measured. It is off
+  // because there is no list until the first `pageferry certs revoke`. Set it then, on every host.
+  // See journal/who-may-send.md.
+  std::filesystem::path crl;
 };
 
 }  // namespace pageferry

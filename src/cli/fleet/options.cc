@@ -55,6 +55,10 @@ void add_fleet_commands(CLI::App& app, Options& options, Command& chosen) {
   back.add_flag("--forget", fleet.forget, "It has left the cell: let no rollout wait for it");
   CLI::App& emptying = add_for_host("drain", drain, "Cordon a host, and move every VM off it");
   emptying.add_flag("--dry-run", fleet.dry_run, "Only say where each VM would go");
+  // It ends a drain sooner, by how much was not measured. It is off because guests then see more
+  // faults, and it overrules their caps. Give it if the host is about to fail, or has to be off by
+  // a set time. No journal page is about it alone: journal/fleet-evidence.md has the drains that
+  // were timed.
   add_time(emptying, "--deadline", fleet.deadline, "Cut precopy short to be done in this time");
 
   CLI::App& rollout = *app.add_subcommand("rollout", "Drain and reboot every host in turn");
