@@ -13,6 +13,7 @@ CONTENT = random.Random(1).randbytes(MiB)
 # As pageferry.h has them.
 WANT_VM, ALLOW_THROTTLE = 1, 8
 REFUSED, OFFERED, COMPLETED = 1, 3, 5
+STAYED = 7
 
 
 @pytest.fixture
@@ -94,3 +95,29 @@ def test_a_guest_is_slowed_only_while_its_manager_allows_that(rig, a, b):
     wait_until(lambda: not is_throttled_under(0) and a.migrations(), "the migration to begin")
     wait_until(lambda: is_throttled_under(ALLOW_THROTTLE), "a throttle")
     wait_until(lambda: not is_throttled_under(0), "the throttle to end")
+
+
+def test_a_refusal_stands_though_news_of_an_earlier_move_follows_it(a, b):
+    source = attached(a, "db", 7)
+    attached(b, "db", 7, incoming=True)
+    steer_until(OFFERED, source, request=1, to=b.name)
+    why = steer_until(REFUSED, source, request=2, to=b.name)
+    steer_until(STAYED, source, WANT_VM, request=1, to=b.name)
+    b.wait("db")
+    attached(b, "db", 7, incoming=True)
+    # Orders are repeated until they are answered, so a repeat can always cross the answer.
+    source.steer(0, 2, b.name)
+    wait_until(lambda: source.progress[0] == 2, "an answer")
+    assert source.progress == (2, REFUSED, why) and len(a.migrations()) == 1
+
+
+def test_an_operators_cap_on_a_managed_move_outlives_the_agent(a, b):
+    source = attached(a, "db", 7)
+    attached(b, "db", 7, incoming=True)
+    steer_until(OFFERED, source, request=1, to=b.name)
+    a.set_max_rate(0.5, "db")
+    assert a.stop() == 0
+    a.start()
+    assert source.attach(a)
+    steer_until(STAYED, source, WANT_VM, request=1, to=b.name)
+    assert a.status("db").max_rate_gbit == pytest.approx(0.5)

@@ -81,3 +81,17 @@ def test_a_peer_of_another_protocol_is_refused_before_anything_moves(rig, a, b, 
         assert not b.migrations() and b.vms()[staged.vm.name].state == "waiting"
         staged.leaving.ask("start")
         assert_runs_on(staged.leaving)
+
+
+def test_an_upgrade_takes_on_a_vm_that_stayed_though_its_destination_has_not_heard(rig, a, b):
+    with Staged(rig, a, b) as staged:
+        staged.reach("loaded").cut_off()
+        a.cancel(staged.id)
+        # This is all that the package asks before an upgrade.
+        wait_until(lambda: a.vms()[staged.vm.name].state == "running", "the VM to be free")
+        install(a, ledger=9)
+        a.start()
+        wait_until(lambda: a.vms() or "go back to" in a.log.read_text(), "the VMM to call")
+        assert a.vms()
+        staged.go_on()
+        assert b.wait(staged.id).outcome == "cancelled"

@@ -62,6 +62,7 @@ class Status(NamedTuple):
     other_postcopy: bool = False
     rest_is_delivered: bool = False
     source_time: int = 0
+    lacks_state: bool = False
 
 
 class Chunk(NamedTuple):
@@ -173,7 +174,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBq"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqB"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

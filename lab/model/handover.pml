@@ -27,11 +27,14 @@ bool ran_at_destination;
 
 /* The ledgers. Each can be read only while an agent holds it, and lasts while its VMM does. */
 byte s_stage, s_attempt;
+bool s_left_paused;
 byte d_stage[ATTEMPTS + 1];
 bool d_asks_to_keep[ATTEMPTS + 1];
 
 /* What dies with an agent. */
-bool s_held = true, s_vmm_gone, s_has_state;
+bool s_held = true, s_has_state;
+bool s_vmm_gone;     /* The agent has heard so, which may be long after the kernel could tell it. */
+bool s_state_unread; /* The VMM has sent it. */
 byte s_peer_stage;
 bool d_held[ATTEMPTS + 1];
 
@@ -48,6 +51,8 @@ byte s_said, d_said[ATTEMPTS + 1];
 
 /* An operator has given the VM up. */
 bool abandoned;
+/* A destination has told an operator that the VM stays, with no word from the source. */
+bool cancel_was_confirmed;
 
 /*
  * With -DMANAGED the VM has a manager, such as libvirt, which cannot be relied on to want it in only
@@ -68,7 +73,36 @@ bool is_alone; /* The source will never hear from the destination again. */
 /* ---- The source ---- */
 
 /* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
-#define s_advance(stage) s_stage = stage; say(s_said, s_stage)
+#define s_advance(stage) s_stage = stage; s_state_unread = false; say(s_said, s_stage)
+
+#ifdef BUG_DEATH_IS_OLD_NEWS
+#define s_vmm_lives (!s_vmm_gone)
+#else
+#define s_vmm_lives s_vmm
+#endif
+
+#ifdef BUG_LAST_ANSWER_IS_DROPPED
+#define s_may_hear_of_death true
+#else
+#define s_may_hear_of_death (!s_state_unread)
+#endif
+
+/* An agent that has no state of its own waits until the destination says that it has none either. */
+#define s_is_left_without_state (s_vmm_gone && !s_has_state && s_stage == PAUSED && s_peer_stage < PAUSED)
+#ifdef BUG_UNHEARD_IS_UNLOADED
+#define peer_lacks_state true
+#else
+#define peer_lacks_state (!is_alone && d_held[s_attempt] && d_stage[s_attempt] == COPYING)
+#endif
+#define state_is_somewhere (s_has_state || s_state_unread || (d_vmm[s_attempt] && d_stage[s_attempt] == PAUSED))
+
+/* A resume that fails is tried again. The world heals before the tries are used up. */
+#ifdef BUG_RESUME_IS_TRIED_ONCE
+#define s_stops_trying true
+#else
+#define s_stops_trying false
+#endif
+#define s_wants_resume (s_held && stays_at_source(s_stage) && s_vmm && !s_running && !s_left_paused)
 
 #ifdef BUG_ANY_ATTEMPT_COUNTS
 #define is_ours(b) true
@@ -97,9 +131,9 @@ bool is_alone; /* The source will never hear from the destination again. */
 #endif
 
 #ifdef BUG_MANAGED_KEEPS_AFTER_HANDOVER
-#define s_may_keep (s_stage <= HANDED_OVER && !s_vmm_gone)
+#define s_may_keep (s_stage <= HANDED_OVER && s_vmm_lives)
 #else
-#define s_may_keep (s_stage < HANDED_OVER && !s_vmm_gone)
+#define s_may_keep (s_stage < HANDED_OVER && s_vmm_lives)
 #endif
 
 #ifdef BUG_MANAGED_EXIT_DECIDES_NOTHING
@@ -117,11 +151,11 @@ bool is_alone; /* The source will never hear from the destination again. */
 #ifdef BUG_CANCEL_NEEDS_NO_VMM
 #define s_may_cancel (s_stage < HANDED_OVER)
 #else
-#define s_may_cancel (s_stage < HANDED_OVER && !s_vmm_gone)
+#define s_may_cancel (s_stage < HANDED_OVER && s_vmm_lives)
 #endif
 
-/* No cancel, from either side, ends a migration that is the VM's only way to live on. */
-#define cancel_is_safe (!s_vmm_gone)
+/* No cancel, from either side, and no timeout ends a migration that is the VM's only way to live on. */
+#define cancel_is_safe s_vmm
 
 /* Source::handle_status and Source::follow_peer. */
 inline follow_peer(b, stage) {
@@ -138,7 +172,7 @@ inline follow_peer(b, stage) {
   :: !has_ended(s_stage) && stage == COMPLETED -> s_advance(COMPLETED)
   :: else ->
     if
-    :: s_vmm_gone || s_peer_stage == HANDED_OVER -> s_advance(LOST)
+    :: !s_vmm_lives || s_peer_stage == HANDED_OVER -> s_advance(LOST)
     :: s_stage == HANDED_OVER && !is_refusal(stage) -> s_advance(LOST)
     :: else -> s_advance(STAYED)
     fi
@@ -166,7 +200,11 @@ end:
   :: d_step { s_held && s_stage == PREPARING && s_peer_stage == COPYING -> s_stage = COPYING }
   :: d_step { s_held && s_stage == COPYING -> s_stage = PAUSING }
   :: d_step { s_held && s_wants_state && s_running -> s_running = false }
-  :: d_step { s_held && s_wants_state && s_vmm && !s_running -> s_has_state = true; s_advance(PAUSED) }
+  :: d_step { s_held && s_stage == PAUSING && s_vmm && !s_running && !s_state_unread -> s_state_unread = true }
+  :: d_step { s_state_unread || (s_held && s_wants_state && s_stage == PAUSED && s_vmm) ->
+              s_has_state = true; s_advance(PAUSED) }
+  :: d_step { s_held && s_is_left_without_state && peer_lacks_state ->
+              assert(!state_is_somewhere); s_advance(LOST) }
 #ifdef BUG_HANDOVER_NOT_IN_LEDGER
   :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED &&
               !said(s_said, HANDED_OVER) -> say(s_said, HANDED_OVER) }
@@ -181,14 +219,12 @@ end:
               s_claimed = true }
   :: d_step { s_held && s_vmm && wants_at_source && s_may_keep -> s_advance(STAYED) }
 #endif
-  :: d_step { s_held && stays_at_source(s_stage) && s_vmm && !s_running ->
-              assert(!ran_at_destination); s_running = true }
-  :: d_step { s_held && !s_vmm && !s_vmm_gone ->
+  :: d_step { s_wants_resume -> assert(!ran_at_destination); s_running = true }
+  :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
               s_vmm_gone = true;
               if
               :: s_exit_hands_over -> s_advance(HANDED_OVER)
-              :: !s_exit_hands_over && s_stage < HANDED_OVER && !s_has_state &&
-                 s_peer_stage != PAUSED -> s_advance(LOST)
+              :: !s_exit_hands_over && s_stage < PAUSED -> assert(!state_is_somewhere); s_advance(LOST)
               :: else
               fi }
   :: d_step { !s_held && s_vmm -> s_held = true }
@@ -217,8 +253,16 @@ end:
 
 #ifdef BUG_DESTINATION_CANCELS_ALONE
 #define d_cancels_alone(b) (d_stage[b] < HANDED_OVER)
-#else
+#elif defined(BUG_PREPARING_CANCELS_ALONE)
 #define d_cancels_alone(b) (d_stage[b] == PREPARING)
+#else
+#define d_cancels_alone(b) false
+#endif
+
+#ifdef BUG_DEAD_VMM_IS_GIVEN_THE_VM
+#define d_vmm_lives(b) true
+#else
+#define d_vmm_lives(b) d_vmm[b]
 #endif
 
 /*
@@ -256,9 +300,10 @@ end:
               d_advance(b, COPYING); disk_attempt = b; disk_stage = PREPARING }
   :: d_step { d_held[b] && d_stage[b] == COPYING && d_vmm[b] && d_hears(b, PAUSED) ->
               d_advance(b, PAUSED) }
-  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_hears(b, GO) -> d_advance(b, HANDED_OVER) }
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_hears(b, GO) && d_vmm_lives(b) ->
+              assert(d_vmm[b]); d_advance(b, HANDED_OVER) }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
-              d_running[b] = true; ran_at_destination = true }
+              assert(!cancel_was_confirmed); d_running[b] = true; ran_at_destination = true }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
 #ifdef MANAGED
   /* A manager that has not given up claims what is offered. */
@@ -290,8 +335,8 @@ end:
 #define d_suffers(b) \
   :: d_step { d_held[b] && d_may_refuse(b) -> d_stage[b] = STAYED } \
   :: d_step { d_held[b] && d_cancels_alone(b) -> \
-              assert(s_attempt != b || cancel_is_safe); d_stage[b] = STAYED } \
-  :: d_step { d_held[b] && d_stage[b] > PREPARING && d_stage[b] < HANDED_OVER -> \
+              d_stage[b] = STAYED; cancel_was_confirmed = true } \
+  :: d_step { d_held[b] && d_stage[b] < HANDED_OVER -> \
               d_asks_to_keep[b] = true } \
   :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off -> d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
@@ -305,7 +350,12 @@ end:
 #define claims_lapse() s_claimed = false; d_said[1] = d_said[1] & ~(1 << CLAIMED)
 #endif
 
-#define can_live (!abandoned && s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
+#define both_vmms_live (s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
+/* With one VMM dead, its agent has to be there still. */
+#define can_go_on (!s_vmm && s_held && d_vmm[s_attempt] && !has_ended(s_stage) && d_stage[s_attempt] < STAYED && \
+                   state_is_somewhere && !wants_at_source)
+#define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] < HANDED_OVER)
+#define can_live (!abandoned && (both_vmms_live || can_go_on || can_go_back))
 
 init {
 #ifdef MANAGED
@@ -316,11 +366,13 @@ init {
 progress:
   do
   /* Timeouts and tasks that fail; cancel; abandon. */
-  :: d_step { s_held && s_may_give_up -> s_advance((s_vmm_gone -> LOST : STAYED)) }
+  :: d_step { s_held && s_may_give_up && s_vmm_lives -> assert(cancel_is_safe); s_advance(STAYED) }
+  :: d_step { s_held && s_stage < HANDED_OVER && s_vmm_gone -> s_advance(LOST) }
+  :: d_step { s_wants_resume -> s_left_paused = s_stops_trying }
   :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
-              s_claimed = false }
+              s_claimed = false; s_state_unread = false }
 #ifdef MANAGED
   :: d_step { wants_at_source = true }
   :: d_step { wants_at_destination && s_stage == PAUSED -> wants_at_destination = false; claims_lapse() }
@@ -339,12 +391,12 @@ progress:
   /* Until it has claimed the VM, a manager gets it back with no help from the other host, ever. */
   :: atomic { s_vmm && !wants_at_destination -> wants_at_source = true; is_alone = true; break }
   /* Or it ends the source's VMM, having seen the offer and a VMM at the destination. */
-  :: atomic { s_held && s_offered && can_live && !wants_at_source && !wants_at_destination ->
+  :: atomic { s_held && s_offered && !abandoned && both_vmms_live && !wants_at_source && !wants_at_destination ->
               s_vmm = false; ends_source = true; break }
 #endif
   od;
   timeout ->
-  assert((is_alone -> s_running : runners == 1 || (!can_live && !ends_source)))
+  assert((is_alone -> s_running : runners == 1))
 }
 
 active proctype watch() {

@@ -114,8 +114,29 @@ void Migration::note_stage() {
   if (std::exchange(traced_, stage) != stage) {
     world_.timeline.trace("VM {} {} is {} (attempt {}) {}", guest_.number(), name_of(record().role),
                           name_of(stage), record().attempt.value, record().reason.view());
+    if (stage != first_stage_ && vmm_ != nullptr && !vmm_->alive()) check_step(stage);
   }
   world_.after_call(guest_.number(), record().role, stage);
+}
+
+// This side has just taken a step, and its VMM is dead.
+void Migration::check_step(Stage stage) const {
+  auto require = [&](bool holds, std::string_view what) {
+    world_.timeline.require(holds, "no needless loss", "the {} of VM {} {}", name_of(record().role),
+                            guest_.number(), what);
+  };
+  if (record().role == Role::kDestination)
+    return require(stage != Stage::kHandedOver, "takes it for a dead VMM");
+  require(!stays_at_source(stage), "keeps it for a dead VMM");
+  if (stage != Stage::kLost || record().reason.view() != "the VMM at the source has exited") return;
+  auto has_loaded = [&](const Vmm* other) {
+    if (!other->alive() || !other->ledger()) return false;
+    Record there = other->ledger()->open().record();
+    return there.attempt == record().attempt && there.stage == Stage::kPaused;
+  };
+  require(!vmm_->has_sent_state() &&
+              std::ranges::none_of(host_.destination_of(guest_).vmms_of(guest_), has_loaded),
+          "gives it up, though an agent has its state");
 }
 
 void Migration::note_wait() {

@@ -58,6 +58,7 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
   void before_call() override;
   void after_call(const std::string& thread) override;
   void note_wait() override;
+  void check_step(Stage stage) const;
   void trace(LaneId lane, std::string_view verb, const wire::Frame& frame) const;
 
   const LedgerFile file_;
@@ -65,6 +66,7 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
   Runtime runtime_;
   bool has_claim_ = true;
   Stage traced_ = Stage::kPreparing;
+  const Stage first_stage_ = ledger_.stage();
   unsigned idle_waits_ = 0;
 };
 

@@ -144,14 +144,17 @@ void Run::kill_agent(Host& host, const Mishap& mishap) {
 void Run::kill_vmm(size_t vm, Role side) {
   Fate& fate = fates_[vm];
   Stage stage = fate.furthest[std::to_underlying(side)];
-  for (Vmm* vmm : host_of(vm, side).vmms_of(guests_[vm])) vmm->exit();
+  Duration unnoticed = world_.dice.one_in(2) ? Duration() : world_.dice.spread(1us, 100ms);
+  healed_ = std::max(healed_, world_.timeline.now() + unnoticed);
+  for (Vmm* vmm : host_of(vm, side).vmms_of(guests_[vm])) vmm->exit(unnoticed);
   fate.vmm_killed[std::to_underlying(side)] = true;
   // A source that has the VM's state needs its VMM no more.
-  if (side == Role::kSource) fate.may_be_lost |= stage < Stage::kPaused || stays_at_source(stage);
+  if (side == Role::kSource)
+    fate.may_be_lost |=
+        (stage < Stage::kPaused && !fate.source->has_sent_state()) || stays_at_source(stage);
   if (side == Role::kDestination) fate.may_stay = true;
-  // The agent may yet accept the VM, before it sees that its VMM has gone.
   if (side == Role::kDestination)
-    fate.may_be_lost |= stage >= Stage::kCopying && fate.furthest[0] >= Stage::kPaused;
+    fate.may_be_lost |= stage >= Stage::kHandedOver && !stays_at_source(stage);
 }
 
 void Run::destroy(Host& host) {
@@ -181,18 +184,14 @@ void Run::cancel(size_t vm, Role side) {
                           result ? "accepted" : result.error().message);
     bool too_late = stage >= Stage::kHandedOver && stage != Stage::kCancelled;
     bool pending = !result && result.error().kind == Error::Kind::kPending;
-    bool may_wait = side == Role::kDestination && stage > Stage::kPreparing && !has_ended(stage);
+    bool may_wait = side == Role::kDestination && !has_ended(stage);
     bool cannot_stay = !fate.source->alive() || fate.furthest[0] == Stage::kLost;
     world_.timeline.require(
         too_late ? !result && !pending : result || (pending && may_wait) || cannot_stay,
         "cancel holds", "the {} is {}, and gives the wrong answer", name_of(side), name_of(stage));
     fate.may_stay |= result.has_value();
     fate.asked_to_cancel |= pending;
-    // An attempt that the source has not chosen speaks only for itself.
-    bool chosen = side == Role::kSource ||
-                  (fate.source->ledger() &&
-                   fate.source->ledger()->open().record().attempt == migration->record().attempt);
-    fate.cancelled |= result && chosen;
+    fate.cancelled |= result.has_value();
   }
 }
 

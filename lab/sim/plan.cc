@@ -252,6 +252,35 @@ void add_orphaned_handover(Dice dice, Plan& plan) {
   add(kCancel, kDestination, kSource, Stage::kPaused, dice.spread(1, 100));
 }
 
+// A VMM dies or fails in the pause, while its agent is stopped or has just restarted.
+void add_ill_timed_death(Dice dice, Plan& plan) {
+  if (!dice.one_in(20)) return;
+  size_t vm = plan.vms.size();
+  plan.vms.push_back({.shapes = {{2 * kMiB, kBlockBytes}}, .passes = 1});
+  auto add = [&](Mishap::Kind kind, Role side, Stage stage, Duration delay, Duration length) {
+    plan.mishaps.push_back(
+        {.kind = kind, .vm = vm, .side = side, .length = length, .stage = stage, .delay = delay});
+  };
+  using enum Role;
+  using enum Stage;
+  Duration soon = dice.up_to(3ms);
+  switch (dice.below(4)) {
+    case 0:
+      add(kStopAgent, kSource, kPausing, dice.up_to(soon), dice.pick<Duration>({10ms, 10s}));
+      return add(kKillVmm, kSource, kPausing, soon, {});
+    case 1:
+      add(kStopAgent, kDestination, kPaused, soon, 10ms);
+      return add(kKillVmm, kDestination, kPaused, soon + dice.up_to(10ms), {});
+    case 2:
+      add(kHangVmm, kSource, kPaused, {}, 1s);
+      add(kKillAgent, kSource, kPaused, soon, 1ms);
+      return add(kKillVmm, kSource, kPaused, soon + dice.spread(1ms, 5ms), {});
+    default:
+      add(kFailVmmStep, kSource, kPaused, {}, {});
+      return add(kCancel, kSource, kPaused, {}, {});
+  }
+}
+
 void add_patches(Dice dice, Plan& plan) {
   for (VmPlan& vm : plan.vms) vm.patch_share = dice.pick({0.0, 0.5, 1.0});
   if (dice.one_in(2)) plan.settings.tag_memory = dice.pick({0 * kKiB, 16 * kKiB});
@@ -370,6 +399,7 @@ Plan draw_plan(Family family, uint64_t seed) {
   if (!plan.saturating) add_patches(Dice(guest::derive(seed, 90)), plan);
   if (!plan.saturating) add_late_frames(Dice(guest::derive(seed, 78)), plan);
   if (!plan.saturating) add_orphaned_handover(Dice(guest::derive(seed, 79)), plan);
+  if (!plan.saturating) add_ill_timed_death(Dice(guest::derive(seed, 81)), plan);
   if (!plan.saturating && family == Family::kCapped) add_caps(Dice(guest::derive(seed, 70)), plan);
   return plan;
 }

@@ -46,7 +46,7 @@ plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver
       "final == frozen_ ? ledger_.settled()[update.chunk] : kAllBlocks"
       "final ? ledger_.settled()[update.chunk] : 0" 3048)
 plant(dead_agent_heard "right memory" migration/destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 190 3)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 366)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" migration/destination.cc
@@ -64,8 +64,21 @@ plant(resume_after_handover "one runner" handover/source_handover.cc
       "stage() == kHandedOver && !stays_at_source(peer_stage_)" "false" 944)
 plant(cancel_after_handover "cancel holds" handover/source_handover.cc
       "if (stage() == kHandedOver) {" "if (false) {")
-plant(cancel_without_a_vmm "one runner" handover/source_handover.cc
-      "if (!agrees_to_keep()) return" "if (!asked_to_keep_ || stage() >= kHandedOver) return")
+plant(cancel_without_a_vmm "one runner|no needless loss" handover/source_handover.cc
+      "if (!agrees_to_keep() || !vmm_lives()) return"
+      "if (!asked_to_keep_ || stage() >= kHandedOver) return")
+plant(death_is_old_news "no needless loss" handover/source_handover.cc
+      "has_exited_ && has_exited_()" "false")
+plant(dead_vmm_is_given_the_vm "no needless loss" handover/destination_handover.cc
+      "has_exited_ && has_exited_()" "false")
+plant(last_answer_is_dropped "no needless loss" driver/outgoing.cc
+      "if (!state) return" "if (!state || !vm_->alive()) return")
+plant(unheard_is_unloaded "no needless loss" handover/source_handover.cc
+      "is_left_without_state() && peer_lacks_state_" "is_left_without_state()")
+plant(dead_vmm_is_asked_for_ever "no spinning" handover/source_handover.cc
+      "if (vmm_gone_) return Task::kNone" "")
+plant(resume_tried_once "one runner" handover/source_handover.cc
+      "failed_resumes_++ >= retries" "true")
 plant(run_before_handover "one runner" handover/destination_handover.cc
       "status.stage == kHandedOver && !owner" "!has_ended(status.stage) && stage() == kPaused")
 plant(state_sent_once "it completes" migration/source.cc
@@ -169,8 +182,8 @@ plant(patch_of_a_lost_block "no write after sealing" driver/receive_lane.cc
 plant(handover_unclaimed "source stays whole" handover/source_handover.cc
       "is_offered() && now < claim_lapses_" "is_offered()" 1 3 --family managers)
 plant(kept_after_handover "one runner" handover/source_handover.cc
-      "if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled"
-      "if (!has_ended(stage()) && !vmm_gone_) ledger_.advance(kCancelled" 1 3 --family managers)
+      "if (stage() < kHandedOver && vmm_lives()) advance(kCancelled"
+      "if (!has_ended(stage()) && vmm_lives()) ledger_.advance(kCancelled" 1 3 --family managers)
 plant(postcopy_unasked "no postcopy unasked" migration/source.cc
       "if (!may_use_postcopy()) return {kNever}" "" 1 3 --family managers)
 plant(cap_ignored "cap holds" transfer/postcopy_cap.cc

@@ -138,8 +138,7 @@ void Run::judge(size_t vm, Tally& tally) {
   const Fate& fate = fates_[vm];
   Guest& guest = guests_[vm];
   Vmm* runner = guest.runner();
-  bool may_be_lost =
-      fate.may_be_lost || has_lost_a_ledger(vm) || fate.source->has_failed_to_resume();
+  bool may_be_lost = fate.may_be_lost || has_lost_a_ledger(vm);
   for (Vmm* vmm : host_of(vm, Role::kDestination).vmms_of(guest)) {
     timeline.require(
         vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending() || has_lost_a_ledger(vm),
@@ -155,9 +154,8 @@ void Run::judge(size_t vm, Tally& tally) {
 
   // Whatever has befallen the destination or the link.
   if (fate.manager && !fate.manager->has_claimed()) {
-    timeline.require(
-        runner == fate.source || !fate.source->alive() || fate.source->has_failed_to_resume(),
-        "source stays whole", "VM {} was never claimed, and does not run at the source", vm);
+    timeline.require(runner == fate.source || !fate.source->alive(), "source stays whole",
+                     "VM {} was never claimed, and does not run at the source", vm);
     timeline.require(fate.source->alive() || fate.vmm_killed[kAtSource] ||
                          host_of(vm, Role::kSource).destroyed(),
                      "source stays whole", "VM {} was never claimed, and is lost", vm);

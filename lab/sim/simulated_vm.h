@@ -17,7 +17,8 @@ class SimulatedVm : public Interface {
  public:
   SimulatedVm(Migration& migration, sim::Vmm& vmm) : migration_(migration), vmm_(vmm) {}
 
-  bool alive() const override { return vmm_.alive(); }
+  bool alive() const override { return !vmm_.is_known_to_be_gone(); }
+  bool has_exited() const override { return !vmm_.alive(); }
   void begin(driver::Vmm::Done done) override {
     process_.yield();
     vmm_.begin(migration_.file(), std::move(done));

@@ -32,6 +32,9 @@ void Vmm::begin(const LedgerFile& ledger, Done done) {
 }
 
 void Vmm::pause(driver::LeavingVm::Saved saved) {
+  world_.timeline.require(alive() || commands_.size() < 100, "no spinning",
+                          "the dead VMM of VM {} is asked to pause again and again",
+                          guest_.number());
   if (guest_.plan().cap.is_set() && !guest_.plan().manager && !guest_.was_ordered() &&
       ledger_file_) {
     Duration forecast = ledger_file_->open().record().postcopy_forecast;
@@ -45,9 +48,11 @@ void Vmm::pause(driver::LeavingVm::Saved saved) {
     if (!saved_) saved_ = unless_failing();
     return *saved_;
   };
-  post(vm_state_.pause(), save, [this, saved = std::move(saved)](const Result<>& result) {
-    result ? saved(guest_.state()) : saved(std::unexpected(result.error()));
-  });
+  post(vm_state_.pause(), save,
+       [this, agent = agents_gone_, saved = std::move(saved)](const Result<>& result) {
+         has_sent_state_ |= result && agent == agents_gone_;
+         result ? saved(guest_.state()) : saved(std::unexpected(result.error()));
+       });
 }
 
 void Vmm::load(std::span<const std::byte> state, Done done) {
@@ -124,6 +129,8 @@ void Vmm::set_throttle(const Throttle& throttle, Done done) {
 }
 
 void Vmm::handle_agent_gone() {
+  ++agents_gone_;
+  has_sent_state_ = false;
   throttle_.lift();
   auto stop_log = [this] {
     log_.reset();
@@ -132,14 +139,18 @@ void Vmm::handle_agent_gone() {
   if (guest_.plan().dirty_log) post({}, stop_log, [](const Result<>&) {});
 }
 
-void Vmm::exit() {
+void Vmm::exit(Duration noticed_after) {
   if (!std::exchange(alive_, false)) return;
   world_.timeline.trace("the VMM at the {} of VM {} exits", name_of(role_), guest_.number());
   guest_.stop_on(*this);
   process_.kill();
   waiters_.clear();
   block_waiters_.clear();
-  on_exit_();
+  auto notice = [this] {
+    known_to_be_gone_ = true;
+    on_exit_();
+  };
+  noticed_after == Duration() ? notice() : world_.timeline.after(noticed_after, notice);
 }
 
 void Vmm::post(Result<> allowed, Step step, Done done) {
@@ -175,7 +186,6 @@ Result<> Vmm::run_guest() {
                           "the destination resumes a VM that it has not loaded");
   saved_.reset();
   Result<> resumed = unless_failing();
-  failed_to_resume_ |= !resumed;
   if (resumed) guest_.run_on(*this);
   return resumed;
 }

@@ -29,6 +29,10 @@ class Vmm {
   const std::optional<LedgerFile>& ledger() const { return ledger_file_; }
   std::optional<pageferry_ending> ending() const { return ending_; }
   bool alive() const { return alive_; }
+  // Its agent hears of its death by way of a thread, which may be late.
+  bool is_known_to_be_gone() const { return known_to_be_gone_; }
+  // Whether the agent that now runs has been sent the VM's state.
+  bool has_sent_state() const { return has_sent_state_; }
   bool has_log_on() const { return log_ != nullptr; }
   guest::Throttle& throttle() { return throttle_; }
 
@@ -44,7 +48,7 @@ class Vmm {
   void handle_agent_gone();
 
   // Mishaps.
-  void exit();
+  void exit(Duration noticed_after = {});
   void hang(Instant until) { process_.stop_until(until); }
   void fail_a_step() { failing_ = true; }
   // Until then the dirty log misses writes, and it admits to that no later than it must.
@@ -53,7 +57,6 @@ class Vmm {
   void break_log(Instant until);
   bool has_lost_log_in_pause() const { return lost_log_in_pause_; }
   bool has_failed_to_load() const { return loaded_ && !*loaded_; }
-  bool has_failed_to_resume() const { return failed_to_resume_; }
 
   // The guest's accesses. After a trap, `retry` is called once the block is mapped or lent.
   bool is_mapped(PageIndex page) const { return !trapping_ || mapped_[page.value]; }
@@ -128,6 +131,9 @@ class Vmm {
   const Role role_;
   const std::function<void()> on_exit_;
   bool alive_ = true;
+  bool known_to_be_gone_ = false;
+  bool has_sent_state_ = false;
+  unsigned agents_gone_ = 0;
   Memory memory_;
   std::vector<bool> allocated_;  // By chunk.
   std::optional<LedgerFile> ledger_file_;
@@ -139,7 +145,6 @@ class Vmm {
   std::optional<Result<>> loaded_;
   std::optional<pageferry_ending> ending_;
   bool failing_ = false;
-  bool failed_to_resume_ = false;
 
   std::shared_ptr<Masks> log_;  // The agent's masks, while the log is on.
   Masks logged_;

@@ -10,7 +10,7 @@ pageferry_library(agent
     host/headroom.cc
     host/history.cc
     host/host_facts.cc
-    host/launcher.cc
+    host/launcher.cc host/launches.cc
     host/metrics.cc
     host/state_file.cc
     host/system_runtime.cc

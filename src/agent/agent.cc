@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <future>
 #include <map>
 
 #include "agent/dry_run/agreement.h"
@@ -71,6 +72,26 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }
 
 constexpr Duration kAttachTime = 2s;
+// A VMM holds its lock from a moment before the agent has dealt with it.
+constexpr Duration kAdmissionTime = 500ms;
+// So long a VMM is waited for though it holds no lock, as one that speaks the protocol itself may
+// not.
+constexpr Duration kUsualReattachTime = 1s;
+
+// Whether `other` shows that the VM has run somewhere since `copy` was paused.
+bool shows_stale(const v1::Migration& other, const v1::Migration& copy) {
+  return other.vm() == copy.vm() && began_before(copy, other) &&
+         (other.role() == v1::ROLE_SOURCE || other.phase() == v1::PHASE_POSTCOPY ||
+          other.outcome() == v1::OUTCOME_COMPLETED);
+}
+
+// Of two migrations of one name that are under way, whether the name stands for `other`. One that
+// still prepares may be about to be refused.
+bool comes_second(const v1::Migration& one, const v1::Migration& other) {
+  bool prepares = one.phase() == v1::PHASE_PREPARE && one.role() == v1::ROLE_DESTINATION;
+  bool other_prepares = other.phase() == v1::PHASE_PREPARE && other.role() == v1::ROLE_DESTINATION;
+  return prepares != other_prepares ? prepares : began_before(one, other);
+}
 
 VmRegistry::State state_at_rest(const Vm& vm) {
   if (vm->gone()) return v1::Vm::STATE_GONE;
@@ -181,18 +202,31 @@ std::vector<Record> Agent::records_of(const Migrations& migrations) {
 
 void Agent::await_reattachment() {
   auto is_expected = [&](const v1::Migration& past) {
-    return !has_ended(past) && std::ranges::none_of(under_way(), [&](const auto& migration) {
+    auto is_it = [&](const auto& migration) {
       return to_string(migration->record().id) == past.id();
-    });
+    };
+    return !has_ended(past) && std::ranges::none_of(under_way(), is_it) &&
+           (now() < started_ + kUsualReattachTime || may_return(past, heard_.load()));
   };
-  while (now() < host_.reattached_by && std::ranges::any_of(host_.history->all(), is_expected)) {
+  while (now() < answers_from_.load() && std::ranges::any_of(host_.history->all(), is_expected)) {
     std::this_thread::sleep_for(2ms);
   }
 }
 
+// Just after a restart, a VM that is missing here would be taken for one that runs nowhere.
+std::vector<v1::Vm> Agent::vms() {
+  while (now() < std::min(answers_from_.load(), started_ + kUsualReattachTime)) {
+    Heard heard = heard_.load();
+    if (heard.all || vmm::check_all_attached(host_.config.local.vmm_socket, heard.vmms)) break;
+    std::this_thread::sleep_for(2ms);
+  }
+  return host_.vms.list();
+}
+
 std::vector<v1::Migration> Agent::migrations() {
   await_reattachment();
-  // In this order, one that ends meanwhile is in at least one of the two lists.
+  // In this order, one that is picked up or ends meanwhile is in at least one of the lists.
+  const Heard heard = heard_.load();
   std::map<std::string, v1::Migration> by_id;
   for (const auto& migration : under_way()) {
     v1::Migration status = migration->status();
@@ -202,27 +236,97 @@ std::vector<v1::Migration> Agent::migrations() {
     if (!has_ended(past)) {
       past.clear_phase();  // Only the ledger knows how far it has come.
       past.set_waiting_for("its VMM to attach again; if that has exited, abandon it");
+      past.set_vmm_may_return(!by_id.contains(past.id()) && may_return(past, heard));
     }
     auto [entry, is_new] = by_id.try_emplace(past.id(), past);
     if (has_ended(past) && has_ended(entry->second)) entry->second = past;
   }
   std::vector<v1::Migration> all;
   for (auto& [id, migration] : by_id) all.push_back(std::move(migration));
-  std::ranges::stable_sort(all, {}, &v1::Migration::started_unix_ms);
+  std::ranges::stable_sort(all, began_before);
   return all;
 }
 
-Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
-  for (const auto& migration : under_way()) {
-    v1::Migration status = migration->status();
-    if (!has_ended(status) && (status.id() == id_or_vm || status.vm() == id_or_vm)) return status;
-  }
-  std::vector<v1::Migration> all = migrations();
-  auto latest = std::find_if(all.rbegin(), all.rend(), [&](const v1::Migration& migration) {
-    return migration.id() == id_or_vm || migration.vm() == id_or_vm;
+// The kernel knows which VMMs live. A record of an older agent does not say which was its own.
+bool Agent::may_return(const v1::Migration& past, const Heard& heard) const {
+  if (heard.all) return false;
+  const std::filesystem::path& socket = host_.config.local.vmm_socket;
+  if (!past.has_presence_id()) return !vmm::check_all_attached(socket, heard.vmms);
+  return std::ranges::count(heard.vmms, past.presence_id()) == 0 &&
+         vmm::may_be_present(socket, past.presence_id());
+}
+
+void Agent::note_heard(const VmmSession& vmm) {
+  heard_.with([&](Heard& heard) {
+    if (heard.all) return;
+    heard.vmms.push_back(vmm.presence_id());
+    heard.all = vmm::check_all_attached(host_.config.local.vmm_socket, heard.vmms).has_value();
   });
-  if (latest != all.rend()) return *latest;
-  return fail(kNotFound, "this host knows of no such migration or VM; see `pageferry list`");
+}
+
+// The disk may lack a VM's latest migration, which only its VMM can then bring.
+Result<> Agent::check_has_heard_from(const std::string& vm) {
+  Heard heard = heard_.load();
+  if (heard.all) return {};
+  for (const v1::Vm& attached : host_.vms.list()) {
+    bool has_vm =
+        attached.state() == v1::Vm::STATE_RUNNING || attached.state() == v1::Vm::STATE_LEAVING;
+    if (attached.name() == vm && has_vm &&
+        std::ranges::count(heard.vmms, attached.presence_id()) > 0)
+      return {};
+  }
+  for (const v1::Migration& past : host_.history->all()) {
+    if (past.vm() != vm && past.has_presence_id()) heard.vmms.push_back(past.presence_id());
+  }
+  return vmm::check_all_attached(host_.config.local.vmm_socket, heard.vmms);
+}
+
+Result<> Agent::await_news_of(const std::string& vm) {
+  for (Instant deadline = now() + kAdmissionTime;;) {
+    Result<> heard = check_has_heard_from(vm);
+    if (heard) return {};
+    if (now() >= std::max(deadline, answers_from_.load())) {
+      return fail(kRefused,
+                  "this host cannot tell the latest migration of {}, since {}; continue that VMM, "
+                  "or name a migration by its id",
+                  vm, heard.error().message);
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
+  auto is_meant = [&](const v1::Migration& migration) {
+    return migration.id() == id_or_vm || migration.vm() == id_or_vm;
+  };
+  auto find_under_way = [&] {
+    std::optional<v1::Migration> latest;
+    for (const auto& migration : under_way()) {
+      v1::Migration status = migration->status();
+      if (has_ended(status) || !is_meant(status)) continue;
+      if (!latest || comes_second(*latest, status)) latest = std::move(status);
+    }
+    return latest;
+  };
+  std::optional<v1::Migration> live = find_under_way();
+  // Only a destination that waits for its source's word can have been overtaken.
+  if (live && (live->id() == id_or_vm || live->role() == v1::ROLE_SOURCE)) return *live;
+  std::vector<v1::Migration> all = live ? host_.history->all() : migrations();
+  auto overtakes = [&](const v1::Migration& other) {
+    return other.outcome() == v1::OUTCOME_COMPLETED && shows_stale(other, *live);
+  };
+  if (live && std::ranges::none_of(all, overtakes)) return *live;
+
+  auto latest = std::find_if(all.rbegin(), all.rend(), is_meant);
+  if (latest == all.rend()) {
+    return fail(kNotFound, "this host knows of no such migration or VM; see `pageferry list`");
+  }
+  if (latest->id() == id_or_vm || !has_ended(*latest)) return *latest;
+  PF_TRY(await_news_of(latest->vm()));
+  // A VMM may have brought a later one meanwhile.
+  std::vector<v1::Migration> now_known = migrations();
+  auto later = std::find_if(now_known.rbegin(), now_known.rend(), is_meant);
+  return later != now_known.rend() ? *later : *latest;
 }
 
 Result<v1::MigrationReport> Agent::report(std::string_view id_or_vm) {
@@ -284,8 +388,66 @@ Result<v1::Migration> Agent::take_over(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kTakeOver);
 }
 
+Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
+  if (copy.role() != v1::ROLE_DESTINATION || copy.phase() != v1::PHASE_HANDOVER) return {};
+  auto runs_it = [&](const v1::Vm& vm) {
+    return vm.name() == copy.vm() &&
+           (vm.state() == v1::Vm::STATE_RUNNING || vm.state() == v1::Vm::STATE_LEAVING);
+  };
+  auto is_newer = [&](const v1::Migration& other) { return shows_stale(other, copy); };
+  if (std::ranges::none_of(host_.vms.list(), runs_it) &&
+      std::ranges::none_of(migrations(), is_newer))
+    return {};
+  return fail(kRefused, "{} has run on this host since, so this copy is stale; abandon {}",
+              copy.vm(), copy.id());
+}
+
+Result<v1::Migration> Agent::cancel_late(const v1::Migration& ended) {
+  if (ended.still_paused()) return resume_again(ended);
+  bool is_lost = ended.outcome_for_peer() != v1::OUTCOME_UNSPECIFIED;
+  PF_TRY(answer_to_late_cancel(last_word(ended).stage,
+                               is_lost ? Resumption::kVmmGone : Resumption::kDone));
+  return ended;
+}
+
+// The agent has stopped trying by itself, so that a stale copy does not start long afterwards.
+Result<v1::Migration> Agent::resume_again(v1::Migration ended) {
+  Vm vm = PF_TRY(host_.vms.find_running(ended.vm()));
+  // No other migration may pause the VM before this command is on its way.
+  PF_TRY(host_.vms.claim_leaving(vm));
+  auto is_newer = [&](const v1::Migration& other) { return shows_stale(other, ended); };
+  bool is_stale = ended.runs_twice() || vm->presence_id() != ended.presence_id() ||
+                  std::ranges::any_of(migrations(), is_newer);
+  auto answer = std::make_shared<std::promise<Result<>>>();
+  std::future<Result<>> future = answer->get_future();
+  if (!is_stale) vm->resume([answer](Result<> result) { answer->set_value(std::move(result)); });
+  host_.vms.set_state(vm, v1::Vm::STATE_RUNNING);
+  if (is_stale) return fail(kRefused, "the migration has ended, and {} has run since", ended.vm());
+  if (future.wait_for(kCancelWait) != std::future_status::ready) {
+    return fail(kPending, "the VMM has been told to resume the VM, and has not answered yet");
+  }
+  if (Result<> resumed = future.get(); !resumed) {
+    return fail(kRefused, "the VM is still paused here, because {}", resumed.error().message);
+  }
+  ended = host_.history->find(ended.id()).value_or(ended);
+  ended.clear_still_paused();
+  ended.set_reason("an operator had it resumed; before that, " + ended.reason());
+  if (!host_.history->save(ended)) host_.metrics.count_disk_error();
+  return ended;
+}
+
 Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   v1::Migration known = PF_TRY(status(id_or_vm));
+  if (command == Command::kCancel && has_ended(known)) {
+    // A later move of that VM may be under way, and have yet to reach this host.
+    bool may_mean_another = known.role() == v1::ROLE_DESTINATION && known.id() != id_or_vm;
+    if (known.outcome() != v1::OUTCOME_CANCELLED || !may_mean_another) return cancel_late(known);
+    return fail(kRefused,
+                "no migration of {} is under way here, and the last was cancelled; ask "
+                "its source whether another has begun",
+                known.vm());
+  }
+  if (command == Command::kTakeOver) PF_TRY(check_is_not_stale(known));
   for (const auto& migration : under_way()) {
     if (to_string(migration->record().id) != known.id()) continue;
     PF_TRY(command == Command::kCancel       ? migration->driver().cancel(kCancelWait)
@@ -296,14 +458,19 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   }
 
   known = PF_TRY(status(known.id()));
-  if (command == Command::kCancel && has_ended(known)) {
-    PF_TRY(answer_to_late_cancel(last_word(known).stage));
-    return known;
-  }
+  if (command == Command::kCancel && has_ended(known)) return cancel_late(known);
   if (has_ended(known)) return fail(kRefused, "the migration has already ended");
   // The disk may be out of date, so without the ledger we cannot tell who owns the VM.
   if (command != Command::kAbandon) {
     return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
+  }
+  if (known.phase() != v1::PHASE_UNSPECIFIED) {
+    return fail(kRefused, "its VMM has just attached again; see `pageferry status`");
+  }
+  if (known.vmm_may_return()) {
+    return fail(kRefused,
+                "its VMM may still live, so the migration could still finish; continue that VMM, "
+                "see in the agent's log why it is turned away, or end it first");
   }
   known.set_phase(v1::PHASE_ENDED);
   known.set_outcome(v1::OUTCOME_UNKNOWN);
@@ -402,6 +569,7 @@ void Agent::serve_vmm(Fd socket) {
   }
   if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
 
+  note_heard(*vm);
   tell_of_change();
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->serve([&](const vmm::Steer& orders) { steer(vm, orders); });
@@ -458,6 +626,7 @@ Result<> Agent::attach(const Vm& vm) {
   // A VMM whose ledger cannot be read is left just as it is, running or paused.
   if (memfd) file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
   if (!file || file->is_spent()) PF_TRY(check_room_for_idle(vm));
+  if (!file && state_at_rest(vm) == v1::Vm::STATE_WAITING) return host_.launches.admit(vm);
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
   std::vector<Record> records = records_of(under_way());

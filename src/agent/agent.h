@@ -39,9 +39,12 @@ class Agent : public Control {
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
-  std::vector<v1::Vm> vms() override { return host_.vms.list(); }
+  std::vector<v1::Vm> vms() override;
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
   void on_change(std::function<void()> wake) override { on_change_.store(std::move(wake)); }
+
+  // Answers no longer wait for VMMs to attach again, since the agent is about to stop.
+  void stop_awaiting_vmms() { answers_from_ = Instant(); }
 
   // agent_metrics.cc
   std::vector<prometheus::MetricFamily> metrics();
@@ -59,7 +62,15 @@ class Agent : public Control {
     Error why;
   };
 
+  // The VMMs whose ledgers this agent has read. Once that is all of them, it knows of every
+  // migration.
+  struct Heard {
+    std::vector<vmm::PresenceId> vmms;
+    bool all = false;
+  };
+
   // VMMs.
+  void note_heard(const VmmSession& vmm);
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
@@ -82,10 +93,18 @@ class Agent : public Control {
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
+  bool may_return(const v1::Migration& past, const Heard& heard) const;
+  Result<> check_has_heard_from(const std::string& vm);
+  Result<> await_news_of(const std::string& vm);
+  Result<> check_is_not_stale(const v1::Migration& copy);
+  Result<v1::Migration> cancel_late(const v1::Migration& ended);
+  Result<v1::Migration> resume_again(v1::Migration ended);
   Result<> check_room(Role role);
   Result<v1::Migration> order(std::string_view id_or_vm, Command command);
 
   Host host_;
+  const Instant started_ = now();
+  std::atomic<Instant> answers_from_ = host_.reattached_by;
   Authenticator authenticator_{host_.config, host_.launcher};
   Farewells farewells_{host_};
   Debriefs debriefs_{host_};
@@ -94,7 +113,8 @@ class Agent : public Control {
   CheckedMutex mutex_;
   Migrations migrations_ PF_GUARDED_BY(mutex_);
   bool stopping_ PF_GUARDED_BY(mutex_) = false;
-  Synchronized<Door> door_;                    // Taken before `mutex_`.
+  Synchronized<Door> door_;  // Taken before `mutex_`.
+  Synchronized<Heard> heard_;
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
   std::deque<Refusal> refusals_;               // The latest. Only the acceptor's thread uses them.

@@ -5,6 +5,7 @@
 
 #include "agent/agent.h"
 #include "agent/api/api_server.h"
+#include "agent/host/state_file.h"
 #include "agent/libvirt/libvirt_control.h"
 #include "agent/membership/fleet_member.h"
 #include "agent/sockets.h"
@@ -75,6 +76,7 @@ Result<> serve(const Options& options) {
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) return fail_errno("turning core dumps off");
 
   std::optional<TlsContext> tls = PF_TRY(load_tls(config));
+  Fd state_lock = PF_TRY(state_file::lock_directory(config.state_dir));
   Sockets sockets = PF_TRY(Sockets::open(config));
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
@@ -94,6 +96,7 @@ Result<> serve(const Options& options) {
 
   serve_until_stopped({.reload = [&] { return reload(config, tls, member.get()); },
                        .check_pulse = [&] { return agent.check_pulse(); }});
+  agent.stop_awaiting_vmms();
   return {};
 }
 

@@ -22,6 +22,7 @@ enum class ExitCode {
   kRolloutStopped = 14,
   kOutcomeUnknown = 15,
   kWouldNotFit = 16,
+  kStillPaused = 17,
   kInterrupted = 130,
 };
 

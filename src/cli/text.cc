@@ -31,6 +31,13 @@ std::string headline(const v1::Migration& m) {
         m.peer());
   }
   std::string stays = fmt::format("{} runs on at the source.", m.vm());
+  if (m.still_paused()) {
+    stays =
+        fmt::format("{} is STILL PAUSED at the source. `pageferry cancel {}` tries to resume it.",
+                    m.vm(), m.id());
+  }
+  // A destination does not hear whether the source could resume it.
+  if (m.role() == v1::ROLE_DESTINATION) stays = fmt::format("{} stays at the source.", m.vm());
   switch (m.outcome()) {
     case v1::OUTCOME_COMPLETED:
       return fmt::format("Moved {} in {}.", route_of(m), seconds(m.total_s()));

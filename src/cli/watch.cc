@@ -66,9 +66,12 @@ OrFailure<v1::Migration> watch(Client& client, v1::Migration migration, Duration
     }
     OrFailure<v1::Migration> next = client.status(migration.id(), kCallTimeout);
     if (next) {
+      // An agent knows the phase only once the VMM is back.
+      if (next->phase() != v1::PHASE_UNSPECIFIED) last_heard = now();
       migration = advance(migration, *next);
-      last_heard = now();
-      continue;
+      if (next->phase() != v1::PHASE_UNSPECIFIED || now() - last_heard <= patience) continue;
+      return give_up(kNotFound, "lost track of migration {}, which waits for {}", migration.id(),
+                     next->waiting_for());
     }
     auto [code, message] = next.error();
     if ((code != kNoAgent && code != kNotFound) || now() - last_heard > patience) {

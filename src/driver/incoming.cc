@@ -19,6 +19,8 @@ Incoming::Incoming(Host& host, DestinationEnvironment& environment, std::shared_
     : Side(host, environment, std::move(vm), nullptr, host.options.settings),
       environment_(environment),
       lane_context_{host, environment, environment.ledger().record().attempt, core_, layout_, vm_} {
+  // It is asked only of a VMM that has loaded the VM.
+  core_.watch_vmm([this] { return vm_->has_exited(); });
   const Record& record = environment.ledger().record();
   if (record.lend_pages != 0)
     lane_context_.placement = std::make_unique<Lender>(environment, core_, vm_);

@@ -104,11 +104,13 @@ class Side : public Migration {
     shared_environment_.expect_faults(false);
   }
 
+  using Answered = std::function<bool()>;
+
   // Waits for `done()`, asking at least every `interval`. Returns false if `task` has been
   // overtaken by events.
-  bool await(Task task, auto done, Duration interval = 1h) {
+  bool await(Task task, auto done, Duration interval = 1h, const Answered& answered = {}) {
     for (;;) {
-      Outlook outlook = look();
+      Outlook outlook = look(answered);
       shared_environment_.expect_faults(outlook.expects_faults);
       if (outlook.expects_faults) tracer_.expect_faults();
       if (std::exchange(told_, outlook.news) != outlook.news) shared_environment_.tell_manager();
@@ -132,7 +134,8 @@ class Side : public Migration {
     if (task == Task::kScan) vmm_collecting_since_ = now();
     auto answered = [&] { return future.wait_for(0s) == std::future_status::ready; };
     auto is_over = [&] { return answered() || !vm_->alive() || now() >= deadline; };
-    bool ready = await(task, is_over, deadline == kNever ? 1h : deadline - now()) && answered();
+    bool ready =
+        await(task, is_over, deadline == kNever ? 1h : deadline - now(), answered) && answered();
     vmm_preparing_since_ = vmm_collecting_since_ = kNever;
     if (!ready) return {};
     return future.get();
@@ -161,12 +164,14 @@ class Side : public Migration {
     News news;
   };
 
-  Outlook look() {
+  Outlook look(const Answered& answered = {}) {
     auto core = core_.lock();
-    if (vm_ && !vm_->alive() && !core_.stopped()) core->handle_vmm_gone(now());
+    // A VMM's last answer, which may be the VM's state, is handed in before the news of its death.
+    bool is_gone = vm_ && !vm_->alive() && !(answered && answered());
+    if (is_gone && !core_.stopped()) core->handle_vmm_gone(now());
     Instant deadline = core->handle_time(now());
     Task task = core->next_task();
-    News news{core->stage(), core->offer(), has_ended(core->stage()) && task == Task::kNone};
+    News news{core->stage(), core->offer(), core->is_cleaned_up()};
     return {task, deadline, core->expects_faults(), news};
   }
 

@@ -25,6 +25,10 @@ Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_na
       tracer_.note(TraceThread::any_of_pool(), {.activity = Activity::kWoken});
     hashing_.request(channel);
   });
+  core_.watch_vmm([this] {
+    std::shared_ptr<LeavingVm> held = lane_context_.vm.load();
+    return held && held->has_exited();
+  });
 }
 
 void Outgoing::run() {
@@ -70,14 +74,7 @@ void Outgoing::sample() {
   }
 }
 
-// The task thread may not have seen yet that the VMM has gone. A cancel would then lose a VM that
-// can still live on at the destination.
-Result<> Outgoing::cancel(Duration /*patience*/) {
-  std::shared_ptr<LeavingVm> vm = lane_context_.vm.load();
-  auto core = core_.lock();
-  if (vm && !vm->alive() && !core_.stopped()) core->handle_vmm_gone(now());
-  return core->cancel(now());
-}
+Result<> Outgoing::cancel(Duration /*patience*/) { return core_.lock()->cancel(now()); }
 
 Result<> Outgoing::take_over() {
   return fail(Error::Kind::kRefused, "this is the source; only {} can take the VM over",
@@ -248,7 +245,8 @@ void Outgoing::pause() {
 
 void Outgoing::resume() {
   auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
-  if (result) core_.lock()->handle_resumed(*result);
+  if (result && !*result) warn("cannot resume the VM", result->error().message);
+  if (result) core_.lock()->handle_resumed(*result, now());
 }
 
 void Outgoing::release() {
@@ -264,6 +262,8 @@ void Outgoing::tell_vmm() {
   vm_->end(ending == Fate::kStayed  ? PAGEFERRY_STAYED
            : ending == Fate::kMoved ? PAGEFERRY_MOVED
                                     : PAGEFERRY_DISCARDED);
+  // The VMM may run on for years, and what the destination has yet to hear is in the history.
+  environment_.ledger().mark_spent();
   vm_->release_claim(ending == Fate::kStayed);
   core_.lock()->handle_done(Task::kTellVmm);
 

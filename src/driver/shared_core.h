@@ -75,6 +75,9 @@ class SharedCore {
   // A source needs this before any thread uses it.
   void set_hash_pool(std::function<void(Channel)> wake) { wake_pool_ = std::move(wake); }
 
+  // So do both sides. It is called with the lock held.
+  void watch_vmm(std::function<bool()> has_exited) { core_.watch_vmm(std::move(has_exited)); }
+
   // A lane's own thread names its lane, and is then spared being woken by its own call.
   Access lock(std::optional<LaneId> awake = {}) { return Access(*this, awake); }
 

@@ -82,6 +82,13 @@ Result<std::vector<Fd>> declare_presence(const fs::path& socket, PresenceId id) 
   return held;
 }
 
+bool may_be_present(const fs::path& socket, PresenceId id) {
+  Result<std::vector<Directory>> directories = open_directories(socket, /*must_exist=*/true);
+  return !directories || std::ranges::any_of(*directories, [&](const Directory& directory) {
+    return !check_unlocked(directory, id, off_t{id} + 1);
+  });
+}
+
 Result<> check_all_attached(const fs::path& socket, std::vector<PresenceId> attached) {
   return check_directories(PF_TRY(open_directories(socket, /*must_exist=*/true)),
                            std::move(attached));

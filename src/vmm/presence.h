@@ -25,6 +25,9 @@ inline PresenceId presence_id(FileId userfaultfd) {
 // user, are left out, but it fails if that leaves none.
 Result<std::vector<Fd>> declare_presence(const std::filesystem::path& socket, PresenceId id);
 
+// False only if the kernel says that this VMM has gone.
+bool may_be_present(const std::filesystem::path& socket, PresenceId id);
+
 // Succeeds only if the kernel says that no VMM of this socket lives but those in `attached`.
 Result<> check_all_attached(const std::filesystem::path& socket, std::vector<PresenceId> attached);
 // The same for a socket that is no longer served, whose directory may have gone.

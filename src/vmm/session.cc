@@ -202,12 +202,14 @@ void VmmSession::time_callbacks() {
 
 void VmmSession::tell(vmm::Progress progress) {
   ScopedLock lock(mutex_);
+  if (progress.phase == PAGEFERRY_PHASE_REFUSED) refusal_ = progress;
   told_ = std::move(progress);
   if (socket_) std::ignore = vmm::send(socket_, *told_);
 }
 
 bool VmmSession::tell_again(uint64_t request) {
   ScopedLock lock(mutex_);
+  if (refusal_ && refusal_->request == request) told_ = refusal_;
   if (!told_ || told_->request != request) return false;
   if (socket_) std::ignore = vmm::send(socket_, *told_);
   return true;

@@ -158,6 +158,8 @@ class VmmSession {
   std::deque<Command> unanswered_ PF_GUARDED_BY(mutex_);  // In the order of the socket.
   std::vector<std::pair<Answered, Error>> failed_ PF_GUARDED_BY(mutex_);
   std::optional<vmm::Progress> told_ PF_GUARDED_BY(mutex_);
+  // News of an earlier migration may follow a refusal, which has to stand all the same.
+  std::optional<vmm::Progress> refusal_ PF_GUARDED_BY(mutex_);
 };
 
 }  // namespace pageferry

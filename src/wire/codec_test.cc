@@ -74,6 +74,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Status{.lending = LendingFigures{1, 2, 3, 4ms}, .version = kVersion + 1, .notes = "notes"},
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
       Status{.rest_is_delivered = true},
+      Status{.lacks_state = true},
       Status{.version = kOldestVersion},
       CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
       CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},

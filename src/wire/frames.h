@@ -131,6 +131,8 @@ struct Status {
   // From the source, how long its migration has been under way. The destination sends the latest
   // back, and so proves that its claim is no older.
   Duration source_time{};
+  // From the destination: it has not got all of the VM's state, and has not loaded it.
+  bool lacks_state = false;
 
   bool operator==(const Status&) const = default;
 };

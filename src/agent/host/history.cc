@@ -21,6 +21,8 @@ constexpr std::string_view kExtension = ".migration";
 constexpr std::string_view kRecordingExtension = ".recording";
 constexpr std::string_view kTracesExtension = ".traces";
 constexpr Duration kRetryPause = 1s;
+// A VMM can write any number into its ledger, and must not use them up.
+constexpr uint64_t kMostNumber = uint64_t{1} << 52;
 
 Result<v1::Migration> read_record(const fs::path& file) {
   v1::Migration record;
@@ -33,6 +35,11 @@ Result<v1::Migration> read_record(const fs::path& file) {
 
 double ended_unix_s(const v1::Migration& record) {
   return static_cast<double>(record.started_unix_ms()) / 1000 + record.total_s();
+}
+
+bool began_before(const v1::Migration& one, const v1::Migration& other) {
+  return std::pair(one.number(), one.started_unix_ms()) <
+         std::pair(other.number(), other.started_unix_ms());
 }
 
 std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
@@ -157,13 +164,24 @@ std::optional<v1::Migration> History::find(std::string_view id) const {
   return found->second;
 }
 
+// Numbers begin at the time, so that a disk that is old or empty takes them no further back than
+// the clock does.
+uint64_t History::number_for(std::string_view id, uint64_t noted) {
+  ScopedLock lock(mutex_);
+  if (auto known = records_.find(id); known != records_.end()) return known->second.number();
+  uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  uint64_t number = noted > 0 && noted < kMostNumber ? noted : std::max(last_number_ + 1, unix_ms);
+  last_number_ = std::max(last_number_, number);
+  return number;
+}
+
 std::vector<v1::Migration> History::all() const {
   std::vector<v1::Migration> records;
   {
     ScopedLock lock(mutex_);
     for (const auto& [id, record] : records_) records.push_back(record);
   }
-  std::ranges::stable_sort(records, {}, &v1::Migration::started_unix_ms);
+  std::ranges::stable_sort(records, began_before);
   return records;
 }
 
@@ -175,6 +193,7 @@ void History::load() {
     if (file.extension() != kExtension) continue;
     if (Result<v1::Migration> record = read_record(file)) {
       records_[record->id()] = *record;
+      last_number_ = std::max(last_number_, record->number());
     } else {
       log::warn("record skipped", {{"file", file.native()}, {"error", record.error().message}});
     }

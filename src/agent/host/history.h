@@ -48,6 +48,9 @@ class History {
 
   std::optional<v1::Migration> find(std::string_view id) const;
 
+  // The number of a migration that begins or is picked up, whose ledger has `noted` or else 0.
+  uint64_t number_for(std::string_view id, uint64_t noted);
+
   // Oldest first, by when they started.
   std::vector<v1::Migration> all() const;
 
@@ -74,6 +77,7 @@ class History {
   mutable CheckedMutex recordings_mutex_;
   mutable CheckedMutex mutex_;
   std::map<std::string, v1::Migration, std::less<>> records_ PF_GUARDED_BY(mutex_);
+  uint64_t last_number_ PF_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unwritten_ PF_GUARDED_BY(disk_mutex_);  // Ids whose last write failed.
 
   EventFd bell_;
@@ -81,5 +85,7 @@ class History {
 };
 
 double ended_unix_s(const v1::Migration& record);
+// Whether `one` began on this host before `other` did.
+bool began_before(const v1::Migration& one, const v1::Migration& other);
 
 }  // namespace pageferry

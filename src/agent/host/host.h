@@ -10,6 +10,7 @@
 #include "agent/config/config.h"
 #include "agent/host/history.h"
 #include "agent/host/launcher.h"
+#include "agent/host/launches.h"
 #include "agent/host/metrics.h"
 #include "agent/host/spare_memory.h"
 #include "agent/host/system_runtime.h"
@@ -68,6 +69,7 @@ struct Host {
   VmRegistry vms;
   const TicketOf ticket_of;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
+  Launches launches{vms, launcher, config.launcher.timeout, reattached_by};
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
   Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;

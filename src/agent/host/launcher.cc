@@ -3,6 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <charconv>
+#include <csignal>
+
 #include "agent/host/command.h"
 #include "base/units.h"
 #include "daemon/log.h"
@@ -31,7 +34,9 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
   auto file = std::make_shared<fs::path>();
   // Without the record, a VMM that has no other right to its name is refused, and the VM stays.
   auto on_start = [&](pid_t process) {
-    Result<fs::path> recorded = record(vm, process);
+    Result<Birth> birth = birth_of(process);
+    Result<fs::path> recorded =
+        birth ? record(vm, process, *birth) : std::unexpected(birth.error());
     if (!recorded) log::warn("cannot record a launch", {{"error", recorded.error().message}});
     *file = recorded.value_or("");
   };
@@ -46,6 +51,7 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
             .error());
   };
   std::scoped_lock lock(starting_);
+  forget_the_dead();
   Result<> started = start_command(
       {.words = command_,
        .variables = {fmt::format("PAGEFERRY_VM={}", vm), fmt::format("PAGEFERRY_SOURCE={}", source),
@@ -59,13 +65,21 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
 
 Result<bool> Launcher::has_started(pid_t process, std::string_view vm) const {
   std::scoped_lock lock(starting_);
+  const pid_t asked = process;
+  Birth its_birth{};
   uint64_t childs_birth = UINT64_MAX;
   for (int generation = 0; generation < kMostGenerations && process > 1; ++generation) {
     Birth birth = PF_TRY(birth_of(process));
+    if (generation == 0) its_birth = birth;
     if (birth.ticks_since_boot > childs_birth) break;  // The parent's id has been used again.
     struct stat file{};
-    if (::lstat(record_of(vm, process, birth).c_str(), &file) == 0)
-      return file.st_uid == ::geteuid();
+    if (::lstat(record_of(vm, process, birth).c_str(), &file) == 0) {
+      if (file.st_uid != ::geteuid()) return false;
+      // Its launcher may exit, and a restarted agent has to know it all the same.
+      if (Result<fs::path> own = process == asked ? fs::path() : record(vm, asked, its_birth); !own)
+        log::warn("cannot record a launch", {{"error", own.error().message}});
+      return true;
+    }
     if (errno != ENOENT) return fail_errno("looking for the launch of {}", vm);
     process = birth.parent;
     childs_birth = birth.ticks_since_boot;
@@ -74,12 +88,27 @@ Result<bool> Launcher::has_started(pid_t process, std::string_view vm) const {
 }
 
 fs::path Launcher::record_of(std::string_view vm, pid_t process, const Birth& birth) const {
-  return fmt::format("{}.launched/{}:{}:{}", vmm_socket_.native(), vm, process,
-                     birth.ticks_since_boot);
+  return folder() / fmt::format("{}:{}:{}", vm, process, birth.ticks_since_boot);
 }
 
-Result<fs::path> Launcher::record(std::string_view vm, pid_t process) const {
-  fs::path file = record_of(vm, process, PF_TRY(birth_of(process)));
+bool Launcher::has_started_any() const {
+  std::error_code error;
+  return fs::exists(folder(), error);
+}
+
+void Launcher::forget_the_dead() const {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder(), error), end; entry != end; entry.increment(error)) {
+    std::string name = entry->path().filename();
+    name.resize(std::min(name.rfind(':'), name.size()));
+    pid_t process = 0;
+    std::from_chars(name.data() + (name.rfind(':') + 1), name.data() + name.size(), process);
+    if (process > 0 && ::kill(process, 0) != 0 && errno == ESRCH) ::unlink(entry->path().c_str());
+  }
+}
+
+Result<fs::path> Launcher::record(std::string_view vm, pid_t process, const Birth& birth) const {
+  fs::path file = record_of(vm, process, birth);
   if ((::mkdir(file.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
       ::mknod(file.c_str(), S_IFREG | S_IRUSR, 0) != 0) {
     return fail_errno("making {}", file.native());

@@ -1,6 +1,7 @@
 #include "agent/host/state_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -39,6 +40,18 @@ Result<> make_directory(const fs::path& dir) {
   fs::create_directory(dir, error);
   if (error) return fail("creating {}: {}", dir.native(), error.message());
   return sync_directory(parent);
+}
+
+// Whoever can open a file can lock it, so it is not the directory itself.
+Result<Fd> lock_directory(const fs::path& dir) {
+  std::ignore = make_directory(dir);
+  Fd fd(::open((dir / "agent.lock").c_str(),
+               O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
+  if (fd && ::flock(fd.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return fail("another agent is running on {}; stop it, or give each a state_dir of its own",
+                dir.native());
+  }
+  return fd;
 }
 
 std::string content_for(const google::protobuf::Message& message) {

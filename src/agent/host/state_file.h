@@ -6,12 +6,17 @@
 #include <string>
 
 #include "base/result.h"
+#include "os/fd.h"
 
 // The files in `state_dir`. Each holds one message, behind a checksum.
 namespace pageferry::state_file {
 
 // Makes the directory and its parents, durably.
 Result<> make_directory(const std::filesystem::path& dir);
+
+// Keeps other agents out of the directory while the descriptor is open. It fails only if one is
+// there, since a bad disk must not keep an agent from starting.
+Result<Fd> lock_directory(const std::filesystem::path& dir);
 
 std::string content_for(const google::protobuf::Message& message);
 

@@ -78,6 +78,23 @@ Result<Vm> VmRegistry::claim_arriving(std::string_view name, std::string_view so
   return entry->vm;
 }
 
+bool VmRegistry::claim_for_nothing(const Vm& vm) {
+  ScopedLock lock(mutex_);
+  auto entry = std::ranges::find(entries_, vm, &Entry::vm);
+  if (entry == entries_.end() || entry->state != kWaiting) return false;
+  entry->state = v1::Vm::STATE_GONE;
+  return true;
+}
+
+std::vector<Vm> VmRegistry::all_waiting() const {
+  ScopedLock lock(mutex_);
+  std::vector<Vm> vms;
+  for (const Entry& entry : entries_) {
+    if (entry.state == kWaiting) vms.push_back(entry.vm);
+  }
+  return vms;
+}
+
 Result<Vm> VmRegistry::find_running(std::string_view name) {
   PF_TRY(drop_impostors(name));
   ScopedLock lock(mutex_);
@@ -90,10 +107,12 @@ Result<Vm> VmRegistry::find_waiting(std::string_view name, std::string_view sour
 }
 
 Result<VmRegistry::Entry*> VmRegistry::running(std::string_view name) {
-  if (find(name, {kLeaving, kArriving}) != nullptr) {
+  // Beside the VM there may be a stale copy, of a move that has yet to hear of its end.
+  Entry* entry = find(name, {kRunning});
+  if (find(name, {kLeaving}) != nullptr ||
+      (entry == nullptr && find(name, {kArriving}) != nullptr)) {
     return fail(kRefused, "{0} is already being migrated; see `pageferry status {0}`", name);
   }
-  Entry* entry = find(name, {kRunning});
   if (entry == nullptr) {
     return fail(kNotFound, "no VM named {} runs on this host; see `pageferry list --vms`", name);
   }

@@ -42,7 +42,11 @@ class VmRegistry {
                             std::span<const RegionShape> shapes, Ticket ticket,
                             const TicketOf& ticket_of);
 
-  // These answer as those two would, and claim nothing. `ticket` is what the VMM has presented.
+  // Takes a VMM that waits, so that it can be discarded. Returns false if it no longer waits.
+  bool claim_for_nothing(const Vm& vm);
+  std::vector<Vm> all_waiting() const;
+
+  // These answer as the first two would, and claim nothing. `ticket` is what the VMM has presented.
   Result<Vm> find_running(std::string_view name);
   Result<Vm> find_waiting(std::string_view name, std::string_view source,
                           std::span<const RegionShape> shapes, Ticket ticket = {});

@@ -22,7 +22,8 @@ Result<> check_has_no_options(v1::MigrateRequest request) {
 }
 
 bool awaits_its_qemu(const v1::Migration& migration) {
-  return migration.managed() && migration.phase() == v1::PHASE_UNSPECIFIED;
+  return migration.managed() && migration.phase() == v1::PHASE_UNSPECIFIED &&
+         !migration.vmm_may_return();
 }
 
 // The latest of `all` that the move led to, or null.

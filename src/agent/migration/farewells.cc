@@ -79,11 +79,17 @@ void Farewells::run(const std::stop_token& stop) {
 
 Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
   Stage there = PF_TRY(tell(ended, stop));
+  ended = host_.history->find(ended.id()).value_or(ended);  // The call may have taken long.
   if (runs_twice(last_word(ended).stage, there)) {
     // Either copy may have the writes that matter, so neither is given up for the other.
     ended.set_runs_twice(true);
     host_.metrics.count_double_run();
     log::error("VM runs twice", {{"id", ended.id()}, {"vm", ended.vm()}, {"peer", ended.peer()}});
+  }
+  if (last_word(ended).stage == Stage::kLost && there == Stage::kCompleted) {
+    ended.set_outcome(v1::OUTCOME_COMPLETED);
+    ended.set_reason(fmt::format("it was given up here, but {} has it", ended.peer()));
+    log_status("migration ended otherwise", ended);
   }
   ended.clear_untold_destination();
   // If the disk fails, the next agent only calls once more.

@@ -9,10 +9,19 @@
 #include "daemon/log.h"
 
 namespace pageferry {
+namespace {
+
+std::unique_ptr<LedgerFile> numbered(std::unique_ptr<LedgerFile> file, History& history) {
+  uint64_t& number = file->ledger().marks().number;
+  number = history.number_for(to_string(file->ledger().record().id), number);
+  return file;
+}
+
+}  // namespace
 
 Migration::Migration(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name)
     : host_(host),
-      file_(std::move(file)),
+      file_(numbered(std::move(file), *host.history)),
       vm_name_(std::move(vm_name)),
       observer_(host, file_->layout(), file_->is_inherited(),
                 [this](Observation& into) { driver().observe(into); }),
@@ -41,6 +50,7 @@ void Migration::remember(bool ended) {
 void Migration::set_vmm(const Vm& vm) {
   ScopedLock lock(status_mutex_);
   vmm_ = vm;
+  status_writer_.set_presence_id(vm->presence_id());
 }
 
 bool Migration::answers_to(const Vm& vm, uint64_t request) {
@@ -50,8 +60,11 @@ bool Migration::answers_to(const Vm& vm, uint64_t request) {
 
 void Migration::steer(const vmm::Steer& orders) {
   // An operator's own cap stands until the manager changes its mind.
-  if (std::exchange(ordered_rate_, orders.max_bytes_per_second) != orders.max_bytes_per_second) {
+  uint64_t& last_ordered = file_->ledger().marks().managers_rate;
+  if (uint64_t ordered = std::min(orders.max_bytes_per_second, UINT64_MAX - 1) + 1;
+      ordered != last_ordered) {
     std::ignore = driver().set_max_rate(max_rate_of(orders));
+    last_ordered = ordered;
   }
   driver().steer(terms_of(orders));
   tell_manager();
@@ -109,9 +122,18 @@ Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
   };
 }
 
-Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm)
+Incoming::Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, const Vm& vm)
     : Migration(host, std::move(file), std::move(vm_name)),
-      driver_(host.driver, *this, vm ? take(std::move(vm)) : nullptr) {}
+      driver_(host.driver, *this, vm ? take(vm) : nullptr) {
+  if (!vm) host_.launches.begin_search(first_record_.attempt, vm_name_, first_record_.peer.view());
+}
+
+Incoming::~Incoming() { host_.launches.end_search(first_record_.attempt, false); }
+
+void Incoming::remember(bool ended) {
+  if (ended) host_.launches.end_search(first_record_.attempt, false);
+  Migration::remember(ended);
+}
 
 void Incoming::adopt(Greeted greeted) {
   greeted.connection->carry(observer_.notes());
@@ -121,8 +143,10 @@ void Incoming::adopt(Greeted greeted) {
 Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
   std::string_view source = first_record_.peer.view();
   auto ticket_of = [&](const VmmSession& vmm) { return host_.ticket_of(vmm, first_record_); };
-  return take(PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(),
-                                              first_record_.ticket, ticket_of)));
+  Vm vm = PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(),
+                                          first_record_.ticket, ticket_of));
+  host_.launches.end_search(first_record_.attempt, true);
+  return take(std::move(vm));
 }
 
 std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {
@@ -137,6 +161,7 @@ Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
   host_.vms.expect(vm_name_, now() + launcher.timeout);
   Child child =
       PF_TRY(host_.launcher.launch(vm_name_, first_record_.peer.view(), file_->layout().shapes()));
+  host_.launches.note_launch(first_record_.attempt);
   return Launch{launcher.timeout, [child] { return child.failure(); }};
 }
 

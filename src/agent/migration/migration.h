@@ -63,7 +63,6 @@ class Migration : protected virtual driver::Environment {
   CheckedMutex status_mutex_;
   StatusWriter status_writer_ PF_GUARDED_BY(status_mutex_);
   std::weak_ptr<VmmSession> vmm_ PF_GUARDED_BY(status_mutex_);
-  std::optional<uint64_t> ordered_rate_;  // Only the VMM's thread uses it.
 };
 
 // A VM that is leaving this host.
@@ -84,7 +83,8 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
 class Incoming final : public Migration, private driver::DestinationEnvironment {
  public:
   // `vm` is null for a new migration, which has yet to find or launch its VMM.
-  Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, Vm vm);
+  Incoming(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name, const Vm& vm);
+  ~Incoming() override;
 
   driver::Migration& driver() override { return driver_; }
 
@@ -92,6 +92,7 @@ class Incoming final : public Migration, private driver::DestinationEnvironment 
   void adopt(Greeted greeted);
 
  private:
+  void remember(bool ended) override;
   Result<std::unique_ptr<driver::ArrivingVm>> claim_vm() override;
   bool is_vm_claimed() override { return host_.vms.is_arriving(vm_name_); }
   Result<std::optional<Launch>> launch_vmm() override;

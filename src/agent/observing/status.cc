@@ -76,6 +76,7 @@ StatusWriter::StatusWriter(std::string vm, const Ledger& ledger, bool tls)
   fixed_.set_vm(std::move(vm));
   fixed_.set_memory_bytes(ledger.layout().bytes());
   fixed_.set_tls(tls);
+  fixed_.set_number(ledger.marks().number);
 }
 
 v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
@@ -92,6 +93,11 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_phase(over ? v1::PHASE_ENDED : phase_of(record));
   for (auto [stage, outcome] : kEndings) {
     if (over && record.stage == stage) status.set_outcome(outcome);
+  }
+  status.set_still_paused(summary.resumption == Resumption::kGivenUp);
+  if (over && summary.resumption == Resumption::kVmmGone && stays_at_source(record.stage)) {
+    status.set_outcome_for_peer(status.outcome());
+    status.set_outcome(v1::OUTCOME_LOST);
   }
   status.set_reason(std::string(record.reason.view()));
   status.set_waiting_for(summary.waiting_for);
@@ -172,8 +178,9 @@ wire::Status last_word(const v1::Migration& ended) {
   wire::Status status{.stage = Stage::kLost,
                       .attempt = {ended.berth()},
                       .reason = std::string_view(ended.reason())};
+  bool differs = ended.outcome_for_peer() != v1::OUTCOME_UNSPECIFIED;
   for (auto [stage, outcome] : kEndings) {
-    if (ended.outcome() == outcome) status.stage = stage;
+    if ((differs ? ended.outcome_for_peer() : ended.outcome()) == outcome) status.stage = stage;
   }
   const v1::FaultTimes& faults = ended.faults();
   status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),

@@ -18,6 +18,7 @@ class StatusWriter {
  public:
   StatusWriter(std::string vm, const Ledger& ledger, bool tls);
 
+  void set_presence_id(uint32_t id) { fixed_.set_presence_id(id); }
   v1::Migration write(const Summary& summary, Instant now);
 
  private:

@@ -15,12 +15,18 @@ DestinationHandover::DestinationHandover(Ledger& ledger, const Settings& setting
                                          std::function<void()> on_ending)
     : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
 
+Stage DestinationHandover::stage_to_tell(Instant now) const {
+  if (!has_ended(stage()) || is_cleaned_up()) return stage();
+  bool is_late = ledger_.record().ended <= now - settings_.notable_wait();
+  return stays_at_source(stage()) && is_late ? stage() : kPreparing;
+}
+
 wire::Status DestinationHandover::take_status(Instant now) {
   const Record& record = ledger_.record();
   if (asks_to_keep() && record.has_asked_to_keep == 0) {
     ledger_.update([](Record& r) { r.has_asked_to_keep = 1; });
   }
-  return {.stage = stage_to_tell(),
+  return {.stage = stage_to_tell(now),
           .attempt = record.attempt,
           .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
           .asks_to_keep = asks_to_keep(),
@@ -46,7 +52,12 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
     wakeups_.tasks = true;
   }
   if (status.stage == kHandedOver && !owner) {
-    take_ownership(arrival, now);
+    // Refused now, the VM goes back to the source.
+    if (has_exited_ && has_exited_()) {
+      handle_vmm_gone(now);
+    } else {
+      take_ownership(arrival, now);
+    }
   } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
     // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;
@@ -112,7 +123,7 @@ void DestinationHandover::give_up(std::string_view reason, Instant now) {
   if (!has_ended(stage())) advance(stage() == kHandedOver ? kLost : kFailed, now, reason);
 }
 
-Result<> DestinationHandover::cancel(Instant now) {
+Result<> DestinationHandover::cancel() {
   if (has_ended(stage())) return answer_to_late_cancel(stage());
   if (stage() == kHandedOver) {
     return fail(kRefused, "too late: the VM has been handed over, and its latest writes are here");
@@ -120,11 +131,6 @@ Result<> DestinationHandover::cancel(Instant now) {
   if (source_lost_)
     return fail(kRefused, "{} no longer has the VM, so it cannot stay there", peer());
   if (is_left_to_manager()) return fail(kRefused, "only the VM's manager can cancel it now");
-  if (stage() == kPreparing) {
-    // The source does not pause until it has heard that the memory here is ready.
-    advance(kCancelled, now, "cancelled by an operator at the destination");
-    return {};
-  }
   if (ledger_.record().wants_cancel == 0) {
     ledger_.update([](Record& record) { record.wants_cancel = 1; });
     wakeups_.everyone();
@@ -141,6 +147,9 @@ Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_sin
     return fail(
         kRefused, "{} can be reached, so {}", peer(),
         stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
+  }
+  if (stage() == kHandedOver && holds_whole_vm(arrival) && !vmm_failure_) {
+    return fail(kRefused, "all of the VM is here, so the migration will finish without {}", peer());
   }
   if (is_left_to_manager() && holds_whole_vm(arrival)) {
     return fail(kRefused,

@@ -31,11 +31,12 @@ class DestinationHandover {
   DestinationHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
                       std::function<void()> on_ending);
 
+  void watch_vmm(HasExited has_exited) { has_exited_ = std::move(has_exited); }
+
   Stage stage() const { return ledger_.stage(); }
-  // An ending is told only once this host has dealt with it, and has it on disk.
-  Stage stage_to_tell() const {
-    return has_ended(stage()) && !is_cleaned_up() ? Stage::kPreparing : stage();
-  }
+  // An ending is told only once this host has dealt with it, and has it on disk. But one that lets
+  // the source run the VM does not wait long for that.
+  Stage stage_to_tell(Instant now) const;
   // The handover's fields of a Status, which then counts as sent.
   wire::Status take_status(Instant now);
   // Fails if the status cannot be true.
@@ -47,6 +48,7 @@ class DestinationHandover {
   void handle_loaded(const Result<>& result, Instant now);
   void handle_resumed(const Result<>& result, Instant now);
   void handle_done(Task task);
+  void handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
   // Returns when to call it again.
   Instant handle_time(Instant now);
   // When this agent saw the VM resume, or kNever.
@@ -65,7 +67,7 @@ class DestinationHandover {
 
   // The operator. cancel() fails with kPending until the source has decided, and may be repeated
   // to learn what it did.
-  Result<> cancel(Instant now);
+  Result<> cancel();
   Result<> abandon(const Arrival& arrival, Instant silent_since, Instant now);
   // Runs a VM that is all here, on the operator's word that the source is powered off.
   Result<> take_over(const Arrival& arrival, Instant silent_since, Instant now);
@@ -105,6 +107,7 @@ class DestinationHandover {
   Wakeups& wakeups_;
   const std::function<void()> on_ending_;
 
+  HasExited has_exited_;
   Instant resumed_ = kNever;
   std::optional<wire::Reason> vmm_failure_;
   Instant retry_at_ = kNever;

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <functional>
+
 #include "base/check.h"
 #include "base/result.h"
 #include "core/driving.h"
 #include "core/handover/ledger.h"
+#include "core/settings.h"
 
 // What either host does once a migration has ended.
 namespace pageferry {
+
+// Asks the kernel whether the VMM has exited. That news otherwise comes by way of another thread,
+// which may be late, so each step that needs a living VMM and cannot be undone asks first.
+using HasExited = std::function<bool()>;
 
 // The tasks that follow an ending, in their order. A VMM may exit when it is told of the ending,
 // and the ledger goes with it. So the disk comes first, and can tell a peer that asks later.
@@ -25,6 +32,11 @@ class CleanUp {
  private:
   Task next_ = Task::kRelease;
 };
+
+inline constexpr std::string_view kTheDisk = "the disk here, to record the ending";
+inline bool waits_for_disk(Task task, const Record& record, const Settings& settings, Instant now) {
+  return task == Task::kRecordEnding && record.ended <= now - settings.notable_wait();
+}
 
 // What an ending means for one host's copy of the VM.
 enum class Fate : uint8_t { kStayed, kMoved, kArrived, kDiscarded };
@@ -46,7 +58,13 @@ constexpr bool runs_twice(Stage at_source, Stage at_destination) {
 }
 
 // Cancelling what is cancelled does no harm, and any other ending is not what was asked for.
-inline Result<> answer_to_late_cancel(Stage ending) {
+inline Result<> answer_to_late_cancel(Stage ending, Resumption resumption = Resumption::kDone) {
+  if (resumption == Resumption::kVmmGone) {
+    return fail(Error::Kind::kRefused, "the VMM here exited before it had resumed the VM");
+  }
+  if (resumption == Resumption::kGivenUp) {
+    return fail(Error::Kind::kRefused, "the migration has ended, and the VM is still paused here");
+  }
   if (ending == Stage::kCancelled) return {};
   return fail(Error::Kind::kRefused, "the migration has already {}",
               ending == Stage::kFailed ? "failed" : "ended");

@@ -1,6 +1,7 @@
 #include "core/handover/ledger.h"
 
 #include <atomic>
+#include <cstring>
 
 namespace pageferry {
 namespace {
@@ -33,6 +34,7 @@ struct Ledger::Header {
   uint64_t current;
   Record slots[2];
   Shown shown;
+  Marks marks;
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
@@ -49,17 +51,20 @@ Ledger Ledger::create(std::span<std::byte> memory, const Layout& layout, const R
 }
 
 Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
-  if (memory.size() < bytes_for(Role::kDestination, layout)) return fail("the ledger is too short");
-  Ledger ledger(memory, layout);
-  const Header& header = ledger.header();
-  ledger.record_ = header.slots[header.current % 2];
-  if (uint64_t magic = header.magic; magic != kMagic && magic << 8 == kMagic << 8) {
+  // Another version may have another size too.
+  uint64_t magic = 0;
+  if (memory.size() >= sizeof magic) std::memcpy(&magic, memory.data(), sizeof magic);
+  if (magic != kMagic && magic << 8 == kMagic << 8) {
     return fail(
         "its migration has a ledger of version {}, and this agent reads version {}; go back to "
         "the last agent until the migration has ended",
         version_in(magic), version());
   }
-  if (header.magic != kMagic || !is_sound(ledger.record_) ||
+  if (memory.size() < bytes_for(Role::kDestination, layout)) return fail("the ledger is too short");
+  Ledger ledger(memory, layout);
+  const Header& header = ledger.header();
+  ledger.record_ = header.slots[header.current % 2];
+  if (magic != kMagic || !is_sound(ledger.record_) ||
       memory.size() < bytes_for(ledger.record_.role, layout)) {
     return fail("the ledger is damaged");
   }
@@ -88,6 +93,8 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
 }
 
 Shown& Ledger::shown() const { return header().shown; }
+
+Marks& Ledger::marks() const { return header().marks; }
 
 void Ledger::store() {
   uint64_t spare = header().current + 1;

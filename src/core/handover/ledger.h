@@ -61,6 +61,18 @@ struct Shown {
   uint32_t ended = 0;
 };
 
+// What came of resuming a VM that stays at its source.
+enum class Resumption : uint8_t { kOpen, kDone, kGivenUp, kVmmGone };
+
+// Each of these stands alone, and is zero in a ledger of an agent that did not know it. So adding
+// one needs no new version.
+struct Marks {
+  uint64_t number = 0;         // Its place among this host's migrations, which no clock can upset.
+  uint64_t managers_rate = 0;  // One more than the cap that its manager last ordered.
+  Resumption resumption = Resumption::kOpen;
+  uint8_t was_told_to_switch = 0;  // By an operator.
+};
+
 // All of a migration that must outlive an agent. It lies in memory that the VMM holds too, so it
 // lasts exactly as long as the copy of the VM that it speaks of, whatever happens to the disk. The
 // agent may be killed between any two stores.
@@ -93,6 +105,7 @@ class Ledger : public BlockLedger {
   void advance(Stage stage, Instant now, std::string_view reason = {});
 
   Shown& shown() const;
+  Marks& marks() const;
 
  private:
   struct Header;

@@ -11,6 +11,14 @@ using Error::Kind::kRefused;
 // A destination that has loaded the VM keeps its memory until it hears that the VM stays here.
 constexpr Duration kLongFarewell = 1h;
 
+// A destination that has not promised to leave the VM alone may have taken it over, and the lock on
+// its disks may be all that holds this copy back. So the tries then last only 2 s, and else 30 s.
+constexpr Duration kResumeRetry = 250ms;
+constexpr unsigned kResumeRetries = 8;
+constexpr unsigned kResumeRetriesIfPromised = 120;
+
+constexpr std::string_view kVmmExited = "the VMM at the source has exited";
+
 }  // namespace
 
 SourceHandover::SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
@@ -44,6 +52,9 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     asked_to_keep_ = status.reason;
     wakeups_.tasks = true;
   }
+  peer_lacks_state_ |= status.lacks_state;
+  if (peer_lacks_state_ && status.stage < kPaused && is_left_without_state())
+    advance(kLost, now, kVmmExited);
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
@@ -56,7 +67,7 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
   if (peer_stage_ == kCompleted) {
     advance(kCompleted, now, status.reason.view().empty() ? "" : reason);
-  } else if (vmm_gone_ || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
+  } else if (!vmm_lives() || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
     advance(kLost, now, reason);
   } else {
     advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
@@ -98,14 +109,12 @@ void SourceHandover::hand_over_if_claimed(Instant now) {
 }
 
 Task SourceHandover::next_task() const {
-  if (has_ended(stage())) {
-    bool paused = stays_at_source(stage()) && ledger_.record().paused != kNever;
-    if (paused && !resumed_here_ && !vmm_gone_) return Task::kResume;
-    return clean_up_.next_task();
-  }
+  if (has_to_resume()) return resume_at_ == kNever ? Task::kResume : Task::kNone;
+  if (has_ended(stage())) return clean_up_.next_task();
   if (stage() < kPausing && !prepared_) return Task::kPrepare;
   // The destination of an offered VM has loaded its state already.
   if (is_offered()) return Task::kNone;
+  if (vmm_gone_) return Task::kNone;
   if ((stage() == kPausing || stage() == kPaused) && !state_bytes_) return Task::kPause;
   return Task::kNone;
 }
@@ -123,13 +132,40 @@ void SourceHandover::handle_paused(const Result<uint64_t>& state_bytes, Instant 
   if (stage() == kPausing) advance(kPaused, now);
 }
 
-void SourceHandover::handle_resumed(const Result<>& result) {
+bool SourceHandover::has_to_resume() const {
+  return stays_at_source(stage()) && ledger_.record().paused != kNever &&
+         resumption_ == Resumption::kOpen;
+}
+
+void SourceHandover::handle_resumed(const Result<>& result, Instant now) {
   PF_CHECK(stays_at_source(stage()));
-  resumed_here_ = true;
-  if (result) return;
+  if (!has_to_resume()) return;
+  if (result) return end_resuming(Resumption::kDone);
+  resume_failure_ = std::string_view(result.error().message);
+  resume_at_ = now + kResumeRetry;
+  unsigned retries = stays_at_source(peer_stage_) ? kResumeRetriesIfPromised : kResumeRetries;
+  if (failed_resumes_++ >= retries) give_up_resuming();
+}
+
+Instant SourceHandover::handle_time(Instant now) {
+  if (resume_failure_ && peer_resumed_ != kNever) give_up_resuming();
+  if (now >= resume_at_) resume_at_ = kNever;
+  return std::min(resume_at_, expire_lanes(now));
+}
+
+void SourceHandover::give_up_resuming() {
+  end_resuming(Resumption::kGivenUp,
+               fmt::format("the VM is still paused here, because {}", resume_failure_->view()));
+}
+
+// The ending itself stands: the VM may have run for a moment, so no other copy is fit to run.
+void SourceHandover::end_resuming(Resumption how, std::string_view why) {
+  ledger_.marks().resumption = resumption_ = how;
+  resume_failure_.reset();
+  resume_at_ = kNever;
+  if (why.empty()) return;
   ledger_.update([&](Record& record) {
-    record.reason = std::string_view(fmt::format("the VM is still paused here, because {}; {}",
-                                                 result.error().message, record.reason.view()));
+    record.reason = std::string_view(fmt::format("{}; {}", why, record.reason.view()));
   });
 }
 
@@ -140,13 +176,21 @@ void SourceHandover::handle_done(Task task) {
 }
 
 void SourceHandover::handle_vmm_gone(Instant now) {
+  vmm_exited_ = true;
+  if (has_to_resume())
+    end_resuming(Resumption::kVmmGone, "the VMM at the source exited before it had resumed the VM");
   if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
   // That is how a manager decides for the destination if the VM is to stay paused there.
   if (is_offered()) return advance(kHandedOver, now);
-  // With its state and its memory in our hands, the VM can still live on at the destination.
-  if (!state_bytes_ && peer_stage_ != kPaused) {
-    advance(kLost, now, "the VMM at the source has exited");
-  }
+  // With its memory in our hands and its state in either agent's, the VM can still live on at the
+  // destination. An earlier agent may have sent that state.
+  if (stage() < kPaused || (is_left_without_state() && peer_lacks_state_))
+    advance(kLost, now, kVmmExited);
+}
+
+bool SourceHandover::vmm_lives() {
+  if (!vmm_exited_ && has_exited_ && has_exited_()) vmm_exited_ = wakeups_.tasks = true;
+  return !vmm_exited_;
 }
 
 void SourceHandover::handle_memory_lost(Instant now) {
@@ -154,7 +198,7 @@ void SourceHandover::handle_memory_lost(Instant now) {
 }
 
 void SourceHandover::keep_if_asked(Instant now) {
-  if (!agrees_to_keep()) return;
+  if (!agrees_to_keep() || !vmm_lives()) return;
   std::string_view failure = asked_to_keep_->view();
   if (failure.empty())
     return advance(kCancelled, now, "cancelled by an operator at the destination");
@@ -164,11 +208,13 @@ void SourceHandover::keep_if_asked(Instant now) {
 void SourceHandover::give_up(std::string_view reason, Instant now) {
   // Its manager may be ending the VMM here, in favour of the copy that this would have discarded.
   if (ledger_.record().offer == wire::Offer::kWhole) return;
-  if (stage() < kHandedOver) advance(vmm_gone_ ? kLost : kFailed, now, reason);
+  if (stage() >= kHandedOver) return;
+  if (vmm_lives()) return advance(kFailed, now, reason);
+  if (stage() < kPausing) advance(kLost, now, reason);
 }
 
 Instant SourceHandover::give_up_at(Instant unreachable_at, Duration max_downtime) const {
-  if (stage() >= kHandedOver || vmm_gone_) return kNever;
+  if (stage() >= kHandedOver || vmm_exited_) return kNever;
   if (stage() < kPausing) return unreachable_at;
   // libvirt never takes a VM back once it has heard of postcopy, so it would stay paused for ever.
   if (ledger_.record().offer == wire::Offer::kWithPostcopy) return unreachable_at;
@@ -182,27 +228,28 @@ Instant SourceHandover::give_up_at(Instant unreachable_at, Duration max_downtime
 }
 
 Result<> SourceHandover::cancel(Instant now) {
-  if (has_ended(stage())) return answer_to_late_cancel(stage());
+  if (has_ended(stage())) return answer_to_late_cancel(stage(), resumption_);
   if (stage() == kHandedOver) {
     return fail(kRefused, "too late: the VM has been handed over, and its latest writes are on {}",
                 peer());
   }
-  if (vmm_gone_) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  if (!vmm_lives()) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
   if (is_offered()) return fail(kRefused, "only the VM's manager can cancel it now");
   advance(kCancelled, now, "cancelled by an operator");
   return {};
 }
 
 void SourceHandover::keep(Instant now) {
-  if (stage() < kHandedOver && !vmm_gone_) advance(kCancelled, now, "cancelled by its manager");
+  if (stage() < kHandedOver && vmm_lives()) advance(kCancelled, now, "cancelled by its manager");
 }
 
 Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (stage() < kHandedOver && !vmm_gone_) {
+  if (stage() < kHandedOver && vmm_lives()) {
     return fail(kRefused, "the VM can still run on here; use cancel instead");
   }
-  if (peer_is_reachable) {
+  // An older destination does not say that it lacks the state.
+  if (peer_is_reachable && !is_left_without_state()) {
     return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
   }
   advance(kLost, now, "abandoned by an operator at the source");

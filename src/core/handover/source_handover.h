@@ -24,6 +24,8 @@ class SourceHandover {
   SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
                  std::function<void()> on_ending);
 
+  void watch_vmm(HasExited has_exited) { has_exited_ = std::move(has_exited); }
+
   Stage stage() const { return ledger_.stage(); }
   Stage peer_stage() const { return peer_stage_; }
   // When it first heard that the destination owns the VM, or kNever.
@@ -58,19 +60,31 @@ class SourceHandover {
   Task next_task() const;
   void handle_prepared(const Result<>& result, Instant now);
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now);
-  void handle_resumed(const Result<>& result);
+  // A resume that fails is tried again for a while. Then the VM is left paused.
+  void handle_resumed(const Result<>& result, Instant now);
   void handle_done(Task task);
+  // The VMM has gone, and every answer that it gave has been handed in.
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
+  // Returns when to call it again.
+  Instant handle_time(Instant now);
+  Resumption resumption() const { return resumption_; }
+  // Why the last resume failed, while it is being tried again.
+  const std::optional<wire::Reason>& resume_failure() const { return resume_failure_; }
+  // The VMM has gone, and the VM's state was with an earlier agent. Only the destination can have
+  // it.
+  bool is_left_without_state() const {
+    return vmm_gone_ && !state_bytes_ && stage() == Stage::kPaused && peer_stage_ < Stage::kPaused;
+  }
   // The size of the VM's state, once this agent has it.
   std::optional<uint64_t> state_bytes() const { return state_bytes_; }
 
-  // Ends the migration if the destination has asked for that, and the VM can still run here. The
-  // caller has just looked whether the VMM is alive.
+  // Ends the migration if the destination has asked for that, and the VM can still run here.
   void keep_if_asked(Instant now);
   // The VM can still stay here, and its manager has not been offered it.
-  bool may_give_up() const { return stage() < Stage::kHandedOver && !vmm_gone_ && !is_offered(); }
-  // Ends the migration, unless the VM has been handed over, or offered with all its memory.
+  bool may_give_up() const { return stage() < Stage::kHandedOver && !vmm_exited_ && !is_offered(); }
+  // Ends the migration, unless the VM has been handed over or offered with all its memory, or that
+  // is its only way to live on.
   void give_up(std::string_view reason, Instant now);
   // When to give up, if the destination's silence will be too long at `unreachable_at`.
   // A manager may allow the paused VM `max_downtime` on top of the usual timeout.
@@ -84,14 +98,17 @@ class SourceHandover {
 
   // The lanes stay up until the destination has said an ending too, or has been waited for enough.
   bool needs_lanes() const { return needs_lanes_; }
-  // Returns when to call it again.
-  Instant expire_lanes(Instant now);
   bool is_cleaned_up() const { return clean_up_.is_done(); }
 
  private:
   bool agrees_to_keep() const {
-    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_gone_ && !is_offered();
+    return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_exited_ && !is_offered();
   }
+  bool vmm_lives();
+  bool has_to_resume() const;
+  void give_up_resuming();
+  void end_resuming(Resumption how, std::string_view why = {});
+  Instant expire_lanes(Instant now);
   bool is_ready_in(Stage wanted) const { return stage() == wanted && !agrees_to_keep(); }
   bool is_possible(Stage peer_stage) const;
   bool is_loaded() const { return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused; }
@@ -106,12 +123,18 @@ class SourceHandover {
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
   Instant saved_ = kNever;  // When this agent got the state.
+  HasExited has_exited_;
+  bool vmm_exited_ = false;  // Its last answer may still be on its way.
   bool vmm_gone_ = false;
-  bool resumed_here_ = false;
+  Resumption resumption_ = ledger_.marks().resumption;
+  unsigned failed_resumes_ = 0;
+  std::optional<wire::Reason> resume_failure_;
+  Instant resume_at_ = kNever;
   CleanUp clean_up_;
   bool needs_lanes_ = stage() != Stage::kCompleted;
 
   Stage peer_stage_ = Stage::kPreparing;
+  bool peer_lacks_state_ = false;
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;
   Instant peer_resumed_ = kNever;

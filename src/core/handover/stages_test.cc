@@ -33,7 +33,7 @@ TEST(Stages, ASourceThatStaysResumesFirstAndTellsItsVmmAfterTheDisk) {
   ASSERT_TRUE(source.handover.cancel(kStart));
   EXPECT_EQ(source.endings, 1);
   EXPECT_EQ(source.handover.next_task(), Task::kResume);
-  source.handover.handle_resumed({});
+  source.handover.handle_resumed({}, kStart);
   for (Task task : {Task::kRelease, Task::kRecordEnding, Task::kTellVmm}) {
     EXPECT_FALSE(source.handover.is_cleaned_up());
     ASSERT_EQ(source.handover.next_task(), task);

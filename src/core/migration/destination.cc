@@ -68,7 +68,7 @@ void Destination::drop(LaneId lane, Instant now) {
 
 DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
   if (!lane_status_.up().contains(lane)) return HangUp{};
-  Stage told = handover_.stage_to_tell();
+  Stage told = handover_.stage_to_tell(now);
   if (lane_status_.take_status_turn(lane, told, now, handover_.claims(now)))
     return take_status(now);
   if (handover_.is_cleaned_up()) return HangUp{};
@@ -92,6 +92,7 @@ DestinationStep Destination::poll_lane(LaneId lane, Instant now) {
 
 wire::Status Destination::take_status(Instant now) {
   wire::Status status = handover_.take_status(now);
+  status.lacks_state = wants_state();
   status.faults = faults_.times();
   status.lending = placement_->figures();
   return status;
@@ -359,7 +360,7 @@ void Destination::handle_resumed(const Result<>& result, Instant now, const Comm
   if (result && !began_after_handover_) steps_.handle_resumed(times, now);
 }
 
-void Destination::handle_vmm_gone(Instant now) { handover_.give_up("the VMM has exited", now); }
+void Destination::handle_vmm_gone(Instant now) { handover_.handle_vmm_gone(now); }
 
 void Destination::handle_memory_lost(Instant now) {
   handover_.give_up("the VM's memory was cut short", now);
@@ -386,9 +387,9 @@ void Destination::step(Instant now) {
   }
 }
 
-Result<> Destination::cancel(Instant now) {
+Result<> Destination::cancel(Instant /*now*/) {
   bool has_asked = handover_.asks_to_keep();
-  Result<> answer = handover_.cancel(now);
+  Result<> answer = handover_.cancel();
   if (!has_asked && handover_.asks_to_keep()) lane_status_.tell_again();
   return answer;
 }
@@ -431,6 +432,7 @@ std::string Destination::waiting_for(Instant now) const {
   bool traps = !has_ended(stage()) || handover_.next_task(arrival()) == Task::kRelease;
   if (auto failure = kernel_trouble_.reason(now); failure && traps)
     return fmt::format("the kernel here, which keeps failing ({})", *failure);
+  if (waits_for_disk(next_task(), ledger_.record(), settings_, now)) return std::string(kTheDisk);
   if (has_ended(stage())) return {};
   if (const auto& vmm_failure = handover_.vmm_failure()) {
     return fmt::format("the VMM here to {} the VM, which keeps failing ({})",
@@ -450,7 +452,8 @@ std::string Destination::waiting_for(Instant now) const {
     return fmt::format("{} of memory that {} no longer has ({}); only abandon ends this", missing,
                        peer(), source_lost->view());
   }
-  std::string outage = lane_status_.describe_outage(peer(), now);
+  bool needs_source = stage() != kHandedOver || !handover_.holds_whole_vm(arrival());
+  std::string outage = needs_source ? lane_status_.describe_outage(peer(), now) : "";
   if (outage.empty() && next_task() == Task::kResume &&
       ledger_.record().handed_over <= now - settings_.silence) {
     return "the VMM here to resume the VM";

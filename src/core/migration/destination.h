@@ -94,6 +94,7 @@ class Destination {
   void handle_loaded(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_resumed(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_done(Task task) { handover_.handle_done(task); }
+  void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
   // Returns when to call it again.
@@ -118,6 +119,7 @@ class Destination {
   wire::Offer offer() const { return handover_.offer(); }
 
   Wakeups poll_wakeups();
+  bool is_cleaned_up() const { return handover_.is_cleaned_up(); }
   Stage stage() const { return ledger_.stage(); }
   // From the pause to the end, unless the source is out of reach.
   bool expects_faults() const {

@@ -43,6 +43,7 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
   // An earlier agent may have died before it had written down when the blackout began.
   steps_.begin(BlackoutStep::kPauseCommand, ledger_.record().paused);
   if (stage() >= kPaused) steps_.end(BlackoutStep::kPauseCommand, ledger_.record().paused);
+  if (ledger_.marks().was_told_to_switch != 0 && !ledger_.record().is_managed()) follow_order();
   Rate cap = ledger_.record().max_rate;
   if (cap >= kSlowestRate) sender_.flow().limit().set(cap);
 }
@@ -345,7 +346,6 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
 }
 
 Instant Source::handle_time(Instant now) {
-  // It is decided here and not on the lane, because this thread has just looked at the VMM.
   handover_.keep_if_asked(now);
   Instant next_look = look_for_answers(now);
   if (now >= give_up_at()) {
@@ -365,7 +365,7 @@ Instant Source::handle_time(Instant now) {
     handover_.give_up(*reason, now);
 
   Instant next = std::min(
-      {give_up_at(), handover_.expire_lanes(now), stage() < kPausing ? cap_.deadline() : kNever});
+      {give_up_at(), handover_.handle_time(now), stage() < kPausing ? cap_.deadline() : kNever});
   next = std::min(next, next_look);
   if (now < rests_until_) next = std::min(next, rests_until_);
   Instant commit = stage() == kPaused && !handover_.is_offered() ? handover_due().until : now;
@@ -556,10 +556,15 @@ Result<> Source::switch_over(Instant now) {
   if (ledger_.record().is_managed()) {
     return fail(kRefused, "the VM's manager decides that; use `virsh migrate-postcopy`");
   }
-  passes_.handle_order();
-  cap_.waive();
+  ledger_.marks().was_told_to_switch = 1;
+  follow_order();
   step(now);
   return {};
+}
+
+void Source::follow_order() {
+  passes_.handle_order();
+  cap_.waive();
 }
 
 Result<> Source::set_max_rate(std::optional<Rate> rate) {
@@ -589,6 +594,7 @@ void Source::steer(const Terms& terms, Instant now) {
 Summary Source::summary(Instant now) const {
   return {.record = ledger_.record(),
           .cleaned_up = handover_.is_cleaned_up(),
+          .resumption = handover_.resumption(),
           .waiting_for = waiting_for(now),
           .offer = offer(),
           .may_be_refused = handover_.peer_resumed() == kNever,
@@ -645,6 +651,9 @@ wire::Progress Source::progress() const {
 
 std::string Source::waiting_for(Instant now) const {
   Task task = next_task();
+  if (const auto& failure = handover_.resume_failure())
+    return fmt::format("the VMM here to resume the VM, which keeps failing ({})", failure->view());
+  if (waits_for_disk(task, ledger_.record(), settings_, now)) return std::string(kTheDisk);
   if (task == Task::kResume) return "the VMM here to resume the VM";
   if (has_ended(stage())) return {};
   if (auto why = unreadable_.reason(now)) return fmt::format("memory here: {}", *why);
@@ -663,6 +672,8 @@ std::string Source::waiting_for(Instant now) const {
     return "the postcopy of another VM on the same link";
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
+  if (handover_.is_left_without_state())
+    return fmt::format("{} to load the VM, whose state is no longer here", peer());
   if (handover_.is_offered()) return "the VM's manager to say where it is to run";
   if (!may_use_postcopy() && handover_.peer_stage() == kPaused) return "the rest of its memory";
   return task == Task::kPause ? "the VMM here to pause the VM"

@@ -81,8 +81,11 @@ class Source {
                       BlackoutSteps::Span last_collection = {});
   void handle_paused(const Result<uint64_t>& state_bytes, Instant now,
                      const CommandTimes& times = {});
-  void handle_resumed(const Result<>& result) { handover_.handle_resumed(result); }
+  void handle_resumed(const Result<>& result, Instant now) {
+    handover_.handle_resumed(result, now);
+  }
   void handle_done(Task task) { handover_.handle_done(task); }
+  void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
   void handle_vmm_gone(Instant now) { handover_.handle_vmm_gone(now); }
   void handle_memory_lost(Instant now) { handover_.handle_memory_lost(now); }
   // Returns when to call it again.
@@ -114,6 +117,7 @@ class Source {
   bool expects_faults() const {
     return stage() >= Stage::kPausing && !has_ended(stage()) && !lane_status_.up().empty();
   }
+  bool is_cleaned_up() const { return handover_.is_cleaned_up(); }
   // Nothing is left to do, or to tell the destination.
   bool is_finished() const { return handover_.is_cleaned_up() && !handover_.needs_lanes(); }
 
@@ -141,6 +145,7 @@ class Source {
   void offer_state(Instant now);
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);
+  void follow_order();
   void step(Instant now);
   bool may_use_postcopy() const { return !ledger_.record().is_managed() || terms_.starts_postcopy; }
   Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }

@@ -12,6 +12,7 @@ namespace pageferry {
 struct Summary {
   Record record;
   bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
+  Resumption resumption = Resumption::kOpen;
   std::string waiting_for;
   wire::Offer offer = wire::Offer::kNone;
   bool may_be_refused = false;     // This source has yet to hear that the destination owns the VM.

@@ -105,7 +105,7 @@ class TestPair : public testing::Test {
     Task task = source_->next_task();
     if (task == Task::kPrepare) source_->handle_prepared({}, now_);
     if (task == Task::kPause) source_->handle_paused(state_bytes_, now_);
-    if (task == Task::kResume) source_->handle_resumed({});
+    if (task == Task::kResume) source_->handle_resumed({}, now_);
     if (task >= Task::kRelease) source_->handle_done(task);
     runs_at_source_ = task == Task::kResume || (runs_at_source_ && task != Task::kPause);
 

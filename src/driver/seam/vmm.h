@@ -17,8 +17,10 @@ class Vmm {
 
   virtual ~Vmm() = default;
 
-  // True until there is proof that the VMM has gone.
+  // True until there is proof that the VMM has gone, and its last callback has run.
   virtual bool alive() const = 0;
+  // Whether it has gone by now, which alive() may be late to show. It takes a system call.
+  virtual bool has_exited() const = 0;
 
   // Hands the VMM the migration's ledger to keep.
   virtual void begin(Done done) = 0;

@@ -1,0 +1,96 @@
+#include "agent/host/launches.h"
+
+#include <algorithm>
+
+#include "daemon/log.h"
+
+namespace pageferry {
+namespace {
+
+// A source that has lost its destination calls again far more often than this.
+constexpr Duration kRedialTime = 3s;
+
+void discard(VmmSession& vmm) {
+  log::info("launched VMM no longer needed", {{"vm", vmm.name()}, {"pid", vmm.pid()}});
+  vmm.end(PAGEFERRY_DISCARDED);
+}
+
+}  // namespace
+
+Launches::Launches(VmRegistry& vms, const Launcher& launcher, Duration timeout,
+                   Instant reattached_by)
+    : vms_(vms),
+      launcher_(launcher),
+      timeout_(timeout),
+      sources_are_back_(reattached_by + kRedialTime) {
+  if (!launcher.has_started_any()) return;
+  after_restart_ = std::jthread([this](const std::stop_token& stop) {
+    std::stop_callback wake(stop, [this] { stop_.ring(); });
+    while (!stop.stop_requested() && now() < sources_are_back_) stop_.wait(sources_are_back_);
+    ScopedLock lock(mutex_);
+    if (!stop.stop_requested()) discard_strays();
+  });
+}
+
+void Launches::begin_search(AttemptId attempt, std::string_view vm, std::string_view source) {
+  ScopedLock lock(mutex_);
+  searches_.push_back({attempt, std::string(vm), std::string(source)});
+}
+
+void Launches::note_launch(AttemptId attempt) {
+  ScopedLock lock(mutex_);
+  auto search = std::ranges::find(searches_, attempt, &Search::attempt);
+  if (search != searches_.end()) launches_.push_back(*search);
+}
+
+void Launches::end_search(AttemptId attempt, bool found) {
+  ScopedLock lock(mutex_);
+  auto search = std::ranges::find(searches_, attempt, &Search::attempt);
+  if (search == searches_.end()) return;
+  auto launch = std::ranges::find(launches_, attempt, &Search::attempt);
+  if (found && launch == launches_.end()) {
+    launch = std::ranges::find_if(launches_, [&](const Search& other) {
+      return other.vm == search->vm && other.source == search->source;
+    });
+  }
+  if (launch != launches_.end()) launch->until = found ? Instant() : now() + timeout_;
+  searches_.erase(search);
+  discard_strays();
+}
+
+// A stray never counts as waiting, or it would fail a move from another host that looks just then.
+Result<> Launches::admit(const Vm& vm) {
+  ScopedLock lock(mutex_);
+  bool strays = is_stray(*vm);
+  lock.unlock();
+  PF_TRY(vms_.admit(vm, strays ? v1::Vm::STATE_GONE : v1::Vm::STATE_WAITING));
+  if (strays) discard(*vm);
+  lock.lock();
+  discard_strays();
+  return {};
+}
+
+// Finding one uses its launch up. A launcher may leave the VMM to a daemon, and only the source
+// that it was given tells it then from one that an operator has started.
+bool Launches::is_stray(const VmmSession& vmm) {
+  std::erase_if(launches_, [](const Search& launch) { return launch.until <= now(); });
+  auto wants_it = [&](const Search& search) {
+    return search.vm == vmm.name() && (vmm.source().empty() || vmm.source() == search.source);
+  };
+  if (vmm.is_managed() || std::ranges::any_of(searches_, wants_it)) return false;
+  bool descends = vmm.pid() != 0 && launcher_.has_started(vmm.pid(), vmm.name()).value_or(false);
+  auto launch = std::ranges::find_if(launches_, [&](const Search& one) {
+    return wants_it(one) && (descends || !vmm.source().empty());
+  });
+  if (launch == launches_.end()) return descends && now() >= sources_are_back_;
+  launches_.erase(launch);
+  return true;
+}
+
+void Launches::discard_strays() {
+  for (const Vm& vm : vms_.all_waiting()) {
+    if (is_stray(*vm) && vms_.claim_for_nothing(vm)) discard(*vm);
+  }
+}
+
+}  // namespace pageferry

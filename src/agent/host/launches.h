@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "agent/host/launcher.h"
+#include "agent/host/vm_registry.h"
+#include "base/ids.h"
+#include "base/mutex.h"
+#include "os/wait.h"
+
+namespace pageferry {
+
+// Sees to it that no launched VMM is left waiting for a migration that has ended, where it would
+// hold memory and refuse the VM from any other host. Such a stray is told to discard its VM, unless
+// another migration can use it. Any thread may use this.
+class Launches {
+ public:
+  // A launch may bring a VMM for `timeout` after its migration has ended. What an earlier agent has
+  // launched is left alone until a little after `reattached_by`, since its source may call again.
+  Launches(VmRegistry& vms, const Launcher& launcher, Duration timeout, Instant reattached_by);
+
+  // A migration looks for a VMM, may launch one, and then has found one or no longer wants any.
+  void begin_search(AttemptId attempt, std::string_view vm, std::string_view source);
+  void note_launch(AttemptId attempt);
+  void end_search(AttemptId attempt, bool found);
+
+  // Admits a VMM that waits for a VM.
+  Result<> admit(const Vm& vm);
+
+ private:
+  struct Search {
+    AttemptId attempt;
+    std::string vm;
+    std::string source;
+    Instant until = kNever;  // For its launch to bring a VMM.
+  };
+
+  bool is_stray(const VmmSession& vmm) PF_REQUIRES(mutex_);
+  void discard_strays() PF_REQUIRES(mutex_);
+
+  VmRegistry& vms_;
+  const Launcher& launcher_;
+  const Duration timeout_;
+  const Instant sources_are_back_;
+
+  CheckedMutex mutex_;
+  std::vector<Search> searches_ PF_GUARDED_BY(mutex_);
+  std::vector<Search> launches_ PF_GUARDED_BY(mutex_);  // These have yet to bring a VMM.
+
+  EventFd stop_;
+  std::jthread after_restart_;
+};
+
+}  // namespace pageferry

@@ -1,0 +1,150 @@
+"""A VMM that dies in the handover loses no VM that could live on, however late its agent hears."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+from rig import wait_until
+from rig.network import loopback_address
+from shims import preloading
+from staging import Staged
+from support import QUERIES, assert_healthy, is_stopped, spec
+
+WANT_VM = 1
+
+
+def stall(host):
+    host.pause()
+    wait_until(lambda: is_stopped(host.process), "the agent to stop")
+
+
+def kill(vmm, host):
+    vmm.process.kill()
+    wait_until(lambda: not host.vms(), "the agent to notice")
+
+
+def assert_arrives(move):
+    move.go_on()
+    outcomes = move.a.wait(move.id), move.b.wait(move.id)
+    assert [(each.outcome, each.reason) for each in outcomes] == [("completed", "")] * 2
+    assert_healthy(move.arriving)
+
+
+def await_the_answer(move):
+    """The library answers as soon as `save` has returned, and its thread then sleeps."""
+    move.leaving.wait("saved")
+    tasks = Path(f"/proc/{move.leaving.process.pid}/task").iterdir()
+    (thread,) = (task for task in tasks if (task / "comm").read_text() == "pf-callbacks\n")
+    sleeps = []
+
+    def is_idle():
+        has_state = any("pageferry-state" in os.path.realpath(f) for f in thread.glob("fd/*"))
+        sleeps.append(has_state and "futex" in (thread / "wchan").read_text())
+        return sleeps[-20:] == [True] * 20
+
+    wait_until(is_idle, "the VMM to answer")
+
+
+@pytest.mark.parametrize("stalled", [True, False])
+def test_a_vm_is_not_taken_for_a_vmm_that_has_died(rig, a, b, stalled):
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        if stalled:
+            stall(b)
+        move.arriving.process.kill()
+        move.go_on()
+        b.resume()
+        move.assert_stays("failed")
+
+
+@pytest.mark.parametrize("stalled", [True, False])
+def test_a_state_that_the_vmm_sent_before_it_died_still_counts(rig, a, b, stalled):
+    for _ in range(3):  # Two of the agent's threads race.
+        with Staged(rig, a, b) as move:
+            move.reach("pause")
+            if stalled:
+                stall(a)
+            move.release_guest()
+            await_the_answer(move)
+            move.leaving.process.kill()
+            a.resume()
+            assert_arrives(move)
+            kill(move.arriving, b)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("point", ["pause", "loaded"])
+def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
+    """As on a real host, the thread with the timeouts is a realtime one, and the VMM's is not."""
+    core = str(min(os.sched_getaffinity(0)))
+    settings = {"migration.pause_timeout": "5s", "threads.realtime": True, "threads.cpus": core}
+    a = rig.host("a", settings)
+    with Staged(rig, a, b) as move:
+        move.reach(point)
+        stall(a)
+        move.release_guest()
+        await_the_answer(move)
+        move.leaving.process.kill()
+        time.sleep(5)
+        move.relay.cut()  # As the destination does with silent lanes.
+        a.resume()
+        assert_arrives(move)
+
+
+def restart_and_kill_at_the_second_pause(host, vmm):
+    host.start()
+    wait_until(lambda: is_stopped(vmm.process), "the second Pause")
+    kill(vmm, host)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("point", ["state", "load", "loaded"])
+def test_a_restarted_source_gives_a_vm_up_only_if_the_destination_lacks_its_state(rig, a, b, point):
+    a.wrapper = preloading(rig, "stop_at_second_pause.c")
+    with Staged(rig, a, b) as move:
+        a.wrapper = []
+        move.reach(point)
+        a.kill()
+        move.cut_off()
+        restart_and_kill_at_the_second_pause(a, move.leaving)
+        move.relay.release()
+        if point == "state":
+            assert a.wait(move.id).outcome == b.wait(move.id).outcome == "lost"
+            return
+        if point == "load":
+            a.wait(move.id, lambda now: now.outcome or "no longer here" in now.waiting_for)
+        assert_arrives(move)
+
+
+@pytest.mark.heavy
+def test_a_restarted_source_does_not_ask_a_dead_vmm_to_pause_for_ever(rig, a):
+    address = loopback_address()
+    b = rig.host(address, {"link.listen": address})
+    vm = rig.vm(spec("16MiB", "4KiB", [QUERIES]), flags=("--ticket", "7"))
+    a.wrapper = preloading(rig, "stop_at_second_pause.c")
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.wrapper = []
+    leaving.hold("pause")
+    arriving.hold("load")
+    arriving.ask("steer", flags=0)
+    leaving.ask("steer", request=1, destination=address, max_downtime_ms=60_000)
+    leaving.wait("held")
+    a.set_max_rate(0.001)  # So that some memory has yet to arrive. It ends with this agent.
+    time.sleep(1)
+    leaving.release()
+    arriving.wait("held")
+    a.kill()
+    arriving.release()
+    arriving.wait("loaded")
+    a.start()
+    wait_until(lambda: is_stopped(leaving.process), "the second Pause")
+    wait_until(lambda: b.status(vm.name).reconnects, "a lane")
+    kill(leaving, a)
+
+    def claim():
+        arriving.ask("steer", flags=WANT_VM)
+        return b.status(vm.name).outcome
+
+    assert wait_until(claim, "the VM to arrive", every=0.05) == "completed"
+    assert_healthy(arriving)

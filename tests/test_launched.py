@@ -1,0 +1,150 @@
+"""What becomes of a VMM that the launcher has started."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from fake_vmm import FakeVmm
+from relay import Relay, final_memory
+from rig import procfs, wait_until
+from rig.units import MiB
+from staging import SMALL
+from support import is_stopped
+from tenant import Tenant
+from wire import Stage
+
+ALICE = 4242
+
+
+class SlowLauncher:
+    """The host `b`, whose launcher starts each VMM only when it is let."""
+
+    def __init__(self, rig, vm, as_daemon=False):
+        self.folder = rig.directory / "launches"
+        self.folder.mkdir()
+        mine = f"{self.folder}/$$"
+        script = f'touch {mine}; while [ -e {mine} ]; do sleep 0.01; done; exec "$@"'
+        command = ["setsid", "--fork"] * as_daemon + ["sh", "-c", script, "sh", *vm.command]
+        self.host, self.pids = rig.host("b", {"launcher.command": command}), {}
+
+    def await_launch(self):
+        def find():
+            return [int(f.name) for f in self.folder.iterdir() if int(f.name) not in self.pids]
+
+        pid = wait_until(find, "the launcher")[0]
+        self.pids[pid] = procfs.identity(pid)
+        return pid
+
+    def let(self, pid):
+        (self.folder / str(pid)).unlink()
+
+    def lives(self, pid):
+        with contextlib.suppress(OSError):
+            stat = Path(f"/proc/{pid}/stat").read_text()
+            return procfs.identity(pid) == self.pids[pid] and ") Z " not in stat
+        return False
+
+    def await_exit(self, pid):
+        wait_until(lambda: not self.lives(pid), "the launched VMM to exit", timeout=60)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for pid in filter(self.lives, self.pids):
+            os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("as_daemon", [False, True])
+def test_a_cancel_frees_the_vmm_that_was_still_being_launched(rig, a, as_daemon):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm, as_daemon) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        pid = launcher.await_launch()
+        a.cancel(id)
+        assert b.wait(id).outcome == "cancelled"
+        launcher.let(pid)
+        launcher.await_exit(pid)
+        wait_until(lambda: not b.vms(), "b to notice")
+
+
+def test_a_cancel_frees_a_launched_vmm_that_attaches_as_it_comes(rig, a):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        for _ in range(5):
+            wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+            id = a.migrate(vm.name, b).id
+            pid = launcher.await_launch()
+            b.pause()
+            wait_until(lambda: is_stopped(b.process), "the agent to stop")
+            launcher.let(pid)
+            wait_until(lambda: procfs.descriptors(pid, "userfaultfd"), "the VMM to call")
+            a.cancel(id)
+            b.resume()
+            launcher.await_exit(pid)
+            b.wait(id)
+
+
+@pytest.mark.parametrize("why", ["cancel", "restart"])
+def test_of_two_launched_vmms_one_gets_the_vm_and_the_other_is_freed(rig, a, why):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        first = launcher.await_launch()
+        if why == "cancel":
+            a.cancel(id)
+            b.wait(id)
+            wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+            id = a.migrate(vm.name, b).id
+        else:
+            b.kill()
+            b.start()
+        second = launcher.await_launch()
+        launcher.let(first)
+        assert a.wait(id).outcome == "completed"
+        launcher.let(second)
+        launcher.await_exit(second)
+        assert launcher.lives(first)
+
+
+def test_a_vmm_that_an_operator_has_started_goes_on_waiting_after_a_cancel(rig, a):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        launcher.await_launch()
+        a.cancel(id)
+        b.wait(id)
+        vm.expect(b)
+        wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+        assert a.wait(a.migrate(vm.name, b).id).outcome == "completed"
+
+
+def test_a_launched_vmm_is_taken_back_in_postcopy_though_its_launcher_has_exited(rig, a):
+    rig.config["local.vmm_users"] = [ALICE]
+    vmm, pid = Tenant(rig, ALICE, MiB, name="db", incoming=True), rig.directory / "pid"
+    script = f'echo $$ >{pid}; "$@" & while [ -e {pid} ]; do sleep 0.01; done'
+    b = rig.host("b", {"launcher.command": ["sh", "-c", script, "sh", *vmm.command]})
+    assert FakeVmm(b"x" * MiB, "db").attach(a)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.hold(final_memory)
+        a.migrate("db", relay, precopy_passes=0)
+        assert vmm.meet().attach(b)
+        wait_until(lambda: relay.destination_stage == Stage.HANDED_OVER, "the handover")
+        launcher = int(pid.read_text())
+        pid.unlink()
+        wait_until(lambda: not procfs.identity(launcher), "the launcher to exit")
+        assert b.stop() == 0
+        b.start()
+        relay.release()
+        assert vmm.attach(b)
+        assert a.wait("db").outcome == "completed"
