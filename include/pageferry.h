@@ -104,11 +104,8 @@ enum {
   PAGEFERRY_INCOMING = 1 << 0,
   /* Memory may change behind the kernel's write tracking, as it does with O_DIRECT reads or
    * through a second mapping. Every page is then compared after the pause, rather than trusted,
-   * unless a dirty log vouches for it.
-   *
-   * It keeps such writes from being lost. It is off because postcopy then lasts as long as it
-   * takes to hash the VM, which was not measured for this flag alone. Set it unless every write
-   * goes through the attached mapping. See journal/write-tracking-evidence.md. */
+   * unless a dirty log vouches for it. That is the default, and this flag overrules
+   * PAGEFERRY_TRACKED_WRITES. */
   PAGEFERRY_UNTRACKED_WRITES = 1 << 1,
   /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
    * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the
@@ -118,7 +115,14 @@ enum {
    * Lending cut the p99 of 300 faults at once from 192 ms to 3.8 ms, but halved a database's
    * operations in postcopy. This is off because of those rules. Set it if the VMM can keep them:
    * each migration still has to ask for lending. See journal/page-lending.md. */
-  PAGEFERRY_ALLOW_LENDING = 1 << 2
+  PAGEFERRY_ALLOW_LENDING = 1 << 2,
+  /* The VMM vouches that memory changes only in ways that the kernel's write tracking sees.
+   *
+   * Without a dirty log, it spares comparing all memory after the pause, which took 0.5 to 0.9 s
+   * for 2 GiB on four busy cores. It is off because a write that is missed arrives stale, and
+   * nothing tells. Set it if every write goes through the attached mapping, as docs/vmm.md lists.
+   * See journal/bug-write-tracking-believed-unasked.md. */
+  PAGEFERRY_TRACKED_WRITES = 1 << 3
 };
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt

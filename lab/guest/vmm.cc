@@ -119,8 +119,9 @@ Result<> Vmm::attach() {
   }
   if (options_.memory.incoming) options.flags |= PAGEFERRY_INCOMING;
   // A second mapping would write past the pages that are lent.
-  options.flags |=
-      options_.memory.untracked_writes ? PAGEFERRY_UNTRACKED_WRITES : PAGEFERRY_ALLOW_LENDING;
+  if (!options_.memory.untracked_writes) {
+    options.flags |= PAGEFERRY_TRACKED_WRITES | PAGEFERRY_ALLOW_LENDING;
+  }
   vm_ = pageferry_attach(&options);
   if (vm_ == nullptr) return fail("attaching {}: {}", options_.name, pageferry_last_error());
   return {};

@@ -109,6 +109,16 @@ Result<> Userfaultfd::unwatch(uint64_t address, uint64_t bytes) const {
   return fail_errno("unregistering pages from the VMM's userfaultfd");
 }
 
+// Before Linux 6.17, unregistering does not ask whose registration it ends. Registering always has.
+Result<> Userfaultfd::unwatch_writes(const VmmLayout& layout) const {
+  for (size_t region = 0; region < layout.shapes().size(); ++region) {
+    uffdio_register claim{.range = range_of(layout, region), .mode = UFFDIO_REGISTER_MODE_WP};
+    if (::ioctl(fd(), UFFDIO_REGISTER, &claim) != 0 && errno == EBUSY) continue;
+    PF_TRY(unwatch(claim.range.start, claim.range.len));
+  }
+  return {};
+}
+
 Result<> Userfaultfd::watch_small_pages(uint64_t address, uint64_t bytes) const {
   uffdio_register request{.range = {address, bytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
   if (::ioctl(fd(), UFFDIO_REGISTER, &request) == 0) return {};

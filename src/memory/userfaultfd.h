@@ -29,6 +29,8 @@ class Userfaultfd {
   Result<> watch(const VmmLayout& layout, Watch what) const;
   Result<> unwatch(const VmmLayout& layout) const;
   Result<> unwatch(uint64_t address, uint64_t bytes) const;
+  // Passes over regions that another userfaultfd watches, such as that of a snapshot.
+  Result<> unwatch_writes(const VmmLayout& layout) const;
 
   // The next four are for lending, in ranges of anonymous small pages.
   Result<> watch_small_pages(uint64_t address, uint64_t bytes) const;

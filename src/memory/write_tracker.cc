@@ -31,7 +31,7 @@ Result<> WriteTracker::start() const {
   return userfaultfd_.watch(layout_, Userfaultfd::Watch::kWrites);
 }
 
-Result<> WriteTracker::stop() const { return userfaultfd_.unwatch(layout_); }
+Result<> WriteTracker::stop() const { return userfaultfd_.unwatch_writes(layout_); }
 
 Result<> WriteTracker::protect(Extent pages, const Report& report) const {
   // An absent page may have been written before it was dropped, which the kernel does not recall.

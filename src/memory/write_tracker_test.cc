@@ -63,6 +63,14 @@ class WriteTrackerTest : public OnEachPageSize {
 };
 INSTANTIATE_TEST_SUITE_P(, WriteTrackerTest, OnEachPageSize::sizes());
 
+TEST_P(WriteTrackerTest, LeavesTheRegistrationOfAnotherUserfaultfdAlone) {
+  must(writes_->stop());
+  Userfaultfd snapshots = must(Userfaultfd::create());
+  must(snapshots.watch(memory_->layout(), Userfaultfd::Watch::kWrites));
+  EXPECT_TRUE(writes_->stop());
+  EXPECT_FALSE(writes_->start());
+}
+
 TEST_P(WriteTrackerTest, ReportsEachWriteOnce) {
   populate_and_protect();
   region_->page(2)[100] = 1;

@@ -35,6 +35,16 @@ TEST_F(AttachTest, TellsTheAgentAboutTheVm) {
   agent_->await_close();
 }
 
+TEST_F(AttachTest, WriteTrackingIsNotBelievedUnasked) {
+  attach(0);
+  EXPECT_TRUE(session().untracked_writes());
+}
+
+TEST_F(AttachTest, WriteTrackingIsBelievedIfTheVmmVouchesForIt) {
+  attach(PAGEFERRY_TRACKED_WRITES);
+  EXPECT_FALSE(session().untracked_writes());
+}
+
 TEST_F(AttachTest, ExplainsBadOptions) {
   EXPECT_THAT(refusal([](auto& o) { o.size = 0; }), HasSubstr("options.size"));
   EXPECT_THAT(refusal([](auto& o) { o.flags = 1 << 20; }), HasSubstr("upgrade"));

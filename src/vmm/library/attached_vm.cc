@@ -56,7 +56,8 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Event
     : socket_path_(socket_path(options)),
       name_(options.name),
       source_(source_of(options)),
-      untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0),
+      untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0 ||
+                        (options.flags & PAGEFERRY_TRACKED_WRITES) == 0),
       manager_(options.manager),
       context_(options.context),
       memory_(std::move(memory)),

@@ -20,6 +20,9 @@ constexpr std::string_view kPassthrough =
     "a passthrough device reaches guest memory by DMA, and cannot wait for pages that are still "
     "arriving";
 constexpr std::string_view kEncrypted = "the host cannot read an encrypted guest's memory";
+constexpr std::string_view kNeedsPaths = "the adapter needs /proc and the agent's socket";
+constexpr std::string_view kNeedsOwnProc =
+    "the adapter could not open its own /proc files; start QEMU as that user";
 
 // By the start of the type's name.
 constexpr Hazard kTypes[] = {
@@ -48,8 +51,8 @@ constexpr Hazard kOptions[] = {
     {"-daemonize", "the adapter's threads would not survive the fork"},
     {"-preconfig", "the machine must be complete before it attaches"},
     {"-snapshot", "the disks' temporary overlays would stay behind"},
-    {"-chroot", "the adapter needs /proc and the agent's socket"},
-    {"-runas", "the adapter could not open its own /proc files; start QEMU as that user"},
+    {"-chroot", kNeedsPaths},
+    {"-runas", kNeedsOwnProc},
 };
 
 // The type in "TYPE,key=value", in "key=value,driver=TYPE", or in the same as JSON.
@@ -57,6 +60,16 @@ std::string type_in(const std::string& value) {
   const std::regex keyed(R"re((?:^|[,{])\s*"?(?:driver|type|qom-type)"?\s*[=:]\s*"?([\w-]+))re");
   std::smatch match;
   return std::regex_search(value, match, keyed) ? match.str(1) : value.substr(0, value.find(','));
+}
+
+// In QEMU 10 it has taken the place of -chroot and -runas.
+Result<> check_run_with(const std::string& value) {
+  for (auto [name, why] : {Hazard{"chroot=", kNeedsPaths}, Hazard{"user=", kNeedsOwnProc}}) {
+    if (("," + value).contains(fmt::format(",{}", name))) {
+      return fail(kRefused, "QEMU's -run-with {} cannot be used: {}", name, why);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -93,6 +106,7 @@ Result<> check_command(std::span<const std::string> command) {
     for (auto [name, why] : kOptions) {
       if (option == name) return fail(kRefused, "QEMU's {} cannot be used: {}", name, why);
     }
+    if (option == "-run-with" && i + 1 < command.size()) PF_TRY(check_run_with(command[++i]));
     bool typed =
         option == "-device" || option == "-netdev" || option == "-nic" || option == "-object";
     if (typed && i + 1 < command.size()) PF_TRY(check_type(type_in(command[++i])));

@@ -26,6 +26,9 @@ TEST(Hazards, AreFoundInEverySpelling) {
   EXPECT_THAT(objection({"-device", "vfio-pci,host=01:00.0"}), HasSubstr("passthrough"));
   EXPECT_THAT(objection({"-object", "sev-guest,id=s"}), HasSubstr("encrypted"));
   EXPECT_THAT(objection({"-m", "1G", "-daemonize"}), HasSubstr("fork"));
+  EXPECT_THAT(objection({"-run-with", "async-teardown=on,user=vm"}), HasSubstr("as that user"));
+  EXPECT_THAT(objection({"-run-with", "chroot=/empty"}), HasSubstr("needs /proc"));
+  EXPECT_EQ(objection({"-run-with", "async-teardown=on"}), "");
 }
 
 TEST(Hazards, IncludeEveryBalloonAndBlockDriversThatReachGuestMemory) {
