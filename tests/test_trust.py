@@ -11,6 +11,7 @@ from fake_vmm import BEGIN, FakeVmm
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine, fleetlock
 from rig import wait_until
+from rig.host import write_toml
 from rig.units import MiB
 from staging import SMALL
 from support import ENDLESS, REFUSED, TAKEN, assert_moved, move, reload
@@ -126,6 +127,33 @@ def test_a_revoked_host_can_neither_send_nor_receive(rig, a):
         refused = source.wait(vm.name)
         assert refused.outcome == "failed" and "revoked" in refused.reason
     move(rig.vm(SMALL), a, b)
+
+
+def test_the_first_revocation_takes_effect_with_a_reload(rig, a, b):
+    move(rig.vm(SMALL), a, b)
+    write_toml(a.config_file, a.config | {"tls.crl": revoke(a, "b", a.config["tls.ca"].parent)})
+    assert reload(a)["event"] == TAKEN
+    vm = rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b)
+    refused = a.wait(vm.name)
+    assert refused.outcome == "failed" and "revoked" in refused.reason
+
+
+@pytest.mark.usefixtures("grpc_over_tls")
+def test_a_planners_first_revocation_takes_effect_with_a_reload(rig):
+    plane = ControlPlane(rig, ["east"], 1, etcd_folder=rig.truths)
+    a = Machine(rig, "a", "east", "r1", plane.addresses("east"), "64MiB")
+    thief = plane.file_for(plane.authority.issue("operator", "sam"))
+    plane.await_hosts(1)
+    assert plane.cli("hosts", file=thief).returncode == 0
+
+    crl = revoke(a.host, "sam.operator", plane.authority.folder)
+    for planner in plane.planners["east"]:
+        planner.config_file.write_text(f'tls.crl = "{crl}"\n{planner.config_file.read_text()}')
+        assert reload(planner)["event"] == TAKEN
+    plane.await_hosts(1)
+    assert "operator's certificate" in plane.cli("hosts", file=thief).stderr
 
 
 @pytest.mark.usefixtures("grpc_over_tls")

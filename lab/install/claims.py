@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 from rig import wait_until
 
@@ -126,6 +127,41 @@ def a_new_address_replaces_the_sockets_that_were_kept(a, b):
     a.run("pageferry migrate demo --to host-b")
 
 
+def the_agent_comes_back_after_a_user_could_not_be_looked_up(a, b):
+    b.run("""sed -i 's/^#api_users.*/api_users = ["alice"]/' /etc/pageferry/agent.toml""")
+    b.run(f"systemctl kill --kill-whom=main -s KILL {AGENT}")
+    b.wait_for(f"journalctl -u {AGENT} | grep 'is no user here'")
+    b.run("useradd alice")
+    b.wait_for("pageferry list --vms | grep demo")
+
+
+def a_vm_can_move_after_many_cancels(a, b):
+    for _ in range(7):
+        b.run("pageferry migrate demo --to host-a --precopy-passes 1000000 --detach")
+        wait_until(lambda: _status(b)["phase"] == "PHASE_PRECOPY", "precopy")
+        b.run("pageferry cancel demo")
+        a.wait_for("! systemctl is-active pageferry-incoming@demo")
+
+
+def a_shutdown_waits_for_postcopy_even_if_the_agent_dies(a, b):
+    b.wait_for("grep -a 'random pattern' /tmp/demo.screen")
+    throttle = "tc qdisc replace dev eth0 root tbf burst 256k latency 50ms rate"
+    b.run(f"{throttle} 200mbit")
+    b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
+    a.wait_for("pageferry --json status demo | grep PHASE_POSTCOPY")
+    b.run(f"{throttle} 10mbit")
+    agent = _property(b, "MainPID")
+    b.attempt("systemctl poweroff")
+    b.wait_for("journalctl -u pageferry-shutdown | grep PHASE_POSTCOPY")
+    b.run(f"kill -KILL {agent}")
+    b.wait_for("""journalctl -u pageferry-shutdown | grep '"ready"'""")
+    assert _status(a)["phase"] == "PHASE_POSTCOPY"
+    b.attempt("tc qdisc del dev eth0 root")
+    wait_until(lambda: not Path(f"/proc/{b.pid}").exists(), "host-b to go")
+    assert _status(a)["outcome"] == "OUTCOME_COMPLETED"
+    assert_guest_is_well(a)
+
+
 def the_library_the_manuals_and_the_completion_work(a, b):
     a.run(
         """
@@ -179,7 +215,10 @@ CLAIMS = [
     a_postcopy_survives_upgrades_kills_and_new_certificates,
     a_host_that_is_not_listed_can_start_no_vm,
     a_new_address_replaces_the_sockets_that_were_kept,
+    the_agent_comes_back_after_a_user_could_not_be_looked_up,
+    a_vm_can_move_after_many_cancels,
     the_library_the_manuals_and_the_completion_work,
+    a_shutdown_waits_for_postcopy_even_if_the_agent_dies,
     the_planner_runs_and_reloads,
     removing_the_packages_stops_the_daemons,
 ]

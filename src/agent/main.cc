@@ -39,12 +39,6 @@ Result<std::optional<TlsContext>> load_tls(const Config& config) {
   return PF_TRY(config.tls->load());
 }
 
-Result<> check_config(const Options& options) {
-  Config config = PF_TRY(configure(options));
-  PF_TRY(load_tls(config));
-  return {};
-}
-
 Result<> keep_to(const std::vector<unsigned>& cpus) {
   if (cpus.empty()) return {};
   cpu_set_t set;
@@ -55,7 +49,18 @@ Result<> keep_to(const std::vector<unsigned>& cpus) {
               "threads.cpus names no core that this process may use: compare it with `lscpu`");
 }
 
-Result<> reload(const Config& config, const std::optional<TlsContext>& tls, FleetMember* member) {
+// All that a start would check, but for what an agent that runs has taken.
+Result<> check_config(const Options& options) {
+  Config config = PF_TRY(configure(options));
+  PF_TRY(load_tls(config));
+  PF_TRY(keep_to(config.threads.cpus));
+  PF_TRY(Sockets::check(config));
+  return FleetMember::check(config);
+}
+
+// The file is read anew, since it may name other files, or a first list of revocations.
+Result<> reload(const Options& options, const std::optional<TlsContext>& tls, FleetMember* member) {
+  Config config = PF_TRY(configure(options));
   if (!config.tls || !tls) return fail("TLS is off");
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   PF_TRY(tls->replace_with(credentials.context));
@@ -94,7 +99,7 @@ Result<> serve(const Options& options) {
                       {"rate", format_rate(config.link.rate)},
                       {"tls", config.tls.has_value()}});
 
-  serve_until_stopped({.reload = [&] { return reload(config, tls, member.get()); },
+  serve_until_stopped({.reload = [&] { return reload(options, tls, member.get()); },
                        .check_pulse = [&] { return agent.check_pulse(); }});
   agent.stop_awaiting_vmms();
   return {};

@@ -6,6 +6,12 @@
 
 namespace pageferry {
 
+Result<> Sockets::check(const Config& config) {
+  PF_TRY(UnixListener::check(config.local.vmm_socket));
+  PF_TRY(UnixListener::check(config.local.api_socket));
+  return Listener::check(PF_TRY(Endpoint::resolve(config.link.listen, config.link.urgent_port)));
+}
+
 Result<Sockets> Sockets::open(const Config& config) {
   const Config::Local& local = config.local;
   const Config::Link& link = config.link;

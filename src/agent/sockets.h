@@ -13,6 +13,8 @@ namespace pageferry {
 struct Sockets {
   // Takes over those of the last agent whose settings are unchanged. Call it once.
   static Result<Sockets> open(const Config& config);
+  // Fails if open() would, once the agent that runs has stopped. It does not try the ports.
+  static Result<> check(const Config& config);
 
   UnixListener vmms;
   UnixListener api;

@@ -35,7 +35,7 @@ uint64_t unreserved_pages(const std::filesystem::path& pools, uint64_t page_byte
   return free - std::min(free, read_number(pool / "resv_hugepages"));
 }
 
-// A CA's file holds two certificates while one replaces the other, and the later one counts.
+// A CA's file holds two certificates while one replaces the other. This tells of the later one.
 int days_left(const std::filesystem::path& file) {
   std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(file.c_str(), "r"), BIO_free);
   int latest = 0;
@@ -122,7 +122,9 @@ Finding check_huge_pages(const std::filesystem::path& pools) {
 Finding check_certificates(const TlsFiles& tls) {
   Result<TlsContext> context = tls.load();
   if (!context) return {kProblem, context.error().message};
-  int host_days = days_left(tls.certificate);
+  // Peers refuse this host as soon as any certificate in its chain has expired.
+  auto left = context->expiry() - std::chrono::system_clock::now();
+  int host_days = static_cast<int>(std::chrono::floor<std::chrono::days>(left).count());
   int ca_days = days_left(tls.ca);
   std::string detail = fmt::format("this host is \"{}\" for {} more days, and its CA lasts for {}",
                                    context->name(), host_days, ca_days);

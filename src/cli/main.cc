@@ -38,6 +38,9 @@ class CommandLine {
 
   ExitCode run(int argc, char** argv) {
     Exit exit = parse_and_run(argc, argv);
+    if (exit == ExitCode::kOk && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      exit = give_up(ExitCode::kError, "the command ran, but its output could not be written");
+    }
     if (exit) return *exit;
     auto [code, message] = exit.error();
     if (options_.json) print(json_line({{"error", message}, {"exit_code", code}}));

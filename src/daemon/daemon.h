@@ -8,7 +8,7 @@
 namespace pageferry {
 
 inline constexpr int kExitFailed = 1;
-inline constexpr int kExitInvalid = 2;  // Starting again would not help.
+inline constexpr int kExitInvalid = 2;  // Bad usage, or a value that is bad or cannot be looked up.
 
 inline int exit_code_of(const Result<>& result) {
   if (result) return 0;

@@ -5,6 +5,7 @@
 
 #include "daemon/gauges.h"
 #include "daemon/log.h"
+#include "net/tcp_socket.h"
 
 namespace pageferry {
 namespace {
@@ -64,6 +65,7 @@ void MetricsServer::serve(const Fd& caller) {
   }
 
   std::string answer = respond(request);
+  close_gracefully(caller);  // Or closing would drop what has yet to be sent.
   Instant deadline = now() + kPatience;
   for (std::string_view rest = answer; !rest.empty() && await(caller.get(), POLLOUT, deadline);) {
     ssize_t count = ::send(caller.get(), rest.data(), rest.size(), MSG_NOSIGNAL);

@@ -17,6 +17,11 @@ Result<Listener> Listener::open(const Endpoint& endpoint, const TcpOptions& opti
   return Listener(std::move(fd), bound);
 }
 
+Result<> Listener::check(const Endpoint& endpoint) {
+  PF_TRY(open(endpoint.with_port(0), {}));
+  return {};
+}
+
 Result<Fd> Listener::accept() const {
   Fd fd(::accept4(fd_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   // Any other error belongs to a connection that has already gone.

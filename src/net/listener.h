@@ -12,6 +12,8 @@ class Listener {
   // if there is one, was opened with the same arguments, and is used in place of a new socket.
   static Result<Listener> open(const Endpoint& endpoint, const TcpOptions& options,
                                Fd inherited = {});
+  // Fails unless the address is one of this host. The port is left to whoever has it.
+  static Result<> check(const Endpoint& endpoint);
 
   // Poll this for POLLIN.
   int fd() const { return fd_.get(); }

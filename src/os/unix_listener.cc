@@ -24,25 +24,38 @@ Result<Fd> lock_beside(const std::string& path) {
 }
 
 Result<> remove_stale_socket(const std::string& path) {
-  struct stat found{};
-  if (::lstat(path.c_str(), &found) != 0) return {};
-  if (!S_ISSOCK(found.st_mode)) {
-    return fail(kInvalid, "{} is not a socket: remove it, or configure another path", path);
-  }
-  if (::unlink(path.c_str()) != 0) return fail_errno("removing the stale socket {}", path);
-  return {};
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+  return fail_errno("removing the stale socket {}", path);
 }
 
 }  // namespace
 
+Result<> UnixListener::check(const std::filesystem::path& path) {
+  const std::string& name = path.native();
+  constexpr size_t kLongest = sizeof sockaddr_un{}.sun_path - 1;
+  if (name.empty() || name.size() > kLongest) {
+    return fail(kInvalid, "a socket's path has 1 to {} bytes, and \"{}\" has {}", kLongest, name,
+                name.size());
+  }
+  if (struct stat found{}; ::lstat(name.c_str(), &found) == 0 && !S_ISSOCK(found.st_mode)) {
+    return fail(kInvalid, "{} is not a socket: remove it, or configure another path", name);
+  }
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
+  while (::faccessat(AT_FDCWD, (directory / ".").c_str(), W_OK, AT_EACCESS) != 0) {
+    if (errno != ENOENT || !directory.has_relative_path()) {
+      return fail_errno("making {} in {}", name, directory.native());
+    }
+    directory = directory.parent_path();
+  }
+  return {};
+}
+
 Result<UnixListener> UnixListener::open(const std::filesystem::path& path, int type,
                                         std::vector<uid_t> allowed, Fd inherited) {
   const std::string& name = path.native();
+  PF_TRY(check(path));
   sockaddr_un address{.sun_family = AF_UNIX};
-  if (name.empty() || name.size() >= sizeof address.sun_path) {
-    return fail(kInvalid, "a socket's path has 1 to {} bytes, and \"{}\" has {}",
-                sizeof address.sun_path - 1, name, name.size());
-  }
   std::ranges::copy(name, address.sun_path);
 
   std::error_code error;

@@ -20,6 +20,8 @@ class UnixListener {
   // new socket, unless its file has gone.
   static Result<UnixListener> open(const std::filesystem::path& path, int type,
                                    std::vector<uid_t> allowed, Fd inherited = {});
+  // Fails if open() would for this path, once nobody else holds it. It changes nothing.
+  static Result<> check(const std::filesystem::path& path);
 
   // Readable while a caller is waiting.
   int fd() const { return socket_.get(); }

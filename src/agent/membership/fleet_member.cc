@@ -92,12 +92,22 @@ Result<std::vector<std::shared_ptr<grpc::Channel>>> dial_planners(const Config::
 
 }  // namespace
 
-Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control) {
-  std::vector<std::string> former = former_sockets(config);
-  if (config.fleet.planners.empty()) return nullptr;
+Result<> FleetMember::check(const Config& config) {
+  if (config.fleet.planners.empty()) return {};
   if (!config.tls) {
     return fail(Error::Kind::kInvalid, "a fleet needs TLS: drop --insecure-no-tls or [fleet]");
   }
+  for (const std::string& address : config.fleet.planners) {
+    PF_TRY(parse_host_port(address, kPlannerPort));
+  }
+  PF_TRY(fixed_facts(config, ""));
+  return {};
+}
+
+Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control) {
+  std::vector<std::string> former = former_sockets(config);
+  if (config.fleet.planners.empty()) return nullptr;
+  PF_TRY(check(config));
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));

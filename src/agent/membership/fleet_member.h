@@ -17,6 +17,8 @@ class Uplink;
 // Keeps this host in touch with its cell's planner, on a thread of its own, until it is destroyed.
 class FleetMember {
  public:
+  // Fails if start() would. It calls nobody.
+  static Result<> check(const Config& config);
   // Returns null if `config` names no planner. `control` must outlive the member.
   static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control);
   ~FleetMember();

@@ -68,6 +68,31 @@ TEST_F(Managed, AnOfferWithPostcopyEndsWhenTheDestinationIsLongOutOfReach) {
   EXPECT_EQ(source_->next_task(), Task::kResume);
 }
 
+TEST_F(Managed, AnOfferThatTimeBringsNamesNoDeadlineInThePast) {
+  source_ledger_.ledger.update([](Record& record) { record.fixed_passes = 1; });
+  restart_source();
+  source_->steer({.max_downtime = 1h}, now_);
+  WatchId watch = source_->handle_tracking(Tracking::kLog);
+  auto scan = [&] {
+    while (source_->next_task() == Task::kScan) {
+      Findings found(*source_->next_scan());
+      found.watch = watch;
+      source_->handle_scanned(*source_->next_scan(), found, now_);
+    }
+  };
+  ASSERT_TRUE(run_until([&] {
+    if (source_->stage() == kCopying) scan();
+    return destination_->stage() == kPaused;
+  }));
+  idle();
+  source_->steer({.starts_postcopy = true, .max_downtime = 1h}, now_);
+  scan();  // The offer now waits a while for the news of clean pages to be sent.
+  ASSERT_EQ(source_->offer(), Offer::kNone);
+  for (LaneId lane : {kUrgentLane, kBulkLane}) source_->handle_lane_down(lane, {}, now_);
+  now_ += 1min;
+  EXPECT_GT(source_->handle_time(now_), now_);
+}
+
 TEST_F(Managed, TheSourceKeepsAnOfferedVmWithoutAWordFromTheDestination) {
   run_to_offer();
   cut_off_source_for(1s);

@@ -345,9 +345,7 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
   step(now);
 }
 
-Instant Source::handle_time(Instant now) {
-  handover_.keep_if_asked(now);
-  Instant next_look = look_for_answers(now);
+void Source::give_up_if_due(Instant now) {
   if (now >= give_up_at()) {
     handover_.give_up(
         stage() >= kPausing && !handover_.is_offered()
@@ -358,7 +356,14 @@ Instant Source::handle_time(Instant now) {
                           waiting_for(now)),
         now);
   }
+}
+
+Instant Source::handle_time(Instant now) {
+  handover_.keep_if_asked(now);
+  Instant next_look = look_for_answers(now);
+  give_up_if_due(now);
   step(now);
+  give_up_if_due(now);  // That step may have made an offer, whose deadline has passed already.
   if (must_compare_in_pause(now)) give_up_unless_comparing_fits(now);
   if (std::optional<std::string> reason =
           stage() < kPausing ? cap_.reason_to_stay(now) : std::nullopt)

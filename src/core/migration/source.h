@@ -149,6 +149,7 @@ class Source {
   void step(Instant now);
   bool may_use_postcopy() const { return !ledger_.record().is_managed() || terms_.starts_postcopy; }
   Instant give_up_at() const { return handover_.give_up_at(unreachable_at(), terms_.max_downtime); }
+  void give_up_if_due(Instant now);
   Hold handover_due() const;
   void time_handover(Instant now);
   void step_precopy(Instant now);

@@ -8,6 +8,7 @@
 #include "fleet/planner/metrics.h"
 #include "fleet/planner/server.h"
 #include "net/certs.h"
+#include "net/listener.h"
 #include "net/tls_context.h"
 
 namespace pageferry::fleet {
@@ -35,8 +36,9 @@ Result<Keys> load_keys(const PlannerConfig& config) {
 
 class Planner {
  public:
-  Planner(const PlannerConfig& config, Keys keys)
-      : config_(config),
+  Planner(std::filesystem::path file, const PlannerConfig& config, Keys keys)
+      : file_(std::move(file)),
+        config_(config),
         own_(keys.own),
         tls_(own_.context),
         leader_(config, std::move(keys.store), derive_seal_key(own_.key)) {}
@@ -68,7 +70,11 @@ class Planner {
 
   // The term goes on. Hosts are hung up on, so that they call again and get newly sealed copies.
   Result<> reload() {
-    Keys keys = PF_TRY(load_keys(config_));
+    // The file may name other files, or a first list of revocations. The rest of it has to wait.
+    PlannerConfig fresh = PF_TRY(load_planner_config(file_));
+    fresh.cell = config_.cell;
+    fresh.etcd.members = config_.etcd.members;
+    Keys keys = PF_TRY(load_keys(fresh));
     fleet_lock_.reset();
     server_.reset();
     own_ = keys.own;
@@ -79,6 +85,7 @@ class Planner {
     return listening_;
   }
 
+  const std::filesystem::path file_;
   const PlannerConfig& config_;
   Credentials own_;
   Synchronized<TlsContext> tls_;  // That of `own_`, for scrapes.
@@ -93,7 +100,8 @@ Result<> run(const std::filesystem::path& file, bool only_check) {
   PlannerConfig config = PF_TRY(load_planner_config(file));
   log::set_level(config.log_level);
   Keys keys = PF_TRY(load_keys(config));
-  return only_check ? Result<>() : Planner(config, std::move(keys)).serve();
+  if (only_check) return Listener::check(PF_TRY(Endpoint::resolve(config.listen, config.port)));
+  return Planner(file, config, std::move(keys)).serve();
 }
 
 }  // namespace

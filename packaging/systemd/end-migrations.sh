@@ -1,0 +1,47 @@
+#!/bin/sh
+# Holds a shutdown up until no VM lives on both this host and another. Moves that can still be
+# cancelled are cancelled, and the rest are waited for.
+set -u
+config=${1:-/etc/pageferry/agent.toml}
+
+# Its unit is also stopped by an upgrade, which must leave migrations alone.
+[ "$(systemctl is-system-running)" = stopping ] || exit 0
+
+cd "$(dirname "$config")" || exit
+socket=$(sed -En "s/^[[:space:]]*(local\.)?api_socket *= *[\"']([^\"']*).*/\2/p" "$config")
+[ -z "$socket" ] || export PAGEFERRY_SOCKET="$socket"
+
+# Prints the id and the phase of each migration that is under way. Fails if no agent answers.
+under_way() {
+  pageferry list --vms >/dev/null && list=$(pageferry --json list) || return
+  printf '%s\n' "$list" | grep -oE '"(id|phase)":"[^"]*"|"vmm_may_return":true' | awk -F '"' '
+    $2 == "id" { id = $4 }
+    $2 == "phase" && $4 !~ /UNSPECIFIED|ENDED/ { print id, $4 }
+    $2 == "vmm_may_return" { print id, "PHASE_UNSPECIFIED" }'
+}
+
+# systemd restarts nothing during a shutdown. So if the agent has gone, one is run here.
+stand_in=
+see_to_an_agent() {
+  case $(systemctl show --value -p MainPID pageferry-agent) in 0 | "") ;; *) return 0 ;; esac
+  [ -z "$stand_in" ] || [ ! -e "/proc/$stand_in/exe" ] || return 0
+  [ $((starts += 1)) -le 10 ] || return
+  find /proc/[0-9]*/fd -lname '/memfd:pageferry-ledger*' 2>/dev/null | grep -q . || return
+  setpriv --reuid pageferry --regid pageferry --init-groups --no-new-privs \
+    pageferry-agent --config "$config" &
+  stand_in=$!
+}
+
+starts=0
+while :; do
+  if moves=$(under_way); then
+    [ -n "$moves" ] || exit 0
+    echo "$moves" | while read -r id phase; do
+      echo "Migration $id is in $phase."
+      [ "$phase" = PHASE_POSTCOPY ] || pageferry cancel "$id"
+    done
+  else
+    see_to_an_agent || exit 0
+  fi
+  sleep 1
+done

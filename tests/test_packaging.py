@@ -1,0 +1,123 @@
+"""The packages' scripts, on real agents. `./dev package --try` runs them under systemd."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from rig import wait_until
+from rig.host import write_toml
+from rig.process import PATIENCE_S, Process
+from staging import Staged
+
+PACKAGING = Path(__file__).parents[1] / "packaging"
+FLEET = {"fleet.planners": ["127.0.0.1"], "fleet.cell": "east", "fleet.rack": "r1"}
+
+
+def path_with(rig, **scripts):
+    """A setting of PATH that has our programs, and those shell scripts."""
+    (folder := rig.directory / "bin").mkdir(exist_ok=True)
+    for name, script in scripts.items():
+        (folder / name).write_text(f"#!/bin/sh\n{script}\n")
+        (folder / name).chmod(0o755)
+    return f"PATH={folder}:{rig.programs}:/usr/bin:/bin"
+
+
+def shut_down(rig, host, state="stopping", agent=1):
+    """Does what pageferry-shutdown.service does as it is stopped. `agent` is its unit's MainPID."""
+    systemctl = f'[ "$1" = is-system-running ] && echo {state} || echo {agent}'
+    path = path_with(
+        rig, systemctl=systemctl, setpriv='shift 6; exec /usr/bin/setpriv --pdeathsig KILL "$@"'
+    )
+    command = ["env", path, "sh", PACKAGING / "systemd/end-migrations.sh", host.config_file]
+    return rig.adopt(Process(command, rig.directory / "shutdown.log"))
+
+
+def await_waiting(rig, shutdown):
+    log = rig.directory / "shutdown.log"
+    wait_until(lambda: log.read_text().count("POSTCOPY") > 1 or not shutdown.alive, "two rounds")
+    assert shutdown.alive, log.read_text()
+
+
+@pytest.mark.parametrize("side", "ab")
+def test_a_shutdown_waits_for_postcopy(rig, a, b, side):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        shutdown = shut_down(rig, getattr(move, side))
+        await_waiting(rig, shutdown)
+        move.assert_moves()
+        assert shutdown.wait() == 0
+
+
+def test_a_shutdown_runs_an_agent_if_there_is_none(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        a.kill()
+        shutdown = shut_down(rig, a, agent=0)
+        await_waiting(rig, shutdown)
+        move.go_on()
+        assert shutdown.wait() == 0
+        assert b.wait(move.id).outcome == "completed"
+
+
+@pytest.mark.parametrize("side", "ab")
+def test_a_shutdown_cancels_precopy(rig, a, b, side):
+    with Staged(rig, a, b, passes=1_000_000) as move:
+        move.reach("precopy").go_on()
+        assert shut_down(rig, getattr(move, side)).wait() == 0
+        move.assert_stays("cancelled")
+
+
+def test_stopping_that_unit_without_a_shutdown_leaves_moves_alone(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        assert shut_down(rig, a, state="running").wait() == 0
+        move.assert_moves()
+
+
+def test_systemd_never_gives_up_on_a_daemon_or_on_a_vm_that_is_to_arrive():
+    for unit in ("agent", "planner", "incoming@"):
+        text = (PACKAGING / f"systemd/pageferry-{unit}.service").read_text()
+        assert "\nStartLimitIntervalSec=0" in text and "RestartPreventExitStatus" not in text
+
+
+def test_a_package_with_other_ledgers_is_not_installed_during_a_migration(rig, a, b):
+    script = (PACKAGING / "debian/pageferry-agent.preinst").read_text()
+
+    def installs(*wrapper):
+        command = [*wrapper, "env", path_with(rig), f"PAGEFERRY_SOCKET={a.api_socket}", "sh", "-c"]
+        command += [script.replace("#LEDGER#", "ledger 0"), "preinst", "upgrade"]
+        return subprocess.run(command, timeout=PATIENCE_S).returncode == 0
+
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        assert not installs()
+        a.kill()
+        assert not installs()
+        assert installs("unshare", "--pid", "--fork", "--mount-proc")  # It sees no VMM there.
+        a.start()
+        move.assert_moves()
+    wait_until(installs, "the package to be installed")
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"threads.cpus": "900-903"},
+        FLEET | {"fleet.planners": ["127.0.0.1:74300"]},
+        FLEET | {"fleet.boot_id_file": "/no/such/file"},
+        {"link.listen": "192.0.2.77"},
+        {"local.api_socket": "/run/" + "x" * 120},
+        {"local.vmm_socket": "/dev/null"},
+        {"local.vmm_socket": "/dev/null/vmm.sock"},
+    ],
+    ids="cpus planner boot_id listen long_path no_socket no_directory".split(),
+)
+def test_the_check_of_a_configuration_fails_if_a_start_would(a, edit):
+    def passes(changes):
+        write_toml(a.config_file, a.config | changes)
+        return (
+            subprocess.run([a.agent, "--config", a.config_file, "--check-config"]).returncode == 0
+        )
+
+    assert passes(FLEET)
+    assert not passes(edit)
