@@ -157,7 +157,16 @@ enum {
    * It keeps a claim that was given up from taking the VM later, and has no gain in speed to
    * measure. It is off because the claim then has to be repeated, with a time. Set it if the
    * manager can stop waiting for the VM. See journal/bug-stale-claim.md. */
-  PAGEFERRY_CLAIM_LAPSES = 1 << 5
+  PAGEFERRY_CLAIM_LAPSES = 1 << 5,
+  /* The destination stops at PAGEFERRY_PHASE_PROMISED until orders come without this. An agent that
+   * is older, or has just restarted, may take the VM without stopping.
+   *
+   * It gives a moment at which the disks are safe to take, and the VM can still go back. It has no
+   * gain in speed to measure, and is off because the VM waits for the answer. Set it if the VMM
+   * may find that it cannot run the VM. See journal/bug-claim-wrote-the-disks.md. */
+  PAGEFERRY_ASK_FIRST = 1 << 6,
+  /* In that phase, the VM is discarded here and goes back to the source. */
+  PAGEFERRY_REFUSE_VM = 1 << 7
 };
 
 typedef struct pageferry_orders {
@@ -174,14 +183,17 @@ typedef enum pageferry_phase {
   PAGEFERRY_PHASE_REFUSED = 1,
   PAGEFERRY_PHASE_COPYING = 2,
   PAGEFERRY_PHASE_OFFERED = 3,
-  /* With postcopy, the source says so only when it hears that the destination owns the VM. After a
+  /* The source says so only when it hears that the destination owns the VM. After a
    * restart, its agent may go back to PAGEFERRY_PHASE_OFFERED until it has heard that again. */
   PAGEFERRY_PHASE_HANDED_OVER = 4,
   PAGEFERRY_PHASE_COMPLETED = 5,
   /* It was cancelled, or has failed. A pause that is under way should give up. */
   PAGEFERRY_PHASE_FAILING = 6,
   /* And the source has been resumed, if it was paused. */
-  PAGEFERRY_PHASE_STAYED = 7
+  PAGEFERRY_PHASE_STAYED = 7,
+  /* Only after PAGEFERRY_ASK_FIRST. The source runs the VM again only if it is refused here, so its
+   * disks may now be taken. */
+  PAGEFERRY_PHASE_PROMISED = 8
 } pageferry_phase;
 
 typedef struct pageferry_figures {

@@ -6,8 +6,8 @@ Found by the audit.
 
 **How it showed.** A claim waited over a second, and a reader opened the disk meanwhile. libvirt's `cont` failed on the lock, libvirt killed that QEMU, and the source had already let go.
 
-**Cause.** The destination gives the disks up after a second, and ignored a failure to take them back.
+**Cause.** The destination gave the disks up after a second, and ignored a failure to take them back.
 
-**Fix.** Once the destination owns the VM, and until libvirt has ended its job, libvirt hears of no `cont` that fails, for whatever reason. The proxy logs why, and tries again every 100 ms.
+**Fix.** The disks are now [taken between the source's promise and the destination's ownership](bug-claim-wrote-the-disks.md), so a failure leaves the domain at the source. Once the destination owns the VM, and until libvirt has ended its job, libvirt hears of no `cont` that fails, for whatever reason. The proxy logs why, and tries again every 100 ms.
 
 **Test.** `test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain`, whose control has a prompt claim; `Arriving.LibvirtsContDoesNotFailOnceTheVmIsThisHosts`.

@@ -484,10 +484,9 @@ def test_a_paused_domain_outlives_the_sources_agent_and_cannot_be_abandoned(clou
     wait_until(lambda: "out of reach" in beta.agent.status("db1").waiting_for, "the lanes to break")
     assert "only the VM's manager" in beta.agent.cli("abandon", "db1", "--yes").stderr
 
-    # libvirt ends the source's QEMU, and with it the only record that the VM did not run on there.
+    # libvirt ends the source's QEMU, and that host never answers again.
     beta.signal_libvirtd(signal.SIGCONT)
     move.succeed()
-    alpha.agent.start()
     with pytest.raises(VirshError, match="take-over"):
         beta.virsh("resume", "db1")
     take_over = "take-over", "db1", "--source-is-powered-off"

@@ -2,11 +2,13 @@
 
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 import test_libvirt
-from libvirt import EMULATOR, NATIVE, Cloud, Move, VirshError
+from libvirt import EMULATOR, NATIVE, Cloud, LoadedDomain, Move, VirshError
+from libvirt.vcpu_log import VcpuLog
 from libvirt.wiretap import Wiretap
 from qemu import Client, versions
 from test_libvirt import A_MINUTE_MS, aborted, booted, moved, switched_over
@@ -100,3 +102,59 @@ def test_it_does_not_run_itself_for_ever(rig):
     command = ["unshare", "--mount", "sh", "-c", script, rig.programs / Path(EMULATOR).name]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and "is this program" in done.stderr
+
+
+@pytest.mark.parametrize(
+    "touched",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="libvirt's cache"))],
+)
+def test_libvirt_notices_when_the_link_names_another_qemu(cloud, touched):
+    """The other QEMU differs in the name of its newest machine type."""
+    (alpha,) = cloud.hosts("alpha")
+    (link := alpha.folder / "etc/pageferry/qemu").symlink_to(NATIVE)
+    (newer := cloud.storage / "bin/qemu").parent.mkdir()
+    emulator = Path(shutil.copy(cloud.rig.programs / "pageferry-qemu", newer.parent))
+
+    def newest():
+        return alpha.virsh("domcapabilities", "--emulatorbin", emulator, "--machine", "pc")
+
+    assert "pc-i440fx-7.2" in newest()
+    for folder in ("lib", "share"):
+        (cloud.storage / folder).symlink_to(f"/usr/{folder}")
+    newer.write_bytes(Path(NATIVE).read_bytes().replace(b"pc-i440fx-7.2", b"pc-i440fx-7.9"))
+    newer.chmod(0o755)
+    link.unlink()
+    link.symlink_to(newer)
+    if touched:
+        time.sleep(1)  # libvirt compares whole seconds.
+        emulator.touch()
+    assert "<machine>pc-i440fx-7.9</machine>" in newest()
+
+
+def test_the_status_counts_as_blackout_only_what_follows_the_guests_stop(cloud, hosts):
+    """Its end is when the source hears of it, so only the beginning is held to QEMU's trace."""
+    domain = booted(cloud)
+    vcpus = VcpuLog(domain)
+    migration = moved(domain, *hosts).by_pageferry()
+    began = migration.started_unix_ms / 1e3 + migration.precopy_s
+    assert began > vcpus.changes()[-2].time - 0.02
+
+
+def test_a_dry_run_of_a_domain_says_that_it_cannot_tell(cloud, hosts):
+    booted(cloud)
+    answer = hosts[0].agent.cli("migrate", "db1", "--to", "beta", "--dry-run")
+    assert answer.returncode == 5 and "cannot be predicted" in answer.stderr
+
+
+def test_a_domain_whose_name_is_a_number_is_the_one_that_moves(cloud):
+    # The packaged script, but for the lab's transport and storage.
+    script = (Path(__file__).parents[1] / "packaging/libvirt/move-domain").read_text()
+    script = script.replace("qemu+ssh", "qemu+tcp").replace("--live", "--live --unsafe")
+    (file := cloud.storage / "move-domain").write_text(script)
+    command = ["sh", "-c", f'exec sh {file} "$PAGEFERRY_VM:$PAGEFERRY_DESTINATION"']
+    alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.migrate_command": command})
+    for number, name in enumerate(("other", "1"), 1):
+        LoadedDomain(cloud, name, load_mib=4).boot(alpha)
+        alpha.virsh("migrate-setmaxdowntime", number, A_MINUTE_MS)
+    alpha.agent.cli("migrate", "1", "--to", "beta")
+    assert beta.virsh("list", "--name").split() == ["1"]

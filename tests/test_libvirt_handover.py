@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -40,8 +41,8 @@ def let_it_claim(destination):
         destination.signal_libvirtd(signal.SIGCONT)
 
 
-def held_at_the_offer_with_postcopy(domain, source, destination):
-    move = Move(domain, source, destination, "--postcopy", *CRAWL)
+def held_at_the_offer_with_postcopy(domain, source, destination, *flags):
+    move = Move(domain, source, destination, "--postcopy", *CRAWL, *flags)
     move.await_progress()
     destination.signal_libvirtd(signal.SIGSTOP)
     source.virsh("migrate-setspeed", domain.name, 20, "--postcopy")
@@ -273,38 +274,113 @@ def test_a_reset_at_the_destination_cannot_hang_the_handover(cloud, hosts):
 # After the step that libvirt cannot take back.
 
 
+def with_a_busy_disk(domain):
+    """Opens it as a backup would, and returns that process."""
+    command = ["qemu-io", "-r", "-c", "read 0 512", "-c", "sleep 600000", domain.disk]
+    log = domain.cloud.rig.directory / "reader.out"
+    reader = domain.cloud.rig.adopt(Process(["stdbuf", "-oL", *command], log))
+    wait_until(lambda: "read 512" in log.read_text(), "the reader")
+    return reader
+
+
 @pytest.mark.parametrize("claim", ["slow", "prompt"])
 def test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain(cloud, hosts, claim):
     alpha, beta = hosts
     domain = booted(cloud)
     move = held_at_the_offer(domain, alpha, beta)
-
-    def open_disk():
-        """As a backup would."""
-        command = ["qemu-io", "-r", "-c", "read 0 512", "-c", "sleep 600000", domain.disk]
-        (log := cloud.rig.directory / "reader.out").write_text("")
-        reader = cloud.rig.adopt(Process(["stdbuf", "-oL", *command], log))
-        wait_until(lambda: "read 512" in log.read_text() or not reader.alive, "the reader")
-        return reader.alive and reader
-
     if claim == "slow":
         alpha.agent.pause()
         let_it_claim(beta)
-        time.sleep(2)  # The destination takes the disks, and lets go of them after a second.
-        reader = wait_until(open_disk, "the disk to be free", every=0.2)
+        time.sleep(2)
+        reader = with_a_busy_disk(domain)
         alpha.agent.resume()
-        wait_until(lambda: "runs once this is mended" in beta.domain_log("db1"), "the `cont`")
-        reader.kill()
-        move.succeed()
     else:
-        reader = open_disk()
+        reader = with_a_busy_disk(domain)
         let_it_claim(beta)
-        wait_until(lambda: not beta.qemu("db1"), "libvirt to give the destination up")
-        reader.kill()
-        move.fail()
-        if alpha.state("db1").startswith("paused"):  # It may have tried while the disk was busy.
-            alpha.virsh("resume", "db1")
+    wait_until(lambda: not beta.qemu("db1"), "the destination to refuse the domain")
+    reader.kill()
+    move.fail()
+    if alpha.state("db1").startswith("paused"):  # libvirt has tried while the disk was busy.
+        alpha.virsh("resume", "db1")
     domain.audit()
+
+
+def test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk(cloud):
+    """The disk has lazy refcounts, which whoever opens it repairs, and its storage has no locks."""
+    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
+    image, socket = cloud.storage / "data.qcow2", cloud.storage / "data.sock"
+    create = ["qemu-img", "create", "-qf", "qcow2", "-o", "lazy_refcounts=on", image, "64M"]
+    subprocess.run(create, check=True)
+    os.truncate(image, 64 << 20)  # NBD cannot grow a file.
+    server = ["qemu-nbd", "-f", "raw", "--shared", 4, "--persistent", "-k", socket, image]
+    cloud.rig.adopt(Process(server, cloud.rig.directory / "storage.log"))
+    wait_until(socket.exists, "the storage")
+    socket.chmod(0o666)
+    disk = f"""<disk type='network'><driver name='qemu' type='qcow2' cache='none'/>
+        <source protocol='nbd'><host transport='unix' socket='{socket}'/></source>
+        <target dev='vdb' bus='virtio'/></disk>"""
+    domain = booted(cloud, devices=disk)
+    # Only the data disk is shared, or the lock on the other would keep the destination out.
+    own = cloud.storage / "own.qcow2"
+    subprocess.run(["qemu-img", "convert", "-UO", "qcow2", domain.disk, own], check=True)
+    own.chmod(0o666)
+    xml = domain.changed_xml({domain.disk: own})
+
+    move = held_at_the_offer_with_postcopy(domain, alpha, beta, "--xml", xml)
+    with agents_cut_off(alpha):
+        assert alpha.agent.wait("db1").outcome == "failed"
+        for order in ("write -P 0x5A 0 1M", "flush"):
+            line = f'qemu-io -d /machine/peripheral/virtio-disk1/virtio-backend "{order}"'
+            alpha.virsh("qemu-monitor-command", "--hmp", "db1", line)
+        before = image.read_bytes()
+        assert b"\x5A" * 4096 in before
+        let_it_claim(beta)
+        time.sleep(LEASE_S)
+        is_untouched = image.read_bytes() == before
+    move.fail()
+    assert is_untouched
+
+
+@pytest.mark.parametrize("when", ["before", "after", "with its disk lost"])
+def test_a_paused_domain_arrives_though_the_sources_agent_restarts(cloud, hosts, when):
+    """The agent goes before libvirt ends the QEMU there, or after, while the other is away."""
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to hear of it")
+    (beta if when == "after" else alpha).agent.kill()
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    if when == "after":
+        alpha.agent.wait("db1", lambda migration: migration.phase == "postcopy")
+        alpha.agent.kill()
+        beta.agent.start()
+    if when == "with its disk lost":
+        shutil.rmtree(alpha.agent.config["state_dir"])
+    alpha.agent.start()
+
+    assert beta.agent.wait("db1").outcome == "completed"
+    beta.virsh("resume", "db1")
+    domain.audit()
+    wait_until(lambda: [m.outcome for m in alpha.agent.migrations()] == ["completed"], "its record")
+    wait_until(lambda: not list(alpha.folder.glob("*.offer")), "the note to go")
+
+
+def test_a_domain_that_has_run_on_at_the_source_is_not_handed_over_by_a_later_agent(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    both_copies_paused(domain, alpha, beta)
+    beta.agent.kill()
+    alpha.virsh("resume", "db1")
+    domain.audit()
+    assert not list(alpha.folder.glob("*.offer"))
+    alpha.agent.kill()
+    alpha.virsh("destroy", "db1")
+    shutil.rmtree(alpha.agent.config["state_dir"])
+    for host in (beta, alpha):
+        host.agent.start()
+    with pytest.raises(VirshError, match="has not handed it over"):
+        beta.virsh("resume", "db1")
 
 
 def test_a_paused_domain_survives_a_restarted_agent_that_is_short_of_descriptors(cloud, hosts):
@@ -349,4 +425,47 @@ def test_the_source_lets_go_of_a_domain_whose_virsh_died_as_postcopy_ended(cloud
     beta.signal_libvirtd(signal.SIGCONT)
     wait_until(lambda: not alpha.qemu("db1"), "the source's QEMU to end")
     runs_on(beta)
+    domain.audit()
+
+
+# Orders of an agent that has missed an abort.
+
+
+@contextlib.contextmanager
+def aborted_with_a_pause_on_its_way(domain, source, destination):
+    """As Nova's force-complete, and then its abort. QEMU gets to that pause as this ends."""
+    move = Move(domain, source, destination, "--postcopy", *CRAWL)
+    move.await_progress()
+    with callbacks_held(source.qemu("db1")):
+        source.virsh("migrate-postcopy", "db1")
+        source.agent.wait("db1", lambda migration: migration.phase == "handover")
+        source.agent.pause()
+        source.virsh("domjobabort", "db1")
+        assert "canceled by client" in move.fail()
+        yield
+
+
+def test_a_domain_that_is_paused_after_an_abort_stays_so(cloud, hosts):
+    alpha, beta = hosts
+    with aborted_with_a_pause_on_its_way(booted(cloud), alpha, beta):
+        alpha.virsh("suspend", "db1")
+    alpha.agent.resume()
+    alpha.agent.wait("db1")
+    assert '"running":false' in alpha.virsh("qemu-monitor-command", "db1", "query-status")
+
+
+def test_the_pause_of_an_aborted_move_is_not_taken_for_that_of_the_next(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    with aborted_with_a_pause_on_its_way(domain, alpha, beta):
+        with until_told(alpha, "migrate"):
+            retry = Move(domain, alpha, beta, "--postcopy", *CRAWL)
+        alpha.virsh("qemu-monitor-command", "db1", "query-status")
+    time.sleep(1)
+    assert '"pre-switchover"' not in retry.dialogue(alpha)
+    alpha.agent.resume()
+    with contextlib.suppress(VirshError):
+        alpha.virsh("domjobabort", "db1")
+    retry.fail()
+    runs_on(alpha)
     domain.audit()

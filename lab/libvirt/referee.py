@@ -49,9 +49,6 @@ class Referee:
         move, words = attempt.move, list(attempt.notes)
         if attempt.intruder:
             words += self._check_intruder(attempt.intruder)
-        lacked_agent = attempt.trouble.fault in ("kill the source's agent", "kill both agents")
-        if attempt.arrives_paused and lacked_agent:
-            words += self._take_over_if_orphaned(move)
         owner = self._settle(attempt, words)
         if words != ["STUCK"]:
             words.insert(0, "LOST" if not owner else "stayed" if owner is move.source else "moved")
@@ -147,23 +144,6 @@ class Referee:
         owner.virsh("resume", self._domain.name)
         return ["paused"]
 
-    def _take_over_if_orphaned(self, move):
-        """As the guide asks, if libvirt has ended a paused source while that had no agent."""
-        name, words = self._domain.name, []
-
-        def is_decided():
-            if move.source.qemu(name):
-                return True
-            if all(m.phase != "handover" for m in move.migrations(move.destination)):
-                return True
-            with contextlib.suppress(ApiError):  # It is refused for `migration.peer_timeout`.
-                move.destination.agent.take_over(name)
-                words.append("after `pageferry take-over`")
-                return True
-
-        wait_until(is_decided, "the destination to allow a take-over", every=0.1)
-        return words
-
     def _look(self, source):
         """libvirt's word for the domain on each host that has it, and what is still going on."""
         name, states, afoot = self._domain.name, {}, []
@@ -196,7 +176,7 @@ class Referee:
             nonlocal seen, since, afoot
             with contextlib.suppress(VirshError, ApiError):
                 states, afoot = self._look(move.source)
-                if states != seen or afoot:
+                if states != seen or (afoot and not _awaits_choice(attempt, states, afoot)):
                     seen, since = states, time.monotonic()
                 are_well = all(_is_well(state, may_be_paused) for state in states.values())
                 if not afoot and len(states) <= 1 and are_well:
@@ -256,6 +236,8 @@ class Referee:
         if len(states) == 2:
             (source if attempt.succeeded_at else destination).virsh("destroy", name)
             return "after `virsh destroy` of one of two paused copies"
+        if not self._native and not attempt.trouble.hits_libvirt:
+            return None
         next(iter(states)).virsh("resume", name)
         return "after `virsh resume`"
 
@@ -275,6 +257,21 @@ class Referee:
         if "completed" in outcomes or move.why_native() is None:
             raise RigError(f"{name} has moved, but the agents say {outcomes}")
         return ["by QEMU's own migration"]
+
+
+def _awaits_choice(attempt, states, afoot):
+    """libvirt has lost track of a paused domain's move, and left both copies, as it does natively.
+
+    It has no job, and both agents wait for the operator to choose one.
+    """
+    source, destination = attempt.source.name, attempt.destination.name
+    waits = {
+        f"{source} is in handover, waiting for the VM's manager to say where it is to run",
+        f"{destination} is in handover, waiting for ",
+    }
+    are_paused = [_is_well(state, True) and state.startswith("paused") for state in states.values()]
+    is_due = attempt.arrives_paused and attempt.trouble.hits_libvirt
+    return is_due and are_paused == [True, True] and set(afoot) == waits
 
 
 def _is_well(state, may_be_paused):

@@ -99,6 +99,11 @@ class Trouble(NamedTuple):
         length = " for long" * (self.length_s == _LONG_S)
         return f"{mode}, {self.fault}{length} in {self.phase} +{1e3 * self.delay_s:.0f} ms"
 
+    @property
+    def hits_libvirt(self):
+        """Only then may libvirt lose track of a move, and leave it to an operator."""
+        return any(word in self.fault for word in ("libvirtd", "virsh", "link", "connections"))
+
     def strike(self, move):
         for _ in self.fault != NO_FAULT and _FAULTS[self.fault](move) or ():
             time.sleep(self.length_s)

@@ -64,6 +64,8 @@ bool cancel_was_confirmed;
 #define is_managed false
 #endif
 bool s_offered, s_claimed;
+bool s_note; /* The note of the offer, which outlives both the agent and the VMM. */
+bool s_resumed;
 bool wants_at_source, wants_at_destination;
 bool ends_source; /* It leaves the VM paused at the destination, and so never claims it. */
 bool is_alone; /* The source will never hear from the destination again. */
@@ -142,6 +144,12 @@ bool is_alone; /* The source will never hear from the destination again. */
 #define s_exit_hands_over (s_stage == PAUSED && s_offered)
 #endif
 
+#ifdef BUG_MANAGED_NOTE_OUTLIVES_RESUME
+#define s_before_resume() s_resumed = is_managed
+#else
+#define s_before_resume() s_resumed = is_managed; s_note = false
+#endif
+
 #ifdef BUG_STATE_NOT_SAVED_AGAIN
 #define s_wants_state (s_stage == PAUSING)
 #else
@@ -213,13 +221,16 @@ end:
               assert(!is_managed || wants_at_destination); s_advance(HANDED_OVER) }
 #endif
 #ifdef MANAGED
-  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && !s_offered -> s_offered = true }
+  :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && !s_offered ->
+              s_offered = true; s_note = true }
+  :: d_step { !s_held && !s_vmm && s_note && !said(s_said, HANDED_OVER) ->
+              assert(!s_resumed); say(s_said, HANDED_OVER) }
   :: d_step { s_held && s_offered && !said(s_said, OFFERED) -> say(s_said, OFFERED) }
   :: d_step { s_held && s_attempt != 0 && said(d_said[s_attempt], CLAIMED) && !s_claimed ->
               s_claimed = true }
   :: d_step { s_held && s_vmm && wants_at_source && s_may_keep -> s_advance(STAYED) }
 #endif
-  :: d_step { s_wants_resume -> assert(!ran_at_destination); s_running = true }
+  :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true }
   :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
               s_vmm_gone = true;
               if
@@ -391,7 +402,7 @@ progress:
   /* Until it has claimed the VM, a manager gets it back with no help from the other host, ever. */
   :: atomic { s_vmm && !wants_at_destination -> wants_at_source = true; is_alone = true; break }
   /* Or it ends the source's VMM, having seen the offer and a VMM at the destination. */
-  :: atomic { s_held && s_offered && !abandoned && both_vmms_live && !wants_at_source && !wants_at_destination ->
+  :: atomic { s_offered && !abandoned && both_vmms_live && !wants_at_source && !wants_at_destination ->
               s_vmm = false; ends_source = true; break }
 #endif
   od;

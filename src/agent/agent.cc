@@ -180,6 +180,12 @@ Result<v1::Prediction> Agent::dry_run(const v1::DryRunRequest& request,
   PF_TRY(check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(under_way().size()));
   Vm vm = PF_TRY(host_.vms.find_running(name));
+  if (vm->is_managed()) {
+    return fail(kRefused,
+                "the move of {} cannot be predicted: its manager, such as libvirt, chooses how it "
+                "goes, and starts the VMM at the destination only then",
+                name);
+  }
 
   // It makes way for a real migration, and does not keep the memory of a VM that has gone.
   auto rest = [&](Instant until) -> Result<> {
@@ -636,6 +642,7 @@ Result<> Agent::attach(const Vm& vm) {
   }
   if (record.role == Role::kSource) {
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
+    farewells_.leave_to_ledger(to_string(record.id));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));

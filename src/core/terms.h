@@ -9,7 +9,11 @@ namespace pageferry {
 struct Terms {
   // The VM is to be this host's. At the source that cancels, and at the destination it claims.
   bool wants_vm = false;
-  Instant claim_lapses = kNever;  // Only at the destination.
+
+  // Only a destination uses these three.
+  Instant claim_lapses = kNever;
+  bool asks_first = false;  // It does not yet take a VM that the source has handed over.
+  bool refuses_vm = false;  // It gives such a VM back.
 
   // Only a source uses the rest.
   // Switch to postcopy now. Until then, the VM is offered only with all its memory: a manager knows

@@ -153,6 +153,7 @@ class Side : public Migration {
   struct News {
     Stage stage = Stage::kPreparing;
     wire::Offer offer = wire::Offer::kNone;
+    bool is_promised = false;
     bool is_over = false;
 
     bool operator==(const News&) const = default;
@@ -171,7 +172,7 @@ class Side : public Migration {
     if (is_gone && !core_.stopped()) core->handle_vmm_gone(now());
     Instant deadline = core->handle_time(now());
     Task task = core->next_task();
-    News news{core->stage(), core->offer(), core->is_cleaned_up()};
+    News news{core->stage(), core->offer(), core->is_promised(), core->is_cleaned_up()};
     return {task, deadline, core->expects_faults(), news};
   }
 

@@ -70,7 +70,7 @@ class Reader {
   }
   void operator()(pageferry_phase& phase) {
     phase = static_cast<pageferry_phase>(
-        number<uint8_t>(PAGEFERRY_PHASE_REFUSED, PAGEFERRY_PHASE_STAYED));
+        number<uint8_t>(PAGEFERRY_PHASE_REFUSED, PAGEFERRY_PHASE_PROMISED));
   }
   void operator()(Instant& time) { time = Instant(Duration(number<uint64_t>(0, INT64_MAX))); }
   void operator()(pageferry_figures& figures) { take(&figures, sizeof(figures)); }

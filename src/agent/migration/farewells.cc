@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "agent/migration/dial.h"
+#include "agent/migration/offer_note.h"
 #include "agent/observing/status.h"
 #include "core/handover/ending.h"
 #include "daemon/log.h"
@@ -45,6 +46,10 @@ void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
 
 Farewells::Farewells(Host& host) : host_(host) {
   for (const v1::Migration& past : host.history->all()) add(past.id());
+  for (const std::string& id : offer_note::list(host)) {
+    offers_.with([&](auto& offers) { offers.insert(id); });
+    owed_.with([&](Schedules& owed) { owed.try_emplace(id, now(), now()); });
+  }
   thread_ = std::jthread(std::bind_front(&Farewells::run, this));
 }
 
@@ -53,6 +58,10 @@ void Farewells::add(const std::string& id) {
   if (!past || past->untold_destination().empty()) return;
   owed_.with([&](Schedules& owed) { owed.try_emplace(id, now(), now()); });
   bell_.ring();
+}
+
+void Farewells::leave_to_ledger(const std::string& id) {
+  offers_.with([&](auto& offers) { offers.erase(id); });
 }
 
 void Farewells::run(const std::stop_token& stop) {
@@ -66,7 +75,8 @@ void Farewells::run(const std::stop_token& stop) {
     }
     const std::string& id = first->first;
     std::optional<v1::Migration> ended = host_.history->find(id);
-    Result<> settled = ended ? settle(*ended, stop) : Result<>();
+    bool is_owed = ended && !ended->untold_destination().empty();
+    Result<> settled = is_owed ? settle(*ended, stop) : settle_offer(id, stop);
     if (settled) {
       owed_.with([&](Schedules& all) { all.erase(id); });
       continue;
@@ -78,7 +88,7 @@ void Farewells::run(const std::stop_token& stop) {
 }
 
 Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
-  Stage there = PF_TRY(tell(ended, stop));
+  Stage there = PF_TRY(tell(ended, last_word(ended), stop));
   ended = host_.history->find(ended.id()).value_or(ended);  // The call may have taken long.
   if (runs_twice(last_word(ended).stage, there)) {
     // Either copy may have the writes that matter, so neither is given up for the other.
@@ -97,8 +107,36 @@ Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
   return {};
 }
 
+Result<> Farewells::settle_offer(const std::string& id, const std::stop_token& stop) {
+  if (!offers_.load().contains(id)) return {};
+  std::optional<v1::Migration> past = host_.history->find(id);
+  // An ending that is on the disk is true.
+  if (past && past->outcome() != v1::OUTCOME_UNSPECIFIED) return offer_note::remove(host_, id);
+  Result<v1::Migration> offered = offer_note::read_if_vmm_has_gone(host_, id);
+  if (!offered && offered.error().kind == Error::Kind::kNotFound)
+    return offer_note::remove(host_, id);
+  v1::Migration ended = PF_TRY(std::move(offered));
+
+  Stage there =
+      PF_TRY(tell(ended, {.stage = Stage::kHandedOver, .attempt = {ended.berth()}}, stop));
+  ended.set_phase(v1::PHASE_ENDED);
+  ended.set_outcome(there == Stage::kCompleted ? v1::OUTCOME_COMPLETED : v1::OUTCOME_LOST);
+  if (there != Stage::kCompleted) {
+    ended.set_reason(
+        fmt::format("the VMM here has exited, and {} has given its copy up", ended.peer()));
+  }
+  ended.clear_waiting_for();
+  ended.clear_untold_destination();
+  host_.metrics.count_ending(ended);
+  log_status("migration ended", ended);
+  if (host_.history->save(ended)) return offer_note::remove(host_, id);
+  host_.metrics.count_disk_error();  // The note stays, and the next agent calls once more.
+  return {};
+}
+
 // Returns the destination's own ending.
-Result<Stage> Farewells::tell(const v1::Migration& ended, const std::stop_token& stop) {
+Result<Stage> Farewells::tell(const v1::Migration& ended, const wire::Status& word,
+                              const std::stop_token& stop) {
   Connection connection = PF_TRY(dial(host_, ended));
   Instant deadline = now() + kCallTime;
   auto wait = [&]() -> Result<> {
@@ -115,7 +153,7 @@ Result<Stage> Farewells::tell(const v1::Migration& ended, const std::stop_token&
       PF_TRY(wait());
     } else if (const auto* status = std::get_if<wire::Status>(frame)) {
       if (has_ended(status->stage)) return status->stage;
-      if (!std::exchange(told, true)) PF_TRY(connection.send(last_word(ended)));
+      if (!std::exchange(told, true)) PF_TRY(connection.send(word));
     } else if (const auto* reject = std::get_if<wire::Reject>(frame)) {
       // That is no confirmation: its VMM may yet attach to its agent again.
       return fail("{}", reject->reason.view());

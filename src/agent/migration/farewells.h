@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -14,6 +15,8 @@ namespace pageferry {
 // A destination that has heard of the pause keeps its copy until it has the source's word. A Source
 // repeats that word for a while, but only from its ledger, which the VM's next migration replaces.
 // So the history notes that the word is owed, and this keeps calling until it has been confirmed.
+//
+// It also hands over a VM whose VMM was ended on offer while no agent ran: see offer_note.h.
 class Farewells {
  public:
   // Adds that note to `ended`, before it is saved, if the destination may be left waiting.
@@ -24,6 +27,8 @@ class Farewells {
 
   // Takes up this migration, if its word is owed. Any thread may call it.
   void add(const std::string& id);
+  // This migration's VMM has attached, so its ledger speaks for it, and not the note of its offer.
+  void leave_to_ledger(const std::string& id);
 
  private:
   struct Schedule {
@@ -34,10 +39,13 @@ class Farewells {
 
   void run(const std::stop_token& stop);
   Result<> settle(v1::Migration ended, const std::stop_token& stop);
-  Result<Stage> tell(const v1::Migration& ended, const std::stop_token& stop);
+  Result<> settle_offer(const std::string& id, const std::stop_token& stop);
+  Result<Stage> tell(const v1::Migration& ended, const wire::Status& word,
+                     const std::stop_token& stop);
 
   Host& host_;
   Synchronized<Schedules> owed_;
+  Synchronized<std::set<std::string>> offers_;  // Those among them that have only their note.
   EventFd bell_;
   std::jthread thread_;
 };

@@ -136,7 +136,8 @@ constexpr Duration kPatienceForEnding = 2s;
 
 class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
  public:
-  using SessionVm::SessionVm;
+  LeavingSessionVm(Host& host, LedgerFile& file, Vm vm, std::function<Result<>()> before_resume)
+      : SessionVm(host, file, std::move(vm)), before_resume_(std::move(before_resume)) {}
 
   bool has_dirty_log() const override { return vm_->has_dirty_log(); }
   bool untracked_writes() const override { return vm_->untracked_writes(); }
@@ -144,6 +145,10 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
   void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
   void pause(Saved saved) override { vm_->pause(std::move(saved)); }
+  void resume(Done done) override {
+    if (Result<> ready = before_resume_(); !ready) return done(ready);
+    SessionVm::resume(std::move(done));
+  }
 
   // Whoever hears that the VM has stayed may snapshot it at once, which QEMU refuses until it has
   // turned its dirty log off.
@@ -213,12 +218,14 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
       room_for_tags()};
   TagStore tags_{blocks_, tag_memory() / sizeof(Tags) / kChunkBlocks* kChunkBlocks};
   const Comparer comparer_{file_.ledger()};
+  const std::function<Result<>()> before_resume_;
 };
 
 }  // namespace
 
-std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm) {
-  return std::make_shared<LeavingSessionVm>(host, file, std::move(vm));
+std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm,
+                                                   std::function<Result<>()> before_resume) {
+  return std::make_shared<LeavingSessionVm>(host, file, std::move(vm), std::move(before_resume));
 }
 
 }  // namespace pageferry

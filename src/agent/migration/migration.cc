@@ -4,6 +4,7 @@
 
 #include "agent/migration/dial.h"
 #include "agent/migration/farewells.h"
+#include "agent/migration/offer_note.h"
 #include "agent/migration/session_vm.h"
 #include "agent/migration/steering.h"
 #include "daemon/log.h"
@@ -32,6 +33,7 @@ void Migration::run() {
   std::jthread observing(&Observer::run, &observer_);
   driver().run();
   observer_.stop();
+  if (driver().summary().cleaned_up) std::ignore = remove_offer_note();
 }
 
 void Migration::remember(bool ended) {
@@ -74,7 +76,27 @@ void Migration::tell_manager() {
   if (!first_record_.is_managed()) return;
   ScopedLock lock(status_mutex_);
   Summary summary = driver().summary();
-  if (Vm vm = vmm_.lock()) vm->tell(progress_of(summary, status_writer_.write(summary, now())));
+  Vm vm = vmm_.lock();
+  if (!vm) return;
+  v1::Migration status = status_writer_.write(summary, now());
+  // The note comes before the news, on which the manager may end the VMM.
+  const Record& record = summary.record;
+  if (record.role == Role::kSource && record.offer == wire::Offer::kWhole &&
+      !has_ended(record.stage) && !std::exchange(has_noted_offer_, true)) {
+    v1::Migration offered = status;
+    Farewells::note_if_owed(record, offered);
+    if (Result<> noted = offer_note::write(host_, offered, vm->pid()); !noted) {
+      log(Severity::kWarning, "cannot note the offer", noted.error().message, {});
+    }
+  }
+  vm->tell(progress_of(summary, status));
+}
+
+// The ledger has an ending by now, so no note is written after this.
+Result<> Migration::remove_offer_note() {
+  if (!first_record_.is_managed() || first_record_.role != Role::kSource) return {};
+  ScopedLock lock(status_mutex_);
+  return offer_note::remove(host_, to_string(first_record_.id));
 }
 
 // Without the permission, faults are only slower. `pageferry check` says so.
@@ -103,7 +125,8 @@ v1::Migration Migration::write_status(bool ended) {
 
 Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
     : Migration(host, std::move(file), vm->name()),
-      driver_(host.driver, *this, vm_name_, make_leaving_vm(host, *file_, vm)) {
+      driver_(host.driver, *this, vm_name_,
+              make_leaving_vm(host, *file_, vm, [this] { return remove_offer_note(); })) {
   set_vmm(vm);
 }
 

@@ -47,6 +47,7 @@ class Migration : protected virtual driver::Environment {
   void expect_faults(bool expected) override;
   void tell_manager() override;
   void set_vmm(const Vm& vm);
+  Result<> remove_offer_note();
   void log(Severity severity, std::string_view event, std::string_view error,
            std::optional<LaneId> lane) override;
 
@@ -62,6 +63,7 @@ class Migration : protected virtual driver::Environment {
   std::optional<Result<CpuLatencyRequest>> cpu_latency_;
   CheckedMutex status_mutex_;
   StatusWriter status_writer_ PF_GUARDED_BY(status_mutex_);
+  bool has_noted_offer_ PF_GUARDED_BY(status_mutex_) = false;
   std::weak_ptr<VmmSession> vmm_ PF_GUARDED_BY(status_mutex_);
 };
 

@@ -8,7 +8,9 @@
 // The driver's view of a real VMM and its memory. `host`, `file` and `stop` outlive the result.
 namespace pageferry {
 
-std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm);
+// A resume fails, and is not tried, unless `before_resume` succeeds.
+std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file, Vm vm,
+                                                   std::function<Result<>()> before_resume);
 
 // It allows writes to the VM's memory. ArrivingVm::stop_waiting() rings `stop`.
 std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& file, Vm vm,

@@ -11,11 +11,12 @@ constexpr std::chrono::milliseconds kLongestDowntime = 2000s;
 pageferry_phase phase_of(const Summary& summary) {
   Stage stage = summary.record.stage;
   if (stage == Stage::kCompleted && summary.cleaned_up) return PAGEFERRY_PHASE_COMPLETED;
-  // The VM comes back if the destination refuses it, and no manager undoes a postcopy.
-  if (stage == Stage::kHandedOver && summary.offer == wire::Offer::kWithPostcopy &&
+  // The VM comes back if the destination refuses it, and a manager must not take it for gone.
+  if (stage == Stage::kHandedOver && summary.offer != wire::Offer::kNone &&
       summary.may_be_refused) {
     return PAGEFERRY_PHASE_OFFERED;
   }
+  if (summary.is_promised) return PAGEFERRY_PHASE_PROMISED;
   if (stage == Stage::kCompleted || stage == Stage::kHandedOver) return PAGEFERRY_PHASE_HANDED_OVER;
   if (has_ended(stage)) {
     bool has_stayed = stays_at_source(stage) && summary.cleaned_up;
@@ -53,6 +54,8 @@ Terms terms_of(const vmm::Steer& orders) {
   return {
       .wants_vm = orders.has(PAGEFERRY_WANT_VM),
       .claim_lapses = lapses ? Instant(std::chrono::milliseconds(orders.max_downtime_ms)) : kNever,
+      .asks_first = orders.has(PAGEFERRY_ASK_FIRST),
+      .refuses_vm = orders.has(PAGEFERRY_REFUSE_VM),
       .starts_postcopy =
           orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
       .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),

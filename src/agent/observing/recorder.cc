@@ -131,7 +131,7 @@ v1::SourceFacts Recorder::source_facts(const Observation& seen) const {
   add_use(seen.link_after_pause, *use.mutable_after_pause());
   use.mutable_spells()->Assign(spells_.begin(), spells_.end());
   if (facts.blackout_ns() == 0 && summary.resumed != kNever) {
-    facts.set_blackout_ns(to_ns(summary.resumed - summary.record.paused));
+    facts.set_blackout_ns(to_ns(summary.resumed - summary.blackout_began()));
   }
   *facts.mutable_passes() = list_passes(seen, facts.passes());
   *facts.mutable_steps() = list_steps(seen, facts.steps());

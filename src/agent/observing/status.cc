@@ -29,7 +29,7 @@ v1::Tracking to_proto(Tracking tracking) {
 void write_times(const Summary& summary, Instant now, v1::Migration& status) {
   const Record& record = summary.record;
   Instant end = std::min(record.ended, now);
-  Instant paused = std::min(record.paused, end);
+  Instant paused = std::min(summary.blackout_began(), end);
   // A restarted agent no longer knows just when the VM resumed.
   Instant resumed = std::min(summary.resumed == kNever ? record.handed_over : summary.resumed, end);
   status.set_precopy_s(to_seconds(paused - record.started));

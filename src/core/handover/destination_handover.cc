@@ -52,12 +52,8 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
     wakeups_.tasks = true;
   }
   if (status.stage == kHandedOver && !owner) {
-    // Refused now, the VM goes back to the source.
-    if (has_exited_ && has_exited_()) {
-      handle_vmm_gone(now);
-    } else {
-      take_ownership(arrival, now);
-    }
+    wakeups_.tasks |= !std::exchange(promised_, true);
+    if (!asks_first_) accept_promise(arrival, now);
   } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
     // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;
@@ -184,6 +180,20 @@ bool DestinationHandover::claim_until(Instant lapses, Instant now) {
   if (claimed || !claims(now)) return false;
   wakeups_.everyone();
   return true;
+}
+
+void DestinationHandover::decide_on_promise(const Terms& terms, const Arrival& arrival,
+                                            Instant now) {
+  asks_first_ = terms.asks_first;
+  if (!is_promised()) return;
+  if (terms.refuses_vm) return give_up("the VM cannot run here; see its VMM's log", now);
+  if (!asks_first_) accept_promise(arrival, now);
+}
+
+void DestinationHandover::accept_promise(const Arrival& arrival, Instant now) {
+  // Refused now, the VM goes back to the source.
+  if (has_exited_ && has_exited_()) return handle_vmm_gone(now);
+  take_ownership(arrival, now);
 }
 
 Result<> DestinationHandover::check_source_may_be_off(Instant silent_since, Instant now) const {

@@ -5,6 +5,7 @@
 
 #include "core/handover/ending.h"
 #include "core/settings.h"
+#include "core/terms.h"
 
 namespace pageferry {
 
@@ -78,6 +79,9 @@ class DestinationHandover {
   // Takes the place of the claim before. Returns whether it is news to the source.
   bool claim_until(Instant lapses, Instant now);
   bool claims(Instant now) const { return stage() == Stage::kPaused && now < claim_lapses_; }
+  // The source has handed the VM over, and the manager has asked to have the last word here.
+  bool is_promised() const { return stage() == Stage::kPaused && promised_; }
+  void decide_on_promise(const Terms& terms, const Arrival& arrival, Instant now);
 
   bool holds_whole_vm(const Arrival& arrival) const {
     return (arrival.has_state || stage() >= Stage::kPaused) && arrival.missing_bytes == 0;
@@ -98,6 +102,7 @@ class DestinationHandover {
   }
   Result<> check_source_may_be_off(Instant silent_since, Instant now) const;
   void retry_later(const Error& failure, Instant now);
+  void accept_promise(const Arrival& arrival, Instant now);
   void take_ownership(const Arrival& arrival, Instant now, std::string_view reason = {});
   void advance(Stage stage, Instant now, std::string_view reason = {});
   std::string_view peer() const { return ledger_.record().peer.view(); }
@@ -113,6 +118,8 @@ class DestinationHandover {
   Instant retry_at_ = kNever;
   std::optional<wire::Reason> source_lost_;
   wire::Offer offer_ = wire::Offer::kNone;
+  bool asks_first_ = false;
+  bool promised_ = false;
   Instant claim_lapses_;
   Duration source_time_{};  // The latest that it has told.
   CleanUp clean_up_;

@@ -402,6 +402,7 @@ Summary Destination::summary(Instant now) const {
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
           .offer = offer(),
+          .is_promised = is_promised(),
           .progress = progress,
           .faults = faults_.times(),
           .lending = placement_->figures(),

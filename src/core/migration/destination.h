@@ -115,7 +115,9 @@ class Destination {
   void steer(const Terms& terms, Instant now) {
     if (handover_.claim_until(terms.wants_vm ? terms.claim_lapses : now, now))
       lane_status_.tell_again();
+    handover_.decide_on_promise(terms, arrival(), now);
   }
+  bool is_promised() const { return handover_.is_promised(); }
   wire::Offer offer() const { return handover_.offer(); }
 
   Wakeups poll_wakeups();

@@ -160,6 +160,30 @@ TEST_F(Managed, NoFailureOfTheSourcesTakesTheOfferOfAWholeVmBack) {
   EXPECT_EQ(source_->stage(), kPaused);
 }
 
+TEST_F(Managed, AManagerThatAsksFirstCanTakeThePromisedVm) {
+  run_to_offer();
+  destination_->steer({.wants_vm = true, .asks_first = true}, now_);
+  idle();
+  EXPECT_TRUE(destination_->is_promised());
+  keep();
+  EXPECT_EQ(source_->stage(), kHandedOver);
+  claim();
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
+TEST_F(Managed, OrRefuseIt) {
+  run_to_offer();
+  Terms refusal{.wants_vm = true, .asks_first = true, .refuses_vm = true};
+  for (int i = 0; i < 2; ++i) {
+    EXPECT_EQ(destination_->stage(), kPaused);
+    destination_->steer(refusal, now_);
+    idle();
+  }
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_source_);
+}
+
 TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
   run_to_offer();
   restart_source();

@@ -608,6 +608,7 @@ Summary Source::summary(Instant now) const {
           .faults = faults_,
           .lending = lending_,
           .resumed = began_after_handover_ ? kNever : handover_.peer_resumed(),
+          .stopped = steps_[BlackoutStep::kVmmPrepare].until,
           .transferred_bytes = sender_.sent_bytes(),
           .saved_bytes = sender_.saved_bytes(),
           .reconnects = lane_status_.reconnects(),

@@ -106,6 +106,7 @@ class Source {
 
   // The manager, if the VM has one.
   void steer(const Terms& terms, Instant now);
+  bool is_promised() const { return false; }  // Only a destination ever is.
   wire::Offer offer() const { return ledger_.record().offer; }
 
   // This is the last call. After it, the source may be destroyed without the lock.

@@ -15,13 +15,15 @@ struct Summary {
   Resumption resumption = Resumption::kOpen;
   std::string waiting_for;
   wire::Offer offer = wire::Offer::kNone;
-  bool may_be_refused = false;     // This source has yet to hear that the destination owns the VM.
+  bool may_be_refused = false;  // This source has yet to hear that the destination owns the VM.
+  bool is_promised = false;  // This destination waits for its manager to take the VM or refuse it.
   std::optional<Backlog> backlog;  // In precopy, from the end of its first pass.
   wire::Progress progress;
   wire::FaultTimes faults;
   std::optional<wire::LendingFigures> lending;
   // At the destination, as far as this side knows. One that restarts after the handover does not.
   Instant resumed = kNever;
+  Instant stopped = kNever;  // At the source, if the VMM has told this agent when its vCPUs did.
   uint64_t transferred_bytes = 0;
   uint64_t saved_bytes = 0;  // By sending patches in place of whole blocks.
   uint32_t reconnects = 0;
@@ -35,6 +37,9 @@ struct Summary {
   bool throttled = false;  // Now.
   size_t waiting_vcpus = 0;
   Duration longest_wait{};  // Among those.
+
+  // The guest runs on for a while after the order to pause.
+  Instant blackout_began() const { return stopped != kNever ? stopped : record.paused; }
 };
 
 }  // namespace pageferry

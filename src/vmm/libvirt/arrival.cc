@@ -5,8 +5,6 @@
 namespace pageferry::libvirt {
 namespace {
 
-// If a claim has no answer by then, the source may want the disks back, and be unable to say so.
-constexpr Duration kLongestClaim = 1s;
 // How long a user's command to a paused domain waits for the handover. An agent restarts sooner.
 constexpr Duration kPatienceForHandover = 5s;
 // Each order claims the VM for so long, however late the agent reads it.
@@ -58,7 +56,7 @@ Answer Arrival::answer(const std::string& command) {
 }
 
 // Within its job, libvirt answers a `cont` that fails by killing this QEMU, which has the only copy
-// that may run. The disks may only be in use for a moment, as after a slow claim.
+// that may run. The disks may only be in use for a moment.
 bool Arrival::tries_again(const std::string& command, const std::string& why) {
   if (command != "cont" || !owns_vm_ || libvirt_has_finished_) return false;
   if (std::exchange(why_not_running_, why) != why) {
@@ -68,16 +66,25 @@ bool Arrival::tries_again(const std::string& command, const std::string& why) {
   return true;
 }
 
-// A `cont` fails if the disks cannot be had, and libvirt then goes back to the source. So they are
-// taken while that can still be done.
+// A `cont` fails if the disks cannot be had, and within its job libvirt then goes back to the
+// source. So they are taken while that can still be done.
 Answer Arrival::claim() {
-  if (!claims_) {
-    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
-    took_disks_ = domain_.now();
-    claims_ = true;
+  if (!std::exchange(claims_, true)) {
+    if (!libvirt_has_finished_) last_word_ = PAGEFERRY_ASK_FIRST;
     steer();
   }
   return await_handover();
+}
+
+// To take the disks is to write to them, which is safe only once the source cannot run the VM.
+// libvirt hears of a refusal by this QEMU's exit, since the agent may have taken the VM after all.
+void Arrival::decide_on_promise() {
+  if (last_word_ != PAGEFERRY_ASK_FIRST || owns_vm_) return;
+  Result<> taken = domain_.take_disks();
+  if (!taken) domain_.log(fmt::format("the domain cannot run here: {}", taken.error().message));
+  has_disks_ = taken.has_value();
+  last_word_ = taken ? 0 : PAGEFERRY_ASK_FIRST | PAGEFERRY_REFUSE_VM;
+  steer();
 }
 
 // Within its job, libvirt would answer a failure by killing a QEMU that may yet get the VM.
@@ -89,27 +96,28 @@ Answer Arrival::await_handover() {
   claims_ = false;
   return failure(
       "pageferry: all of the domain is here, but its source has not handed it over. See what "
-      "`pageferry status` waits for. If the source's agent was down when libvirt ended the domain "
-      "there, use `pageferry take-over`");
+      "`pageferry status` waits for. If the source's host was lost after libvirt had ended the "
+      "domain there, use `pageferry take-over`");
 }
 
 void Arrival::handle_resumed() {
   owns_vm_ = true;
-  if (std::exchange(took_disks_, kNever) == kNever) std::ignore = domain_.take_disks();
+  if (!has_disks_) std::ignore = domain_.take_disks();
 }
 
 void Arrival::steer() {
   next_steer_ = domain_.now() + kSteerInterval;
   bool withdraws = held_since_ <= domain_.now() - (kPatienceForHandover - kTimeToWithdraw);
-  pageferry_orders orders{};
+  pageferry_orders orders{.flags = last_word_};
   if (claims_ && !withdraws) {
-    orders.flags = PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES;
+    orders.flags |= PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES;
     orders.max_downtime_ms = (domain_.now() + kClaimTime).time_since_epoch() / 1ms;
   }
   std::ignore = domain_.steer(orders);
 }
 
 void Arrival::handle_progress(const Progress& progress) {
+  if (progress.phase == PAGEFERRY_PHASE_PROMISED) return decide_on_promise();
   if (is_over() || progress.phase >= PAGEFERRY_PHASE_FAILING) return;
   if (status_ == "setup") {
     domain_.log("the domain is arriving");
@@ -128,10 +136,6 @@ void Arrival::handle_progress(const Progress& progress) {
 
 Instant Arrival::handle_time() {
   if (is_over()) return runs_again_at_;
-  if (took_disks_ < domain_.now() - kLongestClaim) {
-    took_disks_ = kNever;
-    domain_.release_disks();
-  }
   if (domain_.now() >= next_steer_) steer();
   return next_steer_;
 }

@@ -35,6 +35,7 @@ class Arrival final : public Job {
 
   Answer claim();
   Answer await_handover();
+  void decide_on_promise();
   void steer();
 
   bool offered_ = false;
@@ -43,7 +44,8 @@ class Arrival final : public Job {
   bool libvirt_has_finished_ = false;
   Instant held_since_ = kNever;  // Of a command that came after that.
   Instant next_steer_;
-  Instant took_disks_ = kNever;     // While it has them only in the hope of getting the VM.
+  unsigned last_word_ = 0;  // The flags of the orders that say whether to take the VM.
+  bool has_disks_ = false;
   Instant runs_again_at_ = kNever;  // After a `cont` that QEMU has refused.
   std::string why_not_running_;
 };

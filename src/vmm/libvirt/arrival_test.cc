@@ -33,7 +33,7 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
   EXPECT_EQ(orders.flags, 0);
 
   command("cont");
-  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES | PAGEFERRY_ASK_FIRST);
   EXPECT_THAT(to_qemu, ElementsAre("query-block"));
   wait(1h);
   // A libvirtd that restarted now would find the domain paused, and kill it as it starts to run.
@@ -84,7 +84,6 @@ TEST_F(Arriving, AClaimHasLapsedWhenItsCommandFails) {
 
   command("cont");
   EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
-  EXPECT_TRUE(has_disks);
 }
 
 TEST_F(Arriving, LibvirtsContDoesNotFailOnceTheVmIsThisHosts) {
@@ -128,26 +127,34 @@ TEST_F(Arriving, PostcopyCompletesWhenTheAgentSaysSo) {
   EXPECT_FALSE(is_prepared);
 }
 
-TEST_F(Arriving, AVmThatCouldNotRunHereIsNotClaimed) {
+TEST_F(Arriving, AVmThatCouldNotRunHereIsRefused) {
   listen();
   command("cont");
   EXPECT_EQ(to_libvirt.back(), "cont failed");
   agent_says(PAGEFERRY_PHASE_OFFERED);
   disks = fail("locked");
   command("cont");
-  wait(100ms);
-  EXPECT_EQ(to_libvirt.back(), "cont failed");
-  EXPECT_EQ(orders.flags, 0);
+  agent_says(PAGEFERRY_PHASE_PROMISED);
+  EXPECT_NE(orders.flags & PAGEFERRY_REFUSE_VM, 0);
+  EXPECT_THAT(logged, HasSubstr("locked"));
+  EXPECT_FALSE(dialogue.is_ready()) << "an agent that has restarted may take it all the same";
 }
 
-TEST_F(Arriving, AClaimWithoutAnAnswerLeavesTheDisksToTheSource) {
+TEST_F(Arriving, TheDisksAreLeftAloneWhileTheSourceMayRunTheVm) {
   run_to_offer();
   command("cont");
-  EXPECT_TRUE(has_disks);
-  wait(2s);
   EXPECT_FALSE(has_disks);
+  wait(1h);
+  EXPECT_FALSE(has_disks);
+  agent_says(PAGEFERRY_PHASE_PROMISED);
+  EXPECT_TRUE(has_disks);
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM | PAGEFERRY_CLAIM_LAPSES);
+}
+
+TEST_F(Arriving, TheDisksAreAlsoTakenIfTheAgentHasNotAsked) {
+  run_to_offer();
+  command("cont");
   hand_over();
-  wait(2s);
   EXPECT_TRUE(has_disks);
 }
 

@@ -72,7 +72,6 @@ class Domain {
   // Has the adapter put QEMU's migration settings back now, and not only after the handover.
   virtual void restore_settings() = 0;
   virtual Result<> take_disks() = 0;
-  virtual void release_disks() = 0;
   // Undoes await_vm(), and sends the source's connection to QEMU with this line.
   virtual void give_stream_to_qemu(std::string_view line) = 0;
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.

@@ -63,6 +63,10 @@ void ManagedVm::handle_resumed() {
 
 void ManagedVm::handle_progress(const pageferry_progress& progress) {
   ScopedLock lock(mutex_);
+  if (pause_ == Pause::kAsked && progress.request == requests_ &&
+      progress.phase == PAGEFERRY_PHASE_COPYING) {
+    pause_ = Pause::kAllowed;
+  }
   news_.progress.push_back({progress.request, progress.phase, progress.with_postcopy != 0,
                             progress.figures, progress.reason});
   bell_.ring();
@@ -100,13 +104,13 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   PF_TRY(with_machine(*adapter_, prepare));
   holds_discards_ = true;
   ScopedLock lock(mutex_);
-  pause_ = Pause::kAllowed;
+  pause_ = Pause::kAsked;
   return ++requests_;
 }
 
 bool ManagedVm::may_start_log() {
   ScopedLock lock(mutex_);
-  return pause_ == Pause::kAllowed;
+  return pause_ == Pause::kAsked || pause_ == Pause::kAllowed;
 }
 
 bool ManagedVm::may_pause() {
@@ -117,7 +121,7 @@ bool ManagedVm::may_pause() {
 
 bool ManagedVm::forbid_pause() {
   ScopedLock lock(mutex_);
-  if (pause_ == Pause::kAllowed) pause_ = Pause::kForbidden;
+  if (pause_ != Pause::kBegun) pause_ = Pause::kForbidden;
   return pause_ == Pause::kForbidden;
 }
 
@@ -151,11 +155,6 @@ void ManagedVm::restore_settings() {
 Result<> ManagedVm::take_disks() {
   return with_machine(*adapter_,
                       [](Machine& machine) { return machine.run_state().settle_paused(); });
-}
-
-void ManagedVm::release_disks() {
-  std::ignore =
-      with_machine(*adapter_, [](Machine& machine) { return machine.run_state().release_disks(); });
 }
 
 void ManagedVm::adopt_vm() {

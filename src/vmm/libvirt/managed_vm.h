@@ -39,12 +39,12 @@ class ManagedVm final : private qemu::Manager {
   void prepare_to_load();
   void restore_settings();
   Result<> take_disks();
-  void release_disks();
   void adopt_vm();
   void finish();
 
  private:
-  enum class Pause { kForbidden, kAllowed, kBegun };
+  // Until the agent has taken up the latest request, a pause can only be for an earlier one.
+  enum class Pause { kForbidden, kAsked, kAllowed, kBegun };
 
   bool may_start_log() override;
   bool may_pause() override;
@@ -62,11 +62,11 @@ class ManagedVm final : private qemu::Manager {
   Result<> opened_;
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
-  uint64_t requests_ = 0;
   bool holds_discards_ = false;
 
   const EventFd bell_;
   CheckedMutex mutex_;
+  uint64_t requests_ PF_GUARDED_BY(mutex_) = 0;
   News news_ PF_GUARDED_BY(mutex_);
   Pause pause_ PF_GUARDED_BY(mutex_) = Pause::kForbidden;
 };

@@ -60,7 +60,6 @@ class Proxy final : private Domain {
   void prepare_to_load() override { vm_.prepare_to_load(); }
   void restore_settings() override { vm_.restore_settings(); }
   Result<> take_disks() override { return vm_.take_disks(); }
-  void release_disks() override { vm_.release_disks(); }
   void give_stream_to_qemu(std::string_view line) override;
   void adopt_vm() override { vm_.adopt_vm(); }
   void finish() override;

@@ -135,7 +135,6 @@ class TestDomain : private Domain {
     has_disks = disks.has_value();
     return disks;
   }
-  void release_disks() override { has_disks = false; }
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
   void adopt_vm() override { is_adopted = true; }
   void finish() override { is_prepared = may_pause = false; }

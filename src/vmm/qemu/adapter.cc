@@ -17,8 +17,8 @@ namespace {
 constexpr int kExitError = 1;
 constexpr int kExitRefused = 5;
 
-// A destination that has claimed a manager's VM in vain holds its disks for up to a second. Storage
-// may also be slow to let go of the source's lock.
+// A destination that has refused a manager's VM holds its disks until it has exited. Storage may
+// also be slow to let go of the source's lock.
 constexpr Duration kPatienceForDisks = 5s;
 constexpr Duration kRestoreInterval = 1s;
 
@@ -38,7 +38,13 @@ int take_step(void* context, auto step) {
 
 int pause(void* context) {
   Manager* manager = adapter_of(context).manager;
-  if (manager != nullptr && !manager->may_pause()) return -1;
+  if (manager != nullptr && !manager->may_pause()) {
+    take_step(context, [](Machine& machine) {
+      machine.skip_pause();
+      return Result<>();
+    });
+    return -1;
+  }
   return take_step(context, [](Machine& machine) { return machine.pause(); });
 }
 

@@ -50,6 +50,8 @@ class Machine {
   Result<> load(std::span<const char> state);
   // Runs a VM that is new, or that was paused or loaded here. One that its user stopped stays so.
   Result<> resume();
+  // In place of pause(). The resume() that follows leaves the VM as it is.
+  void skip_pause() { on_resume_ = OnResume::kNothing; }
   // Has the resume() that follows this pause() leave the VM paused.
   void keep_paused() { on_resume_ = OnResume::kStayPaused; }
   // Puts back what pause() or expect_vm() changed in QEMU. Call it after resume().

@@ -32,10 +32,4 @@ Result<> RunState::settle_paused() {
   return fail("QEMU could not take the VM's disks: {}", describe_(error));
 }
 
-Result<> RunState::release_disks() {
-  BigLock lock(qemu_);
-  if (inactivate_disks_() != 0) return fail("QEMU could not let go of the VM's disks");
-  return {};
-}
-
 }  // namespace pageferry::qemu

@@ -23,8 +23,6 @@ class RunState {
   // Makes a VM that has been saved or loaded an ordinary paused one, which holds its disks. A
   // monitor could do that only by running it.
   Result<> settle_paused();
-  // Lets go of the disks again. QEMU aborts unless it holds them.
-  Result<> release_disks();
 
  private:
   int number_of(const char* state) const { return parse_enum_(names_, state, -1, nullptr); }
@@ -38,7 +36,6 @@ class RunState {
   void* (*on_change_)(void (*)(void* context, bool running, int state),
                       void* context) = link_("qemu_add_vm_change_state_handler");
   void (*activate_disks_)(QemuError** error) = link_("bdrv_activate_all");
-  int (*inactivate_disks_)() = link_("bdrv_inactivate_all");
   const char* (*describe_)(const QemuError* error) = link_("error_get_pretty");
   void (*free_)(QemuError* error) = link_("error_free");
 
