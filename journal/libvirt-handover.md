@@ -36,7 +36,7 @@ and does not run it. QEMU's own migration would. `pageferry take-over` is the wa
 Three details close the gaps that reading libvirt's recovery code showed.
 - **Disks are taken before the claim.** A `cont` that fails on a locked disk makes libvirt kill the destination, and after
   a handover that would lose the VM. If the claim has no answer within a second, the disks are let go again: the source may
-  want them back, and be unable to say so.
+  want them back, and be unable to say so. [That could spoil a disk](bug-claim-wrote-the-disks.md), so they are now taken on the source's promise.
 - **One command at a time, also across connections.** A libvirtd that restarts while `cont` waits is not greeted until that
   has ended. Otherwise it would find the domain paused, and kill it just as it starts to run.
 - **No timeout ends the offer of a whole VM.** libvirt may end the source without a `cont`, so a source that gave up by itself could be ended

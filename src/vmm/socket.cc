@@ -1,5 +1,8 @@
 #include "vmm/socket.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <array>
 #include <cstring>
 
@@ -78,6 +81,13 @@ Result<> send(const Fd& socket, const Message& message, std::span<const int> fds
     return fail_errno("sending on the VMM socket");
   }
   return {};
+}
+
+bool is_half_full(const Fd& socket) {
+  int unread = 0, room = 0;
+  socklen_t size = sizeof room;
+  return ::ioctl(socket.get(), SIOCOUTQ, &unread) == 0 &&
+         ::getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &room, &size) == 0 && unread > room / 2;
 }
 
 bool hung_up(const Fd& socket) {

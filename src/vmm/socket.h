@@ -27,6 +27,9 @@ Received receive(const Fd& socket);
 
 Result<> send(const Fd& socket, const Message& message, std::span<const int> fds = {});
 
+// Whether what the other end has yet to read takes half of the room for it.
+bool is_half_full(const Fd& socket);
+
 // Whether either end has closed the connection. There may still be messages to receive.
 bool hung_up(const Fd& socket);
 

@@ -152,6 +152,8 @@ Result<> AttachedVm::steer(const Steer& orders) {
   if (!is_managed()) return fail(Error::Kind::kInvalid, "the VM was attached without a manager");
   std::shared_ptr<const Fd> socket = socket_.load();
   if (!socket) return fail("no agent answers at {} (is pageferry-agent running?)", socket_path_);
+  // Orders are repeated, and must leave room for what is said only once.
+  if (is_half_full(*socket)) return fail("the agent at {} does not read its orders", socket_path_);
   return send(*socket, orders);
 }
 

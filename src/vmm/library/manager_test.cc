@@ -8,8 +8,7 @@ namespace {
 class ManagerTest : public LibraryTest {
  protected:
   void attach_managed(unsigned flags) {
-    std::jthread admitting(
-        [&] { agent_.emplace(accept(), [this](auto& o) { steered_.set_value(o); }); });
+    std::jthread admitting([&] { agent_.emplace(accept(), [this](auto& o) { on_steer_(o); }); });
     pageferry_options chosen = options(flags);
     chosen.manager = {7, [](void* self, const pageferry_progress* progress) {
                         auto& test = static_cast<ManagerTest&>(*static_cast<LibraryTest*>(self));
@@ -20,6 +19,7 @@ class ManagerTest : public LibraryTest {
   }
 
   std::promise<vmm::Steer> steered_;
+  std::function<void(const vmm::Steer&)> on_steer_ = [this](auto& o) { steered_.set_value(o); };
   std::promise<std::string> told_;
 };
 
@@ -36,6 +36,25 @@ TEST_F(ManagerTest, OrdersAndProgressPassAPauseThatWaitsForThem) {
   EXPECT_EQ(steered_.get_future().get(), (vmm::Steer{PAGEFERRY_WANT_VM, 3, "10.0.0.2", 300, 1000}));
   session().tell({.request = 3, .phase = PAGEFERRY_PHASE_FAILING, .reason = "cancelled"});
   EXPECT_THAT(paused.get(), FailsWith("pause failed"));
+}
+
+TEST_F(ManagerTest, OrdersThatLieUnreadLeaveRoomForTheDetach) {
+  std::promise<void> wake;
+  on_steer_ = [stall = wake.get_future().share()](const vmm::Steer&) { stall.wait(); };
+  attach_managed(PAGEFERRY_INCOMING);
+  pageferry_orders orders{};
+  // The agent takes one out of the socket before it stalls, whenever that is.
+  for (int round = 0; round < 2; ++round) {
+    while (pageferry_steer(vm_, &orders) == 0) {
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+  pageferry_detach(std::exchange(vm_, nullptr));
+  wake.set_value();
+  for (Instant until = now() + 30s; session().alive() && now() < until;)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(session().alive());
+  agent_.reset();
 }
 
 TEST_F(ManagerTest, AVmWithoutOneCannotBeSteered) {

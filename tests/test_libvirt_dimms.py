@@ -1,0 +1,53 @@
+"""Memory that is plugged into a domain, or out of it, while it runs."""
+
+import pytest
+import test_libvirt
+from libvirt import LoadedDomain
+from rig import procfs, wait_until
+
+cloud = test_libvirt.cloud
+pytestmark = pytest.mark.heavy
+OPEN = pytest.mark.xfail(reason="a domain is attached with the memory that it started with")
+
+DIMM = "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>"
+CELL = "<numa><cell id='0' cpus='0-1' memory='256' unit='MiB' memAccess='shared'/></numa>"
+SLOTS = "<maxMemory slots='4' unit='GiB'>2</maxMemory>"
+
+
+def with_slots(cloud, host, devices):
+    """Boots such a domain, and returns the XML of a DIMM."""
+    domain = LoadedDomain(cloud, memory="small", devices=devices)
+    domain.fields["backing"] += "<allocation mode='immediate'/>"
+    text = domain.template.read_text().replace("</model></cpu>", f"</model>{CELL}</cpu>")
+    domain.template = cloud.storage / "template.xml"
+    domain.template.write_text(text.replace("<memory unit='MiB'>$mib</memory>", SLOTS))
+    domain.boot(host)
+    (dimm := cloud.storage / "dimm.xml").write_text(DIMM)
+    return dimm
+
+
+@OPEN
+def test_an_unplugged_dimm_is_freed(cloud):
+    (alpha,) = cloud.hosts("alpha")
+    alpha.virsh("detach-device", "db1", with_slots(cloud, alpha, DIMM))
+    wait_until(lambda: "dimm" not in alpha.virsh("dumpxml", "db1"), "the guest", every=0.2)
+
+    def held_mib():
+        files = procfs.descriptors(alpha.qemu("db1"), "memory-backend-memfd")
+        return sum({file.stat().st_ino: file.stat().st_blocks for file in files}.values()) >> 11
+
+    wait_until(lambda: held_mib() <= 256, "the DIMM to be freed", timeout=10, every=0.1)
+
+
+@pytest.mark.parametrize("plugged", ["at the start", pytest.param("later", marks=OPEN)])
+def test_the_agent_tells_a_domains_true_size(cloud, plugged):
+    """The planner places a domain by this."""
+    (alpha,) = cloud.hosts("alpha")
+    dimm = with_slots(cloud, alpha, DIMM * (plugged == "at the start"))
+    if plugged == "later":
+        alpha.virsh("attach-device", "db1", dimm)
+
+    def listed_mib():
+        return sum(region.bytes for region in alpha.agent.vms()["db1"].regions) >> 20
+
+    wait_until(lambda: listed_mib() == 384, "its true size", timeout=10, every=0.1)
