@@ -149,7 +149,8 @@ uint64_t Cell::ask_for_report(const std::string& name) {
 
 bool Cell::has_reported(const std::string& name, uint64_t asked) const {
   auto host = hosts_.find(name);
-  return host == hosts_.end() || !host->second.present || host->second.obeyed >= asked;
+  if (host == hosts_.end() || !host->second.present) return true;
+  return host->second.obeyed >= std::max(asked, host->second.door_orders);
 }
 
 v1::Ticket Cell::ticket() const {
