@@ -2,6 +2,7 @@
 
 import pytest
 from fleet import promises
+from fleet.machine import with_endings_of_vmms
 
 
 def event(name, time, host=None, **fields):
@@ -71,3 +72,9 @@ def test_a_flawless_record_passes():
 @pytest.mark.parametrize("check", [check.__name__ for check in promises.PROMISES])
 def test_each_check_catches_its_flaw(check):
     assert any(how.startswith(check) for how in promises.broken(FLAWLESS + FLAWS[check]))
+
+
+def test_a_move_that_only_its_vmm_saw_complete_is_recorded_so():
+    moves = [dict(event="migration", vm="db", sent=at, time=at, outcome=None) for at in (1, 3, 5)]
+    with_endings_of_vmms([*moves, dict(event="moved", vm="db", time=4)])
+    assert [move["outcome"] for move in moves] == [None, "completed", None]

@@ -36,6 +36,17 @@ def fleetlock(planner, tls, path, headers=None):
         return 0, str(error)
 
 
+def with_endings_of_vmms(record):
+    """An agent with a full disk may end a move just before it is killed. The VMM has seen that."""
+    moves = [entry for entry in record if entry["event"] == "migration"]
+    for moved in (entry for entry in record if entry["event"] == "moved"):
+        earlier = [m for m in moves if m["vm"] == moved["vm"] and m["sent"] < moved["time"]]
+        last = max(earlier, key=lambda move: move["sent"], default=None)
+        if last and not last["outcome"]:
+            last.update(outcome="completed", time=moved["time"])
+    return record
+
+
 class Machine:
     """`config` adds to its agent's settings, and `guests` are options of Vmms.
 
@@ -162,4 +173,4 @@ class Machine:
                 entry = dict(event="migration", host=self.name, sent=sent, time=sent + move.total_s)
                 fields = ("vm", "peer", "outcome", "reason", "postcopy_s")
                 record.append(entry | {field: getattr(move, field) for field in fields})
-        return record
+        return with_endings_of_vmms(record)
