@@ -11,7 +11,7 @@ from fleets import CELL, ROLLOUT, await_grant, fail_over, patch, refusal, start_
 from rig import wait_until
 from rig.process import Process
 
-pytestmark = pytest.mark.usefixtures("grpc_over_tls")
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
 def test_a_host_that_was_cordoned_for_a_moment_can_still_be_patched(rig):

@@ -14,7 +14,7 @@ from rig.host import write_toml
 from rig.network import loopback_address
 from support import TAKEN, reload
 
-pytestmark = pytest.mark.usefixtures("grpc_over_tls")
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
 @pytest.mark.parametrize("fault", ["failover", "empty_disk"])
@@ -120,7 +120,7 @@ def test_a_host_cannot_swell_the_intent_that_all_others_have_to_carry(rig):
     evil.host.kill()
     evil.host.config["fleet.boot_id_file"].write_text("b" * 600_000)
     evil.host.start()
-    log = rig.directory / "evil.log"
+    log = plane.active_planner(CELL).log
     wait_until(lambda: "too long" in log.read_text() or evil.ask("pre-reboot")[0] == 200, "news")
     assert plane.hosts()["evil"]["silent"]
 

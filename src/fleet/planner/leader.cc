@@ -140,7 +140,14 @@ void Leader::give_orders(std::stop_token stop) {
 }
 
 void Leader::hear(const std::string& host, AgentStream& stream, v1::Report& report) {
-  if (Result<> sound = check_bounds(report); !sound) return stream.hang_up(sound.error().message);
+  if (Result<> sound = check_bounds(report); !sound) {
+    ScopedLock lock(mutex_);
+    if (now() >= next_refusal_) {
+      next_refusal_ = now() + kComplaintInterval;
+      log::warn("turned a host away", {{"host", host}, {"error", sound.error().message}});
+    }
+    return stream.hang_up(sound.error().message);
+  }
   std::optional<v1::Intent> copy;
   std::optional<v1::Intent> former_copy;
   if (report.number() == 1) {

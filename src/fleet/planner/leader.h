@@ -79,6 +79,7 @@ class Leader {
   bool keeper_has_run_ PF_GUARDED_BY(mutex_) = true;
   bool dispatcher_has_run_ PF_GUARDED_BY(mutex_) = true;
   std::optional<Cell> cell_ PF_GUARDED_BY(mutex_);
+  Instant next_refusal_ PF_GUARDED_BY(mutex_);  // When one is next worth a line in the log.
   Instant lease_expiry_ PF_GUARDED_BY(mutex_);
   v1::SealedIntent stored_ PF_GUARDED_BY(mutex_);
   std::map<std::string, AgentStream*> streams_ PF_GUARDED_BY(mutex_);
