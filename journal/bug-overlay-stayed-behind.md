@@ -14,4 +14,8 @@ The destination refuses the load unless it has the same, and passes the demand o
 Comparing all names would refuse hosts that mount the same disks elsewhere, so only what has changed is compared. Refusing every changed VM at the source would have kept it there until its next boot.
 The list is a trailer, so that old and new adapters still move unchanged VMs to each other: a running QEMU keeps the adapter that it started with.
 
-**Tests.** `test_a_vm_whose_disk_has_got_an_overlay_moves_only_where_that_is_known`, `test_no_job_overlay_or_device_gets_into_a_switchover`, and a row of `test_an_unsafe_qemu_is_refused_with_the_reason`.
+**The first cure was not enough.** An independent tester of the VMM's side ended the backup in precopy: the source's disk was then as at its start, and a destination that had opened the overlay lost the writes.
+So once any block job has run, all disks are compared, and a destination refuses the load if a name no longer stands for the file that it opened. The first cure also refused for good a chain with relative backing names after a job,
+which QEMU then names by its options. The file's own name is now taken from those.
+
+**Tests.** `test_no_vm_moves_onto_an_overlay_that_was_committed_in_precopy`, `test_a_vm_moves_after_a_job_on_images_with_relative_backing_names`, `test_a_vm_whose_disk_has_got_an_overlay_moves_only_where_that_is_known`, `test_no_job_overlay_or_device_gets_into_a_switchover`, and a row of `test_an_unsafe_qemu_is_refused_with_the_reason`.

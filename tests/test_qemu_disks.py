@@ -172,6 +172,9 @@ def test_no_job_overlay_or_device_gets_into_a_switchover(rig, a, b, qemu):
     def assert_refuses_all(vm):
         assert_refuses(vm, "block-stream", {"device": "disk"})
         assert_refuses(vm, "blockdev-snapshot-sync", overlay)
+        assert_refuses(
+            vm, "blockdev-snapshot-delete-internal-sync", {"device": "disk", "name": "x"}
+        )
         assert_refuses(vm, "transaction", {"actions": []})
         assert_refuses(vm, "device_add", {"driver": "pci-testdev"})
         for line in ("block_stream disk", "commit all", "device_add pci-testdev"):
@@ -267,3 +270,55 @@ def test_a_cont_at_the_source_does_not_write_the_image_after_the_handover(
         relay.release()
         assert a.wait("db1").outcome == "completed"
     assert not has_changed
+
+
+def await_jobs(vm):
+    wait_until(lambda: not vm.monitor.execute("query-jobs"), "the job to end")
+
+
+@pytest.mark.parametrize("next_backup", [False, True], ids=["ended", "begun-anew"])
+def test_no_vm_moves_onto_an_overlay_that_was_committed_in_precopy(rig, a, b, qemu, next_backup):
+    """The destination's command line was right when it started."""
+    vm = Counting(rig, a, qemu, *drive(image(rig)))
+    overlay = add_an_overlay(rig, vm)
+    Counting(rig, b, qemu, *drive(overlay), incoming=True)
+    in_precopy(a, b)
+    vm.monitor.execute("block-commit", {"device": "disk"})
+    wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "ready", "the commit")
+    vm.monitor.execute("block-job-complete", {"device": "disk"})
+    await_jobs(vm)
+    if next_backup:
+        overlay.unlink()
+        add_an_overlay(rig, vm)
+    write(vm)
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and holds_the_write(vm)
+
+
+def test_a_vm_moves_after_a_job_on_images_with_relative_backing_names(rig, a, b, qemu):
+    base = image(rig, name="base")
+    middle = image(rig, "-b", base.name, "-F", "qcow2", name="middle")
+    options = drive(image(rig, "-b", middle.name, "-F", "qcow2"))
+    vm = Counting(rig, a, qemu, *options)
+    job = {"device": "disk", "base": str(base), "backing-file": base.name}
+    vm.monitor.execute("block-stream", job)
+    await_jobs(vm)
+    write(vm)
+    vm = Counting(rig, b, qemu, *options, incoming=True)
+    assert move(a, b) == "completed" and holds_the_write(vm)
+
+
+def test_a_reset_at_a_waiting_destination_changes_no_memory(rig, a, b, qemu):
+    """This device writes four bytes at each reset."""
+    spot = 12 * MiB
+    options = ["-device", f"loader,addr={spot},data=1,data-len=4"]
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    leaving.await_counting()
+    os.pwrite(leaving.memory.fileno(), b"kept", spot)
+    in_precopy(a, b)
+    wait_until(lambda: arriving.read(spot, 4) == b"kept", "the page")
+    arriving.monitor.execute("system_reset")
+    assert arriving.human("system_reset") == ""
+    a.switch_over("db1")
+    assert finish(a, b) == "completed" and arriving.read(spot, 4) == b"kept"

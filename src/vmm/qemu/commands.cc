@@ -58,11 +58,13 @@ Commands Commands::that_plug(bool managed) {
 Commands Commands::that_disturb_a_switchover() {
   return {{"block-commit", "block-export-add", "block-stream", "block_resize", "blockdev-add",
            "blockdev-backup", "blockdev-remove-medium", "blockdev-set-active",
-           "change-backing-file", "device_del", "drive-backup", "dump-guest-memory", "eject",
-           "nbd-server-add", "netdev_del", "x-blockdev-amend"},
+           "blockdev-snapshot-delete-internal-sync", "blockdev-snapshot-internal-sync",
+           "snapshot-delete", "change-backing-file", "device_del", "drive-backup",
+           "dump-guest-memory", "eject", "nbd-server-add", "netdev_del", "x-blockdev-amend"},
           {"hmp_block_resize", "hmp_block_stream", "hmp_commit", "hmp_device_del", "hmp_drive_add",
            "hmp_drive_backup", "hmp_drive_del", "hmp_dump_guest_memory", "hmp_eject",
-           "hmp_nbd_server_add", "hmp_nbd_server_start", "hmp_netdev_del"}};
+           "hmp_nbd_server_add", "hmp_nbd_server_start", "hmp_netdev_del", "hmp_delvm",
+           "hmp_snapshot_blkdev_internal", "hmp_snapshot_delete_blkdev_internal"}};
 }
 
 Result<> Commands::find() {

@@ -1,20 +1,35 @@
 #include "vmm/qemu/inventory.h"
 
+#include <sys/stat.h>
+
 #include "vmm/qemu/inspection.h"
 
 namespace pageferry::qemu {
 namespace {
+
+constexpr std::string_view kDisk = "the disk ";
+constexpr std::string_view kOver = " over ";
 
 std::string entry(const Inventory& inventory, const std::string& thing) {
   auto found = inventory.find(thing);
   return found == inventory.end() ? "" : found->second;
 }
 
+// QEMU names an image by all its options once a job has changed what lies below it.
+std::string file_of(const Json& image) {
+  constexpr std::string_view kOptions = "json:";
+  std::string name = image.value("filename", "");
+  if (!name.starts_with(kOptions)) return name;
+  Json node = Json::parse(name.substr(kOptions.size()), nullptr, false);
+  while (node.contains("file")) node = Json(node["file"]);
+  return node.is_object() ? node.value("filename", name) : name;
+}
+
 // The top image first.
 std::string files_of(const Json& image) {
-  std::string file = image.value("filename", "");
+  std::string file = file_of(image);
   if (!image.contains("backing-image")) return file;
-  return fmt::format("{} over {}", file, files_of(image["backing-image"]));
+  return fmt::format("{}{}{}", file, kOver, files_of(image["backing-image"]));
 }
 
 }  // namespace
@@ -25,7 +40,7 @@ Result<Inventory> take_inventory(Monitor& monitor) {
     if (!disk.contains("qdev") || !disk.contains("inserted")) continue;
     std::string name = disk.value("device", "");
     if (name.empty()) name = disk.value("qdev", "");
-    inventory["the disk " + name] = files_of(disk["inserted"].at("image"));
+    inventory[fmt::format("{}{}", kDisk, name)] = files_of(disk["inserted"].at("image"));
   }
   std::map<std::string, int> counts;
   for (const char* path : kDevicePaths) {
@@ -45,6 +60,26 @@ Inventory changes(const Inventory& before, const Inventory& now) {
     }
   }
   return changed;
+}
+
+Inventory disks_in(const Inventory& inventory) {
+  Inventory disks = inventory;
+  std::erase_if(disks, [](const auto& each) { return !each.first.starts_with(kDisk); });
+  return disks;
+}
+
+Inventory identify_files(const Inventory& inventory) {
+  Inventory files;
+  for (const auto& [_, chain] : disks_in(inventory)) {
+    for (size_t start = 0, end = 0; end != std::string::npos; start = end + kOver.size()) {
+      end = chain.find(kOver, start);
+      std::string name = chain.substr(start, end - start);
+      if (struct stat file{}; ::stat(name.c_str(), &file) == 0 && S_ISREG(file.st_mode)) {
+        files[name] = fmt::format("{}:{}", file.st_dev, file.st_ino);
+      }
+    }
+  }
+  return files;
 }
 
 Result<> check_same(const Inventory& sources, const Inventory& own) {

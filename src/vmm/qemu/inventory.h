@@ -17,6 +17,12 @@ Result<Inventory> take_inventory(Monitor& monitor);
 // All that is not as it was, as it is now.
 Inventory changes(const Inventory& before, const Inventory& now);
 
+// Only the disks.
+Inventory disks_in(const Inventory& inventory);
+
+// Which regular file each name in the disks' chains stands for on this host, now.
+Inventory identify_files(const Inventory& inventory);
+
 // Fails, naming the first difference, unless this destination has all as the source has it.
 Result<> check_same(const Inventory& sources, const Inventory& own);
 

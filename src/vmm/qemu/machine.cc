@@ -55,6 +55,7 @@ Result<> Machine::expect_vm() {
   is_arriving_ = true;
   hold_commands();
   if (!managed_) PF_TRY(check_movable());
+  opened_files_ = identify_files(present_);
   PF_TRY(prepare_stream(Settings::Side::kDestination));
   expects_vm_ = true;
   return {};
@@ -138,6 +139,8 @@ Result<> Machine::write_stream() {
 Result<> Machine::save(pageferry_state* state) {
   Fd stream = std::move(stream_);
   Inventory needs = changes(started_with_, present_);
+  // A commit can make a disk what it was, and the destination may have been started in between.
+  if (monitor_.has_seen_a_block_job()) needs.merge(disks_in(present_));
   for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
   Preamble preamble{
       .format = needs.empty() ? kPlain : kChanged, .on_resume = on_resume_, .hints = hints_};
@@ -166,6 +169,10 @@ Result<> Machine::load(std::span<const char> state) {
   if (state.size() < sizeof preamble ||
       (preamble.format != kPlain && preamble.format != kChanged)) {
     return fail("the VM's state is not from `pageferry run`, or is from another version");
+  }
+  if (Inventory replaced = changes(opened_files_, identify_files(present_)); !replaced.empty()) {
+    return fail("{} was removed or replaced after this QEMU had opened it. Move the VM again",
+                replaced.begin()->first);
   }
   state = PF_TRY(check_inventory(state.subspan(sizeof preamble)));
   preamble.hints.fetch(ram_);

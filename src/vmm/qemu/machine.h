@@ -106,6 +106,7 @@ class Machine {
   // with. So it has to match what has changed since, here or on an earlier host.
   Inventory started_with_;
   Inventory present_;
+  Inventory opened_files_;  // At a destination, as it began to wait.
   std::set<std::string> changed_earlier_;
   Commands plugging_ = Commands::that_plug(managed_);
   Commands disturbing_ = Commands::that_disturb_a_switchover();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <cstring>
 #include <deque>
@@ -28,6 +29,7 @@ class Monitor::Inbox {
   explicit Inbox(Fd socket) : socket_(std::move(socket)) {}
 
   int fd() const { return socket_.get(); }
+  bool has_seen_a_block_job() const { return has_seen_a_block_job_; }
 
   void read_until_closed() {
     Result<> read;
@@ -77,6 +79,7 @@ class Monitor::Inbox {
   }
 
   Result<> handle_line(std::string_view line) {
+    if (line.contains(R"("event": "BLOCK_JOB_)")) has_seen_a_block_job_ = true;
     // A guest decides how fast events come, so those of no use are not even parsed.
     if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
     Json message = Json::parse(line, nullptr, false);
@@ -93,6 +96,7 @@ class Monitor::Inbox {
 
   const Fd socket_;
   std::string unread_;
+  std::atomic<bool> has_seen_a_block_job_ = false;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   Result<> open_ PF_GUARDED_BY(mutex_);
@@ -107,6 +111,8 @@ Result<Monitor> Monitor::open(Fd socket) {
   PF_TRY(monitor.execute("qmp_capabilities"));
   return monitor;
 }
+
+bool Monitor::has_seen_a_block_job() const { return inbox_->has_seen_a_block_job(); }
 
 void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
 

@@ -23,6 +23,14 @@ Result<> RunCommands::install() {
       [](void* monitor, const void* arguments) {
         if (installed->admits_cont(false)) installed->human_cont_(monitor, arguments);
       }));
+  PF_TRY(wrap(
+      "system_reset", "hmp_system_reset",
+      [](void* arguments, void* answer, QemuError** error) {
+        if (installed->admits_reset()) installed->qmp_reset_(arguments, answer, error);
+      },
+      [](void* monitor, const void* arguments) {
+        if (installed->admits_reset()) installed->human_reset_(monitor, arguments);
+      }));
   return wrap(
       "stop", "hmp_stop",
       [](void* arguments, void* answer, QemuError** error) {
@@ -38,7 +46,8 @@ Result<> RunCommands::wrap(const char* name, const char* human_name, QmpHandler*
                            HumanHandler* human) {
   void** slot = PF_TRY(find_human_handler(human_name));
   QmpCommand* command = find_command_(qmp_commands_, name);
-  if (command == nullptr || (command->handler != qmp_cont_ && command->handler != qmp_stop_)) {
+  if (command == nullptr || (command->handler != qmp_cont_ && command->handler != qmp_stop_ &&
+                             command->handler != qmp_reset_)) {
     return fail(Error::Kind::kRefused, "this QEMU's command {} has an unknown layout", name);
   }
   command->handler = qmp;

@@ -8,9 +8,10 @@ namespace pageferry::qemu {
 
 class Gate;
 
-// Stands ahead of `cont` and `stop`, in QMP and in the human monitor. QEMU's `cont` takes the disks
-// before it starts the VM, which is too soon for the gate's hook, and a `stop` of a VM that stands
-// still calls no hook at all. There is one in a process, and it lasts until QEMU exits.
+// Stands ahead of `cont`, `stop` and `system_reset`, in QMP and in the human monitor. QEMU's `cont`
+// takes the disks before it starts the VM, which is too soon for the gate's hook, and a `stop` of a
+// VM that stands still calls no hook at all. There is one in a process, and it lasts until QEMU
+// exits.
 class RunCommands {
  public:
   // An argument that makes a `cont` do nothing if another monitor has last said `stop`.
@@ -42,6 +43,8 @@ class RunCommands {
   // Whether QEMU's own handler is to run.
   bool admits_cont(bool unless_stopped);
   bool admits_stop();
+  // A device may write memory as it is reset, and a page that has arrived is not sent again.
+  bool admits_reset() const { return !is_in("inmigrate"); }
   bool is_in(const char* state) const { return is_(parse_enum_(states_, state, -1, nullptr)); }
 
   Linker link_;
@@ -49,6 +52,8 @@ class RunCommands {
   QmpCommand* (*find_command_)(void* commands, const char* name) = link_("qmp_find_command");
   QmpHandler* qmp_cont_ = link_("qmp_marshal_cont");
   QmpHandler* qmp_stop_ = link_("qmp_marshal_stop");
+  QmpHandler* qmp_reset_ = link_("qmp_marshal_system_reset");
+  HumanHandler* human_reset_ = link_("hmp_system_reset");
   HumanHandler* human_cont_ = link_("hmp_cont");
   HumanHandler* human_stop_ = link_("hmp_stop");
   void (*make_error_)(QemuError** error, const char* file, int line, const char* function,
