@@ -8,4 +8,4 @@ Found by an independent tester of the operator's commands. `list --vms` said tha
 
 **Fix.** It waits for up to a second, until the kernel says that all have. For a VMM that is stalled for longer, the runbook now says how to find it.
 
-**Test.** `test_a_restarted_agent_lists_a_vm_that_is_about_to_attach`.
+**Test.** `test_a_restarted_agent_gives_its_vmms_a_second_before_it_lists_them`.

@@ -1,6 +1,7 @@
 """A VMM that dies in the handover loses no VM that could live on, however late its agent hears."""
 
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from rig.network import loopback_address
 from shims import preloading
 from staging import Staged
 from support import QUERIES, assert_healthy, is_stopped, spec
+from wire import Stage
 
 WANT_VM = 1
 
@@ -148,3 +150,28 @@ def test_a_restarted_source_does_not_ask_a_dead_vmm_to_pause_for_ever(rig, a):
 
     assert wait_until(claim, "the VM to arrive", every=0.05) == "completed"
     assert_healthy(arriving)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_vmm_that_dies_before_it_resumes_the_vm_leaves_it_at_the_source(rig, a, b, restarts):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").arriving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
+        move.go_on()
+        wait_until(lambda: move.relay.destination_stage == Stage.HANDED_OVER, "b to own the VM")
+        if restarts:
+            move.cut_off()
+        move.arriving.process.kill()
+        assert b.wait(move.id).outcome == "failed"
+        if restarts:
+            b.kill()
+            b.start()
+        move.assert_stays("failed")
+
+
+def test_a_vm_whose_resume_had_begun_never_goes_back(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("resume").arriving.process.kill()
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "lost"
+        assert not move.leaving.events("resumed")

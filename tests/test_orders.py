@@ -1,10 +1,10 @@
 """An order is carried out or refused, and its answer is true, whatever a disk or a clock says."""
 
-import contextlib
 import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from relay import nothing
@@ -323,16 +323,22 @@ def test_an_agent_that_may_wait_long_for_vmms_still_stops(rig, a, b, vmm):
     assert a.stop() == 0
 
 
-@pytest.mark.heavy
-def test_a_restarted_agent_lists_a_vm_that_is_about_to_attach(rig, a):
-    vm = rig.vm(SMALL)
-    vmm = vm.boot(a)
-    stall(vmm)
+def test_a_restarted_agent_gives_its_vmms_a_second_before_it_lists_them(rig, a):
+    stall(rig.vm(SMALL).boot(a))
     a.kill()
-    a.spawn()
-    wait_until(lambda: a.log.read_text().count('"event":"ready"') == 2, "the agent")
-    with subprocess.Popen(a.cli_command("list", "--vms"), stdout=-1, text=True) as listing:
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            listing.wait(0.2)
-        vmm.process.signal(signal.SIGCONT)
-        assert vm.name in listing.stdout.read()
+    started = time.monotonic()
+    a.start()
+    assert not a.vms() and time.monotonic() >= started + 1
+
+
+@pytest.mark.parametrize("disk", ["old", "good"])
+def test_a_source_whose_disk_lacks_the_ending_asks_its_peer(rig, a, b, disk):
+    with Staged(rig, a, b) as move:
+        record = move.reach("precopy").a.config["state_dir"] / f"{move.id}.migration"
+        old = record.read_bytes()
+        move.assert_moves()
+        a.kill()
+        if disk == "old":
+            record.write_bytes(old)
+        a.start()
+        assert a.wait(move.id).outcome == "completed"

@@ -1,10 +1,12 @@
-"""An operator may run a VM that is all at its destination, once the source is powered off."""
+"""An operator may run a VM that is all at its destination, once the source is powered off, and
+the other way round."""
 
 import pytest
 from relay import nothing
 from rig import ApiError, wait_until
 from staging import Staged, restart
 from support import assert_healthy
+from wire import Stage
 
 
 def reach_with_all_memory(move, point):
@@ -90,3 +92,47 @@ def test_a_source_that_ran_the_vm_again_says_that_it_runs_twice(rig, a, b):
         move.go_on()
         wait_until(lambda: a.status(move.id).runs_twice, "the source to find out")
         assert "RUNS TWICE" in a.cli("status", move.id).stdout
+
+
+def take_back(move):
+    def attempt():
+        said = move.a.cli("take-back", move.id, "--destination-is-powered-off")
+        return None if "try again" in said.stderr else said
+
+    return wait_until(attempt, "the destination to have been silent for long enough", every=0.1)
+
+
+def test_a_vm_is_taken_back_only_on_the_word_that_its_destination_is_off(rig, a, b):
+    with Staged(rig, a, b) as move:
+        assert "use cancel" in take_back(move.reach("loaded")).stderr
+        assert "b answers" in take_back(move.reach("given-up")).stderr
+        b.kill()
+        move.arriving.process.kill()
+        wait_until(lambda: "out of reach" in a.status(move.id).waiting_for, "a to notice")
+        assert a.cli("take-back", move.id).returncode == 2
+        with pytest.raises(ApiError, match="INVALID_ARGUMENT"):
+            a.api.call("TakeBack", id_or_vm=move.id)
+        assert not move.leaving.events("resumed")
+        assert take_back(move).returncode == 0
+        assert "taken back by an operator" in move.assert_stays("failed").reason
+
+
+def test_a_vm_that_is_known_to_have_run_at_the_destination_is_not_taken_back(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy").cut_off()
+        a.kill()
+        restart(a)
+        said = take_back(move)
+        assert said.returncode == 5 and "stale" in said.stderr
+        move.assert_moves()
+
+
+def test_a_source_that_took_a_vm_back_on_a_false_word_says_that_it_runs_twice(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("given-up").relay.let_hear(source=Stage.PAUSED, destination=Stage.HANDED_OVER)
+        move.arriving.wait("resumed")
+        move.cut_off()
+        assert take_back(move).returncode == 0
+        assert move.leaving.ending() == "stayed"
+        move.go_on()
+        wait_until(lambda: a.status(move.id).runs_twice, "the source to find out")

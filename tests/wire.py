@@ -63,6 +63,7 @@ class Status(NamedTuple):
     rest_is_delivered: bool = False
     source_time: int = 0
     lacks_state: bool = False
+    never_resumed: bool = False
 
 
 class Chunk(NamedTuple):
@@ -174,7 +175,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqB"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBB"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

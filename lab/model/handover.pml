@@ -180,7 +180,7 @@ inline follow_peer(b, stage) {
   :: !has_ended(s_stage) && stage == COMPLETED -> s_advance(COMPLETED)
   :: else ->
     if
-    :: !s_vmm_lives || s_peer_stage == HANDED_OVER -> s_advance(LOST)
+    :: !s_vmm_lives -> s_advance(LOST)
     :: s_stage == HANDED_OVER && !is_refusal(stage) -> s_advance(LOST)
     :: else -> s_advance(STAYED)
     fi
@@ -292,6 +292,22 @@ end:
 #define d_give_up(b) d_stage[b] = (d_stage[b] == HANDED_OVER -> LOST : STAYED)
 #endif
 
+/* The library notes in the ledger that a resume begins, and that outlives it. */
+#ifdef BUG_EVERY_DEATH_LOSES_THE_VM
+#define d_may_have_run true
+#elif defined(BUG_RESUME_IS_NOT_NOTED)
+#define d_may_have_run false
+#else
+#define d_may_have_run ran_at_destination
+#endif
+
+/* What an operator states for a take-back: the destination is powered off, and never ran the VM. */
+#ifdef BUG_DESTINATION_WAS_NOT_OFF
+#define destination_is_off (!ran_at_destination)
+#else
+#define destination_is_off (!d_vmm[s_attempt] && !d_held[s_attempt] && !ran_at_destination)
+#endif
+
 #ifdef BUG_OLD_DISK_IS_BELIEVED
 #define disk_word (has_ended(disk_stage) -> disk_stage : STAYED)
 #else
@@ -326,7 +342,8 @@ end:
 #endif
   d_follows(b, STAYED)
   d_follows(b, LOST)
-  :: d_step { d_held[b] && !d_vmm[b] && !has_ended(d_stage[b]) -> d_give_up(b) }
+  :: d_step { d_held[b] && !d_vmm[b] && !has_ended(d_stage[b]) ->
+              d_stage[b] = (d_stage[b] == HANDED_OVER && d_may_have_run -> LOST : STAYED) }
   :: d_step { d_held[b] && has_ended(d_stage[b]) && !said(d_said[b], d_stage[b]) ->
               disk_attempt = b; disk_stage = d_stage[b]; say(d_said[b], d_stage[b]);
               d_running[b] = d_running[b] && d_stage[b] == COMPLETED }
@@ -365,7 +382,8 @@ end:
 /* With one VMM dead, its agent has to be there still. */
 #define can_go_on (!s_vmm && s_held && d_vmm[s_attempt] && !has_ended(s_stage) && d_stage[s_attempt] < STAYED && \
                    state_is_somewhere && !wants_at_source)
-#define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] < HANDED_OVER)
+#define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] <= HANDED_OVER && \
+                     !ran_at_destination)
 #define can_live (!abandoned && (both_vmms_live || can_go_on || can_go_back))
 
 init {
@@ -381,6 +399,8 @@ progress:
   :: d_step { s_held && s_stage < HANDED_OVER && s_vmm_gone -> s_advance(LOST) }
   :: d_step { s_wants_resume -> s_left_paused = s_stops_trying }
   :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
+  :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm && !is_managed &&
+              destination_is_off -> s_advance(STAYED) }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
               s_claimed = false; s_state_unread = false }

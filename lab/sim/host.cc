@@ -228,7 +228,10 @@ std::optional<wire::Frame> Host::route(std::unique_ptr<Connection>& connection,
   if (const auto* rejection = std::get_if<wire::Reject>(&route)) return *rejection;
   if (const auto* join = std::get_if<JoinMigration>(&route)) return hand_to(*running[join->index]);
   if (std::holds_alternative<TellEnding>(route)) {
-    return wire::Status{past->record.stage, past->record.attempt, past->record.reason};
+    return wire::Status{.stage = past->record.stage,
+                        .attempt = past->record.attempt,
+                        .reason = past->record.reason,
+                        .never_resumed = stays_at_source(past->record.stage)};
   }
 
   LedgerFile file(guest.layout(), {.role = Role::kDestination,

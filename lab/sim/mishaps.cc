@@ -154,7 +154,8 @@ void Run::kill_vmm(size_t vm, Role side) {
         (stage < Stage::kPaused && !fate.source->has_sent_state()) || stays_at_source(stage);
   if (side == Role::kDestination) fate.may_stay = true;
   if (side == Role::kDestination)
-    fate.may_be_lost |= stage >= Stage::kHandedOver && !stays_at_source(stage);
+    fate.may_be_lost |=
+        std::ranges::any_of(host_of(vm, side).vmms_of(guests_[vm]), &Vmm::has_begun_to_resume);
 }
 
 void Run::destroy(Host& host) {
@@ -231,6 +232,22 @@ bool Run::take_over(size_t vm) {
     Result<> result = migration->driver().take_over();
     migration->note_stage();
     world_.timeline.trace("take-over: {}", result ? "accepted" : result.error().message);
+    if (result || result.error().message.contains("try again")) return true;
+  }
+  return false;
+}
+
+// The same for a destination that is off, and has never begun to run the VM.
+bool Run::take_back(size_t vm) {
+  Host& host = host_of(vm, Role::kSource);
+  Host& destination = host_of(vm, Role::kDestination);
+  if (!host.takes_orders() || !destination.destroyed() ||
+      std::ranges::any_of(destination.vmms_of(guests_[vm]), &Vmm::has_begun_to_resume))
+    return false;
+  for (Migration* migration : host.migrations_of(guests_[vm])) {
+    Result<> result = migration->driver().take_back();
+    migration->note_stage();
+    world_.timeline.trace("take-back: {}", result ? "accepted" : result.error().message);
     if (result || result.error().message.contains("try again")) return true;
   }
   return false;

@@ -264,7 +264,7 @@ void add_ill_timed_death(Dice dice, Plan& plan) {
   using enum Role;
   using enum Stage;
   Duration soon = dice.up_to(3ms);
-  switch (dice.below(4)) {
+  switch (dice.below(6)) {
     case 0:
       add(kStopAgent, kSource, kPausing, dice.up_to(soon), dice.pick<Duration>({10ms, 10s}));
       return add(kKillVmm, kSource, kPausing, soon, {});
@@ -275,6 +275,11 @@ void add_ill_timed_death(Dice dice, Plan& plan) {
       add(kHangVmm, kSource, kPaused, {}, 1s);
       add(kKillAgent, kSource, kPaused, soon, 1ms);
       return add(kKillVmm, kSource, kPaused, soon + dice.spread(1ms, 5ms), {});
+    case 3:
+      add(kHangVmm, kDestination, kHandedOver, dice.up_to(200us), 1s);
+      return add(kKillVmm, kDestination, kHandedOver, soon, {});
+    case 4:
+      return add(kDestroyHost, kDestination, kHandedOver, dice.up_to(200us), {});
     default:
       add(kFailVmmStep, kSource, kPaused, {}, {});
       return add(kCancel, kSource, kPaused, {}, {});

@@ -77,6 +77,10 @@ plant(unheard_is_unloaded "no needless loss" handover/source_handover.cc
       "is_left_without_state() && peer_lacks_state_" "is_left_without_state()")
 plant(dead_vmm_is_asked_for_ever "no spinning" handover/source_handover.cc
       "if (vmm_gone_) return Task::kNone" "")
+plant(every_death_loses_the_vm "one runner" handover/destination_handover.cc
+      "== ResumeNote::kNotBegun" "== ResumeNote::kUnknown")
+plant(resume_is_not_noted "one runner" handover/destination_handover.cc
+      "kHandedOver && never_ran" "kHandedOver")
 plant(resume_tried_once "one runner" handover/source_handover.cc
       "failed_resumes_++ >= retries" "true")
 plant(run_before_handover "one runner" handover/destination_handover.cc

@@ -126,7 +126,7 @@ void Run::call_operator(size_t vm) {
       waiting |= !migration->driver().summary().waiting_for.empty();
     }
     // An operator acts only on a status that says that something is amiss.
-    if (!waiting || (side == Role::kDestination && take_over(vm))) continue;
+    if (!waiting || (side == Role::kDestination ? take_over(vm) : take_back(vm))) continue;
     cancel(vm, side);
     // A manager's VM that has all arrived cannot be abandoned. The refusal says to end its VMM.
     if (abandon(vm, side).contains("end the VMM here") && has_lost_a_ledger(vm)) kill_vmm(vm, side);

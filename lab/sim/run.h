@@ -68,6 +68,7 @@ class Run {
   // Returns the reason for a refusal.
   std::string abandon(size_t vm, Role side);
   bool take_over(size_t vm);
+  bool take_back(size_t vm);
 
   void watch();
   bool has_settled(size_t vm);

@@ -27,6 +27,7 @@ void Vmm::begin(const LedgerFile& ledger, Done done) {
     vm_state_.begin();
     ledger_file_ = ledger;
     ledger_ = ledger.open();
+    if (role_ == Role::kDestination) ledger_->resume_note() = ResumeNote::kNotBegun;
   }
   post(allowed, [this] { return unless_failing(); }, std::move(done));
 }
@@ -185,6 +186,7 @@ Result<> Vmm::run_guest() {
   world_.timeline.require(role_ == Role::kSource || (loaded_ && *loaded_), "one runner",
                           "the destination resumes a VM that it has not loaded");
   saved_.reset();
+  if (role_ == Role::kDestination) ledger_->resume_note() = ResumeNote::kBegun;
   Result<> resumed = unless_failing();
   if (resumed) guest_.run_on(*this);
   return resumed;

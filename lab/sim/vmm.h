@@ -56,6 +56,9 @@ class Vmm {
   // The log misses a write, as at a reset, and until then it does not start again.
   void break_log(Instant until);
   bool has_lost_log_in_pause() const { return lost_log_in_pause_; }
+  bool has_begun_to_resume() const {
+    return ledger_ && ledger_->resume_note().load() == ResumeNote::kBegun;
+  }
   bool has_failed_to_load() const { return loaded_ && !*loaded_; }
 
   // The guest's accesses. After a trap, `retry` is called once the block is mapped or lent.

@@ -394,6 +394,10 @@ Result<v1::Migration> Agent::take_over(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kTakeOver);
 }
 
+Result<v1::Migration> Agent::take_back(std::string_view id_or_vm) {
+  return order(id_or_vm, Command::kTakeBack);
+}
+
 Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
   if (copy.role() != v1::ROLE_DESTINATION || copy.phase() != v1::PHASE_HANDOVER) return {};
   auto runs_it = [&](const v1::Vm& vm) {
@@ -459,6 +463,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
     PF_TRY(command == Command::kCancel       ? migration->driver().cancel(kCancelWait)
            : command == Command::kSwitchOver ? migration->driver().switch_over()
            : command == Command::kAbandon    ? migration->driver().abandon()
+           : command == Command::kTakeBack   ? migration->driver().take_back()
                                              : migration->driver().take_over());
     return migration->status();
   }
@@ -635,6 +640,7 @@ Result<> Agent::attach(const Vm& vm) {
   if (!file && state_at_rest(vm) == v1::Vm::STATE_WAITING) return host_.launches.admit(vm);
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
+  farewells_.stop_asking(to_string(record.id));
   std::vector<Record> records = records_of(under_way());
   std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
   if (std::optional<Stage> ending = PF_TRY(reattach(record, records, to_past(past)))) {

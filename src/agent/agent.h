@@ -36,6 +36,7 @@ class Agent : public Control {
   Result<v1::MaxRate> set_max_rate(const v1::MaxRate& request) override;
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
   Result<v1::Migration> take_over(std::string_view id_or_vm) override;
+  Result<v1::Migration> take_back(std::string_view id_or_vm) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
@@ -55,7 +56,7 @@ class Agent : public Control {
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Door { kOpen, kClosed, kAwaitingPlanner };
-  enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver };
+  enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver, kTakeBack };
   struct Refusal {
     MigrationId id;
     std::string peer;

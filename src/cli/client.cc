@@ -53,6 +53,10 @@ OrFailure<v1::Migration> Client::abandon(const std::string& id_or_vm) {
   return call(&Stub::Abandon, ref_to(id_or_vm));
 }
 
+OrFailure<v1::Migration> Client::take_back(const v1::TakeBackRequest& request) {
+  return call(&Stub::TakeBack, request);
+}
+
 OrFailure<v1::Migration> Client::take_over(const v1::TakeOverRequest& request) {
   return call(&Stub::TakeOver, request);
 }

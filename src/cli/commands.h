@@ -38,6 +38,7 @@ struct Options {
   Duration patience = 60s;
   bool vms = false;
   bool yes = false;
+  bool destination_is_powered_off = false;
   bool source_is_powered_off = false;
   std::string output;
   std::string trace;
@@ -65,6 +66,7 @@ Exit postcopy(const Options& options);
 Exit max_rate(const Options& options);
 Exit abandon(const Options& options);
 Exit take_over(const Options& options);
+Exit take_back(const Options& options);
 Exit check(const Options& options);
 Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);

@@ -169,6 +169,10 @@ class CommandLine {
                     "Run a VM that is all here, if its source is gone for good"))
         .add_flag("--source-is-powered-off", options_.source_is_powered_off,
                   "State that you have made sure of this");
+    with_target(add(app_, "take-back", take_back,
+                    "Run a VM here again, if its destination went before it ran it"))
+        .add_flag("--destination-is-powered-off", options_.destination_is_powered_off,
+                  "State that you have made sure of this");
   }
 
   void add_check() {

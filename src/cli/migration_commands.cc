@@ -130,6 +130,29 @@ Exit abandon(const Options& options) {
                             migration.id(), migration.vm()));
 }
 
+Exit take_back(const Options& options) {
+  constexpr std::string_view kWarning =
+      "If the destination ran the VM before it went, this copy is older than the VM's disks, and "
+      "running it can corrupt them";
+  if (!options.destination_is_powered_off) {
+    return give_up(
+        kUsage,
+        "taking {} back runs it without the destination's word, and cannot be undone. {}. If in "
+        "doubt, abandon it and boot it afresh. Otherwise make sure that the destination is "
+        "powered off, and repeat this with --destination-is-powered-off",
+        options.target, kWarning);
+  }
+  v1::TakeBackRequest request;
+  request.set_id_or_vm(options.target);
+  request.set_destination_is_powered_off(true);
+  v1::Migration migration = PF_TRY(client_for(options).take_back(request));
+  fmt::print(stderr, "pageferry: warning: {}.\n", kWarning);
+  return report(
+      options, migration,
+      fmt::format("Taking {} back from {}. Follow it with `pageferry status --watch {}`.\n",
+                  migration.vm(), migration.peer(), migration.id()));
+}
+
 Exit take_over(const Options& options) {
   constexpr std::string_view kWarning =
       "If the source ran the VM again before it went, this copy is older than the VM's disks, and "

@@ -26,9 +26,8 @@ std::string direction_of(const v1::Migration& m) {
 
 std::string headline(const v1::Migration& m) {
   if (m.runs_twice()) {
-    return fmt::format(
-        "{} RUNS TWICE: it stayed here, and was taken over on {}. Stop both at once.", m.vm(),
-        m.peer());
+    return fmt::format("{} RUNS TWICE: it stayed here, and also runs on {}. Stop both at once.",
+                       m.vm(), m.peer());
   }
   std::string stays = fmt::format("{} runs on at the source.", m.vm());
   if (m.still_paused()) {

@@ -69,6 +69,11 @@ Result<> Incoming::set_max_rate(std::optional<Rate>) {
               record().peer.view());
 }
 
+Result<> Incoming::take_back() {
+  return fail(Error::Kind::kRefused, "this is the destination; only {} can take the VM back",
+              record().peer.view());
+}
+
 void Incoming::adopt(Greeted greeted) {
   if (core_.stopped()) return;
   ScopedLock lock(lanes_mutex_);

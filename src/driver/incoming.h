@@ -22,6 +22,7 @@ class Incoming : public Side<Destination, ArrivingVm> {
   Result<> switch_over() override;
   Result<> set_max_rate(std::optional<Rate> rate) override;
   Result<> take_over() override { return core_.lock()->take_over(now()); }
+  Result<> take_back() override;
 
   // Takes a connection that the agent has found to belong to this migration.
   void adopt(Greeted greeted);

@@ -33,6 +33,7 @@ class Migration {
   virtual Result<> switch_over() = 0;
   virtual Result<> set_max_rate(std::optional<Rate> rate) = 0;
   virtual Result<> take_over() = 0;
+  virtual Result<> take_back() = 0;
 
   // Only for a VM that has a manager.
   virtual void steer(const Terms& terms) = 0;

@@ -17,6 +17,7 @@ class Outgoing : public Side<Source, LeavingVm> {
   void run() override;
   Result<> cancel(Duration patience) override;
   Result<> take_over() override;
+  Result<> take_back() override { return core_.lock()->take_back(now()); }
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
   Result<> set_max_rate(std::optional<Rate> rate) override {
     return core_.lock()->set_max_rate(rate);

@@ -75,6 +75,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Chunk{{1}, {2}, 0b111, 0b001, 0b100, true},
       Status{.rest_is_delivered = true},
       Status{.lacks_state = true},
+      Status{.never_resumed = true},
       Status{.version = kOldestVersion},
       CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
       CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},

@@ -133,6 +133,9 @@ struct Status {
   Duration source_time{};
   // From the destination: it has not got all of the VM's state, and has not loaded it.
   bool lacks_state = false;
+  // From a destination that has failed: it may have owned the VM, but has proof that it never ran
+  // it.
+  bool never_resumed = false;
 
   bool operator==(const Status&) const = default;
 };

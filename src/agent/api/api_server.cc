@@ -138,6 +138,15 @@ class Service final : public v1::Agent::Service {
     });
   }
 
+  Status TakeBack(ServerContext* call, const v1::TakeBackRequest* request,
+                  v1::Migration* reply) override {
+    return obey(*call, "take-back " + request->id_or_vm(), reply, [&]() -> Result<v1::Migration> {
+      if (request->destination_is_powered_off()) return control_.take_back(request->id_or_vm());
+      return fail(Error::Kind::kInvalid,
+                  "make sure that the destination is powered off, and state so");
+    });
+  }
+
   Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,
                         v1::ListMigrationsResponse* reply) override {
     for (v1::Migration& migration : control_.migrations()) {

@@ -8,6 +8,7 @@
 #include "agent/observing/status.h"
 #include "core/handover/ending.h"
 #include "daemon/log.h"
+#include "vmm/presence.h"
 
 namespace pageferry {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kCallTime = 5s;
 // In between, the pause is a tenth of the time for which calls have failed.
 constexpr Duration kShortestPause = 200ms;
 constexpr Duration kLongestPause = 5min;
+
+bool is_open(const v1::Migration& past) { return past.phase() != v1::PHASE_ENDED; }
 
 wire::Hello hello_for(const v1::Migration& ended) {
   // The ending is final, so it outranks whatever any agent of this host has said before. A
@@ -29,23 +32,31 @@ wire::Hello hello_for(const v1::Migration& ended) {
 }
 
 Result<Connection> dial(const Host& host, const v1::Migration& ended) {
-  auto [address, port] = PF_TRY(parse_host_port(ended.untold_destination(), 0));
+  auto [address, port] = PF_TRY(parse_host_port(
+      ended.untold_destination().empty() ? ended.ask_at() : ended.untold_destination(), 0));
   Record route{.peer = std::string_view(ended.peer())};
   return dial_destination(host, route, Channel::kUrgent, PF_TRY(Endpoint::resolve(address, port)));
 }
 
 }  // namespace
 
-void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
-  if (!owes_farewell(record)) return;
+void Farewells::note_destination(const Record& record, v1::Migration& saved) {
   std::string_view address = record.address.view();
-  ended.set_untold_destination(address.contains(':')
-                                   ? fmt::format("[{}]:{}", address, record.urgent_port)
-                                   : fmt::format("{}:{}", address, record.urgent_port));
+  std::string where = address.contains(':') ? fmt::format("[{}]:{}", address, record.urgent_port)
+                                            : fmt::format("{}:{}", address, record.urgent_port);
+  if (saved.phase() != v1::PHASE_ENDED) {
+    if (record.role == Role::kSource) saved.set_ask_at(where);
+  } else if (owes_farewell(record)) {
+    saved.set_untold_destination(where);
+  }
 }
 
 Farewells::Farewells(Host& host) : host_(host) {
-  for (const v1::Migration& past : host.history->all()) add(past.id());
+  for (const v1::Migration& past : host.history->all()) {
+    add(past.id());
+    if (!is_open(past) || past.ask_at().empty()) continue;
+    owed_.with([&](Schedules& owed) { owed.try_emplace(past.id(), now(), host.reattached_by); });
+  }
   for (const std::string& id : offer_note::list(host)) {
     offers_.with([&](auto& offers) { offers.insert(id); });
     owed_.with([&](Schedules& owed) { owed.try_emplace(id, now(), now()); });
@@ -64,6 +75,29 @@ void Farewells::leave_to_ledger(const std::string& id) {
   offers_.with([&](auto& offers) { offers.erase(id); });
 }
 
+void Farewells::stop_asking(const std::string& id) {
+  std::optional<v1::Migration> past = host_.history->find(id);
+  if (past && is_open(*past)) owed_.with([&](Schedules& owed) { owed.erase(id); });
+}
+
+// Only an arrival says where the VM is. One that stayed has gone with its VMM, who knows when.
+Result<> Farewells::ask(v1::Migration open, const std::stop_token& stop) {
+  if (vmm::may_be_present(host_.config.local.vmm_socket, open.presence_id()))
+    return fail("its VMM may yet attach");
+  if (PF_TRY(tell(open, std::nullopt, stop)) != Stage::kCompleted) return {};
+  if (!owed_.load().contains(open.id())) return {};
+  open.set_phase(v1::PHASE_ENDED);
+  open.set_outcome(v1::OUTCOME_COMPLETED);
+  open.set_reason(
+      fmt::format("this host had no record of the end, and {} has the VM", open.peer()));
+  open.set_progress(1);
+  open.clear_waiting_for();
+  open.clear_ask_at();
+  if (!host_.history->save(open)) host_.metrics.count_disk_error();
+  log_status("migration ended", open);
+  return {};
+}
+
 void Farewells::run(const std::stop_token& stop) {
   std::stop_callback wake(stop, [this] { bell_.ring(); });
   while (!stop.stop_requested()) {
@@ -76,14 +110,20 @@ void Farewells::run(const std::stop_token& stop) {
     const std::string& id = first->first;
     std::optional<v1::Migration> ended = host_.history->find(id);
     bool is_owed = ended && !ended->untold_destination().empty();
-    Result<> settled = is_owed ? settle(*ended, stop) : settle_offer(id, stop);
+    bool asks =
+        ended && is_open(*ended) && !ended->ask_at().empty() && !offers_.load().contains(id);
+    Result<> settled = is_owed ? settle(*ended, stop)
+                       : asks  ? ask(*ended, stop)
+                               : settle_offer(id, stop);
     if (settled) {
       owed_.with([&](Schedules& all) { all.erase(id); });
       continue;
     }
     log::debug("ending not confirmed", {{"id", id}, {"error", settled.error().message}});
     Duration pause = std::clamp((now() - first->second.since) / 10, kShortestPause, kLongestPause);
-    owed_.with([&](Schedules& all) { all[id].next_call = now() + pause; });
+    owed_.with([&](Schedules& all) {
+      if (all.contains(id)) all[id].next_call = now() + pause;
+    });
   }
 }
 
@@ -117,8 +157,8 @@ Result<> Farewells::settle_offer(const std::string& id, const std::stop_token& s
     return offer_note::remove(host_, id);
   v1::Migration ended = PF_TRY(std::move(offered));
 
-  Stage there =
-      PF_TRY(tell(ended, {.stage = Stage::kHandedOver, .attempt = {ended.berth()}}, stop));
+  Stage there = PF_TRY(
+      tell(ended, wire::Status{.stage = Stage::kHandedOver, .attempt = {ended.berth()}}, stop));
   ended.set_phase(v1::PHASE_ENDED);
   ended.set_outcome(there == Stage::kCompleted ? v1::OUTCOME_COMPLETED : v1::OUTCOME_LOST);
   if (there != Stage::kCompleted) {
@@ -134,8 +174,9 @@ Result<> Farewells::settle_offer(const std::string& id, const std::stop_token& s
   return {};
 }
 
-// Returns the destination's own ending.
-Result<Stage> Farewells::tell(const v1::Migration& ended, const wire::Status& word,
+// Returns the destination's own ending, or that it runs a VM that has stayed. Without a word, it
+// only asks.
+Result<Stage> Farewells::tell(const v1::Migration& ended, const std::optional<wire::Status>& word,
                               const std::stop_token& stop) {
   Connection connection = PF_TRY(dial(host_, ended));
   Instant deadline = now() + kCallTime;
@@ -145,18 +186,23 @@ Result<Stage> Farewells::tell(const v1::Migration& ended, const wire::Status& wo
   };
   while (!PF_TRY(connection.stream().handshake())) PF_TRY(wait());
 
-  PF_TRY(connection.send(hello_for(ended)));
+  wire::Hello hello = hello_for(ended);
+  hello.only_asks = !word;
+  PF_TRY(connection.send(hello));
   for (bool told = false;;) {
     PF_TRY(connection.flush());
     const wire::Frame* frame = PF_TRY(connection.receive());
     if (frame == nullptr || now() >= deadline) {
       PF_TRY(wait());
     } else if (const auto* status = std::get_if<wire::Status>(frame)) {
-      if (has_ended(status->stage)) return status->stage;
-      if (!std::exchange(told, true)) PF_TRY(connection.send(word));
+      if (has_ended(status->stage) || (word && runs_twice(word->stage, status->stage)))
+        return status->stage;
+      if (word && !std::exchange(told, true)) PF_TRY(connection.send(*word));
     } else if (const auto* reject = std::get_if<wire::Reject>(frame)) {
       // That is no confirmation: its VMM may yet attach to its agent again.
       return fail("{}", reject->reason.view());
+    } else if (std::holds_alternative<wire::Prospect>(*frame)) {
+      return fail("the destination knows of no ending");
     }
   }
 }

@@ -17,10 +17,12 @@ namespace pageferry {
 // So the history notes that the word is owed, and this keeps calling until it has been confirmed.
 //
 // It also hands over a VM whose VMM was ended on offer while no agent ran: see offer_note.h.
+// And it asks the destination where an earlier agent has left no ending, and the VMM has gone.
 class Farewells {
  public:
-  // Adds that note to `ended`, before it is saved, if the destination may be left waiting.
-  static void note_if_owed(const Record& record, v1::Migration& ended);
+  // Adds that note to a record before it is saved, if the destination may be left waiting. One that
+  // has not ended is told where to ask.
+  static void note_destination(const Record& record, v1::Migration& saved);
 
   // Takes up all that the history still owes.
   explicit Farewells(Host& host);
@@ -29,6 +31,8 @@ class Farewells {
   void add(const std::string& id);
   // This migration's VMM has attached, so its ledger speaks for it, and not the note of its offer.
   void leave_to_ledger(const std::string& id);
+  // Its VMM has brought the ledger.
+  void stop_asking(const std::string& id);
 
  private:
   struct Schedule {
@@ -38,9 +42,10 @@ class Farewells {
   using Schedules = std::map<std::string, Schedule>;
 
   void run(const std::stop_token& stop);
+  Result<> ask(v1::Migration open, const std::stop_token& stop);
   Result<> settle(v1::Migration ended, const std::stop_token& stop);
   Result<> settle_offer(const std::string& id, const std::stop_token& stop);
-  Result<Stage> tell(const v1::Migration& ended, const wire::Status& word,
+  Result<Stage> tell(const v1::Migration& ended, const std::optional<wire::Status>& word,
                      const std::stop_token& stop);
 
   Host& host_;

@@ -182,6 +182,7 @@ wire::Status last_word(const v1::Migration& ended) {
   for (auto [stage, outcome] : kEndings) {
     if ((differs ? ended.outcome_for_peer() : ended.outcome()) == outcome) status.stage = stage;
   }
+  status.never_resumed = ended.role() == v1::ROLE_DESTINATION && stays_at_source(status.stage);
   const v1::FaultTimes& faults = ended.faults();
   status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),
                    from_seconds(faults.p99_ms() / 1e3), from_seconds(faults.max_ms() / 1e3)};

@@ -19,7 +19,10 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
                                     wire::kOldestVersion, wire::kVersion, hello.oldest_version,
                                     hello.version));
   }
-  if (hello.only_asks) return AnswerDryRun{};
+  if (hello.only_asks) {
+    bool knows_end = past && past->ending && past->role == Role::kDestination && past->peer == peer;
+    return knows_end ? Route(TellEnding{}) : AnswerDryRun{};
+  }
 
   // To any other peer, a migration looks just like one that we have never heard of.
   auto is_meant = [&](std::string_view its_peer, AttemptId attempt) {

@@ -31,7 +31,8 @@ wire::Status DestinationHandover::take_status(Instant now) {
           .reason = asks_to_keep() ? vmm_failure_.value_or(wire::Reason()) : record.reason,
           .asks_to_keep = asks_to_keep(),
           .claims = claims(now),
-          .source_time = source_time_};
+          .source_time = source_time_,
+          .never_resumed = never_resumed_};
 }
 
 Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
@@ -103,6 +104,15 @@ void DestinationHandover::handle_done(Task task) {
   PF_CHECK(has_ended(stage()));
   clean_up_.handle_done(task);
   if (is_cleaned_up()) wakeups_.everyone();
+}
+
+void DestinationHandover::handle_vmm_gone(Instant now) {
+  bool never_ran = resumed_ == kNever && ledger_.resume_note().load() == ResumeNote::kNotBegun;
+  if (stage() == kHandedOver && never_ran) {
+    never_resumed_ = true;
+    return advance(kFailed, now, "the VMM exited before it had begun to resume the VM");
+  }
+  give_up("the VMM has exited", now);
 }
 
 Instant DestinationHandover::handle_time(Instant now) {
@@ -219,7 +229,7 @@ void DestinationHandover::take_ownership(const Arrival& arrival, Instant now,
 
 void DestinationHandover::advance(Stage stage, Instant now, std::string_view reason) {
   // These endings are a promise that the VM has never run here, on which the source runs it again.
-  PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver);
+  PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver || never_resumed_);
   ledger_.advance(stage, now, reason);
   if (has_ended(stage)) on_ending_();
   wakeups_.everyone();

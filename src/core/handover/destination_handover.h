@@ -49,7 +49,7 @@ class DestinationHandover {
   void handle_loaded(const Result<>& result, Instant now);
   void handle_resumed(const Result<>& result, Instant now);
   void handle_done(Task task);
-  void handle_vmm_gone(Instant now) { give_up("the VMM has exited", now); }
+  void handle_vmm_gone(Instant now);
   // Returns when to call it again.
   Instant handle_time(Instant now);
   // When this agent saw the VM resume, or kNever.
@@ -113,6 +113,7 @@ class DestinationHandover {
   const std::function<void()> on_ending_;
 
   HasExited has_exited_;
+  bool never_resumed_ = false;
   Instant resumed_ = kNever;
   std::optional<wire::Reason> vmm_failure_;
   Instant retry_at_ = kNever;

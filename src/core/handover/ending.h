@@ -52,9 +52,10 @@ inline bool owes_farewell(const Record& ended) {
   return ended.role == Role::kSource && ended.paused != kNever && ended.stage != Stage::kCompleted;
 }
 
-// Only an operator's false word that the source was powered off leads to this.
+// Only an operator's false word that the other host was powered off leads to this.
 constexpr bool runs_twice(Stage at_source, Stage at_destination) {
-  return stays_at_source(at_source) && at_destination == Stage::kCompleted;
+  return stays_at_source(at_source) &&
+         (at_destination == Stage::kHandedOver || at_destination == Stage::kCompleted);
 }
 
 // Cancelling what is cancelled does no harm, and any other ending is not what was asked for.

@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kSpentOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kResumeNoteOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -95,6 +95,10 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
 Shown& Ledger::shown() const { return header().shown; }
 
 Marks& Ledger::marks() const { return header().marks; }
+
+std::atomic_ref<ResumeNote> Ledger::resume_note() const {
+  return std::atomic_ref(*reinterpret_cast<ResumeNote*>(memory().data() + kResumeNoteOffset));
+}
 
 void Ledger::store() {
   uint64_t spare = header().current + 1;

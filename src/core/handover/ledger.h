@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 
+#include "base/resume_note.h"
 #include "core/block_ledger.h"
 #include "core/cap.h"
 #include "wire/frames.h"
@@ -70,6 +72,7 @@ struct Marks {
   uint64_t number = 0;         // Its place among this host's migrations, which no clock can upset.
   uint64_t managers_rate = 0;  // One more than the cap that its manager last ordered.
   Resumption resumption = Resumption::kOpen;
+  uint8_t peer_has_owned = 0;      // The source has heard so.
   uint8_t was_told_to_switch = 0;  // By an operator.
 };
 
@@ -106,6 +109,8 @@ class Ledger : public BlockLedger {
 
   Shown& shown() const;
   Marks& marks() const;
+  // It is final only once the VMM has gone.
+  std::atomic_ref<ResumeNote> resume_note() const;
 
  private:
   struct Header;

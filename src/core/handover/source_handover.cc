@@ -17,6 +17,9 @@ constexpr Duration kResumeRetry = 250ms;
 constexpr unsigned kResumeRetries = 8;
 constexpr unsigned kResumeRetriesIfPromised = 120;
 
+// Lanes are also down for a moment whenever they reconnect, or an agent restarts.
+constexpr Duration kSilenceForTakeBack = 5s;
+
 constexpr std::string_view kVmmExited = "the VMM at the source has exited";
 
 }  // namespace
@@ -35,14 +38,16 @@ Result<> SourceHandover::admit_status(const wire::Status& status) {
   AttemptId attempt = ledger_.record().attempt;
   if (attempt != AttemptId{} && status.attempt != attempt) return fail("another attempt answered");
 
-  if (!is_possible(status.stage)) return fail("the destination is in a stage that is out of place");
+  if (!is_possible(status)) return fail("the destination is in a stage that is out of place");
   return {};
 }
 
-// A destination gets nowhere without the VM's state, and never refuses a VM that it owns.
-bool SourceHandover::is_possible(Stage peer_stage) const {
+// A destination gets nowhere without the VM's state, and never refuses a VM that it may have run.
+bool SourceHandover::is_possible(const wire::Status& status) const {
+  Stage peer_stage = status.stage;
   if (peer_stage >= kPaused && peer_stage <= kCompleted) return stage() >= kPaused;
-  if (stays_at_source(peer_stage)) return peer_resumed_ == kNever;
+  if (stays_at_source(peer_stage))
+    return peer_resumed_ == kNever || (status.never_resumed && peer_stage_ != kCompleted);
   return peer_stage != kPausing;
 }
 
@@ -59,9 +64,13 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
   peer_stage_ = status.stage;
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
     peer_resumed_ = std::min(peer_resumed_, now);
+    ledger_.marks().peer_has_owned = 1;
+    // The VM runs twice, which the farewell finds and reports.
+    if (stays_at_source(stage()) && std::exchange(needs_lanes_, false)) wakeups_.everyone();
     // An operator there took us for powered off. Our copy is still paused, and must stay so.
     if (stage() == kPaused) advance(kHandedOver, now);
   }
+  if (stays_at_source(peer_stage_)) peer_resumed_ = kNever;
   if (!has_ended(peer_stage_) || has_ended(stage())) return;
 
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
@@ -239,6 +248,29 @@ Result<> SourceHandover::cancel(Instant now) {
   return {};
 }
 
+Result<> SourceHandover::take_back(Instant silent_since, Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (!vmm_lives()) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  if (stage() < kHandedOver)
+    return fail(kRefused, "the VM is still this host's; use cancel instead");
+  if (ledger_.record().is_managed()) {
+    return fail(kRefused, "the VM's manager has told {} to run it", peer());
+  }
+  if (ledger_.marks().peer_has_owned != 0) {
+    return fail(kRefused, "{} has said that it runs the VM, so this copy is stale", peer());
+  }
+  if (silent_since == kNever) return fail(kRefused, "{} answers, so it is not powered off", peer());
+  Duration least = std::min(settings_.peer_timeout, kSilenceForTakeBack);
+  if (Duration silent = now - silent_since; silent < least) {
+    return fail(kRefused, "{} has been out of reach for only {}; try again in {}", peer(),
+                format_duration(silent), format_duration(least - silent));
+  }
+  is_taken_back_ = true;
+  advance(kFailed, now,
+          "taken back by an operator, who stated that the destination was powered off");
+  return {};
+}
+
 void SourceHandover::keep(Instant now) {
   if (stage() < kHandedOver && vmm_lives()) advance(kCancelled, now, "cancelled by its manager");
 }
@@ -267,9 +299,10 @@ Instant SourceHandover::expire_lanes(Instant now) {
 }
 
 void SourceHandover::advance(Stage stage, Instant now, std::string_view reason) {
-  // Only the destination's promise lets the VM run here again once it has been handed over.
+  // Only the destination's promise, or an operator's word, lets the VM run here again once it has
+  // been handed over.
   PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver ||
-           stays_at_source(peer_stage_));
+           stays_at_source(peer_stage_) || is_taken_back_);
   ledger_.advance(stage, now, reason);
   if (has_ended(stage)) on_ending_();
   wakeups_.everyone();

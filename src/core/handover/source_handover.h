@@ -12,7 +12,8 @@ namespace pageferry {
 // destination's. Its owner moves memory, and says when it would like to pause and to hand over.
 //
 // Until it hands the VM over, the source may end the migration and run the VM on. From then on, it
-// takes the VM back only if the destination promises never to run it, and no timeout does so.
+// takes the VM back only if the destination promises never to run it, or on an operator's word. No
+// timeout does so.
 //
 // A VM with a manager is first offered. It is handed over only at a step that the manager cannot
 // take back: it claims the VM in order to run it at the destination, or it ends the VMM here. Until
@@ -93,6 +94,10 @@ class SourceHandover {
   // The operator.
   Result<> cancel(Instant now);
   Result<> abandon(bool peer_is_reachable, Instant now);
+  // Runs the VM here again after the handover, on the operator's word that the destination is
+  // powered off and never ran it. `silent_since` is when the last lane went down, or kNever if one
+  // is up.
+  Result<> take_back(Instant silent_since, Instant now);
   // The manager. This ends the migration, unless the VM has been handed over.
   void keep(Instant now);
 
@@ -110,7 +115,7 @@ class SourceHandover {
   void end_resuming(Resumption how, std::string_view why = {});
   Instant expire_lanes(Instant now);
   bool is_ready_in(Stage wanted) const { return stage() == wanted && !agrees_to_keep(); }
-  bool is_possible(Stage peer_stage) const;
+  bool is_possible(const wire::Status& status) const;
   bool is_loaded() const { return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused; }
   void advance(Stage stage, Instant now, std::string_view reason = {});
   std::string_view peer() const { return ledger_.record().peer.view(); }
@@ -134,6 +139,7 @@ class SourceHandover {
   bool needs_lanes_ = stage() != Stage::kCompleted;
 
   Stage peer_stage_ = Stage::kPreparing;
+  bool is_taken_back_ = false;
   bool peer_lacks_state_ = false;
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;

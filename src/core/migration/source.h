@@ -101,6 +101,7 @@ class Source {
   Result<> switch_over(Instant now);
   Result<> set_max_rate(std::optional<Rate> rate);
   Result<> abandon(Instant now) { return handover_.abandon(!lane_status_.up().empty(), now); }
+  Result<> take_back(Instant now) { return handover_.take_back(lane_status_.down_since(), now); }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
 

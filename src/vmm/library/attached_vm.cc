@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/resume_note.h"
 #include "os/memfd.h"
 #include "vmm/library/dial.h"
 #include "vmm/presence.h"
@@ -34,6 +35,11 @@ std::string source_of(const pageferry_options& options) {
 Result<int> without_state(Result<> result) {
   PF_TRY(std::move(result));
   return kNoState;
+}
+
+Result<> note(const Fd& ledger, ResumeNote note) {
+  if (::pwrite(ledger.get(), &note, sizeof note, kResumeNoteOffset) == sizeof note) return {};
+  return fail_errno("noting in the ledger that the VM resumes");
 }
 
 // An agent that has read the Attach, or will yet, keeps the VM until it reads this.
@@ -268,6 +274,7 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (std::holds_alternative<Resume>(message)) {
     PF_TRY(vm_state_.resume());
+    if (notes_resume_ && vm_state_.incoming()) PF_TRY(note(ledger_, ResumeNote::kBegun));
     return [this] {
       Result<> resumed = steps_.resume();
       throttle_.handle_resume();
@@ -310,6 +317,7 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
       if (!bitmap_offset) return fail(Error::Kind::kRefused, "the VMM has no VM yet to send");
       PF_TRY(expect_vm());
       PF_TRY(here_.follow(ledger, *bitmap_offset));
+      notes_resume_ = *bitmap_offset > kResumeNoteOffset && note(ledger, ResumeNote::kNotBegun);
     } else if (bitmap_offset) {
       return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");
     }

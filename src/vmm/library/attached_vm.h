@@ -81,6 +81,7 @@ class AttachedVm : public pageferry_vm {
   bool expects_vm_ = false;                         // Its regions have been emptied, and trap.
   Synchronized<std::shared_ptr<const Fd>> socket_;  // Null while no agent has admitted the VM.
   Fd ledger_;
+  bool notes_resume_ = false;  // The ledger says that no resume has begun, so it has to be told.
   std::optional<FileId> ledger_id_;
   Steps steps_;
   DirtyLog log_;
