@@ -18,6 +18,12 @@ constexpr Duration kCallTime = 5s;
 constexpr Duration kShortestPause = 200ms;
 constexpr Duration kLongestPause = 5min;
 
+std::string destination_of(const Record& record) {
+  std::string_view address = record.address.view();
+  return address.contains(':') ? fmt::format("[{}]:{}", address, record.urgent_port)
+                               : fmt::format("{}:{}", address, record.urgent_port);
+}
+
 bool is_open(const v1::Migration& past) { return past.phase() != v1::PHASE_ENDED; }
 
 wire::Hello hello_for(const v1::Migration& ended) {
@@ -40,15 +46,12 @@ Result<Connection> dial(const Host& host, const v1::Migration& ended) {
 
 }  // namespace
 
-void Farewells::note_destination(const Record& record, v1::Migration& saved) {
-  std::string_view address = record.address.view();
-  std::string where = address.contains(':') ? fmt::format("[{}]:{}", address, record.urgent_port)
-                                            : fmt::format("{}:{}", address, record.urgent_port);
-  if (saved.phase() != v1::PHASE_ENDED) {
-    if (record.role == Role::kSource) saved.set_ask_at(where);
-  } else if (owes_farewell(record)) {
-    saved.set_untold_destination(where);
-  }
+void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
+  if (owes_farewell(record)) ended.set_untold_destination(destination_of(record));
+}
+
+void Farewells::note_where_to_ask(const Record& record, v1::Migration& open) {
+  if (record.role == Role::kSource) open.set_ask_at(destination_of(record));
 }
 
 Farewells::Farewells(Host& host) : host_(host) {

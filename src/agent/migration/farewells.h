@@ -20,9 +20,9 @@ namespace pageferry {
 // And it asks the destination where an earlier agent has left no ending, and the VMM has gone.
 class Farewells {
  public:
-  // Adds that note to a record before it is saved, if the destination may be left waiting. One that
-  // has not ended is told where to ask.
-  static void note_destination(const Record& record, v1::Migration& saved);
+  // Adds that note to `ended`, before it is saved, if the destination may be left waiting.
+  static void note_if_owed(const Record& record, v1::Migration& ended);
+  static void note_where_to_ask(const Record& record, v1::Migration& open);
 
   // Takes up all that the history still owes.
   explicit Farewells(Host& host);

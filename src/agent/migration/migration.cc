@@ -40,7 +40,8 @@ void Migration::remember(bool ended) {
   v1::Migration status = write_status(ended);
   if (!may_overwrite(to_past(host_.history->find(status.id())), *to_past(status))) return;
   if (ended) host_.metrics.count_ending(status);
-  Farewells::note_destination(record(), status);
+  if (ended) Farewells::note_if_owed(record(), status);
+  if (!ended) Farewells::note_where_to_ask(record(), status);
   if (ended) observer_.flush();
   if (Result<> saved = host_.history->save(status); !saved) {
     log::warn("cannot save a migration", {{"id", status.id()}, {"error", saved.error().message}});
