@@ -111,7 +111,7 @@ void Capacity::judge(const Round& round, bool bulk, Instant now) {
   Duration spread = round.lateness / round.reports - round.least_lateness;
   if (bulk && unsettled_rounds_ > 0) --unsettled_rounds_;
   // A link that is only a little slower is never late enough to slow down for.
-  if (round.least_lateness > kLatenessThatUnsettles) unsettled_rounds_ = kRoundsToSettle;
+  if (round.least_lateness > kLatenessThatUnsettles + jitter_) unsettled_rounds_ = kRoundsToSettle;
   if (bulk) jitter_ += (std::min(spread, kMostJitter) - jitter_) / 16;
   // While it is contended, only lone frames are judged, and what those carry is no measure of it.
   bool shows_rate = !is_contended();
@@ -163,7 +163,9 @@ void Capacity::speed_up(const Round& round, Instant now) {
 
   if (round.least_queue > sign) {
     calm_rounds_ = 0;
-    if (round.carried < after(-0.5) && rate_ <= nominal_)
+    // What a round has carried is known no better than when its frames arrived.
+    Rate carried = round.carried * (1 + to_seconds(jitter_) / to_seconds(now - round.began));
+    if (carried < after(-0.5) && rate_ <= nominal_)
       rate_ = std::max(after(-1), std::min(kSlowestRate, rate_));
     if (rate_ <= nominal_) return;
     rate_ = after(after(-1) > nominal_ ? -1 : -3);

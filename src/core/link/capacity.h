@@ -37,6 +37,8 @@ class Capacity {
   // The rate is the nominal one, and frames have been on time at it for long enough that reports
   // have shown any queue that another rate has left.
   bool is_settled() const { return rate_ == nominal_ && unsettled_rounds_ == 0; }
+  // How much of the queue in a report is usually noise.
+  Duration jitter() const { return jitter_; }
   bool is_contended() const { return contended_until_ != Instant(); }
   // Frames of bulk should go one at a time, to show whose the queue is.
   bool needs_lone_frames() const;

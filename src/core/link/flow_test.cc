@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <random>
 #include <ranges>
 
 namespace pageferry {
@@ -35,6 +36,7 @@ class FlowTest : public testing::Test {
       Instant starts = std::max(now_, idle_at_);
       idle_at_ = starts + rate_.time_for(bytes);
       Duration in_hosts = idle_at_ - starts + unread_for_;
+      starts += noise_ * static_cast<int>(dice_() % 100) / 100;
       acks_.push_back(
           {starts + others_ + kRoundTrip + in_hosts, in_hosts, *slot, flow_.overdue(*slot)});
       if (out_of_turn_ && ++frames_ % 7 == 0 && acks_.size() > 2) overtake();
@@ -59,6 +61,8 @@ class FlowTest : public testing::Test {
   Rate rate_ = kNominal;
   Duration others_{};  // Their queue.
   Duration unread_for_{};
+  Duration noise_{};  // Up to this much more passes for a queue.
+  std::minstd_rand dice_;
   bool out_of_turn_ = false;
   Instant now_{1h};
   Instant idle_at_;
@@ -123,6 +127,19 @@ TEST_F(FlowTest, KeepsFramesSmallUntilTheQueueOfAProbeHasBeenSeen) {
   EXPECT_LT(flow_.bulk_blocks(), kChunkBlocks);
   run(10ms);
   EXPECT_EQ(flow_.bulk_blocks(), kChunkBlocks);
+}
+
+TEST_F(FlowTest, NoisyReportsDoNotKeepARightRateInDoubt) {
+  for (Duration noise : {30us, 60us, 120us, 200us}) {
+    noise_ = noise;
+    run(200ms);
+    int settled = 0;
+    for (int turn = 0; turn < 500; ++turn) {
+      run(1ms);
+      settled += flow_.bulk_blocks() == kChunkBlocks ? 1 : 0;
+    }
+    EXPECT_GT(settled, 400) << format_duration(noise);
+  }
 }
 
 // Otherwise the queue that the second frame met would pass for the path's delay.

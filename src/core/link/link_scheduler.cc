@@ -186,7 +186,7 @@ Duration LinkScheduler::bulk_lead(uint64_t bytes) const {
   uint64_t room = bulk_bound_ - std::min(bulk_bound_, bytes);
   room = capacity_.is_settled() ? room - std::min<uint64_t>(room, 2 * kIgnoredBytes) : room / 3;
   Duration lead = std::min(kBulkLead, capacity_.rate().time_for(room));
-  return lead - std::min(lead, pacer_.slip());
+  return lead - std::clamp<Duration>(pacer_.slip() - capacity_.jitter(), 0s, lead);
 }
 
 auto LinkScheduler::find(MigrationId migration, LaneId lane) -> Waiters::iterator {
