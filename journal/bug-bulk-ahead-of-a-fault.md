@@ -1,6 +1,6 @@
 # A fault found more bulk ahead of it than the bound
 
-**Fixed.** Cost: a frame of bulk joins the queue 63 µs before the link needs it and not 68, and 42 µs and not 63 while the rate is in doubt. So a late thread leaves more gaps. The rate rises half as fast at most.
+**Fixed.** Cost: a frame of bulk joins the queue 63 µs before the link needs it and not 68, and 42 µs and not 63 while the rate is in doubt. So a late thread leaves more gaps. The rate rises half as fast at most. At 88d5af0, busy-2m took a fifth longer: see below.
 
 Found by the soak, and measured by the audit: 14 of 797,800 fresh seeds of the simulator broke "bulk ahead", with up to 600 KiB for 512. That failed about one run of CI in five.
 
@@ -15,7 +15,21 @@ That was over the bound in 31 of 60 runs with a wrong `link.rate`, and made each
 | When a probe ended, frames had their full size and lead at once, on top of its queue | They stay small for three rounds | `KeepsFramesSmallUntilTheQueueOfAProbeHasBeenSeen` |
 | A lone frame counted as a sample of the bare path when it was *sent*. If it was read late or lost, up to 60 µs of our own queue passed for delay, and the most punctual report is the one that is believed | It counts once it is acknowledged. It also waits out the 32 KiB of queue that are otherwise ignored | `SendsAnotherFrameAloneIfTheFirstIsNotAcknowledged` |
 
-Each test fails on the old code. Also, a source that shares its destination keeps its frames to 160 KiB, whatever its share: one run in 500 of `sources` had 513 KiB queued without that.
+Each test fails on the old code. On 88d5af0, 20,000 fresh seeds of `packets`, 30,000 of `readers` and 500,000 of `mishaps` passed. Also, a source that shares its destination keeps its frames to 160 KiB, whatever its share: one run in 500 of `sources` had 513 KiB queued without that.
+
+## What it cost
+busy-2m, four runs of each in turn on a quiet machine. The first of 95c73a8 was void.
+
+| | 95c73a8 | 88d5af0 |
+| --- | --- | --- |
+| link busy in postcopy, % (must be 90) | 92.5, 93.6, 94.3, 95.2 | 83.0, 84.6, 85.2, 81.7 |
+| total, s | 12.9, 12.8, 12.9, 12.8 | 15.5, 15.3, 14.9, 15.4 |
+| fault p99, ms | 4.2, 3.6, 3.5, 3.1 | 3.3, 3.0, 3.4, 3.4 |
+| bulk ahead p99, KiB | 375, 295, 294, 327 | 199, 221, 221, 195 |
+| most bulk ahead, KiB | 1,260, 754, 487, 895 | 494, 573, 377, 301 |
+
+Part of that may have been a mistake in the cure. It took the noise in a real host's reports for a slower link, and so kept a right rate in doubt: in a unit test with 200 µs of noise, for 498 ms of 500.
+The jitter is now allowed for, which leaves under 100 (`NoisyReportsDoNotKeepARightRateInDoubt`). The table was measured before that.
 
 ## Wrong guesses and failed attempts
 - The audit guessed that a report moves the schedule forward. In the traces it was the bare sample that was wrong.
