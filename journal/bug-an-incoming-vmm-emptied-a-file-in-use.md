@@ -1,13 +1,15 @@
 # An incoming VMM emptied the file that the source was still sending
 
-**Fixed.** Cost: one lock for each region. An incoming VMM whose file is in use waits a second before it is refused.
+**Fixed.** Cost: one lock for each region. A VMM whose file is in use waits three seconds, and is then refused.
 
 Found by an independent tester of the core. A VMM that keeps its memory in a named file was started as incoming at the source, on the same path, while the VM that had left was in postcopy.
 `pageferry_attach()` emptied the file, the agent sent zeros, and both hosts said `completed` with 15 of 16 MiB wrong. The old VMM could even be dead, so that nothing seemed to use the file.
 
 **Cause.** Only QEMU's adapter locked its files.
 
-**Fix.** The library takes a shared lock for each region, on the open file that the agent is sent. So the lock lasts for as long as either of them has the memory. An incoming VM is refused if it finds another's.
+**Fix.** The library takes the file's `flock()`, or a lock on a range if the VM has only a part of the file. Both belong to the open file that the agent is sent, so they last for as long as either of them has the memory. A VMM that finds another's is refused.
 The kernel cannot tell two VMs apart that are given the very same open file, and the library cannot stop a VMM that writes the file before it attaches. docs/vmm.md says to give each VM its own.
 
-**Test.** [test_named_files.py](../tests/test_named_files.py), with the old VMM alive and dead, and a VM that comes back into its old file as the control.
+**Failed attempt.** The first cure used only locks on ranges, and went without one where the VMM's own `lockf()` was in the way. A second tester killed such a VMM, whose lock died with it, and got the wrong bytes again. That cure also kept a VMM from calling `lockf()` after attaching.
+
+**Test.** [test_named_files.py](../tests/test_named_files.py), with the old VMM alive and dead and with locks of its own, and a VM that comes back into its old file as the control.

@@ -1,7 +1,9 @@
-// usage: named_file_vmm SOCKET NAME FILE boot|incoming
+// usage: named_file_vmm SOCKET NAME FILE boot|incoming none|lockf|lockf-after|ofd-unlock|part
 // A VMM with no vCPUs, whose memory is a named file. Each word holds its own number plus one, and
-// each line of input has it count those that do not.
+// each line of input has it count those that do not. The last word says how it locks the file
+// for purposes of its own, or that it has only a part of it.
 
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <pageferry.h>
 #include <stdio.h>
@@ -12,6 +14,9 @@
 enum { kBytes = 16 << 20, kWords = kBytes / sizeof(uint64_t) };
 
 static int say(const char* event) { return dprintf(1, "{\"event\":\"%s\"}\n", event) < 0; }
+static int attached(const char* error) {
+  return dprintf(1, "{\"event\":\"attached\",\"error\":\"%s\"}\n", error);
+}
 static int on_pause(void* context) { return 0; }
 static int on_save(void* context, pageferry_state* state) { return 0; }
 static int on_load(void* context, const void* state, size_t bytes) { return 0; }
@@ -22,7 +27,12 @@ static void on_ended(void* context, pageferry_ending ending) {
 
 int main(int count, char** words) {
   int incoming = strcmp(words[4], "incoming") == 0, fd = open(words[3], O_RDWR | O_CREAT, 0600);
-  if (ftruncate(fd, kBytes) != 0) return 1;
+  const char* own = words[5];
+  struct flock all = {.l_type = F_WRLCK};
+  if (strcmp(own, "lockf") == 0 && lockf(fd, F_TLOCK, 0) != 0) return attached("its own lock");
+  if (strcmp(own, "ofd-unlock") == 0 && fcntl(fd, F_OFD_SETLK, &all) != 0)
+    return attached("its own lock");
+  if (ftruncate(fd, strcmp(own, "part") == 0 ? 2 * kBytes : kBytes) != 0) return 1;
   uint64_t* memory = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   for (size_t i = 0; !incoming && i < kWords; ++i) memory[i] = i + 1;
   pageferry_region region = {memory, kBytes, fd, 0};
@@ -33,11 +43,12 @@ int main(int count, char** words) {
                                1,
                                incoming,
                                {on_pause, on_save, on_load, on_resume, on_ended}};
-  if (pageferry_attach(&options) == NULL) {
-    dprintf(1, "{\"event\":\"attached\",\"error\":\"%s\"}\n", pageferry_last_error());
-    return 1;
-  }
-  dprintf(1, "{\"event\":\"attached\",\"error\":\"\"}\n");
+  if (pageferry_attach(&options) == NULL) return attached(pageferry_last_error());
+  if (strcmp(own, "lockf-after") == 0 && lockf(fd, F_TLOCK, 0) != 0)
+    return attached("its own lock");
+  all.l_type = F_UNLCK;
+  if (strcmp(own, "ofd-unlock") == 0) fcntl(fd, F_OFD_SETLK, &all);
+  attached("");
   for (char line[99]; fgets(line, sizeof line, stdin) != NULL;) {
     size_t wrong = 0;
     for (size_t i = 0; i < kWords; ++i) wrong += memory[i] != i + 1;

@@ -93,8 +93,12 @@ def test_a_guest_is_slowed_only_while_its_manager_allows_that(rig, a, b):
         return leaving.report()["throttled"]
 
     wait_until(lambda: not is_throttled_under(0) and a.migrations(), "the migration to begin")
+    passes = a.status(vm.name).passes
+    while a.status(vm.name).passes < passes + 10:
+        assert not is_throttled_under(0)
     wait_until(lambda: is_throttled_under(ALLOW_THROTTLE), "a throttle")
     wait_until(lambda: not is_throttled_under(0), "the throttle to end")
+    assert a.status(vm.name).phase == "precopy"
 
 
 def test_a_refusal_stands_though_news_of_an_earlier_move_follows_it(a, b):

@@ -10,23 +10,26 @@ pytestmark = pytest.mark.heavy
 def start(rig):
     run = c_vmm(rig, "named_file_vmm.c")
 
-    def start(host, file, how):
+    def start(host, file, how, own="none"):
         """Returns the VMM, with the `error` of its attaching. The file lies on a tmpfs."""
-        vmm = run(host.vmm_socket, "db", rig.truths / file, how)
+        vmm = run(host.vmm_socket, "db", rig.truths / file, how, own)
         vmm.error = vmm.wait("attached")["error"]
         return vmm
 
     return start
 
 
+@pytest.mark.parametrize("own", ["none", "lockf", "lockf-after", "ofd-unlock", "part"])
 @pytest.mark.parametrize("old_vmm", ["lives", "has died"])
-def test_the_file_of_a_vm_in_postcopy_is_not_emptied_for_another(a, b, start, old_vmm):
-    leaving, arriving = start(a, "a-db", "boot"), start(b, "b-db", "incoming")
+def test_the_file_of_a_vm_in_postcopy_is_not_emptied_for_another(a, b, start, old_vmm, own):
+    leaving, arriving = start(a, "a-db", "boot", own), start(b, "b-db", "incoming", own)
+    assert not leaving.error and not arriving.error
     move = a.migrate("db", b, 0, max_rate_gbit=0.001).id
     arriving.wait("resumed")
     if old_vmm == "has died":
         leaving.process.kill()
-    intruder = start(a, "a-db", "incoming")
+        leaving.process.wait()
+    intruder = start(a, "a-db", "incoming", "part" if own == "part" else "none")
     a.set_max_rate(0, move)
     assert b.wait(move).outcome == "completed"
     assert arriving.ask("check")["wrong_words"] == 0

@@ -10,6 +10,7 @@ from rig.api import ApiError
 from rig.process import Process
 from rig.units import MiB
 from shims import preloading
+from staging import restart
 from support import ENDLESS, QUERIES, assert_healthy, assert_moved, need_hugetlb, spec
 from wire import BLOCK, CHUNK, Hello, Lane
 
@@ -91,13 +92,13 @@ def test_a_peers_hello_does_not_take_the_hosts_memory(rig):
     assert taken < 64 * MiB, f"one hello has taken {taken >> 20} MiB"
 
 
-def host_with_a_bad_page(rig, code):
-    """The host `a`. Once its file `poison` exists, a VM of 22 MiB has lost its last page."""
-    host = rig.host("a", start=False)
+def host_with_a_bad_page(rig, code, name="a", mib=22):
+    """Once its file `poison` exists, a VM of that size has lost its last page there."""
+    host = rig.host(name, start=False)
     host.poison = rig.directory / "poison"
-    host.agent_wrapper = preloading(
-        rig, "poison_a_page.c", POISON_WHEN=host.poison, POISON_BYTES=22 * MiB, POISON_CODE=code
-    )
+    shim = dict(POISON_WHEN=host.poison, POISON_BYTES=mib * MiB, POISON_CODE=code)
+    shim |= {"POISON_ARRIVING": 1} if name == "b" else {}
+    host.agent_wrapper = preloading(rig, "poison_a_page.c", **shim)
     host.start()
     return host
 
@@ -143,3 +144,39 @@ def test_a_poisoned_page_in_precopy_fails_the_move_and_the_vm_runs_on(rig, b):
     ended = a.wait(vm.name)
     assert ended.outcome == "failed" and "look for a memory error" in ended.reason
     assert_healthy(leaving)
+
+
+def test_a_vcpu_that_waits_for_a_poisoned_page_keeps_no_other_waiting(rig, b):
+    a = host_with_a_bad_page(rig, BUS_MCEERR_AR, mib=512)
+    reader = dict(vcpus=1, record="4KiB", ops_per_s=10, phase="after_switchover")
+    groups = [{**reader, "range": [0, 0.9]}, {**reader, "range": [255 / 256, 1]}]
+    vm = rig.vm(spec("512MiB", "2MiB", groups))
+    need_hugetlb(vm)
+    _, arriving = vm.boot(a), vm.expect(b)
+    arriving.hold("resume")
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("held")
+    poison(a)
+    arriving.release()
+    before = a.wait(vm.name, lambda now: "cannot be read" in now.waiting_for)
+    served = b.status(vm.name).faults.count
+    b.wait(vm.name, lambda now: now.faults.count > served + 30)
+    assert a.status(vm.name).reconnects < before.reconnects + 50
+    assert arriving.report()["bad_reads"] == 0
+
+
+def test_a_poisoned_page_at_the_destination_is_named_and_discards_nothing(rig, a):
+    b = host_with_a_bad_page(rig, BUS_MCEERR_AR, "b")
+    vm = half_used(rig, "22MiB")
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    poison(b)
+    a.set_max_rate(0, vm.name)
+    b.wait(vm.name, lambda now: "look for a memory error" in now.waiting_for)
+
+    # The error was only acted out, so an agent without it finds all that it needs.
+    b.kill()
+    b.agent_wrapper = []
+    restart(b)
+    assert_moved(vm, a, b, leaving, arriving)

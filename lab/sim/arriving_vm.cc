@@ -136,7 +136,7 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
     return reply;
   }
 
-  bool intact() const override { return true; }
+  Result<> check_intact() const override { return {}; }
   void forbid_writes() override {}
   void discard_memory() override { vmm_.check_discardable(); }
 

@@ -168,10 +168,14 @@ Writable ReceiveLane::begin_write() {
   return *writable;
 }
 
-void ReceiveLane::end_write(bool wrote) {
+// A frame whose writes may have been lost must settle nothing.
+Result<> ReceiveLane::end_write(bool wrote) {
+  Result<> intact = wrote ? context_.vm->check_intact() : Result<>();
   auto core = core_.lock(lane_);
   core->end_write(lane_);
-  if (wrote && !context_.vm->intact()) core->handle_memory_lost(now());
+  if (intact) return {};
+  core->handle_allocated(intact, now());
+  return has_ended(core->stage()) ? Result<>() : intact;
 }
 
 Extent ReceiveLane::extent_of(ChunkIndex chunk, BlockRun run) const {
@@ -199,7 +203,7 @@ Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& 
   BlockMask blocks = writable.empty() ? 0 : writable[0];
   Result<bool> done =
       blocks != 0 ? write_chunk(connection, chunk, blocks) : read_blocks(connection, {}, 0);
-  end_write(blocks != 0);
+  PF_TRY(end_write(blocks != 0));
   return done;
 }
 
@@ -216,7 +220,7 @@ Result<> ReceiveLane::apply(const wire::Patches& frame) {
   Writable writable = begin_write();
   bool writes = std::ranges::any_of(writable, std::identity());
   Result<> written = writes ? write_patches(frame, writable) : Result<>();
-  end_write(writes);
+  PF_TRY(end_write(writes));
   return written;
 }
 

@@ -58,7 +58,7 @@ class ReceiveLane {
   Result<bool> receive(Connection& connection);
   Result<> begin(const wire::Frame& frame, Instant arrival);
   Writable begin_write();
-  void end_write(bool wrote);
+  Result<> end_write(bool wrote);
   Result<> allocate(ChunkIndex chunk, BlockMask blocks);
   void zero(ChunkIndex chunk, BlockMask blocks);
   Extent extent_of(ChunkIndex chunk, BlockRun run) const;

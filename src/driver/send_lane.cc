@@ -23,6 +23,7 @@ SendLane::SendLane(Context& context, LaneId lane)
 
 void SendLane::run() {
   runtime_.make_punctual(fmt::format("send-{}", lane_.value), lane_.channel());
+  down_since_ = now();
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
     Reconnector::Need need = core_.lock()->need_for(lane_);
     if (reconnector_.take_turn(need, now())) call();
@@ -157,9 +158,9 @@ Result<> SendLane::diff(Batch& batch) {
   auto core = core_.lock(lane_);
   if (read) core->handle_diffed(lane_, batch, reader_->patches().size());
   if (!read && read.error().kind == Error::Kind::kInvalid) core->handle_memory_lost(now());
-  if (!read && read.error().kind == Error::Kind::kRefused)
-    core->handle_unreadable(read.error(), now());
-  return read;
+  if (read || read.error().kind != Error::Kind::kRefused) return read;
+  core->handle_unreadable(lane_, batch[0].chunk, read.error(), now());
+  return {};
 }
 
 Result<> SendLane::send(Connection& connection, const ChunkFrames& frames) {

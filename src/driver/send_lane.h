@@ -55,7 +55,7 @@ class SendLane {
   SharedCore<Source>& core_;
   const Tracer& tracer_ = core_.tracer();
   const LaneId lane_;
-  Instant down_since_ = kNever;  // Only a lane that has been up counts as down.
+  Instant down_since_ = kNever;  // It is down from its start, until the peer has answered.
   bool has_been_up_ = false;
   Reconnector reconnector_;
   SourceEnvironment::Dialer dial_;

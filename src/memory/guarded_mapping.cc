@@ -20,6 +20,7 @@ struct GuardedMapping::Guard {
   std::atomic<std::byte*> start;
   std::atomic<uint64_t> bytes;
   std::atomic<bool> broken;
+  std::atomic<bool> has_met_poison;
   std::atomic<OnPoison> on_poison;
 };
 
@@ -54,6 +55,7 @@ bool cover(const void* address, bool is_poisoned) {
     uint64_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(start);
     if (start == nullptr || offset >= bytes || start != guard.start) continue;
     if (is_poisoned && guard.on_poison != OnPoison::kBreak) return false;
+    if (is_poisoned) guard.has_met_poison = true;
     // A thread that loses this race faults again until the winner has mapped.
     return guard.broken.exchange(true) || map_scratch(start, bytes);
   }
@@ -84,7 +86,7 @@ Guard* take_guard(std::span<std::byte> bytes, OnPoison on_poison) {
   for (Guard& guard : registry.guards) {
     if (guard.start != nullptr) continue;
     guard.bytes = bytes.size();
-    guard.broken = false;
+    guard.broken = guard.has_met_poison = false;
     guard.on_poison = on_poison;
     guard.start = bytes.data();
     return &guard;
@@ -113,6 +115,10 @@ Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint
 }
 
 bool GuardedMapping::intact() const { return !guard_->broken; }
+
+bool GuardedMapping::has_met_poison() const { return guard_->has_met_poison; }
+
+void GuardedMapping::set(OnPoison on_poison) const { guard_->on_poison = on_poison; }
 
 Result<> GuardedMapping::allocate(std::span<const std::byte> part) const {
   uint64_t first = part.data() - bytes_.data();

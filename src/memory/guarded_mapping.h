@@ -23,6 +23,9 @@ class GuardedMapping {
 
   std::span<std::byte> bytes() const { return bytes_; }
   bool intact() const;
+  // Whether it was a poisoned page that broke it.
+  bool has_met_poison() const;
+  void set(OnPoison on_poison) const;
   // Has the pages under `part` of bytes() now. If the host has none to give, this fails, where a
   // first touch would break the mapping.
   Result<> allocate(std::span<const std::byte> part) const;

@@ -134,6 +134,18 @@ void GuestMemory::discard() const {
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }
 
+Result<> GuestMemory::check_intact() const {
+  if (intact()) return {};
+  if (std::ranges::any_of(mappings_, &GuardedMapping::has_met_poison))
+    return fail("a page of the VM cannot be written; look for a memory error in dmesg");
+  return fail(Error::Kind::kInvalid, "the VM's memory was cut short");
+}
+
+void GuestMemory::end_process_on_poison() const {
+  for (const GuardedMapping& mapping : mappings_)
+    mapping.set(GuardedMapping::OnPoison::kEndProcess);
+}
+
 Result<> GuestMemory::populate(Extent extent, int advice) const {
   PF_CHECK(extent.region < files_.size());
   uint64_t region_bytes = files_[extent.region].bytes;

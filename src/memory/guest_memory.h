@@ -74,6 +74,10 @@ class GuestMemory {
   // and before trusting the copy. A system call that is given such an address fails with EFAULT
   // instead.
   bool intact() const;
+  // Says why it is not. kInvalid means that the memory is gone, and not only one poisoned page.
+  Result<> check_intact() const;
+  // For a user who cannot ask intact() before its copy is trusted.
+  void end_process_on_poison() const;
 
  private:
   GuestMemory() = default;

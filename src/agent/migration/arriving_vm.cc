@@ -186,7 +186,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
     });
     return reply;
   }
-  bool intact() const override { return memory_.intact(); }
+  Result<> check_intact() const override { return memory_.check_intact(); }
   void forbid_writes() override { memory_.forbid_writes(); }
   // A manager may have filled it by other means, if the migration came too late.
   void discard_memory() override {
@@ -210,6 +210,8 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   Result<> stop_trapping() override { return vm_->faults().release(); }
 
   Result<std::unique_ptr<driver::LendingChannel>> start_lending(Done done) override {
+    // A loan is copied from our mapping, and must never be one of zeros in its place.
+    memory_.end_process_on_poison();
     Result<Fd> socket = vm_->lend(host_.realtime(), done);
     if (!socket) done(std::unexpected(socket.error()));
     auto channel = std::make_unique<LendingSocket>(host_, *vm_, PF_TRY(std::move(socket)), stop_);

@@ -28,7 +28,11 @@ class MemoryReader final : public driver::BatchReader {
       differ_.prefetch(piece, memory_.at(chunk.region, chunk.offset),
                        ledger_.fingerprints(piece.chunk));
     }
-    for (Piece& piece : batch) piece.changes = PF_TRY(diff(piece));
+    for (Piece& piece : batch) {
+      Result<Changes> changes = diff(piece);
+      if (!changes) std::swap(piece, batch[0]);
+      piece.changes = PF_TRY(std::move(changes));
+    }
     differ_.end_batch();
     // A fingerprint that was not kept would later vouch for bytes that these have replaced.
     if (!file_.intact() && !std::ranges::all_of(batch, &Piece::final))

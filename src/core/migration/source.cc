@@ -22,6 +22,9 @@ constexpr Duration kLongestWaitForOthers = 10s;
 constexpr Duration kShortestRest = 1ms;
 constexpr Duration kLongestRest = 10ms;
 
+// Memory that could not be read is tried again after this long.
+constexpr Duration kBetweenReads = 500ms;
+
 }  // namespace
 
 Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, Instant now)
@@ -170,7 +173,10 @@ void Source::handle_lane_down(LaneId lane, const Error& why, Instant now) {
   }
 }
 
-void Source::handle_unreadable(const Error& why, Instant now) {
+void Source::handle_unreadable(LaneId lane, ChunkIndex chunk, const Error& why, Instant now) {
+  sender_.withhold(lane, chunk);
+  read_again_at_ = std::min(read_again_at_, now + kBetweenReads);
+  wakeups_.tasks = true;
   unreadable_.note(why.message, now);
   if (handover_.may_give_up()) handover_.give_up(why.message, now);
 }
@@ -360,7 +366,11 @@ void Source::give_up_if_due(Instant now) {
 
 Instant Source::handle_time(Instant now) {
   handover_.keep_if_asked(now);
-  Instant next_look = look_for_answers(now);
+  if (now >= read_again_at_) {
+    read_again_at_ = kNever;
+    sender_.release_withheld();
+  }
+  Instant next_look = std::min(look_for_answers(now), read_again_at_);
   give_up_if_due(now);
   step(now);
   give_up_if_due(now);  // That step may have made an offer, whose deadline has passed already.

@@ -41,9 +41,9 @@ class Source {
   void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0) {
     sender_.handle_diffed(lane, batch, patch_bytes);
   }
-  // A batch could not be read. That fails the migration while the VM can still run on here. Later
-  // the lanes keep trying, and the status says why.
-  void handle_unreadable(const Error& why, Instant now);
+  // In place of handle_diffed(): a chunk of the batch could not be read. That fails the migration
+  // while the VM can still run on here. Later it is tried now and then, and the status says why.
+  void handle_unreadable(LaneId lane, ChunkIndex chunk, const Error& why, Instant now);
 
   // The host's hash pool. Each comparison has to be handed back, even if it could not be made.
   std::optional<Comparison> poll_comparison(Channel channel);
@@ -204,6 +204,7 @@ class Source {
   std::optional<wire::LendingFigures> lending_;
   std::string last_trouble_;
   Trouble unreadable_;
+  Instant read_again_at_ = kNever;
   unsigned refusals_ = 0;
 };
 

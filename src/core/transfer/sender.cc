@@ -98,6 +98,7 @@ void Sender::freeze(Later later) {
   }
   release_queued_bulk([](const Piece&) { return true; });
   release_asking_bulk([](const Piece&) { return true; });
+  if (!withheld_.empty()) release_withheld();
   table_.begin_last_pass(later);
 }
 
@@ -232,6 +233,21 @@ void Sender::handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes
     next->payload_bytes += bytes_of(piece.changes.data);
     next->empty_frames += piece.changes.data == 0 ? 1 : 0;
   }
+}
+
+void Sender::withhold(LaneId lane, ChunkIndex chunk) {
+  std::optional<InFlight>& next = lanes_[lane.value].next;
+  const auto* batch = next ? std::get_if<Batch>(&next->payload) : nullptr;
+  if (batch == nullptr) return;
+  for (const Piece& piece : *batch)
+    piece.chunk == chunk ? withheld_.push_back(piece) : release(piece);
+  next->payload = {};
+  release_next(lane);
+}
+
+void Sender::release_withheld() {
+  for (const Piece& piece : std::exchange(withheld_, {})) release(piece);
+  wakeups_.add(crew_.idle());
 }
 
 SourceStep Sender::poll(LaneId lane, Instant now) {

@@ -57,6 +57,10 @@ class Sender {
   void handle_tags(uint64_t serial, Instant now);
   // With `patch_bytes`, the batch's blocks of data travel as patches of that size in all.
   void handle_diffed(LaneId lane, const Batch& batch, uint64_t patch_bytes = 0);
+  // In place of that: puts the batch back, but for this chunk's pieces, which no lane is given
+  // until they are released. A vCPU's page goes first, so every lane would be given them for ever.
+  void withhold(LaneId lane, ChunkIndex chunk);
+  void release_withheld();
   SourceStep poll(LaneId lane, Instant now);
   std::optional<Comparison> poll_comparison(Channel channel);
   void handle_compared(const Comparison& comparison, Instant now);
@@ -135,6 +139,7 @@ class Sender {
   bool needs_bitmaps_ = false;
   bool stopped_ = false;
   UnsentState state_;
+  std::vector<Piece> withheld_;
   Sequence sequence_;
   uint64_t examined_bytes_ = 0;
   uint64_t sent_bytes_ = 0;

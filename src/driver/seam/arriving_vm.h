@@ -65,8 +65,9 @@ class ArrivingVm : public Vmm {
   virtual void apply(std::span<BlockPatch> patches) = 0;
   // Of what the blocks hold now. Others may be writing them.
   virtual wire::TagReply read_tags(const wire::TagRequest& request) = 0;
-  // False once writes may have been lost, as when the VMM has shrunk its file.
-  virtual bool intact() const = 0;
+  // Fails once writes may have been lost. kInvalid means that the VM's memory is gone, as when the
+  // VMM has shrunk its file. After a poisoned page the VM still has all the rest.
+  virtual Result<> check_intact() const = 0;
   virtual void forbid_writes() = 0;
   virtual void discard_memory() = 0;
 

@@ -1,13 +1,16 @@
 #include "vmm/library/own_memory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "base/units.h"
 #include "os/descriptor.h"
@@ -20,7 +23,7 @@ namespace {
 // Each step holds the address space's lock, which would stall the VMM's own mmap() calls.
 constexpr uint64_t kPopulateStepBytes = 16 * kMiB;
 // An agent lets go of a VM's memory a moment after its VMM has exited.
-constexpr Duration kPatienceForFile = 1s;
+constexpr Duration kPatienceForFile = 3s;
 
 std::byte* start_of(const RegionFile& file) {
   return reinterpret_cast<std::byte*>(file.vmm_address);
@@ -50,10 +53,12 @@ Result<> check_mapped(const RegionFile& file, size_t region) {
               region);
 }
 
-// A lock belongs to the open file, which the agent shares. So it lasts for as long as either of us
-// has the memory, also once the VMM has died. It stands for the region's range, but lies far beyond
-// the file's end, out of the way of locks that the VMM has for its own purposes.
-struct flock lock_for(const RegionFile& file, short type) {
+// These locks belong to the open file, which the agent shares. So they last for as long as either
+// of us has the memory, also once the VMM has died.
+//
+// A VM that has all of a file holds its flock(), which is in the way of no lockf() of the VMM's.
+// One that has only a part locks a range that stands for it, far beyond the file's end.
+struct flock range_of(const RegionFile& file, short type) {
   constexpr uint64_t kBeyondAnyFile = uint64_t{1} << 62;
   return {.l_type = type,
           .l_whence = SEEK_SET,
@@ -61,25 +66,38 @@ struct flock lock_for(const RegionFile& file, short type) {
           .l_len = static_cast<off_t>(file.bytes)};
 }
 
-Result<> declare_use(const RegionFile& file) {
-  struct flock lock = lock_for(file, F_RDLCK);
-  // A lock on the whole file that is in the way keeps an incoming VM out just as well.
-  if (::fcntl(file.fd.get(), F_OFD_SETLK, &lock) == 0 || errno == EAGAIN) return {};
-  return fail_errno("locking the file of the VM's memory");
+// It also declines if the VMM has locked all of the file, which is then no other VM's.
+bool lock_part(const RegionFile& file) {
+  struct stat status{};
+  struct flock range = range_of(file, F_RDLCK);
+  return ::fstat(file.fd.get(), &status) == 0 && std::cmp_less(file.bytes, status.st_size) &&
+         ::fcntl(file.fd.get(), F_OFD_SETLK, &range) == 0;
 }
 
-Result<> await_sole_use(const RegionFile& file, size_t region) {
-  for (Instant deadline = now() + kPatienceForFile;; std::this_thread::sleep_for(10ms)) {
-    struct flock lock = lock_for(file, F_WRLCK);
-    if (::fcntl(file.fd.get(), F_OFD_GETLK, &lock) != 0)
-      return fail_errno("looking for other users of region {}", region);
-    if (lock.l_type == F_UNLCK || lock.l_pid == ::getpid()) return {};
-    if (now() < deadline) continue;
-    return fail(Error::Kind::kRefused,
-                "region {}: its file is in use by another VM, or by an agent that still sends one; "
-                "give the incoming VM a file of its own",
-                region);
+bool try_to_use(const RegionFile& file) {
+  return lock_part(file) || ::flock(file.fd.get(), LOCK_EX | LOCK_NB) == 0;
+}
+
+bool is_sole_user(const RegionFile& file) {
+  struct flock range = range_of(file, F_WRLCK);
+  if (::fcntl(file.fd.get(), F_OFD_GETLK, &range) != 0) return false;
+  if (range.l_type != F_UNLCK && range.l_pid != ::getpid()) return false;
+  if (::flock(file.fd.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  if (lock_part(file)) ::flock(file.fd.get(), LOCK_UN);
+  return true;
+}
+
+Result<> await_file(const RegionFile& file, size_t region, bool (*is_free)(const RegionFile&)) {
+  for (Instant deadline = now() + kPatienceForFile; !is_free(file);) {
+    if (now() >= deadline) {
+      return fail(Error::Kind::kRefused,
+                  "region {}: its file is in use by another VM, or by an agent that still sends "
+                  "one; give each VM a file of its own",
+                  region);
+    }
+    std::this_thread::sleep_for(10ms);
   }
+  return {};
 }
 
 }  // namespace
@@ -94,7 +112,7 @@ Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
   for (size_t region = 0; region < files.size(); ++region) {
     RegionFile& file = files[region];
     PF_TRY(check_mapped(file, region));
-    PF_TRY(declare_use(file));
+    PF_TRY(await_file(file, region, try_to_use));
     file.numa = PF_TRY(numa_policy_at(start_of(file), layout.shapes()[region].page_bytes));
   }
   Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
@@ -120,7 +138,7 @@ std::vector<int> OwnMemory::descriptors() const {
 
 Result<> OwnMemory::expect_vm() const {
   for (size_t region = 0; region < files_.size(); ++region)
-    PF_TRY(await_sole_use(files_[region], region));
+    PF_TRY(await_file(files_[region], region, is_sole_user));
   PF_TRY(userfaultfd_.watch(layout_, Userfaultfd::Watch::kAbsentPages));
   // This unmaps the pages too, even locked ones, which MADV_DONTNEED would refuse. It also lets the
   // agent count on zeros wherever it writes nothing.
