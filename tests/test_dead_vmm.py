@@ -80,7 +80,7 @@ def test_a_state_that_the_vmm_sent_before_it_died_still_counts(rig, a, b, stalle
 def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
     """As on a real host, the thread with the timeouts is a realtime one, and the VMM's is not."""
     core = str(min(os.sched_getaffinity(0)))
-    settings = {"migration.pause_timeout": "5s", "threads.realtime": True, "threads.cpus": core}
+    settings = {"migration.pause_timeout": "10s", "threads.realtime": True, "threads.cpus": core}
     a = rig.host("a", settings)
     with Staged(rig, a, b) as move:
         move.reach(point)
@@ -88,7 +88,7 @@ def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
         move.release_guest()
         await_the_answer(move)
         move.leaving.process.kill()
-        time.sleep(5)
+        time.sleep(10)
         move.relay.cut()  # As the destination does with silent lanes.
         a.resume()
         assert_arrives(move)

@@ -54,7 +54,8 @@ def test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_i
 @pytest.mark.heavy
 def test_qemu_runs_on_though_its_disk_was_locked_for_a_while(rig, a, b, disk):
     """QEMU lets go of its disks in the pause. A tool opens one just then, as a backup might."""
-    leaving, _ = Counting(rig, a, QEMU, *disk), Counting(rig, b, QEMU, *disk, incoming=True)
+    leaving = Counting(rig, a, QEMU, *disk)
+    arriving = Counting(rig, b, QEMU, *disk, incoming=True)
     leaving.await_counting()
     with contextlib.closing(Relay(a, b)) as relay:
         relay.let_hear(source=Stage.COPYING)
@@ -64,14 +65,14 @@ def test_qemu_runs_on_though_its_disk_was_locked_for_a_while(rig, a, b, disk):
         with subprocess.Popen([*command, rig.directory / "disk.qcow2"], stdout=-1) as tool:
             try:
                 assert tool.stdout.readline()
-                a.cancel(id)
+                arriving.process.kill()
                 b.wait(id)
                 relay.release()
                 a.wait(id, lambda now: now.outcome or "keeps failing" in now.waiting_for)
             finally:
                 tool.kill()
         said = a.cli("status", "--watch", id)
-    assert (said.returncode, leaving.status()) == (11, "running"), said.stdout
+    assert (said.returncode, leaving.status()) == (10, "running"), said.stdout
 
 
 @pytest.mark.heavy

@@ -46,7 +46,7 @@ plant(late_precopy_frame "right memory|no write after sealing" transfer/receiver
       "final == frozen_ ? ledger_.settled()[update.chunk] : kAllBlocks"
       "final ? ledger_.settled()[update.chunk] : 0" 3048)
 plant(dead_agent_heard "right memory" migration/destination.cc
-      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 366)
+      "std::exchange(epoch_, hello.epoch) < hello.epoch" "false" 22627)
 plant(dropped_request "fault service" transfer/pending_faults.cc
       "waiting_.size() < kMaxRequests" "serial_ % 8 != 0")
 plant(lost_wakeup "fault service" migration/destination.cc
