@@ -11,7 +11,11 @@ namespace {
 
 v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host, bool has_claim) {
   bool is_drained = host.present && host.closed && host.is_empty() && !has_claim;
-  bool is_draining = mark.drain() && host.present && !is_drained;
+  bool has_vms =
+      std::ranges::any_of(host.vms, [](const Vm& vm) { return vm.state != v1::Vm::STATE_GONE; }) ||
+      host.may_have_unseen_vms() || !host.migrations.empty();
+  bool awaits_domain = std::ranges::any_of(host.arrivals, [](auto& one) { return one.vm.managed; });
+  bool is_draining = mark.drain() && host.present && (has_vms || awaits_domain || has_claim);
   if (!mark.granted_boot().empty() && !is_draining &&
       (!mark.steady() || has_rebooted(mark, host) || !host.present)) {
     return v1::HostStatus::STATE_REBOOTING;

@@ -369,5 +369,20 @@ TEST_F(Drain, ThatEndedInTimeIsNotOverdueOnceItsHostIsOff) {
   EXPECT_FALSE(cell_->status("a")->overdue());
 }
 
+TEST_F(Drain, AMoveThatItsDoorWillStopHidesNoGrant) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("b", "vm", 10);
+  elect();
+  drain("a");
+  ASSERT_TRUE(may_reboot("a"));
+  v1::Migration& by_hand = *hosts_["b"].report.add_migrations();
+  by_hand.set_role(v1::ROLE_SOURCE);
+  by_hand.set_vm("vm");
+  by_hand.set_peer("a");
+  pass();
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_REBOOTING);
+  EXPECT_TRUE(may_reboot("a"));
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

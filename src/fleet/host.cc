@@ -201,7 +201,9 @@ bool Host::is_receiving(std::string_view vm) const {
 }
 
 const Arrival* Host::expected() const {
-  auto found = std::ranges::find(arrivals, false, &Arrival::is_dormant);
+  auto found = std::ranges::find_if(arrivals, [&](const Arrival& arrival) {
+    return !arrival.is_dormant && (!closed || arrival.vm.managed || is_receiving(arrival.vm.name));
+  });
   return found == arrivals.end() ? nullptr : &*found;
 }
 

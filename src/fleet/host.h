@@ -97,7 +97,7 @@ struct Host {
 
   const Vm* find(std::string_view vm) const;
   bool is_receiving(std::string_view vm) const;
-  // The first arrival that is not dormant, or null.
+  // The first arrival that is not dormant and that its door would not stop, or null.
   const Arrival* expected() const;
   // It runs no VM, serves no pages, and is owed none, and its agent has proof that it sees every
   // VMM.

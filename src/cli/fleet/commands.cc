@@ -127,7 +127,7 @@ Exit drain(const Options& options) {
   }
   bool is_empty = host.state() == v1::HostStatus::STATE_DRAINED ||
                   (host.state() == v1::HostStatus::STATE_REBOOTING && host.vms() == 0 &&
-                   host.unaccounted().empty() && host.expects().empty());
+                   host.unaccounted().empty());
   if (!is_empty) return give_up(kNotDrained, "somebody has uncordoned {}", host.name());
   return kOk;
 }
