@@ -40,6 +40,8 @@ class Faults:
 
         def is_busy(machine):
             with machine.power:
+                if not (agent := machine.host.process).alive:
+                    raise agent.failure(f"has exited by itself, with {agent.wait()}")
                 return any(m.role in roles and not m.outcome for m in machine.host.migrations())
 
         for _ in range(20):
