@@ -159,7 +159,7 @@ enum {
    * manager can stop waiting for the VM. See journal/bug-stale-claim.md. */
   PAGEFERRY_CLAIM_LAPSES = 1 << 5,
   /* The destination stops at PAGEFERRY_PHASE_PROMISED until orders come without this. An agent that
-   * is older, or has just restarted, may take the VM without stopping.
+   * is older or has just restarted, or whose source has no VMM, may take the VM without stopping.
    *
    * It gives a moment at which the disks are safe to take, and the VM can still go back. It has no
    * gain in speed to measure, and is off because the VM waits for the answer. Set it if the VMM

@@ -10,4 +10,6 @@ Found by an independent tester of the connectors.
 
 **Fix.** The packaged script looks the UUID up by the name alone.
 
-**Test.** `test_a_domain_whose_name_is_a_number_is_the_one_that_moves`.
+**Test.** `test_the_domain_that_is_named_is_the_one_that_moves`.
+
+**Failed attempt.** The first cure knew only names. Another tester found that a domain which goes by its UUID could then never be drained, so that is tried next.

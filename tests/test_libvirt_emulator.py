@@ -146,15 +146,17 @@ def test_a_dry_run_of_a_domain_says_that_it_cannot_tell(cloud, hosts):
     assert answer.returncode == 5 and "cannot be predicted" in answer.stderr
 
 
-def test_a_domain_whose_name_is_a_number_is_the_one_that_moves(cloud):
+@pytest.mark.parametrize("odd", ["1", "db+1"])
+def test_the_domain_that_is_named_is_the_one_that_moves(cloud, odd):
+    """A number is also another domain's id, and a name that we do not allow goes by its UUID."""
     # The packaged script, but for the lab's transport and storage.
     script = (Path(__file__).parents[1] / "packaging/libvirt/move-domain").read_text()
     script = script.replace("qemu+ssh", "qemu+tcp").replace("--live", "--live --unsafe")
     (file := cloud.storage / "move-domain").write_text(script)
     command = ["sh", "-c", f'exec sh {file} "$PAGEFERRY_VM:$PAGEFERRY_DESTINATION"']
     alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.migrate_command": command})
-    for number, name in enumerate(("other", "1"), 1):
+    for number, name in enumerate(("other", odd), 1):
         LoadedDomain(cloud, name, load_mib=4).boot(alpha)
         alpha.virsh("migrate-setmaxdowntime", number, A_MINUTE_MS)
-    alpha.agent.cli("migrate", "1", "--to", "beta")
-    assert beta.virsh("list", "--name").split() == ["1"]
+    alpha.agent.cli("migrate", odd if odd == "1" else alpha.virsh("domuuid", odd), "--to", "beta")
+    assert beta.virsh("list", "--name").split() == [odd]

@@ -305,6 +305,24 @@ def test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain(cloud, hosts, 
     domain.audit()
 
 
+def test_nor_does_it_if_the_sources_qemu_has_died(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    held_at_the_offer(domain, alpha, beta)
+    reader = with_a_busy_disk(domain)
+    alpha.agent.pause()
+    let_it_claim(beta)
+    time.sleep(0.3)
+    alpha.kill_qemu("db1")
+    wait_until(lambda: not alpha.qemu("db1"), "QEMU to die")
+    alpha.agent.resume()
+    assert beta.agent.wait("db1").outcome == "completed"
+    wait_until(lambda: "runs once this is mended" in beta.domain_log("db1"), "the `cont`")
+    reader.kill()
+    runs_on(beta)
+    domain.audit()
+
+
 def test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk(cloud):
     """The disk has lazy refcounts, which whoever opens it repairs, and its storage has no locks."""
     alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})

@@ -117,6 +117,7 @@ struct Status {
   FaultTimes faults;  // From the destination.
   // The destination asks the source to keep the VM, which that does if it still can. A reason says
   // what has failed. Without one, an operator has cancelled.
+  // From a source that has handed the VM over, it means that it could not take it back.
   bool asks_to_keep = false;
   std::optional<LendingFigures> lending;  // From a destination that lends pages.
   uint16_t version = kVersion;            // The latest that the sender speaks.

@@ -160,8 +160,10 @@ Result<> Farewells::settle_offer(const std::string& id, const std::stop_token& s
     return offer_note::remove(host_, id);
   v1::Migration ended = PF_TRY(std::move(offered));
 
-  Stage there = PF_TRY(
-      tell(ended, wire::Status{.stage = Stage::kHandedOver, .attempt = {ended.berth()}}, stop));
+  Stage there = PF_TRY(tell(
+      ended,
+      wire::Status{.stage = Stage::kHandedOver, .attempt = {ended.berth()}, .asks_to_keep = true},
+      stop));
   ended.set_phase(v1::PHASE_ENDED);
   ended.set_outcome(there == Stage::kCompleted ? v1::OUTCOME_COMPLETED : v1::OUTCOME_LOST);
   if (there != Stage::kCompleted) {

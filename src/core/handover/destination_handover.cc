@@ -54,7 +54,8 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   }
   if (status.stage == kHandedOver && !owner) {
     wakeups_.tasks |= !std::exchange(promised_, true);
-    if (!asks_first_) accept_promise(arrival, now);
+    // The manager gets no chance to refuse the only copy.
+    if (!asks_first_ || status.asks_to_keep) accept_promise(arrival, now);
   } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
     // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;

@@ -56,6 +56,10 @@ class SourceHandover {
   void let_go(bool whole, Instant now);
   bool is_offered() const { return ledger_.record().offer != wire::Offer::kNone; }
   void hand_over_if_claimed(Instant now);
+  // The destination could still refuse the VM that was offered, and the VMM here has exited.
+  bool cannot_take_offer_back() {
+    return stage() == Stage::kHandedOver && is_offered() && peer_resumed_ == kNever && !vmm_lives();
+  }
 
   // The VMM's tasks, and their results. Each result may come late, and is then ignored.
   Task next_task() const;

@@ -184,6 +184,17 @@ TEST_F(Managed, OrRefuseIt) {
   EXPECT_TRUE(runs_at_source_);
 }
 
+TEST_F(Managed, ButNotIfItIsTheOnlyCopy) {
+  run_to_offer();
+  Terms refusal{.wants_vm = true, .asks_first = true, .refuses_vm = true};
+  destination_->steer(refusal, now_);
+  source_->handle_vmm_gone(now_);
+  idle();
+  destination_->steer(refusal, now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
 TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
   run_to_offer();
   restart_source();

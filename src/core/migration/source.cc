@@ -196,6 +196,7 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
                         .attempt = record.attempt,
                         .reason = record.reason,
                         .progress = progress(),
+                        .asks_to_keep = handover_.cannot_take_offer_back(),
                         .offer = record.offer,
                         .rest_is_delivered = rest_was_delivered_,
                         .source_time = now - record.started};

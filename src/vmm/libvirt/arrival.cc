@@ -12,6 +12,9 @@ constexpr Duration kClaimTime = 500ms;
 // No claim is made for the last of that wait, so that all have lapsed when the command fails.
 constexpr Duration kTimeToWithdraw = kClaimTime + kClaimLease + 500ms;
 static_assert(kTimeToWithdraw < kPatienceForHandover / 2);
+// A disk may be busy for a moment. And a source whose QEMU is dying says so only once that has
+// gone.
+constexpr Duration kPatienceForDisks = 5s;
 constexpr Duration kRunAgainAfter = 100ms;
 
 }  // namespace
@@ -80,7 +83,10 @@ Answer Arrival::claim() {
 // libvirt hears of a refusal by this QEMU's exit, since the agent may have taken the VM after all.
 void Arrival::decide_on_promise() {
   if (last_word_ != PAGEFERRY_ASK_FIRST || owns_vm_) return;
+  promised_ = std::min(promised_, domain_.now());
   Result<> taken = domain_.take_disks();
+  // The agent says it again in answer to each order.
+  if (!taken && domain_.now() < promised_ + kPatienceForDisks) return;
   if (!taken) domain_.log(fmt::format("the domain cannot run here: {}", taken.error().message));
   has_disks_ = taken.has_value();
   last_word_ = taken ? 0 : PAGEFERRY_ASK_FIRST | PAGEFERRY_REFUSE_VM;

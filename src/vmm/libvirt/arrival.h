@@ -46,6 +46,7 @@ class Arrival final : public Job {
   Instant next_steer_;
   unsigned last_word_ = 0;  // The flags of the orders that say whether to take the VM.
   bool has_disks_ = false;
+  Instant promised_ = kNever;
   Instant runs_again_at_ = kNever;  // After a `cont` that QEMU has refused.
   std::string why_not_running_;
 };

@@ -135,6 +135,9 @@ TEST_F(Arriving, AVmThatCouldNotRunHereIsRefused) {
   disks = fail("locked");
   command("cont");
   agent_says(PAGEFERRY_PHASE_PROMISED);
+  EXPECT_EQ(orders.flags & PAGEFERRY_REFUSE_VM, 0);
+  wait(5s);
+  agent_says(PAGEFERRY_PHASE_PROMISED);
   EXPECT_NE(orders.flags & PAGEFERRY_REFUSE_VM, 0);
   EXPECT_THAT(logged, HasSubstr("locked"));
   EXPECT_FALSE(dialogue.is_ready()) << "an agent that has restarted may take it all the same";
