@@ -1,9 +1,12 @@
 """What the command and the metrics port say is whole and true."""
 
+import os
+import stat
 import subprocess
+from pathlib import Path
 
 import pytest
-from rig import wait_until
+from rig import PROGRAMS, wait_until
 from staging import SMALL
 from support import ENDLESS, move
 
@@ -49,3 +52,29 @@ def test_check_warns_of_a_certificate_that_expires_before_its_chain(rig):
     lines = host.cli("check", "--config", host.config_file).stdout.splitlines()
     verdict = next(line for line in lines if "certificates" in line)
     assert verdict.startswith("warning"), verdict
+
+
+def problems_of(host):
+    lines = host.cli("check", "--config", host.config_file).stdout.splitlines()
+    return "\n".join(line for line in lines if line.startswith("problem"))
+
+
+@pytest.mark.skipif(
+    PROGRAMS.parent.name != "release", reason="a sanitizer needs access to its own process"
+)
+def test_check_tries_as_the_users_of_the_vmms_and_of_the_agent(rig):
+    host = rig.host("a", {"local.vmm_users": [0]})
+    assert problems_of(host) == ""
+    os.chown(host.directory, 61001, 61001)
+    assert "as the user 61001: reading" in problems_of(host)
+
+    host.stop()
+    host.config["local.vmm_users"] = [61002]
+    host.start()
+    # As on a host whose udev has not given the device to the VMMs' group.
+    closed = 'test ! -e /dev/userfaultfd || mount --bind "$0" /dev/userfaultfd; exec "$@"'
+    device = os.stat("/dev/userfaultfd").st_rdev if os.path.exists("/dev/userfaultfd") else 0
+    os.mknod(node := rig.directory / "userfaultfd", stat.S_IFCHR | 0o600, device)
+    host.wrapper = ["unshare", "--mount", "sh", "-ec", closed, node]
+    if Path("/proc/sys/vm/unprivileged_userfaultfd").read_text() == "0\n":
+        assert "as the user 61002" in problems_of(host)

@@ -13,7 +13,7 @@ from fleet.machine import Machine, fleetlock
 from rig import wait_until
 from rig.host import write_toml
 from rig.units import MiB
-from staging import SMALL
+from staging import SMALL, Staged
 from support import ENDLESS, REFUSED, TAKEN, assert_moved, move, reload
 
 NOBODY = 65534
@@ -138,6 +138,34 @@ def test_the_first_revocation_takes_effect_with_a_reload(rig, a, b):
     a.migrate(vm.name, b)
     refused = a.wait(vm.name)
     assert refused.outcome == "failed" and "revoked" in refused.reason
+
+
+def reload_without(host, name):
+    crl = revoke(host, name, host.config["tls.ca"].parent)
+    write_toml(host.config_file, host.config | {"tls.crl": crl})
+    assert reload(host)["event"] == TAKEN
+
+
+@pytest.mark.parametrize(
+    "at, revoked, point", [("a", "b", "precopy"), ("a", "b", "loaded"), ("b", "a", "precopy")]
+)
+def test_a_revocation_before_the_handover_fails_the_move(rig, at, revoked, point):
+    rig.config["migration.pause_timeout"] = "10min"
+    with Staged(rig, rig.host("a"), rig.host("b")) as staged:
+        staged.reach(point)
+        reload_without(getattr(staged, at), revoked)
+        assert "revoked" in getattr(staged, at).wait(staged.id).reason
+        staged.assert_stays("failed")
+
+
+@pytest.mark.parametrize("point, revoked", [("precopy", "c"), ("postcopy", "b")])
+def test_a_revocation_spares_postcopy_and_the_moves_of_others(rig, point, revoked):
+    rig.config["link.silence"] = "1min"  # A lane that broke could not come back.
+    rig.certificate("c")
+    with Staged(rig, rig.host("a"), rig.host("b")) as staged:
+        staged.reach(point)
+        reload_without(staged.a, revoked)
+        staged.assert_moves()
 
 
 @pytest.mark.usefixtures("grpc_over_tls")

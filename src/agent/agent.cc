@@ -11,6 +11,7 @@
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
 #include "daemon/log.h"
+#include "os/impatience.h"
 #include "os/random.h"
 
 namespace pageferry {
@@ -492,6 +493,14 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   return known;
 }
 
+void Agent::drop_revoked_peers() {
+  for (const auto& migration : under_way()) {
+    if (host_.tls && host_.tls->has_revoked_peer(migration->record().peer.view())) {
+      migration->driver().distrust_peer();
+    }
+  }
+}
+
 // Threads that wait for the disk are left out. A restart would not help them, and cannot end them.
 Result<> Agent::check_pulse() {
   for (const auto& migration : under_way()) std::ignore = migration->record();
@@ -556,10 +565,12 @@ void Agent::accept_vmms() {
     Result<Fd> socket = vmm_listener_.accept();
     if (!socket) {
       log::warn("turned a VMM away", {{"error", socket.error().message}});
-      std::this_thread::sleep_for(10ms);
+      if (socket.error().kind != kRefused) std::this_thread::sleep_for(10ms);
     } else if (*socket && vmm_threads_.size() < kMaxVms + 2 * kMaxMigrations) {
       ++silent_vmms_;
       vmm_threads_.spawn([this, fd = *std::move(socket)]() mutable { serve_vmm(std::move(fd)); });
+    } else {
+      close_promptly(*std::move(socket));
     }
   }
 }
@@ -659,6 +670,10 @@ Result<> Agent::attach(const Vm& vm) {
 
 std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   const wire::Hello& hello = greeted.hello;
+  // A caller may have put its hello off until after a reload.
+  if (greeted.connection->stream().is_peer_revoked()) {
+    return reject(true, "this host's certificate is revoked there");
+  }
   if (hello.debriefs) return debriefs_.adopt(greeted);
   std::string peer = greeted.connection->peer();
   auto hand_to = [&](Migration& migration) {

@@ -50,6 +50,9 @@ class Agent : public Control {
   // agent_metrics.cc
   std::vector<prometheus::MetricFamily> metrics();
 
+  // Call it after a reload. It fails the migrations with revoked hosts whose VMs can still stay.
+  void drop_revoked_peers();
+
   // Fails if a thread has not woken since the last check, and hangs if a lock is stuck.
   Result<> check_pulse();
 

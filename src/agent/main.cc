@@ -59,11 +59,13 @@ Result<> check_config(const Options& options) {
 }
 
 // The file is read anew, since it may name other files, or a first list of revocations.
-Result<> reload(const Options& options, const std::optional<TlsContext>& tls, FleetMember* member) {
+Result<> reload(const Options& options, const std::optional<TlsContext>& tls, Agent& agent,
+                FleetMember* member) {
   Config config = PF_TRY(configure(options));
   if (!config.tls || !tls) return fail("TLS is off");
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   PF_TRY(tls->replace_with(credentials.context));
+  agent.drop_revoked_peers();
   return member != nullptr ? member->replace_certificates(credentials) : Result<>();
 }
 
@@ -99,7 +101,7 @@ Result<> serve(const Options& options) {
                       {"rate", format_rate(config.link.rate)},
                       {"tls", config.tls.has_value()}});
 
-  serve_until_stopped({.reload = [&] { return reload(options, tls, member.get()); },
+  serve_until_stopped({.reload = [&] { return reload(options, tls, agent, member.get()); },
                        .check_pulse = [&] { return agent.check_pulse(); }});
   agent.stop_awaiting_vmms();
   return {};

@@ -22,16 +22,16 @@ Finding judge(const Result<Config>& config, const std::filesystem::path& file) {
 Findings examine(const Options& options) {
   Result<Config> loaded = load_config(options.config);
   Config config = loaded.value_or(Config());
-  Client client(options.socket.value_or(config.local.api_socket));
   Findings findings = {
       {"kernel", check_kernel()},
-      {"userfaultfd", check_userfaultfd()},
+      {"userfaultfd", check_userfaultfd(config.local.vmm_users)},
       {"huge pages", check_huge_pages("/sys/kernel/mm/hugepages")},
       {"configuration", judge(loaded, options.config)},
       {"certificates", options.insecure_no_tls
                            ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
-                           : check_certificates(*config.tls)},
-      {"agent", check_agent(client)}};
+                           : check_certificates_for_agent(*config.tls, config.local.vmm_socket)}};
+  Client client(options.socket.value_or(config.local.api_socket));
+  findings.emplace_back("agent", check_agent(client));
   if (Result<TcpGrants> tcp = probe_tcp(config.link)) {
     findings.emplace_back("congestion control", check_congestion_control(*tcp));
     findings.emplace_back("retransmission", check_retransmission(*tcp));

@@ -1,13 +1,20 @@
 #include "cli/host_checks.h"
 
+#include <fcntl.h>
+#include <grp.h>
 #include <linux/capability.h>
 #include <openssl/pem.h>
+#include <pwd.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <fstream>
 #include <future>
 
@@ -48,6 +55,37 @@ int days_left(const std::filesystem::path& file) {
   return latest;
 }
 
+bool become(uid_t user) {
+  const passwd* entry = ::getpwuid(user);
+  gid_t group = entry != nullptr ? entry->pw_gid : user;
+  int joined = entry != nullptr ? ::initgroups(entry->pw_name, group) : ::setgroups(0, nullptr);
+  // A change of user closes /proc/self until the next exec.
+  return joined == 0 && ::setgid(group) == 0 && ::setuid(user) == 0 &&
+         ::prctl(PR_SET_DUMPABLE, 1) == 0;
+}
+
+// Has a child process make the attempt as that user. Only root can, and before it has threads.
+Result<> try_as(uid_t user, auto attempt) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) return fail_errno("making a pipe");
+  Fd from_child(ends[0]), to_parent(ends[1]);
+  pid_t child = ::fork();
+  if (child < 0) return fail_errno("starting a process");
+  if (child == 0) {
+    Result<> done = become(user) ? attempt() : fail_errno("becoming that user");
+    std::string word = done ? "+" : "-" + done.error().message;
+    ::_exit(::write(to_parent.get(), word.data(), word.size()) > 0 ? 0 : 1);
+  }
+  to_parent = Fd();
+  std::string word(PIPE_BUF, '\0');
+  word.resize(std::max<ssize_t>(::read(from_child.get(), word.data(), word.size()), 0));
+  ::waitpid(child, nullptr, 0);
+  if (word == "+") return {};
+  const passwd* entry = ::getpwuid(user);
+  return fail("as the user {}: {}", entry != nullptr ? entry->pw_name : std::to_string(user),
+              word.empty() ? "the probe has died" : word.substr(1));
+}
+
 }  // namespace
 
 Finding check_kernel() {
@@ -55,9 +93,34 @@ Finding check_kernel() {
   return {kOk, fmt::format("Linux {} has PAGEMAP_SCAN", kernel_release())};
 }
 
-Finding check_userfaultfd() {
+Finding check_userfaultfd(std::span<const uid_t> vmm_users) {
   if (Result<> probe = probe_write_tracking(); !probe) return {kProblem, probe.error().message};
-  return {kOk, "this user may use it, and it tracked a write"};
+  if (::geteuid() != 0 || vmm_users.empty()) {
+    return {kOk, "this user may use it, and it tracked a write"};
+  }
+  for (uid_t user : vmm_users) {
+    Result<> probe = try_as(user, probe_write_tracking);
+    if (!probe) return {kProblem, probe.error().message};
+  }
+  return {kOk, "the users in local.vmm_users may use it, and it tracked a write"};
+}
+
+Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem::path& socket) {
+  Finding finding = check_certificates(tls);
+  struct stat directory{};
+  if (finding.level == kProblem || ::geteuid() != 0 ||
+      ::stat(socket.parent_path().c_str(), &directory) != 0 || directory.st_uid == 0) {
+    return finding;
+  }
+  Result<> read = try_as(directory.st_uid, [&]() -> Result<> {
+    for (const std::filesystem::path& file : {tls.ca, tls.certificate, tls.key, tls.crl}) {
+      if (file.empty() || ::access(file.c_str(), R_OK) == 0) continue;
+      return fail_errno("reading {}", file.native());
+    }
+    return {};
+  });
+  if (read) return finding;
+  return {kProblem, read.error().message, "let the agent's user read it"};
 }
 
 Finding check_realtime() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 
 #include "agent/config/config.h"
@@ -18,7 +19,10 @@ struct Finding {
 };
 
 Finding check_kernel();
-Finding check_userfaultfd();
+// For root, these two also try as the VMMs' users, and as the agent's, who owns the directory of
+// `socket`. Call them before any thread is started.
+Finding check_userfaultfd(std::span<const uid_t> vmm_users = {});
+Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem::path& socket);
 Finding check_realtime();
 Finding check_idle_cores();
 // What lanes get from TCP without CAP_NET_ADMIN, which the packaged agent does not have.

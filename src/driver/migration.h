@@ -34,6 +34,8 @@ class Migration {
   virtual Result<> set_max_rate(std::optional<Rate> rate) = 0;
   virtual Result<> take_over() = 0;
   virtual Result<> take_back() = 0;
+  // The peer's certificate has been revoked. That fails the migration if the VM can still stay.
+  virtual void distrust_peer() = 0;
 
   // Only for a VM that has a manager.
   virtual void steer(const Terms& terms) = 0;
@@ -62,6 +64,7 @@ class Side : public Migration {
     into.number_in_trace = tracer_.migration();
   }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
+  void distrust_peer() override { core_.lock()->handle_peer_revoked(now()); }
   void steer(const Terms& terms) override { core_.lock()->steer(terms, now()); }
 
  protected:

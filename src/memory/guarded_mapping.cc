@@ -41,7 +41,16 @@ constinit struct {
 bool map_scratch(std::byte* start, uint64_t bytes) {
   constexpr long kAccess = PROT_READ | PROT_WRITE;
   constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE;
-  if (::syscall(SYS_mmap, start, bytes, kAccess, kFlags, -1L, 0L) == -1) return false;
+  if (::syscall(SYS_mmap, start, bytes, kAccess, kFlags, -1L, 0L) == -1) {
+    // With vm.overcommit_memory=2 that counts in full, and a sparse file only as it is touched.
+    constexpr long kShared = MAP_SHARED | MAP_FIXED;
+    long file = ::syscall(SYS_memfd_create, "pageferry-scratch", MFD_CLOEXEC);
+    if (file < 0) return false;
+    bool is_mapped = ::syscall(SYS_ftruncate, file, bytes) == 0 &&
+                     ::syscall(SYS_mmap, start, bytes, kAccess, kShared, file, 0L) != -1;
+    ::syscall(SYS_close, file);
+    if (!is_mapped) return false;
+  }
   ::madvise(start, bytes, MADV_DONTDUMP);  // A peer's chunks may yet land here.
   return true;
 }

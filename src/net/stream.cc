@@ -124,6 +124,8 @@ std::string Stream::peer_name() const {
                                                              : "";
 }
 
+bool Stream::is_peer_revoked() const { return state_->transport->is_peer_revoked(); }
+
 const Endpoint& Stream::peer_address() const { return state_->peer; }
 
 Result<size_t> Stream::read(std::span<std::byte> into) {

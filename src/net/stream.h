@@ -48,6 +48,8 @@ class Stream {
 
   // The first name in the peer's verified certificate. It is empty without TLS.
   std::string peer_name() const;
+  // Whether that certificate has been revoked since the handshake.
+  bool is_peer_revoked() const;
   const Endpoint& peer_address() const;
 
   // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.

@@ -17,23 +17,32 @@ constexpr size_t kRecordBytes = Stream::kRecordBytes;
 // RFC 8446 allows one AES-GCM key 2^24.5 records, less than a large VM. OpenSSL does not count.
 constexpr uint64_t kRecordsPerKey = 1 << 16;
 
+// OpenSSL reads on, without returning, for as long as records come that bring no data. A handshake
+// takes a few of those, and after it only a key update is one. So a peer may send a few dozen, and
+// earns another with every so many records of data.
+constexpr uint64_t kMostIdleRecords = 64;
+constexpr uint64_t kRecordsPerIdleRecord = 1024;
+static_assert(kRecordsPerIdleRecord < kRecordsPerKey);
+
 // OpenSSL keeps the record layer, and reaches the socket's buffers through a BIO of ours.
 class TlsTransport final : public Transport {
  public:
-  TlsTransport(BufferedSocket& socket, std::string expected_peer_name)
-      : socket_(socket), expected_peer_name_(std::move(expected_peer_name)) {}
+  TlsTransport(BufferedSocket& socket, TlsContext tls, std::string expected_peer_name)
+      : socket_(socket), expected_peer_name_(std::move(expected_peer_name)), tls_(std::move(tls)) {}
 
   ~TlsTransport() override {
     // Set only now, this wipes OpenSSL's buffer once and not after every record.
     if (session_) SSL_set_options(session_.get(), SSL_OP_CLEANSE_PLAINTEXT);
   }
 
-  Result<SSL*> start(const TlsContext& tls) {
-    session_.reset(SSL_new(tls.current().get()));
+  Result<SSL*> start() {
+    session_.reset(SSL_new(tls_.current().get()));
     BIO* bio = session_ ? BIO_new(bio_method()) : nullptr;
     if (!bio) return fail("starting TLS: {}", openssl::take_error());
     BIO_set_data(bio, this);
     SSL_set_bio(session_.get(), bio, bio);
+    SSL_set_msg_callback(session_.get(), count_record);
+    SSL_set_msg_callback_arg(session_.get(), this);
     return session_.get();
   }
 
@@ -45,10 +54,13 @@ class TlsTransport final : public Transport {
       return false;
     }
     // Operators and planners have the same CA, and a planner may hold a host's address too.
-    if (!is_host_name(openssl::first_name(peer_certificate()))) {
+    std::string name = openssl::first_name(peer_certificate());
+    if (!is_host_name(name)) {
       return fail(Error::Kind::kInvalid,
                   "the peer's certificate names no host: make it one with `pageferry certs host`");
     }
+    if (!expected_peer_name_.empty()) name = expected_peer_name_;
+    if (!peer_) peer_ = PF_TRY(tls_.note_peer(std::move(name), session_.get()));
     return true;
   }
 
@@ -57,6 +69,9 @@ class TlsTransport final : public Transport {
     size_t count = 0;
     int result = SSL_read_ex(session_.get(), into.data(), into.size(), &count);
     if (result != 1) PF_TRY(check_waiting(result));
+    if (count > 0 && SSL_pending(session_.get()) == 0) {
+      debt_ -= std::min(debt_, kRecordsPerIdleRecord + 1);
+    }
     return count;
   }
 
@@ -87,6 +102,8 @@ class TlsTransport final : public Transport {
   }
 
   X509* peer_certificate() const override { return SSL_get0_peer_certificate(session_.get()); }
+
+  bool is_peer_revoked() const override { return peer_ && tls_.revokes(*peer_); }
 
  private:
   // Queues one record on the socket.
@@ -127,9 +144,22 @@ class TlsTransport final : public Transport {
                 "its agent without --insecure-no-tls");
   }
 
+  static void count_record(int is_sent, int /*version*/, int type, const void* /*bytes*/,
+                           size_t /*size*/, SSL* /*session*/, void* self) {
+    if (is_sent != 0 || type != SSL3_RT_HEADER) return;
+    static_cast<TlsTransport*>(self)->debt_ += kRecordsPerIdleRecord;
+  }
+
+  Result<size_t> receive(std::span<std::byte> into) {
+    if (debt_ > kMostIdleRecords * kRecordsPerIdleRecord) {
+      return fail("the peer sends TLS records that bring no data");
+    }
+    return socket_.receive(into);
+  }
+
   static int bio_read(BIO* bio, char* data, size_t size, size_t* count) {
     auto& self = *static_cast<TlsTransport*>(BIO_get_data(bio));
-    Result<size_t> received = self.socket_.receive(std::as_writable_bytes(std::span(data, size)));
+    Result<size_t> received = self.receive(std::as_writable_bytes(std::span(data, size)));
     if (!received) self.socket_error_ = received.error();
     *count = received.value_or(0);
     BIO_clear_retry_flags(bio);
@@ -159,10 +189,14 @@ class TlsTransport final : public Transport {
 
   BufferedSocket& socket_;
   std::string expected_peer_name_;
+  const TlsContext tls_;
+  std::shared_ptr<TlsContext::Peer> peer_;
   openssl::Owned<SSL> session_;
   std::optional<Error> socket_error_;  // OpenSSL cannot carry it through.
   ByteQueue held_;                     // The plaintext of the next record.
   uint64_t records_ = 0;
+  uint64_t debt_ =
+      0;  // For the records that were read, in records of data. Each of those repays its own.
 };
 
 bool expect_name(SSL* session, const std::string& name) {
@@ -178,8 +212,8 @@ bool expect_name(SSL* session, const std::string& name) {
 
 Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const TlsContext& tls,
                                                    const std::string& expected_peer_name) {
-  auto transport = std::make_unique<TlsTransport>(socket, expected_peer_name);
-  SSL* session = PF_TRY(transport->start(tls));
+  auto transport = std::make_unique<TlsTransport>(socket, tls, expected_peer_name);
+  SSL* session = PF_TRY(transport->start());
   if (!expect_name(session, expected_peer_name)) {
     return fail(Error::Kind::kInvalid, "'{}' is not a host's name or address", expected_peer_name);
   }
@@ -188,8 +222,8 @@ Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const
 }
 
 Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls) {
-  auto transport = std::make_unique<TlsTransport>(socket, "");
-  SSL_set_accept_state(PF_TRY(transport->start(tls)));
+  auto transport = std::make_unique<TlsTransport>(socket, tls, "");
+  SSL_set_accept_state(PF_TRY(transport->start()));
   return transport;
 }
 

@@ -31,6 +31,7 @@ class Transport {
 
   // The verified certificate, if there is one.
   virtual x509_st* peer_certificate() const { return nullptr; }
+  virtual bool is_peer_revoked() const { return false; }
 };
 
 // Without TLS, each side begins with this, so that a peer that expects TLS can be told apart.

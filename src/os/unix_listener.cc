@@ -4,9 +4,13 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
+
+#include "os/impatience.h"
 
 namespace pageferry {
 namespace {
@@ -21,6 +25,21 @@ Result<Fd> lock_beside(const std::string& path) {
   if (errno != EWOULDBLOCK) return fail_errno("locking {}.lock", path);
   return fail(kRefused, "another agent is already serving {}: stop it, or configure another path",
               path);
+}
+
+// Gives the file an ACL for its owner and `users`. A stranger who can connect can fill the backlog.
+bool open_only_to(const std::string& path, std::vector<uid_t> users) {
+  // Each entry is a tag with its permissions, and an id. See linux/posix_acl_xattr.h.
+  constexpr uint32_t kVersion = 2, kNoId = UINT32_MAX, kReadWrite = 6 << 16;
+  constexpr uint32_t kOwner = 1, kUser = 2, kGroup = 4, kMask = 0x10, kOthers = 0x20;
+  users.push_back(0);  // A VMM may run as root without its capabilities.
+  std::ranges::sort(users);
+  users.erase(std::ranges::unique(users).begin(), users.end());
+  std::vector<uint32_t> list = {kVersion, kOwner | kReadWrite, kNoId};
+  for (uid_t user : users) list.insert(list.end(), {kUser | kReadWrite, user});
+  list.insert(list.end(), {kGroup, kNoId, kMask | kReadWrite, kNoId, kOthers, kNoId});
+  return ::setxattr(path.c_str(), "system.posix_acl_access", list.data(),
+                    std::span(list).size_bytes(), 0) == 0;
 }
 
 Result<> remove_stale_socket(const std::string& path) {
@@ -72,9 +91,10 @@ Result<UnixListener> UnixListener::open(const std::filesystem::path& path, int t
     }
   }
 
-  // File modes cannot express a list of users, so with one, accept() is the only check.
+  // On a file system without ACLs, accept() is the only check of a list.
   mode_t mode = allowed.empty() ? 0600 : 0666;
-  if (::chmod(name.c_str(), mode) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+  bool has_acl = !allowed.empty() && open_only_to(name, allowed);
+  if ((!has_acl && ::chmod(name.c_str(), mode) != 0) || ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail_errno("listening on {}", name);
   }
   allowed.insert(allowed.end(), {0, ::geteuid()});
@@ -89,6 +109,7 @@ Result<Fd> UnixListener::accept() const {
   }
   ucred caller = PF_TRY(caller_of(connection.get()));
   if (std::ranges::find(allowed_, caller.uid) == allowed_.end()) {
+    close_promptly(std::move(connection));
     return fail(kRefused, "user {} (process {}) is not among those listed under [local]",
                 caller.uid, caller.pid);
   }

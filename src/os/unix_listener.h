@@ -27,7 +27,9 @@ class UnixListener {
   int fd() const { return socket_.get(); }
 
   // Never blocks. Returns a non-blocking connection, or an empty Fd when nobody is waiting.
-  // A caller who is not root, our own user or on the list is hung up on, and the error is kRefused.
+  // Only root, our own user and those on the list can connect. Any other who has got through, as on
+  // a file system without ACLs, is hung up on, and the error is kRefused.
+  //
   // After any other error fd() may stay readable, so wait a little before trying again.
   Result<Fd> accept() const;
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/un.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,7 +14,7 @@ namespace pageferry {
 namespace {
 
 // Leaves a connection waiting that a process of `user` has made.
-void call_as(uid_t user, const std::filesystem::path& path) {
+void call_as(uid_t user, const std::filesystem::path& path, bool gets_through = true) {
   sockaddr_un address{.sun_family = AF_UNIX};
   std::ranges::copy(path.native(), address.sun_path);
   pid_t child = ::fork();
@@ -23,7 +24,7 @@ void call_as(uid_t user, const std::filesystem::path& path) {
   }
   int status = -1;
   ::waitpid(child, &status, 0);
-  ASSERT_EQ(status, 0);
+  ASSERT_EQ(status == 0, gets_through);
 }
 
 TEST(UnixListener, HasOneOwnerAtATime) {
@@ -53,6 +54,11 @@ TEST(UnixListener, AdmitsOnlyListedUsers) {
   auto listener = UnixListener::open(dir / "a.sock", SOCK_STREAM, {1234}).value();
   call_as(1234, dir / "a.sock");
   EXPECT_TRUE(listener.accept().value());
+  call_as(1235, dir / "a.sock", /*gets_through=*/false);
+
+  // As on a file system without ACLs.
+  ::removexattr((dir / "a.sock").c_str(), "system.posix_acl_access");
+  std::filesystem::permissions(dir / "a.sock", std::filesystem::perms::all);
   call_as(1235, dir / "a.sock");
   Result<Fd> stranger = listener.accept();
   ASSERT_FALSE(stranger);

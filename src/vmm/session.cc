@@ -1,8 +1,10 @@
 #include "vmm/session.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/limits.h"
+#include "os/impatience.h"
 #include "os/memfd.h"
 #include "vmm/socket.h"
 
@@ -14,9 +16,26 @@ using Status = vmm::Received::Status;
 
 constexpr Duration kSendRetry = 10ms;
 
+bool is_socket(const Fd& fd) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  return ::getsockopt(fd.get(), SOL_SOCKET, SO_TYPE, &type, &size) == 0;
+}
+
+// No message of a VMM has a socket, and closing one could block whichever thread came to do it.
+vmm::Received receive_from_vmm(const Fd& socket) {
+  Impatience impatience;
+  vmm::Received received = vmm::receive(socket);
+  if (std::ranges::any_of(received.fds, is_socket)) {
+    received.fds.clear();
+    received.message = fail(kInvalid, "the VMM has passed a socket in place of a file");
+  }
+  return received;
+}
+
 Result<vmm::Received> await_message(const Fd& socket, Instant deadline) {
   for (;;) {
-    vmm::Received received = vmm::receive(socket);
+    vmm::Received received = receive_from_vmm(socket);
     if (received.status == Status::kMessage) return received;
     if (received.status == Status::kClosed) return fail("the VMM left without attaching");
     if (now() >= deadline) return fail("the VMM connected, but did not attach in time");
@@ -40,12 +59,18 @@ VmmSession::VmmSession(vmm::Attach attach, GuestMemory memory, FaultQueue faults
       faults_(std::move(faults)),
       writes_(std::move(writes)) {}
 
+VmmSession::~VmmSession() {
+  close_promptly(std::move(socket_));
+  close_promptly(std::move(next_socket_));
+}
+
 Result<std::unique_ptr<VmmSession>> VmmSession::accept(Fd socket, Instant deadline) {
   auto session = read_attach(socket, deadline);
   if (session) {
     (*session)->socket_ = std::move(socket);
   } else {
     std::ignore = vmm::send(socket, vmm::Reply{.failure = session.error().message});
+    close_promptly(std::move(socket));
   }
   return session;
 }
@@ -107,7 +132,7 @@ Result<> VmmSession::reconnect(VmmSession& other) {
   ScopedLock lock(mutex_);
   if (socket_ && !vmm::hung_up(socket_)) return fail(kRefused, "this VM is attached already");
   PF_TRY(other.admit());
-  next_socket_ = std::move(other.socket_);
+  close_promptly(std::exchange(next_socket_, std::move(other.socket_)));
   event_.ring();
   return {};
 }
@@ -133,7 +158,7 @@ void VmmSession::serve(const Steered& steered) {
   // They hold the caller's state, so they are destroyed outside the lock.
   ScopedLock lock(mutex_);
   auto dropped = std::tuple(std::move(unsent_), std::move(unanswered_), std::move(failed_));
-  next_socket_ = Fd();
+  close_promptly(std::move(next_socket_));
   lock.unlock();
 }
 
@@ -269,7 +294,7 @@ void VmmSession::lose_reply(Command command, const Error& why) {
 
 bool VmmSession::read_message(const Steered& steered) {
   if (!socket_) return false;
-  vmm::Received received = vmm::receive(socket_);
+  vmm::Received received = receive_from_vmm(socket_);
   if (received.status == Status::kNothing) return vmm::hung_up(socket_);  // More may follow.
   if (received.status == Status::kClosed) {
     hang_up();
@@ -317,7 +342,7 @@ bool VmmSession::read_message(const Steered& steered) {
 void VmmSession::hang_up() {
   ScopedLock lock(mutex_);
   ::shutdown(socket_.get(), SHUT_RDWR);  // A launcher that is being started may hold a copy.
-  socket_ = Fd();
+  close_promptly(std::move(socket_));
 }
 
 // Unanswered commands fail only now, because until now the VMM might have been exiting.

@@ -36,6 +36,7 @@ class VmmSession {
 
   // Reads and validates the VMM's Attach. If that fails, the VMM has been told why.
   static Result<std::unique_ptr<VmmSession>> accept(Fd socket, Instant deadline);
+  ~VmmSession();
 
   // Answers the Attach. Exactly one of these comes before any command.
   Result<> admit();

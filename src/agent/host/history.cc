@@ -214,8 +214,20 @@ std::optional<std::string> History::take_surplus() {
   if (ended.size() <= kept_ended_) return {};
   auto busiest =
       std::ranges::max_element(by_peer, {}, [](const auto& peer) { return peer.second; });
+  // A VM's latest goes last, or its name would come to stand for an earlier move.
+  struct Moves {
+    const v1::Migration* latest = nullptr;
+    size_t count = 0;
+  };
+  std::map<std::string_view, Moves> by_vm;
+  for (const auto& [id, record] : records_) {
+    Moves& moves = by_vm[record.vm()];
+    if (moves.count++ == 0 || began_before(*moves.latest, record)) moves.latest = &record;
+  }
   auto worth = [&](const v1::Migration* record) {
-    return std::pair(record->peer() != busiest->first, ended_unix_s(*record));
+    const Moves& moves = by_vm[record->vm()];
+    return std::tuple(moves.latest == record && moves.count > 1, record->peer() != busiest->first,
+                      ended_unix_s(*record));
   };
   std::string id = (*std::ranges::min_element(ended, {}, worth))->id();
   records_.erase(id);

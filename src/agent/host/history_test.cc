@@ -24,6 +24,22 @@ std::vector<std::string> ids(const History& history) {
   return found;
 }
 
+TEST(History, ForgetsTheLatestMoveOfAVmOnlyAfterItsEarlierOnes) {
+  ScratchDir dir;
+  auto history = History::open(dir.path(), 4);
+  int64_t started_s = 0;
+  auto save = [&](const std::string& id, const std::string& vm, const std::string& peer) {
+    v1::Migration migration = record(id, ++started_s, 0);
+    migration.set_vm(vm);
+    migration.set_peer(peer);
+    ASSERT_TRUE(history->save(migration));
+  };
+  save("came", "db", "a");
+  save("left", "db", "c");
+  for (const char* id : {"1", "2", "3", "4"}) save(id, id, "c");
+  EXPECT_THAT(ids(*history), ElementsAre("came", "left", "3", "4"));
+}
+
 TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
   ScratchDir dir;
   auto history = History::open(dir.path(), 2);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "daemon/log.h"
 
 namespace pageferry {
@@ -14,7 +15,41 @@ constexpr auto kWaiting = v1::Vm::STATE_WAITING;
 constexpr auto kArriving = v1::Vm::STATE_ARRIVING;
 constexpr auto kLeaving = v1::Vm::STATE_LEAVING;
 
+// Each VMM has its memory mapped, and a file that is all holes costs it nothing. Beside a VM there
+// may be VMMs that it has left, stale copies, and one that waits for it.
+constexpr size_t kMostOfOneName = 8;
+// Half of the address space is kept for the VMMs that migrations depend on.
+constexpr uint64_t kMostBytesWhenIdle = 64 * 1024 * kGiB;
+static_assert(kMostBytesWhenIdle >= 4 * kMaxVmBytes);
+
+uint64_t mapped_bytes(const VmmSession& vmm) {
+  uint64_t bytes = 0;
+  for (RegionShape shape : vmm.memory().shapes()) bytes += shape.bytes;
+  return bytes;
+}
+
 }  // namespace
+
+Result<> VmRegistry::check_room_for(const VmmSession& vmm, State state) const {
+  size_t namesakes = 0;
+  uint64_t of_name = mapped_bytes(vmm);
+  uint64_t of_all = of_name;
+  for (const Entry& entry : entries_) {
+    of_all += mapped_bytes(*entry.vm);
+    if (entry.vm->name() != vmm.name()) continue;
+    ++namesakes;
+    of_name += mapped_bytes(*entry.vm);
+  }
+  if (namesakes >= kMostOfOneName || of_name > kMaxVmBytes) {
+    return fail(kRefused, "too many VMMs have attached as {}; end those that it has left",
+                vmm.name());
+  }
+  if (state != kLeaving && state != kArriving && of_all > kMostBytesWhenIdle) {
+    return fail(kRefused, "the VMs of this host would have over {} together",
+                format_size(kMostBytesWhenIdle));
+  }
+  return {};
+}
 
 Result<> VmRegistry::admit(Vm vm, State state) {
   // Whatever else has its name, a VMM that a migration depends on has to get in.
@@ -34,6 +69,7 @@ Result<> VmRegistry::admit(Vm vm, State state) {
     return fail(kRefused, "process {} has already attached a VM named {}; choose another name",
                 twin->vm->pid(), vm->name());
   }
+  PF_TRY(check_room_for(*vm, state));
   // If this fails, the VMM has gone or will attach again. Its session waits to see which.
   std::ignore = vm->admit();
   entries_.push_back({std::move(vm), state});

@@ -27,7 +27,8 @@ class VmRegistry {
   explicit VmRegistry(Authenticate authenticate) : authenticate_(std::move(authenticate)) {}
 
   // Tells the VMM that it is admitted, before any migration can find it and give it a command.
-  // Fails for a second running VM of one name, and for a second VMM that waits for one.
+  // Fails for a second running VM of one name, and for a second VMM that waits for one. It also
+  // bounds the VMMs of one name, and how much memory is mapped.
   Result<> admit(Vm vm, State state);
   // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
   // copy, and is refused until the time given.
@@ -64,6 +65,7 @@ class VmRegistry {
     State state;
   };
 
+  Result<> check_room_for(const VmmSession& vmm, State state) const PF_REQUIRES(mutex_);
   Result<> drop_impostors(std::string_view name);
   Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
   Result<Entry*> running(std::string_view name) PF_REQUIRES(mutex_);

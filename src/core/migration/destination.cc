@@ -366,6 +366,11 @@ void Destination::handle_memory_lost(Instant now) {
   handover_.give_up("the VM's memory was cut short", now);
 }
 
+void Destination::handle_peer_revoked(Instant now) {
+  if (stage() >= kPaused || handover_.knows_of_pause(arrival())) return;
+  handover_.give_up("the source's certificate has been revoked", now);
+}
+
 Instant Destination::handle_time(Instant now) {
   step(now);
   Instant retry_at = handover_.handle_time(now);

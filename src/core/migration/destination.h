@@ -97,6 +97,8 @@ class Destination {
   void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
+  // Fails the migration unless the source has paused, after which this may be the VM's only copy.
+  void handle_peer_revoked(Instant now);
   // Returns when to call it again.
   Instant handle_time(Instant now);
 

@@ -181,6 +181,11 @@ void Source::handle_unreadable(LaneId lane, ChunkIndex chunk, const Error& why, 
   if (handover_.may_give_up()) handover_.give_up(why.message, now);
 }
 
+void Source::handle_peer_revoked(Instant now) {
+  if (!handover_.may_give_up()) return;
+  handover_.give_up(fmt::format("the certificate of {} has been revoked", peer()), now);
+}
+
 Reconnector::Need Source::need_for(LaneId lane) const {
   if (!lane_status_.has(lane.channel())) return Reconnector::Need::kAnyLane;
   return sender_.has_flights(lane) ? Reconnector::Need::kThisLane : Reconnector::Need::kNone;

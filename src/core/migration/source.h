@@ -44,6 +44,8 @@ class Source {
   // In place of handle_diffed(): a chunk of the batch could not be read. That fails the migration
   // while the VM can still run on here. Later it is tried now and then, and the status says why.
   void handle_unreadable(LaneId lane, ChunkIndex chunk, const Error& why, Instant now);
+  // That too fails the migration while the VM can still run on here.
+  void handle_peer_revoked(Instant now);
 
   // The host's hash pool. Each comparison has to be handed back, even if it could not be made.
   std::optional<Comparison> poll_comparison(Channel channel);

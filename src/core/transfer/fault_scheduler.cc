@@ -161,6 +161,11 @@ std::optional<Piece> FaultScheduler::take_from(Page& page, uint64_t room) {
       return {};
     std::optional<Piece> piece = table_.take(page.next, page.footprint.mask);
     if (!piece) continue;
+    // The VMM may have changed its ledger between the two looks.
+    if (std::cmp_greater(std::popcount(piece->doubtful()), room)) {
+      table_.release(*piece);
+      return {};
+    }
     ++page.next;
     page.begun = true;
     overtaking_bytes_ += bytes_of(piece->blocks);

@@ -1,0 +1,272 @@
+"""A VMM that may stand for its own VM alone cannot take the agent from the others."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import fake_vmm
+import pytest
+from fake_vmm import ATTACH, REPLY, FakeVmm, message
+from rig import wait_until
+from rig.network import loopback_address
+from rig.process import Process
+from rig.units import GiB, MiB
+from shims import preloading
+from staging import SMALL, SMALL_STORM, STORM, Staged
+from support import is_stopped, need_hugetlb, spec
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+# Far more than it takes without the attacker, which is some milliseconds.
+ENOUGH_S = 20
+DETACH = 11
+
+
+def attach_as_gone(host, size):
+    """Attaches the VM "tenant" once more, with a file that is all holes. Returns the connection."""
+    with contextlib.ExitStack() as stack:
+        files = [fake_vmm.memfd(b""), fake_vmm.userfaultfd(), open("/proc/self/pagemap", "rb")]
+        for file in files:
+            stack.enter_context(file)
+        files[0].truncate(size)
+        body = struct.pack("=H6sBQQQ16x6BHQ", 6, b"tenant", 1, 0, size, 0, 0, 0, 1, 0, 0, 0, 0, 0)
+        connection = fake_vmm.connect(host)
+        connection.settimeout(2)
+        socket.send_fds(connection, [message(ATTACH, body)], [file.fileno() for file in files])
+    with contextlib.suppress(OSError):
+        if connection.recv(1000) == message(REPLY, bytes(2)):
+            return connection
+
+
+@contextlib.contextmanager
+def address_space_taken(host):
+    held, size = [], 16 * 1024 * GiB
+    while size >= MiB:
+        if connection := attach_as_gone(host, size):
+            held.append(connection)
+        else:
+            size //= 2
+    try:
+        yield len(held)
+    finally:
+        for connection in held:
+            connection.send(message(DETACH, b""))
+
+
+def test_a_vmm_that_attaches_many_times_leaves_room_for_a_vm_in_postcopy(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        # The agent restarts, and the tenant is the quicker to attach.
+        staged.arriving.process.signal(signal.SIGSTOP)
+        b.kill()
+        b.start()
+        with address_space_taken(b) as count:
+            staged.arriving.process.signal(signal.SIGCONT)
+            staged.go_on()
+            arrived = staged.arriving.await_event("ended", timeout=ENOUGH_S)
+        staged.assert_moves()  # The control: it goes on once the tenant has let go.
+        assert arrived, f"the guest was frozen for {ENOUGH_S} s, by {count} empty attachments"
+
+
+def test_a_vmm_that_attaches_many_times_leaves_the_agent_able_to_move_others(rig, a, b):
+    vm = rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+    with address_space_taken(a):
+        moved = a.cli("migrate", vm.name, *b.endpoint.cli_flags())
+    assert moved.returncode == 0, moved.stderr
+
+
+def test_a_vmm_that_has_once_arrived_cannot_take_all_the_room_for_migrations(rig, a, b):
+    tenant = FakeVmm(bytes(MiB), "tenant", incoming=True)
+    assert FakeVmm(bytes(MiB), "tenant").attach(a) and tenant.attach(b)
+    a.migrate("tenant", b)
+    assert a.wait("tenant").outcome == b.wait("tenant").outcome == "completed"
+    time.sleep(0.5)
+
+    # The ledger's name does not vouch for the attempt or the stage.
+    ledger, held = tenant.ledger.fileno(), []
+    for attempt in range(1, 33):
+        for record in (16, 16 + 1152):
+            os.pwrite(ledger, struct.pack("=Q", attempt), record + 16)
+            os.pwrite(ledger, bytes([Stage.HANDED_OVER]), record + 280)
+        os.pwrite(ledger, bytes(os.fstat(ledger).st_size - 4088), 4088)
+        held.append(copy := FakeVmm(bytes(MiB), "tenant", incoming=True))
+        copy.ledger = tenant.ledger
+        copy.attach(b)
+    vm = rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+    assert a.dry_run(vm.name, b).obstacles == []
+
+
+def lingering():
+    """A TCP socket whose last close waits for as long as the second one lives."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        near = socket.create_connection(server.getsockname())
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        far = server.accept()[0]
+    near.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            near.send(bytes(65536))
+    near.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
+    return near, far
+
+
+def test_a_vmm_that_passes_a_lingering_socket_blocks_only_its_own_migration(rig, a):
+    address = loopback_address()
+    b = rig.host(address, {"link.listen": address})  # A manager names a host by its address.
+    b.endpoint = b.endpoint._replace(address=address)
+    tenant = FakeVmm(bytes(MiB), "tenant", ticket=7)
+    waiting = FakeVmm(bytes(MiB), "tenant", incoming=True, ticket=7)
+    assert tenant.attach(a) and waiting.attach(b)
+    tenant.steer(0, 1, address, max_downtime_ms=0)
+    wait_until(a.migrations, "the tenant's move to begin")
+    vm = rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+
+    near, far = lingering()
+    a.pause()  # Only so that the tenant's own close is not the last. It could also just try again.
+    wait_until(lambda: is_stopped(a.process), "the agent to stop")
+    tenant.socket.send(message(ATTACH, b""))  # At this the agent hangs up,
+    socket.send_fds(tenant.socket, [b"x"], [near.fileno()])  # and the kernel drops this.
+    near.close()
+    a.resume()
+    time.sleep(0.5)
+    waiting.socket.send(message(DETACH, b""))  # So that the agent has news for the tenant.
+    time.sleep(0.5)
+    with far:
+        answer = a.cli("migrate", vm.name, *b.endpoint.cli_flags(), "--patience", "10s")
+    assert answer.returncode == 0, answer.stderr
+
+
+def test_mere_connections_cannot_take_all_places_for_good(rig, a, b):
+    """The caller need stand for no VM. Its user only has to be in local.vmm_users."""
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        staged.arriving.process.signal(signal.SIGSTOP)
+        b.kill()
+        b.start()
+        with contextlib.ExitStack() as held:
+            b.pause()  # As above.
+            wait_until(lambda: is_stopped(b.process), "the agent to stop")
+            for _ in range(600):
+                near, far = lingering()
+                held.enter_context(far)
+                with near, fake_vmm.connect(b) as caller:
+                    socket.send_fds(caller, [b"x"], [near.fileno()])
+            b.resume()
+            staged.arriving.process.signal(signal.SIGCONT)
+            staged.go_on()
+            arrived = staged.arriving.await_event("ended", timeout=ENOUGH_S)
+        staged.assert_moves()  # The control: it goes on once those sockets have been reset.
+        assert arrived, f"the guest was frozen for {ENOUGH_S} s"
+
+
+@contextlib.contextmanager
+def inode_locked(file):
+    """A thread writes to the file from a page that traps, and so sleeps with its lock."""
+    trap, page = fake_vmm.userfaultfd(features=0), mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(page))
+    fcntl.ioctl(trap, 0xC020AA00, struct.pack("QQQQ", address, 4096, 1, 0))  # UFFDIO_REGISTER
+    writer = threading.Thread(target=os.pwrite, args=[file.fileno(), page, 0])
+    writer.start()
+    time.sleep(0.2)
+    with trap:
+        yield
+    writer.join()
+
+
+@pytest.mark.xfail(strict=True, reason="a thread that waits for that lock cannot be killed")
+def test_a_vmm_that_holds_its_files_lock_cannot_keep_the_agent_from_restarting(rig, a, b):
+    tenant = FakeVmm(bytes(MiB), "tenant")
+    waiting = FakeVmm(bytes(MiB), "tenant", incoming=True)
+    assert tenant.attach(a) and waiting.attach(b)
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        with inode_locked(waiting.memory):
+            a.migrate("tenant", b)
+            time.sleep(1)
+            dying = b.process
+            dying.signal(signal.SIGKILL)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                dying.wait(ENOUGH_S)
+            has_died = not dying.alive
+            b.spawn()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                b.process.wait(2)
+            has_heir = b.process.alive
+        dying.wait()
+        (b.connect if has_heir else b.start)()
+        staged.assert_moves()  # The control: it goes on once the tenant has let go.
+    assert has_heir, f"the next agent cannot start, and the killed one has gone: {has_died}"
+
+
+VM = spec("256MiB", "2MiB", (STORM | {"vcpus": 128},))
+CHUNKS = 1024
+
+# It does what a thread of the VMM could. The ledger's map of settled blocks begins at 4 KiB, with
+# a bit for each chunk that is whole, a bit for each that is there in part, and their masks.
+FLIPPER = r"""
+#include <fcntl.h>
+#include <stdint.h>
+#include <sys/mman.h>
+int main(int argc, char** argv) {
+  volatile uint64_t* ledger = mmap(0, 16384, 3, MAP_SHARED, open(argv[1], O_RDWR), 0);
+  volatile uint64_t *whole = ledger + 512, *in_part = whole + CHUNKS / 64;
+  for (;;) {
+    for (int i = 0; i < CHUNKS; ++i) in_part[CHUNKS / 64 + i] = 0xffffff;
+    for (int i = 0; i < CHUNKS / 64; ++i) in_part[i] = ~0ull;
+    for (int round = 0; round < 1000; ++round)
+      for (int i = 0; i < CHUNKS / 64; ++i) whole[i] = round % 2 ? 0 : ~0ull;
+  }
+}
+"""
+
+
+def ledger_of(guest):
+    for link in Path(f"/proc/{guest.process.pid}/fd").iterdir():
+        if link.is_symlink() and "pageferry-ledger" in os.readlink(link):
+            return link
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it is a race between two cores")
+def test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent(rig, a, b):
+    flipper = rig.directory / "flipper"
+    command = ["cc", "-O2", f"-DCHUNKS={CHUNKS}", "-o", flipper, "-xc", "-"]
+    subprocess.run(command, input=FLIPPER, text=True, check=True)
+    vm = rig.vm(VM)
+    need_hugetlb(vm)
+    for attempt in range(20):
+        vm.name = f"vm{attempt}"
+        leaving, arriving = vm.boot(a), vm.expect(b)
+        leaving.hold("save")
+        a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.1)
+        leaving.wait("held")
+        ledger = wait_until(lambda: ledger_of(leaving), "the ledger")
+        flipping = rig.adopt(Process([flipper, ledger], rig.directory / "flipper.log"))
+        leaving.release()
+        arriving.await_event("ended", timeout=1.5)
+        for process in (flipping, leaving.process, arriving.process):
+            process.kill()
+        assert a.process.alive, f"the agent died in move {attempt + 1}: {a.log.read_text()[-200:]}"
+        wait_until(lambda: not a.vms() and not b.vms(), "the VMMs to go")
+
+
+def test_a_file_that_shrinks_under_strict_overcommit_spares_the_agent(rig):
+    """The agent mostly sees the new size first, so this runs a unit test that touches a page."""
+    refusals = rig.directory / "refusals"
+    command = preloading(rig, "refuse_commitment.c", REFUSALS=refusals)
+    command += [rig.programs / "memory_test", "--gtest_filter=*SurvivesAShrunkFile*"]
+    assert subprocess.run(command).returncode == 0
+    assert refusals.exists()
