@@ -89,10 +89,6 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     PF_TRY(sender_.handle_mismatch(lane, *mismatch));
   } else if (tags != nullptr && carrying) {
     sender_.handle_tags(tags->request.serial, now);
-  } else if (sender_.is_swamped() &&
-             (request != nullptr || std::holds_alternative<wire::Borrow>(frame))) {
-    // So none is lost: the lane's next connection asks again for all that is still waited for.
-    return fail("too many pages are asked for at once");
   } else if (request != nullptr && carrying && table_.frozen()) {
     if (!ledger_.layout().contains(request->page)) return fail("a request is out of range");
     sender_.handle_request(ledger_.layout().footprint(request->page), request->waiters, now);

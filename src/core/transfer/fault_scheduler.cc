@@ -43,7 +43,8 @@ bool FaultScheduler::add(const Footprint& footprint, Duration leeway, Instant no
     page.due = std::min(page.due, page.asked + leeway);
     return false;
   }
-  if (full() || table_.is_settled(footprint)) return false;
+  // A sound destination waits for half as many. Bulk brings the pages of one that floods us.
+  if (pages_.size() == kMostPages || table_.is_settled(footprint)) return false;
   pages_.push_back({footprint, footprint.chunks.first, now, now + leeway, bytes});
   has_page_.set(footprint.chunks, true);
   return true;

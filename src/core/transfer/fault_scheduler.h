@@ -27,8 +27,6 @@ class FaultScheduler {
   // About how much is to be examined of the pages that have not been taken in full.
   uint64_t open_bytes() const;
   bool empty() const { return pages_.empty(); }
-  // Then a request may be dropped.
-  bool full() const { return pages_.size() == kMostPages; }
   // True if take() may give something.
   bool is_open() const { return !borrows_.empty() || has_open_page(); }
   // The same, but for a few loans, which one lane sends sooner than it could wake another.

@@ -47,8 +47,6 @@ class Sender {
   // Sends nothing more, and leaves the link.
   void stop();
 
-  // So many pages are asked for that one more would be forgotten. A destination waits for fewer.
-  bool is_swamped() const { return fault_scheduler_.full(); }
   void handle_request(const Footprint& page, uint32_t waiters, Instant now);
   void handle_prefetch(const wire::Prefetch& prefetch) { bulk_order_.handle_prefetch(prefetch); }
   void handle_borrow(const Footprint& blocks, Instant now);
