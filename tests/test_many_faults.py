@@ -1,10 +1,19 @@
 """After a cut every outstanding fault is served, however many there are."""
 
 import contextlib
+import fcntl
 
 import pytest
 from rig import RigError, wait_until
 from support import assert_moved, need_hugetlb, spec
+
+
+@pytest.fixture(autouse=True)
+def one_at_a_time():
+    """Each case has nearly 9,000 threads, and a machine may have only 32,768 process ids."""
+    with open(__file__) as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 # The first is the control.
