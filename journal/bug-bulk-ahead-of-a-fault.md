@@ -1,6 +1,6 @@
 # A fault found more bulk ahead of it than the bound
 
-**Fixed.** Cost: a frame of bulk joins the queue 63 µs before the link needs it and not 68, and 42 µs and not 63 while the rate is in doubt. So a late thread leaves more gaps. The rate rises half as fast at most. At 88d5af0, busy-2m took a fifth longer: see below.
+**Fixed.** Cost: a frame of bulk joins the queue 63 µs before the link needs it and not 68, and 42 µs and not 63 while the rate is in doubt. So a late thread leaves more gaps. The rate rises half as fast at most. In busy-2m that shows neither in the link's use nor in the time.
 
 Found by the soak, and measured by the audit: 14 of 797,800 fresh seeds of the simulator broke "bulk ahead", with up to 600 KiB for 512. That failed about one run of CI in five.
 
@@ -28,8 +28,18 @@ busy-2m, four runs of each in turn on a quiet machine. The first of 95c73a8 was 
 | bulk ahead p99, KiB | 375, 295, 294, 327 | 199, 221, 221, 195 |
 | most bulk ahead, KiB | 1,260, 754, 487, 895 | 494, 573, 377, 301 |
 
-Part of that may have been a mistake in the cure. It took the noise in a real host's reports for a slower link, and so kept a right rate in doubt: in a unit test with 200 µs of noise, for 498 ms of 500.
-The jitter is now allowed for, which leaves under 100 (`NoisyReportsDoNotKeepARightRateInDoubt`). The table was measured before that.
+That was a mistake in the first cure. It took the noise in a real host's reports for a slower link, and so kept a right rate in doubt: in a unit test with 200 µs of noise, for 498 ms of 500.
+The jitter is now allowed for, which leaves under 100 (`NoisyReportsDoNotKeepARightRateInDoubt`). Then four more runs of each, in turn. The machine was less quiet: three of the old runs and the first two new ones were void.
+
+| | 95c73a8 | fb62d9c |
+| --- | --- | --- |
+| link busy in postcopy, % | 93.7, 90.7, 92.4, 92.2 | 92.2, 94.0, 94.4, 94.8 |
+| total, s | 13.0, 13.6, 12.9, 12.8 | 12.9, 12.9, 12.5, 12.9 |
+| fault p99, ms | 3.6, 5.3, 3.5, 4.3 | 4.3, 3.8, 3.5, 3.5 |
+| bulk ahead p99, KiB | 298, 476, 320, 301 | 327, 319, 311, 292 |
+| most bulk ahead, KiB | 844, 1,365, 1,208, 959 | 1,270, 1,452, 1,193, 869 |
+
+So the cure costs nothing that these runs can show. Nor does it lower the worst moment on real processes, which is [still open](bug-bulk-ahead-on-real-processes.md).
 
 ## Wrong guesses and failed attempts
 - The audit guessed that a report moves the schedule forward. In the traces it was the bare sample that was wrong.

@@ -1,4 +1,4 @@
-"""What the target promises of a fault's wait and of the link, and real processes do not always keep.
+"""What the target promises of a fault's wait, and real processes do not always keep.
 
 These are small copies of two scenarios. They depend on the machine, so they may also pass.
 """
@@ -21,11 +21,6 @@ def play(start, name):
 @pytest.mark.xfail(reason="a thread that is late between its turn and its write adds to the queue")
 def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F811
     assert play(bench, "lone-fault-2m")["link"]["bulk_ahead_max_kib"] <= 512
-
-
-@pytest.mark.xfail(reason="bulk leaves slack ahead of faults, so a late thread leaves a gap")
-def test_postcopy_keeps_the_link_busy(bench):  # noqa: F811
-    assert play(bench, "lone-fault-2m")["link"]["postcopy_busy_share"] >= 0.9
 
 
 @pytest.mark.xfail(reason="many vCPUs that fault together wait for cores, locks and copies")
