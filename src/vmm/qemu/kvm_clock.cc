@@ -13,7 +13,8 @@
 namespace pageferry::qemu {
 namespace {
 
-constexpr Duration kPatience = 20ms;
+// A vCPU answers at once unless its thread waits for a core, and then the pause is long anyway.
+constexpr Duration kPatience = 500ms;
 
 // struct kvm_msrs, which C++ cannot give entries.
 struct Registers {
