@@ -100,6 +100,7 @@ def boot(rig, name, template):
     nspawn += ["--system-call-filter=@known"]
     log = rig.directory / f"{name}.log"
     process = Process(["sh", "-ec", f'{enter}exec "$@"', "sh", *nspawn], log)
+    machine = None
     try:
         machine = Machine(name, wait_until(lambda: _init_of(process), f"{name} to start"))
         machine.wait_for("systemctl is-active ssh")
@@ -111,6 +112,9 @@ def boot(rig, name, template):
         machine.run(_NO_CGROUPS)
         yield machine
     finally:
+        if machine and process.alive:
+            # After a claim that has failed, a move may never end.
+            machine.attempt("systemctl stop pageferry-shutdown")
         process.signal(signal.SIGTERM)
         process.wait()
         for cgroup in cgroups:
