@@ -44,3 +44,10 @@ def test_a_vm_can_come_back_into_the_file_that_it_has_left(a, b, start):
     assert not back.error
     assert b.wait(b.migrate("db", a).id).outcome == "completed"
     assert back.ask("check")["wrong_words"] == 0
+
+
+@pytest.mark.parametrize("own", ["none", "part"])
+def test_no_vm_boots_in_the_file_of_one_that_has_arrived(a, b, start, own):
+    start(a, "a-db", "boot", own), start(b, "b-db", "incoming", own)
+    assert a.wait(a.migrate("db", b).id).outcome == "completed"
+    assert "in use by another VM" in start(a, "b-db", "boot", own).error

@@ -180,3 +180,18 @@ def test_a_poisoned_page_at_the_destination_is_named_and_discards_nothing(rig, a
     b.agent_wrapper = []
     restart(b)
     assert_moved(vm, a, b, leaving, arriving)
+
+
+def test_a_destination_that_meets_a_poisoned_page_in_the_pause_is_not_given_the_vm(rig, a):
+    b = host_with_a_bad_page(rig, BUS_MCEERR_AR, "b")
+    vm = half_used(rig, "22MiB")
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("start")
+    arriving.hold("load")
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("held")
+    poison(b)
+    a.set_max_rate(0, vm.name)
+    ended = a.wait(vm.name)
+    assert ended.outcome == "failed" and "look for a memory error" in ended.reason
+    assert_healthy(leaving)

@@ -174,7 +174,7 @@ Result<> ReceiveLane::end_write(bool wrote) {
   auto core = core_.lock(lane_);
   core->end_write(lane_);
   if (intact) return {};
-  core->handle_allocated(intact, now());
+  core->handle_lost_writes(intact.error(), now());
   return has_ended(core->stage()) ? Result<>() : intact;
 }
 

@@ -371,6 +371,12 @@ void Destination::handle_peer_revoked(Instant now) {
   handover_.give_up("the source's certificate has been revoked", now);
 }
 
+void Destination::handle_lost_writes(const Error& why, Instant now) {
+  if (why.kind == Error::Kind::kInvalid || stage() < kHandedOver)
+    return handover_.give_up(why.message, now);
+  shortage_ = std::string_view(why.message);
+}
+
 Instant Destination::handle_time(Instant now) {
   step(now);
   Instant retry_at = handover_.handle_time(now);

@@ -97,6 +97,9 @@ class Destination {
   void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
+  // This agent can write no more of the VM. kInvalid means that its memory is gone. Otherwise a VM
+  // that has been handed over keeps what it has, and waits.
+  void handle_lost_writes(const Error& why, Instant now);
   // Fails the migration unless the source has paused, after which this may be the VM's only copy.
   void handle_peer_revoked(Instant now);
   // Returns when to call it again.

@@ -53,42 +53,38 @@ Result<> check_mapped(const RegionFile& file, size_t region) {
               region);
 }
 
-// These locks belong to the open file, which the agent shares. So they last for as long as either
-// of us has the memory, also once the VMM has died.
-//
+// Whether the file's flock() is free, or ours. Letting go of it could undo the VMM's own, so the
+// first try is made through another open file.
+bool has_no_other_holder(const Fd& file) {
+  Fd other(::open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  return (other && ::flock(other.get(), LOCK_SH | LOCK_NB) == 0) ||
+         ::flock(file.get(), LOCK_EX | LOCK_NB) == 0;
+}
+
 // A VM that has all of a file holds its flock(), which is in the way of no lockf() of the VMM's.
-// One that has only a part locks a range that stands for it, far beyond the file's end.
-struct flock range_of(const RegionFile& file, short type) {
+// One that has only a part locks a range that stands for it, far beyond the file's end. Both locks
+// belong to the open file, which the agent shares. So they last for as long as either of us has the
+// memory, also once the VMM has died.
+bool try_to_lock(const RegionFile& file) {
   constexpr uint64_t kBeyondAnyFile = uint64_t{1} << 62;
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<off_t>(kBeyondAnyFile + file.offset),
-          .l_len = static_cast<off_t>(file.bytes)};
-}
-
-// It also declines if the VMM has locked all of the file, which is then no other VM's.
-bool lock_part(const RegionFile& file) {
+  struct flock range{.l_type = F_WRLCK,
+                     .l_whence = SEEK_SET,
+                     .l_start = static_cast<off_t>(kBeyondAnyFile + file.offset),
+                     .l_len = static_cast<off_t>(file.bytes)};
+  struct flock found = range;
   struct stat status{};
-  struct flock range = range_of(file, F_RDLCK);
-  return ::fstat(file.fd.get(), &status) == 0 && std::cmp_less(file.bytes, status.st_size) &&
-         ::fcntl(file.fd.get(), F_OFD_SETLK, &range) == 0;
+  if (::fcntl(file.fd.get(), F_OFD_GETLK, &found) != 0 || ::fstat(file.fd.get(), &status) != 0)
+    return false;
+  // A VMM that has locked all of the file itself shares it with no other.
+  bool is_free = found.l_type == F_UNLCK;
+  if (!is_free && found.l_pid != ::getpid()) return false;
+  if (is_free && std::cmp_less(file.bytes, status.st_size))
+    return ::fcntl(file.fd.get(), F_OFD_SETLK, &range) == 0 && has_no_other_holder(file.fd);
+  return ::flock(file.fd.get(), LOCK_EX | LOCK_NB) == 0;
 }
 
-bool try_to_use(const RegionFile& file) {
-  return lock_part(file) || ::flock(file.fd.get(), LOCK_EX | LOCK_NB) == 0;
-}
-
-bool is_sole_user(const RegionFile& file) {
-  struct flock range = range_of(file, F_WRLCK);
-  if (::fcntl(file.fd.get(), F_OFD_GETLK, &range) != 0) return false;
-  if (range.l_type != F_UNLCK && range.l_pid != ::getpid()) return false;
-  if (::flock(file.fd.get(), LOCK_EX | LOCK_NB) != 0) return false;
-  if (lock_part(file)) ::flock(file.fd.get(), LOCK_UN);
-  return true;
-}
-
-Result<> await_file(const RegionFile& file, size_t region, bool (*is_free)(const RegionFile&)) {
-  for (Instant deadline = now() + kPatienceForFile; !is_free(file);) {
+Result<> lock(const RegionFile& file, size_t region) {
+  for (Instant deadline = now() + kPatienceForFile; !try_to_lock(file);) {
     if (now() >= deadline) {
       return fail(Error::Kind::kRefused,
                   "region {}: its file is in use by another VM, or by an agent that still sends "
@@ -112,7 +108,7 @@ Result<OwnMemory> OwnMemory::open(std::span<const pageferry_region> regions) {
   for (size_t region = 0; region < files.size(); ++region) {
     RegionFile& file = files[region];
     PF_TRY(check_mapped(file, region));
-    PF_TRY(await_file(file, region, try_to_use));
+    PF_TRY(lock(file, region));
     file.numa = PF_TRY(numa_policy_at(start_of(file), layout.shapes()[region].page_bytes));
   }
   Userfaultfd userfaultfd = PF_TRY(Userfaultfd::create());
@@ -137,8 +133,6 @@ std::vector<int> OwnMemory::descriptors() const {
 }
 
 Result<> OwnMemory::expect_vm() const {
-  for (size_t region = 0; region < files_.size(); ++region)
-    PF_TRY(await_file(files_[region], region, is_sole_user));
   PF_TRY(userfaultfd_.watch(layout_, Userfaultfd::Watch::kAbsentPages));
   // This unmaps the pages too, even locked ones, which MADV_DONTNEED would refuse. It also lets the
   // agent count on zeros wherever it writes nothing.

@@ -16,7 +16,7 @@ namespace pageferry::vmm {
 // it. They stay open here: if the last userfaultfd closed, an arriving VM would read stale memory.
 class OwnMemory {
  public:
-  // Checks that the regions are mapped as they claim to be.
+  // Checks that the regions are mapped as they claim to be, and are no other VM's.
   static Result<OwnMemory> open(std::span<const pageferry_region> regions);
 
   const VmmLayout& layout() const { return layout_; }
@@ -26,8 +26,7 @@ class OwnMemory {
   std::vector<int> descriptors() const;
   int userfaultfd() const { return userfaultfd_.fd(); }
 
-  // Empties the regions, and makes every touch wait until an agent has placed its page. It refuses
-  // if they are still another VM's.
+  // Empties the regions, and makes every touch wait until an agent has placed its page.
   Result<> expect_vm() const;
 
   // Makes the userfaultfds that lending needs, while the VMM still has the right to.
