@@ -172,6 +172,10 @@ def test_a_move_that_only_an_old_disk_tells_of_does_not_block_a_reboot(rig, hear
         plane.ask("drain", "a")
     a.host.kill()
     record.write_bytes(unfinished)
+    # Otherwise the source would learn the end by asking the destination.
+    assert b.host.wait("db").outcome == "completed"
+    b.host.config["link.urgent_port"] = 7429
+    b.restart_agent()
     a.host.start()
     for planner in plane.planners[CELL] * (not heard):
         planner.start()
