@@ -44,6 +44,7 @@ FLAWLESS = [
     event("verified", 50, "b", vm="db.1", right=True),
 ]
 
+DONE = dict(state="STATE_DONE", moves_completed=0)
 FLAWS = {
     "every_vm_ends_on_one_host_with_every_byte_right": [
         event("verified", 50, "a", vm="db.1", right=True)
@@ -51,6 +52,9 @@ FLAWS = {
     "no_vm_runs_twice": [event("resumed", 45, "a", vm="db.1")],
     "a_granted_host_is_empty_and_stays_so": [grant("a", 29, "db.1")],
     "the_rollout_ends_and_each_host_has_rebooted_once": [event("up", 45, "a")],
+    "a_rollout_ends_only_without_hosts_that_were_cordoned": [
+        command("rollout status", 15, rollout=DONE, patched=1, held_up=[dict(name="a")])
+    ],
     "few_hosts_are_out": [move(11, "failed")],
     "few_moves_share_a_link": [move(20, "failed")] * 2,
     "vms_fit_and_groups_stay_apart": [event("booted", 15, "b", vm="db.2", bytes=1)],

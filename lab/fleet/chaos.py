@@ -173,6 +173,17 @@ def _is_rebooted(machine):
     return any(entry["event"] == "up" for entry in machine.record)
 
 
+def _left_out(plane, machines):
+    """A host that the rollout has ended without asks for a turn, and may then count as patched."""
+    logs = "".join(planner.process.log.read_text() for planner in plane.planners[CELL])
+    found = [
+        f"{machine.name} rebooted outside the rollout"
+        for machine in machines
+        if f'"{machine.name} has asked for a turn' in logs
+    ]
+    return found + [f"{m.name} never rebooted" for m in machines if not _is_rebooted(m)]
+
+
 def run(rig, options):
     network, plane, machines, vms = start_cell(rig, options)
     # These faults would rightly make it pause itself.
@@ -198,6 +209,7 @@ def run(rig, options):
         wait_until(is_done, "the rollout", PATIENCE_AFTER_FAULTS_S, every=1)
         found = []
     print(f"{time.monotonic() - began:5.0f} s: {plane.cli('rollout', 'status').stdout}", end="")
+    found += _left_out(plane, machines)
     found += mistakes(machines, vms, MAX_OUT_PER_CELL, MAX_OUT_PER_RACK)
     seen = Counter(entry["event"] for machine in machines for entry in machine.record)
     print(f"The {len(vms)} VMs saw {seen['moved']} moves complete, and {seen['stayed']} fail.")

@@ -53,6 +53,26 @@ def the_rollout_ends_and_each_host_has_rebooted_once(story):
 
 
 @promise
+def a_rollout_ends_only_without_hosts_that_were_cordoned(story):
+    """The last status cannot tell, since a host that was left out may have been patched since."""
+    for status in story.orders("rollout status"):
+        reply = status.reply
+        if not reply or reply.get("doubt") or reply["rollout"]["state"] != "STATE_DONE":
+            continue
+        starts = (c.sent for c in story.orders("rollout start") if c.reply and c.time < status.sent)
+        since = max(starts, default=0)
+        excused = {
+            host
+            for host, verb in itertools.product(story.hosts, ("cordon", "drain"))
+            for start, end in story.maybe_in_force(f"{verb} {host}", f"uncordon {host}")
+            if start <= status.time and since <= end
+        }
+        left_out = {host["name"] for host in reply.get("held_up", [])}
+        if left_out - excused or reply["patched"] + len(left_out) != len(story.hosts):
+            yield f"it was done with {reply['patched']} patched, and without {sorted(left_out)}"
+
+
+@promise
 def few_hosts_are_out(story):
     (limits,), turns = story.of("limits"), list(story.turns())
     for time in (start + SKEW_S for _, start, _ in turns):
