@@ -1,6 +1,6 @@
 # After `local.vmm_socket` was changed, a host with running VMs was granted a reboot
 
-**Fixed.** Cost: an agent writes a small file beside its API socket, and in a fleet another in `state_dir`.
+**Partly fixed.** Cost: an agent writes a small file beside its API socket, and in a fleet another in `state_dir`.
 
 Found by an independent tester of the operator's side.
 
@@ -16,3 +16,10 @@ the disk at once hides a VM.
 
 **Not chosen.** A lock that belongs to the host would not be held by VMMs that run already, and two agents on one machine
 would block each other.
+
+**Failed attempt.** Agents of 95c73a8 took no notes, so the bug remained if the path changed in the restart that upgraded
+from one. Found by an independent tester of the fleet's fixes. An agent that finds no notes now looks for the lock files that earlier agents
+have left in the directories of its two sockets. With the default `local.api_socket`, that finds the default `local.vmm_socket`.
+
+**Still open.** An old path in any other directory is not found in that one restart. Upgrade first, and change the path later.
+`test_an_upgrade_that_comes_with_another_socket_path_hides_no_vm` has both cases, and expects the second to fail.

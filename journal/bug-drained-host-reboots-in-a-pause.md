@@ -15,3 +15,7 @@ first.
 
 **Tests.** `test_a_cordon_a_pause_and_an_abort_each_stop_what_they_are_to`,
 `Rollout.GrantsNothingNewOnceItIsStoppedEvenToAHostThatIsDrained`.
+
+**Failed attempt.** A drain cordons its host, so the rollout could end without it. `pause` and `abort` then did nothing and
+exited with 0, and the host got 200. Found by an independent tester of the fleet's fixes. Both now also stop a rollout that has ended with hosts
+unpatched, which then has to be resumed or aborted before another starts. Test: `Rollout.CanBeStoppedForADrainedHostThatItHasEndedWithout`.

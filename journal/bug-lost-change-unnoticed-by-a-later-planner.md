@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: that of [the lineage](bug-fast-clock-loses-a-cordon.md).
 
-Our documents admitted it, and the audit said that it can be fixed.
+Found by ourselves: our documents admitted it. The audit listed it, and said that it can be fixed.
 
 **How it showed.** etcd and the witnesses' disks came back old, and a planner went on without a confirmed cordon. If the host
 that had it returned only after another election, nothing was said.

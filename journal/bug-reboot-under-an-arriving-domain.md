@@ -18,3 +18,7 @@ The source keeps each running command in a file beside its sockets, and the next
 
 **Wrong guesses.** The file was first meant for `state_dir`, but a host with a full disk must still be drained.
 And the command did not outlive the agent under systemd, which killed it with the unit while the move went on in another.
+
+**Failed attempt.** The files lie beside `local.vmm_socket`, so the bug came back if the source restarted with another path.
+Found by an independent tester of the fleet's fixes. The agent now also follows the commands beside [its former sockets](bug-changed-socket-hides-vms.md).
+Test: `test_a_domain_is_still_expected_once_its_source_has_another_socket_path`.

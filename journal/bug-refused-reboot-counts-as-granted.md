@@ -1,6 +1,6 @@
 # A reboot that was refused counted as granted, and as a patch
 
-**Fixed.** Cost: none.
+**Partly fixed.** Cost: none.
 
 Found by the audit.
 
@@ -14,3 +14,7 @@ planner that is elected in just that moment cannot know that, and has to take th
 
 **Tests.** `test_a_reboot_that_was_refused_for_the_disk_is_not_granted`,
 `Rollout.AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch`.
+
+**Still open.** After such an election the host shows as `rebooting`, and its next reboot counts as its patch. It is empty and
+closed meanwhile. A cure would store whether a grant has been told, and was not tried for lack of time. Expected to fail:
+`Rollout.AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner`.

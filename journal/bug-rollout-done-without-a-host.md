@@ -1,6 +1,6 @@
 # A rollout was done without the hosts that its planner had not heard
 
-**Fixed.** Cost: the intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way.
+**Partly fixed.** Cost: the intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way.
 
 Found by the audit.
 
@@ -16,3 +16,16 @@ cell of 8.
 
 **Not chosen.** `uncordon --dead` could have removed the host, but one that is away for repair would then be left out in
 silence again.
+
+**Failed attempts.** Three, found by an independent tester of the fleet's fixes.
+- `uncordon --forget` exited with 0 for a misspelt name. Now it is not found. Cost: so is a name that an earlier planner has
+  forgotten. Test: `Rollout.ForgetsOnlyAHostThatItKnowsAndMayBeToldSoTwice`.
+- After an upgrade from 95c73a8 the list is empty, so the first rollout still missed a host that was away. Now the witnesses are
+  put on it, and any other host that brings a copy of the intent is named as left out, even once the rollout has ended. Test:
+  `Rollout.MissesNoHostThatWasAwayWhenItsPlannersWereUpgraded`.
+- Once the fleet's chaos allowed reboots outside a rollout, and its operator started the rollout again after each `uncordon`,
+  neither would have noticed a false "done". Plain chaos now fails for such a reboot, and `--audit` checks
+  `a_rollout_ends_only_without_hosts_that_were_cordoned`.
+
+**What remains.** Until such a host that is no witness is back, the first rollout after that upgrade says "done" without it.
+No fix is possible, since the older planner has left no record of it. Compare `pageferry hosts` with the inventory after the upgrade.

@@ -12,3 +12,8 @@ resume` was alike.
 **Fix.** A blank mark stays until it is confirmed, and a rollout's moves wait for the version that started or resumed it.
 
 **Tests.** `Rollout.NeitherAnUncordonNorAResumeIsActedOnUntilItIsConfirmed`.
+
+**Failed attempt.** The first fix dropped a blank mark without a write, so etcd kept it. After a rollback a planner of 95c73a8
+sent that host no VM. Found by an independent tester of the fleet's fixes. The removal is now stored, which costs one more write for each
+host that is put back. A rollback in the moment between the two writes can still meet one. Test:
+`Drain.LeavesNoMarkInTheStoreOnceItIsEnded`.

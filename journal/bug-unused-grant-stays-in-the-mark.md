@@ -1,6 +1,6 @@
 # A grant that was given back unused went on counting
 
-**Fixed.** Cost: a reboot agent that gives the lock back and reboots all the same is asked for a second reboot.
+**Partly fixed.** Cost: a reboot agent that gives the lock back and reboots all the same is asked for a second reboot.
 
 The first two were found by an independent tester of the operator's side. The audit suspected the third.
 
@@ -14,3 +14,9 @@ And `uncordon` gave a drained host a turn beyond the limits.
 **Tests.** `Rollout.ACrashAfterTheLockWentBackUnusedIsNoPatch`,
 `.AHostThatWasCalledDeadIsOutAgainWithItsGrantAndThenWaitsForATurn`,
 `.ADrainedHostThatGivesItsGrantBackUnusedHasNoTurnBeyondTheLimits`.
+
+**Still open.** If the agent is down from before the lock goes back until after the crash, the crash still counts as the patch.
+Found by an independent tester of the fleet's fixes. The planner sees the same as when a reboot agent comes up before the host's agent. Not
+counting those could reboot a host for ever, and refusing `steady-state` meanwhile would leave the grant in force, with the same
+result. A cure needs the time of the boot in each report, which was not tried for lack of time. Expected to fail:
+`test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down`.

@@ -12,3 +12,6 @@ Found by the audit.
 
 **Tests.** `test_a_vm_that_is_lost_with_its_source_pauses_the_rollout`,
 `Rollout.PausesItselfOnceForAVmThatWasLostWithItsSource`.
+
+**Failed attempt.** A move counted as two failures if its source called it unknown and its destination then lost it. Found by
+an independent tester of the fleet's fixes. Unknown endings are now remembered too. Test: `test_a_lost_move_of_which_both_hosts_tell_is_counted_once`.

@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: a report names the latest orders that were void.
 
-The audit suspected it.
+Found by the audit, which suspected it from reading the code.
 
 **How it showed.** By reading: precopy would go on past the deadline.
 

@@ -14,3 +14,9 @@ rollout's name.
 Such a planner says nothing of a single host.
 
 **Tests.** `test_a_watched_rollout_does_not_succeed_when_its_cell_stops`.
+
+**Failed attempt.** The first fix heeded every doubt, so a watch exited with 3 while the witnesses of a small cell merely
+rebooted for longer than `--patience`. And it missed a watched drain, which waited for ever in a cell that had lost changes.
+Both were found by an independent tester of the fleet's fixes. The status now says when only granted reboots are missed
+(`awaits_reboots`), and a host's status has its cell's `doubt`. Tests:
+`test_a_watched_rollout_outlasts_the_reboot_of_its_witnesses`, `test_a_watched_drain_ends_when_its_cell_has_lost_changes`.

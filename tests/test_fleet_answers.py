@@ -1,13 +1,15 @@
 """What a fleet's commands say, and how they exit, is true. The planners have their defaults."""
 
 import os
+import shutil
 import signal
 import subprocess
 
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, ROLLOUT, await_grant, fail_over, patch, refusal, start_fleet, status
+from fleets import CELL, ROLLOUT, await_grant, fail_over, give_back, happens, patch, refusal
+from fleets import start_fleet, status
 from rig import wait_until
 from rig.process import Process
 
@@ -96,6 +98,48 @@ def test_a_watched_rollout_does_not_succeed_when_its_cell_stops(rig):
         assert b"june is done" in watch.communicate()[0] and watch.returncode == 0
 
 
+def test_a_watched_rollout_outlasts_the_reboot_of_its_witnesses(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    plane.ask(*ROLLOUT, "--detach")
+    await_grant(a)
+    a.host.kill()
+    wait_until(lambda: status(plane)["doubt"], "the cell to miss its witness", every=0.2)
+    command = impatient(plane, "rollout", "status", "--watch")
+    watch = rig.adopt(Process(command, rig.directory / "watch.log"))
+    assert not happens(lambda: not watch.alive, 4)
+    a.reboot()
+    give_back(a)
+    assert watch.wait() == 0
+
+
+def test_a_watched_drain_ends_when_its_cell_has_lost_changes(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
+    (etcd,), snapshot = plane.etcd, rig.directory / "snapshot"
+    a_copy, b_copy = (m.host.config["state_dir"] / "fleet.intent" for m in (a, b))
+    wait_until(lambda: a_copy.exists() and b_copy.exists(), "copies")
+    etcd.ctl("snapshot", "save", snapshot).check_returncode()
+    old = {a: (a_copy, a_copy.read_bytes()), b: (b_copy, b_copy.read_bytes())}
+    plane.ask("cordon", "c")
+    a.host.kill()  # So c has to confirm the next.
+    plane.ask("cordon", "b")
+
+    def go_back():
+        c.host.kill()
+        etcd.restore(snapshot)
+        etcd.start()
+        for machine, (copy, content) in old.items():
+            machine.host.kill()
+            copy.write_bytes(content)
+            machine.host.start()
+
+    fail_over(plane, go_back)
+    plane.ask("cordon", "a")
+    c.host.start()
+    wait_until(lambda: "changes were lost" in status(plane)["doubt"], "a stop", every=0.2)
+    watch = rig.adopt(Process(impatient(plane, "drain", "a"), rig.directory / "watch.log"))
+    assert watch.wait() == 3
+
+
 def test_a_watched_drain_waits_for_a_planner_no_longer_than_its_patience(rig):
     plane, a = start_fleet(rig, dict(a=["db"]))
     plane.ask("drain", "a", "--detach")
@@ -170,6 +214,40 @@ def test_a_vm_that_is_lost_with_its_source_pauses_the_rollout(rig):
     wait_until(lambda: b.host.cli("abandon", "db", "--yes").returncode == 0, "abandon", every=0.5)
     assert b.host.wait("db").outcome == "lost"
     wait_until(lambda: "LOST" in status(plane)["rollout"]["paused_because"], "a pause", every=0.2)
+
+
+def test_a_drain_whose_source_has_crashed_waits_to_hear_the_destination(rig):
+    plane, a, b = drain_into_postcopy(rig)
+    b.host.kill()
+    a.host.kill()
+    shutil.rmtree(a.host.config["state_dir"])
+    a.reboot()
+    wait_until(lambda: not (h := plane.hosts()["a"])["silent"] and not h["vms"], "a", every=0.2)
+    assert plane.cli("drain", "a", "--deadline", "2s").returncode == 13
+    b.host.start()
+    wait_until(lambda: b.host.cli("abandon", "db", "--yes").returncode == 0, "abandon", every=0.5)
+    wait_until(lambda: plane.hosts()["a"]["losses"], "the loss", every=0.2)
+
+
+def test_a_lost_move_of_which_both_hosts_tell_is_counted_once(rig):
+    plane, a, b = drain_into_postcopy(rig)
+    a.reboot()
+    wait_until(lambda: status(plane)["rollout"]["paused_because"], "a pause", every=0.2)
+    wait_until(lambda: b.host.cli("abandon", "db", "--yes").returncode == 0, "abandon", every=0.5)
+    wait_until(lambda: "LOST" in status(plane)["rollout"]["paused_because"], "the loss", every=0.2)
+    assert int(status(plane)["rollout"]["moves_failed"]) == 1
+
+
+@pytest.mark.xfail(reason="no planner can tell in which boot the lock was given back")
+def test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
+    await_grant(a)
+    a.host.kill()
+    give_back(a)
+    a.reboot()
+    plane.await_hosts(3)
+    assert not happens(lambda: status(plane)["patched"], 3)
 
 
 def test_moves_from_before_a_rollout_are_not_judged_in_it(rig):

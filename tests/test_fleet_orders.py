@@ -46,7 +46,7 @@ def test_a_move_keeps_its_room_though_its_source_cannot_tell_of_it(rig, fault):
     wait_until(c.vmms.needed, "a VM to reach c")
 
 
-def test_no_reboot_is_granted_to_a_host_that_the_planner_is_sending_a_domain(rig):
+def drain_a_domain_slowly(rig):
     """The command is slow to reach the destination, as ssh or Nova may be."""
     run_dir, gate, runs = (rig.directory / name for name in ("qemu", "gate", "runs"))
     fake_domain(rig, run_dir, "db")
@@ -59,13 +59,29 @@ def test_no_reboot_is_granted_to_a_host_that_the_planner_is_sending_a_domain(rig
     plane.ask("drain", "a", "--detach")
     wait_until(runs.exists, "the command to start")
     plane.ask("drain", "b", "--detach")
+    return plane, a, b, gate, runs
 
+
+def test_no_reboot_is_granted_to_a_host_that_the_planner_is_sending_a_domain(rig):
+    plane, a, b, gate, runs = drain_a_domain_slowly(rig)
     for machine in (b, a):
         machine.restart_agent(disk="empty")
         plane.await_hosts(2)
         assert not happens(lambda: b.ask("pre-reboot")[0] == 200, 2)
     assert "db may be on its way to it from a" in refusal(b)
     gate.unlink()
+    await_grant(b)
+    assert runs.read_text() == "\n"
+
+
+def test_a_domain_is_still_expected_once_its_source_has_another_socket_path(rig):
+    plane, a, b, gate, runs = drain_a_domain_slowly(rig)
+    a.host.config["local.vmm_socket"] = a.host.directory / "elsewhere.sock"
+    a.restart_agent()
+    plane.await_hosts(2)
+    is_granted = happens(lambda: b.ask("pre-reboot")[0] == 200, 3)
+    gate.unlink()
+    assert not is_granted
     await_grant(b)
     assert runs.read_text() == "\n"
 
@@ -168,6 +184,38 @@ def test_no_reboot_is_granted_over_vms_that_booted_under_another_socket_path(rig
     for disk in ("empty", "intact"):
         a.restart_agent(disk)
         wait_until(lambda: "set local.vmm_socket back" in refusal(a), "a refusal", every=0.2)
+
+
+NO_TRACE = pytest.mark.xfail(strict=True, reason="nothing tells the agent where to look")
+
+
+@pytest.mark.parametrize("folder", [".", pytest.param("apart", marks=NO_TRACE)])
+def test_an_upgrade_that_comes_with_another_socket_path_hides_no_vm(rig, folder):
+    plane, a = start_fleet(rig, dict(a=[]))
+    a.host.vmm_socket = a.host.config["local.vmm_socket"] = a.host.directory / folder / "vmm.sock"
+    a.restart_agent()
+    a.vmms.boot("db", "16MiB")
+    # The agents of the previous version took no notes.
+    (a.host.config["state_dir"] / "fleet.sockets").unlink()
+    (a.host.directory / "api.sock.vmm-sockets").unlink()
+    a.host.config["local.vmm_socket"] = a.host.directory / "elsewhere.sock"
+    a.restart_agent()
+
+    def answer():
+        status, body = a.ask("pre-reboot")
+        return (status == 200 or "set local.vmm_socket back" in body) and status
+
+    assert wait_until(answer, "an answer", every=0.2) != 200
+
+
+@pytest.mark.xfail(reason="the agent meets the VM before it meets the order to close")
+def test_a_host_that_was_cordoned_while_its_agent_stalled_takes_no_vm(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
+    b.host.pause()
+    plane.ask("cordon", "b")
+    a.host.migrate("db", b.host)
+    b.host.resume()
+    assert a.host.wait("db").outcome != "completed"
 
 
 def test_a_planners_key_may_be_renewed_while_it_calls_the_roll(rig):

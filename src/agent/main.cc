@@ -8,6 +8,7 @@
 #include "agent/host/state_file.h"
 #include "agent/libvirt/libvirt_control.h"
 #include "agent/membership/fleet_member.h"
+#include "agent/membership/former_sockets.h"
 #include "agent/sockets.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
@@ -69,6 +70,8 @@ Result<> reload(const Options& options, const std::optional<TlsContext>& tls, Ag
   return member != nullptr ? member->replace_certificates(credentials) : Result<>();
 }
 
+std::string orders_beside(const std::string& vmm_socket) { return vmm_socket + ".orders"; }
+
 Result<> serve(const Options& options) {
   // Threads inherit the signal mask and the cores, so both come before the first log line.
   become_daemon();
@@ -87,11 +90,14 @@ Result<> serve(const Options& options) {
   Sockets sockets = PF_TRY(Sockets::open(config));
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
-  LibvirtControl control(agent, config.libvirt, config.local.vmm_socket.native() + ".orders");
+  std::vector<std::string> former_sockets = note_vmm_socket(config);
+  LibvirtControl control(agent, config.libvirt, orders_beside(config.local.vmm_socket));
+  for (const std::string& socket : former_sockets) control.adopt_orders(orders_beside(socket));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
       config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
   ApiServer api(std::move(sockets.api), control);
-  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
+  std::unique_ptr<FleetMember> member =
+      PF_TRY(FleetMember::start(config, control, std::move(former_sockets)));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},

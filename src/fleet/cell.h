@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -104,6 +105,7 @@ class Cell {
   // cell_witnesses.cc
   bool has_heard_witnesses() const;
   bool can_confirm() const;
+  bool awaits_only_reboots() const;
   void tend_copies();
   void tend_witnesses();
 
@@ -115,6 +117,7 @@ class Cell {
   void drop_blank_marks();
   void drop_met_deadlines();
   std::string rack_of(const std::string& name) const;
+  void enroll_witnesses();
   void enroll_hosts();
   Result<> check_rollout_lets_reboot(const std::string& name) const;
   void adopt_grants();
@@ -128,6 +131,7 @@ class Cell {
   bool has_claim(const std::string& from) const;
   bool has_claim(const std::string& from, const std::string& vm, const std::string& to) const;
   void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);
+  void drop_claims_of_dead(const std::string& name);
   void tend_claims();
   void list_arrivals();
 
@@ -144,6 +148,8 @@ class Cell {
 
   // cell_rollout.cc
   void restart_rollout();
+  void pause_if_running(std::string_view why);
+  void reopen_rollout();
   void advance_rollout(Placer& placer);
   std::vector<Host*> candidates(const Placer& placer);
   void give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice);
@@ -178,6 +184,7 @@ class Cell {
 
   Hosts hosts_;
   std::map<std::string, Instant> gave_back_;  // When each host last gave the lock back.
+  std::set<std::string> forgotten_;           // So that the order can be repeated.
   uint64_t orders_taken_ = 0;
   std::map<std::string, uint64_t> latest_orders_;  // By subject.
   v1::Intent intent_;

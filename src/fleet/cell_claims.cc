@@ -42,8 +42,10 @@ bool is_over(const v1::Claim& claim, const Host* from, const Host* to) {
   const Vm* there = hears_destination ? to->find(name) : nullptr;
   bool runs_there = there != nullptr && there->state == v1::Vm::STATE_RUNNING;
   if (runs_there && (hears_source || !claim.vm().managed())) return true;
-  return hears_source && !from->may_have_unseen_vms() &&
-         !(hears_destination && to->is_receiving(name));
+  if (!hears_source || from->may_have_unseen_vms()) return false;
+  if (hears_destination && to->is_receiving(name)) return false;
+  // A source that has crashed cannot tell whether it has left a VM without some of its memory.
+  return from->parted.contains(name) || (hears_destination && !to->may_have_unseen_vms());
 }
 
 // Its pages are not known until a VMM has taken it, so it holds room on those of each size.
@@ -91,6 +93,20 @@ void Cell::drop_claims(const std::function<bool(const v1::Claim&)>& is_void) {
   touch();
 }
 
+// Nobody will tell how the moves to it have ended that their sources do not know of.
+void Cell::drop_claims_of_dead(const std::string& name) {
+  drop_claims([&](const v1::Claim& claim) {
+    const Host* from = find_host(claim.from());
+    const std::string& vm = claim.vm().name();
+    if (claim.to() != name || is_told(from, vm, name)) return claim.from() == name;
+    v1::Migration migration;
+    migration.set_vm(vm);
+    migration.set_outcome(v1::OUTCOME_UNKNOWN);
+    if (from == nullptr || !from->parted.contains(vm)) note_loss(claim.from(), migration);
+    return true;
+  });
+}
+
 void Cell::tend_claims() {
   for (auto& [name, host] : hosts_) {
     if (now_ > host.heard + kLongSilence) host.leaving.clear();
@@ -102,6 +118,13 @@ void Cell::tend_claims() {
     if (to != nullptr) to->await_landing(vm_of(claim.vm(), policy_));
     return true;
   });
+  for (auto& [name, host] : hosts_) {
+    std::erase_if(host.parted, [&](const std::string& vm) {
+      return std::ranges::none_of(intent_.claims(), [&](const v1::Claim& claim) {
+        return claim.from() == name && claim.vm().name() == vm;
+      });
+    });
+  }
   list_arrivals();
 }
 

@@ -39,6 +39,8 @@ void Cell::judge_endings(Host& host) {
     }
     bool is_current = was_seen || has_claim(from, migration.vm(), to);
     if (is_current) note_loss(from, migration);
+    bool has_parted = is_lost(migration) || migration.outcome() == v1::OUTCOME_COMPLETED;
+    if (is_current && is_source && has_parted) host.parted.insert(migration.vm());
     int64_t ended_unix_ms = unix_ms() + (ending.at - now_) / 1ms;
     if ((is_current && is_source) || ended_unix_ms >= intent_.rollout().started_unix_ms()) {
       judge(host, ending, from, to);
@@ -91,16 +93,22 @@ void Cell::judge(const Host& teller, const Ending& ending, const std::string& fr
   if (migration.outcome() == v1::OUTCOME_CANCELLED) return;
   auto& counted = *intent_.mutable_counted_losses();
   if (std::ranges::count(counted, digest_of(migration)) > 0) return;
-  if (is_lost(migration) && !migration.id().empty()) counted.Add(digest_of(migration));
+  // Its source may have called it unknown before its destination lost it.
+  bool is_grave = is_lost(migration) || migration.outcome() == v1::OUTCOME_UNKNOWN;
+  bool is_news = std::ranges::count(counted, ~digest_of(migration)) == 0;
+  if (!is_news && !is_lost(migration)) return;
+  if (is_grave && !migration.id().empty()) {
+    counted.Add(is_lost(migration) ? digest_of(migration) : ~digest_of(migration));
+  }
   if (counted.size() > kCountedLosses) counted.erase(counted.begin());
 
   v1::Rollout& current = *intent_.mutable_rollout();
   bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
-  current.set_moves_failed(current.moves_failed() + (failed ? 1 : 0));
+  current.set_moves_failed(current.moves_failed() + (failed && is_news ? 1 : 0));
   current.set_moves_completed(current.moves_completed() + (failed ? 0 : 1));
   if (failed || current.moves_completed() % kRetoldEndings == 0) touch();
   auto& latest = *current.mutable_latest_failed();
-  latest.Add(failed);
+  if (is_news) latest.Add(failed);
   if (latest.size() > kJudgedMoves) latest.erase(latest.begin());
 
   size_t failures = std::ranges::count(latest, true);
@@ -119,12 +127,11 @@ void Cell::judge(const Host& teller, const Ending& ending, const std::string& fr
                       route, migration.faults().p99_ms(), limit_ms);
   }
   // Whoever is about to resume it has to hear of this.
-  bool is_grave = is_lost(migration) || migration.outcome() == v1::OUTCOME_UNKNOWN;
   if (is_grave && current.state() == v1::Rollout::STATE_PAUSED) {
     current.set_paused_because(why);
     note_order(kRolloutSubject);
   }
-  if (!why.empty()) std::ignore = pause_rollout(why);
+  if (!why.empty()) pause_if_running(why);
 }
 
 // Of a move that ended before this term, only its destination can tell the pages.

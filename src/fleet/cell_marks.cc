@@ -57,7 +57,7 @@ void Cell::set_mark(const std::string& name, v1::Mark mark) {
   (*intent_.mutable_marks())[name] = std::move(mark);
 }
 
-// This needs no write, since a planner that finds one in the store drops it too.
+// That has to be stored, since an older planner sends nothing to a host that has any mark.
 void Cell::drop_blank_marks() {
   auto& marks = *intent_.mutable_marks();
   for (auto mark = marks.begin(); mark != marks.end();) {
@@ -65,6 +65,7 @@ void Cell::drop_blank_marks() {
     bool is_opening = host != nullptr && host->present && host->obeyed < host->door_orders;
     bool is_spent = is_blank(mark->second) && mark->second.version() <= safe_ && !is_opening;
     mark = is_spent ? marks.erase(mark) : std::next(mark);
+    if (is_spent) touch();
   }
 }
 
@@ -86,10 +87,21 @@ std::string Cell::rack_of(const std::string& name) const {
   return mark_of(intent_, name).rack();
 }
 
+// They are all that an older planner has noted of the hosts that are away.
+void Cell::enroll_witnesses() {
+  for (const std::string& name : intent_.witnesses().hosts()) {
+    if (hosts_.contains(name) || forgotten_.contains(name)) continue;
+    std::string rack = rack_of(name);
+    (*intent_.mutable_hosts())[name].set_rack(rack);
+    touch();
+  }
+}
+
 // A host that is new to the cell cannot be told from one that was away, so it joins the rollout.
 // One that an older planner started has not noted its hosts, and would take those that it has
-// patched.
+// patched. A host that brings a copy of the intent was away, so it is also owed one that has ended.
 void Cell::enroll_hosts() {
+  if (intent_.hosts().empty()) enroll_witnesses();
   for (const auto& [name, host] : hosts_) {
     auto member = intent_.hosts().find(name);
     bool is_new = member == intent_.hosts().end();
@@ -97,7 +109,8 @@ void Cell::enroll_hosts() {
     (*intent_.mutable_hosts())[name].set_rack(host.facts.rack());
     touch();
     const v1::Rollout& rollout = intent_.rollout();
-    bool may_join = rollout.started_unix_ms() != 0 && rollout.state() != v1::Rollout::STATE_DONE;
+    bool may_join = rollout.started_unix_ms() != 0 &&
+                    (rollout.state() != v1::Rollout::STATE_DONE || host.copy_version != 0);
     if (!is_new || !may_join || intent_.unpatched().contains(name)) continue;
     (*intent_.mutable_unpatched())[name] = host.facts.rack();
     intent_.mutable_rollout()->set_hosts(rollout.hosts() + 1);
@@ -122,7 +135,7 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   if (is_out(mark) && !mark.granted_boot().empty()) hold_out_for_grant(mark);
   if (dead) {
     mark.clear_turn();
-    drop_claims([&](const v1::Claim& claim) { return claim.from() == name; });
+    drop_claims_of_dead(name);
     if (Host* host = find_host(name)) host->leaving.clear();
   }
   mark.clear_cordoned();
@@ -136,7 +149,8 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
 
 // If it reports after all it is a new host, and its disk tells of any grant.
 Result<v1::HostStatus> Cell::forget(const std::string& name) {
-  if (check_known(name)) PF_TRY(uncordon(name, /*dead=*/true));
+  if (check_known(name) || !forgotten_.contains(name)) PF_TRY(uncordon(name, /*dead=*/true));
+  forgotten_.insert(name);
   intent_.mutable_marks()->erase(name);
   intent_.mutable_hosts()->erase(name);
   if (intent_.mutable_unpatched()->erase(name) > 0) {

@@ -80,13 +80,23 @@ void Cell::restart_rollout() {
   current.set_ordered_in(intent_.version());
 }
 
+void Cell::pause_if_running(std::string_view why) {
+  if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
+  intent_.mutable_rollout()->set_state(v1::Rollout::STATE_PAUSED);
+  intent_.mutable_rollout()->set_paused_because(std::string(why));
+  news_.push_back(fmt::format("the rollout is paused: {}", why));
+  touch();
+}
+
+// A host that it has left out can still reboot into its patch, so there is something to stop.
+void Cell::reopen_rollout() {
+  if (intent_.rollout().state() != v1::Rollout::STATE_DONE || intent_.unpatched().empty()) return;
+  intent_.mutable_rollout()->set_state(v1::Rollout::STATE_RUNNING);
+}
+
 Result<v1::RolloutStatus> Cell::pause_rollout(std::string_view why) {
-  if (intent_.rollout().state() == v1::Rollout::STATE_RUNNING) {
-    intent_.mutable_rollout()->set_state(v1::Rollout::STATE_PAUSED);
-    intent_.mutable_rollout()->set_paused_because(std::string(why));
-    news_.push_back(fmt::format("the rollout is paused: {}", why));
-    touch();
-  }
+  reopen_rollout();
+  pause_if_running(why);
   return rollout();
 }
 
@@ -96,6 +106,7 @@ Result<v1::RolloutStatus> Cell::resume_rollout() {
 }
 
 Result<v1::RolloutStatus> Cell::abort_rollout() {
+  reopen_rollout();
   if (!is_active(intent_.rollout())) return rollout();
   intent_.mutable_rollout()->set_state(v1::Rollout::STATE_ABORTED);
   touch();

@@ -121,7 +121,9 @@ v1::HostStatus Cell::rehearse_drain(const Host& host) const {
 Result<v1::HostStatus> Cell::status(const std::string& name) const {
   if (!trusts_intent_) return fail("{}", doubt());
   PF_TRY(check_known(name));
-  return describe(name);
+  v1::HostStatus status = describe(name);
+  if (!is_deciding()) status.set_doubt(doubt());
+  return status;
 }
 
 v1::ListHostsResponse Cell::list() const {
@@ -146,6 +148,7 @@ v1::RolloutStatus Cell::rollout() const {
   status.set_cell(name_);
   *status.mutable_rollout() = current;
   status.set_doubt(doubt());
+  status.set_awaits_reboots(awaits_only_reboots());
   status.set_patched(current.hosts() - intent_.unpatched().size());
 
   for (const auto& [name, mark] : intent_.marks()) {

@@ -88,6 +88,16 @@ bool Cell::can_confirm() const {
   return has_quorum(intent_.witnesses(), hosts_, needed_to_confirm, can_keep_a_copy);
 }
 
+// In a small cell every rollout takes too many witnesses away for a while.
+bool Cell::awaits_only_reboots() const {
+  auto will_keep_a_copy = [&](const Host& host) {
+    return can_keep_a_copy(host) ||
+           (!host.present && !mark_of(intent_, host.name).granted_boot().empty());
+  };
+  return is_deciding() && !can_confirm() &&
+         has_quorum(intent_.witnesses(), hosts_, needed_to_confirm, will_keep_a_copy);
+}
+
 std::string Cell::doubt() const {
   std::string why;
   if (intent_.witnesses().hosts().empty()) {
@@ -118,7 +128,7 @@ Result<> Cell::accept_intent() {
   witnesses.set_replaced_in(intent_.version());
   intent_.clear_lost_changes();
   trusts_intent_ = true;
-  std::ignore = pause_rollout("an operator accepted an intent that may lack changes");
+  pause_if_running("an operator accepted an intent that may lack changes");
   return {};
 }
 

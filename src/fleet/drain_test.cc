@@ -318,6 +318,45 @@ TEST_F(Drain, TellsOfAVmWhoseEndingIsUnknownUntilItShowsUp) {
   EXPECT_THAT(cell_->status("a")->losses(), IsEmpty());
 }
 
+TEST_F(Drain, IsNotDoneWhileNeitherHostCanTellHowAMoveEnded) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, host[0] == 'c' ? 1 : 100);
+  add_vm("a", "vm", 10);
+  elect();
+  drain("a");
+  hosts_["b"].silent = true;
+  pass(kFleetSilence + 1s);
+  hosts_["a"].report.clear_vms();
+  hosts_["a"].report.clear_migrations();
+  restart_agent("a", v1::Intent());
+  pass();
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINING);
+  ASSERT_TRUE(cell_->uncordon("b", /*dead=*/true));
+  pass();
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+  EXPECT_THAT(cell_->status("a")->losses(), SizeIs(1));
+}
+
+TEST_F(Drain, DoesNotWaitForTheDestinationOfAMoveThatHasCompleted) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, host[0] == 'c' ? 1 : 100);
+  add_vm("a", "vm", 10);
+  elect();
+  drain("a");
+  hosts_["b"].silent = true;
+  pass(kFleetSilence + 1s);
+  end_move("a", "vm");
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+}
+
+TEST_F(Drain, LeavesNoMarkInTheStoreOnceItIsEnded) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  drain("a");
+  ASSERT_TRUE(cell_->uncordon("a"));
+  pass();
+  // The store takes only new versions, as these copies do.
+  EXPECT_THAT(hosts_["b"].copy.marks(), IsEmpty());
+}
+
 TEST_F(Drain, GetsPastTwoDestinationsThatFail) {
   for (const char* host : {"a", "b", "c", "d"}) add_host(host, 100);
   add_vm("a", "vm", 10);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -136,6 +137,7 @@ struct Host {
   std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.
   std::deque<uint32_t> ended;    // Digests of the latest moves off it, or lost on it.
   std::vector<Ending> unjudged;  // Also those of which only the end was heard.
+  std::set<std::string> parted;  // VMs with a claim whose move it has called completed or lost.
 
   v1::Orders outbox;
   uint64_t next_orders = 1;

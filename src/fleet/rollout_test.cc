@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "fleet/testing.h"
 
 namespace pageferry::fleet {
@@ -520,6 +522,68 @@ TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch) {
   hosts_["a"].report.clear_disk_problem();
   reboot("a");
   EXPECT_EQ(cell_->rollout().patched(), 0);
+}
+
+// Expected to fail: see journal/bug-refused-reboot-counts-as-granted.md.
+TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  uint64_t ticket = cell_->ask_to_reboot("a").value();
+  pass(200ms);
+  ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+  store_ = cell_->intent();
+  hosts_["a"].report.set_disk_problem("it has just filled up");
+  elect();
+  ASSERT_FALSE(may_reboot("a"));
+  v1::HostStatus::State state = cell_->status("a")->state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, v1::HostStatus::STATE_DRAINED), "STATE_DRAINED");
+}
+
+TEST_F(Rollout, CanBeStoppedForADrainedHostThatItHasEndedWithout) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  drain("b");
+  start(2, 2);
+  patch("a");
+  ASSERT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_DONE);
+  ASSERT_TRUE(cell_->pause_rollout("the patch is bad"));
+  ASSERT_FALSE(may_reboot("b"));
+  ASSERT_TRUE(cell_->resume_rollout());
+  pass();
+  ASSERT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_DONE);
+  ASSERT_TRUE(cell_->abort_rollout());
+  EXPECT_FALSE(may_reboot("b"));
+}
+
+TEST_F(Rollout, ForgetsOnlyAHostThatItKnowsAndMayBeToldSoTwice) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  EXPECT_FALSE(cell_->forget("misspelt"));
+  hosts_["c"].silent = true;
+  elect();
+  EXPECT_TRUE(cell_->forget("c"));
+  EXPECT_TRUE(cell_->forget("c"));
+}
+
+TEST_F(Rollout, MissesNoHostThatWasAwayWhenItsPlannersWereUpgraded) {
+  for (const char* host : {"a", "b", "c", "d", "e", "f"}) add_host(host, 100);
+  elect();
+  ASSERT_THAT(store_.witnesses().hosts(), ElementsAre("a", "b", "c", "d", "e"));
+  store_.clear_hosts();
+  hosts_["e"].silent = hosts_["f"].silent = true;
+  elect();
+  start(6, 6);
+  for (const char* host : {"a", "b", "c", "d"}) patch(host);
+  ASSERT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_RUNNING) << "e is a witness";
+  restart_agent("e");
+  pass();
+  patch("e");
+  restart_agent("f");
+  add_host("new", 100);
+  pass();
+  ASSERT_THAT(cell_->rollout().held_up(), testing::SizeIs(1));
+  EXPECT_EQ(cell_->rollout().held_up(0).name(), "f");
 }
 
 TEST_F(Rollout, ACrashAfterTheLockWentBackUnusedIsNoPatch) {

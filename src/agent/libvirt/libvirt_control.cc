@@ -40,11 +40,14 @@ LibvirtControl::LibvirtControl(Control& agent, const Config::Libvirt& config,
       command_(config.migrate_command),
       domains_(std::make_shared<Domains>(config.run_dir)),
       orders_dir_(std::move(orders_dir)) {
-  Moves moves;
-  for (OrderFile& file : OrderFile::find_all(orders_dir_)) {
-    moves.push_back(OrderedMove::adopt(std::move(file), domains_));
+  adopt_orders(orders_dir_);
+}
+
+void LibvirtControl::adopt_orders(const std::filesystem::path& dir) {
+  for (OrderFile& file : OrderFile::find_all(dir)) {
+    OrderedMove move = OrderedMove::adopt(std::move(file), domains_);
+    moves_.with([&](Moves& moves) { moves.push_back(std::move(move)); });
   }
-  moves_.store(std::move(moves));
 }
 
 Result<v1::Migration> LibvirtControl::migrate(const v1::MigrateRequest& request) {

@@ -16,6 +16,8 @@ class LibvirtControl final : public Control {
  public:
   // `orders_dir` is where it keeps the commands that are running, for the next agent.
   LibvirtControl(Control& agent, const Config::Libvirt& config, std::filesystem::path orders_dir);
+  // Also follows the commands that an earlier agent has kept somewhere else.
+  void adopt_orders(const std::filesystem::path& dir);
 
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
   Result<v1::Migration> status(std::string_view id_or_vm) override;

@@ -3,7 +3,6 @@
 #include <fstream>
 
 #include "agent/host/host_facts.h"
-#include "agent/host/state_file.h"
 #include "agent/libvirt/domains.h"
 #include "agent/membership/uplink.h"
 #include "daemon/printable.h"
@@ -16,34 +15,6 @@ namespace {
 
 // VMMs that are not stalled attach again within a tenth of this.
 constexpr Duration kReattachTime = 500ms;
-
-constexpr size_t kRememberedSockets = 8;
-
-// A VMM keeps the path that it was started with. So the paths are noted on the disk, and in case
-// that is lost, beside the API's socket.
-std::vector<std::string> former_sockets(const Config& config) {
-  std::vector<std::filesystem::path> files = {config.local.api_socket.native() + ".vmm-sockets"};
-  if (!config.fleet.planners.empty()) files.push_back(config.state_dir / "fleet.sockets");
-  const std::string& own = config.local.vmm_socket.native();
-  std::vector<std::string> former;
-  for (const std::filesystem::path& file : files) {
-    v1::VmmSockets noted;
-    if (!state_file::read(file, noted)) continue;
-    for (const std::string& path : noted.paths()) {
-      if (path != own && std::ranges::count(former, path) == 0) former.push_back(path);
-    }
-  }
-  while (former.size() > kRememberedSockets) former.erase(former.begin());
-  v1::VmmSockets all;
-  all.mutable_paths()->Assign(former.begin(), former.end());
-  all.add_paths(own);
-  for (const std::filesystem::path& file : files) {
-    v1::VmmSockets noted;
-    if (state_file::read(file, noted) && std::ranges::equal(noted.paths(), all.paths())) continue;
-    std::ignore = state_file::write(file, all);
-  }
-  return former;
-}
 
 Result<> check_all_attached(const std::filesystem::path& socket, std::span<const v1::Vm> vms,
                             std::span<const std::string> former = {}) {
@@ -104,15 +75,16 @@ Result<> FleetMember::check(const Config& config) {
   return {};
 }
 
-Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control) {
-  std::vector<std::string> former = former_sockets(config);
+Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control,
+                                                        std::vector<std::string> former) {
   if (config.fleet.planners.empty()) return nullptr;
   PF_TRY(check(config));
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
   auto facts =
-      [fixed, former, memory = config.fleet.memory, socket = config.local.vmm_socket,
+      [fixed, former = std::move(former), memory = config.fleet.memory,
+       socket = config.local.vmm_socket,
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
         Result<> complete = check_all_attached(socket, vms, former);

@@ -62,7 +62,13 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
       return next;
     }
     trouble = next ? "" : "Waiting for a planner.\n";
-    if (next) host = *std::move(next), answered = now();
+    if (!next) continue;
+    host = *std::move(next);
+    if (host.doubt().empty()) {
+      answered = now();
+    } else if (goes_on(host) && now() > answered + options.fleet.patience) {
+      return give_up(kNoAgent, "cell {} has stopped: {}", host.cell(), host.doubt());
+    }
   }
   return host;
 }

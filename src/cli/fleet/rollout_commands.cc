@@ -42,7 +42,11 @@ bool any_is(const Answers& answers, v1::Rollout::State state) {
 }
 
 // What a cell that has stopped says of its rollout may be out of date.
-bool has_stopped(const Answers::value_type& entry) { return !entry.second->doubt().empty(); }
+bool is_in_doubt(const v1::RolloutStatus& cell) {
+  return !cell.doubt().empty() && !cell.awaits_reboots();
+}
+
+bool has_stopped(const Answers::value_type& entry) { return is_in_doubt(*entry.second); }
 
 // What a watch knows of one cell.
 struct Watched {
@@ -55,7 +59,7 @@ struct Watched {
 OrFailure<bool> take_in(const Options& options, const std::string& cell,
                         const OrFailure<v1::RolloutStatus>& answer, Watched& watched) {
   if (!answer && answer.error().code != kNoAgent) return std::unexpected(answer.error());
-  if (!answer || !answer->doubt().empty()) {
+  if (!answer || is_in_doubt(*answer)) {
     if (watched.is_over) return false;
     if (now() <= watched.answered + options.fleet.patience) return answer.has_value();
     if (!answer) return std::unexpected(answer.error());
