@@ -16,6 +16,4 @@ It takes storage without locks between hosts, and a qcow2 that QEMU repairs as i
 **Not chosen.** Taking the disks after the handover is simpler, but a destination whose storage is broken would then own a domain that it can never run.
 Failing libvirt's `cont` at once, in place of the refusal, would lose the domain if a restarted agent had taken it meanwhile.
 
-**A new bug in the cure.** Another tester killed the source's QEMU at the offer while a disk was busy, and the destination refused the only copy. A source whose VMM has exited now says so with its handover,
-and the destination then takes the VM and waits for the disks: `test_nor_does_it_if_the_sources_qemu_has_died`, `Managed.ButNotIfItIsTheOnlyCopy`. That alone failed its test, since a QEMU that is killed takes a while to exit. So the disks are also tried for 5 s before the refusal, which the guest waits out.
-A source's QEMU that is still exiting then, or dies later, is lost like any VM whose VMM dies at its source.
+**A new bug in the cure.** The refusal could hit [the only copy](bug-only-copy-refused-over-a-disk.md).

@@ -10,4 +10,4 @@ Found by the audit.
 
 **Fix.** The disks are now [taken between the source's promise and the destination's ownership](bug-claim-wrote-the-disks.md), so a failure leaves the domain at the source. Once the destination owns the VM, and until libvirt has ended its job, libvirt hears of no `cont` that fails, for whatever reason. The proxy logs why, and tries again every 100 ms.
 
-**Test.** `test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain`, whose control has a prompt claim; `Arriving.LibvirtsContDoesNotFailOnceTheVmIsThisHosts`.
+**Test.** `test_a_cont_that_finds_the_disk_busy_is_given_again_and_the_move_succeeds`; `test_a_disk_that_is_busy_for_a_while_does_not_cost_the_domain`; `Arriving.LibvirtsContDoesNotFailOnceTheVmIsThisHosts`.

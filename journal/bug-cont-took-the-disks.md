@@ -12,6 +12,6 @@ and lost later writes, and a source that had handed over wrote to the image.
 **Fix.** [RunCommands](../src/vmm/qemu/run_commands.h) stands ahead of the command, in QMP and the human monitor, also under libvirt. It is installed before QEMU serves any monitor.
 At a QEMU that waits, `cont` only sets QEMU's flag, as in QEMU 10, and the load clears that. The hook stays, for a debugger.
 
-A VM that arrives stopped for another's lock is still told only in QEMU's stderr, as docs/qemu.md says. Failing that resume would keep the move open for as long as the lock is held, and the source's QEMU alive.
+A VM that arrives stopped for another's lock is [still not shown in `status`](bug-arrived-stopped-untold.md).
 
 **Tests.** `test_a_cont_takes_no_disk_before_its_host_owns_the_vm`, `test_a_cont_at_a_waiting_destination_loses_no_write`, `test_a_cont_at_the_source_does_not_write_the_image_after_the_handover`.

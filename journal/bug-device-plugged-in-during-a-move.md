@@ -11,6 +11,6 @@ Found by the audit. The documents had only said not to do it.
 **Fix.** The commands that add a device, or put another driver under a disk, are disabled at the source from the pause, and at the destination until all memory is there. Under libvirt `device_add` and `netdev_add` are, for the whole move.
 What was plugged in or out before the pause is [compared with the destination](bug-overlay-stayed-behind.md). A waiting destination also sets its capabilities again as it loads, whatever another monitor has done to them.
 
-One limit stays. A QEMU that is stalled for over 2 s still has its blocker when the ending is told. It answers no command meanwhile, and to wait for it would hang the ending.
+A stalled QEMU [still has its blocker when the ending is told](bug-blocker-outlasts-the-ending.md).
 
 **Tests.** `test_no_device_is_plugged_in_until_all_memory_has_arrived`, `test_a_device_that_was_plugged_in_is_not_left_behind`.

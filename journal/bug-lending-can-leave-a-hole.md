@@ -2,7 +2,7 @@
 
 **Open.** No cure was found within lending's design, and none was tried in code. Lending is off unless both the VMM and the operator ask for it, and QEMU never has it.
 
-Listed by the audit, among the limits that [the documents](../docs/lending.md#limits) admit.
+Found by the audit, among the limits that [the documents](../docs/lending.md#limits) admit.
 
 **How it shows.** If the kernel cannot allocate while it replaces small pages by a huge one, and fails again at once, the library ends the VMM.
 
@@ -13,4 +13,6 @@ and trade a lost VM for wrong bytes. Stopping the vCPUs first would not keep oth
 The two other limits have the same root, that the page changes under its users. The kernel shows a pin, but not a plain reference such as `vmsplice()` holds, so I/O through one cannot be waited for. And a page that stays pinned cannot be taken back without losing the device's writes.
 Moving whole pages, the default, has none of the three.
 
-**Tests.** `TakeBackTest.FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess` and `.EndsTheProcessIfAnotherThreadIsGivenTheHole` show it: they expect the process to end.
+**Tests.** `test_a_lent_page_is_taken_back_unnoticed` is expected to fail, for the hole and for a plain reference. It shows that such a reference is left with the old page, by a read; a write through one was not tried.
+`TakeBackTest.WaitsForAPinAndMeanwhileLendsTheRestOfItsPage` shows the wait for a pin.
+`TakeBackTest.FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess` and `.EndsTheProcessIfAnotherThreadIsGivenTheHole` show it: they expect the process to end.

@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: a VMM with no dirty log has all its memory compared after the pause, until it sets the new `PAGEFERRY_TRACKED_WRITES`. An older library refuses that flag. A VMM that is running keeps the library, and so the default, that it started with.
 
-Listed by the audit, among the limits that the documents admitted.
+Found by the audit, among the limits that the documents admitted.
 
 **How it showed.** A write through a second mapping or into a pinned page, or a hole in part of a page, arrived stale, unless the VMM's author had known to set `PAGEFERRY_UNTRACKED_WRITES`.
 

@@ -12,7 +12,7 @@ import time
 import pytest
 import test_libvirt
 from libvirt import Cloud, LoadedDomain, Move, VirshError
-from rig import procfs, wait_until
+from rig import RigError, procfs, wait_until
 from rig.process import Process
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer, moved, switched_over
 
@@ -319,6 +319,73 @@ def test_nor_does_it_if_the_sources_qemu_has_died(cloud, hosts):
     assert beta.agent.wait("db1").outcome == "completed"
     wait_until(lambda: "runs once this is mended" in beta.domain_log("db1"), "the `cont`")
     reader.kill()
+    runs_on(beta)
+    domain.audit()
+
+
+def promised_with_a_busy_disk(domain, source, destination):
+    """Returns the move and the reader. The destination refuses the domain some seconds later."""
+    move = held_at_the_offer(domain, source, destination)
+    reader = with_a_busy_disk(domain)
+    let_it_claim(destination)
+    destination.agent.wait("db1", lambda migration: "its disks" in migration.waiting_for)
+    return move, reader
+
+
+def await_refusal(host):
+    wait_until(lambda: "cannot run here" in host.domain_log("db1"), "the proxy to give up")
+
+
+def await_failed_cont(host):
+    wait_until(lambda: "runs once this is mended" in host.domain_log("db1"), "the `cont`")
+
+
+def test_nor_if_it_has_died_since_its_agent_last_spoke(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    _, reader = promised_with_a_busy_disk(domain, alpha, beta)
+    alpha.agent.pause()
+    alpha.kill_qemu("db1")
+    wait_until(lambda: not alpha.qemu("db1"), "QEMU to die")
+    await_refusal(beta)
+    time.sleep(0.5)
+    alpha.agent.resume()
+    assert beta.agent.wait("db1").outcome == "completed"
+    await_failed_cont(beta)
+    reader.kill()
+    runs_on(beta)
+    domain.audit()
+
+
+@pytest.mark.xfail(strict=True, reason="a QEMU that hangs, or is still exiting, counts as alive")
+def test_nor_if_it_hangs_at_the_refusal_and_then_dies(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    _, reader = promised_with_a_busy_disk(domain, alpha, beta)
+    os.kill(alpha.qemu("db1"), signal.SIGSTOP)
+    await_refusal(beta)
+    with contextlib.suppress(RigError):
+        wait_until(lambda: beta.agent.status("db1").outcome, "the refusal", timeout=20)
+    alpha.kill_qemu("db1")
+    reader.kill()
+    assert beta.agent.wait("db1").outcome == "completed"
+    runs_on(beta)
+    domain.audit()
+
+
+def test_a_cont_that_finds_the_disk_busy_is_given_again_and_the_move_succeeds(cloud):
+    """A take-over makes the domain the destination's, with no chance to refuse it."""
+    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta)
+    reader = with_a_busy_disk(domain)
+    alpha.agent.kill()
+    let_it_claim(beta)
+    take_over = "take-over", "db1", "--source-is-powered-off"
+    wait_until(lambda: beta.agent.cli(*take_over).returncode == 0, "the take-over", every=0.2)
+    await_failed_cont(beta)
+    reader.kill()
+    move.succeed()
     runs_on(beta)
     domain.audit()
 

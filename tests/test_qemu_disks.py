@@ -322,3 +322,94 @@ def test_a_reset_at_a_waiting_destination_changes_no_memory(rig, a, b, qemu):
     assert arriving.human("system_reset") == ""
     a.switch_over("db1")
     assert finish(a, b) == "completed" and arriving.read(spot, 4) == b"kept"
+
+
+def floppy(file=None):
+    medium = f"file={file},format=qcow2," if file else ""
+    return ["-drive", f"{medium}if=none,id=disk", "-device", "floppy,drive=disk,id=floppy"]
+
+
+def change_medium(vm, file, how="qmp"):
+    if how == "human":
+        assert vm.human(f"change disk {file} qcow2") == ""
+    elif how == "qmp":
+        medium = {"id": "floppy", "filename": str(file), "format": "qcow2"}
+        vm.monitor.execute("blockdev-change-medium", medium)
+    else:
+        vm.monitor.execute("blockdev-remove-medium", {"id": "floppy"})
+        vm.monitor.execute(
+            "blockdev-insert-medium", {"id": "floppy", "node-name": add_node(vm, file)}
+        )
+
+
+def add_node(vm, file):
+    if all(
+        node["node-name"] != file.stem for node in vm.monitor.execute("query-named-block-nodes")
+    ):
+        below = {"driver": "file", "filename": str(file)}
+        vm.monitor.execute(
+            "blockdev-add", {"driver": "qcow2", "node-name": file.stem, "file": below}
+        )
+    return file.stem
+
+
+def assert_moves_only_if_not_undone(a, b, arriving, undo, reason):
+    """The destination's command line was right when it started."""
+    in_precopy(a, b)
+    if undo:
+        undo()
+    a.switch_over("db1")
+    assert finish(a, b) == ("failed" if undo else "completed")
+    assert not undo or reason in arriving.log.read_text()
+
+
+@pytest.mark.parametrize("how", ["qmp", "human", "by-node", "control"])
+def test_no_vm_moves_onto_a_medium_that_was_changed_back_in_precopy(rig, a, b, qemu, how):
+    one, two = image(rig, name="one"), image(rig, name="two")
+    vm = Counting(rig, a, qemu, *floppy(one))
+    change_medium(vm, two, how)
+    arriving = Counting(rig, b, qemu, *floppy(two), incoming=True)
+    undo = how != "control" and (lambda: change_medium(vm, one, how))
+    assert_moves_only_if_not_undone(a, b, arriving, undo, "one.qcow2 at the source")
+    write(owner := vm if undo else arriving)
+    assert holds_the_write(owner)
+
+
+def test_nor_onto_one_that_was_ejected_again(rig, a, b, qemu):
+    vm = Counting(rig, a, qemu, *floppy())
+    change_medium(vm, file := image(rig))
+    arriving = Counting(rig, b, qemu, *floppy(file), incoming=True)
+    assert_moves_only_if_not_undone(
+        a, b, arriving, lambda: vm.human("eject disk"), "total of disks"
+    )
+
+
+def scsi_disk(file):
+    node = f"driver=qcow2,node-name={file.stem},file.driver=file,file.filename={file}"
+    return [
+        "-blockdev",
+        node,
+        "-device",
+        "virtio-scsi",
+        "-device",
+        f"scsi-hd,drive={file.stem},id=d",
+    ]
+
+
+@pytest.mark.parametrize("how", ["unplugging", "qom-set"])
+def test_nor_onto_a_disk_that_was_swapped_back(rig, a, b, qemu, how):
+    one, two = image(rig, name="one"), image(rig, name="two")
+    vm = Counting(rig, a, qemu, *scsi_disk(one))
+    vm.monitor.execute("stop")  # With this guest running, QEMU does not finish an unplug.
+
+    def swap(file):
+        node = add_node(vm, file)
+        if how == "qom-set":
+            return vm.monitor.execute("qom-set", {"path": "d", "property": "drive", "value": node})
+        vm.monitor.execute("device_del", {"id": "d"})
+        wait_until(lambda: "qcow2" not in str(vm.monitor.execute("query-block")), "the disk to go")
+        vm.monitor.execute("device_add", {"driver": "scsi-hd", "drive": node, "id": "d"})
+
+    swap(two)
+    arriving = Counting(rig, b, qemu, *scsi_disk(two), incoming=True)
+    assert_moves_only_if_not_undone(a, b, arriving, lambda: swap(one), "one.qcow2 at the source")

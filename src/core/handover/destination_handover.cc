@@ -55,7 +55,11 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   if (status.stage == kHandedOver && !owner) {
     wakeups_.tasks |= !std::exchange(promised_, true);
     // The manager gets no chance to refuse the only copy.
-    if (!asks_first_ || status.asks_to_keep) accept_promise(arrival, now);
+    if (!asks_first_ || status.asks_to_keep) {
+      accept_promise(arrival, now);
+    } else if (refuses_promise_) {
+      give_up("the VM cannot run here; see its VMM's log", now);
+    }
   } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
     // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;
@@ -197,7 +201,9 @@ void DestinationHandover::decide_on_promise(const Terms& terms, const Arrival& a
                                             Instant now) {
   asks_first_ = terms.asks_first;
   if (!is_promised()) return;
-  if (terms.refuses_vm) return give_up("the VM cannot run here; see its VMM's log", now);
+  // A refusal waits for the source's next word, since this may have become the only copy.
+  refuses_promise_ = terms.refuses_vm;
+  asks_first_ |= refuses_promise_;
   if (!asks_first_) accept_promise(arrival, now);
 }
 

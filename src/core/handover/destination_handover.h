@@ -121,6 +121,7 @@ class DestinationHandover {
   wire::Offer offer_ = wire::Offer::kNone;
   bool asks_first_ = false;
   bool promised_ = false;
+  bool refuses_promise_ = false;
   Instant claim_lapses_;
   Duration source_time_{};  // The latest that it has told.
   CleanUp clean_up_;

@@ -473,6 +473,7 @@ std::string Destination::waiting_for(Instant now) const {
   if (handover_.asks_to_keep()) {
     return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
   }
+  if (outage.empty() && is_promised()) return "the VMM here to take the VM and its disks";
   if (outage.empty() && stage() == kHandedOver && receiver_.missing_bytes() > 0) {
     Duration nothing_for = std::min(stalls_.longest_wait(now), now - last_arrival_);
     if (nothing_for >= settings_.notable_wait()) {

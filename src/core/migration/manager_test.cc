@@ -195,6 +195,17 @@ TEST_F(Managed, ButNotIfItIsTheOnlyCopy) {
   EXPECT_TRUE(runs_at_destination_);
 }
 
+TEST_F(Managed, NorIfItHasBecomeThatSinceTheSourcesLastWord) {
+  run_to_offer();
+  destination_->steer({.wants_vm = true, .asks_first = true}, now_);
+  idle();
+  ASSERT_TRUE(destination_->is_promised());
+  source_->handle_vmm_gone(now_);
+  destination_->steer({.wants_vm = true, .asks_first = true, .refuses_vm = true}, now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
 TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
   run_to_offer();
   restart_source();

@@ -327,6 +327,33 @@ TEST_F(TakeBackTest, EndsTheProcessIfAnotherThreadIsGivenTheHole) {
   EXPECT_DEATH((failing_mappings = 1, recall(0), is_answered(0)), "no_hole");
 }
 
+// These two show open bugs. tests/test_open_limits.py runs them, and expects them to fail.
+TEST_F(TakeBackTest, DISABLED_OutlivesTwoFailedMappings) {
+  must(begin());
+  ++words_[0];
+  failures_leave = Left::kHole;
+  failing_mappings = 2;
+  recall(0);
+  is_answered(0);
+  EXPECT_EQ(in_file(0), 1);
+}
+
+TEST_F(TakeBackTest, DISABLED_APlainReferenceStillNamesTheGuestsMemory) {
+  must(begin());
+  ++words_[0];
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe(ends.data()), 0);
+  Fd out(ends[0]), in(ends[1]);
+  iovec word{words_, 8};
+  ASSERT_EQ(::vmsplice(in.get(), &word, 1, 0), 8);
+  recall(0);
+  is_answered(0);
+  ++words_[0];
+  uint64_t through_the_reference = 0;
+  ASSERT_EQ(::read(out.get(), &through_the_reference, 8), 8);
+  EXPECT_EQ(through_the_reference, words_[0]);
+}
+
 TEST_F(TakeBackTest, IsNotHeldUpByAChild) {
   must(begin());
   ++words_[0];

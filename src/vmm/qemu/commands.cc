@@ -3,7 +3,10 @@
 #include <link.h>
 
 #include <algorithm>
+#include <atomic>
+#include <map>
 #include <span>
+#include <utility>
 
 namespace pageferry::qemu {
 namespace {
@@ -16,11 +19,64 @@ std::span<void*> words_of(void** array) {
   return {array, symbol != nullptr ? static_cast<ElfW(Sym)*>(symbol)->st_size / sizeof(void*) : 0};
 }
 
+std::atomic<bool> was_swapped = false;
+const char* (*text_argument)(const void* arguments, const char* name) = nullptr;
+
+// Of the commands that are watched, only `qom-set` names a property.
+void note_swap(const void* arguments) {
+  const char* property = arguments != nullptr ? text_argument(arguments, "property") : nullptr;
+  if (property == nullptr || std::string_view(property).starts_with("drive")) was_swapped = true;
+}
+
+// QEMU gives a handler no context, so each needs a function of its own, which `kKey` tells apart.
+template <int kKey>
+void watch(QmpCommand* command) {
+  static QmpHandler* original = nullptr;
+  if (command == nullptr) return;
+  original = std::exchange(command->handler, [](void* arguments, void* answer, QemuError** error) {
+    note_swap(arguments);
+    original(arguments, answer, error);
+  });
+}
+
+template <int kKey>
+void watch(void** slot) {
+  static HumanHandler* original = nullptr;
+  HumanHandler* watcher = [](void* monitor, const void* arguments) {
+    note_swap(arguments);
+    original(monitor, arguments);
+  };
+  original =
+      reinterpret_cast<HumanHandler*>(std::exchange(*slot, reinterpret_cast<void*>(watcher)));
+}
+
 }  // namespace
+
+// RunCommands has checked the layout of a QmpCommand.
+Result<> watch_for_swaps() {
+  Linker link;
+  void* commands = link("qmp_commands");
+  QmpCommand* (*find)(void* commands, const char* name) = link("qmp_find_command");
+  text_argument = link("qdict_get_try_str");
+  PF_TRY(link.check());
+  watch<0>(find(commands, "blockdev-change-medium"));
+  watch<1>(find(commands, "blockdev-insert-medium"));
+  watch<2>(find(commands, "blockdev-reopen"));
+  watch<3>(find(commands, "x-blockdev-change"));
+  watch<4>(find(commands, "qom-set"));
+  watch<5>(PF_TRY(find_human_handler("hmp_change")));
+  watch<6>(PF_TRY(find_human_handler("hmp_qom_set")));
+  return {};
+}
+
+bool has_seen_a_swap() { return was_swapped; }
 
 // The human monitor has no way to disable a command. Its handlers are found by their addresses, so
 // the layout of its table does not matter.
 Result<void**> find_human_handler(const char* name) {
+  // A handler that has been replaced could not be found again.
+  static auto& found = *new std::map<std::string, void**>;
+  if (auto known = found.find(name); known != found.end()) return known->second;
   Linker link;
   link("monitor_printf");
   void** start = link("hmp_cmds");
@@ -28,7 +84,7 @@ Result<void**> find_human_handler(const char* name) {
   std::span table = words_of(start);
   void* handler = exported(name);
   auto slot = std::ranges::find(table, handler);
-  if (handler != nullptr && slot != table.end()) return &*slot;
+  if (handler != nullptr && slot != table.end()) return found[name] = &*slot;
   return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
 }
 

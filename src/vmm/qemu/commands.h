@@ -9,10 +9,24 @@ namespace pageferry::qemu {
 inline constexpr const char* kRefusal =
     "pageferry is moving this VM; try again when the move has ended";
 
-// Where the human monitor's table has the handler of this name.
+using QmpHandler = void(void* arguments, void* answer, QemuError** error);
+using HumanHandler = void(void* monitor, const void* arguments);
+
+// The start of QEMU's QmpCommand.
+struct QmpCommand {
+  const char* name;
+  QmpHandler* handler;
+};
+
+// Where the human monitor's table has the handler of this name. This needs the big lock.
 Result<void**> find_human_handler(const char* name);
 // A handler for that table, which answers with kRefusal.
 void refuse_human(void* monitor, const void* arguments);
+
+// From now on, notes each command that puts other files behind a disk that stays plugged in. Call
+// it once, with a BigLock, and before any Commands::find().
+Result<> watch_for_swaps();
+bool has_seen_a_swap();
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

@@ -32,6 +32,12 @@ std::string files_of(const Json& image) {
   return fmt::format("{}{}{}", file, kOver, files_of(image["backing-image"]));
 }
 
+Inventory disks_in(const Inventory& inventory) {
+  Inventory disks = inventory;
+  std::erase_if(disks, [](const auto& each) { return !each.first.starts_with(kDisk); });
+  return disks;
+}
+
 }  // namespace
 
 Result<Inventory> take_inventory(Monitor& monitor) {
@@ -42,13 +48,17 @@ Result<Inventory> take_inventory(Monitor& monitor) {
     if (name.empty()) name = disk.value("qdev", "");
     inventory[fmt::format("{}{}", kDisk, name)] = files_of(disk["inserted"].at("image"));
   }
+  inventory["the total of disks with a medium"] = std::to_string(inventory.size());
   std::map<std::string, int> counts;
   for (const char* path : kDevicePaths) {
     for (const Child& device : PF_TRY(children_of(monitor, path))) ++counts[device.type];
   }
+  int total = 0;
   for (const auto& [type, count] : counts) {
+    total += count;
     inventory[fmt::format("the number of {} devices", type)] = std::to_string(count);
   }
+  inventory["the total of devices"] = std::to_string(total);
   return inventory;
 }
 
@@ -60,12 +70,6 @@ Inventory changes(const Inventory& before, const Inventory& now) {
     }
   }
   return changed;
-}
-
-Inventory disks_in(const Inventory& inventory) {
-  Inventory disks = inventory;
-  std::erase_if(disks, [](const auto& each) { return !each.first.starts_with(kDisk); });
-  return disks;
 }
 
 Inventory identify_files(const Inventory& inventory) {

@@ -11,14 +11,12 @@ namespace pageferry::qemu {
 // Each thing, such as "the disk vda", and what it is. One that is not there is absent or empty.
 using Inventory = std::map<std::string, std::string>;
 
-// The files behind each disk, and how many devices of each type were added to the machine.
+// The files behind each disk, and how many devices of each type were added to the machine. The
+// totals of both tell of a destination that has something more.
 Result<Inventory> take_inventory(Monitor& monitor);
 
 // All that is not as it was, as it is now.
 Inventory changes(const Inventory& before, const Inventory& now);
-
-// Only the disks.
-Inventory disks_in(const Inventory& inventory);
 
 // Which regular file each name in the disks' chains stands for on this host, now.
 Inventory identify_files(const Inventory& inventory);

@@ -33,7 +33,13 @@ Result<> Machine::open() {
   PF_TRY(run_state_.install());
   PF_TRY(settings_.install());
   PF_TRY(gate_.has_commands());
-  if (!managed_) started_with_ = PF_TRY(take_inventory(monitor_));
+  if (!managed_) {
+    {
+      BigLock lock(qemu_);
+      PF_TRY(watch_for_swaps());
+    }
+    started_with_ = PF_TRY(take_inventory(monitor_));
+  }
   BigLock lock(qemu_);
   PF_TRY(plugging_.find());
   if (!managed_) PF_TRY(disturbing_.find());
@@ -139,8 +145,10 @@ Result<> Machine::write_stream() {
 Result<> Machine::save(pageferry_state* state) {
   Fd stream = std::move(stream_);
   Inventory needs = changes(started_with_, present_);
-  // A commit can make a disk what it was, and the destination may have been started in between.
-  if (monitor_.has_seen_a_block_job()) needs.merge(disks_in(present_));
+  // Each of these can undo a change, and the destination may have been started in between.
+  if (monitor_.has_seen_a_job_or_an_unplug() || has_seen_a_swap()) {
+    needs.insert(present_.begin(), present_.end());
+  }
   for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
   Preamble preamble{
       .format = needs.empty() ? kPlain : kChanged, .on_resume = on_resume_, .hints = hints_};

@@ -30,8 +30,8 @@ class Monitor {
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
   Result<> migrate(std::string_view command, Json arguments);
 
-  // Whether a block job had ended by the time of the latest answer.
-  bool has_seen_a_block_job() const;
+  // Whether a block job had ended, or a device had gone, by the time of the latest answer.
+  bool has_seen_a_job_or_an_unplug() const;
 
   void close();
 

@@ -1,6 +1,5 @@
 #include "vmm/qemu/run_commands.h"
 
-#include "vmm/qemu/commands.h"
 #include "vmm/qemu/gate.h"
 
 namespace pageferry::qemu {

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "vmm/qemu/exports.h"
+#include "vmm/qemu/commands.h"
 
 namespace pageferry::qemu {
 
@@ -30,15 +30,6 @@ class RunCommands {
   void forget_cont() { *starts_after_load_ = 0; }
 
  private:
-  using QmpHandler = void(void* arguments, void* answer, QemuError** error);
-  using HumanHandler = void(void* monitor, const void* arguments);
-
-  // The start of QEMU's QmpCommand.
-  struct QmpCommand {
-    const char* name;
-    QmpHandler* handler;
-  };
-
   Result<> wrap(const char* name, const char* human_name, QmpHandler*, HumanHandler*);
   // Whether QEMU's own handler is to run.
   bool admits_cont(bool unless_stopped);

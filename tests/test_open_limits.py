@@ -1,0 +1,60 @@
+"""Bugs of the VMM's side that are still open. Each test says what should hold."""
+
+import subprocess
+
+import pytest
+from counting import Counting
+from rig import wait_until
+from rig.process import Process
+from rig.rig import PROGRAMS
+from test_libvirt_handover import callbacks_held
+from test_qemu_disks import drive, image, in_precopy
+from test_qemu_settings import held_before_the_handover
+
+pytestmark = pytest.mark.heavy
+
+
+def is_open(reason):
+    return pytest.mark.xfail(reason=reason, strict=True)
+
+
+@is_open("taking a lent page back replaces it under its users")
+@pytest.mark.parametrize(
+    "case", ["OutlivesTwoFailedMappings", "APlainReferenceStillNamesTheGuestsMemory"]
+)
+def test_a_lent_page_is_taken_back_unnoticed(case):
+    if not (program := PROGRAMS / "vmm_test").exists():
+        pytest.skip("the unit tests are not built")
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=TakeBackTest.DISABLED_{case}"]
+    run = subprocess.run([program, *options], capture_output=True, text=True, timeout=300)
+    if "SKIPPED" in run.stdout:
+        pytest.skip("huge pages cannot be had")
+    assert run.returncode == 0, run.stdout + run.stderr
+
+
+@is_open("the adapter can only tell its agent that the VM was resumed, or that it was not")
+def test_status_tells_of_a_vm_that_has_arrived_stopped(rig, a, b, qemu):
+    file = image(rig)
+    Counting(rig, a, qemu, *drive(file)).await_counting()
+    arriving = Counting(rig, b, qemu, *drive(file), incoming=True)
+    with held_before_the_handover(a, b):
+        command = ["stdbuf", "-oL", "qemu-io", "-c", "read 0 512", "-c", "sleep 600000", file]
+        rig.adopt(Process(command, log := rig.directory / "holder.out"))
+        wait_until(lambda: "read 512" in log.read_text(), "another to lock the disk")
+    wait_until(lambda: "arrives stopped" in arriving.log.read_text(), "the adapter to give up")
+    assert "stopped" in b.cli("status", "db1").stdout
+
+
+@is_open("the agent waits only 2 s for a VMM")
+def test_a_stalled_qemu_has_no_blocker_once_the_ending_is_told(rig, a, b, qemu):
+    vm = Counting(rig, a, qemu)
+    Counting(rig, b, qemu, incoming=True)
+    in_precopy(a, b)
+    a.pause()  # So that the thread is not stopped with QEMU's big lock in hand.
+    assert vm.settings()["blockers"]
+    with callbacks_held(vm.process.pid):
+        a.resume()
+        a.cancel("db1")
+        a.wait("db1")
+        blockers = vm.settings()["blockers"]
+    assert not blockers
