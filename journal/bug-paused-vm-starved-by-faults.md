@@ -13,3 +13,6 @@ While other hosts' faults have the destination's link, it keeps a quarter of its
 The simulator no longer excuses such a failure. Its "fault service" now allows for the wire time of that memory, as it does for other VMs' faults. "bulk ahead" still counts it as bulk.
 
 The audit's patch sent it as urgent, which would have put it outside the bound.
+
+**What the first cure missed.** An independent tester of the fixes found `managers` seed 26324, one in 27,000, in which the paused VM still got no turn. Frames of a 1 GiB page may join a longer queue than others, and so always
+went first. They no longer may while a paused VM waits: `APausedVmsBulkTakesTurnsWithAFaultOnAGiganticPage`. That cure had also made the simulator's "fault service" allow for such bulk. The tester showed that this was not needed, and it is gone.

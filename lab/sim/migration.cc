@@ -191,9 +191,6 @@ bool Outgoing::note_updates(LaneId lane, std::span<const wire::Update> updates) 
         lane.channel() == Channel::kBulk && (update.blocks & ~requested_[update.chunk.value]) != 0;
   }
   world_.pace.handle_payload(!bulk, bytes);
-  if (bulk && record().is_managed() && record().stage == Stage::kPaused &&
-      record().offer == wire::Offer::kNone)
-    world_.pace.count_as_urgent(bytes);
   return bulk;
 }
 

@@ -94,8 +94,6 @@ void Pace::handle_payload(bool urgent, uint64_t covered_bytes) {
                     ahead / kKiB, rate_.as_gbit());
 }
 
-void Pace::count_as_urgent(uint64_t covered_bytes) { urgent_bytes_ += covered_bytes; }
-
 void Pace::check_wait(Mark since, uint64_t page_bytes) {
   if (!steady_since(since.time)) return;
   Duration waited = timeline_.now() - since.time;

@@ -38,8 +38,6 @@ class Pace {
 
   // Some of a VM's memory or state is about to be queued, as the sign of work being done.
   void handle_payload(bool urgent, uint64_t covered_bytes);
-  // Bulk of a VM that stands still for it. Faults share the link with it, as with each other.
-  void count_as_urgent(uint64_t covered_bytes);
   Instant last_payload() const { return last_payload_; }
 
   Mark mark() const {

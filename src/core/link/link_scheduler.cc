@@ -96,6 +96,7 @@ Wait LinkScheduler::turn_of(Waiters::iterator waiter, Instant now) {
     bool urgent = other->channel == Channel::kUrgent;
     if (other < waiter && (urgent || other->bid.alone || !bid.alone)) ahead += other->bid.bytes;
     if (urgent) long_page &= other->bid.long_page;
+    long_page &= !other->bid.pressing;
     among_faults |= urgent;
     if (!urgent) timeout = std::min(timeout, other->bid.timeout);
     window =

@@ -56,6 +56,14 @@ TEST_F(LinkSchedulerTest, APausedVmsBulkTakesTurnsWithAStormWhateverTheHostsCap)
   EXPECT_LE(wins[2], wins[0] + wins[1]);
 }
 
+TEST_F(LinkSchedulerTest, APausedVmsBulkTakesTurnsWithAFaultOnAGiganticPage) {
+  Bid fault = bid_of(1, 0, kUrgent), paused = bid_of(2, 8, kPostcopy);
+  fault.long_page = paused.pressing = true;
+  contend({fault}, 5ms);
+  auto wins = contend({fault, paused}, 50ms);
+  EXPECT_GT(4 * wins[1], wins[0]);
+}
+
 TEST_F(LinkSchedulerTest, LetsAQuietVmSendAPageAheadOfAStorm) {
   contend({bid_of(1, 0, kUrgent)}, 50ms);
   link_.withdraw({1}, {0});
