@@ -29,3 +29,4 @@ silence again.
 
 **What remains.** Until such a host that is no witness is back, the first rollout after that upgrade says "done" without it.
 No fix is possible, since the older planner has left no record of it. Compare `pageferry hosts` with the inventory after the upgrade.
+The test above has that as an expected failure.

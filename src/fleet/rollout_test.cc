@@ -579,6 +579,8 @@ TEST_F(Rollout, MissesNoHostThatWasAwayWhenItsPlannersWereUpgraded) {
   restart_agent("e");
   pass();
   patch("e");
+  // Expected to fail, since nothing tells of f: see journal/bug-rollout-done-without-a-host.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING), "STATE_RUNNING");
   restart_agent("f");
   add_host("new", 100);
   pass();
