@@ -9,3 +9,5 @@ Found by the audit. The VMM died before it had answered the new agent's Pause, a
 **Fix.** The source waits until the destination has loaded the VM, or says that it lacks the state. So it also waits for one that is still loading. The model finds the old bug as `BUG_UNHEARD_IS_UNLOADED`, and so does the simulator.
 
 **Test.** `test_a_restarted_source_gives_a_vm_up_only_if_the_destination_lacks_its_state`.
+
+**Failed attempt.** The first version accepted `abandon` while any destination that could be reached was loading the VM, which lost it. An independent tester of the fixes found that. It is now accepted only with an older destination, which cannot say that it lacks the state. `test_a_restarted_source_does_not_abandon_a_vm_that_its_destination_is_loading` shows it.

@@ -120,6 +120,22 @@ def test_a_restarted_source_gives_a_vm_up_only_if_the_destination_lacks_its_stat
 
 
 @pytest.mark.heavy
+def test_a_restarted_source_does_not_abandon_a_vm_that_its_destination_is_loading(rig, a, b):
+    a.wrapper = preloading(rig, "stop_at_second_pause.c")
+    with Staged(rig, a, b) as move:
+        a.wrapper = []
+        move.reach("load")
+        a.kill()
+        move.cut_off()
+        restart_and_kill_at_the_second_pause(a, move.leaving)
+        move.relay.release()
+        a.wait(move.id, lambda now: now.remaining_bytes == 0 and "no longer" in now.waiting_for)
+        said = a.cli("abandon", move.id, "--yes")
+        assert said.returncode == 5 and "can be reached" in said.stderr
+        assert_arrives(move)
+
+
+@pytest.mark.heavy
 def test_a_restarted_source_does_not_ask_a_dead_vmm_to_pause_for_ever(rig, a):
     address = loopback_address()
     b = rig.host(address, {"link.listen": address})

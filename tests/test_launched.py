@@ -148,3 +148,20 @@ def test_a_launched_vmm_is_taken_back_in_postcopy_though_its_launcher_has_exited
         relay.release()
         assert vmm.attach(b)
         assert a.wait("db").outcome == "completed"
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="only the agent that has gone knew of the launch", strict=True)
+def test_a_cancel_frees_a_vmm_that_a_daemon_starts_for_an_agent_that_has_restarted(rig, a):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm, as_daemon=True) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        pid = launcher.await_launch()
+        a.cancel(id)
+        assert b.wait(id).outcome == "cancelled"
+        b.kill()
+        b.start()
+        launcher.let(pid)
+        wait_until(lambda: not launcher.lives(pid), "the launched VMM to exit", timeout=10)

@@ -11,9 +11,9 @@ from support import spec
 
 CONTENT = random.Random(1).randbytes(MiB)
 # As pageferry.h has them.
-WANT_VM, ALLOW_THROTTLE = 1, 8
+WANT_VM, ALLOW_THROTTLE, ASK_FIRST = 1, 8, 64
 REFUSED, OFFERED, COMPLETED = 1, 3, 5
-STAYED = 7
+STAYED, PROMISED = 7, 8
 
 
 @pytest.fixture
@@ -125,3 +125,56 @@ def test_an_operators_cap_on_a_managed_move_outlives_the_agent(a, b):
     assert source.attach(a)
     steer_until(STAYED, source, WANT_VM, request=1, to=b.name)
     assert a.status("db").max_rate_gbit == pytest.approx(0.5)
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="take-back is refused for a VM that has a manager", strict=True)
+def test_a_managed_vm_that_never_ran_at_its_destination_can_be_taken_back(a, b):
+    source, destination = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
+    steer_until(OFFERED, source, request=1, to=b.name)
+    steer_until(PROMISED, destination, WANT_VM | ASK_FIRST)
+    b.kill()
+    assert RESUME not in destination.commands
+
+    def take_back():
+        said = a.cli("take-back", "db", "--destination-is-powered-off")
+        return None if "try again" in said.stderr or "answers" in said.stderr else said
+
+    said = wait_until(take_back, "the destination to have been silent for long enough", every=0.1)
+    assert said.returncode == 0, said.stderr
+
+
+def move_and_put_the_old_disk_back(rig, a, b):
+    vm = rig.vm(spec("16MiB", "4KiB"), flags=["--ticket", "7"])
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("steer", request=1, destination=b.name, max_downtime_ms=60_000)
+    id = wait_until(a.migrations, "the migration to begin")[0].id
+    a.wait(id, lambda now: now.phase == "handover")
+    record = a.config["state_dir"] / f"{id}.migration"
+    wait_until(record.exists, "a record")
+    old = record.read_bytes()
+
+    def claim():
+        arriving.ask("steer", flags=WANT_VM)
+        return b.status(id).outcome
+
+    wait_until(claim, "the VM to arrive", every=0.02)
+    assert a.wait(id).outcome == "completed" and leaving.process.wait() == 0
+    a.kill()
+    record.write_bytes(old)
+    return id
+
+
+def test_a_source_with_an_old_disk_learns_that_a_managed_vm_has_arrived(rig, a, b):
+    id = move_and_put_the_old_disk_back(rig, a, b)
+    a.start()
+    wait_until(lambda: a.status(id).outcome == "completed", "the source to ask")
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="a managed move whose VMM has gone is said to have ended", strict=True)
+def test_a_source_with_an_old_disk_tells_no_other_ending_until_it_has_asked(rig, a, b):
+    id = move_and_put_the_old_disk_back(rig, a, b)
+    b.kill()
+    a.start()
+    assert a.status(id).outcome != "unknown"

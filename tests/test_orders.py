@@ -342,3 +342,15 @@ def test_a_source_whose_disk_lacks_the_ending_asks_its_peer(rig, a, b, disk):
             record.write_bytes(old)
         a.start()
         assert a.wait(move.id).outcome == "completed"
+
+
+def test_abandon_is_refused_while_the_vmm_lives_and_calls_a_former_socket(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        b.kill()
+        b.config["local.vmm_socket"] = f"{b.vmm_socket}.new"
+        b.start()
+        said = b.cli("abandon", move.id, "--yes")
+        assert said.returncode == 5 and "may still live" in said.stderr
+        move.arriving.process.kill()
+        assert b.cli("abandon", move.id, "--yes").returncode == 0

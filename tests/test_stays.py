@@ -140,3 +140,21 @@ def test_the_destination_of_a_cancelled_move_keeps_no_copy_whatever_the_source_s
         b.wait(move.id, lambda now: now.outcome or "take-over" in now.waiting_for)
         assert b.status(move.id).outcome == "cancelled"
         assert move.arriving.ending() == "discarded"
+
+
+def test_a_vm_that_is_still_paused_is_not_moved_until_it_has_been_resumed(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").cut_off()
+        move.leaving.ask("on", point="resume", action="fail")
+        a.cancel(move.id)
+        wait_until(lambda: a.vms()[move.vm.name].state == "running", "the move to let go")
+        c = rig.host("c")
+        said = a.cli("migrate", move.vm.name, *c.endpoint.cli_flags())
+        assert said.returncode == 5 and "still paused" in said.stderr
+        assert a.cli("status", "--watch", move.vm.name).returncode == 17
+
+        move.leaving.ask("on", point="resume", action="none")
+        wait_until(lambda: a.cli("cancel", move.id).returncode == 0, "the VMM to answer")
+        move.assert_stays("cancelled")
+        move.vm.expect(c)
+        assert a.wait(a.migrate(move.vm.name, c).id).outcome == "completed"

@@ -1,14 +1,20 @@
 """Agents of different versions: one after the other on a host, and at the two ends of a link."""
 
+import os
 import re
 import shutil
+import signal
 import struct
+from pathlib import Path
 
 import pytest
 import wire
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
-from support import assert_moved, assert_runs_on, move
+from support import assert_moved, assert_runs_on, is_stopped, move
+from test_take_over import take_back
+
+MARKS = slice(2328, 2368)  # Of a ledger.
 
 
 def install(host, ledger=None):
@@ -95,3 +101,57 @@ def test_an_upgrade_takes_on_a_vm_that_stayed_though_its_destination_has_not_hea
         assert a.vms()
         staged.go_on()
         assert b.wait(staged.id).outcome == "cancelled"
+
+
+def erase_marks(vmm):
+    """Leaves its ledger as an agent does that keeps none."""
+    fds = Path(f"/proc/{vmm.process.pid}/fd").iterdir()
+    memfds = [fd for fd in fds if fd.exists() and os.readlink(fd).startswith("/memfd:")]
+    erased = 0
+    for fd in memfds:
+        with fd.open("r+b", buffering=0) as file:
+            if file.read(7) == b"PLEDGER":
+                erased += os.pwrite(file.fileno(), bytes(MARKS.stop - MARKS.start), MARKS.start)
+    assert erased
+
+
+@pytest.mark.parametrize("point, is_upgraded", [("postcopy", True), ("given-up", False)])
+def test_no_vm_is_taken_back_that_an_older_agent_may_have_seen_run(rig, a, b, point, is_upgraded):
+    with Staged(rig, a, b) as staged:
+        staged.reach(point)
+        b.kill()
+        staged.arriving.process.kill()
+        a.kill()
+        if is_upgraded:
+            erase_marks(staged.leaving)
+        for _ in range(2):
+            restart(a)
+            a.wait(staged.id, lambda now: now.phase)
+            a.kill()
+        restart(a)
+        a.wait(staged.id, lambda now: now.phase)
+        said = take_back(staged)
+        if is_upgraded:
+            assert said.returncode == 5 and "may be stale" in said.stderr
+            assert not staged.leaving.events("resumed")
+        else:
+            assert said.returncode == 0 and staged.leaving.ending() == "stayed"
+
+
+def test_an_older_source_gets_a_vm_back_whose_vmm_died_before_it_resumed_it(rig, a, b):
+    def as_version_6(frame):
+        if isinstance(frame, wire.Hello):
+            frame = frame._replace(version=6)
+        if isinstance(frame, wire.Status):
+            frame = frame._replace(never_resumed=False)
+        return wire.encode(frame)
+
+    with Staged(rig, a, b) as staged:
+        staged.relay.encode = as_version_6
+        staged.reach("loaded").arriving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(staged.arriving.process), "the VMM to stop")
+        staged.go_on()
+        b.wait(staged.id, lambda now: now.remaining_bytes == 0 and "resume" in now.waiting_for)
+        a.wait(staged.id, lambda now: now.remaining_bytes == 0)
+        staged.arriving.process.kill()
+        staged.assert_stays("failed")

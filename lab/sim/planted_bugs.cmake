@@ -80,7 +80,7 @@ plant(dead_vmm_is_asked_for_ever "no spinning" handover/source_handover.cc
 plant(every_death_loses_the_vm "one runner" handover/destination_handover.cc
       "== ResumeNote::kNotBegun" "== ResumeNote::kUnknown")
 plant(resume_is_not_noted "one runner" handover/destination_handover.cc
-      "kHandedOver && never_ran" "kHandedOver")
+      "kHandedOver && has_never_run()" "kHandedOver")
 plant(resume_tried_once "one runner" handover/source_handover.cc
       "failed_resumes_++ >= retries" "true")
 plant(run_before_handover "one runner" handover/destination_handover.cc

@@ -152,7 +152,27 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
     return fail(kRefused, "{} has a manager, which has to move it; use `virsh migrate`",
                 vm->name());
   }
+  PF_TRY(check_is_not_left_paused(vm));
   return PF_TRY(begin_outgoing(vm, record))->status();
+}
+
+// Such a copy may be stale. And a move that failed would say that it runs on.
+Result<> Agent::check_is_not_left_paused(const Vm& vm) {
+  // A move lets go of its VM before it records its ending.
+  Migrations running = under_way();
+  std::vector<v1::Migration> all = host_.history->all();
+  for (v1::Migration& past : all) {
+    if (Migration* live = has_ended(past) ? nullptr : find_in(running, past)) past = live->status();
+  }
+  for (const v1::Migration& past : all) {
+    if (!past.still_paused() || past.presence_id() != vm->presence_id()) continue;
+    auto is_newer = [&](const v1::Migration& other) { return shows_stale(other, past); };
+    if (past.vm() != vm->name() || std::ranges::any_of(all, is_newer)) continue;
+    return fail(kRefused,
+                "{} is still paused after its last move; `pageferry cancel {}` tries to resume it",
+                vm->name(), past.id());
+  }
+  return {};
 }
 
 Result<std::shared_ptr<Migration>> Agent::begin_outgoing(const Vm& vm, const Record& record) {
@@ -256,6 +276,11 @@ std::vector<v1::Migration> Agent::migrations() {
 
 // The kernel knows which VMMs live. A record of an older agent does not say which was its own.
 bool Agent::may_return(const v1::Migration& past, const Heard& heard) const {
+  auto still_calls = [&](const std::string& former) {
+    return past.has_presence_id() ? vmm::may_be_left_at(former, past.presence_id())
+                                  : !vmm::check_none_left_at(former, heard.vmms);
+  };
+  if (std::ranges::any_of(former_sockets_, still_calls)) return true;
   if (heard.all) return false;
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
   if (!past.has_presence_id()) return !vmm::check_all_attached(socket, heard.vmms);

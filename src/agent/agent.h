@@ -27,6 +27,9 @@ class Agent : public Control {
   // Leaves every migration as it stands, for the next agent to pick up.
   ~Agent() override;
 
+  // Those that earlier agents have served to VMMs. Call it before the first question or order.
+  void set_former_sockets(std::vector<std::string> paths) { former_sockets_ = std::move(paths); }
+
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
   Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
                                  const std::function<bool()>& is_wanted) override;
@@ -100,6 +103,7 @@ class Agent : public Control {
   bool may_return(const v1::Migration& past, const Heard& heard) const;
   Result<> check_has_heard_from(const std::string& vm);
   Result<> await_news_of(const std::string& vm);
+  Result<> check_is_not_left_paused(const Vm& vm);
   Result<> check_is_not_stale(const v1::Migration& copy);
   Result<v1::Migration> cancel_late(const v1::Migration& ended);
   Result<v1::Migration> resume_again(v1::Migration ended);
@@ -118,6 +122,7 @@ class Agent : public Control {
   Migrations migrations_ PF_GUARDED_BY(mutex_);
   bool stopping_ PF_GUARDED_BY(mutex_) = false;
   Synchronized<Door> door_;  // Taken before `mutex_`.
+  std::vector<std::string> former_sockets_;
   Synchronized<Heard> heard_;
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.

@@ -91,6 +91,7 @@ Result<> serve(const Options& options) {
   // After a restart guests are stalled until the agent runs, whereas the API can wait.
   Agent agent(config, tls, std::move(sockets.vmms), std::move(sockets.lanes), std::move(pagemap));
   std::vector<std::string> former_sockets = note_vmm_socket(config);
+  agent.set_former_sockets(former_sockets);
   LibvirtControl control(agent, config.libvirt, orders_beside(config.local.vmm_socket));
   for (const std::string& socket : former_sockets) control.adopt_orders(orders_beside(socket));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(

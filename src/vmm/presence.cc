@@ -65,6 +65,12 @@ Result<> check_directories(const std::vector<Directory>& directories,
   return {};
 }
 
+bool may_be_locked(const Result<std::vector<Directory>>& directories, PresenceId id) {
+  return !directories || std::ranges::any_of(*directories, [&](const Directory& directory) {
+    return !check_unlocked(directory, id, off_t{id} + 1);
+  });
+}
+
 }  // namespace
 
 // The locks belong to the open file, so the VMM does not lose them when it closes another
@@ -83,10 +89,11 @@ Result<std::vector<Fd>> declare_presence(const fs::path& socket, PresenceId id) 
 }
 
 bool may_be_present(const fs::path& socket, PresenceId id) {
-  Result<std::vector<Directory>> directories = open_directories(socket, /*must_exist=*/true);
-  return !directories || std::ranges::any_of(*directories, [&](const Directory& directory) {
-    return !check_unlocked(directory, id, off_t{id} + 1);
-  });
+  return may_be_locked(open_directories(socket, /*must_exist=*/true), id);
+}
+
+bool may_be_left_at(const fs::path& socket, PresenceId id) {
+  return may_be_locked(open_directories(socket, /*must_exist=*/false), id);
 }
 
 Result<> check_all_attached(const fs::path& socket, std::vector<PresenceId> attached) {

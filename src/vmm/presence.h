@@ -27,6 +27,8 @@ Result<std::vector<Fd>> declare_presence(const std::filesystem::path& socket, Pr
 
 // False only if the kernel says that this VMM has gone.
 bool may_be_present(const std::filesystem::path& socket, PresenceId id);
+// The same for a socket that is no longer served, whose directory may have gone.
+bool may_be_left_at(const std::filesystem::path& socket, PresenceId id);
 
 // Succeeds only if the kernel says that no VMM of this socket lives but those in `attached`.
 Result<> check_all_attached(const std::filesystem::path& socket, std::vector<PresenceId> attached);

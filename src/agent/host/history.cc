@@ -24,6 +24,12 @@ constexpr Duration kRetryPause = 1s;
 // A VMM can write any number into its ledger, and must not use them up.
 constexpr uint64_t kMostNumber = uint64_t{1} << 52;
 
+// An older agent gives no numbers. They begin at the time, so that stands in for one.
+uint64_t place_of(const v1::Migration& record) {
+  if (record.number() != 0) return record.number();
+  return std::clamp<int64_t>(record.started_unix_ms(), 0, kMostNumber);
+}
+
 Result<v1::Migration> read_record(const fs::path& file) {
   v1::Migration record;
   PF_TRY(state_file::read(file, record));
@@ -38,8 +44,8 @@ double ended_unix_s(const v1::Migration& record) {
 }
 
 bool began_before(const v1::Migration& one, const v1::Migration& other) {
-  return std::pair(one.number(), one.started_unix_ms()) <
-         std::pair(other.number(), other.started_unix_ms());
+  return std::pair(place_of(one), one.started_unix_ms()) <
+         std::pair(place_of(other), other.started_unix_ms());
 }
 
 std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended) {
@@ -193,7 +199,7 @@ void History::load() {
     if (file.extension() != kExtension) continue;
     if (Result<v1::Migration> record = read_record(file)) {
       records_[record->id()] = *record;
-      last_number_ = std::max(last_number_, record->number());
+      last_number_ = std::max(last_number_, place_of(*record));
     } else {
       log::warn("record skipped", {{"file", file.native()}, {"error", record.error().message}});
     }

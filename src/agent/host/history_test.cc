@@ -40,6 +40,20 @@ TEST(History, ForgetsTheLatestMoveOfAVmOnlyAfterItsEarlierOnes) {
   EXPECT_THAT(ids(*history), ElementsAre("came", "left", "3", "4"));
 }
 
+TEST(History, PlacesTheMoveOfAnAgentThatGivesNoNumbersByItsTime) {
+  ScratchDir dir;
+  auto history = History::open(dir.path());
+  constexpr int64_t kFarAhead = int64_t{1} << 36;
+  v1::Migration first = record("first", 1, 0);
+  first.set_number(1000);
+  ASSERT_TRUE(history->save(first) && history->save(record("unnumbered", kFarAhead, 0)));
+  history = History::open(dir.path());
+  v1::Migration last = record("last", 2, 0);
+  last.set_number(history->number_for("last", 0));
+  ASSERT_TRUE(history->save(last));
+  EXPECT_THAT(ids(*history), ElementsAre("first", "unnumbered", "last"));
+}
+
 TEST(History, KeepsWhatIsUnderWayAndWhatEndedLast) {
   ScratchDir dir;
   auto history = History::open(dir.path(), 2);

@@ -16,9 +16,21 @@ DestinationHandover::DestinationHandover(Ledger& ledger, const Settings& setting
     : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
 
 Stage DestinationHandover::stage_to_tell(Instant now) const {
+  if (hides_ownership()) return kPaused;
   if (!has_ended(stage()) || is_cleaned_up()) return stage();
   bool is_late = ledger_.record().ended <= now - settings_.notable_wait();
   return stays_at_source(stage()) && is_late ? stage() : kPreparing;
+}
+
+// An older source believes no refusal once it has heard that the VM is ours, so it hears that only
+// when none can follow. A take-over, which leaves a reason, has to stop it at once.
+bool DestinationHandover::hides_ownership() const {
+  return source_is_older_ && stage() == kHandedOver && ledger_.record().reason.view().empty() &&
+         has_never_run();
+}
+
+bool DestinationHandover::has_never_run() const {
+  return resumed_ == kNever && ledger_.resume_note().load() == ResumeNote::kNotBegun;
 }
 
 wire::Status DestinationHandover::take_status(Instant now) {
@@ -97,6 +109,7 @@ void DestinationHandover::handle_resumed(const Result<>& result, Instant now) {
   if (!result) return retry_later(result.error(), now);
   vmm_failure_.reset();
   resumed_ = now;
+  if (source_is_older_) wakeups_.everyone();
 }
 
 void DestinationHandover::retry_later(const Error& failure, Instant now) {
@@ -112,8 +125,7 @@ void DestinationHandover::handle_done(Task task) {
 }
 
 void DestinationHandover::handle_vmm_gone(Instant now) {
-  bool never_ran = resumed_ == kNever && ledger_.resume_note().load() == ResumeNote::kNotBegun;
-  if (stage() == kHandedOver && never_ran) {
+  if (stage() == kHandedOver && has_never_run()) {
     never_resumed_ = true;
     return advance(kFailed, now, "the VMM exited before it had begun to resume the VM");
   }

@@ -38,6 +38,7 @@ class DestinationHandover {
   // An ending is told only once this host has dealt with it, and has it on disk. But one that lets
   // the source run the VM does not wait long for that.
   Stage stage_to_tell(Instant now) const;
+  void handle_source_version(uint16_t version) { source_is_older_ = version < wire::kLeaseVersion; }
   // The handover's fields of a Status, which then counts as sent.
   wire::Status take_status(Instant now);
   // Fails if the status cannot be true.
@@ -100,6 +101,8 @@ class DestinationHandover {
   bool is_left_to_manager() const {
     return stage() == Stage::kPaused && ledger_.record().is_managed();
   }
+  bool hides_ownership() const;
+  bool has_never_run() const;
   Result<> check_source_may_be_off(Instant silent_since, Instant now) const;
   void retry_later(const Error& failure, Instant now);
   void accept_promise(const Arrival& arrival, Instant now);
@@ -113,6 +116,7 @@ class DestinationHandover {
   const std::function<void()> on_ending_;
 
   HasExited has_exited_;
+  bool source_is_older_ = false;
   bool never_resumed_ = false;
   Instant resumed_ = kNever;
   std::optional<wire::Reason> vmm_failure_;

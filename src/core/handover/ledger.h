@@ -72,8 +72,10 @@ struct Marks {
   uint64_t number = 0;         // Its place among this host's migrations, which no clock can upset.
   uint64_t managers_rate = 0;  // One more than the cap that its manager last ordered.
   Resumption resumption = Resumption::kOpen;
-  uint8_t peer_has_owned = 0;      // The source has heard so.
-  uint8_t was_told_to_switch = 0;  // By an operator.
+  uint8_t peer_has_owned = 0;       // The source has heard so.
+  uint8_t was_told_to_switch = 0;   // By an operator.
+  uint8_t peer_may_have_owned = 0;  // An agent that kept no marks may have heard so.
+  Epoch epoch;                      // Of the last source agent that kept them.
 };
 
 // All of a migration that must outlive an agent. It lies in memory that the VMM holds too, so it

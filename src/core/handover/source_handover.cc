@@ -28,6 +28,13 @@ SourceHandover::SourceHandover(Ledger& ledger, const Settings& settings, Wakeups
                                std::function<void()> on_ending)
     : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
 
+void SourceHandover::handle_new_epoch() {
+  Marks& marks = ledger_.marks();
+  Epoch epoch = ledger_.record().epoch;
+  if (stage() == kHandedOver && marks.epoch.value + 1 != epoch.value) marks.peer_may_have_owned = 1;
+  marks.epoch = epoch;
+}
+
 Result<> SourceHandover::admit_status(const wire::Status& status) {
   // A destination that forgot a migration may begin it again. Only the attempt that we began to
   // fill has our memory, and only its word counts.
@@ -57,6 +64,7 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     asked_to_keep_ = status.reason;
     wakeups_.tasks = true;
   }
+  peer_is_older_ = status.version < wire::kLeaseVersion;
   peer_lacks_state_ |= status.lacks_state;
   if (peer_lacks_state_ && status.stage < kPaused && is_left_without_state())
     advance(kLost, now, kVmmExited);
@@ -259,6 +267,12 @@ Result<> SourceHandover::take_back(Instant silent_since, Instant now) {
   if (ledger_.marks().peer_has_owned != 0) {
     return fail(kRefused, "{} has said that it runs the VM, so this copy is stale", peer());
   }
+  if (ledger_.marks().peer_may_have_owned != 0) {
+    return fail(kRefused,
+                "an earlier agent here did not note whether {} has run the VM, so this copy may "
+                "be stale",
+                peer());
+  }
   if (silent_since == kNever) return fail(kRefused, "{} answers, so it is not powered off", peer());
   Duration least = std::min(settings_.peer_timeout, kSilenceForTakeBack);
   if (Duration silent = now - silent_since; silent < least) {
@@ -280,8 +294,7 @@ Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {
   if (stage() < kHandedOver && vmm_lives()) {
     return fail(kRefused, "the VM can still run on here; use cancel instead");
   }
-  // An older destination does not say that it lacks the state.
-  if (peer_is_reachable && !is_left_without_state()) {
+  if (peer_is_reachable && !(peer_is_older_ && is_left_without_state())) {
     return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
   }
   advance(kLost, now, "abandoned by an operator at the source");

@@ -27,6 +27,9 @@ class SourceHandover {
 
   void watch_vmm(HasExited has_exited) { has_exited_ = std::move(has_exited); }
 
+  // The ledger's epoch has just been raised for this agent.
+  void handle_new_epoch();
+
   Stage stage() const { return ledger_.stage(); }
   Stage peer_stage() const { return peer_stage_; }
   // When it first heard that the destination owns the VM, or kNever.
@@ -145,6 +148,7 @@ class SourceHandover {
   Stage peer_stage_ = Stage::kPreparing;
   bool is_taken_back_ = false;
   bool peer_lacks_state_ = false;
+  bool peer_is_older_ = false;  // It does not say whether it lacks the state.
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;
   Instant peer_resumed_ = kNever;

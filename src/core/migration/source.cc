@@ -40,6 +40,7 @@ Source::Source(Ledger& ledger, LinkScheduler& link, const Settings& settings, In
   // Under a manager, only the downtime that it has allowed counts, and so far that is none.
   if (ledger.record().is_managed()) cap_.set_max_blackout(terms_.max_downtime);
   ledger_.update([](Record& record) { ++record.epoch; });
+  handover_.handle_new_epoch();
   if (stage() >= kPaused) sender_.freeze();
   if (stage() >= kCopying) idle_.start(now);
   if (stage() >= kPausing) idle_.handle_pause();
