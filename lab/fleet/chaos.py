@@ -202,7 +202,8 @@ def run(rig, options):
         getattr(faults, name)()
 
     def is_done():
-        return plane.ask("rollout", "status")[0]["rollout"]["state"] == "STATE_DONE"
+        (status,) = plane.ask("rollout", "status")
+        return status["rollout"]["state"] == "STATE_DONE" and status["patched"] == len(machines)
 
     found = ["the rollout did not finish"]
     with contextlib.suppress(RigError):
