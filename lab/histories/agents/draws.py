@@ -1,0 +1,183 @@
+"""What a seed draws: the hosts and their settings, the VMs, and the faults with their weights."""
+
+from rig.units import GiB, KiB, MiB
+
+# crowd: small VMs on 3 or 4 hosts. storm: up to 300 vCPUs. opened: ranges are opened while pages
+# are missing. ranges: long clean runs. giant: 1 GiB pages. large: up to 2.2 GiB of 2 MiB pages.
+SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0)
+UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
+BIG_SHAPES = ("ranges", "large", "giant")
+FAULTS = dict(
+    kill=8,
+    kill_twice=2,
+    kill_both=2,
+    term=2,
+    stop=4,
+    long_stop=1.5,
+    bad_disk=4,
+    full_disk=1,
+    stop_vmm=3,
+    restart_behind_stopped_vmm=2,
+    cut=7,
+    reset=4,
+    loss=2,
+    damage=2,
+    slow_link=1,
+    hangup=3,
+    log_fails=3,
+    log_hangs=1,
+    cancel=2,
+    cancel_there=2,
+    postcopy=2,
+    rate=3,
+    host_rate=1,
+    abandon=0.7,
+    take_over=0.7,
+    unmap=1,
+    one_channel=1.5,
+    look=2,
+    outage=0.7,
+    kill_vmm=1.2,
+    power_off=0.8,
+)
+# Chance seldom meets these: how many passes to ask for, and then faults as (moment, kind, host).
+AIMS = [
+    ("any", [("load", "kill_vmm", "source")]),
+    ("any", [("loaded", "kill_vmm", "source"), ("loaded", "kill", "to")]),
+    ("any", [("loaded", "power_off", "source")]),
+    (None, [("load", "outage", None)]),
+    (None, [("loaded", "outage", None)]),
+    (0, [("resume", "outage", "to")]),
+    (0, [("resume", "abandon", None)]),
+    (0, [("resume", "one_channel", None)]),
+    (0, [("resume", "one_channel", None)]),
+    (0, [("resume", "abandon_in_a_cut", "to")]),
+    (5, [("log", "log_fails", None)]),
+    (None, [("log", "log_fails", None), ("pause", "log_fails", None)]),
+    (None, [("pause", "log_hangs", None)]),
+    (None, [("time", "rate", None), ("time", "rate", None)]),
+    ("any", [("loaded", "cancel", None), ("loaded", "cancel_there", None)]),
+    ("any", [("save", "cancel_there", None), ("save", "kill", None)]),
+]
+# A restarted destination does not know what is mapped, and so opens every sealed run.
+# What was set aside is then still missing.
+OPENING_AIMS = [
+    (None, [("late in load", "kill", "to"), *more])
+    for more in (
+        [],
+        [("resume", "kill", None)],
+        [("resume", "cut", None)],
+        [("resume", "abandon_in_a_cut", "to")],
+        [("loaded", "kill", "source")],
+    )
+]
+
+
+def draw_setting(rnd, shape):
+    mbit = {
+        "crowd": rnd.choice([1000, 2000, 4000]),
+        "storm": rnd.choice([400, 1000]),
+        "opened": 1000,
+        "ranges": 6000,
+        "large": 8000,
+        "giant": 8000,
+    }[shape]
+    impatient = rnd.random() < 0.3 and shape != "giant"
+    config = {
+        "link.rate": f"{int(mbit * rnd.choice([0.95, 0.95, 0.95, 0.5, 3]))}Mbit",
+        "log_level": "debug",
+        "link.silence": rnd.choice(["250ms", "250ms", "1s"]),
+        "threads.realtime": False,
+        "threads.hashing": rnd.choice([1, 2, 4]),
+        "migration.peer_timeout": "1s" if impatient else "40s",
+        "migration.pause_timeout": rnd.choice(["500ms", "3s"]) if impatient else "40s",
+        "migration.max_blackout": rnd.choice(
+            ["40ms", "500ms", "500ms"] if shape in BIG_SHAPES else ["1ms", "40ms", "40ms", "300ms"]
+        ),
+        "migration.long_first_pass": rnd.choice(["1s", "50ms"]),
+        "launcher": shape == "crowd" and rnd.random() < 0.3,
+    }
+    if shape == "opened":
+        config |= {"migration.max_blackout": "40ms", "link.rate": "950Mbit"}
+    if rnd.random() < 0.3:
+        config["migration.tag_memory"] = "128KiB"
+    if rnd.random() < 0.4:
+        config |= {
+            "link.urgent_lanes": rnd.choice([1, 2, 3]),
+            "link.bulk_lanes": rnd.choice([1, 2, 3]),
+        }
+    if rnd.random() < 0.3:
+        config |= {"lending.least_budget": "2MiB", "lending.budget_percent": 1}
+    return dict(
+        shape=shape,
+        mbit=mbit,
+        impatient=impatient,
+        config=config,
+        plain=rnd.random() < 0.25,
+        realtime_cores=rnd.choice([0, 0, 0, 1, 1, 2]),
+        hosts=rnd.choice([3, 3, 4]) if shape == "crowd" else rnd.choice([2, 3]),
+        vms={
+            "crowd": rnd.choice([3, 4, 5]),
+            "storm": 2,
+            "opened": rnd.choice([1, 2]),
+            "ranges": rnd.choice([1, 2]),
+            "large": 1,
+            "giant": 1,
+        }[shape],
+        harm=rnd.choice([0.3, 1, 1, 1]),
+    )
+
+
+def draw_vm(rnd, setting):
+    shape = setting["shape"]
+
+    def huge(least, most):
+        return [rnd.randrange(least, most + 1) * 2 * MiB, 2 * MiB]
+
+    def small(least, most):
+        return [rnd.randrange(least, most + 1) * 4 * KiB, 4 * KiB]
+
+    extras = [rnd.choice([huge(1, 6), small(1, 3000)]) for _ in range(rnd.choice([0, 0, 1, 2]))]
+    if shape == "giant":
+        regions = [[rnd.choice([1, 2]) * GiB, GiB]] + extras
+    elif shape == "opened":
+        regions = [huge(30, 50)] + extras
+    elif shape == "large":
+        regions = [huge(520, 1100)] + extras
+    elif shape == "ranges":
+        regions = [huge(100 // setting["vms"], 400 // setting["vms"])] + extras
+    else:
+        regions = [rnd.choice([huge(10, 36), huge(10, 36), small(5000, 16000)])] + extras
+    big = shape in BIG_SHAPES
+    vcpus = rnd.choice([40, 100, 300]) if shape == "storm" else rnd.choice([2, 5, 17])
+    spec = dict(
+        regions=regions,
+        seed=rnd.getrandbits(40),
+        vcpus=vcpus,
+        think_us=vcpus * rnd.choice([100, 400, 2000]),
+        hot_percent=rnd.choice([1, 3, 10, 30] if big else [20, 100, 100]),
+        log=rnd.choice([1, 1, 1, 2] + [0] * (1 if big else 3)),
+        lazy=int(rnd.random() < 0.3),
+        throttle=rnd.choice([0, 1, 2, 3]),
+        thin=int(rnd.random() < (0.15 if big else 0.4)),
+        ring_mib=rnd.choice([0, 0, 6, 12]),
+        ring_mb_per_s=rnd.choice([20, 60, 200]),
+        flags=ALLOW_LENDING | (UNTRACKED_WRITES if rnd.random() < 0.3 else TRACKED_WRITES),
+        state_bytes=rnd.choice(
+            [0, 0, 100_000, 100_000, 3_000_000] + [40_000_000] * (rnd.random() < 0.2)
+        ),
+        linger_ms=rnd.choice([0, 300]),
+        ticket=(rnd.random() < 0.25) * rnd.randrange(1, 1 << 40),
+    )
+    if shape == "opened":
+        # A ring that takes most of the link is set aside, and the rest converges.
+        spec |= dict(
+            log=rnd.choice([1, 2]),
+            ring_mib=12,
+            ring_mb_per_s=rnd.choice([100, 140, 200, 400]),
+            ticket=0,
+            hot_percent=30,
+            vcpus=5,
+            think_us=rnd.choice([1000, 3000, 10000]),
+        )
+    return spec

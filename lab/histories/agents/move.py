@@ -1,0 +1,685 @@
+"""One move, with its operator and its faults.
+
+It judges nothing. Where a promise says that something will happen, it waits and records if it did.
+"""
+
+import random
+import signal
+import subprocess
+import threading
+import time
+
+from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS
+from .world import last_json, now, until
+
+ENDLESS = 1_000_000
+# Waits are not tight: all faults are first stopped and healed, and then this long is allowed.
+PATIENCE = 75
+WANT_VM, ALLOW_POSTCOPY, START_POSTCOPY, ALLOW_THROTTLE = 1, 2, 4, 8
+REFUSED, COPYING, OFFERED = 1, 2, 3
+
+
+class Move:
+    def __init__(self, vm, number, to):
+        self.vm, self.world, self.rnd, self.number = (
+            vm,
+            vm.world,
+            random.Random(vm.rnd.random()),
+            number,
+        )
+        self.leaving, self.since, self.source, self.to = (
+            vm.guest,
+            len(vm.guest.events),
+            vm.guest.host,
+            to,
+        )
+        self.waiting, self.id, self.threads, self.orders = [], None, [], 0
+        self.began_unix_ms = int(time.time() * 1000)
+        self.managed, self.rate_lock, self.capped, self.taken_over = (
+            bool(vm.spec["ticket"]),
+            threading.Lock(),
+            False,
+            False,
+        )
+        rnd, big = self.rnd, vm.setting["shape"] in BIG_SHAPES
+        self.passes = rnd.choice([None] * (10 if big else 4) + [0, 0, 1, 2, 5, ENDLESS])
+        passes, self.aims = rnd.choice(AIMS) if rnd.random() < 0.3 and not vm.plant else ("any", [])
+        opens = rnd.random() < (0.8 if vm.setting["shape"] == "opened" else 0.05) and not vm.plant
+        passes, self.aims = rnd.choice(OPENING_AIMS) if opens else (passes, self.aims)
+        self.passes = self.passes if passes == "any" else passes
+        self.options = ["--precopy-passes", self.passes] if self.passes is not None else []
+        for chance, more in (
+            (0.2, ["--lend-pages"]),
+            (0.1, ["--verify"]),
+            (0.2, ["--max-rate", rnd.choice(["100Mbit", "600Mbit"])]),
+            (
+                0.25,
+                ["--max-postcopy", rnd.choice(["0s", "20ms"]), "--give-up-after", "5s"]
+                + ["--no-throttle"] * (rnd.random() < 0.2),
+            ),
+        ):
+            self.options += more if rnd.random() < chance else []
+        if opens:
+            self.options = []
+        if passes == 0:  # So that postcopy lasts.
+            self.options = ["--precopy-passes", 0, "--max-rate", "1Mbit"] + ["--lend-pages"] * (
+                "--lend-pages" in self.options
+            )
+        self.capped = "--max-rate" in self.options
+        if self.managed:
+            self.options, self.passes, self.capped = [], None, False
+            self.orders = rnd.choice(
+                [
+                    0,
+                    ALLOW_THROTTLE,
+                    ALLOW_POSTCOPY,
+                    ALLOW_POSTCOPY | START_POSTCOPY,
+                    ALLOW_POSTCOPY | ALLOW_THROTTLE,
+                ]
+            )
+            self.downtime = rnd.choice([30, 300])
+        self.plants = {name: [] for name in ("source", "to")}
+        for side, name in (
+            ("source", "pause"),
+            ("source", "save"),
+            ("to", "load"),
+            ("to", "resume"),
+        ):
+            if rnd.random() < 0.25:
+                self.plants[side].append(("slow", name, rnd.choice([5, 30, 300])))
+            if rnd.random() < 0.02:
+                self.plants[side].append(
+                    ("fail", name, rnd.choice([1, 2]) if name == "resume" else 1)
+                )
+        for moment in {moment for moment, _, _ in self.aims} & {"pause", "save", "load"}:
+            self.plants["to" if moment == "load" else "source"].append(("slow", moment, 30))
+        self.plants["to"] += [("slow", "load", 400)] * opens
+        self.plants["to"] += [("lent_to",)] * ("--lend-pages" in self.options)
+        if vm.plant:
+            self.options, self.passes, self.capped, self.plants = (
+                ["--precopy-passes", 2],
+                2,
+                False,
+                dict(source=[("hide",)] * (vm.plant == "hide"), to=[]),
+            )
+
+    # ---- What the VMMs have said.
+
+    def here(self, what, **fields):
+        return self.leaving.has(what, self.since, **fields)
+
+    def there(self, what, **fields):
+        return next((guest for guest in self.waiting if guest.has(what, **fields)), None)
+
+    def is_decided(self):
+        """Whether it is clear who has the VM, if anyone."""
+        runner = self.there("call", name="resume")
+        if runner:
+            return bool(runner.has("ended") or not runner.alive)
+        if self.here("ended", ending="stayed") or (
+            self.managed and self.here("phase", request=self.number, phase=REFUSED)
+        ):
+            return True
+        return not self.leaving.alive and not any(
+            g.alive and g.has("call", name="load") for g in self.waiting
+        )
+
+    def was_harmed(self):
+        return (
+            any(guest.doomed for guest in [self.leaving, *self.waiting])
+            or self.vm.abandoned == self.number
+        )
+
+    def ask(self, host, *words, **more):
+        return host.ask(*words, move=self.number, **more)
+
+    def expect(self, what, condition, step=0.005, help=None):
+        """Waits for something that is promised, in the end with all faults healed."""
+        began = now()
+        if not (done := until(condition, 1.5 if self.was_harmed() else 10, step)):
+            with self.world.calm():
+                deadline = now() + (5 if self.vm.plant else PATIENCE)
+                while not (done := until(condition, 1, max(step, 0.02))) and now() < deadline:
+                    if help:
+                        help()
+                if not done:
+                    for host in (self.source, self.to):
+                        self.ask(host, "status", self.id or self.vm.name)
+                    self.world.note("overdue", what=what, move=self.number)
+                    if not self.vm.plant:
+                        self.world.dump(f"move-{self.number}", [self.leaving, *self.waiting])
+        self.world.note(
+            "waited", what=what, move=self.number, done=bool(done), seconds=round(now() - began, 2)
+        )
+        return done
+
+    # ---- The operator.
+
+    def run(self):
+        self.world.note(
+            "move",
+            move=self.number,
+            vm=self.vm.name,
+            g=self.leaving.pid,
+            source=self.source.name,
+            to=self.to.name,
+            options=list(map(str, self.options)),
+            orders=self.orders,
+            managed=self.managed,
+        )
+        self.leaving.say("calm")
+        for plant in self.plants["source"]:
+            self.leaving.say(*plant)
+        if (
+            self.managed or not self.vm.setting["config"]["launcher"] or self.rnd.random() < 0.3
+        ) and not self.start_vmm():
+            return self.world.note("move_over", move=self.number, begun=False)
+        begun = self.begin_as_manager() if self.managed else self.begin()
+        if begun and self.id:
+            self.do_harm()
+        if begun:
+            self.let_it_end()
+        self.world.note("move_over", move=self.number, begun=bool(begun))
+
+    def start_vmm(self):
+        for _ in range(200):
+            guest = self.vm.start(self.to, "incoming")
+            if guest.has("attached"):
+                return True
+            time.sleep(0.2)
+
+    def begin(self):
+        watches = self.rnd.random() < 0.5
+        words = [
+            "migrate",
+            self.vm.name,
+            "--to",
+            self.to.ip,
+            "--destination-name",
+            self.to.name,
+            *self.options,
+        ]
+        unsure = False
+
+        def attempt():
+            nonlocal unsure
+            if unsure:  # The order may have been carried out all the same.
+                state = self.vm.state_at(self.source, self.leaving)
+                listed = self.source.ask("list")[1].get("migrations", [])
+                self.id = self.id_among(listed)
+                if self.id or self.here("ended") or self.here("call", name="pause"):
+                    return True
+                if state != "STATE_RUNNING":
+                    return False
+            code, answer = (
+                self.watch(self.source, words)
+                if watches
+                else self.ask(self.source, *words, "--detach")
+            )
+            self.id = answer.get("id")
+            unsure |= code not in (0, 4, 5) and "cannot reach" not in answer.get("error", "")
+            return self.id
+
+        begun = self.expect("begins", attempt, 0.1)
+        self.learn_id()
+        return begun
+
+    def id_among(self, listed):
+        ours = (m for m in listed if (m["vm"], m["role"]) == (self.vm.name, "ROLE_SOURCE"))
+        return next(
+            (m["id"] for m in ours if int(m["started_unix_ms"]) >= self.began_unix_ms), None
+        )
+
+    def learn_id(self):
+        self.world.note("move_id", move=self.number, id=self.id)
+
+    def watch(self, host, words):
+        """Returns the first line's answer, and records the exit when it comes."""
+        words, began = [*words, "--patience", "5min"], now()
+        process = subprocess.Popen(
+            host.command(*words), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+        )
+        first = process.stdout.readline()
+
+        def finish():
+            answer = last_json(first + process.stdout.read())
+            host.record(words, began, process.wait(), answer, self.number, {"watched": True})
+
+        self.vm.watchers.append(process)
+        if "id" in last_json(first):
+            self.world.spawn(finish)
+            return 0, last_json(first)
+        finish()
+        return process.returncode, last_json(first)
+
+    def steer(self, more=0, downtime=None):
+        with self.rate_lock:
+            self.orders, self.downtime = self.orders | more, downtime or self.downtime
+            self.leaving.say("steer", self.orders, self.number, self.downtime, 0, self.to.ip)
+
+    def begin_as_manager(self):
+        arriving = self.waiting[-1]
+        arriving.say("steer", 0)
+        self.steer()
+        if not self.expect("begins", lambda: self.here("phase", request=self.number)):
+            return False
+        if not self.here("phase", request=self.number, phase=REFUSED):
+            self.id = until(
+                lambda: self.id_among(self.source.ask("list")[1].get("migrations", [])), 5, 0.1
+            )
+        self.learn_id()
+        races, lag = self.rnd.random() < 0.2, self.rnd.random() * self.rnd.choice([0.002, 0.3])
+
+        def manage():
+            late = now() + 8
+            while (
+                not arriving.has("phase", phase=OFFERED)
+                and not self.is_decided()
+                and arriving.alive
+                and not self.world.over
+            ):
+                if now() > late:
+                    late = float("inf")
+                    self.steer(
+                        ALLOW_POSTCOPY | START_POSTCOPY
+                    ) if self.rnd.random() < 0.5 else self.steer(downtime=60_000)
+                time.sleep(0.002)
+            if arriving.has("phase", phase=OFFERED):
+                if races and self.vm.move is self:
+                    self.steer(WANT_VM)
+                time.sleep(lag / 100 if races else lag)
+                arriving.say("steer", WANT_VM)
+
+        self.manager = self.world.spawn(manage)
+        return True
+
+    def set_rate(self, rate):
+        with self.rate_lock:
+            self.capped = True
+            code = self.ask(self.source, "max-rate", rate, self.id)[0]
+            self.capped = rate != "none" or code != 0
+
+    def let_it_end(self):
+        for thread in self.threads:
+            thread.join()
+        # The operator gives each order until it is taken, and then counts on it.
+        if self.id is None and not self.managed:
+            until(self.is_decided, 5)
+        target = self.id or self.vm.name
+        orders = [["max-rate", "none", target]] * self.capped + [["postcopy", target]] * (
+            self.passes == ENDLESS
+        )
+        for words in orders:
+            until(
+                lambda: self.is_decided() or self.ask(self.source, *words)[0] == 0,
+                10 if self.was_harmed() else 60,
+                0.1,
+            )
+        self.decided = self.expect("ends", self.is_decided, help=self.follow_runbook)
+        if (
+            not self.decided
+            and self.passes == ENDLESS
+            and self.ask(self.source, "postcopy", target)[0] == 0
+        ):
+            self.world.note(
+                "waited",
+                what="ends_after_second_order",
+                move=self.number,
+                done=bool(until(self.is_decided, 60)),
+            )
+
+    def follow_runbook(self):
+        """After a VMM was destroyed, or the other host was told to give up."""
+        self.id = self.id or self.id_among(self.source.ask("list")[1].get("migrations", []))
+        if not self.was_harmed() or not self.id:
+            return
+        self.helped = getattr(self, "helped", 0) + 1
+        stuck = [
+            host
+            for host in (self.to, self.source)
+            if self.ask(host, "status", self.id)[1].get("waiting_for")
+        ]
+        if (
+            not self.leaving.alive
+            and self.to in stuck
+            and self.ask(self.to, "take-over", self.id, "--source-is-powered-off")[0] == 0
+        ):
+            return
+        # In precopy a source waits on past its timeout, while that peer takes up its other moves.
+        # And a whole offer has no timeout, so a manager whose destination has gone keeps the VM.
+        is_deserted = (
+            self.managed and self.helped == 6 and not any(guest.alive for guest in self.waiting)
+        )
+        if is_deserted or (self.helped == 35 and not self.here("call", name="pause")):
+            self.order("cancel", self.source)
+        for host in stuck if self.helped > 2 else []:
+            if (
+                self.ask(host, "abandon", self.id, "--yes")[0] == 5
+                and self.managed
+                and host is self.to
+                and self.helped > 8
+            ):
+                for guest in self.waiting:
+                    guest.end("fault")
+
+    def clean_up(self):
+        """Sees that the side which does not have the VM lets go."""
+        arrived = self.there("ended", ending="arrived")
+        if arrived and self.leaving.alive and not self.here("ended", ending="stayed"):
+            self.expect(
+                "source_lets_go",
+                lambda: not self.leaving.alive or self.here("ended", ending="stayed"),
+                help=self.follow_runbook,
+            )
+        if self.taken_over and arrived and self.here("ended", ending="stayed"):
+            self.expect(
+                "says_runs_twice",
+                lambda: self.ask(self.source, "status", self.id)[1].get("runs_twice", True),
+                0.2,
+            )
+        for guest in self.waiting:
+            if guest is not arrived and guest.alive:
+
+                def is_free():
+                    is_over = not guest.alive or guest.has("ended")
+                    return is_over or self.vm.state_at(self.to, guest) == "STATE_WAITING"
+
+                self.expect("destination_lets_go", is_free, 0.2, help=self.follow_runbook)
+                until(lambda: not guest.alive or not guest.has("ended"), 5)
+                guest.end("done")
+        if not self.id:
+            return
+
+        def is_over(host):
+            code, status = self.ask(host, "status", self.id)
+            return code == 4 or status.get("phase") in ("PHASE_ENDED", "PHASE_UNSPECIFIED")
+
+        if not self.here("ended", ending="stayed"):
+            if not self.here("ended"):
+                self.expect(
+                    "source_ends",
+                    lambda: self.here("ended") or (not self.leaving.alive and is_over(self.source)),
+                    0.2,
+                    help=self.follow_runbook,
+                )
+            if not self.here("ended", ending="stayed"):
+                self.leaving.end("done")
+        self.expect("destination_ends", lambda: is_over(self.to), 0.2, help=self.follow_runbook)
+        self.world.spawn(self.look)
+
+    def look(self):
+        def keep(answer):
+            parts = {
+                part["cause"]: part["ms"] for part in answer.get("blackout", {}).get("parts", [])
+            }
+            return dict(
+                missing=[gap["cause"] for gap in answer["missing"]],
+                blackout=parts,
+                blackout_ms=answer.get("blackout", {}).get("total_ms"),
+                decisions=[passes["decision"] for passes in answer["passes"]],
+                headline=answer["headline"],
+            )
+
+        for host in (self.source, self.to):
+            self.ask(host, "status", self.id)
+            self.ask(
+                host,
+                "explain",
+                self.id,
+                *["--trace", "/dev/null"] * (self.rnd.random() < 0.3),
+                keep=keep,
+            )
+        self.ask(self.rnd.choice([self.source, self.to]), "report", self.id)
+
+    # ---- Faults.
+
+    def do_harm(self):
+        rnd, setting = self.rnd, self.vm.setting
+        if self.vm.plant == "stop":
+            self.to.agent.send_signal(signal.SIGSTOP)
+            threading.Timer(45, self.to.agent.send_signal, [signal.SIGCONT]).start()
+        if self.vm.plant or (rnd.random() > setting["harm"] and not self.aims):
+            return
+        if rnd.random() < 0.3:
+            self.world.spawn(self.watch, self.to, ["status", "--watch", self.id])
+        moments = {
+            "time": lambda: True,
+            "log": lambda: self.here("call", name="start"),
+            "throttle": lambda: self.here("call", name="limit"),
+            "pause": lambda: self.here("call", name="pause"),
+            "save": lambda: self.here("return", name="save"),
+            "load": lambda: self.there("call", name="load"),
+            "late in load": lambda: (guest := self.there("call", name="load"))
+            and now() > guest.has("call", name="load")["t"] + 0.3,
+            "loaded": lambda: self.there("return", name="load"),
+            "resume": lambda: self.there("call", name="resume"),
+            "end": self.is_decided,
+        }
+        order = list(moments)
+        weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 1]
+        drawn = rnd.choices(
+            order, weights, k=rnd.choice([0, 0, 1] if self.aims else [1, 1, 2, 2, 3, 4, 6])
+        )
+        plan = self.aims + [
+            (moment, rnd.choices(list(FAULTS), list(FAULTS.values()))[0], None) for moment in drawn
+        ]
+        for moment, kind, side in sorted(plan, key=lambda fault: order.index(fault[0])):
+            later = order.index(moment) < 3 and moments["pause"]
+            is_held_up = self.passes == ENDLESS or self.capped
+            until(
+                lambda: moments[moment]() or self.is_decided() or (later and later()),
+                2 if is_held_up else 15,
+                0.0005,
+            )
+            time.sleep(
+                rnd.random() * rnd.choice([0.02, 0.5] if moment == "time" else [0, 0, 0.003, 0.05])
+            )
+            if self.is_decided() and moment != "end" and rnd.random() < 0.7:
+                break
+            thread = self.world.spawn(self.inject, kind, random.Random(rnd.random()), side)
+            self.threads.append(thread)
+            if rnd.random() < 0.5:
+                thread.join()
+            if self.passes == ENDLESS and rnd.random() < 0.5:
+                self.inject("postcopy", rnd)
+
+    def inject(self, kind, rnd, side=None):
+        world, pair = self.world, [self.source, self.to]
+        host = getattr(self, side) if side else rnd.choice(pair)
+        other = pair[host is self.source]
+        guest = self.leaving if host is self.source else next(reversed(self.waiting), None)
+        gap = rnd.random() * rnd.choice([0, 0.04, 0.2, 0.7])
+        if kind == "one_channel":
+            return self.cut_one_channel(rnd)
+        if kind == "look":
+            return rnd.choice([self.look, self.dry_run])()
+        if kind == "outage" and not self.vm.setting["impatient"]:
+            return
+        touched = (
+            pair
+            if kind in ("kill_both", "cut", "reset", "loss", "damage", "outage", "abandon_in_a_cut")
+            else [host]
+        )
+        phase = (
+            "ended"
+            if self.is_decided()
+            else "postcopy"
+            if self.there("runs")
+            else "handover"
+            if self.here("call", name="pause")
+            else "precopy"
+        )
+        with world.fault(kind, touched, move=self.number, phase=phase) as allowed:
+            if not allowed:
+                return
+            between = f"ip saddr {host.ip} ip daddr {other.ip}"
+            both_ways = [f"{between} drop", f"ip saddr {other.ip} ip daddr {host.ip} drop"]
+            if kind in ("kill", "term"):
+                host.restart(signal.SIGTERM if kind == "term" else signal.SIGKILL, gap)
+            elif kind == "kill_twice":  # The second time, it is still picking its migrations up.
+                host.restart(gap=gap)
+                time.sleep(rnd.random() * 0.03)
+                host.restart(rnd.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
+            elif kind == "kill_both":
+                thread = world.spawn(other.restart, signal.SIGKILL, rnd.random() * 0.3)
+                host.restart(gap=gap)
+                thread.join()
+            elif kind == "bad_disk":
+                host.restart(gap=gap, disk=rnd.choice(["empty", "old", "old", "damaged"]))
+            elif kind == "full_disk":
+                host.set_disk_full(True)
+                time.sleep(gap + 0.3)
+                if rnd.random() < 0.5:
+                    host.restart(disk="empty")
+                host.set_disk_full(False)
+            elif kind in ("stop", "long_stop"):
+                agent = host.agent
+                agent.send_signal(signal.SIGSTOP)
+                time.sleep(gap if kind == "stop" else 2.5)
+                agent.send_signal(signal.SIGCONT)
+            elif kind in ("stop_vmm", "restart_behind_stopped_vmm") and guest:
+                world.note("stopped_vmm", g=guest.pid)
+                guest.signal(signal.SIGSTOP)
+                if kind != "stop_vmm":
+                    host.restart(disk=rnd.choice([None, None, "empty"]))
+                time.sleep(gap + rnd.choice([0, 0, 1.3]))
+                guest.signal(signal.SIGCONT)
+            elif kind in ("cut", "reset", "loss", "damage"):
+                end = "dport" if host is self.source else "sport"
+                port = rnd.choice(["", "", f"tcp {end} {rnd.choice([7420, 7421])}"])
+                rules = {
+                    "cut": rnd.choice(
+                        [
+                            both_ways,
+                            [f"{between} {port} drop"],
+                            [f"ip saddr {host.ip} drop", f"ip daddr {host.ip} drop"],
+                        ]
+                    ),
+                    "reset": [
+                        f"{between} {port} meta l4proto tcp "
+                        f"{rnd.choice(['', 'numgen random mod 50 < 1'])} reject with tcp reset"
+                    ],
+                    "loss": [f"{between} numgen random mod 100 < {rnd.choice([1, 5, 20])} drop"],
+                    # A veth checks no checksum.
+                    "damage": [
+                        f"ip saddr {self.source.ip} ip daddr {self.to.ip} meta l4proto tcp "
+                        "ip length > 1200 numgen random mod 30 < 1 @th,4000,8 set 0x5a"
+                    ],
+                }[kind]
+                with world.rules(*rules):
+                    time.sleep(gap + 0.05)
+            elif kind == "outage":  # Longer than the timeouts, and an operator loses patience.
+                with world.rules(*both_ways):
+                    time.sleep(2.6)
+                    self.order(
+                        rnd.choice(
+                            ["take_over", "take_over", "abandon", "cancel", "cancel_there", None]
+                        ),
+                        host,
+                    )
+            elif kind == "abandon_in_a_cut":
+                with world.rules(*both_ways):
+                    time.sleep(1.2)
+                    self.order("abandon", host)
+            elif kind == "slow_link":
+                host.shape(self.vm.setting["mbit"] // rnd.choice([4, 20]))
+                time.sleep(gap + 0.3)
+                host.shape(self.vm.setting["mbit"])
+            elif kind == "host_rate":
+                self.source.ask("max-rate", rnd.choice(["1Mbit", "200Mbit"]))
+                time.sleep(gap + 0.2)
+                until(lambda: self.source.ask("max-rate", "none")[0] == 0, 60, 0.1)
+            elif kind == "rate":
+                self.set_rate(rnd.choice(["1Mbit", "100Mbit", "1Gbit", "none"]))
+            elif kind == "hangup" and guest:
+                guest.say("hangup")
+            elif (
+                kind == "unmap"
+                and guest
+                and (guest is self.leaving or "--lend-pages" not in self.options)
+            ):
+                guest.say("unmap")
+            elif kind == "log_fails":
+                self.leaving.say("fail", rnd.choice(["collect", "collect", "start"]), 1)
+            elif kind == "log_hangs":
+                self.leaving.say("slow", "collect", rnd.choice([300, 1500]))
+            elif (
+                kind in ("kill_vmm", "power_off")
+                and guest
+                and guest.has("attached")
+                and not self.is_decided()
+            ):
+                if kind == "kill_vmm":
+                    guest.end("fault", rnd.choice(["kill", "kill", "detach"]))
+                else:
+                    host.restart(
+                        gap=gap,
+                        disk=rnd.choice([None, "old", "empty"]),
+                        meanwhile=lambda: guest.end("fault"),
+                    )
+            else:
+                self.order(kind, host)
+
+    def order(self, kind, host):
+        if kind == "cancel" and self.managed:
+            self.steer(WANT_VM)
+        elif kind in ("cancel", "cancel_there"):
+            self.ask(self.source if kind == "cancel" else self.to, "cancel", self.id)
+        elif kind == "postcopy":
+            self.ask(self.source, "postcopy", self.id)
+        elif kind == "abandon" and self.ask(host, "abandon", self.id, "--yes")[0] not in (4, 5):
+            self.vm.abandoned = self.number
+        elif kind == "take_over" and self.ask(
+            self.to, "take-over", self.id, "--source-is-powered-off"
+        )[0] not in (4, 5):
+            self.taken_over = True
+
+    def dry_run(self):
+        self.ask(
+            self.source,
+            "migrate",
+            self.vm.name,
+            "--to",
+            self.to.ip,
+            "--destination-name",
+            self.to.name,
+            "--dry-run",
+            "--sample-time",
+            "100ms",
+        )
+
+    def cut_one_channel(self, rnd):
+        """With nothing else amiss, a fault is served with one channel down, under any cap."""
+        guest = until(lambda: self.there("runs"), 0.2)
+        if not guest or self.is_decided() or self.managed:
+            return
+        self.set_rate("1Mbit")
+        with self.world.calm():
+            port, since = rnd.choice([7420, 7421]), len(guest.events)
+            self.world.note(
+                "fault",
+                n=f"{self.number}-{since}",
+                kind="one_channel",
+                hosts=[self.source.name, self.to.name],
+                move=self.number,
+                phase="postcopy",
+            )
+            with self.world.rules(
+                f"ip saddr {self.source.ip} ip daddr {self.to.ip} tcp dport {port} "
+                f"{rnd.choice(['drop', 'reject with tcp reset'])}"
+            ):
+                guest.say("probe")
+                until(
+                    lambda: guest.has("probed", since) or not guest.alive or self.was_harmed(), 30
+                )
+            self.world.note("healed", n=f"{self.number}-{since}")
+            answer = guest.has("probed", since)
+            if guest.alive and not self.was_harmed() and (not answer or answer["missing"]):
+                self.world.note(
+                    "waited",
+                    what="served_on_one_channel",
+                    move=self.number,
+                    done=bool(answer),
+                    port=port,
+                )
+        self.set_rate("none")

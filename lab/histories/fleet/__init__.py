@@ -1,0 +1,1 @@
+"""The history of a cell: planners, etcd, hosts and their reboot agents."""

@@ -1,0 +1,1 @@
+"""The history of a Linux guest with a disk, under QEMU."""
