@@ -27,6 +27,7 @@ In the second check the agents' judge raised 22 alarms. The judges then moved in
 - **Seven alarms of P47 were the judge's.** A source that learns an ending from its peer says so, and shows 0 passes. The destination's count is then judged.
 - **Eight of P40 were too.** P40 lets a host say that it does not know, and the judge allowed that only after `abandon`. It now also does for a managed move whose agent has restarted and whose VMM has really gone.
   It still excuses an ending that changes after a bad disk, so it counts [that bug](bug-unknown-and-then-completed.md) only where the disk was sound.
+- The recorder dropped a status that a watch had shown first, so some endings were judged only by the watch's exit code. Its self-test showed that after the runs of this page, and it is mended.
 - The guest sets `PAGEFERRY_TRACKED_WRITES` where it had set no flag, since the kernel's tracking would otherwise go untried.
 
 Run from the lab on 3bce28d for three minutes, with seed 969457763, they found one of those breaches of P40 again, and nothing else.
