@@ -61,6 +61,7 @@ struct TraceEvent {
   uint16_t migration = 0;
   TraceThread thread;
   Activity activity = Activity::kDeciding;
+  // Of a wait. A lane that is down has kNoLane if it has never been up.
   WaitReason reason = WaitReason::kNothingToSend;
   bool urgent = false;
 

@@ -134,10 +134,11 @@ Result<> SendLane::sleep(Connection& connection, Instant until) {
 
 Result<> SendLane::receive(Connection& connection) {
   while (const wire::Frame* frame = PF_TRY(connection.receive())) {
-    has_been_up_ = true;
     if (down_since_ != kNever) {
-      Duration length = now() - std::exchange(down_since_, kNever);
-      tracer_.note(lane_, {.length = length, .activity = Activity::kDown});
+      TraceEvent down{.length = now() - std::exchange(down_since_, kNever),
+                      .activity = Activity::kDown};
+      if (!std::exchange(has_been_up_, true)) down.reason = WaitReason::kNoLane;
+      tracer_.note(lane_, down);
     }
     trace(*frame, now() - connection.arrived_by());
     const auto* tags = std::get_if<wire::TagReply>(frame);

@@ -51,6 +51,11 @@ enum Rank : uint8_t {
 Cause behind(bool urgent) { return urgent ? kBehindFaults : kBehindBulk; }
 bool is_urgent(TraceThread thread) { return LaneId{thread.value}.channel() == Channel::kUrgent; }
 
+// A lane that joins late has lost nothing, and the others could have served the fault.
+bool is_cut_off(const ThreadSpan& span) {
+  return span.is(kDown) && span.event.reason != WaitReason::kNoLane;
+}
+
 auto spans_on(const Surroundings& around, TraceThread thread) {
   return around.spans |
          std::views::filter([=](const ThreadSpan& span) { return span.event.thread == thread; });
@@ -82,7 +87,7 @@ void claim_outages(const Surroundings& around, const TraceEvent& reading, Interv
                    Claims& claims) {
   for (const ThreadSpan& span : around.spans) {
     bool is_the_lane = span.event.thread == reading.thread;
-    if (is_the_lane && span.is(kDown)) claims.add(kCutOff, kNoLane, span.time.within(time));
+    if (is_the_lane && is_cut_off(span)) claims.add(kCutOff, kNoLane, span.time.within(time));
     bool matters = is_the_lane || span.stalled.ends_near(reading.time);
     bool is_long = span.stalled.length() >= kLongStall || (is_the_lane && !span.locked.empty());
     if (matters && is_long) claims.add_stalls(kOwnThreads, span, time);
@@ -241,7 +246,7 @@ class Service {
   // What the lane did before it took the page's last piece.
   void claim_last_lane(const ThreadSpan& span) {
     claims_.add_stalls(kLastLane, span, time_);
-    if (span.is(kDown)) return add(kCutOff, kNoLane, span.time);
+    if (span.is(kDown)) return add(is_cut_off(span) ? kCutOff : kOtherLanes, kNoLane, span.time);
     if (!span.is(kWaiting))
       return add(kLastLane, span.is(kDeciding) ? kAsking : kBehindBulk, span.time);
     if (span.event.reason == WaitReason::kTags) add(kLastLane, kTags, span.time);

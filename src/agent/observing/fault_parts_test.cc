@@ -105,6 +105,16 @@ TEST_F(FaultParts, ALateRequestForAnotherSmallPageOfTheChunkIsNotTheFaults) {
   EXPECT_FALSE(parts_of(100us).contains(Fault::CAUSE_UNEXPLAINED));
 }
 
+TEST_F(FaultParts, ALaneThatJoinsLateAccountsForWhatLayUnreadAndHidesNoLock) {
+  at(0us, kUrgentLane, {.length = 5ms, .activity = kLocking});
+  at(0us, kUrgentLane, {.length = 9ms, .activity = kDown, .reason = WaitReason::kNoLane});
+  hears_request(0us, 8ms);
+  sends(0us, kUrgentLane, 1, kPage);
+  EXPECT_EQ(
+      at_source(1),
+      (Parts{{Fault::CAUSE_NO_LANE, 3ms}, {Fault::CAUSE_LOCK, 5ms}, {Fault::CAUSE_WIRE, 100us}}));
+}
+
 TEST_F(FaultParts, CpuTimeTellsSlowWorkFromAThreadThatDidNotRun) {
   sleeps(-1ms, kUrgentLane);
   hears_request(0us, 300us);
