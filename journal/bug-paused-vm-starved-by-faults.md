@@ -10,7 +10,7 @@ Found by the simulator, which excused it beside 1 GiB pages. The audit showed it
 While other hosts' faults have the destination's link, it keeps a quarter of its grant.
 
 **Tests.** `test_the_pause_of_a_managed_vm_does_not_wait_for_anothers_postcopy`, `LinkSchedulerTest.APausedVmsBulkTakesTurnsWithAStormWhateverTheHostsCap`, `FlowTest.APausedVmIsNotStarvedByTheFaultsOfOtherHosts`.
-The simulator no longer excuses such a failure. Its "fault service" now allows for the wire time of that memory, as it does for other VMs' faults. "bulk ahead" still counts it as bulk.
+The simulator no longer excuses such a failure.
 
 The audit's patch sent it as urgent, which would have put it outside the bound.
 
