@@ -1,6 +1,6 @@
 # One poisoned page killed the source's agent, and every agent after it
 
-**Fixed.** Cost: that VM's memory is read through its file from then on, which is slower. In postcopy the page itself is lost, and nothing can bring it back.
+**Partly fixed.** Cost: that VM's memory is read through its file from then on, which is slower. In postcopy the page itself is lost, and nothing can bring it back.
 
 Found by the audit. A memory error in a VM's page raised SIGBUS in the agent that read it. Each new agent picked the move up and read it again, so all other VMs of the host waited too.
 

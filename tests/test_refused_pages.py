@@ -195,3 +195,16 @@ def test_a_destination_that_meets_a_poisoned_page_in_the_pause_is_not_given_the_
     ended = a.wait(vm.name)
     assert ended.outcome == "failed" and "look for a memory error" in ended.reason
     assert_healthy(leaving)
+
+
+@pytest.mark.xfail(strict=True, reason="a loan is copied without asking if the mapping is intact")
+def test_a_poisoned_page_does_not_end_an_agent_that_lends(rig, a):
+    b = host_with_a_bad_page(rig, BUS_MCEERR_AR, "b")
+    vm = rig.vm(spec("22MiB", "2MiB", [{**QUERIES, "range": [0, 0.5]}], lend_pages=True))
+    need_hugetlb(vm)
+    _, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=0, lend_pages=True, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    poison(b)
+    a.set_max_rate(0, vm.name)
+    b.wait(vm.name, lambda now: "look for a memory error" in now.waiting_for)
