@@ -1,0 +1,88 @@
+"""What a shutdown and a revocation still get wrong. Each test passes without its trigger."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from rig import wait_until
+from rig.host import write_toml
+from staging import SMALL, Staged
+from support import ENDLESS, TAKEN, assert_moved, reload
+from test_packaging import await_waiting, shut_down
+from test_trust import revoke
+
+pytestmark = pytest.mark.heavy
+
+
+@pytest.mark.xfail(strict=True, reason="the script gives up after ten starts of an agent")
+def test_a_shutdown_waits_for_postcopy_though_no_agent_can_start_for_a_while(rig, a, b):
+    key, away, log = a.config["tls.key"], rig.directory / "away", rig.directory / "shutdown.log"
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        a.kill()
+        key.rename(away)
+        shutdown = shut_down(rig, a, agent=0)
+        wait_until(
+            lambda: log.read_text().count("cannot start") > 12 or not shutdown.alive, "13 starts"
+        )
+        away.rename(key)
+        await_waiting(rig, shutdown)
+        move.go_on()
+        assert shutdown.wait() == 0
+        assert b.wait(move.id).outcome == "completed"
+
+
+@pytest.mark.xfail(strict=True, reason="the script does not ask whether every VMM has attached")
+def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        move.leaving.process.signal(signal.SIGSTOP)
+        try:
+            a.kill()
+            shutil.rmtree(a.config["state_dir"])
+            a.start()
+            shutdown = shut_down(rig, a)
+            # It is to do nothing for this long. A slow machine may need longer to show the bug.
+            deadline = time.monotonic() + 20
+            wait_until(lambda: not shutdown.alive or time.monotonic() > deadline, "the stall")
+            assert shutdown.alive
+        finally:
+            move.leaving.process.signal(signal.SIGCONT)
+        move.assert_moves()
+        assert shutdown.wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the script reads the configuration with sed")
+def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):
+    a.config['local."api_socket"'] = a.config.pop("local.api_socket")
+    a.stop()
+    a.start()
+    log = rig.directory / "shutdown.log"
+    shutdown = shut_down(rig, a)
+    wait_until(lambda: "cannot reach" in log.read_text() or not shutdown.alive, "its first call")
+    assert "cannot reach" not in log.read_text()
+    assert shutdown.wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a revoked lane fails every move with a host of that name")
+def test_a_revocation_spares_the_moves_that_a_host_makes_with_its_new_certificate(rig):
+    rig.config["link.silence"] = "1min"  # A lane that broke could not come back.
+    a, b = rig.host("a"), rig.host("b")
+    folder, vm = a.config["tls.ca"].parent, rig.vm(SMALL)
+    with Staged(rig, a, b) as earlier:
+        earlier.reach("postcopy")
+        crl = revoke(a, "b", folder)
+        for file in ("b.crt", "b.key"):
+            (folder / file).unlink()
+        rig.certificate("b")
+        assert reload(b)["event"] == TAKEN
+
+        leaving, arriving = vm.boot(a), vm.expect(b)
+        a.migrate(vm.name, b, precopy_passes=ENDLESS * 1000)
+        a.wait(vm.name, lambda migration: migration.passes > 0)
+        write_toml(a.config_file, a.config | {"tls.crl": crl})
+        assert reload(a)["event"] == TAKEN
+        assert a.status(vm.name).reason == ""
+        a.switch_over(vm.name)
+        assert_moved(vm, a, b, leaving, arriving)
