@@ -1,9 +1,13 @@
 # A shutdown does not find a socket whose key is quoted
 
-**Open.** An independent tester found it. No fix was tried.
+**Fixed.** Cost: none.
+
+Found by an independent tester of the security fixes.
 
 The configuration named another API socket with a quoted key, `"api_socket" = ...`, which the agent accepts. On an idle host `end-migrations` kept calling the default socket. So every shutdown would take the unit's 25 minutes, and cancel no move. With a bare key it exited at once.
 
 **Cause.** The script reads the TOML file with `sed`, which knows only a bare key at the start of a line. It would miss an inline table too.
 
-**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` in [test_shutdown_and_reload.py](../tests/test_shutdown_and_reload.py), which is expected to fail.
+**Fix.** The pattern takes a quoted key, and one anywhere in a line that is no comment. Escapes within the path are still not read.
+
+**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` in [test_shutdown_and_reload.py](../tests/test_shutdown_and_reload.py).

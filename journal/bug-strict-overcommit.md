@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: none.
 
-Suspected by the audit, by reading. With `vm.overcommit_memory=2`, the private memory with which the SIGBUS handler covers a region counts in full, and may be refused.
+Found by the audit, by reading only. With `vm.overcommit_memory=2`, the private memory with which the SIGBUS handler covers a region counts in full, and may be refused.
 
 **Fix.** The handler then covers it with a sparse memfd.
 

@@ -1,4 +1,4 @@
-"""What a shutdown and a revocation still get wrong. Each test passes without its trigger."""
+"""A shutdown and a revocation under further faults. Each test passes without its trigger."""
 
 import shutil
 import signal
@@ -15,7 +15,6 @@ from test_trust import revoke
 pytestmark = pytest.mark.heavy
 
 
-@pytest.mark.xfail(strict=True, reason="the script gives up after ten starts of an agent")
 def test_a_shutdown_waits_for_postcopy_though_no_agent_can_start_for_a_while(rig, a, b):
     key, away, log = a.config["tls.key"], rig.directory / "away", rig.directory / "shutdown.log"
     with Staged(rig, a, b) as move:
@@ -53,7 +52,6 @@ def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a
         assert shutdown.wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the script reads the configuration with sed")
 def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):
     a.config['local."api_socket"'] = a.config.pop("local.api_socket")
     a.stop()

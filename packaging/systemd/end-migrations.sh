@@ -8,7 +8,7 @@ config=${1:-/etc/pageferry/agent.toml}
 [ "$(systemctl is-system-running)" = stopping ] || exit 0
 
 cd "$(dirname "$config")" || exit
-socket=$(sed -En "s/^[[:space:]]*(local\.)?api_socket *= *[\"']([^\"']*).*/\2/p" "$config")
+socket=$(sed -En "s/^[^#]*api_socket[\"']?[[:space:]]*=[[:space:]]*[\"']([^\"']*).*/\1/p" "$config")
 [ -z "$socket" ] || export PAGEFERRY_SOCKET="$socket"
 
 # Prints the id and the phase of each migration that is under way. Fails if no agent answers.
@@ -25,14 +25,12 @@ stand_in=
 see_to_an_agent() {
   case $(systemctl show --value -p MainPID pageferry-agent) in 0 | "") ;; *) return 0 ;; esac
   [ -z "$stand_in" ] || [ ! -e "/proc/$stand_in/exe" ] || return 0
-  [ $((starts += 1)) -le 10 ] || return
   find /proc/[0-9]*/fd -lname '/memfd:pageferry-ledger*' 2>/dev/null | grep -q . || return
   setpriv --reuid pageferry --regid pageferry --init-groups --no-new-privs \
     pageferry-agent --config "$config" &
   stand_in=$!
 }
 
-starts=0
 while :; do
   if moves=$(under_way); then
     [ -n "$moves" ] || exit 0
