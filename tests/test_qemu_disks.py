@@ -413,3 +413,25 @@ def test_nor_onto_a_disk_that_was_swapped_back(rig, a, b, qemu, how):
     swap(two)
     arriving = Counting(rig, b, qemu, *scsi_disk(two), incoming=True)
     assert_moves_only_if_not_undone(a, b, arriving, lambda: swap(one), "one.qcow2 at the source")
+
+
+@pytest.mark.xfail(reason="`qom-set` is watched, but not held", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_a_disk_is_not_swapped_once_the_disks_are_to_be_compared(rig, a, b, qemu, side):
+    options = [*scsi_disk(image(rig, name="one")), "-blockdev", "driver=null-co,node-name=other"]
+    vm, arriving = Counting(rig, a, qemu, *options), Counting(rig, b, qemu, *options, incoming=True)
+
+    def swap(qemu):
+        swapping = {"path": "d", "property": "drive", "value": "other"}
+        with contextlib.suppress(RigError):
+            qemu.monitor.execute("qom-set", swapping)
+            return True
+
+    if side == "source":
+        with held_before_the_handover(a, b):
+            is_swapped = swap(vm)
+    else:
+        in_precopy(a, b)
+        is_swapped = swap(arriving)
+        a.switch_over("db1")
+    assert not (is_swapped and finish(a, b) == "completed")

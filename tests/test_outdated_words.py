@@ -1,0 +1,77 @@
+"""Answers that outlive their truth. The bugs are still open, and each test has its control."""
+
+import shutil
+
+import pytest
+from fleets import happens
+from rig import wait_until
+from staging import Staged, restart
+from test_fleet_answers import drain_into_postcopy
+
+pytestmark = pytest.mark.heavy
+
+
+def is_open(case, reason):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    return pytest.param(case, marks=mark)
+
+
+def await_vmm(host):
+    wait_until(lambda: [vm for vm in host.vms().values() if vm.state == "running"], "the VMM")
+
+
+def leave_paused(move):
+    move.reach("loaded").cut_off()
+    move.leaving.ask("on", point="resume", action="fail")
+    move.a.cancel(move.id)
+    wait_until(lambda: move.a.status(move.id).still_paused, "the agent to give up")
+    await_vmm(move.a)
+    move.leaving.ask("on", point="resume", action="none")
+
+
+def assert_is_said_to_run(move):
+    move.leaving.wait("resumed")
+    assert happens(lambda: not move.a.status(move.id).still_paused, 5), "it is STILL PAUSED"
+
+
+@pytest.mark.parametrize("vmm", ["prompt", is_open("slow", "a late answer to a cancel is dropped")])
+def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused(rig, a, b, vmm):
+    with Staged(rig, a, b) as move:
+        leave_paused(move)
+        if vmm == "slow":
+            move.leaving.hold("resume")
+            wait_until(lambda: a.cli("cancel", move.id).returncode == 15, "the cancel to stand")
+            move.leaving.release()
+        else:
+            wait_until(lambda: a.cli("cancel", move.id).returncode == 0, "the VMM to answer")
+        assert_is_said_to_run(move)
+
+
+@pytest.mark.parametrize("disk", ["kept", is_open("empty", "only the disk notes that resume")])
+def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart(rig, a, b, disk):
+    with Staged(rig, a, b) as move:
+        leave_paused(move)
+        wait_until(lambda: a.cli("cancel", move.id).returncode == 0, "the VMM to answer")
+        a.kill()
+        if disk == "empty":
+            shutil.rmtree(a.config["state_dir"])
+        restart(a)
+        await_vmm(a)
+        assert_is_said_to_run(move)
+
+
+@pytest.mark.parametrize(
+    "disk", ["kept", is_open("empty", "a claim is dropped though neither host has the VM")]
+)
+def test_a_drain_does_not_succeed_when_both_hosts_of_a_vm_in_postcopy_have_crashed(rig, disk):
+    plane, a, b = drain_into_postcopy(rig)
+    b.host.kill()
+    a.host.kill()
+    if disk == "empty":
+        shutil.rmtree(a.host.config["state_dir"])
+    a.reboot()
+    wait_until(lambda: not (h := plane.hosts()["a"])["silent"] and not h["vms"], "a", every=0.2)
+    b.reboot()
+    happens(lambda: plane.hosts()["a"]["losses"], 5)
+    said = plane.cli("drain", "a", "--deadline", "3s")
+    assert said.returncode == 13, said.stdout
