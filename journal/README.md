@@ -124,6 +124,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](bug-changed-socket-hides-vms.md) | partly fixed | An agent writes a small file beside its API socket, and in a fleet another in `state_dir`. |
 | [A managed move that had completed was called `unknown` after a restart on an old disk](bug-completed-move-called-unknown.md) | partly fixed | None beyond that of [asking the peer](bug-source-never-learnt-an-unsaved-ending.md). |
 | [A cordoned host took a VM from `pageferry migrate`](bug-cordoned-host-takes-a-vm.md) | partly fixed | No VM can be moved there by hand either. `cordon` and `uncordon` wait for the host to report. |
+| [A drain succeeds though its VM was lost with both hosts](bug-drain-succeeds-after-both-hosts-crash.md) | open |  |
 | [After a full disk, `explain` lacks its own half and says that nothing is missing](bug-explain-after-a-full-disk.md) | open |  |
 | [With many vCPUs, the p99 of faults is over 5 ms](bug-faults-over-5-ms.md) | open |  |
 | [Four empty VMs keep all others from booting](bug-four-empty-vms-fill-a-host.md) | open |  |
@@ -136,8 +137,10 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A VM whose source VMM has died is lost if its one attempt fails](bug-no-second-attempt.md) | open |  |
 | [A destination refused the only copy of a domain over a busy disk](bug-only-copy-refused-over-a-disk.md) | partly fixed | A destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long. |
 | [A domain's memory is taken to be what it started with](bug-plugged-memory-is-not-followed.md) | open |  |
+| [`qom-set` swaps a disk behind the comparison of the disks](bug-qom-set-swaps-a-disk-unnoticed.md) | open |  |
 | [A reboot that was refused counted as granted, and as a patch](bug-refused-reboot-counts-as-granted.md) | partly fixed | None. |
 | [Restarting the source's agent loses a VM whose source VMM has died](bug-restart-drops-the-only-copy.md) | open |  |
+| [A VM that a cancel has resumed is called `STILL PAUSED`, and cannot be moved](bug-resumed-vm-called-still-paused.md) | open |  |
 | [A revocation fails the moves that a host makes with its new certificate](bug-revocation-goes-by-name.md) | open |  |
 | [A rollout was done without the hosts that its planner had not heard](bug-rollout-done-without-a-host.md) | partly fixed | The intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way. |
 | [A restarted agent says that a QEMU has ended, which still runs](bug-running-qemu-said-to-have-ended.md) | open |  |
