@@ -282,6 +282,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [After five cancels, a host turned the VM away](bug-start-limit-of-incoming-vms.md) | fixed | None. |
 | [A `stop` during the switchover was undone](bug-stop-was-undone.md) | fixed | `stop` is refused for the length of the blackout, at a source that has handed over, and at a destination that waits. |
 | [Under strict overcommit, a file that shrank killed the agent](bug-strict-overcommit.md) | fixed | None. |
+| [The tests' relay left a connection open when it cut the link](bug-the-relays-cut-missed-a-connection.md) | fixed | None. The product was right. |
 | [An `uncordon` that was not confirmed was acted on](bug-unconfirmed-uncordon-acted-on.md) | fixed | A host is back in service some tens of milliseconds later. |
 | [A host that was drained while it was unheard did not count in its rack](bug-unheard-host-has-no-rack.md) | fixed | None. |
 | [A log that could not be written killed the VM](bug-unwritable-log-killed-qemu.md) | fixed | A line that cannot be written is lost. A step of the adapter that finds no memory now waits for it. |

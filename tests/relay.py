@@ -114,9 +114,15 @@ class Relay:
 
     def cut(self, channel="all"):
         """Closes connections, and drops the cargo that they hold."""
-        struck = [c for c in self.connections if channel in ("all", c.channel)]
-        for connection in struck:
-            self._loop.call_soon_threadsafe(connection.abort)
+
+        async def strike():
+            await asyncio.sleep(0)  # One that has just been accepted is not listed before this.
+            chosen = [c for c in self.connections if channel in ("all", c.channel)]
+            for connection in chosen:
+                connection.abort()
+            return chosen
+
+        struck = self._run(strike())
         wait_until(lambda: not any(c.open for c in struck), "connections to close")
 
     def lanes(self, channel="all"):
