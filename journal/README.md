@@ -145,6 +145,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A rollout was done without the hosts that its planner had not heard](bug-rollout-done-without-a-host.md) | partly fixed | The intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way. |
 | [A restarted agent says that a QEMU has ended, which still runs](bug-running-qemu-said-to-have-ended.md) | open |  |
 | [A shutdown misses a postcopy that only a stalled VMM knows of](bug-shutdown-misses-a-stalled-vmm.md) | open |  |
+| [A move that waits for a manager's claim is said to finish by itself](bug-unclaimed-move-said-to-finish-by-itself.md) | open |  |
 | [A restarted source says `unknown` of a managed move, and then `completed`](bug-unknown-and-then-completed.md) | open |  |
 | [A grant that was given back unused went on counting](bug-unused-grant-stays-in-the-mark.md) | partly fixed | A reboot agent that gives the lock back and reboots all the same is asked for a second reboot. |
 | [`max-rate 0Mbit` lifted the cap](bug-a-cap-of-zero-lifted-the-cap.md) | fixed | A script that said `0Gbit` for no cap has to say `none`. |
@@ -267,7 +268,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [Two agents could share a `state_dir`](bug-shared-state-dir.md) | fixed | The file `agent.lock`. |
 | [A short cordon or drain ended a rollout for good](bug-short-cordon-ends-a-rollout.md) | fixed | A watched rollout that is done exits with 14, and no longer with 0, while a host that it left out is in service. |
 | [A shutdown does not find a socket whose key is quoted](bug-shutdown-calls-the-wrong-socket.md) | fixed | None. |
-| [A shutdown goes ahead in postcopy once ten agents have failed to start](bug-shutdown-gives-up-on-the-agent.md) | fixed | A host whose agent cannot start, and on which a VMM holds a ledger, takes the unit's 25 minutes to shut down. |
+| [A shutdown goes ahead in postcopy once ten agents have failed to start](bug-shutdown-gives-up-on-the-agent.md) | fixed | A host whose agent cannot start, and on which a VMM holds a ledger, takes the unit's 25 minutes to shut down. A VMM keeps its last ledger, so that holds for an idle host too, if any of its VMs arrived by a move. |
 | [An orderly shutdown did not wait for postcopy](bug-shutdown-in-postcopy.md) | fixed | A shutdown can take up to 25 minutes longer. A postcopy that lasts beyond that is still lost, unless the timeouts are raised. |
 | [A migration with silent lanes kept the link empty](bug-silent-lanes-hold-the-link.md) | fixed | None seen. |
 | [A chunk that took over 0.3 s on its lane never arrived](bug-slow-chunk-never-arrives.md) | fixed | After twelve copies, a chunk that is stuck once more waits until its lane is given up, which takes `link.silence`. The source keeps one more byte for each chunk. |

@@ -8,6 +8,6 @@ The configuration named another API socket with a quoted key, `"api_socket" = ..
 
 **Cause.** The script reads the TOML file with `sed`, which knows only a bare key at the start of a line. It would miss an inline table too.
 
-**Fix.** The pattern takes a quoted key, and one anywhere in a line that is no comment. Escapes within the path are still not read.
+**Fix.** The pattern takes a quoted key, and one anywhere in a line that is no comment. It still misreads escapes, a quote within the path, a string in triple quotes, and an inline table with `#` in an earlier value.
 
 **Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` in [test_shutdown_and_reload.py](../tests/test_shutdown_and_reload.py).

@@ -1,6 +1,6 @@
 # A shutdown goes ahead in postcopy once ten agents have failed to start
 
-**Fixed.** Cost: a host whose agent cannot start, and on which a VMM holds a ledger, takes the unit's 25 minutes to shut down.
+**Fixed.** Cost: a host whose agent cannot start, and on which a VMM holds a ledger, takes the unit's 25 minutes to shut down. A VMM keeps its last ledger, so that holds for an idle host too, if any of its VMs arrived by a move.
 
 Found by an independent tester of the security fixes.
 

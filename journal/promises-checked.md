@@ -19,6 +19,19 @@ seldom meet the worst bugs. So "held" says only that these runs showed no breach
 Each history ran for ten minutes, on a machine so crowded that no latency could be judged. The first check's records were deleted by accident,
 so its breaches were put down to known bugs by their text and their faults.
 
+## The check on 23582c4
+That commit has the last fixes to the programs. Seed 190929801, for eight minutes: 2,323 moves of agents under 3,186 faults, 138 of the fleet, 54 of libvirt and 52 of QEMU.
+No byte was wrong, no VM ran twice, and none was lost beyond what the promises allow. But the check **did not pass**. It had ten alarms:
+
+| alarms | promise | what they were |
+| --- | --- | --- |
+| 5 | P40 | Two open bugs: [unknown, and then completed](bug-unknown-and-then-completed.md), and [a running QEMU that is said to have ended](bug-running-qemu-said-to-have-ended.md) |
+| 1 | P39 | The harness's manager left without claiming the VM. Settling that found [a wrong refusal](bug-unclaimed-move-said-to-finish-by-itself.md) |
+| 1 | P76 | A restarted libvirtd resumed the source after `virsh migrate --suspend` had succeeded. It did so in 4 of 5 native runs too. The judge lacks that case |
+| 3 | P22, P48, P15 | The harness's own faults, the last of them only probably |
+
+The harness and the judges are not mended yet. A second reader also found two of the agents' judge's rules too loose: `lost_its_ledger` does not ask whether the VMM went while the agent was down, and P47 is skipped if the destination has no last word.
+
 ## The judges since
 In the second check the agents' judge raised 22 alarms. The judges then moved into the lab, and judged the same record again, with these changes.
 - **Stricter.** A managed move may fail "without a dirty log" only if its VMM has none, or its log did fail: any such failure was excused, which hid
