@@ -1,15 +1,18 @@
 """A tenant who may stand for several VMs, as with `local.vm_owners = ["web-*:1001"]`."""
 
 import contextlib
+import os
+import resource
 import socket
 import struct
 
 import fake_vmm
 import pytest
 from fake_vmm import ATTACH, message
-from rig.units import GiB
+from rig.units import GiB, MiB
 from staging import SMALL
 from support import move
+from tenant import Tenant
 
 pytestmark = pytest.mark.heavy
 
@@ -28,9 +31,26 @@ def attach_holes(host, name, size):
     return connection
 
 
-@pytest.mark.xfail(strict=True, reason="all users share one bound on what is mapped")
 def test_a_tenant_with_a_few_empty_vms_keeps_no_other_from_booting(rig, a, b):
     with contextlib.ExitStack() as held:
         for number in range(4):
             held.enter_context(attach_holes(a, b"web-%02d" % number, 16 * 1024 * GiB))
         move(rig.vm(SMALL), a, b)
+
+
+@pytest.mark.parametrize("size", [16 * 1024 * GiB, MiB], ids=["addresses", "places"])
+def test_an_owner_who_takes_all_that_it_can_keeps_no_other_from_attaching(rig, size):
+    other = 1002
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    owners = [f"web*:{os.geteuid()}", f"db:{other}"]
+    a = rig.host("a", {"local.vm_owners": owners, "local.vmm_users": [other]})
+    with contextlib.ExitStack() as held:
+        admitted = 0
+        while size >= MiB:
+            held.enter_context(attach_holes(a, b"web%03d" % admitted, size))
+            if len(a.vms()) > admitted:
+                admitted += 1
+            else:
+                size //= 2
+        assert admitted >= 2
+        assert Tenant(rig, other, 16 * MiB, name="db").start().attach(a)

@@ -33,8 +33,14 @@ struct Host {
       : config(configuration),
         tls(std::move(identity)),
         history(History::open(config.state_dir)),
-        vms(std::move(authenticate)),
+        vms(std::move(authenticate), owners_in(config)),
         ticket_of(std::move(find_ticket)) {}
+
+  static std::vector<uid_t> owners_in(const Config& config) {
+    std::vector<uid_t> users;
+    for (const Config::Owner& owner : config.local.vm_owners) users.push_back(owner.user);
+    return users;
+  }
 
   // Beside others that share the memory's bandwidth.
   static constexpr Rate kComparingPerThread{3e9};

@@ -1,5 +1,7 @@
 #include "agent/host/vm_registry.h"
 
+#include <sys/sysinfo.h>
+
 #include <algorithm>
 
 #include "base/limits.h"
@@ -22,33 +24,67 @@ constexpr size_t kMostOfOneName = 8;
 constexpr uint64_t kMostBytesWhenIdle = 64 * 1024 * kGiB;
 static_assert(kMostBytesWhenIdle >= 4 * kMaxVmBytes);
 
-uint64_t mapped_bytes(const VmmSession& vmm) {
+// What VMMs take of the agent.
+struct Holding {
+  uint64_t vmms = 0;
+  uint64_t regions = 0;
   uint64_t bytes = 0;
-  for (RegionShape shape : vmm.memory().shapes()) bytes += shape.bytes;
-  return bytes;
+
+  void add(const VmmSession& vmm) {
+    ++vmms;
+    regions += vmm.memory().shapes().size();
+    for (RegionShape shape : vmm.memory().shapes()) bytes += shape.bytes;
+  }
+};
+
+// Beyond this, room is kept for tenants that ask for little. So a few cannot take all of it.
+constexpr Holding kOpenToAll{kMaxVms - 64, 16 * kMaxVms, kMostBytesWhenIdle / 2};
+
+uint64_t memory_of_host() {
+  struct sysinfo host{};
+  ::sysinfo(&host);
+  return uint64_t{host.totalram} * host.mem_unit;
+}
+
+Result<> check_share(const Holding& own, const Holding& all) {
+  auto refuse = [](const std::string& what) {
+    return fail(kRefused, "this host has over {}, and keeps the rest for tenants with less", what);
+  };
+  if (own.vmms > kMostOfOneName && all.vmms > kOpenToAll.vmms)
+    return refuse(fmt::format("{} VMs", kOpenToAll.vmms));
+  if (own.regions > kMaxRegions && all.regions > kOpenToAll.regions)
+    return refuse(fmt::format("{} regions of memory", kOpenToAll.regions));
+  if (own.bytes > memory_of_host() && all.bytes > kOpenToAll.bytes)
+    return refuse(format_size(kOpenToAll.bytes) + " of VMs");
+  return {};
 }
 
 }  // namespace
 
 Result<> VmRegistry::check_room_for(const VmmSession& vmm, State state) const {
-  size_t namesakes = 0;
-  uint64_t of_name = mapped_bytes(vmm);
-  uint64_t of_all = of_name;
-  for (const Entry& entry : entries_) {
-    of_all += mapped_bytes(*entry.vm);
-    if (entry.vm->name() != vmm.name()) continue;
-    ++namesakes;
-    of_name += mapped_bytes(*entry.vm);
-  }
-  if (namesakes >= kMostOfOneName || of_name > kMaxVmBytes) {
+  Holding of_name, of_tenant, of_all;
+  bool is_owner = std::ranges::count(owners_, vmm.user()) > 0;
+  auto count = [&](const VmmSession& other) {
+    bool is_namesake = other.name() == vmm.name();
+    if (is_namesake) of_name.add(other);
+    if (is_namesake || (is_owner && other.user() == vmm.user())) of_tenant.add(other);
+    of_all.add(other);
+  };
+  count(vmm);
+  for (const Entry& entry : entries_) count(*entry.vm);
+
+  if (of_name.vmms > kMostOfOneName || of_name.bytes > kMaxVmBytes) {
     return fail(kRefused, "too many VMMs have attached as {}; end those that it has left",
                 vmm.name());
   }
-  if (state != kLeaving && state != kArriving && of_all > kMostBytesWhenIdle) {
+  // What others hold must not keep a migration from its VMM. But a ledger can be had for the
+  // asking.
+  if (state == kLeaving || state == kArriving) return check_share(of_tenant, of_tenant);
+  if (of_all.bytes > kMostBytesWhenIdle) {
     return fail(kRefused, "the VMs of this host would have over {} together",
                 format_size(kMostBytesWhenIdle));
   }
-  return {};
+  return check_share(of_tenant, of_all);
 }
 
 Result<> VmRegistry::admit(Vm vm, State state) {

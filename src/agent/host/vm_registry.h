@@ -24,11 +24,13 @@ class VmRegistry {
   using Authenticate = std::function<Result<>(const VmmSession&)>;
   using TicketOf = std::function<Result<Ticket>(const VmmSession&)>;
 
-  explicit VmRegistry(Authenticate authenticate) : authenticate_(std::move(authenticate)) {}
+  // All the VMs of one of `owners` count as one tenant. Any other VM is a tenant by itself.
+  explicit VmRegistry(Authenticate authenticate, std::vector<uid_t> owners = {})
+      : authenticate_(std::move(authenticate)), owners_(std::move(owners)) {}
 
   // Tells the VMM that it is admitted, before any migration can find it and give it a command.
   // Fails for a second running VM of one name, and for a second VMM that waits for one. It also
-  // bounds the VMMs of one name, and how much memory is mapped.
+  // bounds the VMMs of one name, how much memory is mapped, and the share of one tenant.
   Result<> admit(Vm vm, State state);
   // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
   // copy, and is refused until the time given.
@@ -75,6 +77,7 @@ class VmRegistry {
                         const TicketOf& ticket_of);
 
   const Authenticate authenticate_;
+  const std::vector<uid_t> owners_;
   mutable CheckedMutex mutex_;
   std::vector<Entry> entries_ PF_GUARDED_BY(mutex_);
   std::map<std::string, Instant, std::less<>> expected_ PF_GUARDED_BY(mutex_);
