@@ -63,7 +63,6 @@ def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):
     assert shutdown.wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a revoked lane fails every move with a host of that name")
 def test_a_revocation_spares_the_moves_that_a_host_makes_with_its_new_certificate(rig):
     rig.config["link.silence"] = "1min"  # A lane that broke could not come back.
     a, b = rig.host("a"), rig.host("b")

@@ -519,11 +519,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
 }
 
 void Agent::drop_revoked_peers() {
-  for (const auto& migration : under_way()) {
-    if (host_.tls && host_.tls->has_revoked_peer(migration->record().peer.view())) {
-      migration->driver().distrust_peer();
-    }
-  }
+  for (const auto& migration : under_way()) migration->check_revocations();
 }
 
 // Threads that wait for the disk are left out. A restart would not help them, and cannot end them.

@@ -126,6 +126,8 @@ std::string Stream::peer_name() const {
 
 bool Stream::is_peer_revoked() const { return state_->transport->is_peer_revoked(); }
 
+std::weak_ptr<TlsContext::Peer> Stream::peer() const { return state_->transport->peer(); }
+
 const Endpoint& Stream::peer_address() const { return state_->peer; }
 
 Result<size_t> Stream::read(std::span<std::byte> into) {

@@ -50,6 +50,8 @@ class Stream {
   std::string peer_name() const;
   // Whether that certificate has been revoked since the handshake.
   bool is_peer_revoked() const;
+  // With this another thread can ask the same of the TlsContext. It expires with the stream.
+  std::weak_ptr<TlsContext::Peer> peer() const;
   const Endpoint& peer_address() const;
 
   // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.

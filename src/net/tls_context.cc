@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "base/units.h"
 #include "net/fast_gcm.h"
@@ -114,23 +115,16 @@ bool TlsContext::revokes(std::string_view pem_certificate) const {
 }
 
 struct TlsContext::Peer {
-  std::string name;
   std::vector<openssl::Owned<X509>> chain;
 };
 
-Result<std::shared_ptr<TlsContext::Peer>> TlsContext::note_peer(std::string name,
-                                                                const SSL* session) const {
-  auto peer = std::make_shared<Peer>(std::move(name));
+Result<std::shared_ptr<TlsContext::Peer>> TlsContext::peer_of(const SSL* session) const {
+  auto peer = std::make_shared<Peer>();
   STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
   for (int i = 0; i < sk_X509_num(chain); ++i) {
     peer->chain.emplace_back(sk_X509_value(chain, i));
     X509_up_ref(peer->chain.back().get());
   }
-  peers_->with([&](Peers& peers) {
-    std::erase_if(peers, [](const auto& other) { return other.expired(); });
-    peers.push_back(peer);
-  });
-  // In this order, a new list is either seen here or finds the peer noted.
   if (revokes(*peer)) return fail(kInvalid, "the peer's certificate is revoked");
   return peer;
 }
@@ -139,13 +133,6 @@ bool TlsContext::revokes(const Peer& peer) const {
   std::shared_ptr<SSL_CTX> context = current();
   return std::ranges::any_of(peer.chain, [&](const auto& certificate) {
     return is_revoked(SSL_CTX_get_cert_store(context.get()), certificate.get());
-  });
-}
-
-bool TlsContext::has_revoked_peer(std::string_view name) const {
-  return std::ranges::any_of(peers_->load(), [&](const std::weak_ptr<Peer>& noted) {
-    std::shared_ptr<Peer> peer = noted.lock();
-    return peer && peer->name == name && revokes(*peer);
   });
 }
 

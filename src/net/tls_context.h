@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "os/thread.h"
@@ -36,13 +35,11 @@ class TlsContext {
   // For a peer that another library has verified. What is no certificate counts as revoked.
   bool revokes(std::string_view pem_certificate) const;
 
-  // A stream tells its context whom it has authenticated as `name`, and keeps what this returns for
-  // as long as it is open. It fails if they were revoked during the handshake.
+  // Whom a stream has authenticated. It keeps this for as long as it is open. It fails if they were
+  // revoked during the handshake.
   struct Peer;
-  Result<std::shared_ptr<Peer>> note_peer(std::string name, const ssl_st* session) const;
+  Result<std::shared_ptr<Peer>> peer_of(const ssl_st* session) const;
   bool revokes(const Peer& peer) const;
-  // Whether a stream is open to a peer of that name whose certificate has been revoked since.
-  bool has_revoked_peer(std::string_view name) const;
 
   // From now on this context and its copies make their streams as `fresh` would. Those that exist
   // go on as they are. It is refused if the name differs, since peers know migrations by it.
@@ -56,10 +53,7 @@ class TlsContext {
   TlsContext(std::shared_ptr<ssl_ctx_st> context, std::string name)
       : context_(std::make_shared<Slot>(std::move(context))), name_(std::move(name)) {}
 
-  using Peers = std::vector<std::weak_ptr<Peer>>;
-
   std::shared_ptr<Slot> context_;
-  std::shared_ptr<Synchronized<Peers>> peers_ = std::make_shared<Synchronized<Peers>>();
   std::string name_;
 };
 

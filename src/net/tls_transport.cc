@@ -59,8 +59,7 @@ class TlsTransport final : public Transport {
       return fail(Error::Kind::kInvalid,
                   "the peer's certificate names no host: make it one with `pageferry certs host`");
     }
-    if (!expected_peer_name_.empty()) name = expected_peer_name_;
-    if (!peer_) peer_ = PF_TRY(tls_.note_peer(std::move(name), session_.get()));
+    if (!peer_) peer_ = PF_TRY(tls_.peer_of(session_.get()));
     return true;
   }
 
@@ -104,6 +103,7 @@ class TlsTransport final : public Transport {
   X509* peer_certificate() const override { return SSL_get0_peer_certificate(session_.get()); }
 
   bool is_peer_revoked() const override { return peer_ && tls_.revokes(*peer_); }
+  std::weak_ptr<TlsContext::Peer> peer() const override { return peer_; }
 
  private:
   // Queues one record on the socket.

@@ -32,6 +32,7 @@ class Transport {
   // The verified certificate, if there is one.
   virtual x509_st* peer_certificate() const { return nullptr; }
   virtual bool is_peer_revoked() const { return false; }
+  virtual std::weak_ptr<TlsContext::Peer> peer() const { return {}; }
 };
 
 // Without TLS, each side begins with this, so that a peer that expects TLS can be told apart.

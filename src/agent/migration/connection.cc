@@ -31,6 +31,12 @@ std::string Connection::peer() const {
   return received_ ? stream_.peer_address().host() : stream_.peer_name();
 }
 
+Result<bool> Connection::handshake() {
+  bool is_done = PF_TRY(stream_.handshake());
+  if (is_done && on_handshake_) std::exchange(on_handshake_, nullptr)(stream_);
+  return is_done;
+}
+
 Result<const wire::Frame*> Connection::receive() {
   while (size_t count = PF_TRY(stream_.read(decoder_.space()))) {
     if (const wire::Frame* frame = PF_TRY(decoder_.advance(count))) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,7 +32,10 @@ class Connection final : public driver::Connection {
   // It warms up while it waits, from the peer's first answer until it has real work.
   void warm_up(WarmUp plan) { warm_up_ = plan; }
 
-  Result<bool> handshake() override { return stream_.handshake(); }
+  // It is called once the handshake is done.
+  void on_handshake(std::function<void(const Stream&)> call) { on_handshake_ = std::move(call); }
+
+  Result<bool> handshake() override;
 
   Result<const wire::Frame*> receive() override;
   void excuse(Duration time) override;
@@ -62,6 +66,7 @@ class Connection final : public driver::Connection {
 
   Stream stream_;
   Notes* notes_ = nullptr;
+  std::function<void(const Stream&)> on_handshake_;
   wire::Decoder decoder_;
   wire::FrameBuffer encoded_;
 

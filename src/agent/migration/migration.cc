@@ -56,6 +56,22 @@ void Migration::set_vmm(const Vm& vm) {
   status_writer_.set_presence_id(vm->presence_id());
 }
 
+// In this order, a new list is either seen here or finds the lane noted.
+void Migration::note_lane(const Stream& stream) {
+  lanes_peers_.with([&](auto& peers) {
+    std::erase_if(peers, [](const auto& peer) { return peer.expired(); });
+    peers.push_back(stream.peer());
+  });
+  if (stream.is_peer_revoked()) driver().distrust_peer();
+}
+
+void Migration::check_revocations() {
+  for (const std::weak_ptr<TlsContext::Peer>& noted : lanes_peers_.load()) {
+    std::shared_ptr<TlsContext::Peer> peer = noted.lock();
+    if (peer && host_.tls && host_.tls->revokes(*peer)) return driver().distrust_peer();
+  }
+}
+
 bool Migration::answers_to(const Vm& vm, uint64_t request) {
   ScopedLock lock(status_mutex_);
   return vmm_.lock() == vm && first_record_.request == request;
@@ -139,6 +155,7 @@ Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
     auto connection = std::make_unique<Connection>(
         PF_TRY(dial_destination(host_, first_record_, channel, *endpoint)));
     connection->carry(observer_.notes());
+    connection->on_handshake([this](const Stream& stream) { note_lane(stream); });
     if (channel == Channel::kUrgent) {
       connection->warm_up(WarmUp(host_.config.link.rate, host_.next_warm_up));
     }
@@ -161,6 +178,7 @@ void Incoming::remember(bool ended) {
 
 void Incoming::adopt(Greeted greeted) {
   greeted.connection->carry(observer_.notes());
+  note_lane(greeted.connection->stream());
   driver_.adopt({std::move(greeted.connection), std::move(greeted.hello)});
 }
 

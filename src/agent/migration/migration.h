@@ -37,6 +37,9 @@ class Migration : protected virtual driver::Environment {
   // Follows the manager's orders, and tells it how far the migration has come.
   void steer(const vmm::Steer& orders);
 
+  // Fails the migration if one of its own lanes has a revoked certificate, and the VM can stay.
+  void check_revocations();
+
  protected:
   Migration(Host& host, std::unique_ptr<LedgerFile> file, std::string vm_name);
 
@@ -47,6 +50,7 @@ class Migration : protected virtual driver::Environment {
   void expect_faults(bool expected) override;
   void tell_manager() override;
   void set_vmm(const Vm& vm);
+  void note_lane(const Stream& stream);
   Result<> remove_offer_note();
   void log(Severity severity, std::string_view event, std::string_view error,
            std::optional<LaneId> lane) override;
@@ -61,6 +65,7 @@ class Migration : protected virtual driver::Environment {
   v1::Migration write_status(bool ended);
 
   std::optional<Result<CpuLatencyRequest>> cpu_latency_;
+  Synchronized<std::vector<std::weak_ptr<TlsContext::Peer>>> lanes_peers_;
   CheckedMutex status_mutex_;
   StatusWriter status_writer_ PF_GUARDED_BY(status_mutex_);
   bool has_noted_offer_ PF_GUARDED_BY(status_mutex_) = false;
