@@ -78,11 +78,7 @@ def test_a_vmm_that_runs_is_not_said_to_have_ended(rig, a, disk):
     assert "QEMU here ended" not in (a.status(move.id).reason or "")
 
 
-# Not strict: a peer that is not heard within the debrief's few seconds is rightly said to be gone.
-@pytest.mark.parametrize(
-    "disk",
-    [pytest.param("failing", marks=pytest.mark.xfail(reason="its own half is not missed")), "good"],
-)
+@pytest.mark.parametrize("disk", ["failing", "good"])
 def test_explain_says_that_it_lacks_what_the_disk_did_not_take(rig, a, b, disk):
     with Staged(rig, a, b) as move:
         file = move.reach("precopy").a.config["state_dir"] / f"{move.id}.recording"

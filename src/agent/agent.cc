@@ -540,7 +540,7 @@ void Agent::run(std::shared_ptr<Migration> migration) {
     tell_of_change();
     farewells_.add(to_string(migration->record().id));
     Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
-                       migration->trace()};
+                       migration->recording(), migration->trace()};
     {
       ScopedLock end_lock(mutex_);
       std::erase(migrations_, migration);

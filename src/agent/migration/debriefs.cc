@@ -189,8 +189,8 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
   if (!known || known->phase() != v1::PHASE_ENDED || known->berth() != own.record.attempt.value) {
     return;
   }
-  v1::Recording recording = history.recording(id);
-  if (recording.has_debrief()) return;
+  v1::Recording recording = own.recording;
+  if (recording.has_debrief() || history.recording(id).has_debrief()) return;
 
   v1::Debrief& debrief = *recording.mutable_debrief();
   debrief.set_peer_is_too_old(is_too_old_to_explain(own.peer_version));

@@ -26,6 +26,7 @@ class Debriefs {
     Record record;
     std::string vm;
     uint16_t peer_version = 0;  // Of the wire protocol. 0 if the peer was never heard.
+    v1::Recording recording;    // The disk may not have taken the last of it.
     v1::Trace trace;
   };
 

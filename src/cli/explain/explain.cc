@@ -44,7 +44,7 @@ void note_peers_gap(const v1::MigrationReport& report, v1::Explanation& into) {
     add_gap(into, "peer_pending", lack + ". It has yet to tell them: try again shortly.");
   } else {
     std::string_view why = debrief.error();
-    if (why.empty()) why = "this host's agent stopped first";
+    if (why.empty()) why = "this host's agent stopped first, or its disk failed";
     add_gap(into, "peer_gone",
             fmt::format("{}. The two could not swap their records after the end: {}.", lack, why));
   }
@@ -54,6 +54,11 @@ void note_gaps(const v1::MigrationReport& report, v1::Explanation& into) {
   const v1::Recording& recording = report.recording();
   if (!recording.has_facts()) {
     return add_gap(into, "no_recording", "This host's disk has no recording. Ask the other host.");
+  }
+  if (has_ended(report.migration()) && !recording.complete()) {
+    add_gap(into, "recording_cut_short",
+            "This host's recording stops before the end, since its disk failed or its agent was "
+            "down. Ask the other host.");
   }
   note_peers_gap(report, into);
   const v1::Facts& facts = recording.facts();

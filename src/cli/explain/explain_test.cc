@@ -35,7 +35,7 @@ v1::MigrationReport report_with(std::string facts) {
   v1::MigrationReport report;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
       "migration { vm: 'db' peer: 'a' role: ROLE_DESTINATION outcome: OUTCOME_COMPLETED }"
-      "recording { debrief { heard_facts: true } facts {" +
+      "recording { complete: true debrief { heard_facts: true } facts {" +
           facts + "}}",
       &report));
   return report;
@@ -113,6 +113,14 @@ TEST(Explain, WithoutTheSourcesPartItSaysWhatIsMissingAndWhy) {
   debrief.set_peer_is_too_old(true);
   report.mutable_recording()->mutable_facts()->mutable_source()->set_restarted(true);
   EXPECT_THAT(gaps(), ElementsAre("peer_too_old", "source_restarted", "source_part"));
+}
+
+TEST(Explain, ARecordingThatStopsBeforeTheEndIsAGap) {
+  v1::MigrationReport report = report_with("source {} destination {}");
+  EXPECT_THAT(explain(report).missing(), IsEmpty());
+  report.mutable_recording()->set_complete(false);
+  ASSERT_EQ(explain(report).missing_size(), 1);
+  EXPECT_EQ(explain(report).missing(0).cause(), "recording_cut_short");
 }
 
 TEST(Explain, AVerdictNeedsACauseThatStandsOutAndATimeThatMatters) {
