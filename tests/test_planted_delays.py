@@ -110,12 +110,20 @@ def planted(rig):
 class RewrittenMove(Move):
     """All of its memory has to be compared after the pause."""
 
-    def __init__(self, rig, a, b):
-        super().__init__(rig, a, b, vm_spec=spec("8MiB", "2MiB", [READER]), passes=1)
+    def __init__(self, rig, a, b, over=None):
+        # Bulk's first frame leaves at once. Were it of a page that is read, the delay might fall on
+        # a second copy of that frame, which nobody waits for.
+        upper_half = spec("16MiB", "2MiB", [{**READER, "range": [0.5, 1]}])
+        super().__init__(rig, a, b, over, upper_half, passes=1)
 
     def before_last_scan(self):
         for offset in range(0, self.vm.memory, 2 << 20):
             self.leaving.ask("refill", offset=offset)
+
+    def slowest_fault(self):
+        self.b.wait(self.vm.name, lambda now: now.faults.count >= 4)
+        self.a.set_max_rate(0, self.vm.name)
+        return super().slowest_fault()
 
 
 def stop(host):
@@ -171,6 +179,19 @@ def test_slow_hashing(rig, planted, b):
     move = RewrittenMove(rig, planted("a"), b)
     move.a.plant("hashing spins")
     move.run()
+    move.assert_blames_work("comparing")
+
+
+def test_slow_hashing_while_bulk_is_late(rig, planted, b, request):
+    relay = Relay(a := planted("a"), b)
+    request.addfinalizer(relay.close)
+    relay.hold(final_memory, "bulk")
+    move = RewrittenMove(rig, a, b, over=relay)
+    relay.wait_for_held()
+    a.plant("hashing spins")
+    move.run()
+    wait_until(a.is_delayed, "the delay to begin")
+    relay.release()
     move.assert_blames_work("comparing")
 
 
