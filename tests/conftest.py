@@ -1,5 +1,6 @@
 """Fixtures: a rig with two hosts `a` and `b`, whose logs are shown when a test fails."""
 
+import os
 import re
 import subprocess
 
@@ -18,6 +19,19 @@ PATIENT_AGENT = {
     "migration.peer_timeout": "60s",
     "migration.pause_timeout": "60s",
 }
+
+# No machine can run these. Any other skip says that this one lacks something.
+EXPECTED_SKIPS = ("a sanitizer ", "QEMU 10 gives shared anonymous memory a memfd")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if not os.environ.get("NO_SKIPS") or not report.skipped or hasattr(report, "wasxfail"):
+        return
+    reason = report.longrepr[2].removeprefix("Skipped: ")
+    if not reason.startswith(EXPECTED_SKIPS):
+        report.outcome, report.longrepr = "failed", f"NO_SKIPS is set, but {reason}"
 
 
 def pytest_addoption(parser):
