@@ -415,7 +415,6 @@ def test_nor_onto_a_disk_that_was_swapped_back(rig, a, b, qemu, how):
     assert_moves_only_if_not_undone(a, b, arriving, lambda: swap(one), "one.qcow2 at the source")
 
 
-@pytest.mark.xfail(reason="`qom-set` is watched, but not held", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("side", ["source", "destination"])
 def test_a_disk_is_not_swapped_once_the_disks_are_to_be_compared(rig, a, b, qemu, side):
     options = [*scsi_disk(image(rig, name="one")), "-blockdev", "driver=null-co,node-name=other"]

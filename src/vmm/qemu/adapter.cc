@@ -184,6 +184,7 @@ Result<> obey(const Orders& orders, Gate& gate) {
   std::optional<Orders> orders = take_orders();
   if (!orders) return;
   auto* gate = new Gate;  // QEMU may call it until the very end.
+  gate->commands().guard_others(orders->incoming);
   if (!attempt([&] { return gate->install(); })) ::_exit(kExitRefused);
   auto body = [orders = *std::move(orders), gate] {
     Result<> attached = attempt([&] { return obey(orders, *gate); });

@@ -44,6 +44,10 @@ void Blocker::migrate(void* arguments, void* answer, QemuError** error) {
     return;
   }
   self.drop_argument_(arguments, "key");
+  if (self.get_argument_(arguments, "direction") != nullptr) {
+    self.drop_argument_(arguments, "direction");
+    return self.qmp_migrate_incoming_(arguments, answer, error);
+  }
   self.lift();
   self.qmp_migrate_(arguments, answer, error);
   // It may have been refused, or have failed at once.

@@ -15,7 +15,8 @@ namespace pageferry::qemu {
 class Blocker {
  public:
   // A QMP command like `migrate`, which also wants key() as its argument "key". It holds the
-  // blocker raised until QEMU has cleaned up after that migration.
+  // blocker raised until QEMU has cleaned up after that migration. With the argument
+  // "direction", it is like `migrate-incoming`.
   static constexpr const char* kMigrate = "x-pageferry-migrate";
 
   enum Holder : unsigned {
@@ -55,6 +56,7 @@ class Blocker {
   void (*register_command_)(void* commands, const char* name, decltype(&migrate), int options,
                             uint64_t features) = link_("qmp_register_command");
   decltype(&migrate) qmp_migrate_ = link_("qmp_marshal_migrate");
+  decltype(&migrate) qmp_migrate_incoming_ = link_("qmp_marshal_migrate_incoming");
   const char* (*get_argument_)(void* arguments, const char* name) = link_("qdict_get_try_str");
   void (*drop_argument_)(void* arguments, const char* name) = link_("qdict_del");
   // The second is used only in a QEMU that lacks the first. In older ones it has a parameter.

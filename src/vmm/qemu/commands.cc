@@ -19,13 +19,65 @@ std::span<void*> words_of(void** array) {
   return {array, symbol != nullptr ? static_cast<ElfW(Sym)*>(symbol)->st_size / sizeof(void*) : 0};
 }
 
+// QEMU's HMPCommand.
+struct HumanCommand {
+  const char* names;  // As in "cont|c".
+  const char* texts[4];
+  void* handler;
+  void* rest[4];
+};
+
+Result<std::span<HumanCommand>> human_commands() {
+  void** known = PF_TRY(find_human_handler("hmp_cont"));
+  std::span words = words_of(exported<void*>("hmp_cmds"));
+  std::span table(reinterpret_cast<HumanCommand*>(words.data()),
+                  words.size_bytes() / sizeof(HumanCommand));
+  auto is_known = [&](HumanCommand& command) { return &command.handler == known; };
+  auto cont = std::ranges::find_if(table, is_known);
+  if (table.size_bytes() == words.size_bytes() && cont != table.end() &&
+      std::string_view(cont->names) == "cont|c") {
+    return table;
+  }
+  return fail(Error::Kind::kRefused, "this QEMU's human monitor has an unknown layout");
+}
+
+// A name that ends with a dash stands for all that start so.
+bool is_among(std::span<const char* const> names, std::string_view name) {
+  return std::ranges::any_of(names, [&](std::string_view one) {
+    return one.ends_with('-') ? name.starts_with(one) : name == one;
+  });
+}
+
+// How many disabled sets have each command.
+struct Holds {
+  struct Human {
+    int count = 0;
+    void* original = nullptr;
+  };
+
+  std::map<std::string_view, int> qmp;
+  std::map<void**, Human> human;
+};
+
+Holds& holds() {
+  static auto& holds = *new Holds;
+  return holds;
+}
+
 std::atomic<bool> was_swapped = false;
 const char* (*text_argument)(const void* arguments, const char* name) = nullptr;
 
-// Of the commands that are watched, only `qom-set` names a property.
+// Of the commands that are watched, only `qom-set` names a property, and `qemu-io` a command.
 void note_swap(const void* arguments) {
-  const char* property = arguments != nullptr ? text_argument(arguments, "property") : nullptr;
-  if (property == nullptr || std::string_view(property).starts_with("drive")) was_swapped = true;
+  auto text_of = [&](const char* name) {
+    return arguments != nullptr ? text_argument(arguments, name) : nullptr;
+  };
+  if (const char* property = text_of("property")) {
+    if (!std::string_view(property).starts_with("drive")) return;
+  } else if (const char* command = text_of("command")) {
+    if (!std::string_view(command).contains("reopen")) return;
+  }
+  was_swapped = true;
 }
 
 // QEMU gives a handler no context, so each needs a function of its own, which `kKey` tells apart.
@@ -66,25 +118,23 @@ Result<> watch_for_swaps() {
   watch<4>(find(commands, "qom-set"));
   watch<5>(PF_TRY(find_human_handler("hmp_change")));
   watch<6>(PF_TRY(find_human_handler("hmp_qom_set")));
+  watch<7>(PF_TRY(find_human_handler("hmp_qemu_io")));
   return {};
 }
 
 bool has_seen_a_swap() { return was_swapped; }
 
-// The human monitor has no way to disable a command. Its handlers are found by their addresses, so
-// the layout of its table does not matter.
+// The human monitor has no way to disable a command, so its handler is replaced. It is found by its
+// address, in a copy of the table from before any was.
 Result<void**> find_human_handler(const char* name) {
-  // A handler that has been replaced could not be found again.
-  static auto& found = *new std::map<std::string, void**>;
-  if (auto known = found.find(name); known != found.end()) return known->second;
   Linker link;
   link("monitor_printf");
   void** start = link("hmp_cmds");
   PF_TRY(link.check());
-  std::span table = words_of(start);
+  static const auto& table = *new std::vector<void*>(start, start + words_of(start).size());
   void* handler = exported(name);
   auto slot = std::ranges::find(table, handler);
-  if (handler != nullptr && slot != table.end()) return found[name] = &*slot;
+  if (handler != nullptr && slot != table.end()) return start + (slot - table.begin());
   return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
 }
 
@@ -111,37 +161,78 @@ Commands Commands::that_plug(bool managed) {
            "hmp_snapshot_blkdev"}};
 }
 
-Commands Commands::that_disturb_a_switchover() {
-  return {{"block-commit", "block-export-add", "block-stream", "block_resize", "blockdev-add",
-           "blockdev-backup", "blockdev-remove-medium", "blockdev-set-active",
-           "blockdev-snapshot-delete-internal-sync", "blockdev-snapshot-internal-sync",
-           "snapshot-delete", "change-backing-file", "device_del", "drive-backup",
-           "dump-guest-memory", "eject", "nbd-server-add", "netdev_del", "x-blockdev-amend"},
-          {"hmp_block_resize", "hmp_block_stream", "hmp_commit", "hmp_device_del", "hmp_drive_add",
-           "hmp_drive_backup", "hmp_drive_del", "hmp_dump_guest_memory", "hmp_eject",
-           "hmp_nbd_server_add", "hmp_nbd_server_start", "hmp_netdev_del", "hmp_delvm",
-           "hmp_snapshot_blkdev_internal", "hmp_snapshot_delete_blkdev_internal"}};
+// Of these, `cont`, `stop` and `system_reset` have RunCommands ahead of them.
+Commands Commands::that_may_disturb_a_switchover() {
+  // clang-format off
+  return {{"query-", "x-query-", "qom-get", "qom-list", "qom-list-", "device-list-properties",
+           "human-monitor-command", "qmp_capabilities", "trace-event-", "ringbuf-read",
+           "cont", "stop", "system_reset", "quit", "yank", "set-action", "watchdog-set-action",
+           "migrate-set-", "migrate_cancel", "set-vcpu-dirty-limit", "cancel-vcpu-dirty-limit",
+           "add-fd", "remove-fd", "getfd", "closefd", "chardev-add", "chardev-remove",
+           "add_client", "client_migrate_info", "set_password", "expire_password",
+           "change-vnc-password", "display-reload", "display-update", "screendump",
+           "block_set_io_throttle", "block-set-write-threshold", "block-latency-histogram-set",
+           "job-cancel", "job-dismiss", "block-job-cancel", "block-job-dismiss",
+           "block-export-del", "nbd-server-start", "nbd-server-remove", "nbd-server-stop"},
+          {"info", "help|?", "print|p", "cpu", "gpa2hva", "gpa2hpa", "qom-get", "qom-list", "log",
+           "logfile", "trace-event", "trace-file", "sync-profile", "ringbuf_read", "gdbserver",
+           "cont|c", "stop|s", "system_reset", "quit|q", "watchdog_action",
+           "migrate_set_capability", "migrate_set_parameter", "migrate_cancel",
+           "set_vcpu_dirty_limit", "cancel_vcpu_dirty_limit", "getfd", "closefd", "chardev-add",
+           "chardev-remove", "hostfwd_add", "hostfwd_remove", "client_migrate_info", "set_password",
+           "expire_password", "screendump", "block_set_io_throttle", "block_job_cancel",
+           "nbd_server_remove", "nbd_server_stop"},
+          Meaning::kAllOthers};
+  // clang-format on
 }
 
 Result<> Commands::find() {
   PF_TRY(link_.check());
-  for (const char* name : hmp_names_) {
-    void** slot = PF_TRY(find_human_handler(name));
-    hmp_handlers_.push_back({slot, *slot});
+  if (meaning_ == Meaning::kAllOthers) {
+    PF_TRY(find_all_others());
+  } else {
+    found_ = qmp_names_;
+    for (const char* name : hmp_names_) slots_.push_back(PF_TRY(find_human_handler(name)));
+  }
+  // So that set_enabled() allocates nothing, and cannot fail half way.
+  for (const char* name : found_) holds().qmp.try_emplace(name);
+  for (void** slot : slots_) holds().human.try_emplace(slot);
+  return {};
+}
+
+Result<> Commands::find_all_others() {
+  size_t count = 0;
+  for_each_(
+      qmp_commands_, [](const QmpCommand*, void* sum) { ++*static_cast<size_t*>(sum); }, &count);
+  found_.reserve(count);  // Nothing may be thrown through QEMU.
+  for_each_(
+      qmp_commands_,
+      [](const QmpCommand* command, void* context) {
+        auto& self = *static_cast<Commands*>(context);
+        if (!is_among(self.qmp_names_, command->name)) self.found_.push_back(command->name);
+      },
+      this);
+  for (HumanCommand& command : PF_TRY(human_commands())) {
+    if (command.handler != nullptr && !is_among(hmp_names_, command.names)) {
+      slots_.push_back(&command.handler);
+    }
   }
   return {};
 }
 
 void Commands::set_enabled(bool enabled) {
-  for (const char* name : qmp_names_) {
-    if (enabled) {
-      enable_(qmp_commands_, name);
-    } else {
-      disable_(qmp_commands_, name, kRefusal);
-    }
+  if (std::exchange(is_enabled_, enabled) == enabled) return;
+  for (const char* name : found_) {
+    int& count = holds().qmp[name];
+    if (enabled && --count == 0) enable_(qmp_commands_, name);
+    if (!enabled && count++ == 0) disable_(qmp_commands_, name, kRefusal);
   }
-  for (const Handler& handler : hmp_handlers_) {
-    *handler.slot = enabled ? handler.original : reinterpret_cast<void*>(refuse_human);
+  for (void** slot : slots_) {
+    auto& [count, original] = holds().human[slot];
+    if (enabled && --count == 0) *slot = original;
+    if (!enabled && count++ == 0) {
+      original = std::exchange(*slot, reinterpret_cast<void*>(refuse_human));
+    }
   }
 }
 

@@ -24,7 +24,7 @@ Result<void**> find_human_handler(const char* name);
 void refuse_human(void* monitor, const void* arguments);
 
 // From now on, notes each command that puts other files behind a disk that stays plugged in. Call
-// it once, with a BigLock, and before any Commands::find().
+// it once, with a BigLock, and while no Commands are disabled.
 Result<> watch_for_swaps();
 bool has_seen_a_swap();
 
@@ -37,34 +37,38 @@ class Commands {
   // Those that could give the guest a device or a block driver that reaches its memory. A manager
   // needs some of them for its migration, and keeps its users' away from the disks by itself.
   static Commands that_plug(bool managed);
-  // The others that start a block job, take or change a disk, unplug a device, or make `cont` fail.
-  static Commands that_disturb_a_switchover();
+  // All but those that are known to leave the disks, the devices and guest memory alone.
+  static Commands that_may_disturb_a_switchover();
 
   Result<> find();
 
-  // While they are disabled, every monitor answers them with kRefusal.
+  // Every monitor answers a command with kRefusal while any set that has it is disabled. Either
+  // call may be repeated.
   void set_enabled(bool enabled);
 
  private:
-  struct Handler {
-    void** slot;  // In the human monitor's table.
-    void* original;
-  };
-
   using Names = std::vector<const char*>;
+  enum class Meaning { kThese, kAllOthers };
 
-  Commands(Names qmp_names, Names hmp_names)
-      : qmp_names_(std::move(qmp_names)), hmp_names_(std::move(hmp_names)) {}
+  Commands(Names qmp_names, Names hmp_names, Meaning meaning = Meaning::kThese)
+      : qmp_names_(std::move(qmp_names)), hmp_names_(std::move(hmp_names)), meaning_(meaning) {}
+
+  Result<> find_all_others();
 
   const Names qmp_names_;  // QEMU passes over one that it does not have.
-  const Names hmp_names_;  // Of their handlers.
+  const Names hmp_names_;  // Of their handlers, or for kAllOthers of the commands.
+  const Meaning meaning_;
   Linker link_;
   void* qmp_commands_ = link_("qmp_commands");
   void (*enable_)(void* commands, const char* name) = link_("qmp_enable_command");
   void (*disable_)(void* commands, const char* name,
                    const char* reason) = link_("qmp_disable_command");
+  void (*for_each_)(void* commands, void (*)(const QmpCommand*, void* context),
+                    void* context) = link_("qmp_for_each_command");
 
-  std::vector<Handler> hmp_handlers_;
+  Names found_;
+  std::vector<void**> slots_;  // In the human monitor's table.
+  bool is_enabled_ = true;
 };
 
 }  // namespace pageferry::qemu

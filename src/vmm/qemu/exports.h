@@ -70,6 +70,9 @@ struct Exports {
   void (*memory_region_ref)(MemoryRegion*) = link("memory_region_ref");
   bool (*memory_region_is_mapped)(MemoryRegion*) = link("memory_region_is_mapped");
   bool (*ram_is_migratable)(RamBlock*) = link("qemu_ram_is_migratable");
+  void* (*object_resolve_path)(const char* path, bool* ambiguous) = link("object_resolve_path");
+  char* (*qdev_get_dev_path)(void* device) = link("qdev_get_dev_path");
+  void (*g_free)(void* memory) = link("g_free");
   // A bit for each user of QEMU's dirty log.
   const unsigned* global_dirty_tracking = link("global_dirty_tracking");
 };

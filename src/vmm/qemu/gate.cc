@@ -41,7 +41,9 @@ Result<> Gate::install() {
   }
   on_run_state(
       [](void* gate, bool running, int) {
-        if (running) static_cast<Gate*>(gate)->pass("start");
+        if (!running) return;
+        static_cast<Gate*>(gate)->pass("start");
+        static_cast<Gate*>(gate)->commands_.handle_start();
       },
       this, INT_MIN);
   // QEMU resets in the order of registration, and a device may write memory as it is reset. From

@@ -1,7 +1,13 @@
 #include "vmm/qemu/hazards.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <filesystem>
+#include <fstream>
 #include <regex>
+
+#include "os/fd.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -72,6 +78,31 @@ Result<> check_run_with(const std::string& value) {
   return {};
 }
 
+// In "key=value", where a comma is doubled, in JSON, or in a line of a file for -readconfig.
+std::string mem_path_in(const std::string& text) {
+  const std::regex keyed(R"re(mem[-_]path(?:"?\s*[=:]\s*"((?:[^"\\]|\\.)*)"|=((?:[^,]|,,)*)))re");
+  std::smatch match;
+  if (!std::regex_search(text, match, keyed)) return "";
+  if (match[1].matched) return std::regex_replace(match.str(1), std::regex(R"(\\(.))"), "$1");
+  return std::regex_replace(match.str(2), std::regex(",,"), ",");
+}
+
+// A VM holds a flock() on a file that is all its own, and else a lock on a range beyond its end.
+Result<> check_is_free(const std::string& path) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored)) return {};
+  Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return {};  // QEMU says what is wrong.
+  struct flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 62};
+  bool has_a_part = ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+  if (!has_a_part && (::flock(file.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK))
+    return {};
+  return fail(kRefused,
+              "the memory file {} is in use by another VM. Give mem-path a directory, so that each "
+              "QEMU makes a file of its own",
+              path);
+}
+
 }  // namespace
 
 Result<> check_type(std::string_view type) {
@@ -112,6 +143,24 @@ Result<> check_command(std::span<const std::string> command) {
     if (typed && i + 1 < command.size()) PF_TRY(check_type(type_in(command[++i])));
     if (option == "-blockdev" && i + 1 < command.size()) {
       PF_TRY(check_block_driver(type_in(command[++i])));
+    }
+  }
+  return {};
+}
+
+Result<> check_memory_files(std::span<const std::string> command) {
+  for (size_t i = 1; i + 1 < command.size(); ++i) {
+    std::string_view option = command[i];
+    if (option.starts_with("--")) option.remove_prefix(1);
+    const std::string& value = command[i + 1];
+    if (option == "-mem-path") PF_TRY(check_is_free(value));
+    if (option == "-object") PF_TRY(check_is_free(mem_path_in(value)));
+    // What is read from a pipe would be lost to QEMU.
+    std::error_code ignored;
+    if (option != "-readconfig" || !std::filesystem::is_regular_file(value, ignored)) continue;
+    std::ifstream file(value);
+    for (std::string line; std::getline(file, line);) {
+      if (!line.starts_with('#')) PF_TRY(check_is_free(mem_path_in(line)));
     }
   }
   return {};

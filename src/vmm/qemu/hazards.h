@@ -19,4 +19,8 @@ Result<> check_block_driver(std::string_view driver);
 // anything. The adapter has the last word, since it asks QEMU what was really built.
 Result<> check_command(std::span<const std::string> command);
 
+// Refuses a command line that names a file in which another VM has its memory. QEMU would write to
+// it as it starts, before the adapter can ask anything.
+Result<> check_memory_files(std::span<const std::string> command);
+
 }  // namespace pageferry::qemu

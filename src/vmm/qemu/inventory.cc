@@ -38,17 +38,32 @@ Inventory disks_in(const Inventory& inventory) {
   return disks;
 }
 
+// QEMU's stream names a device by this, so it would load two disks that have changed places. Empty
+// on a bus without addresses, where nothing can be plugged in.
+std::string address_of(const Exports& qemu, const std::string& device) {
+  std::string path = device.starts_with('/') ? device : "/machine/peripheral/" + device;
+  BigLock lock(qemu);
+  void* object = qemu.object_resolve_path(path.c_str(), nullptr);
+  std::unique_ptr<char, decltype(qemu.g_free)> address(
+      object != nullptr ? qemu.qdev_get_dev_path(object) : nullptr, qemu.g_free);
+  return address ? address.get() : "";
+}
+
 }  // namespace
 
-Result<Inventory> take_inventory(Monitor& monitor) {
+Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
   Inventory inventory;
+  int disks = 0;
   for (const Json& disk : PF_TRY(monitor.execute("query-block"))) {
     if (!disk.contains("qdev") || !disk.contains("inserted")) continue;
     std::string name = disk.value("device", "");
     if (name.empty()) name = disk.value("qdev", "");
     inventory[fmt::format("{}{}", kDisk, name)] = files_of(disk["inserted"].at("image"));
+    inventory[fmt::format("the guest's address of the disk {}", name)] =
+        address_of(qemu, disk.value("qdev", ""));
+    ++disks;
   }
-  inventory["the total of disks with a medium"] = std::to_string(inventory.size());
+  inventory["the total of disks with a medium"] = std::to_string(disks);
   std::map<std::string, int> counts;
   for (const char* path : kDevicePaths) {
     for (const Child& device : PF_TRY(children_of(monitor, path))) ++counts[device.type];

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "vmm/qemu/exports.h"
 #include "vmm/qemu/monitor.h"
 
 // What QEMU's own stream does not check of a destination, and the VM cannot do without.
@@ -11,9 +12,10 @@ namespace pageferry::qemu {
 // Each thing, such as "the disk vda", and what it is. One that is not there is absent or empty.
 using Inventory = std::map<std::string, std::string>;
 
-// The files behind each disk, and how many devices of each type were added to the machine. The
-// totals of both tell of a destination that has something more.
-Result<Inventory> take_inventory(Monitor& monitor);
+// The files behind each disk and where the guest finds it, and how many devices of each type were
+// added to the machine. The totals tell of a destination that has something more. It takes QEMU's
+// big lock.
+Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor);
 
 // All that is not as it was, as it is now.
 Inventory changes(const Inventory& before, const Inventory& now);

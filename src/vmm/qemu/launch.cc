@@ -28,6 +28,7 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
                    const std::filesystem::path& adapter) {
   PF_TRY(validate_vm_name(name));
   PF_TRY(check_command(command));
+  PF_TRY(check_memory_files(command));
   PF_TRY(check_adapter(adapter));
 
   bool start_paused = std::ranges::count(command, "-S") > 0;

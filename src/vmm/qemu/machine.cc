@@ -33,16 +33,9 @@ Result<> Machine::open() {
   PF_TRY(run_state_.install());
   PF_TRY(settings_.install());
   PF_TRY(gate_.has_commands());
-  if (!managed_) {
-    {
-      BigLock lock(qemu_);
-      PF_TRY(watch_for_swaps());
-    }
-    started_with_ = PF_TRY(take_inventory(monitor_));
-  }
+  if (!managed_) started_with_ = PF_TRY(take_inventory(qemu_, monitor_));
   BigLock lock(qemu_);
   PF_TRY(plugging_.find());
-  if (!managed_) PF_TRY(disturbing_.find());
   return blocker_.install();
 }
 
@@ -50,17 +43,17 @@ Result<> Machine::check_movable() {
   if (PF_TRY(inspect(monitor_, managed_)) != backends_ || !ram_.is_plugged_in(qemu_)) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
-  PF_TRY(check_no_jobs(monitor_, managed_));
-  if (managed_) return {};
-  present_ = PF_TRY(take_inventory(monitor_));
-  return {};
+  return check_no_jobs(monitor_, managed_);
 }
 
 Result<> Machine::expect_vm() {
   if (expects_vm_) return {};
   is_arriving_ = true;
   hold_commands();
-  if (!managed_) PF_TRY(check_movable());
+  if (!managed_) {
+    PF_TRY(check_movable());
+    present_ = PF_TRY(take_inventory(qemu_, monitor_));
+  }
   opened_files_ = identify_files(present_);
   PF_TRY(prepare_stream(Settings::Side::kDestination));
   expects_vm_ = true;
@@ -72,7 +65,7 @@ void Machine::hold_commands() {
   if (managed_) return;
   BigLock lock(qemu_);
   plugging_.set_enabled(false);
-  disturbing_.set_enabled(false);
+  gate_.commands().hold_others(true);
   gate_.commands().refuse_stops(true);
 }
 
@@ -121,6 +114,8 @@ Result<> Machine::pause() {
   }
   PF_TRY(write_stream());
   dirty_log_.after_stop();
+  // Until it stopped, the guest could eject a device.
+  if (!managed_) present_ = PF_TRY(take_inventory(qemu_, monitor_));
   PF_TRY(gate_.shut());
   dirty_log_.after_save();
   return {};
@@ -186,7 +181,14 @@ Result<> Machine::load(std::span<const char> state) {
   preamble.hints.fetch(ram_);
   on_resume_ = managed_ ? OnResume::kNothing : preamble.on_resume;
   PF_TRY(expect_vm());
-  PF_TRY(settings_.renew(managed_));
+  if (managed_) {
+    PF_TRY(settings_.renew(managed_));
+  } else if (!settings_.freeze(managed_)) {
+    // Without late-block-activate, QEMU would take the disks as it loads.
+    settings_.thaw();
+    PF_TRY(settings_.renew(managed_));
+    PF_TRY(settings_.freeze(managed_));
+  }
 
   Fd stream = std::move(stream_);
   if (::pwrite(stream.get(), state.data(), state.size(), 0) != std::ssize(state)) {
@@ -202,8 +204,14 @@ Result<> Machine::load(std::span<const char> state) {
     gate_.commands().forget_cont();
     gate_.expect_load();
   }
-  PF_TRY(monitor_.migrate("migrate-incoming", {{"uri", kStreamUri}}));
+  PF_TRY(read_stream());
   return gate_.shut();
+}
+
+Result<> Machine::read_stream() {
+  if (managed_) return monitor_.migrate("migrate-incoming", {{"uri", kStreamUri}});
+  return monitor_.migrate(Blocker::kMigrate,
+                          {{"uri", kStreamUri}, {"key", blocker_.key()}, {"direction", "in"}});
 }
 
 Result<std::span<const char>> Machine::check_inventory(std::span<const char> state) {
@@ -225,6 +233,7 @@ Result<std::span<const char>> Machine::check_inventory(std::span<const char> sta
 }
 
 Result<> Machine::resume() {
+  gate_.commands().release_others_at_start();
   gate_.open();
   // For a moment after it has written the stream, QEMU would refuse to go on.
   while (has_saved_ && PF_TRY(status()) == "finish-migrate") std::this_thread::sleep_for(100us);
@@ -242,8 +251,9 @@ Result<> Machine::resume() {
 Result<> Machine::restore() {
   dirty_log_.after_resume();
   if (!managed_) {
+    settings_.thaw();
     BigLock lock(qemu_);
-    disturbing_.set_enabled(true);
+    gate_.commands().hold_others(false);
     // What is plugged in now might read memory that has yet to arrive.
     plugging_.set_enabled(!is_arriving_);
   }

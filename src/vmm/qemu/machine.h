@@ -92,6 +92,7 @@ class Machine {
   void hold_commands();
   Result<> prepare_stream(Settings::Side side);
   Result<> write_stream();
+  Result<> read_stream();
   Result<std::string> status();
 
   Exports qemu_;
@@ -109,7 +110,6 @@ class Machine {
   Inventory opened_files_;  // At a destination, as it began to wait.
   std::set<std::string> changed_earlier_;
   Commands plugging_ = Commands::that_plug(managed_);
-  Commands disturbing_ = Commands::that_disturb_a_switchover();
   Blocker blocker_;
   Settings settings_{qemu_, monitor_, ram_, blocker_};
   DirtyLog dirty_log_{qemu_, monitor_, ram_, blocker_};

@@ -9,6 +9,11 @@ RunCommands* installed = nullptr;  // QEMU gives a command no context.
 
 }  // namespace
 
+void RunCommands::guard_others(bool incoming) {
+  others_.emplace(Commands::that_may_disturb_a_switchover());
+  is_incoming_ = incoming;
+}
+
 Result<> RunCommands::install() {
   PF_TRY(link_.check());
   installed = this;
@@ -30,7 +35,7 @@ Result<> RunCommands::install() {
       [](void* monitor, const void* arguments) {
         if (installed->admits_reset()) installed->human_reset_(monitor, arguments);
       }));
-  return wrap(
+  PF_TRY(wrap(
       "stop", "hmp_stop",
       [](void* arguments, void* answer, QemuError** error) {
         if (installed->admits_stop()) return installed->qmp_stop_(arguments, answer, error);
@@ -38,7 +43,21 @@ Result<> RunCommands::install() {
       },
       [](void* monitor, const void* arguments) {
         (installed->admits_stop() ? installed->human_stop_ : refuse_human)(monitor, arguments);
-      });
+      }));
+  if (!others_) return {};
+  PF_TRY(watch_for_swaps());
+  PF_TRY(others_->find());
+  hold_others(is_incoming_);
+  return {};
+}
+
+void RunCommands::hold_others(bool held) {
+  releases_at_start_ = false;
+  if (others_) others_->set_enabled(!held);
+}
+
+void RunCommands::handle_start() {
+  if (releases_at_start_) hold_others(false);
 }
 
 Result<> RunCommands::wrap(const char* name, const char* human_name, QmpHandler* qmp,

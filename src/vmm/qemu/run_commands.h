@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "vmm/qemu/commands.h"
 
@@ -19,8 +20,19 @@ class RunCommands {
 
   explicit RunCommands(Gate& gate) : gate_(gate) {}
 
+  // For a VM without a manager, before QEMU starts. If it is `incoming`, the other commands are
+  // held before any monitor is served.
+  void guard_others(bool incoming);
   // Call it on QEMU's main thread, before that serves a monitor.
   Result<> install();
+
+  // While they are held, all commands that may disturb a switchover are refused. It needs a
+  // BigLock.
+  void hold_others(bool held);
+  // Whoever sees the VM run from now on finds them released.
+  void release_others_at_start() { releases_at_start_ = true; }
+  // QEMU is starting the VM, and has taken its disks.
+  void handle_start();
 
   // While this is set, a `stop` of a VM that stands still is refused, since the move would undo it.
   // Setting it needs a BigLock, and forgets earlier stops.
@@ -58,6 +70,9 @@ class RunCommands {
   int* starts_after_load_ = link_("autostart");
 
   Gate& gate_;
+  std::optional<Commands> others_;
+  bool is_incoming_ = false;
+  std::atomic<bool> releases_at_start_ = false;
   std::atomic<bool> refuses_stops_ = false;
   bool was_stopped_ = false;  // Under QEMU's big lock.
 };
