@@ -110,7 +110,8 @@ enum {
   /* A migration to this VMM may lend it small pages while its huge pages are on their way. The
    * library then replaces the regions' mappings, at the same addresses. Until PAGEFERRY_ARRIVED the
    * VMM must not pin guest memory for long, nor change its mappings in any way. Afterwards it has
-   * to repeat any madvise(), mbind() or mlock(). See docs/lending.md.
+   * to repeat any madvise(), mbind() or mlock(). Meanwhile the library handles SIGSEGV, and passes
+   * on what is not its own. Map the regions at a low address. See docs/lending.md.
    *
    * Lending cut the p99 of 300 faults at once from 192 ms to 3.8 ms, but halved a database's
    * operations in postcopy. This is off because of those rules. Set it if the VMM can keep them:

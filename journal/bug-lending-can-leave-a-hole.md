@@ -1,18 +1,31 @@
-# Page lending can lose a VM whose kernel fails in the middle of an `mmap`
+# Page lending could lose writes, or the VM
 
-**Open.** No cure was found within lending's design, and none was tried in code. Lending is off unless both the VMM and the operator ask for it, and QEMU never has it.
+**Partly fixed.** Cost: each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends.
 
-Found by the audit, among the limits that [the documents](../docs/lending.md#limits) admit.
+Found by the audit, among the limits that [the documents](../docs/lending.md#limits) admitted. Lending is off unless both the VMM and the operator ask for it, and QEMU never has it. It has three parts.
 
-**How it shows.** If the kernel cannot allocate while it replaces small pages by a huge one, and fails again at once, the library ends the VMM.
+## I/O that held a plain reference was left with the old page: fixed
+**Cause.** `UFFDIO_MOVE` refuses a pinned page, but not one that `vmsplice()` or FUSE holds by a plain reference. The page was copied and dropped, and what the I/O then wrote was lost.
 
-**Why it stays.** Taking a page back has to replace a mapping that vCPUs are using. `mmap` and `mremap` both clear the old one before they allocate the new, and Linux has no call that does this or nothing.
-While the hole is open, a vCPU that touches it crashes, and another thread's `mmap` may be given it, which the guest would then read and write as its own memory. To go on trying would keep that open for as long as memory is short,
-and trade a lost VM for wrong bytes. Stopping the vCPUs first would not keep other threads' mappings out, and is the wait that lending is there to avoid.
+**Fix.** The kernel's page migration does refuse such a page, and `mbind()` with a policy that names no node migrates even on a host with one node. So pages that are out of the guest's reach are first migrated. One that is refused is put back, and waited for like a pin.
 
-The two other limits have the same root, that the page changes under its users. The kernel shows a pin, but not a plain reference such as `vmsplice()` holds, so I/O through one cannot be waited for. And a page that stays pinned cannot be taken back without losing the device's writes.
-Moving whole pages, the default, has none of the three.
+**Wrong guess, and a failed attempt.** This page used to say that the kernel does not show a plain reference. And the first cure did not wake the threads that waited for a page that it put back. They held their references meanwhile, and the take-back never ended.
 
-**Tests.** `test_a_lent_page_is_taken_back_unnoticed` is expected to fail, for the hole and for a plain reference. It shows that such a reference is left with the old page, by a read; a write through one was not tried.
-`TakeBackTest.WaitsForAPinAndMeanwhileLendsTheRestOfItsPage` shows the wait for a pin.
-`TakeBackTest.FillsAHoleThatAFailedMappingLeavesOrElseEndsTheProcess` and `.EndsTheProcessIfAnotherThreadIsGivenTheHole` show it: they expect the process to end.
+**Tests.** `TakeBackTest.APlainReferenceStillNamesTheGuestsMemory` and `.LeavesNoPlainReferenceBehindWhileTheyComeAndGo`. Both read through the reference. A write through one was not tried.
+The first replaces an expected failure that waited for the page to be taken back while it held the reference. No cure could pass that, since a reference names a small page, and that is no part of the huge one.
+
+## A failed `mmap` left a hole: fixed for a VMM that leaves a gap above its memory
+**Cause.** `mmap` and `mremap` both clear the old mapping before they allocate the new, and Linux has no call that does this or nothing. A vCPU that touched the hole crashed, and after a second failure the library ended the VMM.
+
+**Fix.** A thread that touches the hole now waits. And the library tries until the hole is filled, if no other mapping can be given it. The kernel takes the highest gap that fits, so that holds if there is a larger one above the region, as there is at a low address.
+
+**What is left.** Without that gap the second failure still ends the VMM. To go on would let another thread's mapping into the guest's memory, and trade a lost VM for wrong bytes.
+The library cannot make the gap, since the VMM has mapped its memory before it attaches. `RLIMIT_DATA` would keep out only private, writable mappings, and fail the VMM's own allocations. To refuse lending would shut out every VMM that maps as usual.
+And the kernel's own touch of a hole, as in `KVM_RUN`, fails with `EFAULT`, which only the VMM can repeat.
+
+**Tests.** `TakeBackWithRoomTest.ThreadsWaitAtAHoleWhichNoOtherMappingIsGiven`. `test_a_lent_page_is_taken_back_unnoticed` in [test_open_limits.py](../tests/test_open_limits.py) has no gap, and is still expected to fail. The failures are acted out.
+
+## A page that stays pinned keeps the move from ending: no fix is possible
+A device writes to the physical page that was pinned, and nothing outside the kernel can point it at another. So that page cannot be taken back without losing those writes.
+Nor can the move be called complete without it: the file would lack what the guest has written there, and the next move, or any other user of the file, would read stale bytes. And a pin cannot be refused beforehand, since the kernel pins any anonymous page.
+It costs only time. The VM runs, all of its memory is at the destination, the status names the wait, and the move ends when the pin does. `TakeBackTest.WaitsForAPinAndMeanwhileLendsTheRestOfItsPage` shows that.

@@ -18,10 +18,8 @@ def is_open(reason):
     return pytest.mark.xfail(reason=reason, strict=True)
 
 
-@is_open("taking a lent page back replaces it under its users")
-@pytest.mark.parametrize(
-    "case", ["OutlivesTwoFailedMappings", "APlainReferenceStillNamesTheGuestsMemory"]
-)
+@is_open("a hole that another mapping could be given is not left open")
+@pytest.mark.parametrize("case", ["OutlivesTwoFailedMappings"])
 def test_a_lent_page_is_taken_back_unnoticed(case):
     if not (program := PROGRAMS / "vmm_test").exists():
         pytest.skip("the unit tests are not built")

@@ -33,9 +33,17 @@ int64_t grow_pool(uint64_t page_bytes, int64_t pages) {
   return size() - before;
 }
 
+// The start of so many bytes that are not mapped, aligned for any page.
+void* find_gap(uint64_t bytes) {
+  void* gap = ::mmap(nullptr, bytes + kGiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  PF_CHECK(gap != MAP_FAILED && ::munmap(gap, bytes + kGiB) == 0);
+  return reinterpret_cast<void*>((reinterpret_cast<uintptr_t>(gap) / kGiB + 1) * kGiB);
+}
+
 }  // namespace
 
-std::unique_ptr<TestRegion> TestRegion::create(uint64_t page_bytes, uint64_t pages) {
+std::unique_ptr<TestRegion> TestRegion::create(uint64_t page_bytes, uint64_t pages,
+                                               uint64_t room_above) {
   std::unique_ptr<TestRegion> region(new TestRegion);
   region->shape_ = {pages * page_bytes, page_bytes};
   unsigned flags = MFD_CLOEXEC;
@@ -47,8 +55,8 @@ std::unique_ptr<TestRegion> TestRegion::create(uint64_t page_bytes, uint64_t pag
   }
   region->fd_ = Fd(::memfd_create("test-region", flags));
   if (::ftruncate(region->fd(), static_cast<off_t>(region->bytes())) != 0) return nullptr;
-  void* start =
-      ::mmap(nullptr, region->bytes(), PROT_READ | PROT_WRITE, MAP_SHARED, region->fd(), 0);
+  void* start = ::mmap(room_above > 0 ? find_gap(region->bytes() + room_above) : nullptr,
+                       region->bytes(), PROT_READ | PROT_WRITE, MAP_SHARED, region->fd(), 0);
   if (start == MAP_FAILED) return nullptr;
   region->start_ = static_cast<char*>(start);
   return region;

@@ -29,8 +29,9 @@ MATCHER_P(FailsWith, text, "") {
 // and takes them out again.
 class TestRegion {
  public:
-  // Null if huge pages cannot be had.
-  static std::unique_ptr<TestRegion> create(uint64_t page_bytes, uint64_t pages);
+  // Null if huge pages cannot be had. At least `room_above` bytes after it are left unmapped.
+  static std::unique_ptr<TestRegion> create(uint64_t page_bytes, uint64_t pages,
+                                            uint64_t room_above = 0);
   ~TestRegion();
 
   int fd() const { return fd_.get(); }

@@ -1,11 +1,15 @@
 #include "vmm/library/lent_region.h"
 
+#include <linux/mempolicy.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/sysinfo.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <thread>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -23,6 +27,8 @@ constexpr uint64_t kTrayBytes = kTrayBlocks * kBlockBytes;
 // Mappings of huge pages never merge by themselves. So each aligned group of this many is mapped
 // anew when it is whole, and each group of groups, and no step has many mappings to tear down.
 constexpr uint64_t kGroup = 16;
+
+constexpr Duration kRetry = 100us;
 
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
@@ -44,6 +50,25 @@ Result<std::byte*> map_empty(void* at, uint64_t bytes, const Userfaultfd& userfa
   PF_TRY(userfaultfd.watch_small_pages(address_of(start), bytes));
   if (::mprotect(start, bytes, kReadWrite) != 0) return fail_errno("opening small pages to lend");
   return static_cast<std::byte*>(start);
+}
+
+// Has the kernel replace each of these small pages by a copy, which it refuses if anybody else has
+// a reference to one. It shows that in no other way. A policy that names no node matches no page,
+// so they are copied even on a host with one node.
+bool renew(uint64_t address, uint64_t bytes) {
+  return ::syscall(SYS_mbind, address, bytes, MPOL_LOCAL, nullptr, 0,
+                   MPOL_MF_MOVE | MPOL_MF_STRICT) == 0;
+}
+
+// The kernel gives a new mapping the highest gap that fits. So none is given a hole in the region
+// while there is room above it for all of the region, and to spare.
+bool has_room_above(const RegionFile& region) {
+  uint64_t bytes = region.bytes + kGiB;
+  void* trial =
+      ::mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (trial == MAP_FAILED) return false;
+  ::munmap(trial, bytes);
+  return address_of(trial) > region.vmm_address;
 }
 
 // The kernel's word on which small pages exist, up to a tray of them.
@@ -88,6 +113,9 @@ Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, Reg
   if (!queues[0].can_move(address_of(region->tray_.get()))) {
     return fail("this kernel cannot take lent pages back; upgrade to Linux 6.8 or later");
   }
+  if (!renew(address_of(region->tray_.get()), kTrayBytes)) {
+    return fail_errno("asking if I/O holds lent pages (may the VMM call mbind?)");
+  }
   void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
                        static_cast<off_t>(file.offset));
   if (whole == MAP_FAILED) return fail_errno("mapping guest memory a second time");
@@ -99,6 +127,7 @@ Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, Reg
                      queues[queue_at(shape, offset)]));
   }
   PF_TRY(region->keep_out_of_swap());
+  region->is_out_of_reach_ = has_room_above(file);
   return region;
 }
 
@@ -159,7 +188,8 @@ LentRegion::Progress LentRegion::fold(uint64_t page, uint64_t limit) {
 }
 
 // Moves small pages out of the guest's reach, and only then copies them into the file. The kernel
-// refuses to move a page that a device may still write to. Returns false if none has moved.
+// refuses to move a page that is pinned. One that I/O holds by a plain reference is moved, and has
+// to be put back. Returns false if none was copied.
 bool LentRegion::fold_tray(std::span<const PageRun> runs) {
   const uint64_t tray = address_of(tray_.get());
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
@@ -174,13 +204,42 @@ bool LentRegion::fold_tray(std::span<const PageRun> runs) {
   // A move may stop halfway, and only the tray itself is a sure account of what was moved.
   Found moved(pagemap_, tray, kTrayBytes);
   while (moved.count < 0) moved = Found(pagemap_, tray, kTrayBytes);
+  if (moved.count == 0) return false;
+  uint64_t unheld = count_unheld(used);
   for (const PageRun& run : moved.all()) {
     for (uint64_t at = run.start; at < run.end; at += kBlockBytes) {
-      std::memcpy(whole_.get() + origins[(at - tray) / kBlockBytes], pointer(at), kBlockBytes);
+      uint64_t place = (at - tray) / kBlockBytes;
+      if (place < unheld) {
+        std::memcpy(whole_.get() + origins[place], pointer(at), kBlockBytes);
+      } else {
+        put_back(at, origins[place]);
+      }
     }
   }
   PF_CHECK(::madvise(pointer(tray), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
-  return moved.count > 0;
+  return moved.runs[0].start < tray + unheld * kBlockBytes;
+}
+
+// How many of the tray's first blocks are known to have no other user. None can get one there.
+uint64_t LentRegion::count_unheld(uint64_t blocks) const {
+  const uint64_t tray = address_of(tray_.get());
+  if (renew(tray, blocks * kBlockBytes)) return blocks;
+  uint64_t unheld = 0;
+  for (uint64_t more = 1; unheld + more < blocks; unheld += more, more *= 2) {
+    if (!renew(tray + unheld * kBlockBytes, more * kBlockBytes)) break;
+  }
+  return unheld;
+}
+
+// It is the only copy of that block, and nothing but a shortage keeps it in the tray.
+void LentRegion::put_back(uint64_t place, uint64_t offset) const {
+  const Userfaultfd& queue = queues_[queue_at(shape_, offset)];
+  while (!queue.move(place, file_.vmm_address + offset, kBlockBytes) &&
+         Found(pagemap_, place, kBlockBytes).count != 0) {
+    std::this_thread::sleep_for(kRetry);
+  }
+  // Whoever holds it may be waiting for it.
+  queue.wake(file_.vmm_address + offset, kBlockBytes);
 }
 
 // The kernel swaps mappings in one step, after every fault on the old one has been queued. So a
@@ -200,20 +259,28 @@ bool LentRegion::map_whole(uint64_t first, uint64_t limit) {
 // Nearly every refusal leaves the old mapping. But the kernel clears it away before it allocates
 // the new one, as it does for mremap(), and if that fails all of the range is a hole. Another
 // thread's mmap() may be given it at once, so only a page that still traps shows that there was
-// none.
+// none. Where that can happen, a hole is not left open: the guest would read what is not its own.
 bool LentRegion::map_over(uint64_t offset, uint64_t bytes) const {
   void* start = pointer(file_.vmm_address + offset);
   auto map = [&](int how) {
     return ::mmap(start, bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE | how, file_.fd.get(),
                   static_cast<off_t>(file_.offset + offset)) == start;
   };
-  if (map(MAP_FIXED) || map(MAP_FIXED_NOREPLACE)) return true;
-  uint64_t folded = first_not_whole(offset, bytes);
-  bool guest_memory_has_no_hole =
-      ::msync(start, bytes, MS_ASYNC) == 0 &&
-      queues_[queue_at(shape_, folded)].can_move(file_.vmm_address + folded);
-  PF_CHECK(guest_memory_has_no_hole);
-  return false;
+  if (map(MAP_FIXED)) return true;
+  while (!map(MAP_FIXED_NOREPLACE)) {
+    bool is_occupied = errno == EEXIST;
+    bool is_mapped = ::msync(start, bytes, MS_ASYNC) == 0;
+    if (!is_mapped && !is_occupied && is_out_of_reach_) {
+      std::this_thread::sleep_for(kRetry);
+      continue;
+    }
+    uint64_t folded = first_not_whole(offset, bytes);
+    bool guest_memory_has_no_hole =
+        is_mapped && queues_[queue_at(shape_, folded)].can_move(file_.vmm_address + folded);
+    PF_CHECK(guest_memory_has_no_hole);
+    return false;
+  }
+  return true;
 }
 
 std::pair<uint64_t, uint64_t> LentRegion::largest_folded_group(uint64_t page) const {

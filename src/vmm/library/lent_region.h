@@ -7,6 +7,7 @@
 #include "memory/linux_abi.h"
 #include "memory/region_file.h"
 #include "memory/userfaultfd.h"
+#include "vmm/library/hole_guard.h"
 
 namespace pageferry::vmm {
 
@@ -26,7 +27,7 @@ class LentRegion {
   enum class Progress {
     kDone,
     kMore,
-    kStuck,  // A small page is pinned for I/O, or the kernel is out of something. Try again later.
+    kStuck,  // I/O holds a small page, or the kernel is out of something. Try again later.
   };
 
   // Takes a short step toward having whole pages mapped there, and wakes their waiters at the end.
@@ -54,6 +55,8 @@ class LentRegion {
   uint64_t skip(uint64_t page, uint64_t limit, State least) const;
   Progress fold(uint64_t page, uint64_t limit);
   bool fold_tray(std::span<const linux_abi::PageRun> runs);
+  uint64_t count_unheld(uint64_t blocks) const;
+  void put_back(uint64_t place, uint64_t offset) const;
   bool map_whole(uint64_t first, uint64_t limit);
   std::pair<uint64_t, uint64_t> largest_folded_group(uint64_t page) const;
   bool map_over(uint64_t offset, uint64_t bytes) const;
@@ -65,6 +68,8 @@ class LentRegion {
   Mapping whole_;  // The file, apart from the guest's range.
   Mapping tray_;   // Where small pages are moved to, out of the guest's reach.
   std::vector<State> pages_;
+  const HoleGuard hole_guard_{file_.vmm_address, shape_.bytes};
+  bool is_out_of_reach_ = false;  // Of the kernel's choice, for a mapping that names no address.
 };
 
 }  // namespace pageferry::vmm

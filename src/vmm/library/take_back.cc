@@ -105,13 +105,15 @@ bool TakeBackThread::advance(Job& job) {
     return false;
   }
   job.resting = false;
+  Instant began = now();
   LentRegion::Progress progress = region.take_back(job.pages.offset, job.pages.bytes);
   if (progress != LentRegion::Progress::kStuck) {
     job.rest_at = kNever;
     return progress == LentRegion::Progress::kDone;
   }
   job.rest_at = std::min(job.rest_at, now() + job.patience);
-  job.due = now() + kRetry;
+  // A page that was put back has to stay for long enough to be used.
+  job.due = now() + std::max<Duration>(kRetry, 2 * (now() - began));
   if (now() >= job.rest_at) rest(job);
   return false;
 }

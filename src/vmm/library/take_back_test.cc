@@ -7,6 +7,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <climits>
+#include <csignal>
 #include <fstream>
 
 #include "base/limits.h"
@@ -67,7 +69,7 @@ class TakeBackTest : public LibraryTest {
     failures_leave = Left::kOldMapping;
     may_lock = true;
     swap_bytes = 0;
-    region_ = TestRegion::create(kPageBytes, kPages);
+    region_ = TestRegion::create(kPageBytes, kPages, room_above_);
     if (!region_) GTEST_SKIP() << "huge pages cannot be had";
     regions_ = {{region_->page(0), region_->bytes(), region_->fd(), 0}};
     words_ = reinterpret_cast<uint64_t*>(region_->page(0));
@@ -167,6 +169,7 @@ class TakeBackTest : public LibraryTest {
     return *reinterpret_cast<uint64_t*>(session().memory().at(0, 8 * word));
   }
 
+  uint64_t room_above_ = 0;
   uint64_t* words_ = nullptr;
   Fd channel_;
   std::mutex mutex_;  // Keeps loans and recalls apart.
@@ -327,7 +330,61 @@ TEST_F(TakeBackTest, EndsTheProcessIfAnotherThreadIsGivenTheHole) {
   EXPECT_DEATH((failing_mappings = 1, recall(0), is_answered(0)), "no_hole");
 }
 
-// These two show open bugs. tests/test_open_limits.py runs them, and expects them to fail.
+// As a VMM that lends should, it has its memory where no new mapping is put.
+class TakeBackWithRoomTest : public TakeBackTest {
+ protected:
+  TakeBackWithRoomTest() { room_above_ = 16 * kGiB; }
+
+  // It stays until `failing_mappings` is cleared.
+  void open_hole() {
+    failures_leave = Left::kHole;
+    failing_mappings = INT_MAX;
+    recall(0);
+    while (failing_mappings > INT_MAX - 3) std::this_thread::sleep_for(100us);
+  }
+};
+
+TEST_F(TakeBackWithRoomTest, ThreadsWaitAtAHoleWhichNoOtherMappingIsGiven) {
+  must(begin());
+  ++words_[0];
+  open_hole();
+  std::future<uint64_t> touch = std::async(std::launch::async, [&] { return ++words_[0]; });
+  EXPECT_EQ(touch.wait_for(20ms), std::future_status::timeout);
+  std::vector<void*> others(500);
+  for (void*& other : others) {
+    other = ::mmap(nullptr, kMiB, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    EXPECT_GT(other, words_ + kPages * kPageWords);
+  }
+  for (void* other : others) ::munmap(other, kMiB);
+  failing_mappings = 0;
+  EXPECT_EQ(touch.get(), 2);
+  is_answered(0);
+  EXPECT_EQ(in_file(0), 2);
+}
+
+TEST_F(TakeBackWithRoomTest, StillEndsTheProcessIfAMappingIsPutIntoTheHole) {
+  must(begin());
+  failures_leave = Left::kAnotherThreadsMapping;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH((failing_mappings = 1, recall(0), is_answered(0)), "no_hole");
+}
+
+TEST_F(TakeBackTest, PassesOnOtherCrashesAndLeavesNoHandlerBehind) {
+  static std::atomic<int> crashes;
+  crashes = 0;
+  struct sigaction own{}, usual{}, left{};
+  own.sa_handler = [](int) { ++crashes; };
+  ::sigaction(SIGSEGV, &own, &usual);
+  must(begin());
+  ::raise(SIGSEGV);
+  EXPECT_EQ(crashes, 1);
+  faults_.clear();
+  pageferry_detach(std::exchange(vm_, nullptr));
+  ::sigaction(SIGSEGV, &usual, &left);
+  EXPECT_EQ(left.sa_handler, own.sa_handler);
+}
+
+// This shows an open bug. tests/test_open_limits.py runs it, and expects it to fail.
 TEST_F(TakeBackTest, DISABLED_OutlivesTwoFailedMappings) {
   must(begin());
   ++words_[0];
@@ -338,20 +395,50 @@ TEST_F(TakeBackTest, DISABLED_OutlivesTwoFailedMappings) {
   EXPECT_EQ(in_file(0), 1);
 }
 
-TEST_F(TakeBackTest, DISABLED_APlainReferenceStillNamesTheGuestsMemory) {
+TEST_F(TakeBackTest, APlainReferenceStillNamesTheGuestsMemory) {
   must(begin());
-  ++words_[0];
+  for (uint64_t page = 0; page < kPages; ++page) ++words_[page * kPageWords];
   std::array<int, 2> ends{};
   ASSERT_EQ(::pipe(ends.data()), 0);
   Fd out(ends[0]), in(ends[1]);
-  iovec word{words_, 8};
+  uint64_t& held = words_[5 * kPageWords];
+  iovec word{&held, 8};
   ASSERT_EQ(::vmsplice(in.get(), &word, 1, 0), 8);
-  recall(0);
-  is_answered(0);
-  ++words_[0];
+  recall(0, kPages);
+  is_answered(kPages - 1);
+  EXPECT_FALSE(is_answered(5, 20ms));
+  for (uint64_t page = 0; page < kPages; ++page) ++words_[page * kPageWords];
   uint64_t through_the_reference = 0;
   ASSERT_EQ(::read(out.get(), &through_the_reference, 8), 8);
-  EXPECT_EQ(through_the_reference, words_[0]);
+  EXPECT_EQ(through_the_reference, held);
+
+  is_answered(5);
+  for (uint64_t page = 0; page < kPages; ++page) {
+    EXPECT_EQ(in_file(page * kPageWords), page * kPageWords + 2);
+  }
+}
+
+TEST_F(TakeBackTest, LeavesNoPlainReferenceBehindWhileTheyComeAndGo) {
+  constexpr unsigned kThreads = 3;
+  std::array<std::array<Fd, 2>, kThreads> pipes;
+  for (auto& [out, in] : pipes) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(::pipe(ends.data()), 0);
+    out = Fd(ends[0]);
+    in = Fd(ends[1]);
+  }
+  must(begin());
+  std::atomic<uint64_t> wrong = 0;
+  take_back_under(kThreads, [&](uint64_t thread, uint64_t page, uint64_t round) {
+    uint64_t& held = words_[page * kPageWords + (round % 8 * kThreads + thread) * kBlockWords];
+    iovec word{&held, 8};
+    uint64_t seen = 0, written = 0;
+    wrong += ::vmsplice(pipes[thread][1].get(), &word, 1, 0) != 8;
+    std::this_thread::sleep_for(100us);
+    written = ++std::atomic_ref(held);
+    wrong += ::read(pipes[thread][0].get(), &seen, 8) != 8 || seen != written;
+  });
+  EXPECT_EQ(wrong, 0);
 }
 
 TEST_F(TakeBackTest, IsNotHeldUpByAChild) {
