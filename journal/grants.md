@@ -118,7 +118,9 @@ Two failures are open, each seen once in 650,000 seeds of the default family:
 - Seed 1215987094 puts 637 KiB ahead of a fault. Probing past the nominal rate raises the jitter, and with it the queue that is needed to turn back.
 - In seed 3128007512 a fault waits 62 ms. Its page is in bulk that a black hole has taken, and whose timeout a stopped agent had stretched.
 
-Both pass at present, but only because other changes have moved their timing.
+Both then passed only because other changes had moved their timing, and have been mended since. The wait for bulk that a fault needs no longer follows how late the hosts have been,
+as `AnAgentThatWasStoppedDoesNotMakeFaultsWaitLongerForLostBulk` checks. Seed 375763539 was long listed without its family. Replayed on 823406f, it fails in `mishaps`, and before 15d235a it shows
+a queue that grows to 613 KiB on a link of 100 Gbit with no mishap. By those signs it is the first of the two again, which `DoesNotTakeALinkForFasterBecauseGapsEmptyItsQueue` covers.
 
 ## Moves that crawled
 [Chaos](fault-tests.md) and [a test on a path of 300 ms](postcopy-cap.md) had moves that used a few percent of their link. A trace of each report to `Capacity` showed two causes.

@@ -295,6 +295,15 @@ TEST_F(FlowTest, AFrameIsNotOverdueBeforeItsAcknowledgementCanHaveCome) {
   EXPECT_GT(far.overtaken(second), now_ + 600ms);
 }
 
+TEST_F(FlowTest, AnAgentThatWasStoppedDoesNotMakeFaultsWaitLongerForLostBulk) {
+  run(20ms);
+  unread_for_ = 80ms;
+  run(200ms);
+  Slot lost = flow_.bid({8}, Priority::kPostcopy, kBlockBytes, false, now_ += 1s).value();
+  EXPECT_GT(flow_.overdue(lost), now_ + 60ms);
+  EXPECT_LT(flow_.overtaken(lost), now_ + 5ms);
+}
+
 TEST_F(FlowTest, ACapHoldsBulkAndNotFaults) {
   flow_.limit().set(Rate::gbit(2));
   EXPECT_NEAR(run(100ms).gbit, 2, 0.1);
