@@ -1,13 +1,16 @@
 #include "vmm/qemu/kvm_clock.h"
 
+#include <linux/kvm.h>
 #include <sys/ioctl.h>
 
 #include <array>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <span>
 
 #include "base/units.h"
+#include "os/fd.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -56,6 +59,40 @@ void answer(Vcpu* vcpu, std::shared_ptr<Answers>* share) {
   answers.changed.notify_one();
 }
 
+// The start of QEMU's VMStateField.
+struct SavedField {
+  const char* name;
+  const char* hint;
+  size_t offset;
+  size_t size;
+};
+
+// What QEMU's KVMClockState has from that field on.
+struct Clock {
+  uint64_t nanoseconds;
+  bool is_from_a_stop;  // The VM has run in this QEMU, and has stopped since.
+};
+
+bool is_in_a_program(const void* address) {
+  Dl_info place{};
+  return ::dladdr(address, &place) != 0;
+}
+
+// One of the first words of a VMStateDescription points to its fields. Which one depends on the
+// version.
+const SavedField* find_clock_field(const void* const* description) {
+  constexpr size_t kWords = 11;
+  for (const void* word : std::span(description, kWords)) {
+    if (reinterpret_cast<uintptr_t>(word) % alignof(SavedField) != 0 || !is_in_a_program(word))
+      continue;
+    const auto* field = static_cast<const SavedField*>(word);
+    if (is_in_a_program(field->name) && std::string_view(field->name) == "clock" &&
+        field->size == sizeof(uint64_t) && field->offset % alignof(Clock) == 0)
+      return field;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::set<uint64_t> kvm_clock_addresses(const Exports& qemu) {
@@ -77,6 +114,33 @@ std::set<uint64_t> kvm_clock_addresses(const Exports& qemu) {
   std::unique_lock lock(answers->mutex);
   answers->changed.wait_for(lock, kPatience, [&] { return answers->count == asked; });
   return answers->addresses;
+}
+
+Result<> keep_loaded_clock(const Exports& qemu) {
+  Linker link;
+  const bool* uses_kvm = link("kvm_allowed");
+  if (uses_kvm == nullptr || !*uses_kvm) return {};
+  bool (*is_running)() = link("runstate_is_running");
+  char* (*find)(const char* path, const char* type, bool* ambiguous) =
+      link("object_resolve_path_type");
+  const void* const* (*describe)(void* device) = link("qdev_get_vmsd");
+  void** kvm = link("kvm_state");
+  int (*vm_ioctl)(void* kvm, unsigned long request, ...) = link("kvm_vm_ioctl");
+  PF_TRY(link.check());
+
+  BigLock lock(qemu);
+  char* device = is_running() ? nullptr : find("", "kvmclock", nullptr);
+  if (device == nullptr) return {};
+  const SavedField* field = find_clock_field(describe(device));
+  if (field == nullptr) {
+    return fail(Error::Kind::kRefused,
+                "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
+  }
+  const auto* clock = reinterpret_cast<const Clock*>(device + field->offset);
+  if (clock->is_from_a_stop) return {};
+  kvm_clock_data data{.clock = clock->nanoseconds};
+  if (vm_ioctl(*kvm, KVM_SET_CLOCK, &data) == 0) return {};
+  return fail_errno("giving KVM the guest's clock");
 }
 
 }  // namespace pageferry::qemu

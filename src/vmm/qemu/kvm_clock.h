@@ -11,4 +11,9 @@ namespace pageferry::qemu {
 // leaves out any that is slow to answer, and finds nothing without KVM.
 std::set<uint64_t> kvm_clock_addresses(const Exports& qemu);
 
+// Call it before a save. QEMU gives KVM a clock that it has loaded only when it runs the VM, but
+// saves the one that KVM has. So if the VM has not run since, this gives it to KVM. It takes QEMU's
+// big lock.
+Result<> keep_loaded_clock(const Exports& qemu);
+
 }  // namespace pageferry::qemu

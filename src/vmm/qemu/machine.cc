@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "vmm/qemu/kvm_clock.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -109,6 +110,7 @@ Result<> Machine::pause() {
   if (state == "paused" || state == "prelaunch") {
     // It may have arrived without its disks, and QEMU aborts if it lets go of them twice.
     PF_TRY(run_state_.settle_paused());
+    PF_TRY(keep_loaded_clock(qemu_));
   } else if (state != "running") {
     return fail(kRefused, "the VM's status is {}; only a running or paused VM can move", state);
   }
