@@ -4,7 +4,8 @@ from rig.units import GiB, KiB, MiB
 
 # crowd: small VMs on 3 or 4 hosts. storm: up to 300 vCPUs. opened: ranges are opened while pages
 # are missing. ranges: long clean runs. giant: 1 GiB pages. large: up to 2.2 GiB of 2 MiB pages.
-SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0)
+# far: a round trip of up to 120 ms. narrow: tiny VMs on 20 or 50 Mbit. Those two paths never heal.
+SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3)
 UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
 BIG_SHAPES = ("ranges", "large", "giant")
 FAULTS = dict(
@@ -39,6 +40,16 @@ FAULTS = dict(
     outage=0.7,
     kill_vmm=1.2,
     power_off=0.8,
+    long_path=1.5,
+    crawl=1,
+    small_packets=1.5,
+    failing_disk=1.5,
+    hung_disk=1.5,
+    stuck_log=0.7,
+    log_keeps_failing=0.7,
+    kill_vmm_behind_stopped_agent=1,
+    late_order=2,
+    stale_order=3,
 )
 # Chance seldom meets these: how many passes to ask for, and then faults as (moment, kind, host).
 AIMS = [
@@ -58,6 +69,19 @@ AIMS = [
     (None, [("time", "rate", None), ("time", "rate", None)]),
     ("any", [("loaded", "cancel", None), ("loaded", "cancel_there", None)]),
     ("any", [("save", "cancel_there", None), ("save", "kill", None)]),
+    ("any", [("time", "small_packets", "source"), ("time", "postcopy", None)]),
+    ("any", [("pause", "kill_vmm_behind_stopped_agent", None)]),
+    ("any", [("load", "kill_vmm_behind_stopped_agent", None)]),
+    ("any", [("load", "hung_disk", None), ("loaded", "kill_vmm", "to")]),
+    ("any", [("resume", "failing_disk", None), ("end", "kill", None)]),
+    ("any", [("load", "late_order", None)]),
+    ("any", [("load", "cancel", None), ("load", "kill", "source")]),
+    ("any", [("loaded", "take_back", "to")]),
+    # The source's agent has the only copy.
+    (0, [("resume", "kill_vmm", "source"), ("widowed", "term", "source")]),
+    (0, [("resume", "kill_vmm", "source"), ("widowed", "kill", "source")]),
+    ("any", [("save", "widow_in_a_cut", "source")]),
+    ("any", [("save", "widow_and_lose_the_other", "source")]),
 ]
 # A restarted destination does not know what is mapped, and so opens every sealed run.
 # What was set aside is then still missing.
@@ -81,6 +105,8 @@ def draw_setting(rnd, shape):
         "ranges": 6000,
         "large": 8000,
         "giant": 8000,
+        "far": 1000,
+        "narrow": rnd.choice([20, 50]),
     }[shape]
     impatient = rnd.random() < 0.3 and shape != "giant"
     config = {
@@ -108,13 +134,21 @@ def draw_setting(rnd, shape):
         }
     if rnd.random() < 0.3:
         config |= {"lending.least_budget": "2MiB", "lending.budget_percent": 1}
+    if shape == "narrow":
+        config["link.rate"] = f"{mbit * rnd.choice([1, 3, 50])}Mbit"
+    defaults = rnd.random() < 0.25 and shape != "opened"
+    if defaults:
+        config, impatient = dict(launcher=config["launcher"]), False
     return dict(
         shape=shape,
+        defaults=defaults,
+        delay_ms=rnd.choice([5, 25, 60]) * (shape == "far"),
+        mtu=rnd.choice([1500, 1500, 1500, 1280, 576]),
         mbit=mbit,
         impatient=impatient,
         config=config,
         plain=rnd.random() < 0.25,
-        realtime_cores=rnd.choice([0, 0, 0, 1, 1, 2]),
+        realtime_cores=rnd.choice([0, 0, 0, 1, 1, 2]) * (not defaults),
         hosts=rnd.choice([3, 3, 4]) if shape == "crowd" else rnd.choice([2, 3]),
         vms={
             "crowd": rnd.choice([3, 4, 5]),
@@ -123,6 +157,8 @@ def draw_setting(rnd, shape):
             "ranges": rnd.choice([1, 2]),
             "large": 1,
             "giant": 1,
+            "far": rnd.choice([2, 3]),
+            "narrow": rnd.choice([1, 2]),
         }[shape],
         harm=rnd.choice([0.3, 1, 1, 1]),
     )
@@ -140,6 +176,10 @@ def draw_vm(rnd, setting):
     extras = [rnd.choice([huge(1, 6), small(1, 3000)]) for _ in range(rnd.choice([0, 0, 1, 2]))]
     if shape == "giant":
         regions = [[rnd.choice([1, 2]) * GiB, GiB]] + extras
+    elif shape == "narrow":
+        regions = [rnd.choice([huge(2, 3), small(1000, 1500)])]
+    elif shape == "far":
+        regions = [rnd.choice([huge(5, 12), small(2500, 6000)])]
     elif shape == "opened":
         regions = [huge(30, 50)] + extras
     elif shape == "large":
@@ -169,6 +209,8 @@ def draw_vm(rnd, setting):
         linger_ms=rnd.choice([0, 300]),
         ticket=(rnd.random() < 0.25) * rnd.randrange(1, 1 << 40),
     )
+    if shape in ("narrow", "far"):
+        spec["state_bytes"] = min(spec["state_bytes"], 100_000)
     if shape == "opened":
         # A ring that takes most of the link is set aside, and the rest converges.
         spec |= dict(

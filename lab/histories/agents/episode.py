@@ -29,6 +29,7 @@ class Vm:
         )
         self.watchers, self.moves_to, self.cleaning = [], {}, {}
         self.move = self.abandoned = None
+        self.past = []
         lines = [f"region {size} {page}" for size, page in self.spec["regions"]] + [
             f"{k} {v}" for k, v in self.spec.items() if k != "regions"
         ]
@@ -97,6 +98,8 @@ class Vm:
         move.run()
         arrived = move.there("ended", ending="arrived")
         if move.managed:
+            for manager in move.managers if move.decided else []:
+                manager.join()  # Or its claim would replace the orders of the next move.
             (arrived or self.guest).say("steer")
             # If a refused order begins after all, what follows would be taken for the next move.
             if move.here("phase", request=move.number, phase=REFUSED) and until(
@@ -148,7 +151,7 @@ def main(folder, programs, seed, seconds, shape, plant, forced, cores):
     for key, value in forced.items():
         (setting["config"] if "." in key or key == "launcher" else setting)[key] = value
     if plant:
-        setting |= dict(vms=1, hosts=2, realtime_cores=0, impatient=False)
+        setting |= dict(vms=1, hosts=2, realtime_cores=0, impatient=False, mtu=1500)
         setting["config"] |= {
             "launcher": False,
             "migration.peer_timeout": "200s",
@@ -166,6 +169,7 @@ def main(folder, programs, seed, seconds, shape, plant, forced, cores):
                 "threads.cpus": ",".join(map(str, rnd.sample(cores, min(count, len(cores))))),
             }
         host = Host(world, index, config, ["--insecure-no-tls"] * setting["plain"], setting["mbit"])
+        host.lay_path(setting["delay_ms"], setting["mtu"])
         assert until(host.answers, 60), "an agent does not start"
         world.spawn(host.keep_watching, joined=False)
     deadline = now() + seconds

@@ -67,9 +67,17 @@ RESTARTS = {
     "full_disk",
     "restart_behind_stopped_vmm",
     "power_off",
+    "take_back",
 }
 CUTS = {"cut", "reset", "loss", "damage", "outage", "one_channel", "abandon_in_a_cut"}
-STALLS = RESTARTS | CUTS | {"stop", "long_stop", "stop_vmm", "slow_link", "kill_vmm"}
+CUTS |= {"small_packets", "widow_in_a_cut"}
+BAD_DISKS = {"full_disk", "failing_disk", "hung_disk"}
+STOPS = {"stop", "long_stop", "late_order", "kill_vmm_behind_stopped_agent"}
+VMM_STOPS = {"stop_vmm", "restart_behind_stopped_vmm"}
+STALLS = RESTARTS | CUTS | STOPS | {"stop_vmm", "slow_link", "kill_vmm", "long_path", "crawl"}
+STALLS |= {"widow_and_lose_the_other"}
+# How long an agent is given to act on what it has been told, on a busy machine.
+MOMENT_S = 0.5
 WAITS = {
     "begins": 48,
     "ends": 22,
@@ -153,6 +161,8 @@ class Move:
         # An order whose answer was lost may have been carried out.
         self.abandoned = [op for op in self.ordered("abandon") if op["code"] not in (4, 5)]
         self.taken_over = [op for op in self.ordered("take-over") if op["code"] not in (4, 5)]
+        # The operator followed the runbook, for a move that had long been stuck.
+        self.despaired = when(first(mine, e="despaired"))
         self.faults = record.faults_on({self.source, self.to}, self.began - 0.3, self.over)
         self.kinds = {fault["kind"] for fault in self.faults}
         self.seen = {host: record.seen[host, self.id] for host in (self.source, self.to)}
@@ -208,10 +218,10 @@ class Record:
         ]
 
     def restarts(self, host, start, end, with_bad_disk=False):
-        """A full disk is a bad one, if a restart follows."""
+        """A disk that took no write is a bad one, if a restart follows."""
 
         def was_full(e):
-            return self.faults_on({host}, start, e["t"], {"full_disk"})
+            return self.faults_on({host}, start, e["t"], BAD_DISKS)
 
         return [
             e
@@ -222,9 +232,28 @@ class Record:
         ]
 
     def was_down(self, host, start, end):
-        return self.faults_on(
-            {host}, start - 1, end, RESTARTS | {"stop", "long_stop"}
-        ) or self.restarts(host, start - 1, end)
+        faults = self.faults_on({host}, start - 1, end, RESTARTS | STOPS)
+        return faults or self.restarts(host, start - 1, end)
+
+    def back_after(self, restart):
+        later = (e for e in self.of["agent_started"] if e["t"] > restart["t"])
+        return when(first(later, host=restart["host"]))
+
+    def went_unnoticed(self, g, host, t):
+        """The VMM went while its agent was down, or so that one went down before it could act."""
+        gone = self.gone(g)
+        dying = min(gone, self.ended_by_us.get(g, INF))
+        for end in self.restarts(host, 0, t):
+            stalls = self.faults_on({host}, end["t"] - MOMENT_S, end["t"], STOPS)
+            since = min([end["t"]] + [f["t"] for f in stalls]) - MOMENT_S
+            back = self.back_after(end)
+            # A VMM that is stalled cannot attach again.
+            stalls = self.faults_on({host}, back, back + MOMENT_S, VMM_STOPS)
+            if since < gone and dying < min(
+                t, max([back] + [f["until"] for f in stalls]) + MOMENT_S
+            ):
+                return True
+        return False
 
 
 class Judge:
@@ -240,6 +269,9 @@ class Judge:
                 self.memory,
                 self.waits,
                 self.fate,
+                self.only_copy,
+                self.small_packets,
+                self.stale_orders,
                 self.callbacks,
                 self.log_and_throttle,
                 self.manager,
@@ -485,43 +517,25 @@ class Judge:
             e.get("opened_bytes") and e["pages_not_here"] for e in m.there
         )
         self.tally.update(f"faults in {f['phase']}" for f in m.faults if f["move"] == m.number)
-        loading, loaded = first(m.there, what="call", name="load"), first(
-            m.there, what="return", name="load", failed=0
-        )
+        loaded = first(m.there, what="return", name="load", failed=0)
         if not first(m.waits, what="ends", done=True) or m.refused:
             return
         if not m.arrived and not m.stayed:
             # A destination that has lost power cannot prove that it never ran the VM.
             may_have_run = m.ran or (loaded and self.r.restarts(m.to, m.began, m.over))
-            excused = m.source_died < INF or m.abandoned or (m.to_died < INF and may_have_run)
+            # only_copy() judges the death of the source's VMM.
+            excused = m.source_died < INF or self.was_given_up(m)
+            excused = excused or (m.to_died < INF and may_have_run)
             self.hold(12, excused, m, f"the VM was lost: {m.last_word(m.source).get('reason')}")
         else:
             self.hold(12, True, m, "")
         if m.to_died < when(loaded) - 0.05 or m.failed_callbacks & {"pause", "save", "load"}:
-            self.hold(15, m.stayed or m.source_died < INF or m.abandoned, m, "the VM did not stay")
+            stayed = m.stayed or m.source_died < INF or m.abandoned or self.went_to_another(m)
+            self.hold(15, stayed, m, "the VM did not stay")
         cancelled = m.ordered("cancel") or m.flagged(1)
-        has_timed_out = self.may_time_out(m) and re.search(
-            "gave up waiting|handover took over",
-            m.last_word(m.source).get("reason", "gave up waiting"),
-        )
-        if when(loading) < m.source_died < INF and not self.r.restarts(m.source, m.began, m.over):
-            # It may have stayed first, for any of these reasons.
-            if not (
-                cancelled
-                or m.abandoned
-                or m.to_died < INF
-                or m.failed_callbacks - {"start", "collect", "resume"}
-                or has_timed_out
-                or "hangup" in m.kinds
-            ):
-                self.hold(
-                    14,
-                    m.arrived,
-                    m,
-                    f"the VM was lost with its paused VMM: {m.last_word(m.source).get('reason')}",
-                )
+        has_timed_out = self.has_timed_out(m)
         if (
-            "resume" in m.failed_callbacks
+            first(m.there, what="return", name="resume", failed=1)
             and m.to_died == INF
             and not m.abandoned
             and m.source_died == INF
@@ -564,6 +578,79 @@ class Judge:
         else:
             self.hold(48, True, m, "")
 
+    def went_to_another(self, m):
+        """The VMM that died was none that the source had begun to fill, and a later one got it."""
+        return (
+            m.arrived
+            and m.to_died < when(first(self.r.vmm[m.arrived["g"]], what="attached"))
+            and not m.failed_callbacks & {"pause", "save", "load"}
+            and all(s["phase"] in PHASES[:2] for s in m.seen[m.source] if s["t"] < m.to_died)
+        )
+
+    def was_given_up(self, m):
+        """By an operator's whim. One who gives up a move that is stuck only finds the loss."""
+        return any(op["t0"] < m.despaired for op in m.abandoned)
+
+    def only_copy(self, m):
+        """The source's VMM has died, and its agent had all memory and the state."""
+        died, saved = m.source_died, first(m.here, what="return", name="save", failed=0)
+        if died == INF or not saved or m.stayed or not first(m.waits, what="ends", done=True):
+            return
+        is_deaf = self.r.was_down(m.source, saved["t"], died) or "hangup" in m.kinds
+        has_state = when(first(m.there, what="call", name="load")) < died or (
+            saved["t"] + MOMENT_S < died and not is_deaf and not m.kinds & VMM_STOPS
+        )
+        if not has_state or self.was_given_up(m):
+            return
+        # The source may have decided to keep the VM, and its VMM died before that was done.
+        cancels = [op["t0"] for op in m.ordered("cancel")] + [t for t, f in m.flags if f & 1]
+        hangups = [f["t"] for f in m.faults if f["kind"] == "hangup"]
+        load_failed = when(first(m.there, what="return", name="load", failed=1))
+        if min(cancels + hangups + [m.to_died, load_failed]) < self.r.gone(m.g) + 0.05:
+            return
+        if first(m.here, what="call", name="resume") or (
+            died - m.paused["t"] > self.timeout_s("pause") - 0.05
+        ):
+            return
+        restarts = self.r.restarts(m.source, m.paused["t"], m.over)
+        # P12 lets the VM go with its VMM and its agent together. P13 lets no orderly restart do so.
+        if any(e["signal"] != 15 or e["t"] < died + MOMENT_S for e in restarts):
+            self.tally["lost with the source's VMM and agent"] += not m.arrived
+            return
+        loaded = first(m.there, what="return", name="load", failed=0)
+        may_have_run = m.ran or (loaded and self.r.restarts(m.to, m.began, m.over))
+        if m.to_died < m.despaired and may_have_run:
+            return
+        after = "a restart of its agent" if restarts else "a failure at the destination"
+        after = f", and {after}" * bool(restarts or m.to_died < INF or load_failed < INF)
+        self.hold(
+            [14, 12] + [13] * bool(restarts),
+            m.arrived,
+            m,
+            f"the VM was lost with its paused VMM{after}: {m.last_word(m.source).get('reason')}",
+        )
+
+    def small_packets(self, m):
+        for e in self.r.of["no_large_packets"]:
+            if (e["host"], e["to"]) == (m.source, m.to) and e["since"] < when(m.paused) < e["t"]:
+                self.hold(
+                    8,
+                    when(m.ran) > e["t"] or m.taken_over,
+                    m,
+                    "the VM was handed over into a path that carries no memory",
+                )
+
+    def stale_orders(self, m):
+        for e in self.r.by_move[m.number]:
+            if e["e"] == "stale_order":
+                stays = e["word"] == "cancel" and (m.lied or not m.ran)
+                self.hold(
+                    38 if e["word"] == "cancel" else 20 if "take" in e["word"] else 40,
+                    e["code"] != 0 or stays,
+                    m,
+                    f"{e['host']} accepted `{e['word']}` for a move that was over",
+                )
+
     def lacked_a_log(self, m, reason):
         """The reason says so, and the VMM's own record bears it out."""
         if "without a dirty log" not in reason:
@@ -572,9 +659,20 @@ class Judge:
             return True
         return "the VMM has none" not in reason and m.failed_callbacks & {"start", "collect"}
 
-    def may_time_out(self, m):
+    def timeout_s(self, which):
+        default = dict(pause="5s", peer="15s")[which]
+        text = self.r.episode["config"].get(f"migration.{which}_timeout", default)
+        return float(text[:-2]) / 1000 if text.endswith("ms") else float(text[:-1])
+
+    def has_timed_out(self, m):
+        """The reason says so, and faults took half of that time. A busy machine may take 3 s."""
+        reason = m.last_word(m.source).get("reason", "gave up waiting")
+        if not re.search("gave up waiting|handover took over", reason):
+            return False
+        timeout = self.timeout_s("pause" if "handover took over" in reason else "peer")
         stalled = sum(min(f["until"], m.over) - f["t"] for f in m.faults if f["kind"] in STALLS)
-        return self.r.episode["impatient"] or stalled > 20
+        has_passed = min(when(m.stayed), m.over) - m.began > timeout
+        return has_passed and (timeout <= 3 or stalled > timeout / 2)
 
     def callbacks(self, m):
         def spell(events):
@@ -586,8 +684,9 @@ class Judge:
             ]
             return " ".join(words) + " " * bool(words)
 
-        source = r"(pause! (resume )?|pause (save!? (resume )?)?)?(stayed |moved |discarded )?"
-        never, text = r"(pause!?|save!?) stayed|resume moved|(^|! )moved", spell(m.here)
+        back = "(resume! )*(resume )?"
+        source = f"(pause! {back}|pause (save!? {back})?)?(stayed |moved |discarded )?"
+        never, text = r"(pause!?|save!?|resume!) stayed|resume moved|(^|! )moved", spell(m.here)
         is_sound = re.fullmatch(source, text) and not re.search(never, text)
         self.hold(23, is_sound, m, f"the source's callbacks were: {text}")
         for g in m.arriving:
@@ -742,6 +841,10 @@ class Judge:
                     if "abandoned" in s["reason"]:
                         self.hold(19, m.abandoned, m, f"{host} says abandoned, and nobody did")
                         break
+        for op in m.ordered("take-back"):
+            if op["code"] == 0:
+                is_back = m.stayed or m.source_died < INF
+                self.hold(12, is_back, m, "take-back was accepted, and the VM did not stay")
         for op in m.ordered("take-over"):
             if op["code"] != 0:
                 self.hold(20, True, m, "")
@@ -759,7 +862,7 @@ class Judge:
             self.hold(20, is_silent, m, "a VM was taken over from a source that answered", 0)
 
     def outcomes(self, m):
-        def is_true(outcome, host, t):
+        def is_true(outcome, host, t, reason=""):
             if outcome == "COMPLETED":
                 return when(first(m.there, what="return", name="resume", failed=0)) <= t
             if outcome in ("CANCELLED", "FAILED"):
@@ -779,7 +882,7 @@ class Judge:
                     or m.to_died < t
                     or (m.stayed and m.source_died < t)
                 )
-            return m.abandoned or self.lost_its_ledger(m, host, t)
+            return m.abandoned or self.lost_its_ledger(m, host, t, reason)
 
         for host, seen in m.seen.items():
             for berth in {s["berth"] for s in seen} if host == m.to else [None]:
@@ -790,18 +893,20 @@ class Judge:
                 for outcome, s in endings.items():
                     self.hold(
                         40,
-                        is_true(outcome, host, s["t"]),
+                        is_true(outcome, host, s["t"], s["reason"]),
                         m,
                         f"{host} says {outcome} ({s['reason']}), which is not so",
                     )
-                if len(endings) > 1 and not self.r.restarts(host, m.began, INF, with_bad_disk=True):
-                    self.hold(
-                        40,
-                        False,
-                        m,
-                        f"{host} changed its ending: "
-                        f"{[(o, s['reason']) for o, s in endings.items()]}",
-                    )
+                ended = [s for s in shown if s["phase"] == "PHASE_ENDED"]
+                for old, new in zip(ended, ended[1:]):
+                    if old["outcome"] != new["outcome"]:
+                        self.hold(
+                            40,
+                            self.has_forgotten(m, host, old, new),
+                            m,
+                            f"{host} changed its ending: "
+                            f"{[(s['outcome'][8:], s['reason']) for s in (old, new)]}",
+                        )
                 # Without its VMM, a restarted agent shows only what its disk has.
                 shown = [
                     s
@@ -858,13 +963,24 @@ class Judge:
                     f"a watch at {op['host']} exited with {op['code']}, which is not so",
                 )
 
-    def lost_its_ledger(self, m, host, t):
-        """A manager's move is shown as unknown by a restarted agent whose VMM has really gone."""
+    def has_forgotten(self, m, host, old, new):
+        """A disk that lacks the old ending has come between the two."""
+        restarts = self.r.restarts(host, m.began, new["t"], with_bad_disk=True)
+        return any(self.r.back_after(e) > min(old["t0"], new["t0"]) for e in restarts)
+
+    def lost_its_ledger(self, m, host, t, reason):
+        """A manager's move is unknown to a restarted agent that has neither ledger nor ending."""
         vmms = [m.g] if host == m.source else m.arriving
+        if not m.managed or not self.r.restarts(host, m.began, t):
+            return False
+        has_gone = all(min(self.r.gone(g), self.r.ended_by_us.get(g, INF)) < t for g in vmms)
+        if has_gone and any(self.r.went_unnoticed(g, host, t) for g in vmms):
+            return True
+        has_moved_on = any(e["g"] in vmms and m.began < e["t"] < t for e in self.r.of["move"])
         return (
-            m.managed
-            and self.r.restarts(host, m.began, t)
-            and all(min(self.r.gone(g), self.r.ended_by_us.get(g, INF)) < t for g in vmms)
+            (has_gone or has_moved_on)
+            and self.r.restarts(host, m.began, t, with_bad_disk=True)
+            and "ended while the agent was down" not in reason
         )
 
     def died_paused(self, m, t):
@@ -889,18 +1005,20 @@ class Judge:
             and not m.ordered("postcopy")
         ):
             asked = int(m.options[m.options.index("--precopy-passes") + 1])
-            last = m.last_word(m.source)
+            # A destination knows the count only from its disk.
+            forgot = min(map(when, self.r.restarts(m.to, m.began, INF, True)), default=INF)
+            words = [m.last_word(m.source)] + [s for s in m.seen[m.to] if s["t"] < forgot][::-1]
             # A source whose disk lacked the ending learns no figures from its peer, which has them.
-            if "had no record of the end" in last.get("reason", ""):
-                if self.r.restarts(m.source, m.began, last["t"]):
-                    last = m.last_word(m.to)
-            if last.get("outcome") == "OUTCOME_COMPLETED":
-                self.hold(
-                    47,
-                    last["passes"] == asked,
-                    m,
-                    f"{asked} passes were asked for, and {last['passes']} made",
-                )
+            if "had no record of the end" in words[0].get("reason", ""):
+                if self.r.restarts(m.source, m.began, words[0]["t"]):
+                    del words[0]
+            made = next(
+                (s["passes"] for s in words if s.get("outcome") == "OUTCOME_COMPLETED"), None
+            )
+            if made is not None:
+                self.hold(47, made == asked, m, f"{asked} passes were asked for, and {made} made")
+            elif first(m.waits, what="destination_ends", done=True) and not m.abandoned:
+                self.hold(47, forgot < INF, m, "neither host says how many passes were made")
 
     def rate(self, m):
         orders = [

@@ -17,6 +17,8 @@ ENDLESS = 1_000_000
 PATIENCE = 75
 WANT_VM, ALLOW_POSTCOPY, START_POSTCOPY, ALLOW_THROTTLE = 1, 2, 4, 8
 REFUSED, COPYING, OFFERED = 1, 2, 3
+OF_BOTH_HOSTS = """kill_both cut reset loss damage outage abandon_in_a_cut small_packets
+    widow_in_a_cut widow_and_lose_the_other""".split()
 
 
 class Move:
@@ -34,6 +36,7 @@ class Move:
             to,
         )
         self.waiting, self.id, self.threads, self.orders = [], None, [], 0
+        self.is_given_up, self.managers = False, []
         self.began_unix_ms = int(time.time() * 1000)
         self.managed, self.rate_lock, self.capped, self.taken_over = (
             bool(vm.spec["ticket"]),
@@ -91,9 +94,14 @@ class Move:
                 self.plants[side].append(
                     ("fail", name, rnd.choice([1, 2]) if name == "resume" else 1)
                 )
+        if rnd.random() < 0.1:
+            self.plants["source"].append(("fail", "resume", rnd.choice([1, 2])))
+        if any(kind.startswith("widow") for _, kind, _ in self.aims):
+            self.plants["to"] += [("fail", "load", 1)] * (rnd.random() < 0.2)
         for moment in {moment for moment, _, _ in self.aims} & {"pause", "save", "load"}:
             self.plants["to" if moment == "load" else "source"].append(("slow", moment, 30))
-        self.plants["to"] += [("slow", "load", 400)] * opens
+        is_widowed = any(kind == "widow_and_lose_the_other" for _, kind, _ in self.aims)
+        self.plants["to"] += [("slow", "load", 400)] * (opens or is_widowed)
         self.plants["to"] += [("lent_to",)] * ("--lend-pages" in self.options)
         if vm.plant:
             self.options, self.passes, self.capped, self.plants = (
@@ -120,9 +128,13 @@ class Move:
             self.managed and self.here("phase", request=self.number, phase=REFUSED)
         ):
             return True
-        return not self.leaving.alive and not any(
-            g.alive and g.has("call", name="load") for g in self.waiting
-        )
+        if self.leaving.alive or (self.is_widowed() and not self.is_given_up):
+            return False
+        return not any(g.alive and g.has("call", name="load") for g in self.waiting)
+
+    def is_widowed(self):
+        """The source's VMM has gone after it saved the VM, so its agent may have the only copy."""
+        return not self.leaving.alive and self.here("return", name="save", failed=0)
 
     def was_harmed(self):
         return (
@@ -175,11 +187,35 @@ class Move:
         ) and not self.start_vmm():
             return self.world.note("move_over", move=self.number, begun=False)
         begun = self.begin_as_manager() if self.managed else self.begin()
+        if begun:
+            self.world.spawn(self.tend_the_only_copy)
         if begun and self.id:
             self.do_harm()
         if begun:
             self.let_it_end()
         self.world.note("move_over", move=self.number, begun=bool(begun))
+
+    def tend_the_only_copy(self):
+        """While the source has it, the destination is given a VMM for it."""
+        until(lambda: self.is_widowed() or self.is_decided() or self.vm.move is not self, 600, 0.05)
+        heard = now()
+        while self.is_widowed() and not self.is_decided() and not self.is_given_up:
+            code, status = self.ask(self.source, "status", self.id or self.vm.name)
+            phase = status.get("phase")
+            if code != 4 and phase != "PHASE_UNSPECIFIED":
+                heard = now()
+            if phase == "PHASE_ENDED" or now() > heard + 5:
+                self.is_given_up = True
+            elif phase and len(self.waiting) < 3 and not any(g.alive for g in self.waiting):
+                if self.start_vmm() and self.managed:
+                    self.managers.append(self.world.spawn(self.claim, self.waiting[-1]))
+            time.sleep(0.2)
+
+    def claim(self, guest):
+        guest.say("steer", 0)
+        until(lambda: guest.has("phase", phase=OFFERED) or self.is_decided(), 600, 0.01)
+        if guest.has("phase", phase=OFFERED):
+            guest.say("steer", WANT_VM)
 
     def start_vmm(self):
         for _ in range(200):
@@ -290,7 +326,7 @@ class Move:
                 time.sleep(lag / 100 if races else lag)
                 arriving.say("steer", WANT_VM)
 
-        self.manager = self.world.spawn(manage)
+        self.managers.append(self.world.spawn(manage))
         return True
 
     def set_rate(self, rate):
@@ -352,12 +388,14 @@ class Move:
         )
         if is_deserted or (self.helped == 35 and not self.here("call", name="pause")):
             self.order("cancel", self.source)
-        for host in stuck if self.helped > 2 else []:
+        # Nobody gives a VM up in haste while the source may still have all of it.
+        for host in stuck if self.helped > (8 if self.is_widowed() else 2) else []:
+            self.world.note("despaired", move=self.number)
             if (
                 self.ask(host, "abandon", self.id, "--yes")[0] == 5
                 and self.managed
                 and host is self.to
-                and self.helped > 8
+                and self.helped > 14
             ):
                 for guest in self.waiting:
                     guest.end("fault")
@@ -405,6 +443,7 @@ class Move:
             if not self.here("ended", ending="stayed"):
                 self.leaving.end("done")
         self.expect("destination_ends", lambda: is_over(self.to), 0.2, help=self.follow_runbook)
+        self.vm.past.append(self)
         self.world.spawn(self.look)
 
     def look(self):
@@ -453,10 +492,11 @@ class Move:
             and now() > guest.has("call", name="load")["t"] + 0.3,
             "loaded": lambda: self.there("return", name="load"),
             "resume": lambda: self.there("call", name="resume"),
+            "widowed": lambda: not self.leaving.alive and not time.sleep(0.6),
             "end": self.is_decided,
         }
         order = list(moments)
-        weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 1]
+        weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 0, 1]
         drawn = rnd.choices(
             order, weights, k=rnd.choice([0, 0, 1] if self.aims else [1, 1, 2, 2, 3, 4, 6])
         )
@@ -493,13 +533,11 @@ class Move:
             return self.cut_one_channel(rnd)
         if kind == "look":
             return rnd.choice([self.look, self.dry_run])()
+        if kind == "stale_order":
+            return self.give_stale_order(rnd)
         if kind == "outage" and not self.vm.setting["impatient"]:
             return
-        touched = (
-            pair
-            if kind in ("kill_both", "cut", "reset", "loss", "damage", "outage", "abandon_in_a_cut")
-            else [host]
-        )
+        touched = pair if kind in OF_BOTH_HOSTS else [host]
         phase = (
             "ended"
             if self.is_decided()
@@ -533,10 +571,53 @@ class Move:
                     host.restart(disk="empty")
                 host.set_disk_full(False)
             elif kind in ("stop", "long_stop"):
-                agent = host.agent
-                agent.send_signal(signal.SIGSTOP)
-                time.sleep(gap if kind == "stop" else 2.5)
-                agent.send_signal(signal.SIGCONT)
+                with host.stopped():
+                    time.sleep(gap if kind == "stop" else 2.5)
+            elif kind == "late_order":  # It waits in the socket while the other host goes on.
+                order = (
+                    rnd.choice(["cancel", "postcopy"]) if host is self.source else "cancel_there"
+                )
+                with host.stopped():
+                    thread = world.spawn(self.order, order, host)
+                    time.sleep(rnd.choice([gap, 1.3, 3.5]))
+                thread.join()
+            elif kind == "kill_vmm_behind_stopped_agent":
+                with host.stopped():
+                    if guest and guest.has("attached") and not self.is_decided():
+                        guest.end("fault", rnd.choice(["kill", "kill", "detach"]))
+                    time.sleep(rnd.choice([gap, 1.3, 3.5]))
+            elif kind == "widow_in_a_cut":
+                with world.rules(*both_ways):
+                    time.sleep(0.6)
+                    if not self.is_decided():
+                        self.leaving.end("fault")
+                    time.sleep(2.6)
+            elif kind == "widow_and_lose_the_other":
+                loading = until(lambda: self.there("call", name="load"), 2, 0.001)
+                if loading and not self.is_decided():
+                    self.leaving.end("fault")
+                    time.sleep(0.1)
+                    if ("fail", "load", 1) not in self.plants["to"]:
+                        loading.end("fault")
+            elif kind == "take_back":
+                if guest and not self.is_decided():
+                    host.restart(disk=rnd.choice([None, "empty"]), meanwhile=self.take_back)
+            elif kind in ("failing_disk", "hung_disk", "stuck_log"):
+                harm = dict(failing_disk=host.fail_disk, hung_disk=host.hang_disk)
+                harm.get(kind, host.block_log)(gap + rnd.choice([0.3, 2]))
+            elif kind == "long_path":
+                host.delay(rnd.choice([20, 100, 300]))
+                time.sleep(gap + rnd.choice([0.3, 2]))
+                host.delay(0)
+            elif kind == "crawl":
+                host.shape(rnd.choice([1, 10]))
+                time.sleep(gap + 2)
+                host.shape(self.vm.setting["mbit"])
+            elif kind == "small_packets":  # And no router says so.
+                with world.rules(f"{between} ip length > 500 drop"):
+                    since = now()
+                    time.sleep(gap + rnd.choice([0.3, 2]))
+                    world.note("no_large_packets", since=since, host=host.name, to=other.name)
             elif kind in ("stop_vmm", "restart_behind_stopped_vmm") and guest:
                 world.note("stopped_vmm", g=guest.pid)
                 guest.signal(signal.SIGSTOP)
@@ -601,6 +682,8 @@ class Move:
                 guest.say("unmap")
             elif kind == "log_fails":
                 self.leaving.say("fail", rnd.choice(["collect", "collect", "start"]), 1)
+            elif kind == "log_keeps_failing":
+                self.leaving.say("fail", rnd.choice(["collect", "start"]), rnd.choice([3, 30]))
             elif kind == "log_hangs":
                 self.leaving.say("slow", "collect", rnd.choice([300, 1500]))
             elif (
@@ -633,6 +716,32 @@ class Move:
             self.to, "take-over", self.id, "--source-is-powered-off"
         )[0] not in (4, 5):
             self.taken_over = True
+
+    def take_back(self):
+        """The destination has lost power. As the runbook says, only a VM that never ran there."""
+        for guest in self.waiting:
+            guest.end("fault")
+        words = ["take-back", self.id, "--destination-is-powered-off"]
+        if not self.there("call", name="resume"):
+            until(lambda: self.is_decided() or self.ask(self.source, *words)[0] == 0, 6, 0.5)
+
+    def give_stale_order(self, rnd):
+        """It names a move that is over. Whatever it does to this one is then without a reason."""
+        if not (past := [m for m in self.vm.past[-3:] if m is not self]):
+            return
+        move = rnd.choice(past)
+        words = rnd.choice(
+            [
+                ["cancel", move.id],
+                ["postcopy", move.id],
+                ["max-rate", "1Mbit", move.id],
+                ["take-over", move.id, "--source-is-powered-off"],
+                ["take-back", move.id, "--destination-is-powered-off"],
+            ]
+        )
+        host = rnd.choice([move.source, move.to])
+        code, _ = host.ask(*words)
+        self.world.note("stale_order", move=move.number, host=host.name, word=words[0], code=code)
 
     def dry_run(self):
         self.ask(

@@ -8,6 +8,7 @@ written down how things stand. It exits with 1 on a breach.
 import argparse
 import collections
 import contextlib
+import datetime
 import json
 import os
 import random
@@ -337,8 +338,16 @@ class Episode:
         self.record["looks"]["in the end"] = look
         self._ask_guest(look)
         self.record["vcpus"] = self.run.vcpu_runs(self.hosts)
+        self.record["libvirtd_conts"] = self._conts("source")
         self.record["in_the_clear"] = self.run.secrets()
         return self.record
+
+    def _conts(self, end):
+        """When that libvirtd has sent `cont`, by its own log."""
+        start = self._logged[end]
+        text = self._log(end).read_bytes()[start:].decode("latin-1")
+        stamps = re.findall(r'^(\S+ [\d:.+]+): .*_SEND_MSG: .*"execute":"cont"', text, re.M)
+        return [datetime.datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
 
     def _ask_guest(self, look):
         answers = self.run.writer.take()

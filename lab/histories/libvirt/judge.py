@@ -89,14 +89,26 @@ def confirmed_writes(record):
 
 
 def success_is_final(record):
-    """P76: once `virsh migrate` has succeeded, only somebody's `resume` runs the source again."""
+    """P76: once `virsh migrate` has succeeded, only libvirt runs the source again."""
     move = _move(record)
     asked = [call for call in _calls(record, "resume", "source") if call["status"] != 1]
     if move["status"] == 0 and not asked:
-        if _runner(record) == "source" or any(
-            t > move["answered"] for t in _runs(record, "source")
-        ):
-            return "virsh succeeded, and the source has run it since"
+        runs = _runs(record, "source")
+        since = [t for t in runs if t > move["answered"]] or runs[-1:]
+        if _runner(record) == "source" or any(t > move["answered"] for t in runs):
+            if not since or not all(_is_a_new_libvirtds_doing(record, t) for t in since):
+                return "virsh succeeded, and the source has run it since"
+
+
+def _is_a_new_libvirtds_doing(record, ran):
+    """One that finds a move unconfirmed resumes the source, also after QEMU's own migration."""
+    restarts = [
+        fault["began"] + fault["length"]
+        for fault in record["faults"]
+        if fault["end"] == "source" and fault["kind"] in ("kill libvirtd", "restart libvirtd")
+    ]
+    sent = record.get("libvirtd_conts", [])
+    return any(back < cont < ran + 0.001 for back in restarts for cont in sent)
 
 
 def abort_holds(record):

@@ -11,7 +11,8 @@ It exits with 1 on a breach, and with 2 if it could not do its work. It checks t
   P71  all memory of both QEMUs is the same, byte for byte, in the moves that it compares;
   P68  a VM whose disk is locked at the destination arrives stopped, and runs after `cont`;
   P70  QEMU's migration settings are as they were after every ending;
-  P69  no two QEMUs run the VM at the same time, by their own STOP and RESUME events;
+  P69  no two QEMUs run the VM at the same time, by their own STOP and RESUME events,
+       though `cont` and `system_reset` are given to the one that does not own it;
   and that every move ends, as its faults allow, with the guest's own checks of its memory passed.
 """
 
@@ -254,18 +255,23 @@ class Run:
             with contextlib.suppress(ApiError):
                 source.cancel(self.id)
                 return ["cancelled"]
+        elif fault.endswith("at the source") and self.await_phase("postcopy") == "postcopy":
+            self.owner.ask(fault.split()[0])
         elif fault == "end-source-qemu" and self.await_phase("postcopy") == "postcopy":
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.owner.pid, dice.choice([signal.SIGKILL, signal.SIGTERM]))
 
-    def meddle(self):
+    def meddle(self, arriving):
         """In precopy. Returns what it has done."""
         kinds = ["nothing"] * 3 + ["stop+cont", "screendump", "dirty-rate", "resize", "snapshot"]
-        kind, ask = self.dice.choice(kinds + ["reset"]), self.owner.ask
+        kinds += ["reset", "cont there", "system_reset there"]
+        kind, ask = self.dice.choice(kinds), self.owner.ask
         if kind == "stop+cont":
             ask("stop")
             time.sleep(self.dice.uniform(0, 0.5))
             ask("cont")
+        elif kind.endswith(" there"):
+            arriving.ask(kind.split()[0])
         elif kind == "screendump":
             ask("screendump", filename=str(self.rig.directory / "screen"))
         elif kind == "dirty-rate":
@@ -296,12 +302,13 @@ class Run:
         if passes == 10**9:
             self.await_phase("precopy")
             time.sleep(dice.uniform(0, 3))
-            story.append(self.meddle())
+            story.append(self.meddle(arriving))
             time.sleep(dice.uniform(0, 2))
             source.switch_over(self.id)
 
         outcomes = None
         faults = ["kill"] * 3 + ["freeze", "freeze-qemu", "reset", "blackhole", "stall", "cancel"]
+        faults += ["cont at the source", "system_reset at the source"]
         for phase in sorted(dice.choices(PHASES[2:5], k=dice.randrange(3)), key=PHASES.index):
             self.await_phase(phase)
             time.sleep(dice.uniform(0, 0.02 if phase == "handover" else 0.2))
