@@ -72,6 +72,28 @@ bool is_alone; /* The source will never hear from the destination again. */
 #define OFFERED PAUSING /* Its place in s_said, where that stage is not needed. */
 #define CLAIMED PAUSING /* And in d_said. */
 
+/* A manager may refuse what it has claimed. The destination gives the VM back, and keeps its copy. */
+bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's note there. */
+#define GIVEN_BACK PREPARING /* In d_said. */
+#define ONLY_COPY  COPYING   /* In s_said: the VM is handed over, and its VMM here has gone. */
+#define s_is_returning      (s_given_back && s_stage == HANDED_OVER)
+#ifdef BUG_MANAGED_RETURN_IS_NOT_NOTED
+#define s_has_begun_to_return false
+#else
+#define s_has_begun_to_return (s_is_returning && s_resumed)
+#endif
+#define s_may_have_returned (s_has_begun_to_return || (s_is_returning && s_vmm))
+#ifdef BUG_MANAGED_GIVEN_BACK_IS_FORGOTTEN
+#define d_may_take(b) d_hears(b, GO)
+#else
+#define d_may_take(b) (d_given_back -> d_hears(b, ONLY_COPY) : d_hears(b, GO))
+#endif
+#ifdef BUG_MANAGED_REFUSAL_DISCARDS
+#define d_give_back(b) d_given_back = true; d_stage[b] = STAYED
+#else
+#define d_give_back(b) d_given_back = true
+#endif
+
 /* ---- The source ---- */
 
 /* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
@@ -104,7 +126,8 @@ bool is_alone; /* The source will never hear from the destination again. */
 #else
 #define s_stops_trying false
 #endif
-#define s_wants_resume (s_held && stays_at_source(s_stage) && s_vmm && !s_running && !s_left_paused)
+#define s_wants_resume (s_held && (stays_at_source(s_stage) || s_is_returning) && s_vmm && !s_running && \
+                        !s_left_paused)
 
 #ifdef BUG_ANY_ATTEMPT_COUNTS
 #define is_ours(b) true
@@ -173,6 +196,7 @@ inline follow_peer(b, stage) {
   fi;
   if
   :: s_stage == PAUSED && (stage == HANDED_OVER || stage == COMPLETED) -> s_advance(HANDED_OVER)
+  :: s_may_have_returned && stage > PAUSED -> s_advance(STAYED)
   :: else
   fi;
   if
@@ -224,11 +248,16 @@ end:
   :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && !s_offered ->
               s_offered = true; s_note = true }
   :: d_step { !s_held && !s_vmm && s_note && !said(s_said, HANDED_OVER) ->
-              assert(!s_resumed); say(s_said, HANDED_OVER) }
+              assert(!s_resumed); say(s_said, HANDED_OVER); say(s_said, ONLY_COPY) }
   :: d_step { s_held && s_offered && !said(s_said, OFFERED) -> say(s_said, OFFERED) }
   :: d_step { s_held && s_attempt != 0 && said(d_said[s_attempt], CLAIMED) && !s_claimed ->
               s_claimed = true }
   :: d_step { s_held && s_vmm && wants_at_source && s_may_keep -> s_advance(STAYED) }
+  :: d_step { s_held && !is_alone && s_stage == HANDED_OVER && said(d_said[s_attempt], GIVEN_BACK) &&
+              s_peer_stage < HANDED_OVER && s_vmm && !s_given_back -> s_given_back = true }
+  :: d_step { s_held && s_has_begun_to_return -> s_advance(STAYED) }
+  :: d_step { s_held && s_stage == HANDED_OVER && !s_vmm && !s_has_begun_to_return &&
+              !said(s_said, ONLY_COPY) -> say(s_said, ONLY_COPY) }
 #endif
   :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true }
   :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
@@ -283,7 +312,7 @@ end:
 #ifdef BUG_SOURCE_WAS_NOT_OFF
 #define source_is_off true
 #else
-#define source_is_off (!s_vmm || s_stage == LOST || s_stage == HANDED_OVER)
+#define source_is_off (!s_vmm || s_stage == LOST || (s_stage == HANDED_OVER && !d_given_back))
 #endif
 
 #ifdef BUG_OWNER_FAILS
@@ -327,8 +356,8 @@ end:
               d_advance(b, COPYING); disk_attempt = b; disk_stage = PREPARING }
   :: d_step { d_held[b] && d_stage[b] == COPYING && d_vmm[b] && d_hears(b, PAUSED) ->
               d_advance(b, PAUSED) }
-  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_hears(b, GO) && d_vmm_lives(b) ->
-              assert(d_vmm[b]); d_advance(b, HANDED_OVER) }
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_may_take(b) && d_vmm_lives(b) ->
+              assert(d_vmm[b] && !s_resumed); d_advance(b, HANDED_OVER) }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
               assert(!cancel_was_confirmed); d_running[b] = true; ran_at_destination = true }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
@@ -339,6 +368,8 @@ end:
               wants_at_destination = true }
   :: d_step { d_held[b] && d_vmm[b] && d_stage[b] == PAUSED && wants_at_destination &&
               !said(d_said[b], CLAIMED) -> say(d_said[b], CLAIMED) }
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && d_given_back && !said(d_said[b], GIVEN_BACK) ->
+              say(d_said[b], GIVEN_BACK) }
 #endif
   d_follows(b, STAYED)
   d_follows(b, LOST)
@@ -381,7 +412,7 @@ end:
 #define both_vmms_live (s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
 /* With one VMM dead, its agent has to be there still. */
 #define can_go_on (!s_vmm && s_held && d_vmm[s_attempt] && !has_ended(s_stage) && d_stage[s_attempt] < STAYED && \
-                   state_is_somewhere && !wants_at_source)
+                   state_is_somewhere && !wants_at_source && !s_resumed)
 #define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] <= HANDED_OVER && \
                      !ran_at_destination)
 #define can_live (!abandoned && (both_vmms_live || can_go_on || can_go_back))
@@ -398,8 +429,8 @@ progress:
   :: d_step { s_held && s_may_give_up && s_vmm_lives -> assert(cancel_is_safe); s_advance(STAYED) }
   :: d_step { s_held && s_stage < HANDED_OVER && s_vmm_gone -> s_advance(LOST) }
   :: d_step { s_wants_resume -> s_left_paused = s_stops_trying }
-  :: d_step { s_held && s_stage == HANDED_OVER -> s_advance(LOST); abandoned = true }
-  :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm && !is_managed &&
+  :: d_step { s_held && s_stage == HANDED_OVER && !s_may_have_returned -> s_advance(LOST); abandoned = true }
+  :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm &&
               destination_is_off -> s_advance(STAYED) }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
@@ -407,6 +438,9 @@ progress:
 #ifdef MANAGED
   :: d_step { wants_at_source = true }
   :: d_step { wants_at_destination && s_stage == PAUSED -> wants_at_destination = false; claims_lapse() }
+  :: d_step { d_held[1] && d_vmm[1] && d_stage[1] == PAUSED && wants_at_destination && d_hears(1, HANDED_OVER) ->
+              d_give_back(1); assert(d_stage[1] == PAUSED || s_stage != HANDED_OVER) }
+  :: d_step { s_held && s_is_returning && s_vmm -> s_advance(STAYED) } /* Its resume has failed. */
 #endif
   /* For each attempt: a failure or abandon, a cancel, a take-over, and deaths. Then an old disk. */
   d_suffers(1)
