@@ -123,7 +123,15 @@ enum {
    * for 2 GiB on four busy cores. It is off because a write that is missed arrives stale, and
    * nothing tells. Set it if every write goes through the attached mapping, as docs/vmm.md lists.
    * See journal/bug-write-tracking-believed-unasked.md. */
-  PAGEFERRY_TRACKED_WRITES = 1 << 3
+  PAGEFERRY_TRACKED_WRITES = 1 << 3,
+  /* The VMM calls pageferry_will_run(). Otherwise a source counts as having run the VM again from
+   * the moment that it is told to resume it.
+   *
+   * With it, a VM that its destination has refused still goes there if `resume` hangs or waits here
+   * and the VMM then dies. It gains no speed. It is off because a call that is left out can have a
+   * stale copy run. Set it if the VM has a manager, and every start passes one place. See
+   * journal/bug-only-copy-refused-over-a-disk.md. */
+  PAGEFERRY_TELLS_OF_RUN = 1 << 4
 };
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
@@ -166,7 +174,8 @@ enum {
    * gain in speed to measure, and is off because the VM waits for the answer. Set it if the VMM
    * may find that it cannot run the VM. See journal/bug-claim-wrote-the-disks.md. */
   PAGEFERRY_ASK_FIRST = 1 << 6,
-  /* In that phase, the VM is discarded here and goes back to the source. */
+  /* In that phase, the VM goes back to the source. It is discarded here once that has answered its
+   * resume, and is resumed here all the same if the source's VMM exits first. */
   PAGEFERRY_REFUSE_VM = 1 << 7
 };
 
@@ -263,6 +272,10 @@ void pageferry_detach(pageferry_vm* vm);
  * when an agent dies, so repeat the orders several times a second until the migration is over.
  * Returns 0 if they were sent, and fails if no agent is there. */
 int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders);
+
+/* With PAGEFERRY_TELLS_OF_RUN: call this each time before the vCPUs or devices start, from any
+ * thread. It does not wait for the agent. */
+void pageferry_will_run(pageferry_vm* vm);
 
 /* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length);

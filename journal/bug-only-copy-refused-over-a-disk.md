@@ -1,6 +1,7 @@
 # A destination refused the only copy of a domain over a busy disk
 
-**Partly fixed.** Cost: a destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long.
+**Fixed.** Cost: a destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long.
+If it has got some of several disks, the source's first try at them fails, which adds 5 s. There is a flag in `Status`, and `pageferry_will_run()` in the library. An older agent cannot open the ledger of a VM that is on its way back.
 
 Found by an independent tester of the VMM's side. [The cure that takes the disks after the source's promise](bug-claim-wrote-the-disks.md) had caused it.
 
@@ -8,14 +9,15 @@ Found by an independent tester of the VMM's side. [The cure that takes the disks
 
 **Cause.** The refusal was given without knowing that the source could still run the domain.
 
-**Fix.** A source whose VMM has exited says so with its handover, and the destination then takes the VM and gives `cont` until the disks can be had. A refusal takes effect only with the source's next status, if that says nothing of the kind.
-So the copy is also kept while the source's agent or host is away. That costs nothing, since the source could not resume without hearing the refusal.
+**Fix.** A source whose VMM has exited says so with its handover, and the destination then takes the VM and gives `cont` until the disks can be had.
+A refusal no longer ends the migration. The destination promises not to take the VM unasked, and keeps its copy. The source resumes the VM, and ends the migration only once its VMM has answered.
+If that VMM goes first, a note in the ledger says whether it has run the VM again, and if not, the destination is asked to keep it. QEMU writes the note as its vCPUs start, and not when the command comes, since one whose main loop hangs still reads commands.
+The model finds the old bug as `BUG_MANAGED_REFUSAL_DISCARDS`, and the simulator as `refusal_discards`. The model also finds both ways in which the cure could run a stale copy.
 
 **Failed attempts.** The source's word alone failed its test, since a QEMU that is killed takes a while to exit. So the disks are also tried for 5 s. That still lost a domain whose QEMU died after its agent had last spoken.
+A refusal that waited for the source's next status still lost one whose QEMU hung, and died later.
 
-**What is left.** If the disks stay unusable for 5 s, and the source's QEMU hangs, is still exiting, or dies between that status and its resume, the domain is lost: the destination has discarded its copy.
-To keep it until the source has resumed takes a new stage of the handover, in which either side may yet get the VM, and that was not tried.
-Never to refuse would strand a domain after a single fault, at a destination whose storage is broken.
+**Where it ends.** A resume that fails also ends the migration, and the domain is then the source's alone, like any paused domain. The destination's QEMU may hold some of the disks, and lets go of them only by exiting,
+so to keep it any longer could leave both paused for ever. A source of version 6 is refused as before.
 
-**Tests.** `test_nor_does_it_if_the_sources_qemu_has_died`, `test_nor_if_it_has_died_since_its_agent_last_spoke`, `Managed.ButNotIfItIsTheOnlyCopy`, `Managed.NorIfItHasBecomeThatSinceTheSourcesLastWord`.
-`test_nor_if_it_hangs_at_the_refusal_and_then_dies` is expected to fail.
+**Tests.** `test_nor_does_it_if_the_sources_qemu_has_died` and the four that follow it in tests/test_libvirt_handover.py, `Managed.ButNotIfItIsTheOnlyCopy`, `Managed.NorIfItHasBecomeThatSinceTheSourcesLastWord`, and `GivenBack.*`.

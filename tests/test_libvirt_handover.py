@@ -12,6 +12,7 @@ import time
 import pytest
 import test_libvirt
 from libvirt import Cloud, LoadedDomain, Move, VirshError
+from libvirt.vcpu_log import VcpuLog
 from rig import RigError, procfs, wait_until
 from rig.process import Process
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer, moved, switched_over
@@ -357,7 +358,6 @@ def test_nor_if_it_has_died_since_its_agent_last_spoke(cloud, hosts):
     domain.audit()
 
 
-@pytest.mark.xfail(strict=True, reason="a QEMU that hangs, or is still exiting, counts as alive")
 def test_nor_if_it_hangs_at_the_refusal_and_then_dies(cloud, hosts):
     alpha, beta = hosts
     domain = booted(cloud)
@@ -370,6 +370,84 @@ def test_nor_if_it_hangs_at_the_refusal_and_then_dies(cloud, hosts):
     reader.kill()
     assert beta.agent.wait("db1").outcome == "completed"
     runs_on(beta)
+    domain.audit()
+
+
+@pytest.mark.parametrize("restarted", ["no agent", "both agents"])
+def test_nor_if_it_has_read_the_order_to_resume_and_dies_before_it_can(cloud, hosts, restarted):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    _, reader = promised_with_a_busy_disk(domain, alpha, beta)
+    qemu = alpha.qemu("db1")
+    with callbacks_held(qemu):
+        for host in hosts:
+            host.agent.wait("db1", lambda migration: "to resume the VM" in migration.waiting_for)
+        for host in hosts if restarted == "both agents" else ():
+            host.agent.kill()
+            host.agent.start()
+            host.agent.wait("db1", lambda migration: "to resume the VM" in migration.waiting_for)
+        alpha.agent.pause()  # The resume then waits for the disk, or fails unheard.
+    alpha.kill_qemu("db1")
+    wait_until(lambda: not alpha.qemu("db1"), "QEMU to die")
+    alpha.agent.resume()
+    assert beta.agent.wait("db1").outcome == "completed"
+    reader.kill()
+    runs_on(beta)
+    domain.audit()
+
+
+def test_a_domain_that_has_run_again_at_its_source_never_goes_to_who_gave_it_back(cloud, hosts):
+    """Only after an offer with postcopy does the agent itself run the domain."""
+    alpha, beta = hosts
+    domain = booted(cloud)
+    held_at_the_offer_with_postcopy(domain, alpha, beta)
+    reader = with_a_busy_disk(domain)
+    let_it_claim(beta)
+    vcpus = VcpuLog(domain)
+    with callbacks_held(alpha.qemu("db1")):
+        alpha.agent.wait("db1", lambda migration: "to resume the VM" in migration.waiting_for)
+        time.sleep(0.2)
+        alpha.agent.pause()
+        reader.kill()
+        since = time.time()
+    wait_until(lambda: vcpus.has_run(alpha, since), "the domain to run at the source")
+    alpha.kill_qemu("db1")
+    wait_until(lambda: not alpha.qemu("db1"), "QEMU to die")
+    alpha.agent.resume()
+    assert beta.agent.wait("db1").outcome != "completed"
+    assert not vcpus.has_run(beta, 0)
+
+
+@pytest.mark.parametrize("hold", [held_at_the_offer, held_at_the_offer_with_postcopy])
+@pytest.mark.parametrize("flags", [(), ("--p2p",)])
+def test_a_domain_is_taken_back_from_a_host_that_lost_power_at_the_handover(
+    cloud, hosts, hold, flags
+):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = hold(domain, alpha, beta, *flags)
+    reader = with_a_busy_disk(domain)  # Only so that the moment can be picked.
+    let_it_claim(beta)
+    beta.agent.wait("db1", lambda migration: "its disks" in migration.waiting_for)
+    beta.cut()
+    beta.agent.kill()
+    beta.kill_libvirtd()
+    beta.kill_qemu("db1")
+    reader.kill()
+    if flags:  # libvirt gives the move up before the take-back, and otherwise after it.
+        alpha.reset_connections()
+
+    take_back = "take-back", "db1", "--destination-is-powered-off"
+    wait_until(lambda: alpha.agent.cli(*take_back).returncode == 0, "the take-back", every=0.2)
+    alpha.reset_connections()
+    move.fail()
+    runs_on(alpha)
+    domain.audit()
+
+    beta.mend()
+    beta.start_libvirtd()
+    beta.agent.start()
+    moved(domain, alpha, beta).by_pageferry()
     domain.audit()
 
 

@@ -128,7 +128,6 @@ def test_an_operators_cap_on_a_managed_move_outlives_the_agent(a, b):
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="take-back is refused for a VM that has a manager", strict=True)
 def test_a_managed_vm_that_never_ran_at_its_destination_can_be_taken_back(a, b):
     source, destination = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
     steer_until(OFFERED, source, request=1, to=b.name)

@@ -11,7 +11,6 @@ WANT_VM = 1
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="abandon takes a peer in reach for a move that gets on")
 def test_a_move_that_waits_for_a_claim_is_not_said_to_finish_by_itself(rig, a):
     address = loopback_address()
     b = rig.host(address, {"link.listen": address})
@@ -30,6 +29,7 @@ def test_a_move_that_waits_for_a_claim_is_not_said_to_finish_by_itself(rig, a):
     arriving.process.signal(signal.SIGCONT)
     a.wait(move, lambda now: "manager" in now.waiting_for)
     refusal = a.cli("abandon", move, "--yes").stderr
+    at_destination = b.cli("abandon", move, "--yes").stderr
 
     def claim():
         arriving.ask("steer", flags=WANT_VM)
@@ -37,3 +37,4 @@ def test_a_move_that_waits_for_a_claim_is_not_said_to_finish_by_itself(rig, a):
 
     assert wait_until(claim, "the VM to arrive", every=0.05) == "completed"
     assert "finish by itself" not in refusal
+    assert "manager" in refusal and "manager" in at_destination

@@ -64,6 +64,7 @@ class Status(NamedTuple):
     source_time: int = 0
     lacks_state: bool = False
     never_resumed: bool = False
+    gives_back: bool = False
 
 
 class Chunk(NamedTuple):
@@ -175,7 +176,7 @@ _TEXT = _Items(1)
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBB"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBB"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

@@ -45,7 +45,8 @@ void Manager::steer() {
     claims_from_ = now + world_.dice.spread(10us, world_.dice.one_in(10) ? 10s : 50ms);
   }
   has_claimed_ |= now >= claims_from_ && !terms_.wants_vm;
-  steer(destination_, {.wants_vm = has_claimed_});
+  bool refuses = guest_.plan().manager->refuses;
+  steer(destination_, {.wants_vm = has_claimed_, .asks_first = refuses, .refuses_vm = refuses});
   world_.timeline.after(world_.dice.spread(100us, 50ms), [this] { steer(); });
 }
 

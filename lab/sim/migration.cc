@@ -127,7 +127,9 @@ void Migration::check_step(Stage stage) const {
   };
   if (record().role == Role::kDestination)
     return require(stage != Stage::kHandedOver, "takes it for a dead VMM");
-  require(!stays_at_source(stage), "keeps it for a dead VMM");
+  bool has_returned =
+      vmm_->ledger() && vmm_->ledger()->open().is_given_back() && vmm_->has_begun_to_resume();
+  require(!stays_at_source(stage) || has_returned, "keeps it for a dead VMM");
   if (stage != Stage::kLost || record().reason.view() != "the VMM at the source has exited") return;
   auto has_loaded = [&](const Vmm* other) {
     if (!other->alive() || !other->ledger()) return false;

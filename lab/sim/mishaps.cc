@@ -227,7 +227,9 @@ std::string Run::abandon(size_t vm, Role side) {
 bool Run::take_over(size_t vm) {
   Host& host = host_of(vm, Role::kDestination);
   if (!host.takes_orders() || !host_of(vm, Role::kSource).destroyed()) return false;
-  if (stays_at_source(fates_[vm].furthest[std::to_underlying(Role::kSource)])) return false;
+  if (stays_at_source(fates_[vm].furthest[std::to_underlying(Role::kSource)]) ||
+      fates_[vm].source->has_begun_to_resume())
+    return false;
   for (Migration* migration : host.migrations_of(guests_[vm])) {
     Result<> result = migration->driver().take_over();
     migration->note_stage();

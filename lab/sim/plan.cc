@@ -323,6 +323,22 @@ void add_managers(Dice dice, Plan& plan) {
   }
 }
 
+// A process often dies while such a VM is on its way back.
+void add_refusals(Dice dice, Plan& plan) {
+  for (size_t vm = 0; vm < plan.vms.size(); ++vm) {
+    plan.vms[vm].manager->refuses = dice.one_in(4);
+    while (plan.vms[vm].manager->refuses && dice.one_in(2)) {
+      Mishap mishap = draw_mishap(dice, dice.pick({kKillVmm, kKillAgent}), plan.vms.size());
+      mishap.vm = vm;
+      mishap.watched = Role::kSource;
+      mishap.stage = Stage::kHandedOver;
+      mishap.calls = dice.spread(1, 500) - 1;
+      mishap.follows = false;
+      plan.mishaps.push_back(mishap);
+    }
+  }
+}
+
 // Many of these cannot be met, so their deadlines are short.
 void add_caps(Dice dice, Plan& plan) {
   using enum Throttling;
@@ -392,6 +408,7 @@ Plan draw_plan(Family family, uint64_t seed) {
       add_caps(Dice(guest::derive(seed, 70)), plan);
     }
   }
+  if (family == Family::kManagers) add_refusals(Dice(guest::derive(seed, 101)), plan);
   if (family == Family::kChanges) add_changes(Dice(guest::derive(seed, 110)), plan);
   if (family == Family::kPackets) draw_packets(dice, plan);
   if (family == Family::kPaths) draw_paths(dice, plan);

@@ -151,6 +151,11 @@ void Run::judge(size_t vm, Tally& tally) {
       fate.manager && fate.manager->may_refuse_comparing() && fate.source->has_lost_log_in_pause();
   may_stay |= !fate.manager && guest.plan().cap.is_set();
   may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
+  // A VM that was refused lives on at the destination, until its source has begun to resume it.
+  if (fate.manager && guest.plan().manager->refuses) {
+    may_stay = true;
+    may_be_lost |= fate.vmm_killed[kAtSource] && fate.source->has_begun_to_resume();
+  }
 
   // Whatever has befallen the destination or the link.
   if (fate.manager && !fate.manager->has_claimed()) {

@@ -76,6 +76,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Status{.rest_is_delivered = true},
       Status{.lacks_state = true},
       Status{.never_resumed = true},
+      Status{.gives_back = true},
       Status{.version = kOldestVersion},
       CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
       CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},

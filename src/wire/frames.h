@@ -137,6 +137,9 @@ struct Status {
   // From a destination that has failed: it may have owned the VM, but has proof that it never ran
   // it.
   bool never_resumed = false;
+  // From the destination: it will not take the VM that was handed over, unless the source asks it
+  // to keep it.
+  bool gives_back = false;
 
   bool operator==(const Status&) const = default;
 };

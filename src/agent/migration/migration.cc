@@ -99,7 +99,8 @@ void Migration::tell_manager() {
   // The note comes before the news, on which the manager may end the VMM.
   const Record& record = summary.record;
   if (record.role == Role::kSource && record.offer == wire::Offer::kWhole &&
-      !has_ended(record.stage) && !std::exchange(has_noted_offer_, true)) {
+      !has_ended(record.stage) && !summary.is_given_back &&
+      !std::exchange(has_noted_offer_, true)) {
     v1::Migration offered = status;
     Farewells::note_if_owed(record, offered);
     if (Result<> noted = offer_note::write(host_, offered, vm->pid()); !noted) {
@@ -109,7 +110,7 @@ void Migration::tell_manager() {
   vm->tell(progress_of(summary, status));
 }
 
-// The ledger has an ending by now, so no note is written after this.
+// The ledger has an ending by now, or the VM has been given back, so no note is written after this.
 Result<> Migration::remove_offer_note() {
   if (!first_record_.is_managed() || first_record_.role != Role::kSource) return {};
   ScopedLock lock(status_mutex_);

@@ -44,7 +44,8 @@ wire::Status DestinationHandover::take_status(Instant now) {
           .asks_to_keep = asks_to_keep(),
           .claims = claims(now),
           .source_time = source_time_,
-          .never_resumed = never_resumed_};
+          .never_resumed = never_resumed_,
+          .gives_back = gives_back()};
 }
 
 Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
@@ -67,10 +68,10 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   if (status.stage == kHandedOver && !owner) {
     wakeups_.tasks |= !std::exchange(promised_, true);
     // The manager gets no chance to refuse the only copy.
-    if (!asks_first_ || status.asks_to_keep) {
+    if (status.asks_to_keep || (!asks_first_ && !gives_back())) {
       accept_promise(arrival, now);
-    } else if (refuses_promise_) {
-      give_up("the VM cannot run here; see its VMM's log", now);
+    } else if (refuses_promise_ || gives_back()) {
+      give_back(arrival, now);
     }
   } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
     // What is here may be all that is left of the VM, so an operator decides.
@@ -166,7 +167,14 @@ Result<> DestinationHandover::cancel() {
 
 Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (silent_since == kNever && !source_lost_ && !vmm_failure_) {
+  bool is_in_touch = silent_since == kNever && !source_lost_ && !vmm_failure_;
+  if (is_in_touch && is_left_to_manager()) {
+    return fail(kRefused,
+                "{} can be reached, and the VM's manager decides where it runs. To give this copy "
+                "up, have it end the VMM here, as `virsh destroy` does",
+                peer());
+  }
+  if (is_in_touch) {
     return fail(
         kRefused, "{} can be reached, so {}", peer(),
         stage() < kHandedOver ? "use cancel instead" : "the migration will finish by itself");
@@ -193,6 +201,10 @@ Result<> DestinationHandover::take_over(const Arrival& arrival, Instant silent_s
     return fail(kRefused, "{} of the VM's memory is missing here",
                 format_size(arrival.missing_bytes));
   }
+  if (gives_back() && ledger_.record().needed_postcopy != 0) {
+    return fail(kRefused, "{} was given the VM back, and may have run it while it sent the rest",
+                peer());
+  }
   // A source that has said that it lost the VM never runs it again, whether it answers or not.
   if (!source_lost_) PF_TRY(check_source_may_be_off(silent_since, now));
   take_ownership(arrival, now,
@@ -212,11 +224,20 @@ bool DestinationHandover::claim_until(Instant lapses, Instant now) {
 void DestinationHandover::decide_on_promise(const Terms& terms, const Arrival& arrival,
                                             Instant now) {
   asks_first_ = terms.asks_first;
-  if (!is_promised()) return;
+  if (!is_promised() || gives_back()) return;
   // A refusal waits for the source's next word, since this may have become the only copy.
   refuses_promise_ = terms.refuses_vm;
   asks_first_ |= refuses_promise_;
   if (!asks_first_) accept_promise(arrival, now);
+}
+
+void DestinationHandover::give_back(const Arrival& arrival, Instant now) {
+  // An older source takes a VM back only from a destination that has failed.
+  if (source_is_older_) return give_up("the VM cannot run here; see its VMM's log", now);
+  if (gives_back()) return;
+  ledger_.update([&](Record& r) { r.needed_postcopy = arrival.missing_bytes > 0 ? 1 : 0; });
+  ledger_.mark_given_back();
+  wakeups_.everyone();
 }
 
 void DestinationHandover::accept_promise(const Arrival& arrival, Instant now) {

@@ -83,6 +83,9 @@ class DestinationHandover {
   // The source has handed the VM over, and the manager has asked to have the last word here.
   bool is_promised() const { return stage() == Stage::kPaused && promised_; }
   void decide_on_promise(const Terms& terms, const Arrival& arrival, Instant now);
+  // The manager has refused it. This copy is kept until the source has ended the migration, and is
+  // taken after all if the source's VMM goes before it has run the VM again.
+  bool gives_back() const { return stage() == Stage::kPaused && ledger_.is_given_back(); }
 
   bool holds_whole_vm(const Arrival& arrival) const {
     return (arrival.has_state || stage() >= Stage::kPaused) && arrival.missing_bytes == 0;
@@ -105,6 +108,7 @@ class DestinationHandover {
   bool has_never_run() const;
   Result<> check_source_may_be_off(Instant silent_since, Instant now) const;
   void retry_later(const Error& failure, Instant now);
+  void give_back(const Arrival& arrival, Instant now);
   void accept_promise(const Arrival& arrival, Instant now);
   void take_ownership(const Arrival& arrival, Instant now, std::string_view reason = {});
   void advance(Stage stage, Instant now, std::string_view reason = {});

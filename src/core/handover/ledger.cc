@@ -9,6 +9,7 @@ namespace {
 // Changes whenever the ledger's layout does, so that an upgraded agent never misreads an old one.
 constexpr uint64_t kMagic = 0x35'52'45'47'44'45'4c'50;  // "PLEDGER5"
 static_assert(sizeof(Record) == 1152, "Record has changed: raise kMagic's version, then this size");
+constexpr uint64_t kGivenBackMagic = kMagic + (uint64_t{100} << 56);
 constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
@@ -54,6 +55,8 @@ Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
   // Another version may have another size too.
   uint64_t magic = 0;
   if (memory.size() >= sizeof magic) std::memcpy(&magic, memory.data(), sizeof magic);
+  bool is_given_back = magic == kGivenBackMagic;
+  if (is_given_back) magic = kMagic;
   if (magic != kMagic && magic << 8 == kMagic << 8) {
     return fail(
         "its migration has a ledger of version {}, and this agent reads version {}; go back to "
@@ -62,6 +65,7 @@ Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
   }
   if (memory.size() < bytes_for(Role::kDestination, layout)) return fail("the ledger is too short");
   Ledger ledger(memory, layout);
+  ledger.is_given_back_ = is_given_back;
   const Header& header = ledger.header();
   ledger.record_ = header.slots[header.current % 2];
   if (magic != kMagic || !is_sound(ledger.record_) ||
@@ -90,6 +94,11 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
     if (stage == Stage::kHandedOver) record.handed_over = now;
     if (has_ended(stage)) record.ended = now;
   });
+}
+
+void Ledger::mark_given_back() {
+  std::atomic_ref(header().magic).store(kGivenBackMagic);
+  is_given_back_ = true;
 }
 
 Shown& Ledger::shown() const { return header().shown; }

@@ -109,6 +109,11 @@ class Ledger : public BlockLedger {
   // Moves on to a later stage, and notes the time.
   void advance(Stage stage, Instant now, std::string_view reason = {});
 
+  // The destination has promised not to take the VM that was handed over, or the source acts on
+  // that. An agent that did not know of this would run the VM twice, so it cannot open the ledger.
+  void mark_given_back();
+  bool is_given_back() const { return is_given_back_; }
+
   Shown& shown() const;
   Marks& marks() const;
   // It is final only once the VMM has gone.
@@ -123,6 +128,7 @@ class Ledger : public BlockLedger {
   Header& header() const;
 
   Record record_;
+  bool is_given_back_ = false;
 };
 
 }  // namespace pageferry

@@ -20,6 +20,7 @@ constexpr unsigned kResumeRetriesIfPromised = 120;
 // Lanes are also down for a moment whenever they reconnect, or an agent restarts.
 constexpr Duration kSilenceForTakeBack = 5s;
 
+constexpr std::string_view kIsReturning = "{} has given the VM back, and it is being resumed here";
 constexpr std::string_view kVmmExited = "the VMM at the source has exited";
 
 }  // namespace
@@ -68,8 +69,14 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
   peer_lacks_state_ |= status.lacks_state;
   if (peer_lacks_state_ && status.stage < kPaused && is_left_without_state())
     advance(kLost, now, kVmmExited);
+  if (status.gives_back && stage() == kHandedOver && is_offered() && !is_returning() &&
+      ledger_.marks().peer_has_owned == 0 && vmm_lives()) {
+    ledger_.mark_given_back();
+    wakeups_.tasks = true;
+  }
   if (status.stage <= peer_stage_ || has_ended(peer_stage_)) return;
   peer_stage_ = status.stage;
+  if (peer_stage_ > kPaused && may_have_returned()) finish_return(now);
   if (peer_stage_ == kHandedOver || peer_stage_ == kCompleted) {
     peer_resumed_ = std::min(peer_resumed_, now);
     ledger_.marks().peer_has_owned = 1;
@@ -149,13 +156,24 @@ void SourceHandover::handle_paused(const Result<uint64_t>& state_bytes, Instant 
   if (stage() == kPausing) advance(kPaused, now);
 }
 
+// The VM has run here again, or still may.
+bool SourceHandover::may_have_returned() {
+  return is_returning() && (vmm_lives() || ledger_.resume_note().load() != ResumeNote::kNotBegun);
+}
+
+void SourceHandover::finish_return(Instant now) {
+  advance(kFailed, now, fmt::format("the VM cannot run on {}; see its VMM's log there", peer()));
+}
+
 bool SourceHandover::has_to_resume() const {
+  if (is_returning()) return !vmm_gone_ && !vmm_exited_;
   return stays_at_source(stage()) && ledger_.record().paused != kNever &&
          resumption_ == Resumption::kOpen;
 }
 
 void SourceHandover::handle_resumed(const Result<>& result, Instant now) {
-  PF_CHECK(stays_at_source(stage()));
+  // Also after a failure, since the other VMM may hold some of the disks until it has gone.
+  if (may_have_returned()) finish_return(now);
   if (!has_to_resume()) return;
   if (result) return end_resuming(Resumption::kDone);
   resume_failure_ = std::string_view(result.error().message);
@@ -194,6 +212,7 @@ void SourceHandover::handle_done(Task task) {
 
 void SourceHandover::handle_vmm_gone(Instant now) {
   vmm_exited_ = true;
+  if (may_have_returned()) finish_return(now);
   if (has_to_resume())
     end_resuming(Resumption::kVmmGone, "the VMM at the source exited before it had resumed the VM");
   if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
@@ -211,6 +230,7 @@ bool SourceHandover::vmm_lives() {
 }
 
 void SourceHandover::handle_memory_lost(Instant now) {
+  if (may_have_returned()) finish_return(now);
   if (!has_ended(stage())) advance(kLost, now, "the VM's memory at the source was cut short");
 }
 
@@ -246,6 +266,7 @@ Instant SourceHandover::give_up_at(Instant unreachable_at, Duration max_downtime
 
 Result<> SourceHandover::cancel(Instant now) {
   if (has_ended(stage())) return answer_to_late_cancel(stage(), resumption_);
+  if (may_have_returned()) return fail(kRefused, kIsReturning, peer());
   if (stage() == kHandedOver) {
     return fail(kRefused, "too late: the VM has been handed over, and its latest writes are on {}",
                 peer());
@@ -260,10 +281,7 @@ Result<> SourceHandover::take_back(Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   if (!vmm_lives()) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
   if (stage() < kHandedOver)
-    return fail(kRefused, "the VM is still this host's; use cancel instead");
-  if (ledger_.record().is_managed()) {
-    return fail(kRefused, "the VM's manager has told {} to run it", peer());
-  }
+    return fail(kRefused, "the VM is still this host's; {}", how_to_keep());
   if (ledger_.marks().peer_has_owned != 0) {
     return fail(kRefused, "{} has said that it runs the VM, so this copy is stale", peer());
   }
@@ -292,10 +310,14 @@ void SourceHandover::keep(Instant now) {
 Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
   if (stage() < kHandedOver && vmm_lives()) {
-    return fail(kRefused, "the VM can still run on here; use cancel instead");
+    return fail(kRefused, "the VM can still run on here; {}", how_to_keep());
   }
+  if (may_have_returned()) return fail(kRefused, kIsReturning, peer());
   if (peer_is_reachable && !(peer_is_older_ && is_left_without_state())) {
-    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
+    bool needs_claim = stage() < kHandedOver && ledger_.record().is_managed();
+    return fail(kRefused, "{} can be reached, so {}", peer(),
+                needs_claim ? "the VM's manager can still run the VM there, or end its VMM there"
+                            : "the migration will finish by itself");
   }
   advance(kLost, now, "abandoned by an operator at the source");
   return {};
@@ -315,7 +337,7 @@ void SourceHandover::advance(Stage stage, Instant now, std::string_view reason) 
   // Only the destination's promise, or an operator's word, lets the VM run here again once it has
   // been handed over.
   PF_CHECK(!stays_at_source(stage) || ledger_.stage() < kHandedOver ||
-           stays_at_source(peer_stage_) || is_taken_back_);
+           stays_at_source(peer_stage_) || is_taken_back_ || is_returning());
   ledger_.advance(stage, now, reason);
   if (has_ended(stage)) on_ending_();
   wakeups_.everyone();

@@ -19,6 +19,10 @@ namespace pageferry {
 // take back: it claims the VM in order to run it at the destination, or it ends the VMM here. Until
 // then the manager can keep it here without a word from the other host. If it does both, whichever
 // is heard here first wins.
+//
+// A destination may give such a VM back, and then keeps its copy. So the source stays in its stage
+// until its VMM has answered the resume. If that VMM goes without having run the VM, the
+// destination is asked to keep it after all.
 class SourceHandover {
  public:
   // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
@@ -61,7 +65,8 @@ class SourceHandover {
   void hand_over_if_claimed(Instant now);
   // The destination could still refuse the VM that was offered, and the VMM here has exited.
   bool cannot_take_offer_back() {
-    return stage() == Stage::kHandedOver && is_offered() && peer_resumed_ == kNever && !vmm_lives();
+    return stage() == Stage::kHandedOver && is_offered() && peer_resumed_ == kNever &&
+           !vmm_lives() && !may_have_returned();
   }
 
   // The VMM's tasks, and their results. Each result may come late, and is then ignored.
@@ -117,6 +122,9 @@ class SourceHandover {
     return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_exited_ && !is_offered();
   }
   bool vmm_lives();
+  bool is_returning() const { return stage() == Stage::kHandedOver && ledger_.is_given_back(); }
+  bool may_have_returned();
+  void finish_return(Instant now);
   bool has_to_resume() const;
   void give_up_resuming();
   void end_resuming(Resumption how, std::string_view why = {});
@@ -125,6 +133,9 @@ class SourceHandover {
   bool is_possible(const wire::Status& status) const;
   bool is_loaded() const { return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused; }
   void advance(Stage stage, Instant now, std::string_view reason = {});
+  std::string_view how_to_keep() const {
+    return is_offered() ? "only its manager can keep it here now" : "use cancel instead";
+  }
   std::string_view peer() const { return ledger_.record().peer.view(); }
 
   Ledger& ledger_;

@@ -283,7 +283,10 @@ std::vector<PageRange> Destination::take_runs_to_open() {
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
   rest_is_delivered_ |= status.rest_is_delivered;
-  return handover_.handle_status(status, arrival(), now);
+  bool gave_back = handover_.gives_back();
+  PF_TRY(handover_.handle_status(status, arrival(), now));
+  if (!gave_back && handover_.gives_back()) lane_status_.tell_again();
+  return {};
 }
 
 void Destination::handle_grant(const wire::Grant& grant) {
@@ -474,6 +477,9 @@ std::string Destination::waiting_for(Instant now) const {
   if (handover_.asks_to_keep()) {
     return fmt::format("{}, to decide on the cancel", outage.empty() ? peer() : outage);
   }
+  if (handover_.gives_back())
+    return fmt::format("{}, to resume the VM, which cannot run here",
+                       outage.empty() ? peer() : outage);
   if (outage.empty() && is_promised()) return "the VMM here to take the VM and its disks";
   if (outage.empty() && stage() == kHandedOver && receiver_.missing_bytes() > 0) {
     Duration nothing_for = std::min(stalls_.longest_wait(now), now - last_arrival_);

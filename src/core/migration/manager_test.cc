@@ -206,6 +206,53 @@ TEST_F(Managed, NorIfItHasBecomeThatSinceTheSourcesLastWord) {
   EXPECT_TRUE(runs_at_destination_);
 }
 
+// The source has heard of the refusal, and its VMM has yet to answer the resume.
+class GivenBack : public Managed {
+ protected:
+  void SetUp() override {
+    source_ledger_.ledger.resume_note() = ResumeNote::kNotBegun;
+    run_to_offer();
+    ASSERT_TRUE(run_until([&] {
+      destination_->steer({.wants_vm = true, .asks_first = true, .refuses_vm = true}, now_);
+      return source_->next_task() == Task::kResume;
+    }));
+    source_resumes_ = false;
+    idle();
+  }
+};
+
+TEST_F(GivenBack, TheDestinationKeepsItsCopyUntilTheSourceHasResumed) {
+  EXPECT_EQ(destination_->stage(), kPaused);
+  EXPECT_FALSE(source_->abandon(now_));
+  source_resumes_ = true;
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_source_);
+  EXPECT_EQ(destination_->stage(), kFailed);
+}
+
+TEST_F(GivenBack, ItTakesTheVmIfTheSourcesVmmGoesBeforeItHasRunIt) {
+  source_->handle_vmm_gone(now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_TRUE(runs_at_destination_);
+}
+
+TEST_F(GivenBack, ButNotIfThatMayHaveRunIt) {
+  source_ledger_.ledger.resume_note() = ResumeNote::kBegun;
+  source_->handle_vmm_gone(now_);
+  ASSERT_TRUE(run_to_end());
+  EXPECT_FALSE(runs_at_destination_);
+}
+
+TEST_F(GivenBack, NeitherARestartNorAClaimUndoesThePromise) {
+  restart_destination();
+  restart_source();
+  idle();
+  claim();
+  idle();
+  EXPECT_EQ(destination_->stage(), kPaused);
+  EXPECT_EQ(source_->next_task(), Task::kResume);
+}
+
 TEST_F(Managed, EndingTheSourcesVmmHandsAnOfferedVmOver) {
   run_to_offer();
   restart_source();

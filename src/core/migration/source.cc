@@ -616,6 +616,7 @@ Summary Source::summary(Instant now) const {
           .waiting_for = waiting_for(now),
           .offer = offer(),
           .may_be_refused = handover_.peer_resumed() == kNever,
+          .is_given_back = ledger_.is_given_back(),
           .backlog = table_.frozen() ? std::nullopt : cap_.backlog(),
           .progress = progress(),
           .faults = faults_,

@@ -90,6 +90,7 @@ class TestPair : public testing::Test {
   Instant now_ = kStart;
   uint64_t state_bytes_ = 100;
   Stage source_hears_ = Stage::kLost;  // The latest of the destination's stages that it is told.
+  bool source_resumes_ = true;         // Its VMM does not hang.
   bool runs_at_source_ = true;
   bool runs_at_destination_ = false;
   std::vector<uint64_t> placed_;
@@ -103,6 +104,7 @@ class TestPair : public testing::Test {
   void do_tasks() {
     source_->handle_time(now_);
     Task task = source_->next_task();
+    if (task == Task::kResume && !source_resumes_) task = Task::kNone;
     if (task == Task::kPrepare) source_->handle_prepared({}, now_);
     if (task == Task::kPause) source_->handle_paused(state_bytes_, now_);
     if (task == Task::kResume) source_->handle_resumed({}, now_);

@@ -64,6 +64,7 @@ AttachedVm::AttachedVm(const pageferry_options& options, OwnMemory memory, Event
       source_(source_of(options)),
       untracked_writes_((options.flags & PAGEFERRY_UNTRACKED_WRITES) != 0 ||
                         (options.flags & PAGEFERRY_TRACKED_WRITES) == 0),
+      tells_of_run_((options.flags & PAGEFERRY_TELLS_OF_RUN) != 0),
       manager_(options.manager),
       context_(options.context),
       memory_(std::move(memory)),
@@ -181,7 +182,7 @@ Result<Fd> AttachedVm::dial() const {
                 .source = vm_state_.incoming() ? source_ : "",
                 .ticket = {manager_.ticket}};
   std::vector<int> fds = memory_.descriptors();
-  if (ledger_) fds.push_back(ledger_.get());
+  if (ledger_) fds.push_back(ledger_->get());
   return call_agent(socket_path_, attach, fds);
 }
 
@@ -251,6 +252,18 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
   }
 }
 
+// Only a shortage or a poisoned page fails such a write, and no agent reads the second either.
+void AttachedVm::will_run() {
+  note_at_run_.with([](std::shared_ptr<const Fd>& ledger) {
+    constexpr ResumeNote kNote = ResumeNote::kBegun;
+    while (ledger && ::pwrite(ledger->get(), &kNote, sizeof kNote, kResumeNoteOffset) < 0 &&
+           errno != EIO) {
+      std::this_thread::sleep_for(kShortestRetry);
+    }
+    ledger.reset();
+  });
+}
+
 void AttachedVm::lift_throttle() {
   throttle_lapses_ = kNever;
   retry_if_short([&] { callback_thread_.post([this] { throttle_.lift(); }); });
@@ -274,7 +287,11 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
   }
   if (std::holds_alternative<Resume>(message)) {
     PF_TRY(vm_state_.resume());
-    if (notes_resume_ && vm_state_.incoming()) PF_TRY(note(ledger_, ResumeNote::kBegun));
+    if (notes_resume_ && tells_of_run_ && !vm_state_.incoming()) {
+      note_at_run_.store(ledger_);
+    } else if (notes_resume_) {
+      PF_TRY(note(*ledger_, ResumeNote::kBegun));
+    }
     return [this] {
       Result<> resumed = steps_.resume();
       throttle_.handle_resume();
@@ -310,6 +327,7 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
   PF_TRY(memfd_size(ledger));
   if (FileId id = PF_TRY(FileId::of(ledger)); id != ledger_id_) {
     PF_TRY(vm_state_.may_begin());
+    auto shared = std::make_shared<Fd>();  // This may throw, so it comes first.
     if (lending_)
       return fail(Error::Kind::kRefused,
                   "the VMM was to be lent pages by an earlier migration; start a new one");
@@ -320,9 +338,12 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
       notes_resume_ = *bitmap_offset > kResumeNoteOffset && note(ledger, ResumeNote::kNotBegun);
     } else if (bitmap_offset) {
       return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");
+    } else {
+      notes_resume_ = is_managed() && note(ledger, ResumeNote::kNotBegun);
     }
     vm_state_.begin();
-    ledger_ = std::move(ledger);
+    *shared = std::move(ledger);
+    ledger_ = std::move(shared);
     ledger_id_ = id;
   }
   // Only the kernel's write tracking needs pages to be mapped.

@@ -36,6 +36,7 @@ class AttachedVm : public pageferry_vm {
   std::string take_warning() { return std::move(warning_); }
   bool page_is_here(const void* address) const { return here_.contains(address); }
   Result<> steer(const Steer& orders);
+  void will_run();
 
  private:
   // The callback thread's share of a command. It yields the state to answer with, or -1.
@@ -71,6 +72,7 @@ class AttachedVm : public pageferry_vm {
   const std::string name_;
   const std::string source_;
   const bool untracked_writes_;
+  const bool tells_of_run_;
   const pageferry_manager manager_;
   void* const context_;
   const OwnMemory memory_;
@@ -80,7 +82,8 @@ class AttachedVm : public pageferry_vm {
   VmState vm_state_;
   bool expects_vm_ = false;                         // Its regions have been emptied, and trap.
   Synchronized<std::shared_ptr<const Fd>> socket_;  // Null while no agent has admitted the VM.
-  Fd ledger_;
+  std::shared_ptr<const Fd> ledger_;
+  Synchronized<std::shared_ptr<const Fd>> note_at_run_;  // That ledger, once a resume is ordered.
   bool notes_resume_ = false;  // The ledger says that no resume has begun, so it has to be told.
   std::optional<FileId> ledger_id_;
   Steps steps_;

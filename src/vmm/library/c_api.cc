@@ -22,8 +22,9 @@ Result<pageferry_options> upgrade(const pageferry_options* given) {
   // A VMM that was built with a newer header is welcome, unless it uses what is new.
   std::string_view all(reinterpret_cast<const char*>(given), given->size);
   if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
-      (given->flags & ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES |
-                                PAGEFERRY_ALLOW_LENDING | PAGEFERRY_TRACKED_WRITES}) != 0) {
+      (given->flags &
+       ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES | PAGEFERRY_ALLOW_LENDING |
+                 PAGEFERRY_TRACKED_WRITES | PAGEFERRY_TELLS_OF_RUN}) != 0) {
     return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
   }
   pageferry_options options{};
@@ -95,6 +96,8 @@ int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders) {
   };
   return noting_failure(steer) ? 0 : -1;
 }
+
+void pageferry_will_run(pageferry_vm* vm) { static_cast<AttachedVm*>(vm)->will_run(); }
 
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length) {
   std::span bytes(static_cast<const std::byte*>(data), length);

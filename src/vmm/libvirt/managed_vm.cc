@@ -8,6 +8,9 @@ using qemu::Machine;
 
 ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
     : domain_(std::move(domain)), opened_(gate_.install()), requests_(draw_random<uint32_t>()) {
+  gate_.on_start([this] {
+    if (pageferry_vm* vm = leaving_vm_) pageferry_will_run(vm);
+  });
   Result<> begun = in_background([this, socket = std::move(monitor)]() mutable {
     Result<> opened = qemu::catching([&] { return open(std::move(socket)); });
     if (!opened) opened_ = opened;
@@ -103,6 +106,7 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   };
   PF_TRY(with_machine(*adapter_, prepare));
   holds_discards_ = true;
+  leaving_vm_ = vm_;
   ScopedLock lock(mutex_);
   pause_ = Pause::kAsked;
   return ++requests_;

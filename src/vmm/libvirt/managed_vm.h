@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <optional>
 
@@ -63,6 +64,7 @@ class ManagedVm final : private qemu::Manager {
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
   bool holds_discards_ = false;
+  std::atomic<pageferry_vm*> leaving_vm_ = nullptr;  // For QEMU's main thread.
 
   const EventFd bell_;
   CheckedMutex mutex_;

@@ -212,7 +212,8 @@ Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool inc
       .regions = regions.data(),
       .region_count = regions.size(),
       // A disk with cache=none can be plugged in at any time, so only QEMU's log is trusted.
-      .flags = PAGEFERRY_UNTRACKED_WRITES | (incoming ? unsigned{PAGEFERRY_INCOMING} : 0),
+      .flags = PAGEFERRY_UNTRACKED_WRITES | (incoming ? unsigned{PAGEFERRY_INCOMING} : 0) |
+               (adapter.manager != nullptr ? unsigned{PAGEFERRY_TELLS_OF_RUN} : 0),
       .callbacks = {pause, save, load, resume, ended},
       .context = &adapter,
       .dirty_log = {start_log, collect_log, stop_log},

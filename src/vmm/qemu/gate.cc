@@ -90,6 +90,7 @@ void Gate::pass(std::string_view what) {
   if (state_ == State::kShut) say({"the ", what, " waits until this host owns the VM"});
   changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return state_ != State::kShut; });
   if (state_ == State::kMoved) ::_exit(EXIT_SUCCESS);
+  if (what == "start" && on_start_) on_start_();
 }
 
 }  // namespace pageferry::qemu

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <string_view>
 
 #include "base/mutex.h"
@@ -31,6 +32,9 @@ class Gate {
   // The VM has moved. Whoever waits or comes later ends the process.
   void close_for_good() { enter(State::kMoved); }
 
+  // That is called whenever a start has passed. Set it before QEMU can start the VM.
+  void on_start(std::function<void()> call) { on_start_ = std::move(call); }
+
   // `what` is "start" or "reset".
   void pass(std::string_view what);
 
@@ -42,6 +46,7 @@ class Gate {
   Notifier machine_built_;
   RunCommands commands_{*this};
   Result<> has_commands_;
+  std::function<void()> on_start_;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   State state_ PF_GUARDED_BY(mutex_) = State::kOpen;
