@@ -1,12 +1,17 @@
-# Any local user can keep a host from being rebooted
+# Any local user could keep a host from being rebooted
 
-**Open.** Cost: none, since nothing has changed.
+**Fixed.** Cost: while there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if it booted while the agent was down, and its VMM then either became a user who may not run VMs or forked away from the library's threads, under a name that no VMM had before.
 
-Found by the audit. One read lock on a directory above the agent's socket passes for a VMM that is not attached, and the host gets no turn to reboot until that process ends.
+Found by the audit.
 
-**Cause.** VMMs lock directories that everyone can open.
+**How it showed.** One read lock on a directory above the agent's socket passed for a VMM that is not attached. The host got no turn to reboot, and `abandon` was refused for a move whose VMM had gone.
 
-**No fix was tried.** The audit proposed a file that only the listed users can open. But VMMs keep their old library until they move, and one whose user is missing from the list could not lock that file. A host would then be rebooted under a running VM, which is worse.
-Nor can a stranger's lock be passed over: the kernel names no owner for a lock of this kind, and shows only one of those that overlap.
+**Cause.** VMMs lock directories that everyone can open, and the kernel names no owner for a lock of this kind.
 
-**Test.** `test_a_local_user_cannot_keep_an_empty_host_from_rebooting` in [test_hostile_strangers.py](../tests/test_hostile_strangers.py), which is expected to fail.
+**Fix.** Such a lock counts only while [a process lives that could be a VMM](../docs/vmm.md#without-an-agent). The agent has no privilege, so it goes by what anyone can read: users, groups and the names of threads. Every version of the library has had the thread that it looks for. Where it cannot see every process, or anyone may make a userfaultfd, it errs as before.
+
+**Tests.** `test_a_local_user_cannot_keep_an_empty_host_from_rebooting`, [test_unattached_vmms.py](../tests/test_unattached_vmms.py), whose stranger copies a VMM's lock, thread and ledger exactly, and `CensusTest`.
+
+**Not chosen.** A file that only the listed users can open would not be locked by VMMs that run already. Passing over locks of another shape would have satisfied the first test, and stopped nobody.
+
+**Failed attempt.** At first a process's locks were compared only by their offsets. Those are the same for every socket named `vmm.sock`, so other hosts' VMMs on the test machine were blamed.

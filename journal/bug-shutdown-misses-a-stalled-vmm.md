@@ -1,9 +1,13 @@
-# A shutdown misses a postcopy that only a stalled VMM knows of
+# A shutdown missed a postcopy that only a stalled VMM knew of
 
-**Open.** An independent tester found it. No fix was tried.
+**Fixed.** Cost: `ListVms` has one more field. A shutdown also waits, for its 25 minutes, for a stalled VMM that is in no move, if any VMM on the host has been in one.
 
-In postcopy an agent came back with an empty disk while its VMM was stopped. `end-migrations` exited with 0 within seconds, at the source and at the destination alike. The host would go down, and the VM be lost. With only the empty disk, or only the stall, it waited.
+Found by an independent tester.
 
-**Cause.** The script believes an empty `pageferry list`. That waits only briefly for VMMs, and tells of one that has not attached only if the disk has its move. The agent can tell that a VMM is missing, and holds a fleet's reboot up for it, but the script does not ask.
+**How it showed.** In postcopy an agent came back with an empty disk while its VMM was stopped. `end-migrations` exited with 0 within seconds, at the source and at the destination alike. The host would go down, and the VM be lost.
 
-**Test.** `test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of` in [test_shutdown_and_reload.py](../tests/test_shutdown_and_reload.py), which is expected to fail.
+**Cause.** The script believed an empty `pageferry list`. That tells of a VMM that has not attached only if the disk has its move.
+
+**Fix.** `list --vms` says when [a VMM is not attached](bug-local-user-blocks-a-reboot.md), and the script then waits as long as any process holds a ledger.
+
+**Test.** `test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of`. Its last step, which it had never reached, asked for the move before the VMM had attached again, and now waits for that.

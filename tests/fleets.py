@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from rig import RigError, wait_until
@@ -15,6 +16,10 @@ from rig.process import Process
 
 CELL = "east"
 ROLLOUT = ["rollout", "start", "--name", "june", "--max-fault-p99", "1h"]
+SEES_EVERY_PROCESS = pytest.mark.skipif(
+    os.stat("/proc/self/ns/pid").st_ino != 0xEFFFFFFC,
+    reason="in a container an agent has to take every lock for a VMM's",
+)
 
 
 def start_fleet(rig, vms, **configs):

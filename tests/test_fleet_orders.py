@@ -186,10 +186,7 @@ def test_no_reboot_is_granted_over_vms_that_booted_under_another_socket_path(rig
         wait_until(lambda: "set local.vmm_socket back" in refusal(a), "a refusal", every=0.2)
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, reason="nothing tells the agent where to look")
-
-
-@pytest.mark.parametrize("folder", [".", pytest.param("apart", marks=NO_TRACE)])
+@pytest.mark.parametrize("folder", [".", "apart"])
 def test_an_upgrade_that_comes_with_another_socket_path_hides_no_vm(rig, folder):
     plane, a = start_fleet(rig, dict(a=[]))
     a.host.vmm_socket = a.host.config["local.vmm_socket"] = a.host.directory / folder / "vmm.sock"

@@ -12,6 +12,7 @@ import time
 
 import pytest
 import wire
+from fleets import SEES_EVERY_PROCESS
 from rig import wait_until
 from rig.process import Process
 from staging import SMALL_STORM, Staged
@@ -243,7 +244,7 @@ time.sleep(3600)
 """
 
 
-@pytest.mark.xfail(strict=True, reason="whoever can read a directory can lock it as a VMM does")
+@SEES_EVERY_PROCESS
 def test_a_local_user_cannot_keep_an_empty_host_from_rebooting(rig):
     plane, machines = start_fleet(rig, {"a": [], "b": []})
     a, log = machines["a"], rig.directory / "stranger.log"

@@ -32,7 +32,6 @@ def test_a_shutdown_waits_for_postcopy_though_no_agent_can_start_for_a_while(rig
         assert b.wait(move.id).outcome == "completed"
 
 
-@pytest.mark.xfail(strict=True, reason="the script does not ask whether every VMM has attached")
 def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("postcopy")
@@ -48,6 +47,7 @@ def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a
             assert shutdown.alive
         finally:
             move.leaving.process.signal(signal.SIGCONT)
+        wait_until(a.migrations, "the VMM to bring the move")
         move.assert_moves()
         assert shutdown.wait() == 0
 

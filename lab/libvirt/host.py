@@ -89,6 +89,10 @@ class LibvirtHost:
         self.folder = self.agent.directory
         self.log = self._rig.directory / f"{name}-libvirtd.log"
         self._write_files(addresses)
+        if "fleet.planners" in self.agent.config:
+            # With the kernel's, it would be one host with all the others.
+            self.agent.config["fleet.boot_id_file"] = self.folder / "boot_id"
+            (self.folder / "boot_id").write_text(str(uuid.uuid4()))
 
     def _write_files(self, addresses):
         for folder in ("dev", "etc/libvirt/pki", "etc/pageferry"):

@@ -11,9 +11,15 @@ cd "$(dirname "$config")" || exit
 socket=$(sed -En "s/^[^#]*api_socket[\"']?[[:space:]]*=[[:space:]]*[\"']([^\"']*).*/\1/p" "$config")
 [ -z "$socket" ] || export PAGEFERRY_SOCKET="$socket"
 
+a_ledger_is_held() {
+  find /proc/[0-9]*/fd -lname '/memfd:pageferry-ledger*' 2>/dev/null | grep -q .
+}
+
 # Prints the id and the phase of each migration that is under way. Fails if no agent answers.
+# The agent's disk may lack one, of which it then hears only when the VMM attaches.
 under_way() {
-  pageferry list --vms >/dev/null && list=$(pageferry --json list) || return
+  vms=$(pageferry --json list --vms) && list=$(pageferry --json list) || return
+  case $vms in *'"unaccounted":'*) ! a_ledger_is_held || echo - UNATTACHED ;; esac
   printf '%s\n' "$list" | grep -oE '"(id|phase)":"[^"]*"|"vmm_may_return":true' | awk -F '"' '
     $2 == "id" { id = $4 }
     $2 == "phase" && $4 !~ /UNSPECIFIED|ENDED/ { print id, $4 }
@@ -25,7 +31,7 @@ stand_in=
 see_to_an_agent() {
   case $(systemctl show --value -p MainPID pageferry-agent) in 0 | "") ;; *) return 0 ;; esac
   [ -z "$stand_in" ] || [ ! -e "/proc/$stand_in/exe" ] || return 0
-  find /proc/[0-9]*/fd -lname '/memfd:pageferry-ledger*' 2>/dev/null | grep -q . || return
+  a_ledger_is_held || return
   setpriv --reuid pageferry --regid pageferry --init-groups --no-new-privs \
     pageferry-agent --config "$config" &
   stand_in=$!
@@ -35,6 +41,7 @@ while :; do
   if moves=$(under_way); then
     [ -n "$moves" ] || exit 0
     echo "$moves" | while read -r id phase; do
+      [ "$phase" != UNATTACHED ] || { echo "A VMM that may be moving is not attached." && continue; }
       echo "Migration $id is in $phase."
       [ "$phase" = PHASE_POSTCOPY ] || pageferry cancel "$id"
     done

@@ -6,6 +6,7 @@ pageferry_library(agent
   SOURCES
     config/config.cc
     config/link_rate.cc
+    host/census.cc
     host/command.cc
     host/headroom.cc
     host/history.cc
@@ -73,6 +74,7 @@ pageferry_test(agent
   SOURCES
     config/config_test.cc
     config/link_rate_test.cc
+    host/census_test.cc
     host/hash_pool_test.cc
     host/history_test.cc
     host/launcher_test.cc

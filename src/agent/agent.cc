@@ -263,7 +263,8 @@ std::vector<v1::Migration> Agent::migrations() {
     if (!has_ended(past)) {
       past.clear_phase();  // Only the ledger knows how far it has come.
       past.set_waiting_for("its VMM to attach again; if that has exited, abandon it");
-      past.set_vmm_may_return(!by_id.contains(past.id()) && may_return(past, heard));
+      past.set_vmm_may_return(!by_id.contains(past.id()) && may_return(past, heard) &&
+                              !has_heard_all(heard));
     }
     auto [entry, is_new] = by_id.try_emplace(past.id(), past);
     if (has_ended(past) && has_ended(entry->second)) entry->second = past;
@@ -280,12 +281,21 @@ bool Agent::may_return(const v1::Migration& past, const Heard& heard) const {
     return past.has_presence_id() ? vmm::may_be_left_at(former, past.presence_id())
                                   : !vmm::check_none_left_at(former, heard.vmms);
   };
-  if (std::ranges::any_of(former_sockets_, still_calls)) return true;
+  if (std::ranges::any_of(census_.former_sockets(), still_calls)) return true;
   if (heard.all) return false;
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
   if (!past.has_presence_id()) return !vmm::check_all_attached(socket, heard.vmms);
   return std::ranges::count(heard.vmms, past.presence_id()) == 0 &&
          vmm::may_be_present(socket, past.presence_id());
+}
+
+// The locks that the quicker checks go by may be a stranger's.
+bool Agent::has_heard_all(const Heard& heard) {
+  std::vector<v1::Vm> vms = host_.vms.list();
+  std::erase_if(vms, [&](const v1::Vm& vm) {
+    return !heard.all && std::ranges::count(heard.vmms, vm.presence_id()) == 0;
+  });
+  return census_.check_all_among(vms).has_value();
 }
 
 void Agent::note_heard(const VmmSession& vmm) {
@@ -318,6 +328,7 @@ Result<> Agent::await_news_of(const std::string& vm) {
     Result<> heard = check_has_heard_from(vm);
     if (heard) return {};
     if (now() >= std::max(deadline, answers_from_.load())) {
+      if (has_heard_all(heard_.load())) return {};
       return fail(kRefused,
                   "this host cannot tell the latest migration of {}, since {}; continue that VMM, "
                   "or name a migration by its id",

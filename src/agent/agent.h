@@ -9,6 +9,7 @@
 
 #include "agent/api/control.h"
 #include "agent/authenticator.h"
+#include "agent/host/census.h"
 #include "agent/host/host.h"
 #include "agent/migration/acceptor.h"
 #include "agent/migration/debriefs.h"
@@ -28,7 +29,9 @@ class Agent : public Control {
   ~Agent() override;
 
   // Those that earlier agents have served to VMMs. Call it before the first question or order.
-  void set_former_sockets(std::vector<std::string> paths) { former_sockets_ = std::move(paths); }
+  void set_former_sockets(std::vector<std::string> paths) {
+    census_.set_former_sockets(std::move(paths));
+  }
 
   Result<v1::Migration> migrate(const v1::MigrateRequest& request) override;
   Result<v1::Prediction> dry_run(const v1::DryRunRequest& request,
@@ -44,6 +47,9 @@ class Agent : public Control {
   Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
   std::vector<v1::Vm> vms() override;
+  Result<> check_all_among(std::span<const v1::Vm> vms) override {
+    return census_.check_all_among(vms);
+  }
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
   void on_change(std::function<void()> wake) override { on_change_.store(std::move(wake)); }
 
@@ -101,6 +107,7 @@ class Agent : public Control {
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
   bool may_return(const v1::Migration& past, const Heard& heard) const;
+  bool has_heard_all(const Heard& heard);
   Result<> check_has_heard_from(const std::string& vm);
   Result<> await_news_of(const std::string& vm);
   Result<> check_is_not_left_paused(const Vm& vm);
@@ -122,7 +129,7 @@ class Agent : public Control {
   Migrations migrations_ PF_GUARDED_BY(mutex_);
   bool stopping_ PF_GUARDED_BY(mutex_) = false;
   Synchronized<Door> door_;  // Taken before `mutex_`.
-  std::vector<std::string> former_sockets_;
+  Census census_{host_.config};
   Synchronized<Heard> heard_;
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.

@@ -97,8 +97,7 @@ Result<> serve(const Options& options) {
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
       config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
   ApiServer api(std::move(sockets.api), control);
-  std::unique_ptr<FleetMember> member =
-      PF_TRY(FleetMember::start(config, control, std::move(former_sockets)));
+  std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
                       {"api_socket", config.local.api_socket.native()},

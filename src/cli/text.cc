@@ -220,7 +220,9 @@ std::string table(const v1::ListMigrationsResponse& list) {
 }
 
 std::string table(const v1::ListVmsResponse& list) {
-  if (list.vms().empty()) return "No VMM is attached.\n";
+  std::string doubt =
+      list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
+  if (list.vms().empty()) return "No VMM is attached.\n" + doubt;
   std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY"}};
   for (const v1::Vm& vm : list.vms()) {
     std::vector<RegionShape> shapes;
@@ -231,7 +233,7 @@ std::string table(const v1::ListVmsResponse& list) {
                     word_of(v1::Vm::State_Name(vm.state())) + (vm.managed() ? " (libvirt)" : ""),
                     std::to_string(vm.pid()), describe(shapes)});
   }
-  return align(rows);
+  return align(rows) + doubt;
 }
 
 std::string json_line(const google::protobuf::Message& message) {

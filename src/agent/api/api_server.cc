@@ -168,7 +168,11 @@ class Service final : public v1::Agent::Service {
   }
 
   Status ListVms(ServerContext*, const v1::ListVmsRequest*, v1::ListVmsResponse* reply) override {
-    for (v1::Vm& vm : control_.vms()) *reply->add_vms() = std::move(vm);
+    std::vector<v1::Vm> vms = control_.vms();
+    if (Result<> all = control_.check_all_among(vms); !all) {
+      reply->set_unaccounted(printable(all.error().message));
+    }
+    for (v1::Vm& vm : vms) *reply->add_vms() = std::move(vm);
     return Status::OK;
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -39,6 +40,8 @@ class Control {
   }
   virtual std::vector<v1::Migration> migrations() = 0;
   virtual std::vector<v1::Vm> vms() = 0;
+  // Fails unless the host is known to have no VMM but those of `vms`. By default it has none.
+  virtual Result<> check_all_among(std::span<const v1::Vm> /*vms*/) { return {}; }
   // A closed host refuses migrations that have not yet reached it. Until the first call, a host of
   // a fleet makes them wait, and any other is open.
   virtual void set_closed(bool closed) = 0;

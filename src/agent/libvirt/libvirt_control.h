@@ -36,6 +36,9 @@ class LibvirtControl final : public Control {
   Result<v1::Migration> abandon(std::string_view id) override { return agent_.abandon(id); }
   Result<v1::Migration> take_over(std::string_view id) override { return agent_.take_over(id); }
   Result<v1::Migration> take_back(std::string_view id) override { return agent_.take_back(id); }
+  Result<> check_all_among(std::span<const v1::Vm> vms) override {
+    return agent_.check_all_among(vms);
+  }
   void set_closed(bool closed) override { agent_.set_closed(closed); }
   void on_change(std::function<void()> wake) override { agent_.on_change(std::move(wake)); }
 

@@ -16,15 +16,9 @@ namespace {
 // VMMs that are not stalled attach again within a tenth of this.
 constexpr Duration kReattachTime = 500ms;
 
-Result<> check_all_attached(const std::filesystem::path& socket, std::span<const v1::Vm> vms,
-                            std::span<const std::string> former = {}) {
+Result<> check_all_attached(const std::filesystem::path& socket, std::span<const v1::Vm> vms) {
   std::vector<vmm::PresenceId> attached;
   for (const v1::Vm& vm : vms) attached.push_back(vm.presence_id());
-  for (const std::string& path : former) {
-    if (Result<> none = vmm::check_none_left_at(path, attached); !none) {
-      return fail("{}, and calls {}; set local.vmm_socket back", none.error().message, path);
-    }
-  }
   return vmm::check_all_attached(socket, std::move(attached));
 }
 
@@ -75,19 +69,17 @@ Result<> FleetMember::check(const Config& config) {
   return {};
 }
 
-Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control,
-                                                        std::vector<std::string> former) {
+Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Control& control) {
   if (config.fleet.planners.empty()) return nullptr;
   PF_TRY(check(config));
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
   auto facts =
-      [fixed, former = std::move(former), memory = config.fleet.memory,
-       socket = config.local.vmm_socket,
+      [fixed, &control, memory = config.fleet.memory,
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
-        Result<> complete = check_all_attached(socket, vms, former);
+        Result<> complete = control.check_all_among(vms);
         if (complete) complete = domains->check_all_among(vms);
         if (!complete) present.set_unaccounted(printable(complete.error().message));
         return present;

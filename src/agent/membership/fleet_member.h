@@ -20,9 +20,7 @@ class FleetMember {
   // Fails if start() would. It calls nobody.
   static Result<> check(const Config& config);
   // Returns null if `config` names no planner. `control` must outlive the member.
-  // `former` are the sockets that earlier agents have served to VMMs.
-  static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control,
-                                                    std::vector<std::string> former);
+  static Result<std::unique_ptr<FleetMember>> start(const Config& config, Control& control);
   ~FleetMember();
 
   // They are used from the next call to a planner.

@@ -91,7 +91,7 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
   }
   if (call.admitted) vm->socket_.store(std::make_shared<const Fd>(std::move(call.socket)));
   vm->socket_thread_ =
-      start_library_thread("pf-socket", [self = vm.get(), first = std::move(call)]() mutable {
+      start_library_thread(kPresenceThread, [self = vm.get(), first = std::move(call)]() mutable {
         self->stay_attached(std::move(first.socket));
       });
   return vm;

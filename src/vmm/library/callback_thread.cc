@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <signal.h>
 
+#include <future>
+
 namespace pageferry::vmm {
 
 std::thread start_library_thread(const char* name, std::move_only_function<void()> body) {
@@ -17,10 +19,16 @@ std::thread start_library_thread(const char* name, std::move_only_function<void(
     ~Mask() { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); }
     sigset_t before;
   } mask;
-  return std::thread([name, body = std::move(body)]() mutable {
+  // An agent knows a VMM by a thread's name, so that is there before the VM runs.
+  std::promise<void> named;
+  std::future<void> has_name = named.get_future();
+  std::thread thread([name, named = std::move(named), body = std::move(body)]() mutable {
     ::pthread_setname_np(::pthread_self(), name);
+    named.set_value();
     body();
   });
+  has_name.wait();
+  return thread;
 }
 
 CallbackThread::CallbackThread()

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "agent/config/config.h"
+#include "base/synchronized.h"
+#include "pageferry/v1/fleet.pb.h"
+#include "vmm/presence.h"
+
+namespace pageferry {
+
+// Tells whether this host has a VMM that is not attached. Any thread may use it.
+//
+// Each VMM holds a lock (vmm/presence.h), but any user can take one like it, and the kernel does
+// not say whose it is. So a lock is passed over if /proc shows every process, and none that could
+// be a VMM. The agent may not look at another user's descriptors, so it goes by what all can read.
+class Census {
+ public:
+  explicit Census(const Config& config);
+
+  // Those that earlier agents have served to VMMs. Call it before the first check.
+  void set_former_sockets(std::vector<std::string> paths) { former_sockets_ = std::move(paths); }
+  const std::vector<std::string>& former_sockets() const { return former_sockets_; }
+
+  // Succeeds only if no VMM lives but those of `vms`. It may have to read much of /proc.
+  Result<> check_all_among(std::span<const v1::Vm> vms);
+
+ private:
+  using Attached = std::span<const v1::Vm* const>;
+  using IsSought = std::function<bool(vmm::ShownLock)>;
+
+  void note(Attached attached);
+  Result<> check_other_sockets(Attached attached, bool is_empty);
+  Result<> check_is_a_strangers(const Error& lock, Attached attached, const IsSought& is_sought);
+  // The first process that could be a VMM beside those that are attached, or 0.
+  Result<pid_t> find_suspect(Attached attached, const v1::AdmittedVmms& admitted,
+                             const IsSought& is_sought);
+
+  const Config& config_;
+  const std::filesystem::path notes_file_;
+  std::vector<std::string> former_sockets_;
+  Synchronized<v1::AdmittedVmms> admitted_;
+  std::atomic<pid_t> last_suspect_ = 0;
+};
+
+}  // namespace pageferry
