@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import select
 import signal
 import socket
 import struct
@@ -15,14 +16,14 @@ from pathlib import Path
 
 import fake_vmm
 import pytest
-from fake_vmm import ATTACH, REPLY, FakeVmm, message
+from fake_vmm import ATTACH, END, REPLY, FakeVmm, message
 from rig import wait_until
 from rig.network import loopback_address
 from rig.process import Process
 from rig.units import GiB, MiB
 from shims import preloading
 from staging import SMALL, SMALL_STORM, STORM, Staged
-from support import is_stopped, need_hugetlb, spec
+from support import ENDLESS, is_stopped, need_hugetlb, spec
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -174,20 +175,19 @@ def test_mere_connections_cannot_take_all_places_for_good(rig, a, b):
 
 
 @contextlib.contextmanager
-def inode_locked(file):
+def inode_locked(file, offset=0):
     """A thread writes to the file from a page that traps, and so sleeps with its lock."""
     trap, page = fake_vmm.userfaultfd(features=0), mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
     address = ctypes.addressof(ctypes.c_char.from_buffer(page))
     fcntl.ioctl(trap, 0xC020AA00, struct.pack("QQQQ", address, 4096, 1, 0))  # UFFDIO_REGISTER
-    writer = threading.Thread(target=os.pwrite, args=[file.fileno(), page, 0])
+    writer = threading.Thread(target=os.pwrite, args=[file.fileno(), page, offset])
     writer.start()
-    time.sleep(0.2)
+    select.select([trap], [], [])
     with trap:
         yield
     writer.join()
 
 
-@pytest.mark.xfail(strict=True, reason="a thread that waits for that lock cannot be killed")
 def test_a_vmm_that_holds_its_files_lock_cannot_keep_the_agent_from_restarting(rig, a, b):
     tenant = FakeVmm(bytes(MiB), "tenant")
     waiting = FakeVmm(bytes(MiB), "tenant", incoming=True)
@@ -210,6 +210,53 @@ def test_a_vmm_that_holds_its_files_lock_cannot_keep_the_agent_from_restarting(r
         (b.connect if has_heir else b.start)()
         staged.assert_moves()  # The control: it goes on once the tenant has let go.
     assert has_heir, f"the next agent cannot start, and the killed one has gone: {has_died}"
+
+
+def replace_agent(host):
+    host.process.signal(signal.SIGKILL)
+    host.process.wait(ENOUGH_S)
+    host.start()
+
+
+@pytest.mark.parametrize("locked", ["source", "destination", "ledger"])
+def test_no_call_that_waits_for_a_vmms_lock_keeps_the_agent_alive(rig, a, b, locked):
+    """The agent looks for holes, empties a file that has data, or drops the fingerprints."""
+    tenant = FakeVmm(b"x" * MiB, "tenant")
+    waiting = FakeVmm(b"y" * MiB, "tenant", incoming=True)
+    assert tenant.attach(a) and waiting.attach(b)
+    with Staged(rig, a, b, SMALL_STORM) as staged:
+        staged.reach("postcopy")
+        if locked == "ledger":
+            a.migrate("tenant", b, precopy_passes=ENDLESS * 1000)
+            wait_until(lambda: tenant.ledger, "the ledger")
+        files = dict(source=tenant.memory, destination=waiting.memory, ledger=tenant.ledger)
+        with inode_locked(files[locked]):
+            if locked == "ledger":
+                a.cancel("tenant")
+                wait_until(lambda: END in tenant.commands, "the ending")
+            else:
+                a.migrate("tenant", b)
+            time.sleep(1)
+            replace_agent(b if locked == "destination" else a)
+            staged.assert_moves()
+
+
+def test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_since(rig, a, b):
+    tenant = FakeVmm(b"x" * MiB, "tenant")
+    waiting = FakeVmm(bytes(MiB), "tenant", incoming=True)
+    assert tenant.attach(a) and waiting.attach(b)
+    a.migrate("tenant", b, precopy_passes=ENDLESS * 1000)
+    wait_until(lambda: waiting.read() == tenant.read(), "the first pass")
+    with inode_locked(waiting.memory, offset=MiB):
+        tenant.mapping[:4096] = bytes(4096)
+        b.wait("tenant", lambda now: "the lock on its memory's file" in now.waiting_for)
+        replace_agent(b)
+        tenant.mapping[:4096] = b"z" * 4096
+        assert not waiting.attach(b)
+    wait_until(lambda: waiting.attach(b), "the VMM to be admitted")
+    a.switch_over("tenant")
+    assert a.wait("tenant").outcome == "completed"
+    assert waiting.read() == tenant.read()
 
 
 VM = spec("256MiB", "2MiB", (STORM | {"vcpus": 128},))

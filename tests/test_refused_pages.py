@@ -10,7 +10,7 @@ from rig.api import ApiError
 from rig.process import Process
 from rig.units import MiB
 from shims import preloading
-from staging import restart
+from staging import SMALL_STORM, STORM, Staged, restart
 from support import ENDLESS, QUERIES, assert_healthy, assert_moved, need_hugetlb, spec
 from wire import BLOCK, CHUNK, Hello, Lane
 
@@ -197,7 +197,6 @@ def test_a_destination_that_meets_a_poisoned_page_in_the_pause_is_not_given_the_
     assert_healthy(leaving)
 
 
-@pytest.mark.xfail(strict=True, reason="a loan is copied without asking if the mapping is intact")
 def test_a_poisoned_page_does_not_end_an_agent_that_lends(rig, a):
     b = host_with_a_bad_page(rig, BUS_MCEERR_AR, "b")
     vm = rig.vm(spec("22MiB", "2MiB", [{**QUERIES, "range": [0, 0.5]}], lend_pages=True))
@@ -208,3 +207,79 @@ def test_a_poisoned_page_does_not_end_an_agent_that_lends(rig, a):
     poison(b)
     a.set_max_rate(0, vm.name)
     b.wait(vm.name, lambda now: "look for a memory error" in now.waiting_for)
+
+
+# The source's ledger of this VM has its header in page 0, what is settled in page 1, what has been
+# sent in page 2, and then fingerprints.
+LEDGER_VM = spec("64MiB", "4KiB")
+HEADER, SETTLED, SENT, FINGERPRINTS = 0, 1, 2, 10
+
+
+def host_with_a_bad_ledger(rig, name, page, least_bytes=0):
+    host = rig.host(name, start=False)
+    host.poison = rig.directory / "poison"
+    shim = dict(POISON_WHEN=host.poison, POISON_PAGE=page, POISON_BYTES=least_bytes)
+    host.agent_wrapper = preloading(rig, "poison_a_ledger.c", **shim)
+    host.start()
+    return host
+
+
+@pytest.mark.parametrize("page", [SETTLED, SENT, FINGERPRINTS])
+def test_a_source_does_without_a_poisoned_page_of_its_ledger_in_postcopy(rig, b, page):
+    a = host_with_a_bad_ledger(rig, "a", page)
+    with Staged(rig, a, b, spec("64MiB", "4KiB", (QUERIES, STORM))) as staged:
+        staged.reach("postcopy")
+        a.kill()
+        a.poison.touch()
+        restart(a)
+        staged.assert_moves()
+
+
+@pytest.mark.parametrize("page", [SETTLED, SENT, FINGERPRINTS])
+def test_a_poisoned_page_of_the_sources_ledger_leaves_no_stale_byte(rig, b, page):
+    a = host_with_a_bad_ledger(rig, "a", page)
+    vm = rig.vm(spec("64MiB", "4KiB", groups=[]))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=ENDLESS * 1000)
+    a.wait(vm.name, lambda now: now.passes >= 2)
+    a.kill()
+    a.poison.touch()
+    for offset in range(0, CHUNK, BLOCK):
+        leaving.ask("punch", offset=offset)
+    restart(a)
+    a.wait(vm.name, lambda now: now.phase == "precopy")
+    a.switch_over(vm.name)
+    assert a.wait(vm.name).outcome == "completed"
+    arriving.ending()
+    assert arriving.verify()["bad_units"] == 0
+
+
+def test_a_poisoned_page_of_fingerprints_ends_no_agent(rig, b):
+    a = host_with_a_bad_ledger(rig, "a", FINGERPRINTS)
+    vm = rig.vm(spec("64MiB", "4KiB", groups=[]))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=ENDLESS * 1000)
+    a.wait(vm.name, lambda now: now.passes >= 2)
+    a.poison.touch()
+    maps = Path(f"/proc/{a.process.pid}/maps")
+    wait_until(lambda: maps.read_text().count("pageferry-ledger") > 1, "the page to be lost")
+    leaving.ask("punch", offset=33 * CHUNK)  # Its fingerprint lies in that page.
+    a.switch_over(vm.name)
+    assert a.wait(vm.name).outcome == "completed"
+    arriving.ending()
+    assert arriving.verify()["bad_units"] == 0
+
+
+@pytest.mark.parametrize("at, page", [("a", HEADER), ("b", HEADER), ("b", SETTLED)])
+def test_a_ledger_that_is_lost_to_poison_stops_no_other_vm(rig, at, page):
+    least_bytes = 200 << 10 if at == "a" else 8 << 10  # More than the smaller VM's ledger has.
+    host = host_with_a_bad_ledger(rig, at, page, least_bytes)
+    a, b = (host, rig.host("b")) if at == "a" else (rig.host("a"), host)
+    with Staged(rig, a, b, LEDGER_VM) as sick, Staged(rig, a, b, SMALL_STORM) as healthy:
+        sick.reach("resume"), healthy.reach("postcopy")
+        host.kill()
+        host.poison.touch()
+        restart(host)
+        wait_until(lambda: "look for a memory error" in host.log.read_text(), "the refusal")
+        healthy.assert_moves()
+        assert not host.status(sick.id).outcome

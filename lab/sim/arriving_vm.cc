@@ -108,9 +108,11 @@ class Arriving final : public SimulatedVm<driver::ArrivingVm> {
     return magnify(blocks_of(extent));
   }
 
-  void zero(Extent extent) override {
-    vmm_.check_writable(blocks_of(extent));
-    std::ranges::fill(blocks_of(extent), kZeros);
+  void zero(std::span<const Extent> extents) override {
+    for (Extent extent : extents) {
+      vmm_.check_writable(blocks_of(extent));
+      std::ranges::fill(blocks_of(extent), kZeros);
+    }
   }
 
   // A block that was neither the patch's base nor its result becomes garbage.

@@ -194,9 +194,10 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
 
   uint64_t hole_bytes() const override { return 0; }
 
-  uint64_t next_data(size_t region, uint64_t offset) const override {
+  uint64_t next_data(Extent chunks) const override {
+    auto [region, offset, bytes] = chunks;
     ChunkIndex chunk{vmm_.guest().block_at(region, offset) / kChunkBlocks};
-    for (; offset < layout_.shapes()[region].bytes && !vmm_.is_allocated(chunk); ++chunk) {
+    for (; offset < chunks.offset + bytes && !vmm_.is_allocated(chunk); ++chunk) {
       offset += kChunkBytes;
     }
     return offset;

@@ -694,6 +694,7 @@ Result<> Agent::attach(const Vm& vm) {
     farewells_.leave_to_ledger(to_string(record.id));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {
+    PF_TRY(Puncher::check_none_pending(file->fd()));
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_ARRIVING));
     run(std::make_shared<Incoming>(host_, std::move(file), vm->name(), vm));
   }

@@ -194,8 +194,13 @@ Result<> ReceiveLane::allocate(ChunkIndex chunk, BlockMask blocks) {
   return had;
 }
 
-void ReceiveLane::zero(ChunkIndex chunk, BlockMask blocks) {
-  for (BlockRun run : BlockRuns(blocks)) context_.vm->zero(extent_of(chunk, run));
+void ReceiveLane::note_zeros(ChunkIndex chunk, BlockMask blocks) {
+  for (BlockRun run : BlockRuns(blocks)) zeros_.push_back(extent_of(chunk, run));
+}
+
+void ReceiveLane::write_zeros() {
+  if (!zeros_.empty()) context_.vm->zero(zeros_);
+  zeros_.clear();
 }
 
 Result<bool> ReceiveLane::read_chunk(Connection& connection, const wire::Chunk& chunk) {
@@ -212,7 +217,8 @@ Result<bool> ReceiveLane::write_chunk(Connection& connection, const wire::Chunk&
   PF_TRY(allocate(chunk.chunk, std::exchange(unallocated_, 0) & writable));
   Extent extent = context_.layout.extent(ChunkRange{chunk.chunk, chunk.chunk + 1});
   if (!PF_TRY(read_blocks(connection, context_.vm->memory(extent), writable))) return false;
-  zero(chunk.chunk, chunk.zeros & writable);
+  note_zeros(chunk.chunk, chunk.zeros & writable);
+  write_zeros();
   return true;
 }
 
@@ -248,8 +254,9 @@ Result<> ReceiveLane::write_patches(const wire::Patches& frame, const Writable& 
       if (!applied++->matches) wrong |= left & -left;
     }
     if (wrong != 0) core_.lock(lane_)->handle_mismatch(lane_, frame, i, wrong);
-    zero(update.chunk, update.zeros & writable[i]);
+    note_zeros(update.chunk, update.zeros & writable[i]);
   }
+  write_zeros();
   return {};
 }
 

@@ -60,7 +60,8 @@ class ReceiveLane {
   Writable begin_write();
   Result<> end_write(bool wrote);
   Result<> allocate(ChunkIndex chunk, BlockMask blocks);
-  void zero(ChunkIndex chunk, BlockMask blocks);
+  void note_zeros(ChunkIndex chunk, BlockMask blocks);
+  void write_zeros();
   Extent extent_of(ChunkIndex chunk, BlockRun run) const;
   Result<bool> read_chunk(Connection& connection, const wire::Chunk& chunk);
   Result<bool> write_chunk(Connection& connection, const wire::Chunk& chunk, BlockMask writable);
@@ -91,6 +92,7 @@ class ReceiveLane {
   BlockMask unallocated_ = 0;
   size_t filled_ = 0;             // Of the first unread block, or of `aside_`.
   std::vector<std::byte> aside_;  // A payload that is not read straight into the VM's memory.
+  std::vector<Extent> zeros_;
   std::vector<PageRange> sealed_;
 };
 

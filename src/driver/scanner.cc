@@ -17,7 +17,7 @@ void find_holes(const LeavingVm& vm, const Layout& layout, Findings& found) {
   auto [first, limit] = found.chunks;
   Extent whole = layout.extent(found.chunks);
   for (ChunkIndex chunk = first; chunk < limit; ++chunk) {
-    uint64_t data = vm.next_data(whole.region, whole.offset + (chunk - first) * kChunkBytes);
+    uint64_t data = vm.next_data(layout.extent(ChunkRange{chunk, limit}));
     ChunkRange hole{chunk, limit};
     if (data < whole.offset + whole.bytes) hole.limit = first + (data - whole.offset) / kChunkBytes;
     if (hole.first < hole.limit) found.holes.push_back(hole);

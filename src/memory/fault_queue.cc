@@ -73,7 +73,9 @@ Result<uint64_t> FaultQueue::place(Extent pages, const RegionFile& file, Wake wa
     } else if (errno == EEXIST || errno == ENOENT) {
       done += page_bytes;
     } else if (errno == EFAULT && page_bytes == kBlockBytes) {
-      done = next_data(file, pages.offset + done + page_bytes) - pages.offset;
+      done = next_data(file, pages.offset + done + page_bytes, pages.offset + pages.bytes,
+                       page_bytes) -
+             pages.offset;
     } else {
       // Such as ENOMEM, or EAGAIN if a page table has just gone.
       auto failure = fail_errno("placing a page of region {}", pages.region);

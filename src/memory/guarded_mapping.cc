@@ -22,6 +22,7 @@ struct GuardedMapping::Guard {
   std::atomic<bool> broken;
   std::atomic<bool> has_met_poison;
   std::atomic<OnPoison> on_poison;
+  std::atomic<uint64_t> zeros_from;
 };
 
 namespace {
@@ -63,6 +64,8 @@ bool cover(const void* address, bool is_poisoned) {
     uint64_t bytes = guard.bytes;
     uint64_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(start);
     if (start == nullptr || offset >= bytes || start != guard.start) continue;
+    if (is_poisoned && offset >= guard.zeros_from)
+      return map_scratch(start + offset / kBlockBytes * kBlockBytes, kBlockBytes);
     if (is_poisoned && guard.on_poison != OnPoison::kBreak) return false;
     if (is_poisoned) guard.has_met_poison = true;
     // A thread that loses this race faults again until the winner has mapped.
@@ -97,6 +100,7 @@ Guard* take_guard(std::span<std::byte> bytes, OnPoison on_poison) {
     guard.bytes = bytes.size();
     guard.broken = guard.has_met_poison = false;
     guard.on_poison = on_poison;
+    guard.zeros_from = UINT64_MAX;
     guard.start = bytes.data();
     return &guard;
   }
@@ -127,7 +131,13 @@ bool GuardedMapping::intact() const { return !guard_->broken; }
 
 bool GuardedMapping::has_met_poison() const { return guard_->has_met_poison; }
 
-void GuardedMapping::set(OnPoison on_poison) const { guard_->on_poison = on_poison; }
+void GuardedMapping::zero_poison_from(uint64_t offset) const { guard_->zeros_from = offset; }
+
+Result<> GuardedMapping::cover_page(uint64_t offset) const {
+  PF_CHECK(offset % kBlockBytes == 0 && offset < bytes_.size());
+  if (map_scratch(&bytes_[offset], kBlockBytes)) return {};
+  return fail_errno("covering a page that has a memory error");
+}
 
 Result<> GuardedMapping::allocate(std::span<const std::byte> part) const {
   uint64_t first = part.data() - bytes_.data();
@@ -136,8 +146,9 @@ Result<> GuardedMapping::allocate(std::span<const std::byte> part) const {
   // Each call holds the lock on our address space, and any thread that needs memory waits.
   constexpr uint64_t kStep = 2 * kMiB;
   for (uint64_t at = first - first % kBlockBytes; at < limit; at += kStep) {
-    if (::madvise(&bytes_[at], std::min(kStep, limit - at), MADV_POPULATE_WRITE) != 0)
-      return fail("this host has no memory left");
+    if (::madvise(&bytes_[at], std::min(kStep, limit - at), MADV_POPULATE_WRITE) == 0) continue;
+    if (errno == EHWPOISON) return fail("a page has a memory error, as dmesg will show");
+    return fail("this host has no memory left");
   }
   return intact() ? Result<>() : fail("this host had no memory left");
 }

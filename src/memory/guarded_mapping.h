@@ -25,7 +25,11 @@ class GuardedMapping {
   bool intact() const;
   // Whether it was a poisoned page that broke it.
   bool has_met_poison() const;
-  void set(OnPoison on_poison) const;
+  // From `offset` on, a poisoned page becomes one of zeros, in this mapping alone, which stays
+  // intact.
+  void zero_poison_from(uint64_t offset) const;
+  // Does the same now for the page at `offset`.
+  Result<> cover_page(uint64_t offset) const;
   // Has the pages under `part` of bytes() now. If the host has none to give, this fails, where a
   // first touch would break the mapping.
   Result<> allocate(std::span<const std::byte> part) const;

@@ -59,12 +59,19 @@ void GuestMemory::forbid_writes() const {
   }
 }
 
-Result<> GuestMemory::prepare_for_arrival() const {
+void GuestMemory::note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const {
+  const RegionFile& file = files_[extent.region];
+  if (may_hold_data(file, extent.offset, extent.bytes))
+    holes.push_back({file.fd.get(), file.offset + extent.offset, extent.bytes});
+}
+
+Result<> GuestMemory::prepare_for_arrival(const Puncher& puncher) const {
+  std::vector<Puncher::Hole> holes;
   for (size_t region = 0; region < files_.size(); ++region) {
-    if (has_small_pages(region)) PF_TRY(punch_out(files_[region]));
+    if (has_small_pages(region)) note_hole(layout_.whole(region), holes);
     PF_TRY(bind_to(mappings_[region].bytes(), files_[region].numa));
   }
-  return {};
+  return puncher.punch(holes);
 }
 
 Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes) const {
@@ -83,10 +90,15 @@ Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes) const
   return {};
 }
 
-void GuestMemory::zero(Extent extent) const {
-  auto [region, offset, bytes] = extent;
-  if (has_small_pages(region) && punch_out(files_[region], offset, bytes)) return;
-  std::memset(at(region, offset), 0, bytes);
+void GuestMemory::zero(std::span<const Extent> extents, const Puncher& puncher) const {
+  std::vector<Puncher::Hole> holes;
+  for (Extent extent : extents) {
+    if (has_small_pages(extent.region)) note_hole(extent, holes);
+  }
+  bool are_punched = puncher.punch(holes).has_value();
+  for (auto [region, offset, bytes] : extents) {
+    if (!has_small_pages(region) || !are_punched) std::memset(at(region, offset), 0, bytes);
+  }
 }
 
 Result<> GuestMemory::allocate(Extent extent) const {
@@ -127,9 +139,11 @@ uint64_t GuestMemory::hole_bytes() const {
   return bytes;
 }
 
-void GuestMemory::discard() const {
-  // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
-  for (const RegionFile& file : files_) std::ignore = punch_out(file);
+void GuestMemory::discard(const Puncher& puncher) const {
+  std::vector<Puncher::Hole> holes;
+  for (size_t region = 0; region < files_.size(); ++region) note_hole(layout_.whole(region), holes);
+  // If this fails, as when the VMM has sealed its file, the memory goes when the VMM exits.
+  std::ignore = puncher.punch(holes);
 }
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }
@@ -139,11 +153,6 @@ Result<> GuestMemory::check_intact() const {
   if (std::ranges::any_of(mappings_, &GuardedMapping::has_met_poison))
     return fail("a page of the VM cannot be written; look for a memory error in dmesg");
   return fail(Error::Kind::kInvalid, "the VM's memory was cut short");
-}
-
-void GuestMemory::end_process_on_poison() const {
-  for (const GuardedMapping& mapping : mappings_)
-    mapping.set(GuardedMapping::OnPoison::kEndProcess);
 }
 
 Result<> GuestMemory::populate(Extent extent, int advice) const {

@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "memory/guarded_mapping.h"
 #include "memory/layout.h"
+#include "memory/puncher.h"
 #include "memory/region_file.h"
 
 namespace pageferry {
@@ -37,7 +38,7 @@ class GuestMemory {
 
   // Destination: empties the regions of small pages, and has all memory allocated as the VMM's NUMA
   // policy says from now on.
-  Result<> prepare_for_arrival() const;
+  Result<> prepare_for_arrival(const Puncher& puncher = {}) const;
 
   // Destination: fails unless the regions of small pages have room for all but `hole_bytes`, both
   // in their file systems and in `free_bytes` of memory. It reserves nothing.
@@ -48,8 +49,8 @@ class GuestMemory {
   // file has shrunk.
   Result<> allocate(Extent extent) const;
 
-  // Destination: fills the extent with zeros. Small pages are freed instead.
-  void zero(Extent extent) const;
+  // Destination: fills the extents with zeros. Small pages are freed instead.
+  void zero(std::span<const Extent> extents, const Puncher& puncher = {}) const;
 
   // Maps the extent for reading, so that sending it takes no page faults. That allocates its holes.
   // Once the mapping is no longer intact, it only checks that peek() can stand in.
@@ -67,7 +68,7 @@ class GuestMemory {
   uint64_t hole_bytes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
-  void discard() const;
+  void discard(const Puncher& puncher = {}) const;
 
   // False once a touch has found no memory behind it, as when the VMM has shrunk its file, or a
   // poisoned page. From then on its region reads as zeros and loses writes, so ask after copying
@@ -76,12 +77,12 @@ class GuestMemory {
   bool intact() const;
   // Says why it is not. kInvalid means that the memory is gone, and not only one poisoned page.
   Result<> check_intact() const;
-  // For a user who cannot ask intact() before its copy is trusted.
-  void end_process_on_poison() const;
 
  private:
   GuestMemory() = default;
 
+  // Adds the extent to `holes` unless it is one already.
+  void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;
 

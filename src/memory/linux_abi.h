@@ -45,6 +45,13 @@ inline constexpr uint64_t kPageIsWritten = 1 << 1;
 inline constexpr uint64_t kPageIsPresent = 1 << 3;
 inline constexpr uint64_t kPageIsSwapped = 1 << 4;
 
+inline constexpr long kCachestat = 451;
+
+// struct cachestat
+struct CacheCounts {
+  uint64_t cached, dirty, writeback, evicted, recently_evicted;
+};
+
 inline constexpr int kDontNeedEvenIfLocked = 24;  // MADV_DONTNEED_LOCKED
 
 // struct uffdio_move, of Linux 6.8

@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/limits.h"
+#include "memory/linux_abi.h"
 #include "memory/shared_backing.h"
 #include "os/descriptor.h"
 
@@ -57,6 +60,37 @@ bool overlap(const RegionFile& a, const RegionFile& b, bool same_file) {
          (same_file && meet(a.offset, b.offset) && !regions_may_share_backing());
 }
 
+bool is_long_enough(const RegionFile& region) {
+  struct stat file{};
+  return ::fstat(region.fd.get(), &file) == 0 &&
+         static_cast<uint64_t>(file.st_size) >= region.offset + region.bytes;
+}
+
+uint64_t seek_data(const RegionFile& region, uint64_t from) {
+  off_t found = ::lseek(region.fd.get(), static_cast<off_t>(region.offset + from), SEEK_DATA);
+  if (found >= 0) return std::min(found - region.offset, region.bytes);
+  return errno == ENXIO && is_long_enough(region) ? region.bytes : from;
+}
+
+// How many of these bytes are in memory or in swap. Nothing if the kernel cannot be asked.
+std::optional<uint64_t> count_data(const RegionFile& region, uint64_t offset, uint64_t bytes) {
+  const uint64_t range[] = {region.offset + offset, bytes};
+  linux_abi::CacheCounts counts{};
+  if (::syscall(linux_abi::kCachestat, region.fd.get(), range, &counts, 0) == 0)
+    return (counts.cached + counts.evicted) * kBlockBytes;
+  if (errno == EOPNOTSUPP) return bytes;  // It has huge pages.
+  return {};
+}
+
+bool visit_data(const RegionFile& region, uint64_t offset, uint64_t bytes, const VisitData& visit) {
+  uint64_t data = count_data(region, offset, bytes).value_or(bytes);
+  if (data == 0) return true;
+  if (data >= bytes) return visit(offset, bytes);
+  uint64_t half = bytes / kBlockBytes / 2 * kBlockBytes;
+  return visit_data(region, offset, half, visit) &&
+         visit_data(region, offset + half, bytes - half, visit);
+}
+
 }  // namespace
 
 Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
@@ -77,28 +111,44 @@ Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
   return layout;
 }
 
-Result<> punch_out(const RegionFile& region) { return punch_out(region, 0, region.bytes); }
-
-Result<> punch_out(const RegionFile& region, uint64_t offset, uint64_t bytes) {
+Result<> punch_out(const RegionFile& region) {
   if (::fallocate(region.fd.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(region.offset + offset), static_cast<off_t>(bytes)) != 0) {
+                  static_cast<off_t>(region.offset), static_cast<off_t>(region.bytes)) != 0) {
     return fail_errno("emptying guest memory");
   }
   return {};
 }
 
-uint64_t next_data(const RegionFile& region, uint64_t from) {
-  off_t found = ::lseek(region.fd.get(), static_cast<off_t>(region.offset + from), SEEK_DATA);
-  if (found >= 0) return std::min(found - region.offset, region.bytes);
-  struct stat file{};
-  bool only_holes_follow = errno == ENXIO && ::fstat(region.fd.get(), &file) == 0 &&
-                           static_cast<uint64_t>(file.st_size) >= region.offset + region.bytes;
-  return only_holes_follow ? region.bytes : from;
+// Counting takes time for each page that is found, and none for a hole. So the steps grow until one
+// finds data, and then begin small again.
+uint64_t next_data(const RegionFile& region, uint64_t from, uint64_t limit, uint64_t grain) {
+  for (uint64_t at = from, step = grain; at < limit;) {
+    uint64_t bytes = std::min(step, limit - at);
+    std::optional<uint64_t> data = count_data(region, at, bytes);
+    if (!data) {
+      uint64_t found = seek_data(region, from);
+      return found >= limit ? limit : found - (found - from) % grain;
+    }
+    if (*data > 0 && step == grain) return at;
+    if (*data == 0) at += bytes;
+    step = *data == 0 ? 4 * step : grain;
+  }
+  return is_long_enough(region) ? limit : from;
 }
 
-void for_each_data(const RegionFile& region, uint64_t step,
-                   const std::function<bool(uint64_t, uint64_t)>& visit) {
-  for (uint64_t at = next_data(region, 0); at < region.bytes; at = next_data(region, at)) {
+bool may_hold_data(const RegionFile& region, uint64_t offset, uint64_t bytes) {
+  return count_data(region, offset, bytes) != 0 || !is_long_enough(region);
+}
+
+void for_each_data(const RegionFile& region, uint64_t step, const VisitData& visit) {
+  if (!count_data(region, 0, kBlockBytes)) return seek_each_data(region, step, visit);
+  for (uint64_t at = 0; at < region.bytes; at += step) {
+    if (!visit_data(region, at, std::min(step, region.bytes - at), visit)) return;
+  }
+}
+
+void seek_each_data(const RegionFile& region, uint64_t step, const VisitData& visit) {
+  for (uint64_t at = seek_data(region, 0); at < region.bytes; at = seek_data(region, at)) {
     off_t hole = ::lseek(region.fd.get(), static_cast<off_t>(region.offset + at), SEEK_HOLE);
     uint64_t limit = hole < 0 ? region.bytes : std::min(hole - region.offset, region.bytes);
     for (; at < limit; at = std::min(at + step, limit)) {

@@ -22,17 +22,23 @@ struct RegionFile {
 // files' pages, are within our limits, and overlap neither in a file nor in the VMM.
 Result<VmmLayout> validate_regions(std::span<const RegionFile> regions);
 
-// Frees the region's memory, or a part of it, which then reads as zeros.
+// Frees the region's memory, which then reads as zeros. It is for the VMM: see Puncher.
 Result<> punch_out(const RegionFile& region);
-Result<> punch_out(const RegionFile& region, uint64_t offset, uint64_t bytes);
 
-// The first offset in the region, from `from` on, that may hold data, or else the region's size.
-// What lies before it is a hole. Only tmpfs tells of holes, and a file that has shrunk has none.
-uint64_t next_data(const RegionFile& region, uint64_t from);
+// Only tmpfs tells of holes, and a file that has shrunk has none. lseek() waits for the file's
+// lock, which the VMM can hold for ever, so these count the file's pages instead. They seek only
+// where the kernel has no cachestat().
+
+// The first offset from `from` on, in steps of `grain`, at which a step may hold data, or else
+// `limit`. What lies before it is a hole.
+uint64_t next_data(const RegionFile& region, uint64_t from, uint64_t limit, uint64_t grain);
+bool may_hold_data(const RegionFile& region, uint64_t offset, uint64_t bytes);
 
 // Calls `visit(offset, bytes)` on all that is not a hole, in rising order and at most `step` bytes
 // at a time, until it returns false.
-void for_each_data(const RegionFile& region, uint64_t step,
-                   const std::function<bool(uint64_t, uint64_t)>& visit);
+using VisitData = std::function<bool(uint64_t, uint64_t)>;
+void for_each_data(const RegionFile& region, uint64_t step, const VisitData& visit);
+// The same by lseek(), for the VMM, whose sandbox may end it for a call that it does not know.
+void seek_each_data(const RegionFile& region, uint64_t step, const VisitData& visit);
 
 }  // namespace pageferry

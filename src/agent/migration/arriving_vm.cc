@@ -1,3 +1,4 @@
+#include <cstring>
 #include <thread>
 
 #include "agent/host/host_facts.h"
@@ -83,7 +84,16 @@ class LendingSocket final : public driver::LendingChannel {
   void lend(Extent blocks) override {
     const GuestMemory& memory = vm_.memory();
     const FaultQueue& queue = queues_[vmm::queue_at(memory.shapes()[blocks.region], blocks.offset)];
-    queue.lend(blocks, memory.at(blocks.region, blocks.offset));
+    // A mapping that breaks reads as zeros, and a loan cannot be undone. So it is made from a copy.
+    alignas(kBlockBytes) std::array<std::byte, 16 * kBlockBytes> space;
+    for (uint64_t done = 0; done < blocks.bytes; done += space.size()) {
+      Extent part{blocks.region, blocks.offset + done, std::min(space.size(), blocks.bytes - done)};
+      std::span copy = std::span(space).first(part.bytes);
+      if (memory.intact())
+        std::memcpy(copy.data(), memory.at(part.region, part.offset), part.bytes);
+      if (memory.intact() || memory.peek(part.region, part.offset, copy))
+        queue.lend(part, copy.data());
+    }
   }
 
   bool recall(Extent pages, std::optional<uint64_t> wanted) override {
@@ -136,7 +146,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   }
 
   Result<> prepare_memory(uint64_t hole_bytes) override {
-    PF_TRY(memory_.prepare_for_arrival());
+    PF_TRY(memory_.prepare_for_arrival(file_.puncher()));
     // The kernel calls free what other arriving VMs have yet to take.
     return host_.arriving_holes.with([&](auto& arriving) -> Result<> {
       uint64_t promised = 0;
@@ -155,7 +165,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   std::span<std::byte> memory(Extent extent) override {
     return {memory_.at(extent.region, extent.offset), extent.bytes};
   }
-  void zero(Extent extent) override { memory_.zero(extent); }
+  void zero(std::span<const Extent> extents) override { memory_.zero(extents, file_.puncher()); }
   void apply(std::span<driver::BlockPatch> patches) override {
     auto block_of = [&](size_t i) {
       return memory_.at(patches[i].block.region, patches[i].block.offset);
@@ -190,7 +200,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   void forbid_writes() override { memory_.forbid_writes(); }
   // A manager may have filled it by other means, if the migration came too late.
   void discard_memory() override {
-    if (!vm_->is_managed()) memory_.discard();
+    if (!vm_->is_managed()) memory_.discard(file_.puncher());
   }
 
   std::unique_ptr<driver::FaultReader> read_faults() override {
@@ -210,8 +220,6 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   Result<> stop_trapping() override { return vm_->faults().release(); }
 
   Result<std::unique_ptr<driver::LendingChannel>> start_lending(Done done) override {
-    // A loan is copied from our mapping, and must never be one of zeros in its place.
-    memory_.end_process_on_poison();
     Result<Fd> socket = vm_->lend(host_.realtime(), done);
     if (!socket) done(std::unexpected(socket.error()));
     auto channel = std::make_unique<LendingSocket>(host_, *vm_, PF_TRY(std::move(socket)), stop_);

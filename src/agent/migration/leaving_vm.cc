@@ -170,8 +170,9 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
 
   Result<> prefault(Extent pages) override { return vm_->memory().prefault(pages); }
   uint64_t hole_bytes() const override { return vm_->memory().hole_bytes(); }
-  uint64_t next_data(size_t region, uint64_t offset) const override {
-    return pageferry::next_data(vm_->memory().files()[region], offset);
+  uint64_t next_data(Extent chunks) const override {
+    auto [region, offset, bytes] = chunks;
+    return pageferry::next_data(vm_->memory().files()[region], offset, offset + bytes, kChunkBytes);
   }
   std::unique_ptr<driver::BatchReader> make_reader() override {
     return std::make_unique<MemoryReader>(vm_->memory(), file_, key_, &tags_);

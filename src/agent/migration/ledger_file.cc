@@ -56,6 +56,11 @@ Result<> authenticate(const Fd& memfd, std::string_view vm, Ledger& ledger) {
   return {};
 }
 
+auto lost_to_poison() {
+  return fail(Error::Kind::kRefused,
+              "a page of its ledger cannot be read; look for a memory error in dmesg");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
@@ -69,20 +74,63 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   PF_TRY(file->allocate(file->mapping_.bytes().first(Ledger::kHeaderBytes)));
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
   // A source looks at its bitmaps at once. A destination has only a peer's word for their size.
-  if (record.role == Role::kSource) PF_TRY(file->populate());
+  if (record.role != Role::kSource) return file;
+  PF_TRY(file->populate());
+  file->mapping_.zero_poison_from(file->end_of_bitmaps());
   return file;
 }
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view vm,
                                                      std::span<const RegionShape> shapes) {
   auto file = PF_TRY(map(std::move(memfd), shapes));
+  if (!PF_TRY(file->find_poison(0, Ledger::kHeaderBytes)).empty()) return lost_to_poison();
   Result<Ledger> ledger = Ledger::open(file->mapping_.bytes(), file->layout_);
   Result<> sound = ledger ? authenticate(file->fd_, vm, *ledger) : std::unexpected(ledger.error());
   if (!sound && Ledger::is_spent(file->mapping_.bytes())) return nullptr;
   PF_TRY(sound);
   file->ledger_ = PF_TRY(ledger);
   file->is_inherited_ = true;
+  Result<> usable = file->get_round_poison();
+  if (!usable && usable.error().kind == Error::Kind::kRefused && file->is_spent()) return nullptr;
+  PF_TRY(usable);
   return file;
+}
+
+// Reading the file fails where a touch would end this agent, and each one after it.
+Result<std::vector<uint64_t>> LedgerFile::find_poison(uint64_t from, uint64_t limit) const {
+  std::vector<uint64_t> pages;
+  std::vector<std::byte> space(kChunkBytes);
+  uint64_t step = space.size();
+  limit = std::min<uint64_t>(limit, mapping_.bytes().size());
+  for (uint64_t at = from; at < limit;) {
+    ssize_t count =
+        ::pread(fd_.get(), space.data(), std::min(step, limit - at), static_cast<off_t>(at));
+    if (count == 0) break;
+    if (count < 0 && errno != EIO) return fail_errno("reading its ledger");
+    if (count > 0) at += count;
+    if (count < 0 && step == kBlockBytes) pages.push_back(std::exchange(at, at + kBlockBytes));
+    step = count < 0 ? kBlockBytes : space.size();
+  }
+  return pages;
+}
+
+// What a source forgets, it only sends again, but for which chunks it has sent at all. A
+// destination that forgot what is settled would write over what the guest has written since.
+Result<> LedgerFile::get_round_poison() {
+  bool is_source = ledger_->record().role == Role::kSource;
+  uint64_t limit = is_source ? end_of_bitmaps() : mapping_.bytes().size();
+  std::vector<uint64_t> pages = PF_TRY(find_poison(Ledger::kHeaderBytes, limit));
+  if (!is_source) return pages.empty() ? Result<>() : lost_to_poison();
+  // No block has a fingerprint of zeros.
+  mapping_.zero_poison_from(limit);
+  if (pages.empty()) return {};
+  for (uint64_t page : pages) PF_TRY(mapping_.cover_page(page));
+  for (ChunkIndex chunk; chunk < layout_.chunk_limit(); ++chunk) ledger_->note_sending(chunk);
+  return {};
+}
+
+uint64_t LedgerFile::end_of_bitmaps() const {
+  return divide_up(ledger_->fingerprints_offset(), kBlockBytes) * kBlockBytes;
 }
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::map(Fd memfd, std::span<const RegionShape> shapes) {
@@ -109,9 +157,9 @@ Result<> LedgerFile::populate_fingerprints(ChunkIndex chunk) const {
 }
 
 void LedgerFile::drop_fingerprints() const {
-  ::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(ledger_->fingerprints_offset()),
-              static_cast<off_t>(mapping_.bytes().size()));
+  Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), mapping_.bytes().size()};
+  // Nothing reads them again, so it does no harm if this takes effect under the next agent.
+  std::ignore = Puncher().punch({&all, 1});
 }
 
 }  // namespace pageferry

@@ -2,9 +2,11 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "core/handover/ledger.h"
 #include "memory/guarded_mapping.h"
+#include "memory/puncher.h"
 
 namespace pageferry {
 
@@ -19,7 +21,8 @@ class LedgerFile {
   static Result<std::unique_ptr<LedgerFile>> create(std::string_view vm,
                                                     std::span<const RegionShape> shapes,
                                                     Record record);
-  // Refuses a ledger that no agent made for this VM, route and ticket. Returns null instead of any
+  // Refuses a ledger that no agent made for this VM, route and ticket, and one of which a memory
+  // error has taken what cannot be done without. Returns null instead of any other
   // refusal if the ledger is spent.
   static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::string_view vm,
                                                   std::span<const RegionShape> shapes);
@@ -45,14 +48,21 @@ class LedgerFile {
   // Gives back the memory of a source's fingerprints, which the VMM would hold until it next moves.
   void drop_fingerprints() const;
 
+  // For all holes that this migration punches.
+  const Puncher& puncher() const { return puncher_; }
+
  private:
   LedgerFile(Fd fd, GuardedMapping mapping, std::span<const RegionShape> shapes)
       : fd_(std::move(fd)), mapping_(std::move(mapping)), layout_(shapes) {}
 
   static Result<std::unique_ptr<LedgerFile>> map(Fd memfd, std::span<const RegionShape> shapes);
+  Result<std::vector<uint64_t>> find_poison(uint64_t from, uint64_t limit) const;
+  Result<> get_round_poison();
+  uint64_t end_of_bitmaps() const;
   Result<> allocate(std::span<const std::byte> part) const;
 
   Fd fd_;
+  const Puncher puncher_{fd_};
   GuardedMapping mapping_;
   Layout layout_;
   std::optional<Ledger> ledger_;

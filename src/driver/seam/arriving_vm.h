@@ -61,7 +61,8 @@ class ArrivingVm : public Vmm {
   virtual Result<> allocate(Extent extent) = 0;
   // It is only for Connection::read_payload(): the driver never looks at guest memory.
   virtual std::span<std::byte> memory(Extent extent) = 0;
-  virtual void zero(Extent extent) = 0;
+  // A call may cost far more than an extent does.
+  virtual void zero(std::span<const Extent> extents) = 0;
   virtual void apply(std::span<BlockPatch> patches) = 0;
   // Of what the blocks hold now. Others may be writing them.
   virtual wire::TagReply read_tags(const wire::TagRequest& request) = 0;

@@ -82,8 +82,8 @@ class LeavingVm : public Vmm {
   virtual Result<> prefault(Extent pages) = 0;
   // How much of the regions of small pages is not allocated.
   virtual uint64_t hole_bytes() const = 0;
-  // Where the first allocated page from `offset` on lies, or an offset beyond the region.
-  virtual uint64_t next_data(size_t region, uint64_t offset) const = 0;
+  // The offset of the first of these chunks that has an allocated page, or one beyond them.
+  virtual uint64_t next_data(Extent chunks) const = 0;
   virtual std::unique_ptr<BatchReader> make_reader() = 0;
   // Notes them for the readers, on any number of threads at once. It may forget old ones.
   virtual void note_tags(const wire::TagReply& reply) = 0;

@@ -156,7 +156,7 @@ std::vector<int> OwnMemory::lending_descriptors() const {
 Result<> OwnMemory::populate(const std::function<bool()>& give_up) const {
   Result<> result;
   for (const RegionFile& file : files_) {
-    for_each_data(file, kPopulateStepBytes, [&](uint64_t offset, uint64_t bytes) {
+    seek_each_data(file, kPopulateStepBytes, [&](uint64_t offset, uint64_t bytes) {
       if (!result || give_up()) return false;
       if (::madvise(start_of(file) + offset, bytes, MADV_POPULATE_READ) != 0) {
         result = fail_errno("mapping all of the VM's memory (has its host enough pages for it?)");
