@@ -1,6 +1,6 @@
 # A cordoned host took a VM from `pageferry migrate`
 
-**Partly fixed.** Cost: no VM can be moved there by hand either. `cordon` and `uncordon` wait for the host to report.
+**Fixed.** Cost: no VM can be moved there by hand either, and `cordon` and `uncordon` wait for the host to report. **While a cell has no planner, none of its hosts takes a VM**, also for the seconds of a failover: `pageferry migrate` waits, and libvirt is refused.
 
 Found by the audit.
 
@@ -12,7 +12,9 @@ Found by the audit.
 
 **Tests.** `test_a_cordon_a_pause_and_an_abort_each_stop_what_they_are_to`.
 
-**Still open.** `cordon` succeeds for an agent that is stalled or cut off, and until that hears of it, it takes a VM from
-`pageferry migrate`. Found by an independent tester of the fleet's fixes. The planner sends it none, and grants no reboot before the host has
-reported that it is closed and empty. A cure would have an agent make VMs wait whenever it has not heard a planner lately, which
-was not tried for lack of time. Expected to fail: `test_a_host_that_was_cordoned_while_its_agent_stalled_takes_no_vm`.
+**Failed attempt.** `cordon` still succeeded for an agent that was stalled or cut off, and that took a VM from `pageferry migrate` until it heard of it. Found by an independent tester of the fleet's fixes.
+Now a host takes VMs only for 3 s after a report that its planner has answered with leave to stay open, and `cordon` waits those out for a silent host.
+Tests: `test_a_host_that_was_cordoned_while_its_agent_stalled_takes_no_vm`, `test_a_host_that_cannot_hear_of_its_cordon_takes_no_vm_until_it_is_back_in_service`.
+That alone was not enough: the planner took the new move for one that had been on its way, and kept the host open for it. It no longer does so for a host whose 3 s have run out.
+
+**Not chosen.** A host cannot tell being cut off from a cell without a planner, so any cure that lets it take VMs in the second case leaves the bug in the first.

@@ -1,9 +1,13 @@
-# A drain succeeds though its VM was lost with both hosts
+# A drain succeeded though its VM was lost with both hosts
 
-**Open.** An independent tester found it, in what [the cure for silent losses](bug-drain-loses-a-vm-in-silence.md) had left. No fix has been tried.
+**Fixed.** Cost: a VM that is shut down just as its order or its ending is lost counts as perhaps lost, and pauses a rollout.
 
-**How it shows.** Both hosts crash in postcopy, and the source comes back with an empty disk. The VM is gone, yet `drain` prints `a is drained.` and exits with 0, and the rollout runs on. An `abandon` at the destination changes neither. The same happens if the destination loses only its agent and that VMM. With the source's disk kept, the drain exits with 13.
+Found by an independent tester, in what [the cure for silent losses](bug-drain-loses-a-vm-in-silence.md) had left.
 
-**Cause.** `is_over()` in cell_claims.cc drops the claim once both hosts have been heard and neither has the VM, without noting a possible loss. The destination has only a record that waits for its VMM, which does not count as receiving.
+**How it showed.** Both hosts crashed in postcopy, and the source came back with an empty disk. The VM was gone, yet `drain` exited with 0, and the rollout ran on.
 
-**Test.** `test_a_drain_does_not_succeed_when_both_hosts_of_a_vm_in_postcopy_have_crashed` is an expected failure, beside its control.
+**Cause.** The claim was dropped once both hosts had been heard and neither had the VM, without noting a possible loss. A move that somebody else had begun had no claim at all.
+
+**Fix.** If nobody has told how such a move ended, the VM counts as perhaps lost, for the drain and for the rollout. Any move off a host that is out gets a claim.
+
+**Tests.** `test_a_drain_does_not_succeed_when_both_hosts_of_a_vm_in_postcopy_have_crashed`, `Drain.AnswersForAVmThatSomebodyElseWasMoving`, `Rollout.PausesItselfForAVmThatNeitherHostHasOrTellsOf`. The control is `Drain.LosesNoVmThatWasShutDownBeforeItsMoveWasOrdered`.

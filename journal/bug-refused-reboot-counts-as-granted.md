@@ -1,6 +1,6 @@
 # A reboot that was refused counted as granted, and as a patch
 
-**Partly fixed.** Cost: none.
+**Fixed.** Cost: one more write of the intent for each grant.
 
 Found by the audit.
 
@@ -9,12 +9,11 @@ a cordon, and counted as patched after any reboot.
 
 **Cause.** The grant was stored before the disk was looked at.
 
-**Fix.** The disk is looked at first. If it fails only then, the planner takes back the grant of which it has told nobody. A
-planner that is elected in just that moment cannot know that, and has to take the grant for held.
+**Fix.** The disk is looked at first. A grant is then only offered to the host, and the intent takes it from the host once that has it on its disk. An offer ends with its planner's term.
 
 **Tests.** `test_a_reboot_that_was_refused_for_the_disk_is_not_granted`,
-`Rollout.AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch`.
+`Rollout.AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch`, `.AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner`.
 
-**Still open.** After such an election the host shows as `rebooting`, and its next reboot counts as its patch. It is empty and
-closed meanwhile. A cure would store whether a grant has been told, and was not tried for lack of time. Expected to fail:
-`Rollout.AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner`.
+**Failed attempt.** At first the planner stored the grant, and took it back if the disk then failed. One that was elected in that moment had to take it for held.
+
+**Not chosen.** A note in the intent that a grant has not been told. A planner of 95c73a8 would tell it and leave the note, and the next would take back a grant that is held.

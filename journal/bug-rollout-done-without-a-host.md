@@ -1,6 +1,6 @@
 # A rollout was done without the hosts that its planner had not heard
 
-**Partly fixed.** Cost: the intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way.
+**Fixed.** Cost: the intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way.
 
 Found by the audit.
 
@@ -27,6 +27,6 @@ silence again.
   neither would have noticed a false "done". Plain chaos now fails for such a reboot, and `--audit` checks
   `a_rollout_ends_only_without_hosts_that_were_cordoned`.
 
-**What remains.** Until such a host that is no witness is back, the first rollout after that upgrade says "done" without it.
-No fix is possible, since the older planner has left no record of it. Compare `pageferry hosts` with the inventory after the upgrade.
-The test above has that as an expected failure.
+**The last gap.** Until such a host that is no witness was back, the first rollout after that upgrade said "done" without it. We had called that beyond fixing, since the older planner has left no record of it.
+But the planner does know that its list may be short. So that rollout now pauses itself where it would end, and asks an operator to compare the list with the inventory. Cost: one `rollout resume` for each cell, once.
+The test above had expected the rollout to run on, and now expects that pause.

@@ -1,6 +1,6 @@
 # A grant that was given back unused went on counting
 
-**Partly fixed.** Cost: a reboot agent that gives the lock back and reboots all the same is asked for a second reboot.
+**Fixed.** Cost: a reboot agent that gives the lock back and reboots all the same is asked for a second reboot. So is a host whose planner changes between its `steady-state` and its agent's first report.
 
 The first two were found by an independent tester of the operator's side. The audit suspected the third.
 
@@ -15,8 +15,7 @@ And `uncordon` gave a drained host a turn beyond the limits.
 `.AHostThatWasCalledDeadIsOutAgainWithItsGrantAndThenWaitsForATurn`,
 `.ADrainedHostThatGivesItsGrantBackUnusedHasNoTurnBeyondTheLimits`.
 
-**Still open.** If the agent is down from before the lock goes back until after the crash, the crash still counts as the patch.
-Found by an independent tester of the fleet's fixes. The planner sees the same as when a reboot agent comes up before the host's agent. Not
-counting those could reboot a host for ever, and refusing `steady-state` meanwhile would leave the grant in force, with the same
-result. A cure needs the time of the boot in each report, which was not tried for lack of time. Expected to fail:
-`test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down`.
+**Failed attempt.** If the agent was down from before the lock went back until after the crash, the crash still counted. Found by an independent tester of the fleet's fixes.
+The planner saw the same as when a reboot agent comes up before the host's agent. Now each report says how long ago the host booted, and the planner compares that with when it took the lock back, by its own clock.
+A later planner has no such time, and does not count the reboot. An agent of 95c73a8 does not say, and counts as before.
+Tests: `test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down`, `Rollout.ABootIsAPatchOnlyIfItIsKnownToHaveComeBeforeTheLockWentBack`.

@@ -212,6 +212,9 @@ def test_a_host_keeps_its_grant_and_is_granted_nothing_that_it_cannot_keep(rig):
     b.restart_agent()
     assert "being drained" in turned_away()
     b.restart_agent(disk="empty")
+    assert "being drained" in turned_away()
+    (b.host.directory / "vmm.sock.reboot").unlink()
+    b.restart_agent(disk="empty")
     assert "yet to hear from its planner" in turned_away()
 
 

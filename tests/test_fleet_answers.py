@@ -238,7 +238,6 @@ def test_a_lost_move_of_which_both_hosts_tell_is_counted_once(rig):
     assert int(status(plane)["rollout"]["moves_failed"]) == 1
 
 
-@pytest.mark.xfail(reason="no planner can tell in which boot the lock was given back")
 def test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down(rig):
     plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
     plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)

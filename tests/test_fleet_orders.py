@@ -9,7 +9,7 @@ import pytest
 from fleet.machine import FLEETLOCK_PORT
 from fleets import CELL, Forwarder, await_grant, fail_over, fake_domain, give_back, happens
 from fleets import ROLLOUT, refusal, start_fleet
-from rig import wait_until
+from rig import RigError, wait_until
 from rig.host import write_toml
 from rig.network import loopback_address
 from support import TAKEN, reload
@@ -205,7 +205,6 @@ def test_an_upgrade_that_comes_with_another_socket_path_hides_no_vm(rig, folder)
     assert wait_until(answer, "an answer", every=0.2) != 200
 
 
-@pytest.mark.xfail(reason="the agent meets the VM before it meets the order to close")
 def test_a_host_that_was_cordoned_while_its_agent_stalled_takes_no_vm(rig):
     plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
     b.host.pause()
@@ -213,6 +212,61 @@ def test_a_host_that_was_cordoned_while_its_agent_stalled_takes_no_vm(rig):
     a.host.migrate("db", b.host)
     b.host.resume()
     assert a.host.wait("db").outcome != "completed"
+
+
+def test_a_host_that_cannot_hear_of_its_cordon_takes_no_vm_until_it_is_back_in_service(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
+    b.host.pause()
+    plane.ask("cordon", "b")
+    for planner in plane.planners[CELL]:
+        planner.kill()
+    b.host.resume()
+    a.host.migrate("db", b.host)
+    assert not happens(b.host.migrations, 3)
+    a.host.cancel("db")
+    a.host.wait("db")
+    fail_over(plane)
+    plane.ask("uncordon", "b")
+    a.host.migrate("db", b.host)
+    assert a.host.wait("db").outcome == "completed"
+
+
+@pytest.mark.parametrize("agent", ["up", "down", "back_with_an_empty_disk"])
+def test_no_vm_boots_on_a_host_that_holds_a_grant(rig, agent):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    await_grant(a)
+    if agent == "down":
+        a.host.kill()
+    elif agent != "up":
+        a.restart_agent(disk="empty")
+    with pytest.raises(RigError, match="granted a reboot"):
+        a.vmms.boot("db", "16MiB")
+
+    if agent == "down":
+        a.reboot()
+    else:
+        give_back(a)
+        wait_until(lambda: plane.hosts()["a"]["state"] == "STATE_READY", "a", every=0.2)
+    a.vmms.boot("db", "16MiB")
+
+
+def test_a_host_that_is_taken_out_of_its_fleet_keeps_its_grant(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=["db"], c=[]))
+    await_grant(a)
+    a.host.config = {k: v for k, v in a.host.config.items() if not k.startswith("fleet.")}
+    a.restart_agent()
+    b.host.migrate("db", a.host)
+    assert "granted a reboot" in b.host.wait("db").reason
+    (a.host.directory / "vmm.sock.reboot").unlink()
+    b.host.migrate("db", a.host)
+    assert b.host.wait("db").outcome == "completed"
+
+
+def test_a_planners_key_is_the_same_however_its_lines_end(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    key = plane.authority.folder / f"{CELL}.planner.key"
+    fail_over(plane, lambda: key.write_bytes(key.read_bytes().replace(b"\n", b"\r\n") + b"\n"))
+    wait_until(lambda: not plane.ask("hosts")[0]["doubts"], "the cell to go on", every=0.2)
 
 
 def test_a_planners_key_may_be_renewed_while_it_calls_the_roll(rig):

@@ -1,10 +1,13 @@
 """Our own commands never move a domain behind libvirt's back, or reboot a host under it."""
 
+import shutil
+
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import fleetlock
 from libvirt import NATIVE, Cloud, LoadedDomain
-from rig import wait_until
+from rig import RigError, wait_until
+from test_packaging import PACKAGING
 
 pytestmark = pytest.mark.heavy
 
@@ -93,3 +96,36 @@ def test_a_drain_moves_every_domain_and_each_blocks_the_reboot(rig):
     assert sorted((m.vm, m.outcome) for m in alpha.agent.migrations()) == [
         (domain.name, "completed") for domain in domains
     ]
+
+
+@pytest.mark.parametrize("guard", ["emulator", "hook"])
+def test_libvirt_neither_starts_nor_receives_a_domain_on_a_host_that_holds_a_grant(rig, guard):
+    cloud = Cloud(rig)
+    plane = ControlPlane(rig, ["east"], members=1, place=cloud.place)
+    fleet = {"fleet.planners": plane.addresses("east"), "fleet.cell": "east", "fleet.rack": "r1"}
+    alpha, beta = cloud.hosts("alpha", "beta", config=fleet)
+    emulator = {}
+    if guard == "hook":
+        emulator = dict(emulator=NATIVE)
+        (hooks := beta.folder / "etc/libvirt/hooks/qemu.d").mkdir(parents=True)
+        shutil.copy(PACKAGING / "libvirt/hook", hooks / "pageferry")
+        beta.kill_libvirtd()
+        beta.start_libvirtd()
+    domain, other = (LoadedDomain(cloud, name, **emulator) for name in ("db1", "db2"))
+    domain.boot(alpha)
+    cloud.call(lambda: plane.await_hosts(2))
+
+    def ask(path):
+        planner = plane.active_planner("east").address
+        return cloud.call(lambda: fleetlock(planner, beta.agent.config, path))[0] == 200
+
+    wait_until(lambda: ask("pre-reboot"), "the grant", every=0.2)
+    with pytest.raises(RigError, match="granted a reboot"):
+        beta.virsh("create", other.xml())
+    with pytest.raises(RigError, match="granted a reboot"):
+        alpha.virsh("migrate", "--live", "--p2p", "--unsafe", "db1", beta.uri)
+    assert alpha.state("db1").startswith("running") and beta.virsh("list", "--name") == ""
+
+    wait_until(lambda: ask("steady-state"), "the lock to go back", every=0.2)
+    wait_until(lambda: cloud.call(plane.hosts)["beta"]["state"] == "STATE_READY", "beta", every=0.2)
+    beta.virsh("create", other.xml())

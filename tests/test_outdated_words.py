@@ -60,9 +60,7 @@ def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart(rig
         assert_is_said_to_run(move)
 
 
-@pytest.mark.parametrize(
-    "disk", ["kept", is_open("empty", "a claim is dropped though neither host has the VM")]
-)
+@pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_drain_does_not_succeed_when_both_hosts_of_a_vm_in_postcopy_have_crashed(rig, disk):
     plane, a, b = drain_into_postcopy(rig)
     b.host.kill()

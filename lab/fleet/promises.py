@@ -194,19 +194,14 @@ def no_planner_acts_beyond_its_lease(story):
 
 @promise
 def the_rollout_counts_each_move_once(story):
-    # It need not count what ends while it is not running, or after its host was put back.
+    # It may have patched its last host at any time since it was last seen to go on.
     statuses = [command for command in story.orders("rollout status") if command.reply]
     seen = max(c.sent for c in statuses if c.reply["rollout"]["state"] != "STATE_DONE")
-    unsure = [*story.maybe_in_force("rollout abort", "rollout start"), (seen, statuses[-1].time)]
-
-    def is_owed(move):
-        spans = unsure + [(c.sent, c.time) for c in story.orders(f"uncordon {move.host}")]
-        return not any(move.sent < end and start < move.time + 1 for start, end in spans)
-
     done = [move for move in story.moves if move.outcome == "completed"]
     counted = int(statuses[-1].reply["rollout"]["moves_completed"])
-    if not sum(map(is_owed, done)) <= counted <= len(done):
-        yield f"it counts {counted} of {len(done)}, and owes {sum(map(is_owed, done))}"
+    owed = sum(move.time + 1 <= seen for move in done)
+    if not owed <= counted <= len(done):
+        yield f"it counts {counted} of {len(done)}, and owes {owed}"
 
 
 def broken(record):

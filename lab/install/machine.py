@@ -100,7 +100,6 @@ def boot(rig, name, template):
     nspawn += ["--system-call-filter=@known"]
     log = rig.directory / f"{name}.log"
     process = Process(["sh", "-ec", f'{enter}exec "$@"', "sh", *nspawn], log)
-    machine = None
     try:
         machine = Machine(name, wait_until(lambda: _init_of(process), f"{name} to start"))
         machine.wait_for("systemctl is-active ssh")
@@ -110,11 +109,14 @@ def boot(rig, name, template):
             machine.run(f"mknod -m 600 {path} c {os.major(device)} {os.minor(device)}")
         machine.run("cp -r /srv/debs /tmp")
         machine.run(_NO_CGROUPS)
-        yield machine
+        try:
+            yield machine
+        except BaseException:
+            # The run has failed already, and may have left a move that never ends.
+            if process.alive:
+                machine.attempt("systemctl stop pageferry-shutdown")
+            raise
     finally:
-        if machine and process.alive:
-            # After a claim that has failed, a move may never end.
-            machine.attempt("systemctl stop pageferry-shutdown")
         process.signal(signal.SIGTERM)
         process.wait()
         for cgroup in cgroups:

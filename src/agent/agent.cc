@@ -13,6 +13,7 @@
 #include "daemon/log.h"
 #include "os/impatience.h"
 #include "os/random.h"
+#include "os/reboot_notice.h"
 
 namespace pageferry {
 namespace {
@@ -681,6 +682,12 @@ Result<> Agent::attach(const Vm& vm) {
   if (memfd) file = PF_TRY(LedgerFile::open(std::move(memfd), vm->name(), vm->memory().shapes()));
   if (!file || file->is_spent()) PF_TRY(check_room_for_idle(vm));
   if (!file && state_at_rest(vm) == v1::Vm::STATE_WAITING) return host_.launches.admit(vm);
+  // An older library does not look itself. One that holds no lock yet has not started its VM.
+  const std::filesystem::path& socket = host_.config.local.vmm_socket;
+  if (Result<> stays_up = reboot_notice::check_none(socket);
+      !stays_up && !file && !vm->is_managed() && !vmm::may_be_present(socket, vm->presence_id())) {
+    return stays_up;
+  }
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
   farewells_.stop_asking(to_string(record.id));
@@ -760,7 +767,11 @@ Result<> Agent::check_open_to(const std::string& peer, Door door) const {
     return fail(Error::Kind::kRefused,
                 "that host is cordoned or being drained; uncordon it, or name another");
   }
-  if (door == Door::kAwaitingPlanner) {
+  // It may have been taken out of its fleet since.
+  if (!reboot_notice::read(host_.config.local.vmm_socket).empty()) {
+    return fail(Error::Kind::kRefused, "that host has been granted a reboot; name another");
+  }
+  if (door == Door::kAwaitingPlanner || now() > open_until_.load()) {
     return fail("that host has yet to hear from its planner whether it may take VMs");
   }
   return {};

@@ -51,6 +51,7 @@ class Agent : public Control {
     return census_.check_all_among(vms);
   }
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
+  void stay_open_until(Instant time) override { open_until_ = time; }
   void on_change(std::function<void()> wake) override { on_change_.store(std::move(wake)); }
 
   // Answers no longer wait for VMMs to attach again, since the agent is about to stop.
@@ -129,6 +130,7 @@ class Agent : public Control {
   Migrations migrations_ PF_GUARDED_BY(mutex_);
   bool stopping_ PF_GUARDED_BY(mutex_) = false;
   Synchronized<Door> door_;  // Taken before `mutex_`.
+  std::atomic<Instant> open_until_ = kNever;
   Census census_{host_.config};
   Synchronized<Heard> heard_;
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.

@@ -9,6 +9,8 @@ namespace pageferry {
 inline constexpr Duration kReportInterval = 1s;
 // Either side gives the other up after this long without a word.
 inline constexpr Duration kFleetSilence = 3s;
+// A host takes VMs for this long after writing a report that a planner lets it stay open for.
+inline constexpr Duration kOpenTime = kFleetSilence;
 // Orders are void this long after the report that they answer was written.
 inline constexpr Duration kOrderLife = 2s;
 // A planner's lease in etcd. It gives orders only while at least kOrderLife of it is left.

@@ -97,6 +97,7 @@ void Cell::handle_report(const std::string& name, const v1::Report& report, Inst
   if (!granted.empty() && granted == host.facts.boot_id() && granted != report.facts().boot_id()) {
     longest_reboot_ = std::max<Duration>(longest_reboot_, now - host.heard);
   }
+  if (granted.empty() && host.facts.boot_id() != report.facts().boot_id()) host.untold_grant = 0;
   if (report.number() == 1) host.rejoin();
   for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
   if (trusts_intent_) judge_endings(host);
@@ -149,7 +150,10 @@ uint64_t Cell::ask_for_report(const std::string& name) {
 
 bool Cell::has_reported(const std::string& name, uint64_t asked) const {
   auto host = hosts_.find(name);
-  if (host == hosts_.end() || !host->second.present) return true;
+  if (host == hosts_.end()) return true;
+  if (!host->second.present) {
+    return !mark_of(intent_, name).cordoned() || now_ > host->second.heard + kOpenTime;
+  }
   return host->second.obeyed >= std::max(asked, host->second.door_orders);
 }
 
@@ -200,6 +204,8 @@ std::vector<Cell::Dispatch> Cell::take_orders() {
     if (!host.present || !std::exchange(host.outbox_due, false)) continue;
     host.outbox.set_number(host.next_orders++);
     host.outbox.set_answers(host.report_number);
+    host.outbox.set_stays_open(may_stay_open(host));
+    if (host.outbox.stays_open()) host.open_until = host.heard + kOpenTime;
     host.told = now_;
     dispatches.push_back({name, std::exchange(host.outbox, {})});
   }

@@ -73,6 +73,7 @@ class Cell {
   Result<v1::HostStatus> drain(const v1::DrainRequest& request);
   Result<> accept_intent();
   v1::RolloutStatus rollout() const;
+  v1::RolloutStatus show_rollout();  // The same, and notes that an operator has seen it.
   Result<v1::RolloutStatus> start_rollout(const v1::RolloutPlan& plan);
   Result<v1::RolloutStatus> pause_rollout(std::string_view why);
   Result<v1::RolloutStatus> resume_rollout();
@@ -80,7 +81,7 @@ class Cell {
 
   // Asks a host for a report that is written from now on, and returns a number for has_reported().
   uint64_t ask_for_report(const std::string& name);
-  // Whether that has come, or the host is silent.
+  // Whether that has come, or the host is silent, and if it is cordoned takes no VMs meanwhile.
   bool has_reported(const std::string& name, uint64_t asked) const;
 
   // For reboot agents, once the roll call is over. ask_to_reboot() returns a ticket for
@@ -123,13 +124,17 @@ class Cell {
   void adopt_grants();
   void take_back_untold_grants();
   void take_back_rebooted();
+  bool has_used_its_grant(const Host& host) const;
   bool is_to_be_emptied(const Host& host) const;
 
   // cell_claims.cc
   bool has_room_for_a_claim() const;
   uint64_t add_claim(const Host& from, const Move& move);
   bool has_claim(const std::string& from) const;
-  bool has_claim(const std::string& from, const std::string& vm, const std::string& to) const;
+  const v1::Claim* find_claim(const std::string& from, const std::string& vm,
+                              const std::string& to) const;
+  void claim_moves_of_others();
+  void doubt_fate_of(const v1::Claim& claim);
   void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);
   void drop_claims_of_dead(const std::string& name);
   void tend_claims();
@@ -143,6 +148,8 @@ class Cell {
   void start_moves(Placer& placer);
   void start_move(Host& from, Move& move);
   void hurry(Host& host);
+  bool is_kept_open_for_a_caller(const Host& host) const;
+  bool may_stay_open(const Host& host) const;
   void tend_doors();
   Duration time_to_empty(const Host& host) const;
 
@@ -150,16 +157,20 @@ class Cell {
   void restart_rollout();
   void pause_if_running(std::string_view why);
   void reopen_rollout();
+  void give_new_reason(std::string_view why);
+  Result<> check_reason_was_shown();
   void advance_rollout(Placer& placer);
   std::vector<Host*> candidates(const Placer& placer);
   void give_turns(Placer& placer, std::span<Host* const> hosts, Placer::Choice choice);
   bool plan_all(Placer& placer, Host& host, Placer::Choice choice);
   bool has_hosts_to_patch() const;
+  Duration patience() const;
   bool has_stalled(const std::string& name) const;
   bool has_turn_in_progress(bool stalled_too = true) const;
 
   // cell_judge.cc
   void judge_endings(Host& host);
+  bool was_counted(const Host& host, const Ending& ending, bool is_current) const;
   void note_loss(const std::string& from, const v1::Migration& migration);
   bool shows_up(const v1::Loss& loss, bool must_run) const;
   void drop_false_losses();
@@ -184,7 +195,10 @@ class Cell {
 
   Hosts hosts_;
   std::map<std::string, Instant> gave_back_;  // When each host last gave the lock back.
-  std::set<std::string> forgotten_;           // So that the order can be repeated.
+  // When each first did so for its present grant, if that was in this term.
+  std::map<std::string, Instant> first_gave_back_;
+  uint64_t shown_reason_ = 0;        // The latest `reason_is_news_in` that this term has shown.
+  std::set<std::string> forgotten_;  // So that the order can be repeated.
   uint64_t orders_taken_ = 0;
   std::map<std::string, uint64_t> latest_orders_;  // By subject.
   v1::Intent intent_;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "fleet/cell.h"
+#include "fleet/marks.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kLongSilence = 1min;
 // Moves wait beyond this, so that the intent stays small.
 constexpr int kMostClaims = 1024;
+// One host cannot take them all by what it reports.
+constexpr int kMostClaimsOfOthers = 32;
 
 void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
   v1::Region& region = *vm.add_regions();
@@ -71,6 +74,11 @@ uint64_t Cell::add_claim(const Host& from, const Move& move) {
   for (uint64_t page : Memory::kPageSizes) {
     if (move.vm.memory.on(page) > 0) add_region(vm, move.vm.memory.on(page), page);
   }
+  for (const Host* host : {&from, &std::as_const(hosts_).at(move.to)}) {
+    for (const Ended& ended : host->ended) {
+      if (ended.vm == move.vm.name) claim.add_earlier(ended.digest);
+    }
+  }
   touch();
   return intent_.version();
 }
@@ -79,10 +87,39 @@ bool Cell::has_claim(const std::string& from) const {
   return std::ranges::count(intent_.claims(), from, &v1::Claim::from) > 0;
 }
 
-bool Cell::has_claim(const std::string& from, const std::string& vm, const std::string& to) const {
-  return std::ranges::any_of(intent_.claims(), [&](const v1::Claim& claim) {
+const v1::Claim* Cell::find_claim(const std::string& from, const std::string& vm,
+                                  const std::string& to) const {
+  auto found = std::ranges::find_if(intent_.claims(), [&](const v1::Claim& claim) {
     return claim.from() == from && claim.vm().name() == vm && claim.to() == to;
   });
+  return found == intent_.claims().end() ? nullptr : &*found;
+}
+
+// A drain also answers for a VM that somebody else has begun to move.
+void Cell::claim_moves_of_others() {
+  for (const auto& [name, mark] : intent_.marks()) {
+    const Host* host = is_out(mark) ? find_host(name) : nullptr;
+    if (host == nullptr || !host->present) continue;
+    for (const auto& [vm, move] : host->leaving) {
+      if (move.stage != Move::Stage::kUnderWay || !hosts_.contains(move.to)) continue;
+      if (find_claim(name, vm, move.to) != nullptr || !has_room_for_a_claim()) continue;
+      if (std::ranges::count(intent_.claims(), name, &v1::Claim::from) >= kMostClaimsOfOthers)
+        break;
+      add_claim(*host, move);
+    }
+  }
+}
+
+// Nobody has told how its move ended, and nobody will.
+void Cell::doubt_fate_of(const v1::Claim& claim) {
+  Ending ending;
+  ending.migration.set_vm(claim.vm().name());
+  ending.migration.set_outcome(v1::OUTCOME_UNKNOWN);
+  note_loss(claim.from(), ending.migration);
+  v1::Loss loss;
+  loss.set_vm(claim.vm().name());
+  loss.set_unsure(true);
+  if (!shows_up(loss, /*must_run=*/false)) judge(Host(), ending, claim.from(), claim.to());
 }
 
 void Cell::drop_claims(const std::function<bool(const v1::Claim&)>& is_void) {
@@ -99,10 +136,7 @@ void Cell::drop_claims_of_dead(const std::string& name) {
     const Host* from = find_host(claim.from());
     const std::string& vm = claim.vm().name();
     if (claim.to() != name || is_told(from, vm, name)) return claim.from() == name;
-    v1::Migration migration;
-    migration.set_vm(vm);
-    migration.set_outcome(v1::OUTCOME_UNKNOWN);
-    if (from == nullptr || !from->parted.contains(vm)) note_loss(claim.from(), migration);
+    if (from == nullptr || !from->parted.contains(vm)) doubt_fate_of(claim);
     return true;
   });
 }
@@ -116,14 +150,20 @@ void Cell::tend_claims() {
     Host* to = find_host(claim.to());
     if (is_told(from, claim.vm().name(), claim.to()) || !is_over(claim, from, to)) return false;
     if (to != nullptr) to->await_landing(vm_of(claim.vm(), policy_));
+    auto has_it = [&](const Host* host) { return host && host->find(claim.vm().name()); };
+    bool is_explained = from != nullptr && from->explained.contains(claim.vm().name());
+    if (!has_it(from) && !has_it(to) && !is_explained) doubt_fate_of(claim);
     return true;
   });
+  claim_moves_of_others();
   for (auto& [name, host] : hosts_) {
-    std::erase_if(host.parted, [&](const std::string& vm) {
+    auto is_unclaimed = [&](const std::string& vm) {
       return std::ranges::none_of(intent_.claims(), [&](const v1::Claim& claim) {
         return claim.from() == name && claim.vm().name() == vm;
       });
-    });
+    };
+    std::erase_if(host.parted, is_unclaimed);
+    std::erase_if(host.explained, is_unclaimed);
   }
   list_arrivals();
 }

@@ -10,6 +10,7 @@ namespace pageferry::fleet {
 namespace {
 
 constexpr int kJudgedMoves = 100;
+constexpr int kCountedMoves = 2 * kRetoldEndings;
 constexpr int kCountedLosses = 256;
 constexpr int kLossesOfADrain = 16;
 
@@ -17,36 +18,55 @@ bool is_lost(const v1::Migration& migration) { return migration.outcome() == v1:
 
 }  // namespace
 
-// The counts and the mark are stored together, and agents retell their endings to a new planner.
-// So each move counts once, whichever planners die. That needs no write for each move.
+// The counts are stored together with what they include, and agents retell their endings to a new
+// planner. So each move counts once, whichever planners die. That needs no write for each move.
 void Cell::judge_endings(Host& host) {
   if (host.unjudged.empty()) return;
-  auto mark = intent_.mutable_marks()->find(host.name);
-  bool is_marked = mark != intent_.mutable_marks()->end();
   for (const Ending& ending : std::exchange(host.unjudged, {})) {
     const v1::Migration& migration = ending.migration;
     bool is_source = migration.role() == v1::ROLE_SOURCE;
     const std::string& from = is_source ? host.name : migration.peer();
     const std::string& to = is_source ? migration.peer() : host.name;
-    bool was_seen = !ending.move.to.empty();
-    if (is_source && !migration.id().empty()) {
-      // Without a mark, a move that was not seen under way may have been counted long ago.
-      bool is_fresh = !ending.is_retold && now_ < ending.at + kFleetSilence;
-      if (is_marked ? std::ranges::count(mark->second.counted(), digest_of(migration)) > 0
-                    : !was_seen && !is_fresh) {
-        continue;
-      }
-    }
-    bool is_current = was_seen || has_claim(from, migration.vm(), to);
-    if (is_current) note_loss(from, migration);
+    const v1::Claim* claim = find_claim(from, migration.vm(), to);
+    bool is_claimed =
+        claim != nullptr && std::ranges::count(claim->earlier(), digest_of(migration)) == 0;
+    bool is_current = !ending.move.to.empty() || is_claimed;
     bool has_parted = is_lost(migration) || migration.outcome() == v1::OUTCOME_COMPLETED;
+    if (is_current && is_source) host.explained.insert(migration.vm());
     if (is_current && is_source && has_parted) host.parted.insert(migration.vm());
+    if (is_source && was_counted(host, ending, is_current)) continue;
+    if (is_current) note_loss(from, migration);
     int64_t ended_unix_ms = unix_ms() + (ending.at - now_) / 1ms;
-    if ((is_current && is_source) || ended_unix_ms >= intent_.rollout().started_unix_ms()) {
-      judge(host, ending, from, to);
-    }
+    // An older planner has not noted when its rollout began.
+    const v1::Rollout& rollout = intent_.rollout();
+    int64_t since =
+        rollout.started_unix_ms() != 0 ? rollout.started_unix_ms() : rollout.resumed_unix_ms();
+    if ((is_current && is_source) || ended_unix_ms >= since) judge(host, ending, from, to);
   }
-  if (is_marked) mark->second.mutable_counted()->Assign(host.ended.begin(), host.ended.end());
+  if (auto mark = intent_.mutable_marks()->find(host.name); mark != intent_.marks().end()) {
+    note_counted(host, mark->second);
+  }
+}
+
+// For an ending that its source tells of.
+bool Cell::was_counted(const Host& host, const Ending& ending, bool is_current) const {
+  const v1::Migration& migration = ending.migration;
+  if (migration.id().empty()) return false;
+  auto has_it = [&](const auto& digests) {
+    return std::ranges::count(digests, digest_of(migration)) > 0;
+  };
+  auto member = intent_.hosts().find(host.name);
+  if (member != intent_.hosts().end() && has_it(member->second.counted())) return true;
+  const v1::Mark& mark = mark_of(intent_, host.name);
+  if (has_it(mark.counted())) return true;
+  bool is_fresh = !ending.is_retold && now_ < ending.at + kFleetSilence;
+  if (is_current || is_fresh) return false;
+  // A rollout of an older planner has noted its moves only in the marks.
+  int64_t started = intent_.rollout().started_unix_ms();
+  if (started == 0) return !intent_.marks().contains(host.name);
+  // Nobody knows when such a move ended.
+  return migration.outcome() == v1::OUTCOME_UNKNOWN &&
+         unix_ms() + (ending.began - now_) / 1ms < started;
 }
 
 // It changes the mark in place, since the drain's other moves need not wait for that.
@@ -89,8 +109,14 @@ void Cell::drop_false_losses() {
 void Cell::judge(const Host& teller, const Ending& ending, const std::string& from,
                  const std::string& to) {
   const v1::Migration& migration = ending.migration;
-  if (!is_active(intent_.rollout()) && !counts_for_rollout(intent_, from)) return;
+  if (!is_active(intent_.rollout()) && intent_.unpatched().empty()) return;
   if (migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  auto member = intent_.mutable_hosts()->find(from);
+  if (migration.role() == v1::ROLE_SOURCE && member != intent_.hosts().end()) {
+    auto& off_it = *member->second.mutable_counted();
+    if (!migration.id().empty()) off_it.Add(digest_of(migration));
+    if (off_it.size() > kCountedMoves) off_it.erase(off_it.begin());
+  }
   auto& counted = *intent_.mutable_counted_losses();
   if (std::ranges::count(counted, digest_of(migration)) > 0) return;
   // Its source may have called it unknown before its destination lost it.
@@ -126,11 +152,7 @@ void Cell::judge(const Host& teller, const Ending& ending, const std::string& fr
     why = fmt::format("the move of {} had a fault p99 of {:.1f} ms, and its limit is {:.1f} ms",
                       route, migration.faults().p99_ms(), limit_ms);
   }
-  // Whoever is about to resume it has to hear of this.
-  if (is_grave && current.state() == v1::Rollout::STATE_PAUSED) {
-    current.set_paused_because(why);
-    note_order(kRolloutSubject);
-  }
+  if (is_grave && current.state() != v1::Rollout::STATE_RUNNING) give_new_reason(why);
   if (!why.empty()) pause_if_running(why);
 }
 

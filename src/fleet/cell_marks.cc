@@ -24,6 +24,8 @@ Result<> check_empty(const Host& host) {
   return {};
 }
 
+bool is_only_cordoned(const v1::Mark& mark) { return mark.cordoned() && !mark.drain(); }
+
 // Its host counts as out for as long as it may reboot.
 void hold_out_for_grant(v1::Mark& mark) {
   if (!mark.turn()) mark.set_turn_is_for_grant(true);
@@ -51,7 +53,7 @@ void Cell::set_mark(const std::string& name, v1::Mark mark) {
   touch();
   mark.set_rack(rack_of(name));
   if (const Host* host = find_host(name); host != nullptr && !intent_.marks().contains(name)) {
-    mark.mutable_counted()->Assign(host->ended.begin(), host->ended.end());
+    note_counted(*host, mark);
   }
   mark.set_version(intent_.version());
   (*intent_.mutable_marks())[name] = std::move(mark);
@@ -90,6 +92,7 @@ std::string Cell::rack_of(const std::string& name) const {
 // They are all that an older planner has noted of the hosts that are away.
 void Cell::enroll_witnesses() {
   for (const std::string& name : intent_.witnesses().hosts()) {
+    if (forgotten_.empty()) intent_.set_may_lack_hosts(true);
     if (hosts_.contains(name) || forgotten_.contains(name)) continue;
     std::string rack = rack_of(name);
     (*intent_.mutable_hosts())[name].set_rack(rack);
@@ -123,6 +126,7 @@ Result<v1::HostStatus> Cell::cordon(const std::string& name) {
   mark.set_cordoned(true);
   if (mark.granted_boot().empty()) mark.clear_turn();
   set_mark(name, mark);
+  take_back_untold_grants();
   return describe(name);
 }
 
@@ -133,6 +137,7 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   // A grant cannot be taken back, so its host stays out. Only a person can tell one that is gone
   // for good from one that is rebooting.
   if (is_out(mark) && !mark.granted_boot().empty()) hold_out_for_grant(mark);
+  if (mark.granted_boot().empty() && !awaits_rollout(intent_, name)) mark.clear_turn();
   if (dead) {
     mark.clear_turn();
     drop_claims_of_dead(name);
@@ -158,7 +163,9 @@ Result<v1::HostStatus> Cell::forget(const std::string& name) {
   }
   if (Host* host = find_host(name)) host->is_forgotten = true;
   touch();
-  return describe(name);
+  v1::HostStatus status = describe(name);
+  status.set_forgotten(true);
+  return status;
 }
 
 Result<v1::HostStatus> Cell::drain(const v1::DrainRequest& request) {
@@ -244,6 +251,8 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   Host& host = *PF_TRY(find_present(name));
   if (host.obeyed < ticket) return false;
   PF_TRY(check_empty(host));
+  if (has_claim(name)) return fail(kRefused, "nobody has told yet how a move off it has ended");
+  take_back_untold_grants();
   v1::Mark mark = mark_of(intent_, name);
   if (may_reboot(mark, host)) {
     if (!host.granted && !host.disk_problem.empty()) {
@@ -257,19 +266,17 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   }
 
   PF_TRY(check_rollout_lets_reboot(name));
-  if (!is_out(mark)) return fail(kRefused, "it has lost its turn");
+  if (!is_out(mark) || is_only_cordoned(mark)) return fail(kRefused, "it has lost its turn");
   if (!host.disk_problem.empty()) {
     return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
   }
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
-  if (!host.closed) return false;
+  // Its last grant has to go first. The intent takes this one from the host, once that has it.
+  if (!host.closed || !mark.granted_boot().empty() || is_offered(mark, host)) return false;
   touch();
   mark.set_grant(host.untold_grant = intent_.version());
-  mark.set_granted_boot(host.facts.boot_id());
   mark.set_patches(counts_for_rollout(intent_, name));
-  mark.clear_steady();
   set_mark(name, mark);
-  news_.push_back(fmt::format("{} may reboot", name));
   return false;
 }
 
@@ -279,6 +286,10 @@ Result<> Cell::handle_steady(const std::string& name, Instant begun) {
   gave_back_[name] = now_;
   v1::Mark mark = mark_of(intent_, name);
   if (!mark.granted_boot().empty()) {
+    if (!mark.steady() && (host == nullptr || !has_rebooted(mark, *host))) {
+      mark.set_steady_came_first(true);
+      first_gave_back_[name] = begun != kNever ? begun : now_;
+    }
     mark.set_steady(true);
   } else if (!awaits_rollout(intent_, name)) {
     mark.clear_turn();
@@ -297,34 +308,50 @@ void Cell::adopt_grants() {
       hold_out_for_grant(mark);
       set_mark(name, mark);
     }
-    uint64_t number = host.grant.value_or(0);
+    bool was_offered = mark.granted_boot().empty() && mark.grant() != 0 &&
+                       host.grant.value_or(mark.grant()) == mark.grant();
+    uint64_t number = was_offered ? mark.grant() : host.grant.value_or(0);
     bool was_returned = number != 0 && number <= intent_.hosts().at(name).returned_grant();
     bool is_same_boot = mark.granted_boot() == host.facts.boot_id();
     if (!host.granted || was_returned || (is_same_boot && number <= mark.grant())) continue;
-    hold_out_for_grant(mark);
+    if (!was_offered || !is_out(mark)) hold_out_for_grant(mark);
     mark.set_granted_boot(host.facts.boot_id());
     mark.set_grant(number);
-    if (!is_same_boot) mark.clear_patches();
+    if (!is_same_boot && !was_offered) mark.clear_patches();
     mark.clear_steady();
+    mark.clear_steady_came_first();
     set_mark(name, mark);
-    news_.push_back(fmt::format("{} holds a grant that the intent had lost", name));
+    news_.push_back(name +
+                    (was_offered ? " may reboot" : " holds a grant that the intent had lost"));
   }
 }
 
-// Nobody holds such a grant, so it goes back once the host cannot keep it or has rebooted without.
+// Nobody holds such a grant. So it goes back once the host cannot keep it or has rebooted without,
+// and once no new one would be given.
 void Cell::take_back_untold_grants() {
   for (auto& [name, host] : hosts_) {
-    if (host.untold_grant == 0 || !host.present) continue;
+    if (host.untold_grant == 0) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool cannot_keep = !host.granted && !host.disk_problem.empty();
-    if (mark.grant() == host.untold_grant) {
-      if (!cannot_keep && !has_rebooted(mark, host)) continue;
+    if (is_offered(mark, host)) {
+      if (!cannot_keep || host.obeyed < host.door_orders) continue;
+    } else if (mark.grant() == host.untold_grant) {
+      bool is_stopped = is_only_cordoned(mark) || !check_rollout_lets_reboot(name);
+      if (!cannot_keep && !has_rebooted(mark, host) && !is_stopped) continue;
       mark.set_steady(true);
       mark.clear_patches();
       set_mark(name, mark);
     }
     host.untold_grant = 0;
   }
+}
+
+// A reboot agent may come up before the host's agent. But if it gave the lock back before the boot,
+// that was a crash. If an earlier planner took it back, nobody knows.
+bool Cell::has_used_its_grant(const Host& host) const {
+  if (!mark_of(intent_, host.name).steady_came_first() || !host.booted) return true;
+  auto gave_back = first_gave_back_.find(host.name);
+  return gave_back != first_gave_back_.end() && *host.booted <= gave_back->second;
 }
 
 // Reboot agents also say "steady" whenever they start, so only a new boot id proves a reboot.
@@ -337,7 +364,7 @@ void Cell::take_back_rebooted() {
     Result<Host*> host = find_present(name);
     if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
-    bool rebooted = has_rebooted(mark, **host);
+    bool rebooted = has_rebooted(mark, **host) && has_used_its_grant(**host);
     if (rebooted && mark.patches()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
     bool is_still_its_turn =
@@ -349,6 +376,8 @@ void Cell::take_back_rebooted() {
     mark.clear_grant();
     mark.clear_patches();
     mark.clear_steady();
+    mark.clear_steady_came_first();
+    first_gave_back_.erase(name);
     set_mark(name, mark);
   }
 }

@@ -134,14 +134,27 @@ Duration Cell::time_to_empty(const Host& host) const {
   return host.link().time_for(static_cast<uint64_t>(std::max(0.0, bytes) * kMoveOverhead));
 }
 
+// If a cordoned host has been shut for want of a planner, its caller may have set out since.
+bool Cell::is_kept_open_for_a_caller(const Host& host) const {
+  bool has_been_shut = mark_of(intent_, host.name).cordoned() && now_ > host.open_until;
+  return awaits_a_caller(host) && !has_been_shut;
+}
+
+bool Cell::may_stay_open(const Host& host) const {
+  const v1::Mark& mark = mark_of(intent_, host.name);
+  bool is_in_service = !mark.cordoned() && mark.version() <= safe_;
+  return trusts_intent_ && (is_in_service || is_kept_open_for_a_caller(host));
+}
+
 // A host that is cordoned or out is closed once what was on its way there has got in.
 void Cell::tend_doors() {
   for (auto& [name, host] : hosts_) {
     const v1::Mark& mark = mark_of(intent_, name);
     if (!host.present || host.obeyed < host.door_orders || mark.version() > safe_) continue;
-    bool granted = may_reboot(mark, host);
+    bool granted = may_reboot(mark, host) || (is_offered(mark, host) && is_out(mark));
     bool closed = mark.cordoned() || (mark.turn() && !has_rebooted(mark, host)) || granted;
-    if (host.awaits_door || (closed != host.closed && !(closed && awaits_a_caller(host)))) {
+    if (host.awaits_door ||
+        (closed != host.closed && !(closed && is_kept_open_for_a_caller(host)))) {
       host.outbox.set_closed(closed);
     }
     // A disk that has failed is tried again only when orders are due anyway.

@@ -15,6 +15,9 @@ using enum Placer::Choice;
 // For how long others wait for the room of a host that is silent, or cannot be let reboot.
 constexpr Duration kLeastPatience = 1min;
 constexpr Duration kMostPatience = 1h;
+constexpr std::string_view kMayLackHosts =
+    "it has no more hosts to patch, but an older planner kept no list of them, so one that has "
+    "been away since may be missing; compare `pageferry hosts` with your inventory, and resume it";
 
 Result<> validate(const v1::RolloutPlan& plan) {
   if (plan.name().empty()) return fail(kInvalid, "a rollout needs a name");
@@ -47,8 +50,10 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
     return fail(kRefused, "the rollout {} is under way; wait for it, or abort it",
                 current.plan().name());
   }
+  if (!is_new && !is_active(current)) PF_TRY(check_reason_was_shown());
   if (is_new) {
     enroll_hosts();
+    for (auto& [name, member] : *intent_.mutable_hosts()) member.clear_counted();
     for (auto& [name, mark] : *intent_.mutable_marks()) {
       std::string rack = rack_of(name);
       (*intent_.mutable_hosts())[name].set_rack(rack);
@@ -73,6 +78,7 @@ void Cell::restart_rollout() {
   v1::Rollout& current = *intent_.mutable_rollout();
   current.set_state(v1::Rollout::STATE_RUNNING);
   current.clear_paused_because();
+  current.clear_reason_is_news_in();
   current.set_resumed_unix_ms(unix_ms());
   current.set_patched_at_resume(current.hosts() - intent_.unpatched().size());
   current.clear_latest_failed();
@@ -83,9 +89,30 @@ void Cell::restart_rollout() {
 void Cell::pause_if_running(std::string_view why) {
   if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
   intent_.mutable_rollout()->set_state(v1::Rollout::STATE_PAUSED);
-  intent_.mutable_rollout()->set_paused_because(std::string(why));
+  if (intent_.rollout().reason_is_news_in() == 0) {
+    intent_.mutable_rollout()->set_paused_because(std::string(why));
+  }
   news_.push_back(fmt::format("the rollout is paused: {}", why));
   touch();
+}
+
+// Whoever is about to go on has to hear of this.
+void Cell::give_new_reason(std::string_view why) {
+  touch();
+  intent_.mutable_rollout()->set_paused_because(std::string(why));
+  intent_.mutable_rollout()->set_reason_is_news_in(intent_.version());
+}
+
+Result<> Cell::check_reason_was_shown() {
+  const v1::Rollout& current = intent_.rollout();
+  uint64_t news = current.reason_is_news_in();
+  if (news == 0 || std::exchange(shown_reason_, news) == news) return {};
+  return fail(kRefused, "{}. To go on all the same, repeat this", current.paused_because());
+}
+
+v1::RolloutStatus Cell::show_rollout() {
+  if (trusts_intent_) shown_reason_ = intent_.rollout().reason_is_news_in();
+  return rollout();
 }
 
 // A host that it has left out can still reboot into its patch, so there is something to stop.
@@ -97,11 +124,15 @@ void Cell::reopen_rollout() {
 Result<v1::RolloutStatus> Cell::pause_rollout(std::string_view why) {
   reopen_rollout();
   pause_if_running(why);
+  take_back_untold_grants();
   return rollout();
 }
 
 Result<v1::RolloutStatus> Cell::resume_rollout() {
-  if (intent_.rollout().state() == v1::Rollout::STATE_PAUSED) restart_rollout();
+  if (intent_.rollout().state() != v1::Rollout::STATE_PAUSED) return rollout();
+  PF_TRY(check_reason_was_shown());
+  if (intent_.rollout().paused_because() == kMayLackHosts) intent_.clear_may_lack_hosts();
+  restart_rollout();
   return rollout();
 }
 
@@ -114,6 +145,7 @@ Result<v1::RolloutStatus> Cell::abort_rollout() {
     if (mark.granted_boot().empty()) mark.clear_turn();
     set_mark(name, mark);
   }
+  take_back_untold_grants();
   return rollout();
 }
 
@@ -122,6 +154,10 @@ Result<v1::RolloutStatus> Cell::abort_rollout() {
 void Cell::advance_rollout(Placer& placer) {
   if (intent_.rollout().state() != v1::Rollout::STATE_RUNNING) return;
   if (!has_hosts_to_patch() && !has_turn_in_progress()) {
+    if (intent_.may_lack_hosts()) {
+      pause_if_running(kMayLackHosts);
+      return give_new_reason(kMayLackHosts);
+    }
     intent_.mutable_rollout()->set_state(v1::Rollout::STATE_DONE);
     news_.emplace_back("the rollout is done");
     return touch();
@@ -184,12 +220,16 @@ bool Cell::has_hosts_to_patch() const {
   return !std::ranges::all_of(intent_.unpatched(), is_left_alone);
 }
 
+Duration Cell::patience() const {
+  return std::clamp(2 * longest_reboot_, kLeastPatience, kMostPatience);
+}
+
 // Such a host keeps its turn and its grant, and the rollout does not end without it. The others
 // only stop waiting for its room, so taking a slow reboot for a stall costs at most a second move.
 bool Cell::has_stalled(const std::string& name) const {
   auto host = hosts_.find(name);
   Instant since = host != hosts_.end() ? std::max(began_, host->second.sound) : began_;
-  return now_ > since + std::clamp(2 * longest_reboot_, kLeastPatience, kMostPatience);
+  return now_ > since + patience();
 }
 
 bool Cell::has_turn_in_progress(bool stalled_too) const {

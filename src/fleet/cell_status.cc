@@ -15,7 +15,10 @@ v1::HostStatus::State state_of(const v1::Mark& mark, const Host& host, bool has_
       std::ranges::any_of(host.vms, [](const Vm& vm) { return vm.state != v1::Vm::STATE_GONE; }) ||
       host.may_have_unseen_vms() || !host.migrations.empty();
   bool awaits_domain = std::ranges::any_of(host.arrivals, [](auto& one) { return one.vm.managed; });
-  bool is_draining = mark.drain() && host.present && (has_vms || awaits_domain || has_claim);
+  // Only its grant has kept it closed.
+  bool is_back_in_use = has_rebooted(mark, host) && !is_drained;
+  bool is_draining =
+      mark.drain() && host.present && (has_vms || awaits_domain || has_claim || is_back_in_use);
   if (!mark.granted_boot().empty() && !is_draining &&
       (!mark.steady() || has_rebooted(mark, host) || !host.present)) {
     return v1::HostStatus::STATE_REBOOTING;
@@ -160,8 +163,11 @@ v1::RolloutStatus Cell::rollout() const {
     bool is_fit = host != hosts_.end() && host->second.present && host->second.homeless.empty() &&
                   !host->second.may_have_unseen_vms() &&
                   std::ranges::none_of(host->second.arrivals, is_in_doubt);
-    if (current.state() == v1::Rollout::STATE_DONE || (mark.turn() && has_stalled(name)) ||
-        (!is_out(mark) && (mark.cordoned() || !is_fit))) {
+    // The number of a grant is also its time.
+    bool sits_on_grant = !mark.granted_boot().empty() && mark.grant() != 0 &&
+                         static_cast<uint64_t>(unix_ms() - patience() / 1ms) > mark.grant();
+    if (current.state() == v1::Rollout::STATE_DONE || sits_on_grant ||
+        (mark.turn() && has_stalled(name)) || (!is_out(mark) && (mark.cordoned() || !is_fit))) {
       *status.add_held_up() = describe(name);
     }
   }

@@ -121,6 +121,7 @@ Result<> Cell::accept_intent() {
   std::vector<std::string> chosen = choose_witnesses(hosts_, {}, can_keep_a_copy);
   if (chosen.empty()) return fail("no host that can keep a copy of the intent is reporting");
   take_in_lineages();
+  enroll_hosts();
   touch();
   v1::Witnesses& witnesses = *intent_.mutable_witnesses();
   witnesses.mutable_hosts()->Assign(chosen.begin(), chosen.end());

@@ -423,5 +423,93 @@ TEST_F(Drain, AMoveThatItsDoorWillStopHidesNoGrant) {
   EXPECT_TRUE(may_reboot("a"));
 }
 
+TEST_F(Drain, LaysNoEarlierLossOnALaterMoveOfThatName) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "db", 10);
+  elect();
+  drain("a");
+  v1::Migration lost = migration("a", "db");
+  lost.set_role(v1::ROLE_DESTINATION);
+  lost.set_peer("a");
+  lost.set_outcome(v1::OUTCOME_LOST);
+  *hosts_["b"].report.add_migrations() = lost;
+  end_move("a", "db", v1::OUTCOME_LOST);
+  ASSERT_TRUE(cell_->uncordon("a"));
+  add_vm("a", "db", 10);
+  pass();
+  drain("a");
+  elect();
+  end_move("a", "db");
+  EXPECT_EQ(cell_->status("a")->losses_size(), 0);
+}
+
+TEST_F(Drain, AnswersForAVmThatSomebodyElseWasMoving) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "db", 10);
+  v1::Report& a = hosts_["a"].report;
+  a.mutable_vms(0)->set_state(v1::Vm::STATE_LEAVING);
+  v1::Migration& by_hand = *a.add_migrations();
+  by_hand.set_id("by hand");
+  by_hand.set_vm("db");
+  by_hand.set_role(v1::ROLE_SOURCE);
+  by_hand.set_peer("b");
+  elect();
+  drain("a");
+  a.clear_vms();
+  a.clear_migrations();
+  restart_agent("a");
+  pass();
+  EXPECT_EQ(cell_->status("a")->losses_size(), 1);
+}
+
+TEST_F(Drain, NoRebootIsGrantedToAHostThatIsStillListedAsDraining) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, host[0] == 'c' ? 0 : 100);
+  add_vm("a", "db", 10);
+  elect();
+  drain("a");
+  hosts_["b"].silent = true;
+  pass(kFleetSilence + 1s);
+  hosts_["a"].report.clear_vms();
+  hosts_["a"].report.clear_migrations();
+  restart_agent("a");
+  pass();
+  ASSERT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINING);
+  EXPECT_FALSE(may_reboot("a"));
+  add_vm("b", "db", 10);
+  restart_agent("b");
+  pass();
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(Drain, OfAHostThatHasRebootedWaitsForWhatIsOnItsWay) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("b", "db", 10);
+  elect();
+  ASSERT_TRUE(may_reboot("a"));
+  hosts_["a"].report.mutable_facts()->set_boot_id("second");
+  hosts_["a"].report.clear_granted();
+  restart_agent("a");
+  v1::Migration& by_hand = *hosts_["b"].report.add_migrations();
+  by_hand.set_vm("db");
+  by_hand.set_role(v1::ROLE_SOURCE);
+  by_hand.set_peer("a");
+  pass();
+  EXPECT_EQ(drain("a").state(), v1::HostStatus::STATE_DRAINING);
+}
+
+TEST_F(Drain, LosesNoVmThatWasShutDownBeforeItsMoveWasOrdered) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "db", 10);
+  elect();
+  v1::DrainRequest request;
+  request.set_host("a");
+  ASSERT_TRUE(cell_->drain(request));
+  while (cell_->intent().claims().empty()) pass(50ms);
+  hosts_["a"].report.clear_vms();
+  pass();
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+  EXPECT_EQ(cell_->status("a")->losses_size(), 0);
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

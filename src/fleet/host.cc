@@ -48,14 +48,19 @@ void follow_departures(Host& host) {
   }
 }
 
-// Only the host's own clock is compared with itself.
-Instant end_of(const v1::Migration& m, const v1::Report& report, Instant now) {
+Instant before(Instant now, double seconds) {
   constexpr double kYearS = 365 * 86400;
-  double age_s =
-      (static_cast<double>(report.unix_ms()) - static_cast<double>(m.started_unix_ms())) / 1e3 -
-      m.total_s();
-  bool is_known = m.started_unix_ms() != 0 && m.outcome() != v1::OUTCOME_UNKNOWN && age_s > 0;
-  return is_known ? now - from_seconds(std::min(age_s, kYearS)) : now;
+  return seconds > 0 ? now - from_seconds(std::min(seconds, kYearS)) : now;
+}
+
+// Only the host's own clock is compared with itself.
+double age_s(const v1::Migration& m, const v1::Report& report) {
+  if (m.started_unix_ms() == 0) return 0;
+  return (static_cast<double>(report.unix_ms()) - static_cast<double>(m.started_unix_ms())) / 1e3;
+}
+
+Instant end_of(const v1::Migration& m, const v1::Report& report, Instant now) {
+  return m.outcome() == v1::OUTCOME_UNKNOWN ? now : before(now, age_s(m, report) - m.total_s());
 }
 
 // Returns the endings that are news, by VM. One that never started has no id, and is told once.
@@ -65,8 +70,8 @@ std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& 
     bool is_source = m.role() == v1::ROLE_SOURCE;
     if (is_source ? !has_ended(m) : m.outcome() != v1::OUTCOME_LOST) continue;
     if (!m.id().empty()) {
-      if (std::ranges::count(host.ended, digest_of(m)) > 0) continue;
-      host.ended.push_back(digest_of(m));
+      if (std::ranges::count(host.ended, digest_of(m), &Ended::digest) > 0) continue;
+      host.ended.push_back({digest_of(m), m.vm()});
       if (host.ended.size() > 2 * kRetoldEndings) host.ended.pop_front();
     }
     auto known = host.leaving.find(m.vm());
@@ -74,7 +79,8 @@ std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& 
                     !is_leaving(host, m.vm());
     if (std::ssize(host.unjudged) < kMostMigrations) {
       host.unjudged.push_back({was_seen ? known->second : Move(), m, report.number() == 1,
-                               end_of(m, report, host.heard)});
+                               end_of(m, report, host.heard),
+                               before(host.heard, age_s(m, report))});
     }
     if (is_source) latest[m.vm()] = m;
   }
@@ -86,7 +92,10 @@ std::vector<Ending> take_endings(Host& host, const v1::Report& report) {
   std::vector<Ending> endings;
   std::erase_if(host.leaving, [&](const auto& entry) {
     const auto& [name, move] = entry;
-    if (!move.is_ordered()) return host.find(name) == nullptr;
+    if (!move.is_ordered()) {
+      if (host.find(name) == nullptr) host.explained.insert(name);
+      return host.find(name) == nullptr;
+    }
     if (host.obeyed < move.orders || is_leaving(host, name)) return false;
     endings.push_back({move, ended[name]});
     return true;
@@ -142,7 +151,9 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   heard = now;
   report_number = report.number();
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
+  if (facts.boot_id() != report.facts().boot_id()) booted.reset();
   facts = report.facts();
+  if (facts.has_up_s()) booted = std::min(booted.value_or(now), before(now, facts.up_s()));
   if (!may_have_unseen_vms()) accounted = now;
   closed = report.closed();
   awaits_door = !report.has_closed();

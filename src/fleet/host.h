@@ -73,6 +73,13 @@ struct Ending {
   v1::Migration migration;
   bool is_retold = false;
   Instant at;  // When it ended, or else when that was heard.
+  Instant began;
+};
+
+// A move whose ending has been heard.
+struct Ended {
+  uint32_t digest = 0;
+  std::string vm;
 };
 
 // Stands for a migration's id in the intent. It is the same in every planner.
@@ -110,6 +117,7 @@ struct Host {
   bool present = false;
   bool is_forgotten = false;  // By an operator, until it reports again.
   Instant heard;
+  std::optional<Instant> booted;  // At the latest, if its agent tells.
   Instant sound;      // When it last reported with nothing that keeps it from a reboot but its VMs.
   Instant accounted;  // When it last reported with every VMM attached.
   uint64_t report_number = 0;
@@ -121,6 +129,7 @@ struct Host {
   std::vector<v1::Migration> migrations;  // Those under way, in either direction.
   bool closed = false;
   bool awaits_door = false;  // Its agent is new, and makes VMs wait until it is opened or closed.
+  Instant open_until;        // It also does so after this.
   bool granted = false;
   std::optional<uint64_t> grant;  // Its number, unless the agent is too old to keep one.
   Instant told_yes;               // When its reboot agent last was.
@@ -135,9 +144,11 @@ struct Host {
   std::vector<Landing> landings;
   std::map<std::string, Setback> setbacks;
   std::map<std::string, std::string> homeless;  // VMs that fit nowhere, and why.
-  std::deque<uint32_t> ended;    // Digests of the latest moves off it, or lost on it.
-  std::vector<Ending> unjudged;  // Also those of which only the end was heard.
+  std::deque<Ended> ended;                      // The latest moves off it, or lost on it.
+  std::vector<Ending> unjudged;                 // Also those of which only the end was heard.
   std::set<std::string> parted;  // VMs with a claim whose move it has called completed or lost.
+  // Those whose move it has told any ending of, or that were gone before their move was ordered.
+  std::set<std::string> explained;
 
   v1::Orders outbox;
   uint64_t next_orders = 1;

@@ -33,6 +33,16 @@ inline bool has_rebooted(const v1::Mark& mark, const Host& host) {
   return !mark.granted_boot().empty() && mark.granted_boot() != host.facts.boot_id();
 }
 
+inline void note_counted(const Host& host, v1::Mark& mark) {
+  mark.clear_counted();
+  for (const Ended& ended : host.ended) mark.add_counted(ended.digest);
+}
+
+// This term has offered it that grant, and its disk has yet to take it.
+inline bool is_offered(const v1::Mark& mark, const Host& host) {
+  return mark.granted_boot().empty() && mark.grant() != 0 && mark.grant() == host.untold_grant;
+}
+
 inline bool is_active(const v1::Rollout& rollout) {
   return rollout.state() == v1::Rollout::STATE_RUNNING ||
          rollout.state() == v1::Rollout::STATE_PAUSED;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "fleet/testing.h"
 
 namespace pageferry::fleet {
@@ -524,7 +522,6 @@ TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNeitherHeldNorAPatch) {
   EXPECT_EQ(cell_->rollout().patched(), 0);
 }
 
-// Expected to fail: see journal/bug-refused-reboot-counts-as-granted.md.
 TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 100);
   elect();
@@ -537,7 +534,7 @@ TEST_F(Rollout, AGrantThatTheDiskDidNotTakeIsNotHeldUnderTheNextPlanner) {
   elect();
   ASSERT_FALSE(may_reboot("a"));
   v1::HostStatus::State state = cell_->status("a")->state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, v1::HostStatus::STATE_DRAINED), "STATE_DRAINED");
+  EXPECT_EQ(state, v1::HostStatus::STATE_DRAINED);
 }
 
 TEST_F(Rollout, CanBeStoppedForADrainedHostThatItHasEndedWithout) {
@@ -562,8 +559,8 @@ TEST_F(Rollout, ForgetsOnlyAHostThatItKnowsAndMayBeToldSoTwice) {
   EXPECT_FALSE(cell_->forget("misspelt"));
   hosts_["c"].silent = true;
   elect();
-  EXPECT_TRUE(cell_->forget("c"));
-  EXPECT_TRUE(cell_->forget("c"));
+  EXPECT_TRUE(cell_->forget("c").value().forgotten());
+  EXPECT_TRUE(cell_->forget("c").value().forgotten());
 }
 
 TEST_F(Rollout, MissesNoHostThatWasAwayWhenItsPlannersWereUpgraded) {
@@ -579,8 +576,12 @@ TEST_F(Rollout, MissesNoHostThatWasAwayWhenItsPlannersWereUpgraded) {
   restart_agent("e");
   pass();
   patch("e");
-  // Expected to fail, since nothing tells of f: see journal/bug-rollout-done-without-a-host.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING), "STATE_RUNNING");
+  // Nothing tells of f, so it takes an operator's word to end without it.
+  EXPECT_EQ(state(), v1::Rollout::STATE_PAUSED);
+  EXPECT_THAT(cell_->show_rollout().rollout().paused_because(), HasSubstr("your inventory"));
+  ASSERT_TRUE(cell_->resume_rollout());
+  pass();
+  ASSERT_EQ(state(), v1::Rollout::STATE_DONE);
   restart_agent("f");
   add_host("new", 100);
   pass();
@@ -597,6 +598,130 @@ TEST_F(Rollout, ACrashAfterTheLockWentBackUnusedIsNoPatch) {
   pass();
   reboot("a");
   EXPECT_EQ(cell_->rollout().patched(), 0);
+}
+
+TEST_F(Rollout, ABootIsAPatchOnlyIfItIsKnownToHaveComeBeforeTheLockWentBack) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  auto boot_unheard = [&](Duration after_giving_back, bool fails_over) {
+    EXPECT_TRUE(may_reboot("a"));
+    FakeHost& a = hosts_["a"];
+    a.silent = true;
+    pass(1min);
+    a.booted = now_ + after_giving_back;
+    for (int times = 0; times < 2; ++times, pass(20s)) EXPECT_TRUE(cell_->handle_steady("a"));
+    if (fails_over) elect();
+    a.report.mutable_facts()->mutable_boot_id()->append("+");
+    a.report.clear_granted();
+    restart_agent("a");
+    pass();
+    return cell_->rollout().patched();
+  };
+  EXPECT_EQ(boot_unheard(10s, false), 0);
+  EXPECT_EQ(boot_unheard(10s, true), 0);
+  EXPECT_EQ(boot_unheard(-10s, false), 1);
+}
+
+TEST_F(Rollout, GivesNoFirstYesOnceItIsStoppedOrTheHostIsCordoned) {
+  for (int order = 0; order < 6; ++order) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+    elect();
+    start(1, 1);
+    uint64_t ticket = cell_->ask_to_reboot("a").value();
+    pass(200ms);
+    ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+    if (order >= 3) pass();
+    if (order % 3 == 0) std::ignore = cell_->pause_rollout("a bad patch");
+    if (order % 3 == 1) std::ignore = cell_->abort_rollout();
+    if (order % 3 == 2) std::ignore = cell_->cordon("a");
+    EXPECT_NE(cell_->status("a")->state(), v1::HostStatus::STATE_REBOOTING) << order;
+    EXPECT_FALSE(may_reboot("a")) << order;
+    pass();
+    EXPECT_FALSE(may_reboot("a") || hosts_["a"].report.granted()) << order;
+  }
+}
+
+TEST_F(Rollout, NamesAHostThatReportsAndSitsOnItsGrant) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  EXPECT_THAT(cell_->rollout().held_up(), IsEmpty());
+  pass(65s);
+  ASSERT_EQ(cell_->rollout().held_up_size(), 1);
+}
+
+TEST_F(Rollout, AnUncordonEndsADrainThatAskingBegan) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "giant", 200);
+  elect();
+  ASSERT_FALSE(may_reboot("a"));
+  EXPECT_EQ(cell_->uncordon("a")->state(), v1::HostStatus::STATE_READY);
+}
+
+TEST_F(Rollout, CountsAMoveThatEndsWhileItIsAbortedOrAfterItsHostWasPutBack) {
+  for (const char* host : {"busy", "spare", "w1", "w2"}) add_host(host, host[0] == 'w' ? 0 : 100);
+  for (const char* vm : {"heard", "unheard", "lost"}) add_vm("busy", vm, 10);
+  elect();
+  start(4, 4);
+  patch("spare");
+  std::ignore = cell_->abort_rollout();
+  pass();
+  end_move("busy", "heard");
+  hosts_["busy"].silent = true;
+  end_move("busy", "unheard");
+  end_move("busy", "lost", v1::OUTCOME_LOST);
+  hosts_["busy"].silent = false;
+  for (int term = 0; term < 2; ++term) {
+    elect();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 2);
+    EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 1);
+  }
+  v1::RolloutPlan plan = cell_->rollout().rollout().plan();
+  Result<v1::RolloutStatus> again = cell_->start_rollout(plan);
+  ASSERT_FALSE(again);
+  EXPECT_THAT(again.error().message, HasSubstr("LOST"));
+  EXPECT_TRUE(cell_->start_rollout(plan));
+}
+
+TEST_F(Rollout, CountsNoMoveAgainWhenItsHostIsCordonedUnheard) {
+  start_with_one_move();
+  add_host("other", 0);
+  start(2, 2);
+  end_move("busy", "vm");
+  hosts_["busy"].ended.back().set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  patch("busy");
+  hosts_["busy"].silent = true;
+  elect();
+  ASSERT_TRUE(cell_->cordon("busy"));
+  restart_agent("busy");
+  pass();
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+}
+
+TEST_F(Rollout, IsNotResumedOverALossThatNobodyWasShown) {
+  start_with_one_move();
+  std::ignore = cell_->pause_rollout("an operator paused it");
+  cell_->show_rollout();
+  end_move("busy", "vm", v1::OUTCOME_LOST);
+  elect();
+  Result<v1::RolloutStatus> resumed = cell_->resume_rollout();
+  ASSERT_FALSE(resumed);
+  EXPECT_THAT(resumed.error().message, HasSubstr("LOST"));
+  EXPECT_EQ(cell_->resume_rollout()->rollout().state(), v1::Rollout::STATE_RUNNING);
+}
+
+TEST_F(Rollout, PausesItselfForAVmThatNeitherHostHasOrTellsOf) {
+  start_with_one_move();
+  hosts_["busy"].report.clear_vms();
+  hosts_["busy"].report.clear_migrations();
+  restart_agent("busy");
+  pass();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("may have lost"));
 }
 
 TEST_F(Rollout, AHostThatWasCalledDeadIsOutAgainWithItsGrantAndThenWaitsForATurn) {
@@ -691,7 +816,8 @@ TEST_F(Rollout, PausesItselfOnceForAVmThatWasLostWithItsSource) {
   elect();
   ASSERT_TRUE(cell_->accept_intent());
   pass();
-  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("from busy to spare LOST"));
+  EXPECT_THAT(cell_->show_rollout().rollout().paused_because(),
+              HasSubstr("from busy to spare LOST"));
   std::ignore = cell_->resume_rollout();
   restart_agent("busy");
   end_move("busy", "vm", v1::OUTCOME_LOST);
@@ -723,6 +849,21 @@ TEST_F(Rollout, JudgesNoMoveThatEndedBeforeIt) {
   ASSERT_TRUE(cell_->cordon("c"));
   restart_agent("c");
   pass();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
+TEST_F(Rollout, OfAnOlderPlannerIsNotPausedForALossFromBeforeIt) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  v1::Migration& before = hosts_["c"].ended.emplace_back();
+  before.set_id("before the rollout");
+  before.set_role(v1::ROLE_DESTINATION);
+  before.set_outcome(v1::OUTCOME_LOST);
+  before.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  pass();
+  start(1, 1);
+  store_.mutable_rollout()->clear_started_unix_ms();
+  elect();
   EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
 }
 

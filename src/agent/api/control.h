@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
@@ -45,6 +46,8 @@ class Control {
   // A closed host refuses migrations that have not yet reached it. Until the first call, a host of
   // a fleet makes them wait, and any other is open.
   virtual void set_closed(bool closed) = 0;
+  // From then on a host that is open makes them wait too, until it is given a later time.
+  virtual void stay_open_until(Instant /*time*/) {}
   // Has `wake`, which must not wait, called when a migration begins or ends or a VMM comes or goes.
   // It replaces the one before, which is not called again. By default none is.
   virtual void on_change(std::function<void()> /*wake*/) {}

@@ -40,6 +40,7 @@ class LibvirtControl final : public Control {
     return agent_.check_all_among(vms);
   }
   void set_closed(bool closed) override { agent_.set_closed(closed); }
+  void stay_open_until(Instant time) override { agent_.stay_open_until(time); }
   void on_change(std::function<void()> wake) override { agent_.on_change(std::move(wake)); }
 
  private:

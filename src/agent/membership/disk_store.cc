@@ -1,8 +1,11 @@
 #include "agent/membership/disk_store.h"
 
+#include <sstream>
+
 #include "agent/host/state_file.h"
 #include "base/units.h"
 #include "daemon/log.h"
+#include "os/reboot_notice.h"
 
 namespace pageferry {
 namespace {
@@ -23,14 +26,24 @@ Message read_or_empty(const fs::path& file) {
 
 }  // namespace
 
-DiskStore::DiskStore(const fs::path& dir, std::string boot_id, std::function<void()> wake)
+DiskStore::DiskStore(const fs::path& dir, fs::path vmm_socket, std::string boot_id,
+                     std::function<void()> wake)
     : copy_file_(dir / "fleet.intent"),
       grant_file_(dir / "fleet.grant"),
+      vmm_socket_(std::move(vmm_socket)),
       boot_id_(std::move(boot_id)),
       wake_(std::move(wake)),
       grant_(read_or_empty<v1::Grant>(grant_file_)),
       copy_(read_or_empty<v1::SealedIntent>(copy_file_)),
-      writer_(std::bind_front(&DiskStore::write_copies, this)) {}
+      writer_(std::bind_front(&DiskStore::write_copies, this)) {
+  v1::Grant posted;
+  uint64_t number = 0;
+  std::istringstream(reboot_notice::read(vmm_socket_)) >> *posted.mutable_boot_id() >> number;
+  posted.set_number(number);
+  if (posted.boot_id() == boot_id_ && (!granted() || number > grant_.number())) grant_ = posted;
+  // A grant that is on the disk stands, even if it cannot be posted.
+  post(grant_);
+}
 
 v1::SealedIntent DiskStore::copy() const {
   ScopedLock lock(mutex_);
@@ -58,7 +71,17 @@ void DiskStore::set_granted(bool granted, uint64_t number) {
   v1::Grant grant;
   if (granted) grant.set_boot_id(boot_id_);
   grant.set_number(number);
-  grant_ = write(grant_file_, grant) ? grant : v1::Grant();
+  if (!granted) post(grant);
+  bool is_kept = write(grant_file_, grant) && post(grant);
+  // An earlier one may have been told, so it stays until it is given back.
+  if (is_kept || !granted) grant_ = grant;
+}
+
+bool DiskStore::post(const v1::Grant& grant) {
+  bool is_held = grant.boot_id() == boot_id_;
+  Result<> posted = reboot_notice::post(
+      vmm_socket_, is_held ? fmt::format("{} {}", boot_id_, grant.number()) : "");
+  return posted || note_attempt(posted);
 }
 
 void DiskStore::write_copies(std::stop_token stop) {
@@ -80,7 +103,10 @@ void DiskStore::write_copies(std::stop_token stop) {
 }
 
 bool DiskStore::write(const fs::path& file, const google::protobuf::Message& message) {
-  Result<> written = state_file::write(file, message);
+  return note_attempt(state_file::write(file, message));
+}
+
+bool DiskStore::note_attempt(const Result<>& written) {
   ScopedLock lock(mutex_);
   if (!written && problem_.empty()) {
     log::warn("cannot keep the fleet's state", {{"error", written.error().message}});

@@ -1,5 +1,8 @@
 #include "agent/membership/fleet_member.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <fstream>
 
 #include "agent/host/host_facts.h"
@@ -35,6 +38,19 @@ Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name)
   facts.set_bulk_port(config.link.bulk_port);
   facts.set_link_gbit(config.link.rate.as_gbit());
   return facts;
+}
+
+// A boot id that is not the kernel's is written as its host boots.
+Instant time_of_boot(const std::filesystem::path& boot_id_file) {
+  struct statfs kind{};
+  std::error_code error;
+  auto written = std::filesystem::last_write_time(boot_id_file, error);
+  if (!error && ::statfs(boot_id_file.c_str(), &kind) == 0 && kind.f_type != PROC_SUPER_MAGIC) {
+    return now() - (std::filesystem::file_time_type::clock::now() - written);
+  }
+  timespec up{};
+  ::clock_gettime(CLOCK_BOOTTIME, &up);
+  return now() - up.tv_sec * 1s - up.tv_nsec * 1ns;
 }
 
 v1::HostFacts with_pools(v1::HostFacts facts, std::span<const RegionShape> pools) {
@@ -76,12 +92,14 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
   Channels planners = PF_TRY(dial_planners(config.fleet, credentials));
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
   auto facts =
-      [fixed, &control, memory = config.fleet.memory,
+      [fixed, &control, booted = time_of_boot(config.fleet.boot_id_file),
+       memory = config.fleet.memory,
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
         Result<> complete = control.check_all_among(vms);
         if (complete) complete = domains->check_all_among(vms);
         if (!complete) present.set_unaccounted(printable(complete.error().message));
+        present.set_up_s(to_seconds(now() - booted));
         return present;
       };
 
@@ -97,7 +115,7 @@ FleetMember::FleetMember(const Config& config, Control& control, const std::stri
     : config_(config.fleet),
       vmm_socket_(config.local.vmm_socket),
       control_(control),
-      store_(config.state_dir, boot_id, [this] { bell_.ring(); }) {}
+      store_(config.state_dir, vmm_socket_, boot_id, [this] { bell_.ring(); }) {}
 
 FleetMember::~FleetMember() {
   control_.on_change({});

@@ -68,7 +68,7 @@ Result<> Uplink::listen() {
     // The lease under which late orders were given may have run out. The next report shows that
     // they had no effect, and a planner that is still in office gives them again.
     if (now() <= answered->second + kOrderLife) {
-      obey(orders);
+      obey(orders, answered->second);
     } else {
       session_.voided = orders.number();
     }
@@ -88,7 +88,10 @@ Result<> Uplink::listen() {
   return {};
 }
 
-void Uplink::obey(const v1::Orders& orders) {
+// A host that was cordoned while it was stalled or cut off meets no VM before it has heard of that.
+void Uplink::obey(const v1::Orders& orders, Instant answered) {
+  if (orders.stays_open()) open_until_ = answered + kOpenTime;
+  control_.stay_open_until(orders.has_stays_open() ? open_until_ : kNever);
   if (orders.has_granted()) store_.set_granted(orders.granted(), orders.grant());
   if (orders.has_closed() || store_.granted()) set_closed(orders.closed() || store_.granted());
   for (const v1::MigrateRequest& request : orders.migrate()) {

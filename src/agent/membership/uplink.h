@@ -48,7 +48,7 @@ class Uplink {
   };
 
   Result<> listen();
-  void obey(const v1::Orders& orders);
+  void obey(const v1::Orders& orders, Instant answered);
   void set_closed(bool closed);
   void report();
   void end_orphans(std::span<v1::Migration> migrations, std::span<const v1::Vm> vms);
@@ -73,6 +73,7 @@ class Uplink {
   std::set<std::string> ended_;    // The ids of those that had ended by the last look.
   std::set<std::string> orphans_;  // The ids of those that only the disk tells of, and no VMM will.
   std::vector<v1::Migration> not_started_;
+  Instant open_until_;
   std::optional<bool> closed_;  // Unset until a planner or the store has said.
 };
 

@@ -54,7 +54,9 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
 
 TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
   ScratchDir dir;
-  auto open = [&](const char* boot_id) { return DiskStore(dir / "state", boot_id, [] {}); };
+  auto open = [&](const char* boot_id) {
+    return DiskStore(dir / "state", dir / "vmm.sock", boot_id, [] {});
+  };
   open("first").set_granted(true, 7);
   EXPECT_EQ(open("first").grant_number(), 7);
   EXPECT_TRUE(open("first").granted());
@@ -69,7 +71,7 @@ TEST(DiskStore, ClaimsNothingThatItCouldNotWriteAndTriesAgain) {
   v1::SealedIntent copy;
   copy.set_version(7);
   copy.set_intent(std::string(kMiB, 'x'));
-  DiskStore store(dir / "state", "boot", [] {});
+  DiskStore store(dir / "state", dir / "vmm.sock", "boot", [] {});
   store.keep_copy(copy);
   while (store.problem().empty()) std::this_thread::sleep_for(1ms);
   store.set_granted(true, 7);
@@ -79,7 +81,8 @@ TEST(DiskStore, ClaimsNothingThatItCouldNotWriteAndTriesAgain) {
   std::filesystem::remove(dir / "state");
   while (store.copy_version() != 7) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(store.problem(), "");
-  EXPECT_EQ(DiskStore(dir / "state", "next boot", [] {}).copy().intent().size(), kMiB);
+  EXPECT_EQ(DiskStore(dir / "state", dir / "vmm.sock", "next boot", [] {}).copy().intent().size(),
+            kMiB);
 }
 
 TEST(HostFacts, LeaveOutHugePagesThatOthersHoldOrHaveReserved) {

@@ -178,6 +178,8 @@ std::string describe(std::span<const v1::RolloutStatus> cells) {
     if (cell.rollout().state() == v1::Rollout::STATE_PAUSED) {
       text +=
           fmt::format("  cell {} is paused: {}\n", cell.cell(), cell.rollout().paused_because());
+    } else if (cell.rollout().reason_is_news_in() != 0) {
+      text += fmt::format("  in cell {}, {}\n", cell.cell(), cell.rollout().paused_because());
     }
     if (!cell.doubt().empty()) {
       text += fmt::format("  cell {} has stopped: {}\n", cell.cell(), cell.doubt());

@@ -26,9 +26,10 @@ std::string this_process() {
 
 }  // namespace
 
-Leader::Leader(PlannerConfig config, Etcd store, const SealKey& key)
+Leader::Leader(PlannerConfig config, Etcd store, const SealKey& key, const SealKey& former_key)
     : config_(std::move(config)),
       key_(key),
+      former_key_(former_key),
       store_(std::move(store)),
       keeper_(std::bind_front(&Leader::stand_for_election, this)),
       dispatcher_(std::bind_front(&Leader::give_orders, this)) {}

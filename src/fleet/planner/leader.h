@@ -28,7 +28,7 @@ class AgentStream {
 class Leader {
  public:
   // `key` seals the hosts' copies of the intent.
-  Leader(PlannerConfig config, Etcd store, const SealKey& key);
+  Leader(PlannerConfig config, Etcd store, const SealKey& key, const SealKey& former_key);
 
   // Ends the term, if there is one, and stands no more.
   void resign();

@@ -41,7 +41,9 @@ class Planner {
         config_(config),
         own_(keys.own),
         tls_(own_.context),
-        leader_(config, std::move(keys.store), derive_seal_key(own_.key)) {}
+        // An older planner has sealed with the very bytes of the file.
+        leader_(config, std::move(keys.store), derive_seal_key(without_stray_spaces(own_.key)),
+                derive_seal_key(own_.key)) {}
 
   Result<> serve() {
     PF_TRY(listen());
@@ -79,7 +81,7 @@ class Planner {
     server_.reset();
     own_ = keys.own;
     tls_.store(own_.context);
-    leader_.replace_keys(std::move(keys.store), derive_seal_key(own_.key));
+    leader_.replace_keys(std::move(keys.store), derive_seal_key(without_stray_spaces(own_.key)));
     listening_ = listen();
     if (!listening_) ::raise(SIGTERM);  // A deaf planner must leave the lease to another.
     return listening_;

@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 #include <openssl/kdf.h>
 
+#include <sstream>
 #include <string>
 
 #include "base/check.h"
@@ -38,6 +39,15 @@ SealKey derive_seal_key(std::string_view private_key) {
   EVP_KDF_CTX_free(context);
   EVP_KDF_free(hkdf);
   return key;
+}
+
+std::string without_stray_spaces(std::string_view pem) {
+  std::string plain;
+  std::istringstream lines{std::string(pem)};
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    plain += line.substr(0, line.find_last_not_of(" \t\r") + 1) + "\n";
+  }
+  return plain;
 }
 
 v1::SealedIntent seal(const v1::Intent& intent, const SealKey& key) {

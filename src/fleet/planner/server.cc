@@ -6,6 +6,7 @@
 #include "fleet/planner/session.h"
 #include "net/certs.h"
 #include "net/endpoint.h"
+#include "os/wait.h"
 #include "pageferry/v1/fleet.grpc.pb.h"
 
 namespace pageferry::fleet {
@@ -104,7 +105,7 @@ class OperatorService final : public v1::Fleet::Service {
                  [&](Cell& cell) { return cell.start_rollout(*plan); });
   }
   Status GetRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, {}, reply, [](Cell& cell) { return cell.rollout(); });
+    return serve(call, {}, reply, [](Cell& cell) { return cell.show_rollout(); });
   }
   Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("pause"), reply,
@@ -120,12 +121,15 @@ class OperatorService final : public v1::Fleet::Service {
   }
 
  private:
-  // The order stands whether or not the host has heard of it by the time of the answer.
+  // The order stands whether or not the host has heard of it by the time of the answer. One that
+  // has not takes no VMs after kOpenTime.
   Status set_door(Context* call, const std::string& words, const std::string& host,
                   v1::HostStatus* reply, auto ask) {
     Status status = serve(call, about_host(words, host), reply, ask);
-    if (status.ok()) std::ignore = leader_.hear_anew(host);
-    return status;
+    if (!status.ok()) return status;
+    Instant shut = now() + kOpenTime;
+    Result<> heard = leader_.hear_anew(host);
+    return now() >= shut ? Status::OK : status_of(heard);
   }
 
   template <typename Reply>

@@ -7,6 +7,7 @@
 
 #include "base/resume_note.h"
 #include "os/memfd.h"
+#include "os/reboot_notice.h"
 #include "vmm/library/dial.h"
 #include "vmm/presence.h"
 
@@ -94,6 +95,13 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
       start_library_thread(kPresenceThread, [self = vm.get(), first = std::move(call)]() mutable {
         self->stay_attached(std::move(first.socket));
       });
+  // An agent can see this VMM by now. A manager has started its VM before it attaches.
+  if (!vm->vm_state_.incoming() && !vm->is_managed()) {
+    if (Result<> stays_up = reboot_notice::check_none(vm->socket_path_); !stays_up) {
+      detach(std::move(vm));
+      return std::unexpected(stays_up.error());
+    }
+  }
   return vm;
 }
 
