@@ -1,6 +1,6 @@
 # libvirt does not notice that the link names another QEMU
 
-**Open.** The guide now has the one command that makes it notice.
+**Fixed.** Cost: two units of systemd's in the package, a second more before libvirtd starts at boot, and a needless look at QEMU whenever a file in `/etc/pageferry` changes.
 
 Found by the audit.
 
@@ -8,7 +8,9 @@ Found by the audit.
 
 **Cause.** libvirt asks again only when the emulator's own file changes, and that is `pageferry-qemu`.
 
-**What was weighed.** Nothing of ours runs as root at that moment, so nothing can touch the file. A path unit of systemd's could, but would miss an upgrade of the target. Refusing to start domains
-while the link is newer would turn each such upgrade into an outage. Neither was built.
+**Fix.** A path unit watches the link, its target and the default QEMU, and touches `pageferry-qemu`. So does each boot. It follows the change by up to 2 s, and nothing of ours can be asked sooner:
+libvirt decides by `stat` alone. A host without systemd still needs the `touch`.
 
-**Test.** `test_libvirt_notices_when_the_link_names_another_qemu` is expected to fail without the `touch`, and passes with it.
+**Wrong guess.** A path unit was first ruled out, in the belief that it would miss an upgrade of the target. It follows the link.
+
+**Test.** `test_libvirt_notices_when_the_link_names_another_qemu` runs the package's units under a systemd of their own, beside a real libvirtd. `./dev package --try` checks that they are installed and on.

@@ -1,12 +1,16 @@
 # A domain's memory is taken to be what it started with
 
-**Open.** No cure was tried, for want of time.
+**Fixed.** Cost: a query of QEMU's after each `device_add` and `object-del`, and six more of its internal functions. The domain still cannot move on pageferry after such a change.
 
 Found by an independent tester of the connectors.
 
 **How it shows.** After `virsh detach-device` of a DIMM, QEMU keeps that memory until it exits. After `attach-device`, the agent lists the domain with its old size, by which the planner places it.
 pageferry refuses to move either domain, so no byte goes wrong.
 
-**Cause.** The adapter, the library and the agent hold each backend from the start, and nothing tells them of a change. The cure would be to detach and attach again.
+**Cause.** The adapter, the library and the agent hold each backend from the start, and nothing tells them of a change.
 
-**Test.** Two in `tests/test_libvirt_dimms.py` are expected to fail.
+**Fix.** After libvirt's last step of either, the proxy detaches the VM, finds its memory anew and attaches it again. It waits while the agent may still have a migration of it, which would take that for the VMM's death.
+
+**Failed attempt.** That alone freed nothing. The adapter found the memory by `info mtree -f`, and after that command QEMU 7.2 never freed a region that it had shown. It now walks the same view itself.
+
+**Test.** `tests/test_libvirt_dimms.py`.

@@ -7,7 +7,6 @@ from rig import procfs, wait_until
 
 cloud = test_libvirt.cloud
 pytestmark = pytest.mark.heavy
-OPEN = pytest.mark.xfail(reason="a domain is attached with the memory that it started with")
 
 DIMM = "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>"
 CELL = "<numa><cell id='0' cpus='0-1' memory='256' unit='MiB' memAccess='shared'/></numa>"
@@ -26,7 +25,6 @@ def with_slots(cloud, host, devices):
     return dimm
 
 
-@OPEN
 def test_an_unplugged_dimm_is_freed(cloud):
     (alpha,) = cloud.hosts("alpha")
     alpha.virsh("detach-device", "db1", with_slots(cloud, alpha, DIMM))
@@ -39,7 +37,7 @@ def test_an_unplugged_dimm_is_freed(cloud):
     wait_until(lambda: held_mib() <= 256, "the DIMM to be freed", timeout=10, every=0.1)
 
 
-@pytest.mark.parametrize("plugged", ["at the start", pytest.param("later", marks=OPEN)])
+@pytest.mark.parametrize("plugged", ["at the start", "later"])
 def test_the_agent_tells_a_domains_true_size(cloud, plugged):
     """The planner places a domain by this."""
     (alpha,) = cloud.hosts("alpha")

@@ -1,5 +1,7 @@
 """pageferry-qemu under a libvirt, with a QEMU or on a host that is not as it expects."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -7,14 +9,18 @@ from pathlib import Path
 
 import pytest
 import test_libvirt
+from install.machine import own_cgroups
 from libvirt import EMULATOR, NATIVE, Cloud, LoadedDomain, Move, VirshError
 from libvirt.vcpu_log import VcpuLog
 from libvirt.wiretap import Wiretap
 from qemu import Client, versions
+from rig import wait_until
+from rig.process import Process
 from test_libvirt import A_MINUTE_MS, aborted, booted, moved, switched_over
 
 cloud, hosts, wiretap = test_libvirt.cloud, test_libvirt.hosts, test_libvirt.wiretap
 pytestmark = pytest.mark.heavy
+PACKAGING = Path(__file__).parents[1] / "packaging"
 
 
 def with_secrets(cloud, **options):
@@ -104,30 +110,70 @@ def test_it_does_not_run_itself_for_ever(rig):
     assert done.returncode == 1 and "is this program" in done.stderr
 
 
-@pytest.mark.parametrize(
-    "touched",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="libvirt's cache"))],
-)
-def test_libvirt_notices_when_the_link_names_another_qemu(cloud, touched):
+@contextlib.contextmanager
+def watched_by_the_package(host, emulator):
+    """Runs the package's units under a systemd of their own, with the lab's paths in them."""
+    (units := host.folder / "units").mkdir()
+    for unit in (PACKAGING / "libvirt").glob("pageferry-qemu-changed.*"):
+        text = unit.read_text().replace("/usr/bin/pageferry-qemu", str(emulator))
+        text = text.replace("=/etc/", f"={host.folder}/etc/")
+        (units / unit.name).write_text(text.replace("[Unit]", "[Unit]\nDefaultDependencies=no"))
+    environment = ["env", f"SYSTEMD_UNIT_PATH={units}", f"XDG_RUNTIME_DIR={host.folder}"]
+    watch = "pageferry-qemu-changed.path"
+
+    def is_waiting():
+        ask = [*environment, *"systemctl --user show --value -p SubState".split(), watch]
+        return subprocess.run(ask, capture_output=True, text=True).stdout == "waiting\n"
+
+    with own_cgroups(f"pageferry-units-{os.getpid()}") as inside:
+        script = f"""mount -t tmpfs none /run; mkdir -p /run/systemd/system
+            exec /lib/systemd/systemd --user --log-target=console --unit={watch}"""
+        command = [*inside, *environment, "unshare", "--mount", "sh", "-ec", script]
+        systemd = Process(command, host.log.with_name("systemd.log"))
+        try:
+            wait_until(lambda: is_waiting() or not systemd.alive, "systemd to watch", every=0.05)
+            if not systemd.alive:
+                raise systemd.failure("could not start")
+            yield
+            wait_until(is_waiting, "systemd to have done", every=0.05)
+        finally:
+            systemd.kill()
+
+
+@pytest.mark.parametrize("change", ["a new link", "another link", "another target", "by hand"])
+def test_libvirt_notices_when_the_link_names_another_qemu(cloud, change):
     """The other QEMU differs in the name of its newest machine type."""
     (alpha,) = cloud.hosts("alpha")
-    (link := alpha.folder / "etc/pageferry/qemu").symlink_to(NATIVE)
     (newer := cloud.storage / "bin/qemu").parent.mkdir()
+    target, link = Path(shutil.copy(NATIVE, newer.parent)), alpha.folder / "etc/pageferry/qemu"
+    if change != "a new link":
+        link.symlink_to(target)
     emulator = Path(shutil.copy(cloud.rig.programs / "pageferry-qemu", newer.parent))
 
     def newest():
         return alpha.virsh("domcapabilities", "--emulatorbin", emulator, "--machine", "pc")
 
-    assert "pc-i440fx-7.2" in newest()
     for folder in ("lib", "share"):
         (cloud.storage / folder).symlink_to(f"/usr/{folder}")
+    assert "pc-i440fx-7.2" in newest()
     newer.write_bytes(Path(NATIVE).read_bytes().replace(b"pc-i440fx-7.2", b"pc-i440fx-7.9"))
     newer.chmod(0o755)
-    link.unlink()
-    link.symlink_to(newer)
-    if touched:
+
+    def make_change():
+        if change == "another target":
+            return newer.rename(target)
+        link.unlink(missing_ok=True)
+        link.symlink_to(newer)
+
+    if change == "by hand":
+        make_change()
         time.sleep(1)  # libvirt compares whole seconds.
         emulator.touch()
+    else:
+        before = emulator.stat().st_ctime_ns
+        with watched_by_the_package(alpha, emulator):
+            make_change()
+            wait_until(lambda: emulator.stat().st_ctime_ns != before, "the package to notice")
     assert "<machine>pc-i440fx-7.9</machine>" in newest()
 
 
@@ -150,7 +196,7 @@ def test_a_dry_run_of_a_domain_says_that_it_cannot_tell(cloud, hosts):
 def test_the_domain_that_is_named_is_the_one_that_moves(cloud, odd):
     """A number is also another domain's id, and a name that we do not allow goes by its UUID."""
     # The packaged script, but for the lab's transport and storage.
-    script = (Path(__file__).parents[1] / "packaging/libvirt/move-domain").read_text()
+    script = (PACKAGING / "libvirt/move-domain").read_text()
     script = script.replace("qemu+ssh", "qemu+tcp").replace("--live", "--live --unsafe")
     (file := cloud.storage / "move-domain").write_text(script)
     command = ["sh", "-c", f'exec sh {file} "$PAGEFERRY_VM:$PAGEFERRY_DESTINATION"']

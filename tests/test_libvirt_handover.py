@@ -468,9 +468,8 @@ def test_a_cont_that_finds_the_disk_busy_is_given_again_and_the_move_succeeds(cl
     domain.audit()
 
 
-def test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk(cloud):
+def with_a_disk_without_locks(cloud):
     """The disk has lazy refcounts, which whoever opens it repairs, and its storage has no locks."""
-    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
     image, socket = cloud.storage / "data.qcow2", cloud.storage / "data.sock"
     create = ["qemu-img", "create", "-qf", "qcow2", "-o", "lazy_refcounts=on", image, "64M"]
     subprocess.run(create, check=True)
@@ -487,14 +486,22 @@ def test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk(clo
     own = cloud.storage / "own.qcow2"
     subprocess.run(["qemu-img", "convert", "-UO", "qcow2", domain.disk, own], check=True)
     own.chmod(0o666)
-    xml = domain.changed_xml({domain.disk: own})
+    return domain, image, domain.changed_xml({domain.disk: own})
 
+
+def write_to_it(host):
+    for order in ("write -P 0x5A 0 1M", "flush"):
+        line = f'qemu-io -d /machine/peripheral/virtio-disk1/virtio-backend "{order}"'
+        host.virsh("qemu-monitor-command", "--hmp", "db1", line)
+
+
+def test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config={"migration.peer_timeout": "5s"})
+    domain, image, xml = with_a_disk_without_locks(cloud)
     move = held_at_the_offer_with_postcopy(domain, alpha, beta, "--xml", xml)
     with agents_cut_off(alpha):
         assert alpha.agent.wait("db1").outcome == "failed"
-        for order in ("write -P 0x5A 0 1M", "flush"):
-            line = f'qemu-io -d /machine/peripheral/virtio-disk1/virtio-backend "{order}"'
-            alpha.virsh("qemu-monitor-command", "--hmp", "db1", line)
+        write_to_it(alpha)
         before = image.read_bytes()
         assert b"\x5A" * 4096 in before
         let_it_claim(beta)

@@ -171,7 +171,6 @@ def test_a_source_with_an_old_disk_learns_that_a_managed_vm_has_arrived(rig, a, 
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="a managed move whose VMM has gone is said to have ended", strict=True)
 def test_a_source_with_an_old_disk_tells_no_other_ending_until_it_has_asked(rig, a, b):
     id = move_and_put_the_old_disk_back(rig, a, b)
     b.kill()

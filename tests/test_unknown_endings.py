@@ -12,10 +12,6 @@ pytestmark = pytest.mark.heavy
 WANT_VM = 1
 
 
-def known_bug(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-
-
 class Managed:
     """A move in precopy, which goes on since no downtime is allowed, and the source's record."""
 
@@ -41,9 +37,7 @@ class Managed:
         self.a.start()
 
 
-@pytest.mark.parametrize(
-    "disk", [pytest.param("old", marks=known_bug("it says `unknown` while it asks")), "good"]
-)
+@pytest.mark.parametrize("disk", ["old", "good"])
 def test_a_source_shows_no_ending_that_its_peer_then_changes(rig, a, disk):
     move = Managed(rig, a)
     move.leaving.ask("steer", request=1, destination=move.b.name, max_downtime_ms=60_000)
@@ -62,9 +56,7 @@ def test_a_source_shows_no_ending_that_its_peer_then_changes(rig, a, disk):
     assert not meanwhile or meanwhile == "completed"
 
 
-@pytest.mark.parametrize(
-    "disk", [pytest.param("old", marks=known_bug("a new ledger is taken for an exit")), "good"]
-)
+@pytest.mark.parametrize("disk", ["old", "good"])
 def test_a_vmm_that_runs_is_not_said_to_have_ended(rig, a, disk):
     move = Managed(rig, a)
     move.leaving.ask("steer", flags=WANT_VM, request=1, destination=move.b.name)
@@ -76,6 +68,7 @@ def test_a_vmm_that_runs_is_not_said_to_have_ended(rig, a, disk):
     move.restart_source(disk)
     wait_until(lambda: a.status(later).phase == "precopy", "the later move to go on")
     assert "QEMU here ended" not in (a.status(move.id).reason or "")
+    assert "QEMU here ended" not in a.wait(move.id).reason
 
 
 @pytest.mark.parametrize("disk", ["failing", "good"])

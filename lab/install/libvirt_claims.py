@@ -29,6 +29,14 @@ def the_profile_of_a_domain_has_the_rules_and_compiles(a, b):
     a.run(f"apparmor_parser --skip-kernel-load --skip-cache {profile}")
 
 
+def libvirt_is_told_of_another_qemu(a, b):
+    changed = "stat -c %z /usr/bin/pageferry-qemu"
+    before = b.run(changed)
+    b.run("ln -s /usr/bin/qemu-system-x86_64 /etc/pageferry/qemu")
+    b.wait_for(f'[ "$({changed})" != "{before}" ]')
+    b.run("rm /etc/pageferry/qemu")
+
+
 def removing_the_package_leaves_libvirts_profile_as_it_was(a, b):
     a.run("virsh destroy demo")  # libvirt would hold the host's shutdown up for it.
     b.run("apt-get purge -y pageferry-libvirt")
@@ -39,5 +47,6 @@ CLAIMS = [
     both_moves_ran_on_pageferry,
     qemu_is_not_root_and_the_agent_cannot_command_libvirt,
     the_profile_of_a_domain_has_the_rules_and_compiles,
+    libvirt_is_told_of_another_qemu,
     removing_the_package_leaves_libvirts_profile_as_it_was,
 ]

@@ -62,6 +62,19 @@ def _own_cgroups():
             yield (mount if mount.exists() else top) / path.lstrip("/")
 
 
+@contextlib.contextmanager
+def own_cgroups(name):
+    """Yields a wrapper that runs a command in new cgroups, which a systemd can have to itself."""
+    cgroups = [parent / name for parent in _own_cgroups()]
+    enter = "".join(f'mkdir "{at}"; echo $$ >"{at}/cgroup.procs"; ' for at in cgroups)
+    try:
+        yield ["sh", "-ec", f'{enter}exec "$@"', "sh"]
+    finally:
+        for cgroup in cgroups:
+            for folder, _, _ in os.walk(cgroup, topdown=False):
+                os.rmdir(folder)
+
+
 class Machine:
     def __init__(self, name, pid):
         self.name, self.pid = name, pid

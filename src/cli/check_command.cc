@@ -12,6 +12,8 @@ namespace {
 using enum Finding::Level;
 using Findings = std::vector<std::pair<std::string_view, Finding>>;
 
+constexpr const char* kQemuConf = "/etc/libvirt/qemu.conf";
+
 Finding judge(const Result<Config>& config, const std::filesystem::path& file) {
   if (config) return {kOk, file.native() + " is valid"};
   if (config.error().kind == Error::Kind::kInvalid) return {kProblem, config.error().message};
@@ -32,6 +34,9 @@ Findings examine(const Options& options) {
                            : check_certificates_for_agent(*config.tls, config.local.vmm_socket)}};
   Client client(options.socket.value_or(config.local.api_socket));
   findings.emplace_back("agent", check_agent(client));
+  if (std::error_code ignored; std::filesystem::exists(kQemuConf, ignored)) {
+    findings.emplace_back("libvirt", check_libvirt(config, kQemuConf));
+  }
   if (Result<TcpGrants> tcp = probe_tcp(config.link)) {
     findings.emplace_back("congestion control", check_congestion_control(*tcp));
     findings.emplace_back("retransmission", check_retransmission(*tcp));
@@ -67,7 +72,13 @@ std::string as_text(const Findings& findings, bool ready) {
     text += fmt::format("{:<9}{:<20}{}\n", word_of(finding.level), name, finding.detail);
     if (!finding.remedy.empty()) text += fmt::format("{:29}to mend: {}\n", "", finding.remedy);
   }
-  return text + (ready ? "\nThis host is ready.\n" : "\nThis host is not ready.\n");
+  if (!ready) return text + "\nThis host is not ready.\n";
+  auto doubts_libvirt = [](const auto& named) {
+    return named.first == "libvirt" && named.second.level != kOk;
+  };
+  return text + (std::ranges::any_of(findings, doubts_libvirt)
+                     ? "\nThis host is ready, but not known to be so for libvirt's domains.\n"
+                     : "\nThis host is ready.\n");
 }
 
 }  // namespace

@@ -17,6 +17,7 @@
 #include <climits>
 #include <fstream>
 #include <future>
+#include <regex>
 
 #include "memory/probe.h"
 #include "net/tls_context.h"
@@ -103,6 +104,37 @@ Finding check_userfaultfd(std::span<const uid_t> vmm_users) {
     if (!probe) return {kProblem, probe.error().message};
   }
   return {kOk, "the users in local.vmm_users may use it, and it tracked a write"};
+}
+
+// A host may run libvirt beside VMs that pageferry moves, so neither lack is a problem in itself.
+Finding check_libvirt(const Config& config, const std::filesystem::path& qemu_conf) {
+  constexpr std::string_view kRemedy = "follow step 1 of docs/libvirt.md";
+  std::ifstream in(qemu_conf);
+  if (!in)
+    return {kWarning, fmt::format("{} cannot be read", qemu_conf.native()), "run this as root"};
+  std::string user = "libvirt-qemu";
+  bool has_device = false;
+  for (std::string line; std::getline(in, line);) {
+    line.erase(std::min(line.find('#'), line.size()));
+    has_device |= line.contains("\"/dev/userfaultfd\"");
+    static const std::regex kUser(R"re(\s*user\s*=\s*"\+?(.*)"\s*)re");
+    if (std::smatch match; std::regex_match(line, match, kUser)) user = match[1];
+  }
+  const passwd* entry = ::getpwnam(user.c_str());
+  auto is_it = [&](uid_t id) {
+    return entry != nullptr ? entry->pw_uid == id : std::to_string(id) == user;
+  };
+  if (is_it(0)) return {kOk, "its QEMUs run as root"};
+  if (std::ranges::none_of(config.local.vmm_users, is_it)) {
+    return {kWarning,
+            fmt::format("no domain can move on pageferry: {} is not in local.vmm_users", user),
+            std::string(kRemedy)};
+  }
+  if (!has_device) {
+    return {kWarning, "its QEMUs may be unable to move: cgroup_device_acl lacks /dev/userfaultfd",
+            std::string(kRemedy)};
+  }
+  return {kOk, "its QEMUs may attach; `pageferry list --vms` shows which have"};
 }
 
 Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem::path& socket) {

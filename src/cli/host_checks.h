@@ -33,6 +33,8 @@ Finding check_buffers(const TcpGrants& grants);
 // `pools` is laid out as /sys/kernel/mm/hugepages is.
 Finding check_huge_pages(const std::filesystem::path& pools);
 Finding check_certificates(const TlsFiles& tls);
+// For a host that has libvirt, whose settings for QEMU are in `qemu_conf`.
+Finding check_libvirt(const Config& config, const std::filesystem::path& qemu_conf);
 Finding check_agent(Client& client);
 
 }  // namespace pageferry::cli

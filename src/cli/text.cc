@@ -96,6 +96,12 @@ std::string transferred_of(const v1::Migration& m) {
   return text + (m.tls() ? ", with TLS" : ", NOT ENCRYPTED");
 }
 
+// pageferry cannot carry a domain whose QEMU is not attached.
+std::string manager_of(const v1::Vm& vm) {
+  if (!vm.managed()) return "";
+  return vm.presence_id() != 0 ? " (libvirt)" : " (libvirt, not attached)";
+}
+
 }  // namespace
 
 std::string align(const std::vector<Row>& rows) {
@@ -178,6 +184,10 @@ std::string lending_of(const v1::Lending& lending) {
 
 std::string summary(const v1::Migration& m) {
   std::string text = headline(m) + "\n";
+  if (!m.since().empty()) {
+    text =
+        fmt::format("This is an EARLIER move of {}. Since then {}.\n{}", m.vm(), m.since(), text);
+  }
   auto add = [&](std::string_view label, const std::string& value, bool wanted = true) {
     if (wanted && !value.empty()) text += labelled(label, value);
   };
@@ -229,8 +239,7 @@ std::string table(const v1::ListVmsResponse& list) {
     for (const v1::Region& region : vm.regions()) {
       shapes.push_back({region.bytes(), region.page_bytes()});
     }
-    rows.push_back({vm.name(),
-                    word_of(v1::Vm::State_Name(vm.state())) + (vm.managed() ? " (libvirt)" : ""),
+    rows.push_back({vm.name(), word_of(v1::Vm::State_Name(vm.state())) + manager_of(vm),
                     std::to_string(vm.pid()), describe(shapes)});
   }
   return align(rows) + doubt;

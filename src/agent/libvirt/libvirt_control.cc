@@ -99,6 +99,7 @@ std::vector<v1::Vm> LibvirtControl::vms() {
 }
 
 // libvirt may end a QEMU while the agent is down, and the only record of the ending goes with it.
+// So does a QEMU that begins another move, if the disk is old.
 // The one on disk is left as it is, since ending that would tell the other host something.
 std::vector<v1::Migration> LibvirtControl::agents_migrations() {
   std::vector<v1::Migration> all = agent_.migrations();
@@ -116,9 +117,16 @@ std::vector<v1::Migration> LibvirtControl::agents_migrations() {
     bool may_attach = std::ranges::count(*domains, one->vm(), &v1::Vm::name) > 0 &&
                       std::ranges::none_of(attached, is_at_rest) && !has_moved_since;
     if (may_attach) continue;
+    // An ending never changes, and the destination may yet say that the VM has arrived.
+    if (!one->ask_at().empty()) {
+      one->set_waiting_for(
+          fmt::format("{} to say how it ended; if that host is gone or has forgotten, abandon it",
+                      one->peer()));
+      continue;
+    }
     one->set_phase(v1::PHASE_ENDED);
     one->set_outcome(v1::OUTCOME_UNKNOWN);
-    one->set_reason("its QEMU here ended while the agent was down");
+    one->set_reason("this host has no record of how it ended");
     one->clear_waiting_for();
   }
   return all;
@@ -152,6 +160,26 @@ std::optional<v1::Migration> LibvirtControl::find_move(std::string_view id_or_vm
 }
 
 Result<v1::Migration> LibvirtControl::status(std::string_view id_or_vm) {
+  v1::Migration status = PF_TRY(find_status(id_or_vm));
+  if (status.vm() == id_or_vm) status.set_since(news_since(status));
+  return status;
+}
+
+// The agent hears nothing of QEMU's own migrations, and may be down during one.
+std::string LibvirtControl::news_since(const v1::Migration& move) {
+  bool has_moved = move.outcome() == v1::OUTCOME_COMPLETED;
+  bool has_stayed = move.outcome() == v1::OUTCOME_CANCELLED || move.outcome() == v1::OUTCOME_FAILED;
+  if (!move.managed() || (!has_moved && !has_stayed)) return "";
+  std::vector<v1::Vm> all = vms();
+  auto vm = std::ranges::find(all, move.vm(), &v1::Vm::name);
+  if (has_stayed == (move.role() == v1::ROLE_SOURCE)) {
+    return vm == all.end() ? "it has stopped here, or has left by QEMU's own migration" : "";
+  }
+  bool is_back = vm != all.end() && vm->state() == v1::Vm::STATE_RUNNING && !vm->regions().empty();
+  return is_back ? "it has started here, or has come by QEMU's own migration" : "";
+}
+
+Result<v1::Migration> LibvirtControl::find_status(std::string_view id_or_vm) {
   if (std::optional<v1::Migration> move = find_move(id_or_vm)) return *move;
   v1::Migration status = PF_TRY(agent_.status(id_or_vm));
   if (!awaits_its_qemu(status)) return status;

@@ -52,6 +52,9 @@ class LibvirtControl final : public Control {
   std::vector<v1::Migration> agents_migrations();
   // The latest move of that id or VM, unless the agent has begun a later migration of the VM.
   std::optional<v1::Migration> find_move(std::string_view id_or_vm);
+  Result<v1::Migration> find_status(std::string_view id_or_vm);
+  // Empty unless the domain is no longer where that move has left it.
+  std::string news_since(const v1::Migration& move);
   // What the agent knows that migration by. It is refused for a move that is only libvirt's.
   Result<std::string> agents_name_for(std::string_view id_or_vm);
 

@@ -85,17 +85,25 @@ void Farewells::stop_asking(const std::string& id) {
 
 // Only an arrival says where the VM is. One that stayed has gone with its VMM, who knows when.
 Result<> Farewells::ask(v1::Migration open, const std::stop_token& stop) {
-  if (vmm::may_be_present(host_.config.local.vmm_socket, open.presence_id()))
+  // One that has attached, and has not brought this ledger, has begun another migration since.
+  bool is_attached =
+      std::ranges::count(host_.vms.list(), open.presence_id(), &v1::Vm::presence_id) > 0;
+  if (!is_attached && vmm::may_be_present(host_.config.local.vmm_socket, open.presence_id()))
     return fail("its VMM may yet attach");
-  if (PF_TRY(tell(open, std::nullopt, stop)) != Stage::kCompleted) return {};
-  if (!owed_.load().contains(open.id())) return {};
+  Stage there = PF_TRY(tell(open, std::nullopt, stop));
+  open = host_.history->find(open.id()).value_or(open);  // The call may have taken long.
+  if (!owed_.load().contains(open.id()) || !is_open(open)) return {};
+  open.clear_ask_at();
+  if (there != Stage::kCompleted) {
+    if (!host_.history->save(open)) host_.metrics.count_disk_error();
+    return {};
+  }
   open.set_phase(v1::PHASE_ENDED);
   open.set_outcome(v1::OUTCOME_COMPLETED);
   open.set_reason(
       fmt::format("this host had no record of the end, and {} has the VM", open.peer()));
   open.set_progress(1);
   open.clear_waiting_for();
-  open.clear_ask_at();
   if (!host_.history->save(open)) host_.metrics.count_disk_error();
   log_status("migration ended", open);
   return {};
@@ -156,8 +164,11 @@ Result<> Farewells::settle_offer(const std::string& id, const std::stop_token& s
   // An ending that is on the disk is true.
   if (past && past->outcome() != v1::OUTCOME_UNSPECIFIED) return offer_note::remove(host_, id);
   Result<v1::Migration> offered = offer_note::read_if_vmm_has_gone(host_, id);
-  if (!offered && offered.error().kind == Error::Kind::kNotFound)
-    return offer_note::remove(host_, id);
+  if (!offered && offered.error().kind == Error::Kind::kNotFound) {
+    PF_TRY(offer_note::remove(host_, id));
+    leave_to_ledger(id);
+    return fail("the note of the offer proves nothing, so the destination has to be asked");
+  }
   v1::Migration ended = PF_TRY(std::move(offered));
 
   Stage there = PF_TRY(tell(

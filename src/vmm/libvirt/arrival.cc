@@ -51,6 +51,7 @@ Answer Arrival::answer(const std::string& command) {
   libvirt_has_finished_ |= finishes;
   if (owns_vm_) return Pass{};
   if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
+  if (status_ != "setup" && takes_disks(command)) return success();
   // A reset waits for the handover, and would block the monitor through which a claim has to come.
   if (status_ != "setup" && may_reset(command)) return refuse_reset();
   // Ours go first, or they would undo that.

@@ -48,6 +48,9 @@ Answer Departure::answer(const std::string& command) {
   if (command == "migrate-set-capabilities" || (command == "cont" && !save_status_.empty())) {
     return answer_desertion(command);
   }
+  if (takes_disks(command) && !save_status_.empty() && (!is_over() || is_handed_over())) {
+    return success();
+  }
   if (is_over()) return Pass{};
   // The reset of a saved VM waits for libvirt's decision, and would block libvirt's monitor.
   if (stopped_ != kNever && may_reset(command)) return refuse_reset();

@@ -62,6 +62,16 @@ TEST_F(Leaving, LibvirtHearsOfTheSecondPassHoweverShortItWas) {
   EXPECT_THAT(passes, ElementsAre(1, 2, 4, 8));
 }
 
+TEST_F(Leaving, TheDisksAreNotTakenWhileTheOfferStands) {
+  run_to_offer();
+  command("blockdev-set-active");
+  EXPECT_THAT(to_libvirt, ElementsAre("blockdev-set-active ok"));
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  command("blockdev-set-active");
+  EXPECT_THAT(to_qemu, ElementsAre("blockdev-set-active"));
+}
+
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   migrate();
   agent_says(PAGEFERRY_PHASE_COPYING);

@@ -133,7 +133,10 @@ void Dialogue::handle_qemu_line(const std::string& line) {
     return;
   }
   pass_on_reply(std::move(message), line);
-  if (command_ && command_->is_with_qemu) command_.reset();
+  if (!command_ || !command_->is_with_qemu) return;
+  // These are libvirt's last steps in plugging a DIMM in, and out.
+  memory_may_differ_ |= command_->name() == "device_add" || command_->name() == "object-del";
+  command_.reset();
 }
 
 // A failure of QEMU's own migration gets the reason why that was used, which is in no other error.
@@ -210,6 +213,8 @@ void Dialogue::handle_stream() {
 
 Instant Dialogue::handle_time() {
   Instant next = job() != nullptr ? job()->handle_time() : kNever;
+  bool is_at_rest = !incoming_ && !arrives_natively_ && (job() == nullptr || job()->is_over());
+  if (memory_may_differ_ && is_at_rest) memory_may_differ_ = !domain_.follow_memory();
   // A command that was held may begin a job, and lets the next one in.
   bool was_ready = is_ready();
   try_command();

@@ -54,6 +54,7 @@ class Dialogue {
   bool arrives_natively_ = false;
   std::string why_native_;      // Of the latest migration, unless `departure_` knows.
   std::optional<Json> doomed_;  // Takes the place of QEMU's reply to `migrate-incoming`.
+  bool memory_may_differ_ = false;
   std::string greeting_;
   bool negotiated_ = false;  // On libvirt's present connection.
   std::optional<Command> command_;

@@ -77,6 +77,10 @@ class Domain {
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
 
+  // Memory may have been plugged in or out. If so, the VM is attached anew, which frees what has
+  // gone. Returns false if that has to wait, since the agent may still have a migration of it.
+  virtual bool follow_memory() = 0;
+
   // A migration on pageferry is over. If the VM has stayed, QEMU can migrate or save it at once.
   virtual void finish() = 0;
 };

@@ -52,6 +52,9 @@ class Job {
   static bool may_reset(std::string_view command) {
     return command == "system_reset" || command == "human-monitor-command";
   }
+  // libvirt 11 gives this where a domain is to stay paused. Whichever host gets the VM takes its
+  // disks unasked, and to take them any sooner is to write to those of a VM that may run elsewhere.
+  static bool takes_disks(std::string_view command) { return command == "blockdev-set-active"; }
   static Json refuse_reset() {
     return failure("the domain is being handed over; try again once the migration has ended");
   }

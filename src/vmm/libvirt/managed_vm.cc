@@ -9,7 +9,9 @@ using qemu::Machine;
 ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
     : domain_(std::move(domain)), opened_(gate_.install()), requests_(draw_random<uint32_t>()) {
   gate_.on_start([this] {
-    if (pageferry_vm* vm = leaving_vm_) pageferry_will_run(vm);
+    leaving_vm_.with([](pageferry_vm* vm) {
+      if (vm != nullptr) pageferry_will_run(vm);
+    });
   });
   Result<> begun = in_background([this, socket = std::move(monitor)]() mutable {
     Result<> opened = qemu::catching([&] { return open(std::move(socket)); });
@@ -70,6 +72,9 @@ void ManagedVm::handle_progress(const pageferry_progress& progress) {
       progress.phase == PAGEFERRY_PHASE_COPYING) {
     pause_ = Pause::kAllowed;
   }
+  bool is_over =
+      progress.phase == PAGEFERRY_PHASE_REFUSED || progress.phase == PAGEFERRY_PHASE_STAYED;
+  if (is_over && progress.request == requests_) is_moving_ = false;
   news_.progress.push_back({progress.request, progress.phase, progress.with_postcopy != 0,
                             progress.figures, progress.reason});
   bell_.ring();
@@ -92,7 +97,11 @@ Result<> ManagedVm::check_definition() {
 
 Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   await_background();
-  if (vm_ == nullptr) PF_TRY(attach(false));  // What stood in the way may have been mended.
+  if (vm_ == nullptr) {  // What stood in the way may have been mended.
+    PF_TRY(opened_);
+    PF_TRY(with_machine(*adapter_, [](Machine& machine) { return machine.check_movable(); }));
+    PF_TRY(attach(false));
+  }
   auto prepare = [&](Machine& machine) -> Result<> {
     PF_TRY(machine.check_movable());
     // Without the log, the VM would stand still while all its memory is compared.
@@ -106,8 +115,9 @@ Result<uint64_t> ManagedVm::prepare_to_leave(bool may_use_postcopy) {
   };
   PF_TRY(with_machine(*adapter_, prepare));
   holds_discards_ = true;
-  leaving_vm_ = vm_;
+  leaving_vm_.store(vm_);
   ScopedLock lock(mutex_);
+  is_moving_ = true;
   pause_ = Pause::kAsked;
   return ++requests_;
 }
@@ -167,6 +177,28 @@ void ManagedVm::adopt_vm() {
     if (Result<> attached = attach(false); !attached) qemu::say(attached.error().message);
   });
   if (!begun) qemu::say(begun.error().message);  // prepare_to_leave() attaches it then.
+}
+
+// An agent takes a VMM that detaches in mid-move for one that has died.
+bool ManagedVm::follow_memory() {
+  if (ScopedLock lock(mutex_); is_moving_) return false;
+  auto follow = [this]() -> Result<> {
+    bool differs = false;
+    PF_TRY(with_machine(*adapter_, [&](Machine& machine) {
+      differs = machine.has_other_memory();
+      return Result<>();
+    }));
+    if (!differs) return {};
+    leaving_vm_.store(nullptr);
+    pageferry_detach(std::exchange(vm_, nullptr));
+    PF_TRY(with_machine(*adapter_, [](Machine& machine) { return machine.find_memory_again(); }));
+    return attach(false);
+  };
+  return in_background([this, follow] {
+           Result<> followed = opened_ ? qemu::catching(follow) : Result<>();
+           if (!followed) qemu::say(followed.error().message);
+         })
+      .has_value();
 }
 
 void ManagedVm::finish() {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <future>
 #include <optional>
 
 #include "base/mutex.h"
+#include "base/synchronized.h"
 #include "os/wait.h"
 #include "vmm/libvirt/command_line.h"
 #include "vmm/libvirt/domain.h"
@@ -41,6 +41,7 @@ class ManagedVm final : private qemu::Manager {
   void restore_settings();
   Result<> take_disks();
   void adopt_vm();
+  bool follow_memory();
   void finish();
 
  private:
@@ -64,11 +65,12 @@ class ManagedVm final : private qemu::Manager {
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
   bool holds_discards_ = false;
-  std::atomic<pageferry_vm*> leaving_vm_ = nullptr;  // For QEMU's main thread.
+  Synchronized<pageferry_vm*> leaving_vm_;  // For QEMU's main thread.
 
   const EventFd bell_;
   CheckedMutex mutex_;
   uint64_t requests_ PF_GUARDED_BY(mutex_) = 0;
+  bool is_moving_ PF_GUARDED_BY(mutex_) = false;  // No agent has said that the latest move is over.
   News news_ PF_GUARDED_BY(mutex_);
   Pause pause_ PF_GUARDED_BY(mutex_) = Pause::kForbidden;
 };

@@ -137,6 +137,7 @@ class TestDomain : private Domain {
   }
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
   void adopt_vm() override { is_adopted = true; }
+  bool follow_memory() override { return true; }
   void finish() override { is_prepared = may_pause = false; }
 
   Instant now_{1h};

@@ -68,6 +68,7 @@ struct Exports {
   RamBlock* (*ram_block_from_host)(void* address, bool round,
                                    uint64_t* offset) = link("qemu_ram_block_from_host");
   void (*memory_region_ref)(MemoryRegion*) = link("memory_region_ref");
+  void (*memory_region_unref)(MemoryRegion*) = link("memory_region_unref");
   bool (*memory_region_is_mapped)(MemoryRegion*) = link("memory_region_is_mapped");
   bool (*ram_is_migratable)(RamBlock*) = link("qemu_ram_is_migratable");
   void* (*object_resolve_path)(const char* path, bool* ambiguous) = link("object_resolve_path");

@@ -88,7 +88,10 @@ Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
   for (const char* path : kDevicePaths) PF_TRY(check_children(monitor, path, managed));
   PF_TRY(check_networks(monitor));
   PF_TRY(check_disks(monitor, managed));
+  return list_backends(monitor, managed);
+}
 
+Result<std::vector<Backend>> list_backends(Monitor& monitor, bool managed) {
   std::vector<Backend> backends;
   for (const Json& backend : PF_TRY(monitor.execute("query-memdev"))) {
     backends.push_back({backend.value("id", ""), backend.value("size", uint64_t{0})});

@@ -33,5 +33,7 @@ Result<> check_no_jobs(Monitor& monitor, bool managed);
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
 // is allowed only under a manager, which holds off discards during a move.
 Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed);
+// The same, but it refuses only private memory.
+Result<std::vector<Backend>> list_backends(Monitor& monitor, bool managed);
 
 }  // namespace pageferry::qemu

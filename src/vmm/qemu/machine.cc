@@ -41,10 +41,28 @@ Result<> Machine::open() {
 }
 
 Result<> Machine::check_movable() {
-  if (PF_TRY(inspect(monitor_, managed_)) != backends_ || !ram_.is_plugged_in(qemu_)) {
+  if (PF_TRY(inspect(monitor_, managed_)) != backends_ || !ram_.is_plugged_in(qemu_) ||
+      memory_has_changed_) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
   return check_no_jobs(monitor_, managed_);
+}
+
+bool Machine::has_other_memory() {
+  Result<std::vector<Backend>> backends = list_backends(monitor_, managed_);
+  return (backends && *backends != backends_) || !ram_.is_plugged_in(qemu_);
+}
+
+Result<> Machine::find_memory_again() {
+  memory_has_changed_ = true;
+  backends_.clear();
+  ram_.release(qemu_);
+  std::vector<Backend> backends = PF_TRY(list_backends(monitor_, managed_));
+  Ram ram = PF_TRY(Ram::find(qemu_, monitor_, backends));
+  BigLock lock(qemu_);  // QEMU's threads look at it under that.
+  ram_ = std::move(ram);
+  backends_ = std::move(backends);
+  return {};
 }
 
 Result<> Machine::expect_vm() {

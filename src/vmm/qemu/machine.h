@@ -29,6 +29,10 @@ class Machine {
   bool refuses_definition() const { return refuses_definition_; }
   // Refuses what has been plugged in since.
   Result<> check_movable();
+  // Whether memory has been plugged in or out since ram() was found.
+  bool has_other_memory();
+  // Lets go of ram(), and finds it anew. The VM must not be attached, and cannot move afterwards.
+  Result<> find_memory_again();
   // Readies QEMU for load(), unless that has been done.
   Result<> expect_vm();
   // While they are held off, a balloon frees no memory, and no device can be plugged in.
@@ -120,6 +124,7 @@ class Machine {
   bool is_arriving_ = false;
   bool owes_restoring_ = false;
   bool refuses_definition_ = false;
+  bool memory_has_changed_ = false;
   bool has_saved_ = false;  // Or tried to, since it was last resumed.
 };
 

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
-#include <regex>
+#include <memory>
 #include <sstream>
+
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -32,21 +34,56 @@ struct Start {
   uint64_t guest;
 };
 
-// QEMU tells no backend's address, but it tells where the guest sees a part of it, in lines like
-//   0000000100000000-000000017fffffff (prio 0, ram): ram0 @00000000c0000000
-Result<Start> start_of(Monitor& monitor, const Backend& backend) {
-  const std::regex part(
-      R"((\w+)-\w+ \(prio -?\d+, (?:nv-)?ram\): (?:/objects/)?(\S+)(?: @(\w+))?)");
-  std::istringstream lines(PF_TRY(monitor.human("info mtree -f")));
-  bool in_guest_view = false;
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("FlatView")) in_guest_view = false;
-    if (line.starts_with(" AS \"memory\"")) in_guest_view = true;
-    std::smatch match;
-    if (!in_guest_view || !std::regex_search(line, match, part) || match[2] != backend.id) continue;
-    uintptr_t address = PF_TRY(host_address(monitor, from_hex(match[1])));
-    if (address != 0)
-      return Start{address - from_hex(match[3]), from_hex(match[1]) - from_hex(match[3])};
+// Where the guest sees a part of a region.
+struct Part {
+  std::string region;
+  uint64_t guest;
+  uint64_t offset;
+};
+
+// `info mtree -f` tells the same, but keeps every region that it has shown from ever being freed.
+Result<std::vector<Part>> guests_view(const Exports& qemu) {
+  struct Int128 {
+    uint64_t low, high;
+  };
+  using Visit = bool(Int128 start, Int128 length, const MemoryRegion*, uint64_t offset, void*);
+  Linker link;
+  void* guests_space = link("address_space_memory");
+  void* (*get_view)(void* space) = link("address_space_get_flatview");
+  void (*for_each_range)(void* view, Visit*, void* context) = link("flatview_for_each_range");
+  void (*drop_view)(void* view) = link("flatview_unref");
+  const char* (*name_of)(const MemoryRegion*) = link("memory_region_name");
+  PF_TRY(link.check());
+
+  std::vector<Part> parts;
+  bool is_whole = true;
+  // No exception may pass through QEMU.
+  auto note = [&](const MemoryRegion* region, uint64_t guest, uint64_t offset) {
+    is_whole &= catching([&] {
+                  parts.push_back({name_of(region), guest, offset});
+                  return Result<>();
+                }).has_value();
+  };
+  BigLock lock(qemu);
+  void* view = get_view(guests_space);
+  for_each_range(
+      view,
+      [](Int128 start, Int128, const MemoryRegion* region, uint64_t offset, void* context) {
+        (*static_cast<decltype(note)*>(context))(region, start.low, offset);
+        return false;
+      },
+      &note);
+  drop_view(view);
+  if (!is_whole) return fail("QEMU is out of memory");
+  return parts;
+}
+
+// QEMU tells no backend's address, but it tells where the guest sees a part of it.
+Result<Start> start_of(Monitor& monitor, std::span<const Part> parts, const Backend& backend) {
+  for (const Part& part : parts) {
+    if (part.region != backend.id && part.region != "/objects/" + backend.id) continue;
+    uintptr_t address = PF_TRY(host_address(monitor, part.guest));
+    if (address != 0) return Start{address - part.offset, part.guest - part.offset};
   }
   return fail(kRefused, "the memory backend {} is not part of the guest's RAM. Remove it",
               backend.id);
@@ -80,9 +117,12 @@ Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
 }  // namespace
 
 Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Backend> backends) {
-  Ram ram;
+  std::vector<Part> parts = PF_TRY(guests_view(qemu));
+  Ram ram, held;
+  auto release = [&](Ram* unused) { unused->release(qemu); };
+  std::unique_ptr<Ram, decltype(release)> after_failure(&held, release);
   for (const Backend& backend : backends) {
-    Start start = PF_TRY(start_of(monitor, backend));
+    Start start = PF_TRY(start_of(monitor, parts, backend));
     ram.inventory_["the memory backend " + backend.id] =
         fmt::format("{} bytes at {:#x}", backend.bytes, start.guest);
     pageferry_region region = PF_TRY(region_at(start.host, backend));
@@ -100,6 +140,7 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     uint64_t offset = 0;
     ram.blocks_.push_back({qemu.memory_region_from_host(region.address, &offset),
                            qemu.ram_block_from_host(region.address, false, &offset)});
+    if (ram.blocks_.back().block == nullptr) return fail("{} has just been removed", backend.id);
     if (!qemu.ram_is_migratable(ram.blocks_.back().block)) {
       return fail(
           kRefused,
@@ -107,8 +148,16 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
           backend.id);
     }
     qemu.memory_region_ref(ram.blocks_.back().region);
+    held.blocks_.push_back(ram.blocks_.back());
   }
+  held = {};
   return ram;
+}
+
+void Ram::release(const Exports& qemu) {
+  BigLock lock(qemu);
+  for (Block block : blocks_) qemu.memory_region_unref(block.region);
+  *this = {};
 }
 
 bool Ram::is_plugged_in(const Exports& qemu) const {

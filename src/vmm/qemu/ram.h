@@ -22,15 +22,19 @@ struct Spot {
 // Where QEMU, which is this process, has mapped its memory backends.
 class Ram {
  public:
-  // A backend, as QEMU's functions know it. It is never freed, even if it is unplugged.
+  // A backend, as QEMU's functions know it. Until release() it is not freed, even if it is
+  // unplugged.
   struct Block {
     MemoryRegion* region;
     RamBlock* block;
   };
 
-  // Also locks each backend's file for as long as QEMU lives. An incoming VM empties its files, so
+  // Also locks each backend's file for as long as QEMU has it. An incoming VM empties its files, so
   // two VMs must never share one.
   static Result<Ram> find(const Exports& qemu, Monitor& monitor, std::span<const Backend> backends);
+
+  // Leaves this empty. Nothing may use the backends any more.
+  void release(const Exports& qemu);
 
   std::span<const pageferry_region> regions() const { return regions_; }
   // In the same order.
