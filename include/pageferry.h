@@ -265,7 +265,9 @@ typedef struct pageferry_options {
 pageferry_vm* pageferry_attach(const pageferry_options* options);
 
 /* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions
- * are made inaccessible first, so that nothing can read memory that never came. */
+ * are made inaccessible first, so that nothing can read memory that never came. If it is paused for
+ * a migration, it moves on without this VMM, which must neither run it again nor change its memory.
+ */
 void pageferry_detach(pageferry_vm* vm);
 
 /* Gives the agent a manager's orders for this VM, without waiting. Orders and progress are lost

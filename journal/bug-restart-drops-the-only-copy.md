@@ -1,11 +1,20 @@
 # Restarting the source's agent loses a VM whose source VMM has died
 
-**Open.** No cure has been tried yet.
+**Fixed.** Cost: one small process for each outgoing migration, and one more copy of the VM's state in the blackout. A source's ledger file is 64 MiB longer, all of it a hole but for that state. The ledger's version stays.
 
-Found by the audit. The destination then waits for ever for memory that nobody has.
+Found by the audit. The destination then waited for ever for memory that nobody had.
 
-**Cause.** The memory's last descriptors are the agent's.
+**Cause.** The memory's last descriptors were the agent's, and so was the state.
 
-**A cure to try.** When the VMM goes, start a small keeper with the regions, the ledger and the state; the unit's `KillMode=process` spares it. Once its agent has gone, it attaches to the next as a VMM that is `gone` with an open ledger, answers Pause with the state, and counts as exited for every step that would keep the VM. Putting SIGTERM off is no cure, since systemd kills the agent after 10 s.
+**Fix.** The agent writes the state behind the ledger, and gives the memory and the ledger to a keeper, `pf-keeper`, as the migration begins. That is early enough for a VMM that dies while no agent runs.
+Once both have gone, the keeper brings them to the next agent, as a session that has exited, and goes on offering them until the ledger names another keeper or is spent.
+It holds the VMM's presence, so `abandon`, a fleet's reboot and the shutdown script all see that the host is not empty. `KillMode=process` spares it.
 
-**Test.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, an expected failure.
+**What is left.** Killing the VMM, the agent and the keeper is the loss of the host. A VMM that dies before any agent has read its state has taken that with it.
+A migration that an older agent began has a keeper after the upgrade, but no room for the state, which it needs only until the destination has loaded it.
+
+**Tests.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, [test_keeper.py](../tests/test_keeper.py), `test_a_restarted_source_has_the_state_that_the_last_agent_kept`,
+the simulator's family `orphans` with the planted `kept_state_is_forgotten`, and the model's `BUG_ALL_GOES_WITH_THE_AGENT`.
+
+**Not chosen.** Putting SIGTERM off does nothing against SIGKILL. systemd's store of descriptors needs systemd, and holds no presence.
+The first plan started the keeper when the VMM went, which misses a VMM that dies while its agent is down.

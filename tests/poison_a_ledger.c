@@ -42,7 +42,7 @@ static void* poison(void* page) {
 
 void* mmap64(void* at, size_t bytes, int access, int flags, int fd, off_t offset) {
   char* start = (char*)syscall(SYS_mmap, at, bytes, access, flags, fd, offset);
-  if (start == MAP_FAILED || fd < 0 || !is_meant(fd)) return start;
+  if (start == MAP_FAILED || fd < 0 || offset != 0 || !is_meant(fd)) return start;
   if (has_struck()) {
     poison(start + bad_offset());
     return start;

@@ -214,6 +214,7 @@ def test_a_source_that_returns_without_the_vm_is_not_taken_for_its_memory(rig, a
         move.reach("postcopy")
         a.kill()
         move.leaving.process.kill()
+        a.kill_keepers()
         a.start()
         move.go_on()
         assert "VMM" in a.status(move.id).waiting_for

@@ -1,5 +1,6 @@
 """A VMM that dies in the handover loses no VM that could live on, however late its agent hears."""
 
+import contextlib
 import os
 import signal
 import time
@@ -11,7 +12,7 @@ from rig.network import loopback_address
 from shims import preloading
 from staging import Staged
 from support import QUERIES, assert_healthy, is_stopped, spec
-from wire import Stage
+from wire import MAX_STATE, Stage
 
 WANT_VM = 1
 
@@ -94,7 +95,19 @@ def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
         assert_arrives(move)
 
 
-def restart_and_kill_at_the_second_pause(host, vmm):
+def forget_the_state(vmm):
+    """Leaves its ledger as an older agent would, or one that was too short of memory to keep it."""
+    for link in Path(f"/proc/{vmm.process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if "pageferry-ledger" in os.readlink(link):
+                with open(link, "r+b", buffering=0) as ledger:
+                    ledger.seek(-MAX_STATE - 8, os.SEEK_END)
+                    ledger.write(bytes(8))
+
+
+def restart_and_kill_at_the_second_pause(host, vmm, keeps_state=False):
+    if not keeps_state:
+        forget_the_state(vmm)
     host.start()
     wait_until(lambda: is_stopped(vmm.process), "the second Pause")
     kill(vmm, host)
@@ -116,6 +129,18 @@ def test_a_restarted_source_gives_a_vm_up_only_if_the_destination_lacks_its_stat
             return
         if point == "load":
             a.wait(move.id, lambda now: now.outcome or "no longer here" in now.waiting_for)
+        assert_arrives(move)
+
+
+@pytest.mark.heavy
+def test_a_restarted_source_has_the_state_that_the_last_agent_kept(rig, a, b):
+    a.wrapper = preloading(rig, "stop_at_second_pause.c")
+    with Staged(rig, a, b) as move:
+        a.wrapper = []
+        move.reach("state")
+        a.kill()
+        move.cut_off()
+        restart_and_kill_at_the_second_pause(a, move.leaving, keeps_state=True)
         assert_arrives(move)
 
 

@@ -30,7 +30,6 @@ def outcome_within(seconds, host, id):
     return host.status(id).outcome
 
 
-@known_bug("the memory's last descriptors go with the agent")
 def test_restarting_the_source_agent_is_safe_after_its_vmm_has_died(rig, a, b):
     with Staged(rig, a, b, SMALL_STORM) as move:
         kill_source_vmm(move.reach("postcopy"))

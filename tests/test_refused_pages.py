@@ -272,7 +272,8 @@ def test_a_poisoned_page_of_fingerprints_ends_no_agent(rig, b):
 
 @pytest.mark.parametrize("at, page", [("a", HEADER), ("b", HEADER), ("b", SETTLED)])
 def test_a_ledger_that_is_lost_to_poison_stops_no_other_vm(rig, at, page):
-    least_bytes = 200 << 10 if at == "a" else 8 << 10  # More than the smaller VM's ledger has.
+    # More than the smaller VM's ledger has. A source's has room for the state too.
+    least_bytes = (200 << 10) + (64 << 20) if at == "a" else 8 << 10
     host = host_with_a_bad_ledger(rig, at, page, least_bytes)
     a, b = (host, rig.host("b")) if at == "a" else (rig.host("a"), host)
     with Staged(rig, a, b, LEDGER_VM) as sick, Staged(rig, a, b, SMALL_STORM) as healthy:

@@ -224,7 +224,7 @@ class _Round:
         elif do == "host_cap":
             _cap_host(move.hosts["source"], details["gbit"])
         elif do == "destroy":
-            self._victims[move.hosts[side]].kill(0.5, "empty", lambda: move.kill_vmm(side))
+            self._victims[move.hosts[side]].kill(0.5, "empty", lambda: move.destroy(side))
         elif do == "short":
             self._victims[move.hosts[side]].run_short(details["of"], details["spare"], for_s)
         elif do == "stall_vmm":

@@ -105,6 +105,12 @@ class Move:
         self._killed.add(side)
         self.guests[side].process.kill()
 
+    def destroy(self, side):
+        """That host's agent has been killed. Its other VMs are spared."""
+        self._record.add("harm", do="destroy", id=self.id, side=side)
+        self.hosts[side].kill_keepers(self.vm.name)
+        self.kill_vmm(side)
+
     def miss(self, place, admit):
         """Keeps a write from the dirty log, unless that is off, or the VM is paused or gone."""
         offset = int(place * self.vm.memory) // SMALL_PAGE * SMALL_PAGE

@@ -121,6 +121,7 @@ class Machine:
         with self.power:
             self._note("reboot", vms=sorted(self.vmms.needed()))
             self.host.kill()
+            self.host.kill_keepers()
             self.vmms.end_all()
             time.sleep(seconds)
             self._boot_id.write_text(str(uuid.uuid4()))

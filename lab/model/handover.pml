@@ -31,6 +31,9 @@ bool s_left_paused;
 byte d_stage[ATTEMPTS + 1];
 bool d_asks_to_keep[ATTEMPTS + 1];
 
+/* The source's keeper holds its memory and its ledger, which has the state. That may have failed. */
+bool s_kept;
+
 /* What dies with an agent. */
 bool s_held = true, s_has_state;
 bool s_vmm_gone;     /* The agent has heard so, which may be long after the kernel could tell it. */
@@ -97,7 +100,7 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 /* ---- The source ---- */
 
 /* Stages before PAUSED decide nothing at the destination, and are left unsaid. */
-#define s_advance(stage) s_stage = stage; s_state_unread = false; say(s_said, s_stage)
+#define s_advance(stage) s_stage = stage; s_kept = s_kept && !has_ended(stage); s_state_unread = false; say(s_said, s_stage)
 
 #ifdef BUG_DEATH_IS_OLD_NEWS
 #define s_vmm_lives (!s_vmm_gone)
@@ -118,7 +121,13 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #else
 #define peer_lacks_state (!is_alone && d_held[s_attempt] && d_stage[s_attempt] == COPYING)
 #endif
-#define state_is_somewhere (s_has_state || s_state_unread || (d_vmm[s_attempt] && d_stage[s_attempt] == PAUSED))
+#define state_is_somewhere (s_has_state || s_kept || s_state_unread || (d_vmm[s_attempt] && d_stage[s_attempt] == PAUSED))
+
+#ifdef BUG_ALL_GOES_WITH_THE_AGENT
+#define s_keeper_calls false
+#else
+#define s_keeper_calls s_kept
+#endif
 
 /* A resume that fails is tried again. The world heals before the tries are used up. */
 #ifdef BUG_RESUME_IS_TRIED_ONCE
@@ -234,7 +243,7 @@ end:
   :: d_step { s_held && s_wants_state && s_running -> s_running = false }
   :: d_step { s_held && s_stage == PAUSING && s_vmm && !s_running && !s_state_unread -> s_state_unread = true }
   :: d_step { s_state_unread || (s_held && s_wants_state && s_stage == PAUSED && s_vmm) ->
-              s_has_state = true; s_advance(PAUSED) }
+              s_has_state = true; s_kept = true; s_advance(PAUSED) }
   :: d_step { s_held && s_is_left_without_state && peer_lacks_state ->
               assert(!state_is_somewhere); s_advance(LOST) }
 #ifdef BUG_HANDOVER_NOT_IN_LEDGER
@@ -262,12 +271,13 @@ end:
   :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true }
   :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
               s_vmm_gone = true;
+              s_has_state = s_has_state || s_kept;
               if
               :: s_exit_hands_over -> s_advance(HANDED_OVER)
               :: !s_exit_hands_over && s_stage < PAUSED -> assert(!state_is_somewhere); s_advance(LOST)
               :: else
               fi }
-  :: d_step { !s_held && s_vmm -> s_held = true }
+  :: d_step { !s_held && (s_vmm || s_keeper_calls) -> s_held = true }
   od
 }
 
@@ -410,8 +420,8 @@ end:
 #endif
 
 #define both_vmms_live (s_vmm && (s_attempt == 0 || d_vmm[s_attempt]))
-/* With one VMM dead, its agent has to be there still. */
-#define can_go_on (!s_vmm && s_held && d_vmm[s_attempt] && !has_ended(s_stage) && d_stage[s_attempt] < STAYED && \
+/* With one VMM dead, its agent or its keeper has to be there still. */
+#define can_go_on (!s_vmm && (s_held || s_kept) && d_vmm[s_attempt] && !has_ended(s_stage) && d_stage[s_attempt] < STAYED && \
                    state_is_somewhere && !wants_at_source && !s_resumed)
 #define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] <= HANDED_OVER && \
                      !ran_at_destination)
@@ -433,6 +443,7 @@ progress:
   :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm &&
               destination_is_off -> s_advance(STAYED) }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
+  :: d_step { s_kept -> s_kept = false }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
               s_claimed = false; s_state_unread = false }
 #ifdef MANAGED

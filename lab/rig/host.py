@@ -8,7 +8,7 @@ import subprocess
 import threading
 from typing import NamedTuple
 
-from . import procfs
+from . import keepers, procfs
 from .api import Api
 from .network import loopback_address
 from .process import PATIENCE_S, Process, wait_until
@@ -119,6 +119,14 @@ class Host:
         with self._accounting:
             self._cpu_of_the_dead = self.cpu_seconds()
             self.process.kill()
+
+    def keepers(self):
+        """The ids of the keepers that this host's agents have started."""
+        return keepers.find(self.directory)
+
+    def kill_keepers(self, vm=None):
+        """With its agent and its VMMs killed too, nothing is left of the host but its disk."""
+        keepers.kill(self.directory, vm)
 
     def stop(self):
         """Asks the agent to exit, and returns its exit code."""

@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import hugepages
+from . import hugepages, keepers
 
 
 class Janitor:
@@ -43,6 +43,7 @@ def serve():
             for line in sys.stdin:
                 os.write(1, f"{hugepages.claim(*map(int, line.split()))}\n".encode())
     finally:
+        keepers.kill(directories[0])
         hugepages.release()
         for directory in directories:
             shutil.rmtree(directory, ignore_errors=True)

@@ -176,11 +176,14 @@ void Host::start_agent(Duration attach_time) {
 
 void Host::attach(Vmm& vmm) {
   --agent_->unattached;
-  if (!vmm.alive() || !vmm.ledger()) return;
-  world_.timeline.trace("the VMM at the {} of VM {} attaches", name_of(vmm.role()),
-                        vmm.guest().number());
+  if (!vmm.ledger()) return;
   Ledger ledger = vmm.ledger()->open();
   const Summary* past = recall(vmm.guest());
+  bool is_kept =
+      ledger.keeper() != 0 && !vmm.ledger()->is_spent() && (past == nullptr || !past->cleaned_up);
+  if (!vmm.alive() && !is_kept) return;
+  world_.timeline.trace("the {} at the {} of VM {} attaches", vmm.alive() ? "VMM" : "keeper",
+                        name_of(vmm.role()), vmm.guest().number());
   Result<std::optional<Stage>> ending =
       reattach(ledger.record(), records_of(migrations_of(vmm.guest())), to_past(past));
   world_.timeline.require(ending.has_value(), "it ends", "an honest VMM is turned away");

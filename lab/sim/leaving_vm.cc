@@ -178,6 +178,7 @@ class Leaving final : public SimulatedVm<driver::LeavingVm> {
 
   void pause(Saved saved) override {
     process_.yield();
+    if (migration_.world().plan.has_keepers) migration_.ledger().keeper() = 1;
     vmm_.pause(std::move(saved));
   }
 

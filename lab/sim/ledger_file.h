@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "core/handover/ledger.h"
 
@@ -23,12 +25,18 @@ class LedgerFile {
     return *ledger;
   }
 
+  bool is_spent() const { return Ledger::is_spent({memory_.get(), bytes_}); }
+  // A source's has room for the VM's state.
+  std::optional<std::vector<std::byte>>& state() const { return *state_; }
+
   bool operator==(const LedgerFile&) const = default;
 
  private:
   const Layout* layout_;
   uint64_t bytes_;
   std::shared_ptr<std::byte> memory_;
+  std::shared_ptr<std::optional<std::vector<std::byte>>> state_ =
+      std::make_shared<std::optional<std::vector<std::byte>>>();
 };
 
 }  // namespace pageferry::sim

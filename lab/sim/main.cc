@@ -170,11 +170,12 @@ int main(int argc, char** argv) {
       {"hiccups", Family::kHiccups},   {"latecomers", Family::kLatecomers},
       {"managers", Family::kManagers}, {"capped", Family::kCapped},
       {"packets", Family::kPackets},   {"changes", Family::kChanges},
-      {"readers", Family::kReaders},   {"paths", Family::kPaths}};
+      {"readers", Family::kReaders},   {"paths", Family::kPaths},
+      {"orphans", Family::kOrphans}};
   app.add_option(
          "--family", options.family,
          "What the seeds draw: mishaps, sources, packets, hiccups, latecomers, readers, paths, "
-         "managers, capped or changes")
+         "managers, capped, changes or orphans")
       ->transform(CLI::CheckedTransformer(families).description(""));
   app.add_flag("--figures", options.figures, "Print how each run used the link");
   app.add_flag("--trace", options.trace, "Print all that happens");

@@ -136,7 +136,7 @@ void Migration::check_step(Stage stage) const {
     Record there = other->ledger()->open().record();
     return there.attempt == record().attempt && there.stage == Stage::kPaused;
   };
-  require(!vmm_->has_sent_state() &&
+  require(!vmm_->has_sent_state() && !file_.state() &&
               std::ranges::none_of(host_.destination_of(guest_).vmms_of(guest_), has_loaded),
           "gives it up, though an agent has its state");
 }
@@ -170,6 +170,18 @@ Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
     connection->attach(*self, lane);
     return connection;
   };
+}
+
+Result<> Outgoing::keep_state(std::span<const std::byte> state) {
+  if (!world_.plan.has_keepers) return fail("the ledger has no room for it");
+  file().state().emplace(state.begin(), state.end());
+  return {};
+}
+
+Result<std::optional<std::vector<std::byte>>> Outgoing::kept_state() {
+  note_work();
+  if (!vmm_->alive()) PF_TRY(host_.check_resources());
+  return file().state();
 }
 
 bool Outgoing::note_sent(LaneId lane, const wire::Frame& frame) {

@@ -150,8 +150,9 @@ void Run::kill_vmm(size_t vm, Role side) {
   fate.vmm_killed[std::to_underlying(side)] = true;
   // A source that has the VM's state needs its VMM no more.
   if (side == Role::kSource)
-    fate.may_be_lost |=
-        (stage < Stage::kPaused && !fate.source->has_sent_state()) || stays_at_source(stage);
+    fate.may_be_lost |= (stage < Stage::kPaused && !fate.source->has_sent_state() &&
+                         !fate.source->has_kept_state()) ||
+                        stays_at_source(stage);
   if (side == Role::kDestination) fate.may_stay = true;
   if (side == Role::kDestination)
     fate.may_be_lost |=

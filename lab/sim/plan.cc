@@ -286,6 +286,28 @@ void add_ill_timed_death(Dice dice, Plan& plan) {
   }
 }
 
+// The source's VMM dies in or after the pause, and other things fail just before or after that.
+void draw_orphans(Dice& dice, Plan& plan) {
+  draw_storm(dice, plan);
+  plan.vms.resize(1);
+  plan.mishaps.resize(std::min<size_t>(plan.mishaps.size(), dice.below(3)));
+  for (Mishap& mishap : plan.mishaps) mishap.vm = 0;
+  using enum Role;
+  using enum Stage;
+  Stage stage = dice.pick({kPausing, kPaused, kPaused, kHandedOver});
+  auto add = [&](Mishap::Kind kind, Role side) {
+    Mishap mishap = draw_mishap(dice, kind, 1);
+    plan.mishaps.push_back({.kind = kind,
+                            .side = side,
+                            .length = mishap.length,
+                            .stage = stage,
+                            .delay = dice.spread(1us, dice.one_in(4) ? 2s : 5ms),
+                            .disk = mishap.disk});
+  };
+  add(kKillVmm, kSource);
+  for (uint64_t left = dice.between(1, 3); left > 0; --left) add(kKillAgent, kSource);
+}
+
 void add_patches(Dice dice, Plan& plan) {
   for (VmPlan& vm : plan.vms) vm.patch_share = dice.pick({0.0, 0.5, 1.0});
   if (dice.one_in(2)) plan.settings.tag_memory = dice.pick({0 * kKiB, 16 * kKiB});
@@ -395,6 +417,13 @@ Plan draw_plan(Family family, uint64_t seed) {
   Dice dice(guest::derive(seed, 0));
   Plan plan{.seed = seed, .tls = dice.one_in(2)};
   plan.rest_is_always_delivered = Dice(guest::derive(seed, 120)).one_in(2);
+  plan.has_keepers = !Dice(guest::derive(seed, 82)).one_in(3);
+  if (family == Family::kOrphans) {
+    draw_orphans(dice, plan);
+    draw_lending(Dice(guest::derive(seed, 77)), plan);
+    add_logs_and_shortages(Dice(guest::derive(seed, 80)), plan);
+    add_patches(Dice(guest::derive(seed, 90)), plan);
+  }
   if (family == Family::kSources) draw_sources(dice, plan);
   if (family == Family::kHiccups) draw_hiccups(dice, plan);
   if (family == Family::kLatecomers) draw_latecomers(dice, plan);

@@ -129,6 +129,8 @@ struct Plan {
   // Sources say so whatever is missing. Seeds' guests have little that is set aside, so otherwise
   // hardly any VM would have some of its memory opened while it waits for more.
   bool rest_is_always_delivered = false;
+  // Otherwise they fail to start, and the ledger has no room for the state, like an older agent's.
+  bool has_keepers = true;
   bool punctual = true;     // No thread is ever held up, so promises about time apply.
   bool saturating = false;  // There is always data to send, so the link has to be busy.
   // On average this often, the link, an agent or one thread is held up for 0.1 to 5 ms.
@@ -142,10 +144,10 @@ struct Plan {
   std::vector<Mishap> mishaps;
 };
 
-// The first draws anything, and the last three do so for VMs with a manager, with a cap, or with
-// inputs that keep changing. The others aim at the link: several hosts that send to one, a noisy
-// machine, a link of packets, migrations that first see their path through a queue, lanes that
-// are read too slowly, and paths that are very long or slow.
+// The first draws anything, and the last four do so for VMs with a manager, with a cap, with
+// inputs that keep changing, or whose VMM dies in the pause. The others aim at the link: several
+// hosts that send to one, a noisy machine, a link of packets, migrations that first see their path
+// through a queue, lanes that are read too slowly, and paths that are very long or slow.
 enum class Family : uint8_t {
   kMishaps,
   kSources,
@@ -156,7 +158,8 @@ enum class Family : uint8_t {
   kPaths,
   kManagers,
   kCapped,
-  kChanges
+  kChanges,
+  kOrphans
 };
 
 // The number of a source host. Host 1 is a destination.

@@ -75,6 +75,8 @@ plant(last_answer_is_dropped "no needless loss" driver/outgoing.cc
       "if (!state) return" "if (!state || !vm_->alive()) return")
 plant(unheard_is_unloaded "no needless loss" handover/source_handover.cc
       "is_left_without_state() && peer_lacks_state_" "is_left_without_state()")
+plant(kept_state_is_forgotten "no needless loss" migration/source.cc
+      "handover_.state_to_fall_back_on()" "std::nullopt" 1 3 --family orphans)
 plant(dead_vmm_is_asked_for_ever "no spinning" handover/source_handover.cc
       "if (vmm_gone_) return Task::kNone" "")
 plant(every_death_loses_the_vm "one runner" handover/destination_handover.cc

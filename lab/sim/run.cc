@@ -107,9 +107,11 @@ bool Run::has_lost_a_ledger(size_t vm) const {
   const Fate& fate = fates_[vm];
   // A VMM also exits by itself, when the ending is on disk or the VM was given up.
   bool source_gone = fate.vmm_killed[kAtSource] || fate.furthest[kAtSource] == kLost;
+  bool is_kept = fate.source->has_kept_state() && fate.furthest[kAtSource] < kCancelled;
   bool destination_gone = fate.vmm_killed[kAtDestination] ||
                           (fate.disk_harmed && fate.furthest[kAtDestination] >= kFailed);
-  return (source_gone && (fate.agent_killed[kAtSource] || fate.destination_destroyed)) ||
+  return (source_gone &&
+          ((fate.agent_killed[kAtSource] && !is_kept) || fate.destination_destroyed)) ||
          (destination_gone && fate.agent_killed[kAtDestination]) || fate.may_be_lost;
 }
 

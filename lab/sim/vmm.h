@@ -33,6 +33,7 @@ class Vmm {
   bool is_known_to_be_gone() const { return known_to_be_gone_; }
   // Whether the agent that now runs has been sent the VM's state.
   bool has_sent_state() const { return has_sent_state_; }
+  bool has_kept_state() const { return ledger_file_ && ledger_file_->state(); }
   bool has_log_on() const { return log_ != nullptr; }
   guest::Throttle& throttle() { return throttle_; }
 

@@ -37,6 +37,7 @@ pageferry_library(agent
     migration/fillers.cc
     migration/farewells.cc
     migration/fingerprinter.cc
+    migration/keeper.cc
     migration/leaving_vm.cc
     migration/ledger_file.cc
     migration/migration.cc

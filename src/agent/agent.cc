@@ -613,6 +613,7 @@ void Agent::serve_vmm(Fd socket) {
   --silent_vmms_;
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
+  if (vm->is_kept()) return serve_keeper(vm);
   // A VMM whose connection broke may call again before its first call is dealt with.
   std::unique_lock turn(attach_mutexes_[vm->pid() % attach_mutexes_.size()]);
   Vm known = host_.vms.find_same(*vm);
@@ -632,6 +633,40 @@ void Agent::serve_vmm(Fd socket) {
   host_.vms.remove(vm);
   tell_of_change();
   for (const auto& migration : under_way()) migration->driver().nudge();
+}
+
+void Agent::serve_keeper(const Vm& vm) {
+  if (Result<> adopted = adopt_kept(vm); !adopted) {
+    log::warn("turned a keeper away",
+              {{"vm", vm->name()}, {"pid", vm->pid()}, {"error", adopted.error().message}});
+    return vm->refuse(adopted.error().message);
+  }
+  note_heard(*vm);
+  tell_of_change();
+  std::ignore = vm->admit();
+  vm->close();
+}
+
+// A keeper goes on calling until its ledger is spent, or names another.
+Result<> Agent::adopt_kept(const Vm& vm) {
+  vm->memory().forbid_writes();
+  auto file = PF_TRY(LedgerFile::open(vm->take_ledger(), vm->name(), vm->memory().shapes()));
+  if (!file || file->is_spent()) return {};
+  Record record = file->ledger().record();
+  if (record.role != Role::kSource) return fail(kInvalid, "its ledger is not a source's");
+  std::scoped_lock turn(pick_up_mutexes_[record.id.value % pick_up_mutexes_.size()]);
+  auto is_it = [&](const Record& other) { return other.id == record.id; };
+  if (std::ranges::any_of(records_of(under_way()), is_it)) return {};
+  std::string id = to_string(record.id);
+  if (std::optional<v1::Migration> past = host_.history->find(id); past && has_ended(*past)) {
+    file->ledger().mark_spent();
+    return {};
+  }
+  log::info("keeper attached", {{"id", id}, {"vm", vm->name()}, {"pid", vm->pid()}});
+  farewells_.stop_asking(id);
+  farewells_.leave_to_ledger(id);
+  run(std::make_shared<Outgoing>(host_, std::move(file), vm));
+  return {};
 }
 
 // A VMM is known by its connection, so it reaches no migration but its own.
@@ -690,6 +725,7 @@ Result<> Agent::attach(const Vm& vm) {
   }
   if (!file) return host_.vms.admit(vm, state_at_rest(vm));
   Record record = file->ledger().record();
+  std::scoped_lock turn(pick_up_mutexes_[record.id.value % pick_up_mutexes_.size()]);
   farewells_.stop_asking(to_string(record.id));
   std::vector<Record> records = records_of(under_way());
   std::optional<v1::Migration> past = host_.history->find(to_string(record.id));

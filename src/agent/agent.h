@@ -88,6 +88,8 @@ class Agent : public Control {
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
+  void serve_keeper(const Vm& vm);
+  Result<> adopt_kept(const Vm& vm);
   Result<> check_room_for_idle(const Vm& vm);
   void steer(const Vm& vm, const vmm::Steer& orders);
   Result<> begin_for_manager(const Vm& vm, const vmm::Steer& orders);
@@ -134,8 +136,10 @@ class Agent : public Control {
   Census census_{host_.config};
   Synchronized<Heard> heard_;
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
-  std::atomic<size_t> silent_vmms_ = 0;        // They have connected, and have yet to send Attach.
-  std::deque<Refusal> refusals_;               // The latest. Only the acceptor's thread uses them.
+  // By migration, whose VMM may have called just before it died, and whose keeper then calls too.
+  std::array<std::mutex, 61> pick_up_mutexes_;
+  std::atomic<size_t> silent_vmms_ = 0;  // They have connected, and have yet to send Attach.
+  std::deque<Refusal> refusals_;         // The latest. Only the acceptor's thread uses them.
   Synchronized<std::function<void()>> on_change_;
 
   EventFd stop_;

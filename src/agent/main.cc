@@ -9,6 +9,7 @@
 #include "agent/libvirt/libvirt_control.h"
 #include "agent/membership/fleet_member.h"
 #include "agent/membership/former_sockets.h"
+#include "agent/migration/keeper.h"
 #include "agent/sockets.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
@@ -135,6 +136,8 @@ int run(const Options& options) {
 }  // namespace pageferry
 
 int main(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[0]) == pageferry::Keeper::kName)
+    return pageferry::Keeper::main(argv[1]);
   pageferry::Options options;
   CLI::App app("Sends and receives the memory of this host's VMs.", "pageferry-agent");
   app.set_version_flag("--version", pageferry::versions());

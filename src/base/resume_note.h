@@ -4,9 +4,12 @@
 
 namespace pageferry {
 
-// The one word of a ledger that its VMM writes. It outlives the VMM, and so can prove
+// A word of a ledger that its VMM writes. It outlives the VMM, and so can prove
 // that the VM never ran there after the pause. A VMM that does not know of it leaves kUnknown.
 enum class ResumeNote : uint64_t { kUnknown, kNotBegun, kBegun };
 inline constexpr uint64_t kResumeNoteOffset = 4080;  // This must never change.
+
+// A VMM writes 1 here as it detaches, for a keeper that has no agent to tell it so.
+inline constexpr uint64_t kDetachNoteOffset = 4064;  // Nor must this.
 
 }  // namespace pageferry

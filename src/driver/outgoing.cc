@@ -6,6 +6,8 @@ namespace {
 // QEMU needs 40 ms for 768 GiB.
 constexpr Duration kLastCollection = 1s;
 
+constexpr Duration kBetweenLooks = 100ms;
+
 Settings settings_for(const Host& host, const LeavingVm& vm) {
   Settings settings = host.options.settings;
   settings.tag_memory = vm.tag_memory();
@@ -32,6 +34,7 @@ Outgoing::Outgoing(Host& host, SourceEnvironment& environment, std::string vm_na
 }
 
 void Outgoing::run() {
+  find_kept_state();
   std::unique_ptr<Threads> lanes = runtime_.make_threads();
   const Host::Options& options = host_.options;
   for (auto [channel, count] :
@@ -45,6 +48,22 @@ void Outgoing::run() {
   do_tasks();
   sampler_event_->notify();
   throttler_.reset();
+}
+
+// A VM must not be given up for want of a state that we were only too short of memory to read.
+void Outgoing::find_kept_state() {
+  Stage stage = lane_context_.record.stage;
+  for (bool has_warned = false; stage >= Stage::kPausing && !has_ended(stage) && !core_.stopped();
+       runtime_.sleep(kBetweenLooks)) {
+    auto kept = environment_.kept_state();
+    if (kept && *kept) {
+      lane_context_.state = std::move(**kept);
+      core_.lock()->handle_kept_state(lane_context_.state.size());
+    }
+    if (kept || stage == Stage::kHandedOver || !vm_->has_exited()) return;
+    if (!std::exchange(has_warned, true)) warn("cannot read the VM's state", kept.error().message);
+    stage = core_.lock()->stage();
+  }
 }
 
 // This has a thread of ordinary priority, since a round over a large VM would hold scans up.
@@ -239,6 +258,8 @@ void Outgoing::pause() {
   if (!state) return;
   if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
   lane_context_.state = std::move(**state);
+  if (Result<> kept = environment_.keep_state(lane_context_.state); !kept)
+    warn("cannot keep the VM's state", kept.error().message);
   CommandTimes times{asked, vm_->callback_times()};
   core_.lock()->handle_paused(lane_context_.state.size(), now(), times);
 }

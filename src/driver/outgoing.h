@@ -25,6 +25,7 @@ class Outgoing : public Side<Source, LeavingVm> {
 
  private:
   void perform(Task task) override;
+  void find_kept_state();
   void sample();
   void prepare();
   std::optional<Result<>> map_memory();

@@ -26,7 +26,7 @@ class SendLane {
     const std::string vm_name;
     // Null once the migration has let go of the VM. By then there is no memory to send.
     Synchronized<std::shared_ptr<LeavingVm>> vm;
-    // Set once, before the core hears of it.
+    // It does not change once the core has offered it.
     std::vector<std::byte> state;
     Reconnector::Shared reconnector;
   };

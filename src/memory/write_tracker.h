@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "memory/layout.h"
@@ -16,6 +17,9 @@ class WriteTracker {
 
   // Copies the descriptors, after checking that they are what they claim to be.
   static Result<WriteTracker> open(const Fd& userfaultfd, const Fd& pagemap, VmmLayout layout);
+
+  // The two that open() took.
+  std::array<int, 2> descriptors() const { return {userfaultfd_.fd(), pagemap_.get()}; }
 
   // Both are idempotent, and neither may be used on a VM that is still arriving, whose trapping
   // they would end. start() protects nothing by itself, and keeps the protection that a dead agent

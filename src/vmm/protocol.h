@@ -150,10 +150,17 @@ struct TimeCallbacks {
   bool operator==(const TimeCallbacks&) const = default;
 };
 
+// From a keeper of the agent's, before the Attach of a VMM that has gone. It carries a pidfd of
+// that VMM. See agent/migration/keeper.h.
+struct Kept {
+  uint64_t keeper = 0;
+  bool operator==(const Kept&) const = default;
+};
+
 // A message's place in this list is its type on the socket, so only add to the end.
 using Message = std::variant<Attach, Reply, Begin, Pause, Load, Resume, End, Lend, TakeBack,
                              TakenBack, Queues, Detach, StartLog, CollectLog, Throttle, Steer,
-                             Progress, TimeCallbacks, CallbackTimes>;
+                             Progress, TimeCallbacks, CallbackTimes, Kept>;
 
 std::vector<std::byte> encode(Message message);
 

@@ -1,5 +1,7 @@
 #include "vmm/session.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 
@@ -80,6 +82,14 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   Fd process = PF_TRY(vmm::process_of(socket));
   vmm::Received received = PF_TRY(await_message(socket, deadline));
   vmm::Message message = PF_TRY(std::move(received.message));
+  bool is_kept = std::holds_alternative<vmm::Kept>(message);
+  if (is_kept) {
+    if (peer.uid != 0 && peer.uid != ::geteuid())
+      return fail(kRefused, "only the agent's own user may bring a VM that was kept");
+    process = std::move(received.fds[0]);
+    received = PF_TRY(await_message(socket, deadline));
+    message = PF_TRY(std::move(received.message));
+  }
   const auto* attach = std::get_if<vmm::Attach>(&message);
   if (attach == nullptr) return fail(kInvalid, "the VMM's first message is not Attach");
 
@@ -102,7 +112,21 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   session->peer_ = peer;
   session->process_ = std::move(process);
   session->userfaultfd_ = PF_TRY(FileId::of(userfaultfd));
+  session->is_kept_ = is_kept;
+  session->alive_ = !is_kept;
+  if (is_kept && !attach->has_ledger) return fail(kInvalid, "a keeper has brought no ledger");
   return session;
+}
+
+Result<> VmmSession::entrust(const Fd& keeper, uint64_t id, const Fd& ledger) const {
+  vmm::Attach attach = attach_;
+  attach.has_ledger = true;
+  std::vector<int> fds;
+  for (const RegionFile& region : memory_.files()) fds.push_back(region.fd.get());
+  for (int fd : writes_.descriptors()) fds.push_back(fd);
+  fds.push_back(ledger.get());
+  PF_TRY(vmm::send(keeper, vmm::Kept{id}, std::array{process_.get()}));
+  return vmm::send(keeper, attach, fds);
 }
 
 Result<> VmmSession::admit() {

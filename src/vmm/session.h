@@ -55,6 +55,11 @@ class VmmSession {
   // True until there is proof that the VMM has gone: its process has exited, or it has sent Detach.
   bool alive() const { return alive_; }
 
+  // A keeper has brought it, and the process that connected is that keeper. It is never alive.
+  bool is_kept() const { return is_kept_; }
+  // Sends a keeper all that it takes to bring this session to another agent.
+  Result<> entrust(const Fd& keeper, uint64_t id, const Fd& ledger) const;
+
   // The kernel's word on the process that connected. Its id is 0 if our namespace has none for it,
   // and may be another's once it has exited.
   pid_t pid() const { return peer_.pid; }
@@ -146,6 +151,7 @@ class VmmSession {
   ucred peer_{};
   Fd process_;          // A pidfd.
   FileId userfaultfd_;  // Each attachment has one of its own.
+  bool is_kept_ = false;
 
   std::atomic<bool> alive_ = true;
   std::atomic<bool> closed_ = false;

@@ -9,6 +9,8 @@ import subprocess
 import threading
 import time
 
+from rig import keepers
+
 from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS
 from .world import last_json, now, until
 
@@ -698,7 +700,10 @@ class Move:
                     host.restart(
                         gap=gap,
                         disk=rnd.choice([None, "old", "empty"]),
-                        meanwhile=lambda: guest.end("fault"),
+                        meanwhile=lambda: (
+                            keepers.kill(host.home, self.vm.name),
+                            guest.end("fault"),
+                        ),
                     )
             else:
                 self.order(kind, host)

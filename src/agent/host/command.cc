@@ -75,8 +75,9 @@ Result<pid_t> spawn(Command& command) {
                            POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
-  int error = ::posix_spawnp(&pid, command.words[0].c_str(), &files, &attributes,
-                             pointers_to(command.words).data(), pointers_to(environment).data());
+  const char* program = command.program != nullptr ? command.program : command.words[0].c_str();
+  int error = ::posix_spawnp(&pid, program, &files, &attributes, pointers_to(command.words).data(),
+                             pointers_to(environment).data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (error == 0) return pid;

@@ -12,9 +12,10 @@
 
 namespace pageferry {
 
-// A command that an operator has configured.
+// A command that an operator has configured, or a keeper.
 struct Command {
   std::vector<std::string> words;
+  const char* program = nullptr;  // If it is not the first word.
   // As "NAME=value". They are added to the agent's own environment.
   std::vector<std::string> variables;
   // Its stderr, which is /dev/null if this is null.

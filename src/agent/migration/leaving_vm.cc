@@ -3,6 +3,7 @@
 #include "agent/host/host_facts.h"
 #include "agent/migration/comparer.h"
 #include "agent/migration/differ.h"
+#include "agent/migration/keeper.h"
 #include "agent/migration/probes.h"
 #include "agent/migration/session_vm.h"
 #include "memory/hole_detector.h"
@@ -141,14 +142,21 @@ constexpr Duration kPatienceForEnding = 2s;
 class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
  public:
   LeavingSessionVm(Host& host, LedgerFile& file, Vm vm, std::function<Result<>()> before_resume)
-      : SessionVm(host, file, std::move(vm)), before_resume_(std::move(before_resume)) {}
+      : SessionVm(host, file, std::move(vm)), before_resume_(std::move(before_resume)) {
+    Stage stage = file.ledger().stage();
+    if (!has_ended(stage)) keeper_.emplace(host.config.local.vmm_socket, file, vm_);
+    if (keeper_ && stage >= Stage::kPausing) keeper_->arm();
+  }
 
   bool has_dirty_log() const override { return vm_->has_dirty_log(); }
   bool untracked_writes() const override { return vm_->untracked_writes(); }
   uint64_t tag_memory() const override { return tag_memory_.bytes(); }
 
   void begin(Done done) override { vm_->begin(file_.fd(), {}, std::move(done)); }
-  void pause(Saved saved) override { vm_->pause(std::move(saved)); }
+  void pause(Saved saved) override {
+    if (keeper_) keeper_->arm();
+    vm_->pause(std::move(saved));
+  }
   void resume(Done done) override {
     if (Result<> ready = before_resume_(); !ready) return done(ready);
     SessionVm::resume(std::move(done));
@@ -160,6 +168,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
     auto answer = std::make_shared<std::promise<void>>();
     std::future<void> answered = answer->get_future();
     vm_->end(ending, [answer = std::move(answer)](const Result<>&) { answer->set_value(); });
+    if (keeper_) keeper_->dismiss();
     if (ending == PAGEFERRY_STAYED) answered.wait_for(kPatienceForEnding);
   }
 
@@ -224,6 +233,7 @@ class LeavingSessionVm final : public SessionVm<driver::LeavingVm> {
   TagStore tags_{blocks_, tag_memory() / sizeof(Tags) / kChunkBlocks* kChunkBlocks};
   const Comparer comparer_{file_.ledger()};
   const std::function<Result<>()> before_resume_;
+  std::optional<Keeper> keeper_;
 };
 
 }  // namespace

@@ -6,14 +6,27 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <bit>
 
+#include "base/limits.h"
 #include "os/descriptor.h"
 #include "os/memfd.h"
 #include "os/wait.h"
 
 namespace pageferry {
 namespace {
+
+// The state follows a word that is one more than its size, and zero until all of it is there.
+constexpr uint64_t kStateRoom = sizeof(uint64_t) + kMaxStateBytes;
+
+uint64_t state_offset(const Layout& layout) {
+  return divide_up(Ledger::bytes_for(Role::kSource, layout), kBlockBytes) * kBlockBytes;
+}
+
+std::atomic_ref<uint64_t> size_word(const GuardedMapping& state) {
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(state.bytes().data()));
+}
 
 std::string route_of(std::string_view vm, const Record& record) {
   std::string_view peer = record.peer.view();
@@ -68,7 +81,9 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
                                                        Record record) {
   record.started = now();
   record.started_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  uint64_t bytes = Ledger::bytes_for(record.role, Layout(shapes));
+  const Layout layout(shapes);
+  uint64_t bytes = record.role == Role::kSource ? state_offset(layout) + kStateRoom
+                                                : Ledger::bytes_for(record.role, layout);
   Fd memfd = PF_TRY(create_memfd(memfd_name(route_and_ticket_of(vm, record)).c_str(), bytes));
   auto file = PF_TRY(map(std::move(memfd), shapes));
   PF_TRY(file->allocate(file->mapping_.bytes().first(Ledger::kHeaderBytes)));
@@ -134,7 +149,9 @@ uint64_t LedgerFile::end_of_bitmaps() const {
 }
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::map(Fd memfd, std::span<const RegionShape> shapes) {
-  uint64_t bytes = PF_TRY(memfd_size(memfd));
+  const Layout layout(shapes);
+  uint64_t most = std::max(state_offset(layout), Ledger::bytes_for(Role::kDestination, layout));
+  uint64_t bytes = std::min(PF_TRY(memfd_size(memfd)), most);
   GuardedMapping mapping = PF_TRY(GuardedMapping::map(memfd, 0, bytes));
   return std::unique_ptr<LedgerFile>(new LedgerFile(std::move(memfd), std::move(mapping), shapes));
 }
@@ -156,8 +173,40 @@ Result<> LedgerFile::populate_fingerprints(ChunkIndex chunk) const {
   return allocate(std::as_bytes(ledger_->fingerprints(chunk)));
 }
 
+// Writing to the file would wait for a lock that the VMM can hold.
+Result<GuardedMapping> LedgerFile::map_state(uint64_t bytes) const {
+  uint64_t offset = state_offset(layout_);
+  if (bytes > kMaxStateBytes || PF_TRY(memfd_size(fd_)) < offset + kStateRoom)
+    return fail("the migration's ledger has no room for it");
+  GuardedMapping state = PF_TRY(
+      GuardedMapping::map(fd_, offset, sizeof(uint64_t) + bytes, GuardedMapping::OnPoison::kBreak));
+  PF_TRY(state.allocate(state.bytes()));
+  return state;
+}
+
+// Until the VM runs again it has one state, so writing over an earlier copy changes nothing.
+Result<> LedgerFile::keep_state(std::span<const std::byte> state) const {
+  GuardedMapping room = PF_TRY(map_state(state.size()));
+  std::ranges::copy(state, room.bytes().data() + sizeof(uint64_t));
+  size_word(room) = state.size() + 1;
+  if (!room.intact()) return fail("the migration's ledger has lost its memory");
+  return {};
+}
+
+Result<std::optional<std::vector<std::byte>>> LedgerFile::kept_state() const {
+  if (PF_TRY(memfd_size(fd_)) < state_offset(layout_) + kStateRoom) return std::nullopt;
+  GuardedMapping head = PF_TRY(map_state(0));
+  uint64_t word = size_word(head);
+  if (word == 0 || word - 1 > kMaxStateBytes) return std::nullopt;
+  GuardedMapping room = PF_TRY(map_state(word - 1));
+  std::span bytes = room.bytes().subspan(sizeof(uint64_t), word - 1);
+  std::vector state(bytes.begin(), bytes.end());
+  if (!room.intact()) return std::nullopt;
+  return state;
+}
+
 void LedgerFile::drop_fingerprints() const {
-  Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), mapping_.bytes().size()};
+  Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), state_offset(layout_) + kStateRoom};
   // Nothing reads them again, so it does no harm if this takes effect under the next agent.
   std::ignore = Puncher().punch({&all, 1});
 }

@@ -45,7 +45,13 @@ class LedgerFile {
   Result<> populate_fingerprints(ChunkIndex chunk) const;
   bool intact() const { return mapping_.intact(); }
 
-  // Gives back the memory of a source's fingerprints, which the VMM would hold until it next moves.
+  // A source's file has room for the VM's state behind the ledger, unless an older agent made it.
+  Result<> keep_state(std::span<const std::byte> state) const;
+  // It fails if that cannot be told now.
+  Result<std::optional<std::vector<std::byte>>> kept_state() const;
+
+  // Gives back the memory of a source's fingerprints and state, which the VMM would hold until it
+  // next moves.
   void drop_fingerprints() const;
 
   // For all holes that this migration punches.
@@ -59,6 +65,7 @@ class LedgerFile {
   Result<std::vector<uint64_t>> find_poison(uint64_t from, uint64_t limit) const;
   Result<> get_round_poison();
   uint64_t end_of_bitmaps() const;
+  Result<GuardedMapping> map_state(uint64_t bytes) const;
   Result<> allocate(std::span<const std::byte> part) const;
 
   Fd fd_;

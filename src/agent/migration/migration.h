@@ -81,6 +81,12 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
 
  private:
   Dialer make_dialer(LaneId lane) override;
+  Result<> keep_state(std::span<const std::byte> state) override {
+    return file_->keep_state(state);
+  }
+  Result<std::optional<std::vector<std::byte>>> kept_state() override {
+    return file_->kept_state();
+  }
   void drop_fingerprints() override { file_->drop_fingerprints(); }
 
   driver::Outgoing driver_;

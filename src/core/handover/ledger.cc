@@ -10,12 +10,11 @@ namespace {
 constexpr uint64_t kMagic = 0x35'52'45'47'44'45'4c'50;  // "PLEDGER5"
 static_assert(sizeof(Record) == 1152, "Record has changed: raise kMagic's version, then this size");
 constexpr uint64_t kGivenBackMagic = kMagic + (uint64_t{100} << 56);
-constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);  // This must never change.
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
 
 std::atomic_ref<uint64_t> spent_word(std::span<std::byte> memory) {
-  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + kSpentOffset));
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + Ledger::kSpentOffset));
 }
 
 bool is_sound(const Record& record) {
@@ -39,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kResumeNoteOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kDetachNoteOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -107,6 +106,10 @@ Marks& Ledger::marks() const { return header().marks; }
 
 std::atomic_ref<ResumeNote> Ledger::resume_note() const {
   return std::atomic_ref(*reinterpret_cast<ResumeNote*>(memory().data() + kResumeNoteOffset));
+}
+
+std::atomic_ref<uint64_t> Ledger::keeper() const {
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kKeeperOffset));
 }
 
 void Ledger::store() {

@@ -78,13 +78,17 @@ struct Marks {
   Epoch epoch;                      // Of the last source agent that kept them.
 };
 
-// All of a migration that must outlive an agent. It lies in memory that the VMM holds too, so it
-// lasts exactly as long as the copy of the VM that it speaks of, whatever happens to the disk. The
-// agent may be killed between any two stores.
+// All of a migration that must outlive an agent. It lies in memory that the VMM holds too, and a
+// source's keeper, so it lasts exactly as long as the copy of the VM that it speaks of, whatever
+// happens to the disk. The agent may be killed between any two stores.
 //
 // A VMM could scribble on it. That can ruin its own VM, but must never harm the agent.
 class Ledger : public BlockLedger {
  public:
+  // A keeper reads these two words, and may be of another version. They must never move.
+  static constexpr uint64_t kKeeperOffset = kResumeNoteOffset - sizeof(uint64_t);
+  static constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);
+
   static uint64_t bytes_for(Role role, const Layout& layout);
 
   // `memory` is bytes_for() zeros, aligned to 8, and outlives the ledger, as `layout` does.
@@ -118,6 +122,8 @@ class Ledger : public BlockLedger {
   Marks& marks() const;
   // It is final only once the VMM has gone.
   std::atomic_ref<ResumeNote> resume_note() const;
+  // Which of a source's keepers counts, if any.
+  std::atomic_ref<uint64_t> keeper() const;
 
  private:
   struct Header;

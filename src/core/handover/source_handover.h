@@ -89,6 +89,11 @@ class SourceHandover {
   bool is_left_without_state() const {
     return vmm_gone_ && !state_bytes_ && stage() == Stage::kPaused && peer_stage_ < Stage::kPaused;
   }
+  void handle_kept_state(uint64_t state_bytes) { kept_state_bytes_ = state_bytes; }
+  // The size of the state that an earlier agent has kept, if this one is waiting for the VMM's.
+  std::optional<uint64_t> state_to_fall_back_on() const {
+    return next_task() == Task::kPause ? kept_state_bytes_ : std::nullopt;
+  }
   // The size of the VM's state, once this agent has it.
   std::optional<uint64_t> state_bytes() const { return state_bytes_; }
 
@@ -145,6 +150,7 @@ class SourceHandover {
 
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
+  std::optional<uint64_t> kept_state_bytes_;
   Instant saved_ = kNever;  // When this agent got the state.
   HasExited has_exited_;
   bool vmm_exited_ = false;  // Its last answer may still be on its way.

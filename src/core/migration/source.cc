@@ -354,6 +354,11 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
   step(now);
 }
 
+void Source::handle_vmm_gone(Instant now) {
+  if (std::optional<uint64_t> kept = handover_.state_to_fall_back_on()) handle_paused(*kept, now);
+  handover_.handle_vmm_gone(now);
+}
+
 void Source::give_up_if_due(Instant now) {
   if (now >= give_up_at()) {
     handover_.give_up(

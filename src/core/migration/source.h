@@ -88,7 +88,9 @@ class Source {
   }
   void handle_done(Task task) { handover_.handle_done(task); }
   void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
-  void handle_vmm_gone(Instant now) { handover_.handle_vmm_gone(now); }
+  // An earlier agent has kept the VM's state. That stands in for the VMM's answer if none comes.
+  void handle_kept_state(uint64_t state_bytes) { handover_.handle_kept_state(state_bytes); }
+  void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now) { handover_.handle_memory_lost(now); }
   // Returns when to call it again.
   Instant handle_time(Instant now);

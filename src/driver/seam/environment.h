@@ -46,7 +46,12 @@ class SourceEnvironment : public virtual Environment {
   using Dialer = std::move_only_function<Result<std::unique_ptr<Connection>>()>;
 
   virtual Dialer make_dialer(LaneId lane) = 0;
-  // Gives back the memory of the fingerprints, which the VMM would hold until it next moves.
+  // Puts the VM's state where it lasts as long as the ledger does.
+  virtual Result<> keep_state(std::span<const std::byte> state) = 0;
+  // What an earlier agent has put there, if anything. It fails if that cannot be told now.
+  virtual Result<std::optional<std::vector<std::byte>>> kept_state() = 0;
+  // Gives back the memory of the fingerprints and the state, which the VMM would hold until it next
+  // moves.
   virtual void drop_fingerprints() = 0;
 };
 

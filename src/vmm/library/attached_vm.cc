@@ -112,6 +112,8 @@ void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   vm->detach_bell_.ring();
   vm->socket_thread_.join();
   vm->lending_.reset();
+  if (uint64_t one = 1; vm->ledger_ && !vm->vm_state_.incoming())
+    std::ignore = ::pwrite(vm->ledger_->get(), &one, sizeof one, kDetachNoteOffset);
   if (!vm->vm_state_.incoming() || !vm->expects_vm_) return;
 
   vm->memory_.forbid_access();
