@@ -259,6 +259,20 @@ def test_a_domain_stays_if_its_destination_is_lost_while_the_claim_lies_unread(c
     domain.audit()
 
 
+@pytest.mark.parametrize("chosen", [0, 1], ids=["source", "destination"])
+def test_no_disk_is_changed_by_a_copy_that_does_not_hold_it(cloud, hosts, chosen):
+    """QEMU would abort, and that copy may be the only one."""
+    domain = booted(cloud)
+    both_copies_paused(domain, *hosts)
+    resize = "blockresize", "db1", "vda", "64M"
+    for host in hosts:
+        with pytest.raises(VirshError, match="has a copy of the domain too|has not handed it over"):
+            host.virsh(*resize)
+    hosts[chosen].virsh("resume", "db1")
+    hosts[chosen].virsh(*resize)
+    domain.audit()
+
+
 def test_a_reset_at_the_destination_cannot_hang_the_handover(cloud, hosts):
     alpha, beta = hosts
     domain = LoadedDomain(cloud)

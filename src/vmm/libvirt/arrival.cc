@@ -49,6 +49,11 @@ Answer Arrival::answer(const std::string& command) {
   // libvirt ends its job by resetting QEMU's settings.
   bool finishes = command == "migrate-set-capabilities" && offered_;
   libvirt_has_finished_ |= finishes;
+  if (needs_disks(command) && libvirt_has_finished_ && !has_disks_) {
+    if (!owns_vm_) return await_handover();
+    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
+    has_disks_ = true;
+  }
   if (owns_vm_) return Pass{};
   if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
   if (status_ != "setup" && takes_disks(command)) return success();

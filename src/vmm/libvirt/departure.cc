@@ -40,11 +40,10 @@ Answer Departure::answer(const std::string& command) {
   bool awaits_decision = completed_ != kNever && is_in(PAGEFERRY_PHASE_OFFERED) && !wants_vm_;
   if (command == "migrate-set-capabilities" && awaits_decision) return leave_undecided();
   if (command == "migrate") {
-    if (!deserted_) return failure("There's a migration process in progress");
-    return failure(fmt::format(
-        "pageferry: {} has a copy of the domain too. Resume one of the two, or destroy the other",
-        destination_));
+    return deserted_ ? refuse_as_undecided() : failure("There's a migration process in progress");
   }
+  if (needs_disks(command) && deserted_ && is_handed_over()) return refuse_as_handed_over();
+  if (needs_disks(command) && deserted_ && !is_over()) return refuse_as_undecided();
   if (command == "migrate-set-capabilities" || (command == "cont" && !save_status_.empty())) {
     return answer_desertion(command);
   }
@@ -84,6 +83,12 @@ Answer Departure::answer_cancel() {
 
 Json Departure::refuse_as_handed_over() const {
   return failure(fmt::format("the domain has been handed over, and runs on {}", destination_));
+}
+
+Json Departure::refuse_as_undecided() const {
+  return failure(fmt::format(
+      "pageferry: {} has a copy of the domain too. Resume one of the two, or destroy the other",
+      destination_));
 }
 
 // libvirt ends its job by resetting QEMU's settings. After "completed" it may do so without knowing

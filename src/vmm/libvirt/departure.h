@@ -37,6 +37,7 @@ class Departure final : public Job {
 
   Answer answer_cancel();
   Json refuse_as_handed_over() const;
+  Json refuse_as_undecided() const;
   Answer leave_undecided();
   Answer answer_desertion(const std::string& command);
   void keep_vm();

@@ -72,6 +72,17 @@ TEST_F(Leaving, TheDisksAreNotTakenWhileTheOfferStands) {
   EXPECT_THAT(to_qemu, ElementsAre("blockdev-set-active"));
 }
 
+TEST_F(Leaving, ASettingThatQemuRefusesDoesNotCount) {
+  command("migrate-set-parameters", {{"downtime-limit", 10U}});
+  qemus_reply = failure("no");
+  command("migrate-set-parameters", {{"downtime-limit", 3'000'000U}});
+  set_capabilities({"auto-converge"});
+  qemus_reply = success();
+  run_to_precopy();
+  EXPECT_EQ(orders.max_downtime_ms, 10);
+  EXPECT_EQ(orders.flags, 0);
+}
+
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   migrate();
   agent_says(PAGEFERRY_PHASE_COPYING);

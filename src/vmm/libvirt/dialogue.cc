@@ -49,7 +49,6 @@ Answer Dialogue::answer(Command& command) {
   if (name == "getfd" && text_in(arguments, "fdname") == "migrate") {
     destination_ = domain_.keep_connection();
   }
-  if (name == "migrate-set-parameters") preferences_.set_parameters(arguments);
 
   Answer verdict = job() != nullptr ? job()->answer(name) : Pass{};
   if (name == "migrate-set-capabilities" && std::holds_alternative<Pass>(verdict)) {
@@ -60,6 +59,7 @@ Answer Dialogue::answer(Command& command) {
 
 void Dialogue::set_capabilities(Command& command) {
   if (job() != nullptr) domain_.await_settings();
+  command.if_refused = preferences_;
   preferences_.set_capabilities(member(command.message, "arguments"));
   if (!incoming_ || !preferences_.has("postcopy-ram")) return;
   // QEMU 7.2 refuses this unless it is privileged, and pageferry has no need of it.
@@ -132,11 +132,20 @@ void Dialogue::handle_qemu_line(const std::string& line) {
     command_->is_with_qemu = false;
     return;
   }
+  if (command_ && command_->is_with_qemu) note_preferences(*command_, message.contains("error"));
   pass_on_reply(std::move(message), line);
   if (!command_ || !command_->is_with_qemu) return;
   // These are libvirt's last steps in plugging a DIMM in, and out.
   memory_may_differ_ |= command_->name() == "device_add" || command_->name() == "object-del";
   command_.reset();
+}
+
+// What QEMU has refused does not count for pageferry either.
+void Dialogue::note_preferences(const Command& command, bool was_refused) {
+  if (was_refused && command.if_refused) preferences_ = *command.if_refused;
+  if (!was_refused && command.name() == "migrate-set-parameters") {
+    preferences_.set_parameters(member(command.message, "arguments"));
+  }
 }
 
 // A failure of QEMU's own migration gets the reason why that was used, which is in no other error.

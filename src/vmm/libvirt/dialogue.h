@@ -33,6 +33,7 @@ class Dialogue {
     std::string line;
     Json message;
     bool is_with_qemu = false;
+    std::optional<Preferences> if_refused;
 
     std::string name() const { return text_in(message, "execute"); }
   };
@@ -42,6 +43,7 @@ class Dialogue {
   Answer answer_migrate(const Json& command);
   Answer answer_incoming(const Json& arguments);
   void set_capabilities(Command& command);
+  void note_preferences(const Command& command, bool was_refused);
   void handle_event(const Json& event, const std::string& line);
   void pass_on_reply(Json reply, const std::string& line);
   void handle_own_reply(const Json& reply);

@@ -1,5 +1,7 @@
 #include "vmm/libvirt/job.h"
 
+#include <algorithm>
+
 namespace pageferry::libvirt {
 
 void Job::show(std::string_view status) {
@@ -16,6 +18,18 @@ void Job::send_event(std::string_view name, Json data) {
 
 std::string Job::own_command(std::string_view name, Json arguments) {
   return to_line({{"execute", name}, {"arguments", std::move(arguments)}, {"id", kOwnId}});
+}
+
+// A libvirtd that restarts ends a domain if one of its commands fails, so not all that is unknown
+// can be refused.
+bool Job::needs_disks(std::string_view command) {
+  auto is_any_of = [&](std::initializer_list<std::string_view> starts) {
+    return std::ranges::any_of(starts, [&](auto start) { return command.starts_with(start); });
+  };
+  return is_any_of({"block", "x-block", "drive-", "snapshot-", "transaction", "nbd-server-add",
+                    "change-backing-file"}) &&
+         !is_any_of({"blockdev-del", "block-export-del", "block-job-", "block_set_io_throttle",
+                     "block-set-write-threshold", "blockdev-set-active"});
 }
 
 void Job::end(bool yields) {

@@ -55,6 +55,8 @@ class Job {
   // libvirt 11 gives this where a domain is to stay paused. Whichever host gets the VM takes its
   // disks unasked, and to take them any sooner is to write to those of a VM that may run elsewhere.
   static bool takes_disks(std::string_view command) { return command == "blockdev-set-active"; }
+  // QEMU aborts at many of these while it does not hold the disks, and takes them for others.
+  static bool needs_disks(std::string_view command);
   static Json refuse_reset() {
     return failure("the domain is being handed over; try again once the migration has ended");
   }
