@@ -8,6 +8,9 @@ Found by an independent tester of the operator's side.
 
 **Cause.** The grant had been stored, and a stored grant was told whatever had been ordered since.
 
-**Fix.** The planner takes back a grant of which it has told nobody, once it would give no new one. A later planner cannot know whether a stored grant was told, so it leaves that, and shows the host as rebooting.
+**Fix.** The planner takes back a grant of which it has told nobody, once it would give no new one.
 
-**Tests.** `Rollout.GivesNoFirstYesOnceItIsStoppedOrTheHostIsCordoned`.
+**Failed attempt.** That was known only to one planner, so a failover before the pause brought the bug back. The same tester found it. Now the intent notes that a grant is untold, until a request is about to be answered. A later planner gives no first yes for such a grant while it is stopped, and counts no crash as a patch.
+It does not take the grant back, since a planner of 95c73a8 may have told it and left the note. If a planner dies between clearing the note and answering, nobody can know, and the host is listed as rebooting.
+
+**Tests.** `Rollout.GivesNoFirstYesOnceItIsStoppedOrTheHostIsCordoned`, `.GivesNoFirstYesInAPauseUnderTheNextPlannerAndCountsNoCrashMeanwhile`.

@@ -11,3 +11,5 @@ Found by ourselves: our documents admitted it, and the chaos excused it. The aud
 **Fix.** The intent notes the counted moves for each host, whatever its mark, and a rollout judges until its last host is patched. A loss during an abort [is shown before it goes on](bug-resume-swallowed-a-loss.md). The chaos's excuse has gone.
 
 **Tests.** `Rollout.CountsAMoveThatEndsWhileItIsAbortedOrAfterItsHostWasPutBack`, and `the_rollout_counts_each_move_once` in the chaos.
+
+**Failed attempt.** An agent of 95c73a8 does not say what time it is, so all its old moves seemed new to the next planner, and paused the rollout. Found by an independent tester of the operator's side. They are now dated by the planner's clock. Test: `Rollout.JudgesNoOldMoveThatAnOlderAgentRetells`.

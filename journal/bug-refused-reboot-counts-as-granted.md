@@ -16,4 +16,4 @@ a cordon, and counted as patched after any reboot.
 
 **Failed attempt.** At first the planner stored the grant, and took it back if the disk then failed. One that was elected in that moment had to take it for held.
 
-**Not chosen.** A note in the intent that a grant has not been told. A planner of 95c73a8 would tell it and leave the note, and the next would take back a grant that is held.
+**Not chosen.** Taking back any grant that the intent notes as untold. A planner of 95c73a8 would tell it and leave the note, and the next would take back a grant that is held.

@@ -99,8 +99,13 @@ void Cell::handle_report(const std::string& name, const v1::Report& report, Inst
   }
   if (granted.empty() && host.facts.boot_id() != report.facts().boot_id()) host.untold_grant = 0;
   if (report.number() == 1) host.rejoin();
-  for (const Ending& ending : host.absorb(report, policy_, now)) handle_ending(host, ending);
-  if (trusts_intent_) judge_endings(host);
+  // An older agent does not say what time it is there, so what it retells is dated by our clock.
+  std::optional<v1::Report> dated;
+  if (report.number() == 1 && report.unix_ms() == 0) dated.emplace(report).set_unix_ms(unix_ms());
+  for (const Ending& ending : host.absorb(dated ? *dated : report, policy_, now)) {
+    handle_ending(host, ending);
+  }
+  if (trusts_intent_ && intent_.hosts().contains(name)) judge_endings(host);
   if (now >= host.told + kReportInterval / 2) host.outbox_due = true;
 }
 
@@ -117,8 +122,8 @@ std::vector<Cell::Dispatch> Cell::poll(Instant now) {
   if (!trusts_intent_) return take_orders();
 
   if (take_in_lineages()) stop_for_lost_changes();
-  for (auto& [name, host] : hosts_) judge_endings(host);
   enroll_hosts();
+  for (auto& [name, host] : hosts_) judge_endings(host);
   adopt_grants();
   tend_claims();
   drop_false_losses();

@@ -251,12 +251,23 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   Host& host = *PF_TRY(find_present(name));
   if (host.obeyed < ticket) return false;
   PF_TRY(check_empty(host));
-  if (has_claim(name)) return fail(kRefused, "nobody has told yet how a move off it has ended");
+  if (auto claim = std::ranges::find(intent_.claims(), name, &v1::Claim::from);
+      claim != intent_.claims().end()) {
+    return fail(kRefused, "{} has yet to tell how the move of {} has ended", claim->to(),
+                claim->vm().name());
+  }
   take_back_untold_grants();
   v1::Mark mark = mark_of(intent_, name);
   if (may_reboot(mark, host)) {
     if (!host.granted && !host.disk_problem.empty()) {
       return fail(kRefused, "it cannot keep a grant: {}", host.disk_problem);
+    }
+    if (mark.untold()) {
+      if (is_only_cordoned(mark)) return fail(kRefused, "it is cordoned");
+      PF_TRY(check_rollout_lets_reboot(name));
+      mark.clear_untold();
+      set_mark(name, mark);
+      return false;
     }
     // Former witnesses are still needed, and this host may be one.
     bool is_kept = host.closed && keeps_grant(mark, host) && host.obeyed >= host.door_orders &&
@@ -317,6 +328,7 @@ void Cell::adopt_grants() {
     if (!was_offered || !is_out(mark)) hold_out_for_grant(mark);
     mark.set_granted_boot(host.facts.boot_id());
     mark.set_grant(number);
+    mark.set_untold(was_offered);
     if (!is_same_boot && !was_offered) mark.clear_patches();
     mark.clear_steady();
     mark.clear_steady_came_first();
@@ -365,7 +377,7 @@ void Cell::take_back_rebooted() {
     if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool rebooted = has_rebooted(mark, **host) && has_used_its_grant(**host);
-    if (rebooted && mark.patches()) intent_.mutable_unpatched()->erase(name);
+    if (rebooted && mark.patches() && !mark.untold()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
     bool is_still_its_turn =
         !rebooted && awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
@@ -377,6 +389,7 @@ void Cell::take_back_rebooted() {
     mark.clear_patches();
     mark.clear_steady();
     mark.clear_steady_came_first();
+    mark.clear_untold();
     first_gave_back_.erase(name);
     set_mark(name, mark);
   }

@@ -645,6 +645,42 @@ TEST_F(Rollout, GivesNoFirstYesOnceItIsStoppedOrTheHostIsCordoned) {
   }
 }
 
+TEST_F(Rollout, GivesNoFirstYesInAPauseUnderTheNextPlannerAndCountsNoCrashMeanwhile) {
+  for (bool crashes : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+    elect();
+    start(1, 1);
+    uint64_t ticket = cell_->ask_to_reboot("a").value();
+    pass(200ms);
+    ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+    pass();
+    elect();
+    std::ignore = cell_->pause_rollout("a bad patch");
+    EXPECT_FALSE(may_reboot("a"));
+    std::ignore = cell_->resume_rollout();
+    crashes ? reboot("a") : patch("a");
+    EXPECT_EQ(cell_->rollout().patched(), crashes ? 0 : 1);
+  }
+}
+
+TEST_F(Rollout, JudgesNoOldMoveThatAnOlderAgentRetells) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  hosts_["c"].tells_the_time = false;
+  elect();
+  v1::Migration& before = hosts_["c"].ended.emplace_back();
+  before.set_id("before the rollout");
+  before.set_role(v1::ROLE_SOURCE);
+  before.set_outcome(v1::OUTCOME_LOST);
+  before.set_started_unix_ms(cell_->ticket().unix_ms());
+  pass();
+  start(1, 1);
+  elect();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
 TEST_F(Rollout, NamesAHostThatReportsAndSitsOnItsGrant) {
   for (const char* host : {"a", "b"}) add_host(host, 100);
   elect();
