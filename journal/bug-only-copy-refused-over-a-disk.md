@@ -1,7 +1,7 @@
 # A destination refused the only copy of a domain over a busy disk
 
 **Fixed.** Cost: a destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long.
-If it has got some of several disks, the source's first try at them fails, which adds 5 s. There is a flag in `Status`, and `pageferry_will_run()` in the library. An older agent cannot open the ledger of a VM that is on its way back.
+If it has got some of several disks, the source's first try at them fails, which adds 5 s. There is a flag in `Status`, which makes version 8 of the wire, and `pageferry_will_run()` in the library. An older agent cannot open the ledger of a VM that is on its way back.
 
 Found by an independent tester of the VMM's side. [The cure that takes the disks after the source's promise](bug-claim-wrote-the-disks.md) had caused it.
 
@@ -16,8 +16,9 @@ The model finds the old bug as `BUG_MANAGED_REFUSAL_DISCARDS`, and the simulator
 
 **Failed attempts.** The source's word alone failed its test, since a QEMU that is killed takes a while to exit. So the disks are also tried for 5 s. That still lost a domain whose QEMU died after its agent had last spoken.
 A refusal that waited for the source's next status still lost one whose QEMU hung, and died later.
+The flag was first added within version 7, and an independent tester of the VMM's side found that no move then worked with an agent of that version.
 
 **Where it ends.** A resume that fails also ends the migration, and the domain is then the source's alone, like any paused domain. The destination's QEMU may hold some of the disks, and lets go of them only by exiting,
-so to keep it any longer could leave both paused for ever. A source of version 6 is refused as before.
+so to keep it any longer could leave both paused for ever. An older source is refused as before.
 
 **Tests.** `test_nor_does_it_if_the_sources_qemu_has_died` and the four that follow it in tests/test_libvirt_handover.py, `Managed.ButNotIfItIsTheOnlyCopy`, `Managed.NorIfItHasBecomeThatSinceTheSourcesLastWord`, and `GivenBack.*`.

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION, OLDEST_VERSION = 7, 4
+VERSION, OLDEST_VERSION = 8, 4
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE, DEBRIEF_PART = 64 << 20, 4096

@@ -27,7 +27,8 @@ void fields(auto& io, Status& f) {
   io(f.stage, f.attempt, f.reason, f.progress, f.faults, f.asks_to_keep, f.lending, f.version,
      f.notes, f.offer, f.claims, f.other_postcopy);
   if (f.version >= kRangeVersion) io(f.rest_is_delivered);
-  if (f.version >= kLeaseVersion) io(f.source_time, f.lacks_state, f.never_resumed, f.gives_back);
+  if (f.version >= kLeaseVersion) io(f.source_time, f.lacks_state, f.never_resumed);
+  if (f.version >= kGiveBackVersion) io(f.gives_back);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);

@@ -77,6 +77,7 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Status{.lacks_state = true},
       Status{.never_resumed = true},
       Status{.gives_back = true},
+      Status{.version = kLeaseVersion, .never_resumed = true},
       Status{.version = kOldestVersion},
       CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
       CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},

@@ -17,11 +17,12 @@
 // What two agents say to each other. docs/wire.md has the encoding and the rules.
 namespace pageferry::wire {
 
-inline constexpr uint16_t kVersion = 7;
-inline constexpr uint16_t kOldestVersion = 4;   // That this agent can still speak.
-inline constexpr uint16_t kDebriefVersion = 5;  // The first that has a Debrief,
-inline constexpr uint16_t kRangeVersion = 6;    // a CleanRange,
-inline constexpr uint16_t kLeaseVersion = 7;    // and a time in its claims.
+inline constexpr uint16_t kVersion = 8;
+inline constexpr uint16_t kOldestVersion = 4;    // That this agent can still speak.
+inline constexpr uint16_t kDebriefVersion = 5;   // The first that has a Debrief,
+inline constexpr uint16_t kRangeVersion = 6;     // a CleanRange,
+inline constexpr uint16_t kLeaseVersion = 7;     // a time in its claims,
+inline constexpr uint16_t kGiveBackVersion = 8;  // and a refusal that keeps its copy.
 
 using Reason = Text<kMaxReasonBytes>;
 

@@ -233,7 +233,7 @@ void DestinationHandover::decide_on_promise(const Terms& terms, const Arrival& a
 
 void DestinationHandover::give_back(const Arrival& arrival, Instant now) {
   // An older source takes a VM back only from a destination that has failed.
-  if (source_is_older_) return give_up("the VM cannot run here; see its VMM's log", now);
+  if (!source_takes_back_) return give_up("the VM cannot run here; see its VMM's log", now);
   if (gives_back()) return;
   ledger_.update([&](Record& r) { r.needed_postcopy = arrival.missing_bytes > 0 ? 1 : 0; });
   ledger_.mark_given_back();

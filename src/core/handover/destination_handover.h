@@ -38,7 +38,10 @@ class DestinationHandover {
   // An ending is told only once this host has dealt with it, and has it on disk. But one that lets
   // the source run the VM does not wait long for that.
   Stage stage_to_tell(Instant now) const;
-  void handle_source_version(uint16_t version) { source_is_older_ = version < wire::kLeaseVersion; }
+  void handle_source_version(uint16_t version) {
+    source_is_older_ = version < wire::kLeaseVersion;
+    source_takes_back_ = version >= wire::kGiveBackVersion;
+  }
   // The handover's fields of a Status, which then counts as sent.
   wire::Status take_status(Instant now);
   // Fails if the status cannot be true.
@@ -121,6 +124,7 @@ class DestinationHandover {
 
   HasExited has_exited_;
   bool source_is_older_ = false;
+  bool source_takes_back_ = true;
   bool never_resumed_ = false;
   Instant resumed_ = kNever;
   std::optional<wire::Reason> vmm_failure_;
