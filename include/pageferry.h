@@ -287,6 +287,17 @@ int pageferry_state_append(pageferry_state* state, const void* data, size_t leng
  * before any touch. */
 int pageferry_page_is_here(const pageferry_vm* vm, const void* address);
 
+/* For a VMM whose user can start the VM too. With 0, in a `resume` at the destination that is about
+ * to succeed: the VM could not be started, and is left to that user. With 1, whenever the VM
+ * starts: a `resume` that had failed or left it so is made good. Operators are told of both. Any
+ * thread may call it, and it does not wait. */
+void pageferry_note_running(pageferry_vm* vm, int runs);
+
+/* Returns 0 if the migration that started the dirty log has ended or lost its agent, even if `stop`
+ * has yet to be called. A VMM that needs the log for something else may then take it, and has to
+ * fail any `collect` that still comes. Any thread may call it, and it does not wait. */
+int pageferry_wants_log(pageferry_vm* vm);
+
 /* Why this thread's last call failed, and what to do about it. */
 const char* pageferry_last_error(void);
 

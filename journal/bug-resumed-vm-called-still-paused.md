@@ -1,9 +1,15 @@
-# A VM that a cancel has resumed is called `STILL PAUSED`, and cannot be moved
+# A VM that had been resumed was called `STILL PAUSED`, and could not be moved
 
-**Open.** An independent tester found it, in [the cure for a failed resume](bug-failed-resume-at-the-source.md). No fix has been tried.
+**Fixed.** Cost: a word of the ledger, and a descriptor for each VM that was left paused. After a restart, answers wait for that VM's VMM to attach, as for one whose move is open.
 
-**How it shows.** A VM was left paused, and a `cancel` resumes it. If the VMM takes over 3 s for that, or the agent later restarts on an empty or old disk, `status` says `STILL PAUSED` of the running VM. A watch exits with 17, and `migrate` is refused. Another `cancel` clears it.
+Found by an independent tester, in [the cure for a failed resume](bug-failed-resume-at-the-source.md).
 
-**Cause.** `Agent::resume_again()` notes the resume only if the answer comes while it waits, and only on the disk. The ledger goes on saying that the resume was given up.
+**How it showed.** A VM was left paused, and a `cancel` resumed it. If the VMM took over 3 s for that, or the agent then restarted on an empty or old disk, `status` said `STILL PAUSED` of the running VM, and `migrate` was refused. The same followed QEMU's own `cont`.
 
-**Tests.** `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused` and `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart` are expected failures, beside their controls.
+**Cause.** The agent noted the resume only if the answer came while it waited, and only on the disk.
+
+**Fix.** The library notes it in the ledger, whether or not an agent hears, and the adapter does so for a `cont`. The agent writes the note for an older library. It keeps the ledgers of such VMs, and brings its history up to date from them before it answers.
+
+**Not chosen.** To note only a late answer would miss a resume during which the agent is restarted.
+
+**Tests.** `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused`, `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart`, and the first three of tests/test_stopped_vms.py.

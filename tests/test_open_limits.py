@@ -1,4 +1,4 @@
-"""Bugs of the VMM's side that are still open. Each test says what should hold."""
+"""Limits that the VMM's side has had. Each test says what should hold."""
 
 import subprocess
 
@@ -30,7 +30,6 @@ def test_a_lent_page_is_taken_back_unnoticed(case):
     assert run.returncode == 0, run.stdout + run.stderr
 
 
-@is_open("the adapter can only tell its agent that the VM was resumed, or that it was not")
 def test_status_tells_of_a_vm_that_has_arrived_stopped(rig, a, b, qemu):
     file = image(rig)
     Counting(rig, a, qemu, *drive(file)).await_counting()
@@ -43,7 +42,6 @@ def test_status_tells_of_a_vm_that_has_arrived_stopped(rig, a, b, qemu):
     assert "stopped" in b.cli("status", "db1").stdout
 
 
-@is_open("the agent waits only 2 s for a VMM")
 def test_a_stalled_qemu_has_no_blocker_once_the_ending_is_told(rig, a, b, qemu):
     vm = Counting(rig, a, qemu)
     Counting(rig, b, qemu, incoming=True)

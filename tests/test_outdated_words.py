@@ -1,4 +1,4 @@
-"""Answers that outlive their truth. The bugs are still open, and each test has its control."""
+"""Answers that outlive their truth. Each test has its control."""
 
 import shutil
 
@@ -34,7 +34,7 @@ def assert_is_said_to_run(move):
     assert happens(lambda: not move.a.status(move.id).still_paused, 5), "it is STILL PAUSED"
 
 
-@pytest.mark.parametrize("vmm", ["prompt", is_open("slow", "a late answer to a cancel is dropped")])
+@pytest.mark.parametrize("vmm", ["prompt", "slow"])
 def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused(rig, a, b, vmm):
     with Staged(rig, a, b) as move:
         leave_paused(move)
@@ -47,7 +47,7 @@ def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused(rig, a, b, vmm):
         assert_is_said_to_run(move)
 
 
-@pytest.mark.parametrize("disk", ["kept", is_open("empty", "only the disk notes that resume")])
+@pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart(rig, a, b, disk):
     with Staged(rig, a, b) as move:
         leave_paused(move)

@@ -3,15 +3,17 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import threading
 
 import pytest
 from counting import Counting
 from qemu.monitor import Monitor
-from rig import RigError, wait_until
+from rig import RigError, procfs, wait_until
 from rig.process import Process
 from rig.units import MiB
+from test_libvirt_handover import callbacks_held
 from test_qemu_disks import (
     REFUSAL,
     add_node,
@@ -20,6 +22,7 @@ from test_qemu_disks import (
     finish,
     holds_the_write,
     image,
+    in_precopy,
     move,
     when_allowed,
     without_locks,
@@ -193,3 +196,59 @@ def test_a_second_qemu_writes_nothing_into_a_memory_file_that_is_in_use(rig, a, 
         second = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=120)
         assert second.returncode == 5 and "in use by another VM" in second.stderr
         assert os.pread(first.fileno(), 4, spot) == b"kept"
+
+
+@pytest.mark.parametrize("sizes", [[], ["3G"], ["3G", "2G"]], ids=["control", "grown", "and-back"])
+def test_a_vm_moves_only_to_a_qemu_that_knows_the_size_of_its_disk(rig, a, b, qemu, sizes):
+    """A SCSI disk refuses all that lies beyond the size that it had when QEMU opened it."""
+    options = ["-drive", f"file={image(rig)},if=none,id=disk"]
+    options += ["-device", "virtio-scsi", "-device", "scsi-hd,drive=disk"]
+    vm = Counting(rig, a, qemu, *options)
+    for size in sizes[:-1]:
+        assert vm.human(f"block_resize disk {size}") == ""
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    in_precopy(a, b)
+    for size in sizes[-1:]:
+        assert vm.human(f"block_resize disk {size}") == ""
+    a.switch_over("db1")
+    if sizes:
+        assert finish(a, b) == "failed" and "the size of the disk" in arriving.log.read_text()
+        Counting(rig, b, qemu, *options, incoming=True)
+        a.migrate("db1", b)
+    assert finish(a, b) == "completed"
+
+
+@pytest.mark.parametrize("stalled", ["all", "callbacks"])
+def test_a_stalled_qemu_takes_a_snapshot_once_the_ending_is_told(rig, a, b, qemu, disk, stalled):
+    spot = 8 * MiB
+    vm = Counting(rig, a, qemu, *disk)
+    Counting(rig, b, qemu, *disk, incoming=True)
+    in_precopy(a, b)
+    a.pause()
+    assert REFUSAL in vm.human("savevm early")
+    wait_until(lambda: sleeps(vm.process.pid, "pf-callback"), "the adapter to rest")
+    os.pwrite(vm.memory.fileno(), b"saved", spot)
+    with callbacks_held(vm.process.pid) if stalled == "callbacks" else contextlib.nullcontext():
+        if stalled == "all":
+            vm.process.signal(signal.SIGSTOP)
+        a.resume()
+        a.cancel("db1")
+        a.wait("db1")
+        vm.monitor.send("human-monitor-command", {"command-line": "savevm one"})
+        if stalled == "all":
+            vm.process.signal(signal.SIGCONT)
+        answer = vm.monitor.answer("savevm")
+    assert answer == ""
+    os.pwrite(vm.memory.fileno(), b"later", spot)
+    assert vm.human("loadvm one") == "" and vm.read(spot, 5) == b"saved"
+
+    wait_until(lambda: not b.vms(), "the other QEMU to exit")
+    Counting(rig, b, qemu, *disk, incoming=True)
+    a.migrate("db1", b, precopy_passes=2, verify=True)
+    moved = a.wait("db1")
+    assert (moved.outcome, moved.tracking, moved.missed_blocks) == ("completed", "log", 0)
+
+
+def sleeps(pid, name):
+    (thread,) = (t for t, comm in procfs.threads(pid, "comm").items() if name in comm)
+    return ") S " in procfs.threads(pid, "stat")[thread]

@@ -12,6 +12,7 @@ pageferry_library(agent
     host/history.cc
     host/host_facts.cc
     host/launcher.cc host/launches.cc
+    host/left_paused.cc
     host/metrics.cc
     host/state_file.cc
     host/system_runtime.cc

@@ -159,6 +159,7 @@ Result<v1::Migration> Agent::migrate(const v1::MigrateRequest& request) {
 
 // Such a copy may be stale. And a move that failed would say that it runs on.
 Result<> Agent::check_is_not_left_paused(const Vm& vm) {
+  catch_up_with_resumes();
   // A move lets go of its VM before it records its ending.
   Migrations running = under_way();
   std::vector<v1::Migration> all = host_.history->all();
@@ -233,12 +234,17 @@ void Agent::await_reattachment() {
     auto is_it = [&](const auto& migration) {
       return to_string(migration->record().id) == past.id();
     };
+    if (past.still_paused() && has_ended(past)) return may_return(past, heard_.load());
     return !has_ended(past) && std::ranges::none_of(under_way(), is_it) &&
            (now() < started_ + kUsualReattachTime || may_return(past, heard_.load()));
   };
   while (now() < answers_from_.load() && std::ranges::any_of(host_.history->all(), is_expected)) {
     std::this_thread::sleep_for(2ms);
   }
+}
+
+void Agent::catch_up_with_resumes() {
+  if (!host_.left_paused.catch_up()) host_.metrics.count_disk_error();
 }
 
 // Just after a restart, a VM that is missing here would be taken for one that runs nowhere.
@@ -253,6 +259,7 @@ std::vector<v1::Vm> Agent::vms() {
 
 std::vector<v1::Migration> Agent::migrations() {
   await_reattachment();
+  catch_up_with_resumes();
   // In this order, one that is picked up or ends meanwhile is in at least one of the lists.
   const Heard heard = heard_.load();
   std::map<std::string, v1::Migration> by_id;
@@ -468,7 +475,12 @@ Result<v1::Migration> Agent::resume_again(v1::Migration ended) {
                   std::ranges::any_of(migrations(), is_newer);
   auto answer = std::make_shared<std::promise<Result<>>>();
   std::future<Result<>> future = answer->get_future();
-  if (!is_stale) vm->resume([answer](Result<> result) { answer->set_value(std::move(result)); });
+  if (!is_stale) {
+    vm->resume([this, answer, id = ended.id()](Result<> result) {
+      if (result) host_.left_paused.note_resumed(id);
+      answer->set_value(std::move(result));
+    });
+  }
   host_.vms.set_state(vm, v1::Vm::STATE_RUNNING);
   if (is_stale) return fail(kRefused, "the migration has ended, and {} has run since", ended.vm());
   if (future.wait_for(kCancelWait) != std::future_status::ready) {
@@ -478,8 +490,7 @@ Result<v1::Migration> Agent::resume_again(v1::Migration ended) {
     return fail(kRefused, "the VM is still paused here, because {}", resumed.error().message);
   }
   ended = host_.history->find(ended.id()).value_or(ended);
-  ended.clear_still_paused();
-  ended.set_reason("an operator had it resumed; before that, " + ended.reason());
+  if (ended.still_paused()) show_as_resumed(ended);
   if (!host_.history->save(ended)) host_.metrics.count_disk_error();
   return ended;
 }
@@ -633,6 +644,7 @@ void Agent::serve_vmm(Fd socket) {
   host_.vms.remove(vm);
   tell_of_change();
   for (const auto& migration : under_way()) migration->driver().nudge();
+  catch_up_with_resumes();
 }
 
 void Agent::serve_keeper(const Vm& vm) {
@@ -734,6 +746,7 @@ Result<> Agent::attach(const Vm& vm) {
   }
   if (record.role == Role::kSource) {
     PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_LEAVING));
+    if (past && past->still_paused()) host_.left_paused.add(past->id(), vm, file->fd());
     farewells_.leave_to_ledger(to_string(record.id));
     run(std::make_shared<Outgoing>(host_, std::move(file), vm));
   } else {

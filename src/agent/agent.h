@@ -109,6 +109,7 @@ class Agent : public Control {
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
+  void catch_up_with_resumes();
   bool may_return(const v1::Migration& past, const Heard& heard) const;
   bool has_heard_all(const Heard& heard);
   Result<> check_has_heard_from(const std::string& vm);

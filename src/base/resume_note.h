@@ -12,4 +12,11 @@ inline constexpr uint64_t kResumeNoteOffset = 4080;  // This must never change.
 // A VMM writes 1 here as it detaches, for a keeper that has no agent to tell it so.
 inline constexpr uint64_t kDetachNoteOffset = 4064;  // Nor must this.
 
+// What came of that resume, or of one at the source. The VMM writes it, also when no agent hears.
+enum class RunNote : uint64_t { kUnknown, kRuns, kStandsStill };
+inline constexpr uint64_t kRunNoteOffset = 4048;  // This must never change.
+
+// The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
+inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.
+
 }  // namespace pageferry

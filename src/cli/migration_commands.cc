@@ -24,7 +24,7 @@ ExitCode report(const Options& options, const google::protobuf::Message& answer,
 Exit follow(const Options& options, Client& client, const v1::Migration& first) {
   v1::Migration last = PF_TRY(watch(client, first, options.patience, *make_display(options.json)));
   report(options, last, summary(last));
-  if (last.still_paused()) return kStillPaused;
+  if (last.still_paused() || last.arrived_stopped()) return kStillPaused;
   switch (last.outcome()) {
     case v1::OUTCOME_COMPLETED:
       return kOk;

@@ -39,7 +39,8 @@ std::string headline(const v1::Migration& m) {
   if (m.role() == v1::ROLE_DESTINATION) stays = fmt::format("{} stays at the source.", m.vm());
   switch (m.outcome()) {
     case v1::OUTCOME_COMPLETED:
-      return fmt::format("Moved {} in {}.", route_of(m), seconds(m.total_s()));
+      return fmt::format("Moved {} in {}{}.", route_of(m), seconds(m.total_s()),
+                         m.arrived_stopped() ? ", but it ARRIVED STOPPED" : "");
     case v1::OUTCOME_CANCELLED:
       return fmt::format("Moving {} was cancelled. {}", route_of(m), stays);
     case v1::OUTCOME_FAILED:

@@ -4,7 +4,7 @@ pageferry_library(vmm SOURCES presence.cc protocol.cc session.cc socket.cc LINKS
 # libpageferry, the VMM's end. It exports the C API and nothing else.
 add_library(pageferry SHARED
   library/attached_vm.cc library/c_api.cc library/callback_thread.cc library/dial.cc
-  library/dirty_log.cc library/presence_map.cc library/hole_guard.cc library/lent_region.cc library/own_memory.cc library/vm_state.cc
+  library/dirty_log.cc library/presence_map.cc library/hole_guard.cc library/ledger_notes.cc library/lent_region.cc library/own_memory.cc library/vm_state.cc
   library/steps.cc library/take_back.cc library/throttle.cc)
 target_include_directories(pageferry PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(pageferry PRIVATE pf_vmm)

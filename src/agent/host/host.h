@@ -11,6 +11,7 @@
 #include "agent/host/history.h"
 #include "agent/host/launcher.h"
 #include "agent/host/launches.h"
+#include "agent/host/left_paused.h"
 #include "agent/host/metrics.h"
 #include "agent/host/spare_memory.h"
 #include "agent/host/system_runtime.h"
@@ -72,6 +73,7 @@ struct Host {
   const std::optional<TlsContext> tls;
   const Instant reattached_by = now() + config.local.reattach_time;
   const std::unique_ptr<History> history;
+  LeftPaused left_paused{*history};
   VmRegistry vms;
   const TicketOf ticket_of;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};

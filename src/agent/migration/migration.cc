@@ -38,6 +38,10 @@ void Migration::run() {
 
 void Migration::remember(bool ended) {
   v1::Migration status = write_status(ended);
+  if (status.still_paused()) {
+    ScopedLock lock(status_mutex_);
+    host_.left_paused.add(status.id(), vmm_.lock(), file_->fd());
+  }
   if (!may_overwrite(to_past(host_.history->find(status.id())), *to_past(status))) return;
   if (ended) host_.metrics.count_ending(status);
   if (ended) Farewells::note_if_owed(record(), status);

@@ -1,5 +1,7 @@
 #include "agent/observing/status.h"
 
+#include "agent/host/left_paused.h"
+#include "core/handover/ending.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
 
@@ -72,7 +74,9 @@ void write_lending(const wire::LendingFigures& figures, v1::Lending& lending) {
 std::string to_string(MigrationId id) { return fmt::format("{:016x}", id.value); }
 
 StatusWriter::StatusWriter(std::string vm, const Ledger& ledger, bool tls)
-    : shown_(ledger.shown()), was_over_(shown_.ended != 0 && has_ended(ledger.stage())) {
+    : ledger_(ledger),
+      shown_(ledger.shown()),
+      was_over_(shown_.ended != 0 && has_ended(ledger.stage())) {
   fixed_.set_vm(std::move(vm));
   fixed_.set_memory_bytes(ledger.layout().bytes());
   fixed_.set_tls(tls);
@@ -100,6 +104,13 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
     status.set_outcome(v1::OUTCOME_LOST);
   }
   status.set_reason(std::string(record.reason.view()));
+  RunNote note = ledger_.run_note();
+  if (status.still_paused() && note == RunNote::kRuns) show_as_resumed(status);
+  if (record.role == Role::kDestination && record.stage == Stage::kHandedOver &&
+      note == RunNote::kStandsStill) {
+    status.set_reason(std::string(kArrivedStopped));
+  }
+  status.set_arrived_stopped(status.reason().contains(kArrivedStopped));
   status.set_waiting_for(summary.waiting_for);
 
   if (shown_.ended == 0) shown_ = {std::max(shown_.millionths, summary.progress.millionths), over};

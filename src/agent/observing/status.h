@@ -25,6 +25,7 @@ class StatusWriter {
   void write_rate(const Summary& summary, Instant now, v1::Migration& status);
 
   v1::Migration fixed_;
+  const Ledger& ledger_;
   Shown& shown_;
   const bool was_over_;  // An earlier agent has shown its end.
   Instant sampled_at_;

@@ -140,7 +140,11 @@ Instant DestinationHandover::handle_time(Instant now) {
 
 void DestinationHandover::complete(Instant now) {
   PF_CHECK(runs_vm());
-  advance(kCompleted, now, wire::Reason(ledger_.record().reason).view());
+  std::string reason(ledger_.record().reason.view());
+  if (ledger_.run_note() == RunNote::kStandsStill) {
+    reason = fmt::format("{}{}{}", kArrivedStopped, reason.empty() ? "" : "; ", reason);
+  }
+  advance(kCompleted, now, reason);
 }
 
 void DestinationHandover::give_up(std::string_view reason, Instant now) {

@@ -33,6 +33,10 @@ class CleanUp {
   Task next_ = Task::kRelease;
 };
 
+// The source knows of it by these words in the reason, which any version passes on.
+inline constexpr std::string_view kArrivedStopped =
+    "the VM arrived stopped, since its VMM could not start it; see the VMM's log";
+
 inline constexpr std::string_view kTheDisk = "the disk here, to record the ending";
 inline bool waits_for_disk(Task task, const Record& record, const Settings& settings, Instant now) {
   return task == Task::kRecordEnding && record.ended <= now - settings.notable_wait();

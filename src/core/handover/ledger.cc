@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kDetachNoteOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kRunNoteOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -110,6 +110,10 @@ std::atomic_ref<ResumeNote> Ledger::resume_note() const {
 
 std::atomic_ref<uint64_t> Ledger::keeper() const {
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kKeeperOffset));
+}
+
+RunNote Ledger::run_note() const {
+  return std::atomic_ref(*reinterpret_cast<RunNote*>(memory().data() + kRunNoteOffset));
 }
 
 void Ledger::store() {

@@ -124,6 +124,8 @@ class Ledger : public BlockLedger {
   std::atomic_ref<ResumeNote> resume_note() const;
   // Which of a source's keepers counts, if any.
   std::atomic_ref<uint64_t> keeper() const;
+  // Only what operators are shown depends on it.
+  RunNote run_note() const;
 
  private:
   struct Header;

@@ -174,6 +174,11 @@ Result<> AttachedVm::steer(const Steer& orders) {
   return send(*socket, orders);
 }
 
+bool AttachedVm::wants_log() {
+  std::shared_ptr<const Fd> socket = socket_.load();
+  return socket && !hung_up(*socket) && !notes_.is_spent();
+}
+
 void AttachedVm::pass_on(const Progress& progress) const {
   pageferry_progress plain{progress.request, progress.phase, progress.with_postcopy ? 1 : 0,
                            progress.figures, progress.reason.c_str()};
@@ -302,8 +307,10 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     } else if (notes_resume_) {
       PF_TRY(note(*ledger_, ResumeNote::kBegun));
     }
-    return [this] {
+    notes_.handle_resume();
+    return [this, stays = !vm_state_.incoming()] {
       Result<> resumed = steps_.resume();
+      if (resumed && stays) note_running(true);
       throttle_.handle_resume();
       return without_state(resumed);
     };
@@ -352,6 +359,7 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
       notes_resume_ = is_managed() && note(ledger, ResumeNote::kNotBegun);
     }
     vm_state_.begin();
+    notes_.follow(ledger);
     *shared = std::move(ledger);
     ledger_ = std::move(shared);
     ledger_id_ = id;

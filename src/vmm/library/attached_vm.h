@@ -11,6 +11,7 @@
 #include "os/wait.h"
 #include "vmm/library/callback_thread.h"
 #include "vmm/library/dirty_log.h"
+#include "vmm/library/ledger_notes.h"
 #include "vmm/library/own_memory.h"
 #include "vmm/library/presence_map.h"
 #include "vmm/library/steps.h"
@@ -37,6 +38,8 @@ class AttachedVm : public pageferry_vm {
   bool page_is_here(const void* address) const { return here_.contains(address); }
   Result<> steer(const Steer& orders);
   void will_run();
+  void note_running(bool runs) { notes_.note(runs ? RunNote::kRuns : RunNote::kStandsStill); }
+  bool wants_log();
 
  private:
   // The callback thread's share of a command. It yields the state to answer with, or -1.
@@ -86,6 +89,7 @@ class AttachedVm : public pageferry_vm {
   Synchronized<std::shared_ptr<const Fd>> note_at_run_;  // That ledger, once a resume is ordered.
   bool notes_resume_ = false;  // The ledger says that no resume has begun, so it has to be told.
   std::optional<FileId> ledger_id_;
+  LedgerNotes notes_;
   Steps steps_;
   DirtyLog log_;
   GuestThrottle throttle_;

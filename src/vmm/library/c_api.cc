@@ -110,4 +110,12 @@ int pageferry_page_is_here(const pageferry_vm* vm, const void* address) {
   return static_cast<const AttachedVm*>(vm)->page_is_here(address) ? 1 : 0;
 }
 
+void pageferry_note_running(pageferry_vm* vm, int runs) {
+  static_cast<AttachedVm*>(vm)->note_running(runs != 0);
+}
+
+int pageferry_wants_log(pageferry_vm* vm) {
+  return static_cast<AttachedVm*>(vm)->wants_log() ? 1 : 0;
+}
+
 const char* pageferry_last_error(void) { return last_error.c_str(); }

@@ -154,7 +154,9 @@ Result<> ManagedVm::await_vm() {
   return attach(true);
 }
 
-void ManagedVm::stop_waiting() { pageferry_detach(std::exchange(vm_, nullptr)); }
+void ManagedVm::stop_waiting() {
+  if (std::exchange(vm_, nullptr) != nullptr) qemu::detach(*adapter_);
+}
 
 // The load would do this too, but then it would add to the downtime.
 void ManagedVm::prepare_to_load() {

@@ -61,6 +61,17 @@ int load(void* context, const void* state, size_t length) {
   return take_step(context, [&](Machine& machine) { return machine.load(bytes); });
 }
 
+void note_running(Adapter& adapter, bool runs) {
+  adapter.vm.with([&](pageferry_vm* vm) {
+    if (vm != nullptr) pageferry_note_running(vm, runs ? 1 : 0);
+  });
+}
+
+bool wants_log(Adapter& adapter) {
+  return adapter.vm.with(
+      [](pageferry_vm* vm) { return vm == nullptr || pageferry_wants_log(vm) != 0; });
+}
+
 int resume(void* context) {
   Adapter& adapter = adapter_of(context);
   int status = take_step(context, [&](Machine& machine) {
@@ -75,11 +86,15 @@ int resume(void* context) {
     adapter.restoring = std::async(std::launch::async | std::launch::deferred, [&machine] {
       return status_of([&] { return machine.restore(); });
     });
+    // At the source nothing waits for a page, and the ending must not be told any sooner.
+    if (!adapter.arriving) adapter.restoring.wait();
     return resumed;
   });
   if (adapter.manager != nullptr) adapter.manager->handle_resumed();
   if (status == 0 || !adapter.arriving) return status;
   // The VM is ours by now, so to fail would be to lose it, over a disk that may only be locked.
+  note_running(adapter, false);
+  if (adapter.machine.run_state().is_running()) note_running(adapter, true);
   say("the VM arrives stopped; mend that, and give QEMU's monitor `cont`");
   return 0;
 }
@@ -223,10 +238,17 @@ Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool inc
     options.throttle = {nullptr, limit_cpu, lift_throttle};
   }
   adapter.arriving = incoming;
+  adapter.machine.run_state().on_start([&adapter] { note_running(adapter, true); });
+  adapter.machine.dirty_log().yield_unless([&adapter] { return wants_log(adapter); });
   pageferry_vm* vm = pageferry_attach(&options);
   if (vm == nullptr) return fail("{}", pageferry_last_error());
   if (*pageferry_last_error() != '\0') say(pageferry_last_error());
+  adapter.vm.store(vm);
   return vm;
+}
+
+void detach(Adapter& adapter) {
+  pageferry_detach(adapter.vm.with([](pageferry_vm*& vm) { return std::exchange(vm, nullptr); }));
 }
 
 }  // namespace pageferry::qemu

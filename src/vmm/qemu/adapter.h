@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/synchronized.h"
 #include "vmm/qemu/machine.h"
 #include "vmm/qemu/safety.h"
 
@@ -28,7 +29,8 @@ struct Adapter {
   Machine machine;
   Manager* manager = nullptr;
   bool arriving = false;
-  std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
+  Synchronized<pageferry_vm*> vm;  // For QEMU's own threads. Null unless it is attached.
+  std::mutex starting;             // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };
@@ -39,5 +41,6 @@ Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>&
 // The machine has to be open, and nobody else may be using it. `ticket` is for a manager.
 Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,
                              uint64_t ticket = 0);
+void detach(Adapter& adapter);
 
 }  // namespace pageferry::qemu

@@ -75,31 +75,39 @@ void note_swap(const void* arguments) {
   if (const char* property = text_of("property")) {
     if (!std::string_view(property).starts_with("drive")) return;
   } else if (const char* command = text_of("command")) {
-    if (!std::string_view(command).contains("reopen")) return;
+    if (!std::string_view(command).contains("reopen") &&
+        !std::string_view(command).contains("trunc"))
+      return;
   }
   was_swapped = true;
 }
 
+void (*before_copy)() = nullptr;
+
+void note_copy(const void* /*arguments*/) { before_copy(); }
+
 // QEMU gives a handler no context, so each needs a function of its own, which `kKey` tells apart.
-template <int kKey>
+template <int kKey, auto kNote = note_swap>
 void watch(QmpCommand* command) {
   static QmpHandler* original = nullptr;
   if (command == nullptr) return;
   original = std::exchange(command->handler, [](void* arguments, void* answer, QemuError** error) {
-    note_swap(arguments);
+    kNote(arguments);
     original(arguments, answer, error);
   });
 }
 
-template <int kKey>
+template <int kKey, auto kNote = note_swap>
 void watch(void** slot) {
   static HumanHandler* original = nullptr;
   HumanHandler* watcher = [](void* monitor, const void* arguments) {
-    note_swap(arguments);
+    kNote(arguments);
     original(monitor, arguments);
   };
+  Holds::Human& hold = holds().human[slot];
+  void*& handler = hold.count > 0 ? hold.original : *slot;
   original =
-      reinterpret_cast<HumanHandler*>(std::exchange(*slot, reinterpret_cast<void*>(watcher)));
+      reinterpret_cast<HumanHandler*>(std::exchange(handler, reinterpret_cast<void*>(watcher)));
 }
 
 }  // namespace
@@ -119,10 +127,27 @@ Result<> watch_for_swaps() {
   watch<5>(PF_TRY(find_human_handler("hmp_change")));
   watch<6>(PF_TRY(find_human_handler("hmp_qom_set")));
   watch<7>(PF_TRY(find_human_handler("hmp_qemu_io")));
+  watch<8>(find(commands, "block_resize"));
+  watch<9>(PF_TRY(find_human_handler("hmp_block_resize")));
   return {};
 }
 
 bool has_seen_a_swap() { return was_swapped; }
+
+Result<> call_before_copies(void (*call)()) {
+  Linker link;
+  void* commands = link("qmp_commands");
+  QmpCommand* (*find)(void* commands, const char* name) = link("qmp_find_command");
+  PF_TRY(link.check());
+  before_copy = call;
+  watch<0, note_copy>(find(commands, "migrate"));
+  watch<1, note_copy>(find(commands, "query-migrate"));
+  watch<2, note_copy>(find(commands, "snapshot-save"));
+  watch<3, note_copy>(find(commands, "xen-save-devices-state"));
+  watch<4, note_copy>(PF_TRY(find_human_handler("hmp_migrate")));
+  watch<5, note_copy>(PF_TRY(find_human_handler("hmp_savevm")));
+  return {};
+}
 
 // The human monitor has no way to disable a command, so its handler is replaced. It is found by its
 // address, in a copy of the table from before any was.

@@ -23,10 +23,12 @@ Result<void**> find_human_handler(const char* name);
 // A handler for that table, which answers with kRefusal.
 void refuse_human(void* monitor, const void* arguments);
 
-// From now on, notes each command that puts other files behind a disk that stays plugged in. Call
-// it once, with a BigLock, and while no Commands are disabled.
+// From now on, notes each command that resizes a disk, or puts other files behind one. Call
+// it once, with a BigLock.
 Result<> watch_for_swaps();
 bool has_seen_a_swap();
+// The same for the commands that migrate or save a VM, or ask what would block that.
+Result<> call_before_copies(void (*call)());
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

@@ -27,6 +27,9 @@ constexpr uint64_t kWordsPerPiece = 8 * kGiB / kBytesPerWord;
 // this many times as long as the last one took.
 constexpr int kSyncSpacing = 20;
 
+// Marks are taken within milliseconds, unless that very thread is stalled.
+constexpr Duration kPatienceForMarks = 1s;
+
 // The start of QEMU's RAMList.
 struct RamList {
   struct Bitmap {
@@ -42,6 +45,17 @@ struct RamList {
 };
 
 }  // namespace
+
+Result<> DirtyLog::install() {
+  static DirtyLog* installed = nullptr;  // QEMU gives a command no context.
+  installed = this;
+  return call_before_copies([] { installed->yield(); });
+}
+
+void DirtyLog::yield_unless(std::function<bool()> is_wanted) {
+  BigLock lock(qemu_);
+  is_wanted_ = std::move(is_wanted);
+}
 
 Result<> DirtyLog::check_usable() {
   PF_TRY(check_version());
@@ -67,9 +81,11 @@ Result<> DirtyLog::start() {
 Result<> DirtyLog::turn_on() {
   {
     BigLock lock(qemu_);
+    if (is_wanted_ && !is_wanted_()) return fail("the move has been called off");
     PF_TRY(find_bitmap());
     PF_TRY(blocker_.raise(Blocker::kDirtyLog));
     on_ = true;
+    has_yielded_ = false;
     start_(kOurFlag, nullptr);
     if ((*qemu_.global_dirty_tracking & kOurFlag) == 0) return fail("a device cannot log writes");
     PF_TRY(guard_.start());
@@ -123,6 +139,7 @@ Result<> DirtyLog::collect(Spot start, uint64_t length, uint64_t* bitmap) {
     words[offset / kBytesPerWord] |= 1ULL << offset % kBytesPerWord / kBlockBytes;
   }
   if (uint64_t rest = length % kBytesPerWord / kBlockBytes) words.back() &= (1ULL << rest) - 1;
+  if (has_yielded_) return fail("the move has been called off");
   return guard_.check();
 }
 
@@ -151,14 +168,17 @@ bool DirtyLog::read(uint64_t first_word, std::span<uint64_t> words) const {
 
 // Clears the range's marks, and has KVM or TCG trap the next write to each marked block. As in
 // QEMU's own migration, that takes no big lock, so the guest's devices are not held up.
-void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) const {
+void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) {
   register_with_rcu(qemu_);
   auto clear = [&](unsigned bitmap) {
     MemoryRegion* region = ram_.blocks()[start.region].region;
     return std::unique_ptr<Snapshot, decltype(free_)>(
         snapshot_and_clear_(region, start.offset, length, bitmap), free_);
   };
+  std::unique_lock clearing(clearing_);
+  if (has_yielded_) return;  // The marks are another's now.
   auto snapshot = clear(kMigrationBitmap);
+  clearing.unlock();
   std::copy_n(reinterpret_cast<const uint64_t*>(snapshot.get() + 1), words.size(), words.begin());
   if (!*uses_tcg_) return;
 
@@ -193,6 +213,19 @@ void DirtyLog::turn_off() {
   BigLock lock(qemu_);
   on_ = false;
   guard_.stop();
+  release();
+}
+
+// This runs on QEMU's main thread, with the big lock. The rest is left to stop().
+void DirtyLog::yield() {
+  if (!on_ || has_yielded_ || guard_.expects_own_migration() || !is_wanted_ || is_wanted_()) return;
+  std::unique_lock clearing(clearing_, kPatienceForMarks);
+  if (!clearing) return;
+  has_yielded_ = true;
+  release();
+}
+
+void DirtyLog::release() {
   // QEMU aborts if a flag is cleared that it could not set.
   if ((*qemu_.global_dirty_tracking & kOurFlag) != 0) stop_(kOurFlag);
   blocker_.lower(Blocker::kDirtyLog);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -20,6 +23,12 @@ class DirtyLog {
  public:
   DirtyLog(const Exports& qemu, Monitor& monitor, const Ram& ram, Blocker& blocker)
       : qemu_(qemu), monitor_(monitor), ram_(ram), blocker_(blocker) {}
+
+  // It needs a BigLock.
+  Result<> install();
+  // The thread that would call stop() may be stalled. So a command that the log would stand in the
+  // way of asks this first, and turns the log off by itself. This takes the big lock.
+  void yield_unless(std::function<bool()> is_wanted);
 
   // Fails for a QEMU, or a machine, whose log cannot be trusted.
   Result<> check_usable();
@@ -46,8 +55,10 @@ class DirtyLog {
   Result<> find_bitmap();
   void sync_if_due(Spot start);
   bool read(uint64_t first_word, std::span<uint64_t> words) const;
-  void take(Spot start, uint64_t length, std::span<uint64_t> words) const;
+  void take(Spot start, uint64_t length, std::span<uint64_t> words);
   void turn_off();
+  void yield();
+  void release();
 
   // QEMU's DirtyBitmapSnapshot. The bitmap follows it.
   struct Snapshot {
@@ -80,6 +91,9 @@ class DirtyLog {
   LogGuard guard_{ram_, devices_};
   std::vector<Spot> unmarked_;     // Blocks that count as written, once the VM has stopped.
   std::vector<uint64_t*> pieces_;  // Of QEMU's bitmap, which never move.
+  std::function<bool()> is_wanted_;
+  std::timed_mutex clearing_;  // Held while marks are taken. Nobody asks for the big lock under it.
+  std::atomic<bool> has_yielded_ = false;
   bool wanted_ = false;
   bool on_ = false;
   bool saved_ = false;

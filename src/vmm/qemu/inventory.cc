@@ -61,6 +61,9 @@ Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
     inventory[fmt::format("{}{}", kDisk, name)] = files_of(disk["inserted"].at("image"));
     inventory[fmt::format("the guest's address of the disk {}", name)] =
         address_of(qemu, disk.value("qdev", ""));
+    // A SCSI disk goes by the size that its image had when QEMU opened it.
+    inventory[fmt::format("the size of the disk {}", name)] =
+        std::to_string(disk["inserted"]["image"].value("virtual-size", uint64_t{0}));
     ++disks;
   }
   inventory["the total of disks with a medium"] = std::to_string(disks);

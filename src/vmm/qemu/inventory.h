@@ -12,7 +12,7 @@ namespace pageferry::qemu {
 // Each thing, such as "the disk vda", and what it is. One that is not there is absent or empty.
 using Inventory = std::map<std::string, std::string>;
 
-// The files behind each disk and where the guest finds it, and how many devices of each type were
+// The files behind each disk, its size and its address, and how many devices of each type were
 // added to the machine. The totals tell of a destination that has something more. It takes QEMU's
 // big lock.
 Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor);

@@ -23,6 +23,7 @@ class LogGuard {
 
   // The adapter's own migration leaves the marks of the memory backends alone.
   void expect_own_migration(bool expected) { own_migration_ = expected; }
+  bool expects_own_migration() const { return own_migration_; }
 
  private:
   // The start of QEMU's MemoryRegionSection.

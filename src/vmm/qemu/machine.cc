@@ -37,6 +37,7 @@ Result<> Machine::open() {
   if (!managed_) started_with_ = PF_TRY(take_inventory(qemu_, monitor_));
   BigLock lock(qemu_);
   PF_TRY(plugging_.find());
+  PF_TRY(dirty_log_.install());
   return blocker_.install();
 }
 

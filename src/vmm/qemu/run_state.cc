@@ -12,11 +12,18 @@ Result<> RunState::install() {
   on_change_(
       [](void* context, bool running, int state) {
         auto& self = *static_cast<RunState*>(context);
+        self.is_running_ = running;
+        if (running && self.on_start_) self.on_start_();
         if (!running) self.stopped_at_ = now();
         self.stopped_by_migration_ = state == self.number_of("finish-migrate");
       },
       this);
   return {};
+}
+
+void RunState::on_start(std::function<void()> call) {
+  BigLock lock(qemu_);
+  on_start_ = std::move(call);
 }
 
 Result<> RunState::settle_paused() {

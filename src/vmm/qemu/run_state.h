@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "base/units.h"
 #include "vmm/qemu/exports.h"
@@ -14,6 +15,9 @@ class RunState {
   explicit RunState(const Exports& qemu) : qemu_(qemu) {}
 
   Result<> install();
+  // QEMU calls it whenever it starts the VM. This takes the big lock.
+  void on_start(std::function<void()> call);
+  bool is_running() const { return is_running_; }
 
   // Whether the VM has run since the last call, and QEMU's migration was what last stopped it.
   bool stopped_by_migration() { return stopped_by_migration_.exchange(false); }
@@ -40,6 +44,8 @@ class RunState {
   void (*free_)(QemuError* error) = link_("error_free");
 
   const Exports& qemu_;
+  std::function<void()> on_start_;
+  std::atomic<bool> is_running_ = false;
   std::atomic<bool> stopped_by_migration_ = false;
   std::atomic<Instant> stopped_at_;
 };

@@ -1,0 +1,13 @@
+# A disk that had grown during a move arrived with its old size
+
+**Fixed.** Cost: under `pageferry run`, a move fails if a disk was resized after the destination had opened it, and has to be repeated. After a resize, the destination must name all disks' files as the source does.
+
+Found by an independent tester of the connectors.
+
+**How it showed.** A SCSI disk got `block_resize` in precopy, and the guest wrote beyond the old end. The move completed, and all I/O there then failed. QEMU's own migration does the same.
+
+**Cause.** The device notes the size as QEMU starts, and the stream does not carry it.
+
+**Fix.** The inventory has each disk's size. A resize counts as a change even if it is undone, since the destination may have started in between.
+
+**Test.** `test_a_vm_moves_only_to_a_qemu_that_knows_the_size_of_its_disk`.

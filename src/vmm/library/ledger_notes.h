@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/mutex.h"
+#include "base/resume_note.h"
+#include "os/fd.h"
+
+namespace pageferry::vmm {
+
+// The words of the latest ledger that the VMM's own threads use. Any thread may call any method,
+// and none allocates or waits for the agent.
+class LedgerNotes {
+ public:
+  // `ledger` has to stay open until the next call.
+  void follow(const Fd& ledger);
+  void handle_resume();
+
+  // Does nothing until the ledger's migration has ordered a resume.
+  void note(RunNote note);
+  bool is_spent();
+
+ private:
+  CheckedMutex mutex_;
+  int ledger_ PF_GUARDED_BY(mutex_) = -1;
+  bool has_resume_ PF_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace pageferry::vmm
