@@ -4,7 +4,7 @@ from rig.units import GiB, KiB, MiB
 
 # crowd: small VMs on 3 or 4 hosts. storm: up to 300 vCPUs. opened: ranges are opened while pages
 # are missing. ranges: long clean runs. giant: 1 GiB pages. large: up to 2.2 GiB of 2 MiB pages.
-# far: a round trip of up to 120 ms. narrow: tiny VMs on 20 or 50 Mbit. Those two paths never heal.
+# far: a round trip of up to 300 ms. narrow: tiny VMs on 20 or 50 Mbit. Those two paths never heal.
 SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3)
 UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
 BIG_SHAPES = ("ranges", "large", "giant")
@@ -108,7 +108,7 @@ def draw_setting(rnd, shape):
         "far": 1000,
         "narrow": rnd.choice([20, 50]),
     }[shape]
-    impatient = rnd.random() < 0.3 and shape != "giant"
+    impatient = rnd.random() < 0.3 and shape not in ("giant", "far")
     config = {
         "link.rate": f"{int(mbit * rnd.choice([0.95, 0.95, 0.95, 0.5, 3]))}Mbit",
         "log_level": "debug",
@@ -142,7 +142,7 @@ def draw_setting(rnd, shape):
     return dict(
         shape=shape,
         defaults=defaults,
-        delay_ms=rnd.choice([5, 25, 60]) * (shape == "far"),
+        delay_ms=rnd.choice([10, 60, 150]) * (shape == "far"),
         mtu=rnd.choice([1500, 1500, 1500, 1280, 576]),
         mbit=mbit,
         impatient=impatient,

@@ -206,13 +206,12 @@ int on_pause(void*) {
 }
 // The state is the vCPUs' counts of operations, and filling that follows from them.
 std::vector<u64> state_of(std::vector<u64> state) {
-  state.resize(kMostVcpus + 1 + spec["state_bytes"] / 8);
-  for (u64 i = kMostVcpus + 1; i < state.size(); ++i)
-    state[i] = mix(i + state[0] + state[kMostVcpus]);
+  state.resize(vcpus + 1 + spec["state_bytes"] / 8);
+  for (u64 i = vcpus + 1; i < state.size(); ++i) state[i] = mix(i + state[0] + state[vcpus]);
   return state;
 }
 std::vector<u64> present_counts() {
-  std::vector<u64> counts(truth->ops, truth->ops + kMostVcpus);
+  std::vector<u64> counts(truth->ops, truth->ops + vcpus);
   counts.push_back(truth->resumes);
   return counts;
 }
@@ -224,15 +223,15 @@ int on_save(void*, pageferry_state* into) {
 std::vector<u64> loaded;
 int on_load(void*, const void* bytes, size_t length) {
   Callback callback("load");
-  std::vector<u64> state(std::max(length / 8, kMostVcpus + 1));
+  std::vector<u64> state(std::max(length / 8, vcpus + 1));
   memcpy(state.data(), bytes, length / 8 * 8);
   if (length != state.size() * 8 || state != state_of(state)) tell("wrong", "'where':'state'");
-  loaded.assign(state.begin(), state.begin() + kMostVcpus + 1);
+  loaded.assign(state.begin(), state.begin() + vcpus + 1);
   for (int i = 0; i < 3 && state[0] % 2; ++i) {
     u64 id = mix(state[0] + i) % blocks, copy[kWords];
     memcpy(copy, address(id), kBlock);
     // If the source has run the VM again, this copy is rightly old.
-    if (hash(copy) != truth->hash[id].now && truth->resumes == state[kMostVcpus])
+    if (hash(copy) != truth->hash[id].now && truth->resumes == state[vcpus])
       check("load", copy, id);
   }
   return callback.fails;
