@@ -613,16 +613,17 @@ class Judge:
         ):
             return
         restarts = self.r.restarts(m.source, m.paused["t"], m.over)
-        # P12 lets the VM go with its VMM and its agent together. P13 lets no orderly restart do so.
-        if any(e["signal"] != 15 or e["t"] < died + MOMENT_S for e in restarts):
-            self.tally["lost with the source's VMM and agent"] += not m.arrived
+        outages = self.r.faults_on({m.source}, m.paused["t"], m.over, {"power_off"})
+        if any(f["move"] == m.number for f in outages):
+            self.tally["lost with the source's power"] += not m.arrived
             return
+        self.tally["only copies through a restart"] += bool(restarts)
         loaded = first(m.there, what="return", name="load", failed=0)
         may_have_run = m.ran or (loaded and self.r.restarts(m.to, m.began, m.over))
         if m.to_died < m.despaired and may_have_run:
             return
-        after = "a restart of its agent" if restarts else "a failure at the destination"
-        after = f", and {after}" * bool(restarts or m.to_died < INF or load_failed < INF)
+        after = ", and a restart of its agent" * bool(restarts)
+        after += ", and a failure at the destination" * (min(m.to_died, load_failed) < m.despaired)
         self.hold(
             [14, 12] + [13] * bool(restarts),
             m.arrived,
