@@ -30,7 +30,37 @@ No byte was wrong, no VM ran twice, and none was lost beyond what the promises a
 | 1 | P76 | A restarted libvirtd resumed the source after `virsh migrate --suspend` had succeeded. It did so in 4 of 5 native runs too. The judge lacks that case |
 | 3 | P22, P48, P15 | The harness's own faults, the last of them only probably |
 
-The harness and the judges are not mended yet. A second reader also found two of the agents' judge's rules too loose: `lost_its_ledger` does not ask whether the VMM went while the agent was down, and P47 is skipped if the destination has no last word.
+## The check of the second session
+Someone who wrote none of the code mended the harness, drew more, and ran it on a crowded machine. No byte was wrong, and no VM ran twice. But the check **did not pass**.
+
+| code | seed | moves of agents; libvirt; QEMU | breaches |
+| --- | --- | --- | --- |
+| ab253c7, the old draws | 987871479 | 987; 54; 45 | P88: a rollout counted 17 moves of 14. Judged again by the new rules, P40 too |
+| ab253c7 | 747221959 | 550; 43; 35 | P14 twice, P40 once |
+| cd2f7bb | 427782327 | 1,412; none; none | P13 3 times, P14 5 more times, P40 18 times |
+| 40f11e4, with the keeper | 389226361 | 393; 37; 36 | P14 3 times |
+| 31dfad3, nearly every move aimed at the only copy | 380531853 | 297; none; none | P14 8 times. The only copy met a restart of its agent in 61 moves, and none was lost by that |
+
+- **P14, open.** Each is [the lack of a second attempt](bug-no-second-attempt.md): the source's VMM died, and then the destination's did, or failed one load.
+- **P13** was [the restart that dropped the only copy](bug-restart-drops-the-only-copy.md), and **P40** [these](bug-unknown-and-then-completed.md) [two](bug-running-qemu-said-to-have-ended.md). Neither showed after its fix.
+- **P88** was new. A host that was cordoned or drained before a new planner had heard it had its latest moves [counted again](bug-moves-counted-twice-after-a-cordon.md). The case passes on 40f11e4.
+- **P22 and P8, not explained.** On 31dfad3, `agents --shape far --set delay_ms=150 --seed 548843868 --episodes 2` had a precopy that sent a VM ten times over and did not end, with no fault, and then a vCPU that waited 36 s.
+  That is a round trip of 300 ms. Lanes were given up as silent hundreds of times, and in a short run with `link.silence = "2s"` never. Short replays ended, and so did all ten such moves over the lab's own link of packets.
+  The machine's load was over 200, which may have starved the history's delay line. It needs a quiet machine to tell whether this is a bug.
+
+**The alarms of 23582c4, judged afresh.** P22: damaging a full disk raised an error in the harness, which then started no agent. P48: the claim of one move replaced the orders of the next. P39: the harness
+took a move for over once the source's VMM had died. All three are mended. P15 was the judge's: the VMM died before the source had begun to fill it, and a later one rightly got the VM. P76 is now
+excused only if a restarted libvirtd's own log shows that it sent the `cont`.
+
+**Stricter now.** `unknown` needs a VMM that went while its agent was down, or a bad disk, and then the reason must be true. An ending may change only across a restart on a bad disk. A lost only copy is a breach unless its host lost power.
+An `abandon` of a move that was stuck excuses no loss. A timeout must have passed. P47 fails if neither host gives a count and the destination's disk was sound.
+
+**The judges can fail.** The agents' passes its self-test, with ten more forgeries, and caught a build without [the padding before a small state](bug-path-drops-large-packets.md). libvirt's caught its three plants.
+
+**The 33 promises that only tests cover.** For each, one bug was planted in a copy of ab253c7, and its test run with and without it. That tries one clause of each, and not all.
+- 31 tests failed as they should. For P64 the socket's ACL hides a missing check of the caller from the test of real processes, and `UnixListener.AdmitsOnlyListedUsers` catches it. So that makes 32.
+- **P63 had no test** that a migration's key is drawn at random.
+- P5, P6 and P91 were held only to tests of their mechanisms. No test that passes asserts their figures, and none was measured. Of P92 only `pageferry check` was tried.
 
 ## The judges since
 In the second check the agents' judge raised 22 alarms. The judges then moved into the lab, and judged the same record again, with these changes.
