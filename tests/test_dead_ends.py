@@ -99,3 +99,26 @@ def test_both_hosts_say_that_no_memory_arrives_in_postcopy(rig):
         b.wait(move.id, lambda now: "memory from a, of which none" in now.waiting_for)
         move.go_on()
         assert a.wait(move.id).outcome == "completed"
+
+
+@pytest.mark.parametrize(
+    "point, source_says, destination_says",
+    [
+        ("pause", "the VMM here to pause", "a to send the VM's state"),
+        ("load", "the VMM on b to load", "the VMM here to load"),
+        ("loaded", "the VMM on b to load", "a to hand the VM over"),
+        ("resume", "b, which has all of the VM, to finish", "the VMM here to resume"),
+    ],
+)
+def test_both_ends_say_what_a_move_that_stands_still_waits_for(
+    rig, point, source_says, destination_says
+):
+    rig.config["migration.pause_timeout"] = "10min"
+    a, b = rig.host("a"), rig.host("b")
+    with Staged(rig, a, b) as staged:
+        staged.reach(point)
+        if point == "resume":
+            staged.relay.hold(nothing)
+        a.wait(staged.id, lambda now: now.waiting_for.startswith(source_says))
+        b.wait(staged.id, lambda now: now.waiting_for.startswith(destination_says))
+        staged.assert_moves()

@@ -283,6 +283,8 @@ std::vector<PageRange> Destination::take_runs_to_open() {
 Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.progress.millionths >= progress_.millionths) progress_ = status.progress;
   rest_is_delivered_ |= status.rest_is_delivered;
+  if (status.stage >= kPausing && !has_ended(status.stage))
+    pause_heard_ = std::min(pause_heard_, now);
   bool gave_back = handover_.gives_back();
   PF_TRY(handover_.handle_status(status, arrival(), now));
   if (!gave_back && handover_.gives_back()) lane_status_.tell_again();
@@ -487,6 +489,11 @@ std::string Destination::waiting_for(Instant now) const {
       return fmt::format("memory from {}, of which none has arrived for {}", peer(),
                          format_duration(nothing_for));
     }
+  }
+  if (outage.empty() && stage() < kHandedOver && pause_heard_ <= now - settings_.notable_wait()) {
+    if (next_task() == Task::kLoad) return "the VMM here to load the VM";
+    return fmt::format("{} to {}", peer(),
+                       stage() < kPaused ? "send the VM's state" : "hand the VM over");
   }
   if (outage.empty() || (stage() < kPaused && !handover_.knows_of_pause(arrival()))) return outage;
   if (stage() < kHandedOver) {

@@ -187,6 +187,7 @@ class Destination {
   uint64_t placed_twice_ = 0;  // Pages that a frame sealed after they had been mapped.
   uint64_t received_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
+  Instant pause_heard_ = kNever;
   Instant last_arrival_;  // Of a whole frame of memory or state.
   wire::Progress progress_;
   std::optional<wire::Reason> shortage_;

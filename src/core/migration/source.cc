@@ -86,6 +86,7 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
   } else if (ack != nullptr && carrying) {
     PF_TRY(sender_.handle_ack(lane, *ack, now, unread_for));
     if (ack->sequence != Sequence{}) unanswered_.handle_ack(now);
+    if (ack->sequence != Sequence{}) last_ack_ = now;
   } else if (mismatch != nullptr && carrying) {
     PF_TRY(sender_.handle_mismatch(lane, *mismatch));
   } else if (tags != nullptr && carrying) {
@@ -695,6 +696,10 @@ std::string Source::waiting_for(Instant now) const {
   }
   if (stage() == kCopying && waiting_since_ != kNever && must_wait_for_others(now))
     return "the postcopy of another VM on the same link";
+  if (stage() == kHandedOver && table_.remaining_bytes() == 0 && !lane_status_.up().empty() &&
+      std::max(last_ack_, ledger_.record().handed_over) <= now - settings_.notable_wait()) {
+    return fmt::format("{}, which has all of the VM, to finish", peer());
+  }
   if (stage() == kHandedOver || ledger_.record().paused > now - settings_.notable_wait()) return {};
   if (lane_status_.up().empty()) return fmt::format("the agent on {}", peer());
   if (handover_.is_left_without_state())

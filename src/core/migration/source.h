@@ -178,6 +178,7 @@ class Source {
   SourceHandover handover_;
   LinkScheduler& link_;
   LaneStatus lane_status_;
+  Instant last_ack_;
   Unanswered unanswered_{settings_.notable_wait() / 4};
   BlockTable table_;
   Sender sender_;
