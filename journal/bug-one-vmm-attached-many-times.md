@@ -6,6 +6,6 @@ Found by the audit. With files that were all holes a tenant filled the agent's a
 
 **Cause.** Only running and waiting VMMs were checked for a twin.
 
-**Fix.** Those bounds hold in any state. They also keep one tenant far from `vm.max_map_count`. Memory is still mapped for the moment that it takes to judge a VMM.
+**Fix.** Those bounds hold in any state. They also keep one tenant far from `vm.max_map_count`. Memory is [no longer mapped](bug-refused-vmms-took-address-space.md) to judge a VMM.
 
 **Test.** The three tests of many attachments in [test_hostile_tenant.py](../tests/test_hostile_tenant.py).

@@ -87,6 +87,20 @@ def test_a_vmm_that_attaches_many_times_leaves_the_agent_able_to_move_others(rig
     assert moved.returncode == 0, moved.stderr
 
 
+def test_a_vmm_that_is_turned_away_takes_no_address_space_meanwhile(rig, a):
+    """Or a flood of such calls would take all of it."""
+    largest = 16 * 1024 * GiB
+    with attach_as_gone(a, largest):
+        assert not attach_as_gone(a, largest)
+        forger = FakeVmm(bytes(MiB), "forger")
+        forger.ledger = fake_vmm.memfd(b"")
+        forger.ledger.truncate(largest)
+        fcntl.fcntl(forger.ledger, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW)
+        assert not forger.attach(a)
+    status = Path(f"/proc/{a.process.pid}/status").read_text()
+    assert int(status.split("VmPeak:")[1].split()[0]) << 10 < 1.1 * largest
+
+
 def test_a_vmm_that_has_once_arrived_cannot_take_all_the_room_for_migrations(rig, a, b):
     tenant = FakeVmm(bytes(MiB), "tenant", incoming=True)
     assert FakeVmm(bytes(MiB), "tenant").attach(a) and tenant.attach(b)
@@ -308,6 +322,42 @@ def test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent(rig, a, b):
             process.kill()
         assert a.process.alive, f"the agent died in move {attempt + 1}: {a.log.read_text()[-200:]}"
         wait_until(lambda: not a.vms() and not b.vms(), "the VMMs to go")
+
+
+# Each mapping makes a punch take longer, and a touch of the hole waits for all of it.
+PUNCHER = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+int main(int argc, char** argv) {
+  int ledger = open(argv[1], O_RDWR);
+  struct stat file;
+  fstat(ledger, &file);
+  for (int i = 0; i < 60000; ++i) mmap(0, file.st_size, PROT_READ, MAP_SHARED, ledger, 0);
+  puts("ready"), fflush(stdout);
+  for (;;) fallocate(ledger, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 4096, file.st_size);
+}
+"""
+
+
+@pytest.mark.xfail(reason="ledgers are touched under the lock that all leaving VMs share")
+def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, a, b):
+    puncher, log = rig.directory / "puncher", rig.directory / "puncher.log"
+    subprocess.run(["cc", "-o", puncher, "-xc", "-"], input=PUNCHER, text=True, check=True)
+    tenant = rig.vm(spec("256MiB", "4KiB"))
+    leaving, _ = tenant.boot(a), tenant.expect(b)
+    a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
+    rig.adopt(Process([puncher, wait_until(lambda: ledger_of(leaving), "the ledger")], log))
+    wait_until(lambda: "ready" in log.read_text(), "the mappings")
+
+    reader = dict(vcpus=1, record="4KiB", ops_per_s=200, phase="after_switchover")
+    vm = rig.vm(spec("256MiB", "4KiB", [reader]))
+    _, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    assert b.wait(vm.name, lambda now: now.faults and now.faults.count > 200).faults.p99_ms < 5
 
 
 def test_a_file_that_shrinks_under_strict_overcommit_spares_the_agent(rig):

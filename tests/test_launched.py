@@ -115,6 +115,20 @@ def test_of_two_launched_vmms_one_gets_the_vm_and_the_other_is_freed(rig, a, why
         assert launcher.lives(first)
 
 
+def test_no_other_host_gets_the_vmm_that_is_launched_for_one(rig, a):
+    vm, c = rig.vm(SMALL), rig.host("c")
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        assert FakeVmm(bytes(vm.memory), vm.name).attach(c)
+        id = a.migrate(vm.name, b).id
+        pid = launcher.await_launch()
+        other = c.wait(c.migrate(vm.name, b).id)
+        assert other.outcome == "failed" and "from another host" in other.reason
+        launcher.let(pid)
+        assert a.wait(id).outcome == "completed"
+
+
 def test_a_vmm_that_an_operator_has_started_goes_on_waiting_after_a_cancel(rig, a):
     vm = rig.vm(SMALL)
     with SlowLauncher(rig, vm) as launcher:

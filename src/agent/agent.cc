@@ -620,7 +620,9 @@ void Agent::accept_vmms() {
 }
 
 void Agent::serve_vmm(Fd socket) {
-  auto session = VmmSession::accept(std::move(socket), now() + kAttachTime);
+  // Callers who are yet to be judged could fill our address space.
+  auto session =
+      VmmSession::accept(std::move(socket), now() + kAttachTime, VmmSession::Map::kLater);
   --silent_vmms_;
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
@@ -661,7 +663,6 @@ void Agent::serve_keeper(const Vm& vm) {
 
 // A keeper goes on calling until its ledger is spent, or names another.
 Result<> Agent::adopt_kept(const Vm& vm) {
-  vm->memory().forbid_writes();
   auto file = PF_TRY(LedgerFile::open(vm->take_ledger(), vm->name(), vm->memory().shapes()));
   if (!file || file->is_spent()) return {};
   Record record = file->ledger().record();
@@ -674,6 +675,8 @@ Result<> Agent::adopt_kept(const Vm& vm) {
     file->ledger().mark_spent();
     return {};
   }
+  PF_TRY(vm->map_memory());
+  vm->memory().forbid_writes();
   log::info("keeper attached", {{"id", id}, {"vm", vm->name()}, {"pid", vm->pid()}});
   farewells_.stop_asking(id);
   farewells_.leave_to_ledger(id);
@@ -722,7 +725,6 @@ Result<> Agent::check_room_for_idle(const Vm& vm) {
 
 Result<> Agent::attach(const Vm& vm) {
   PF_TRY(authenticator_.check(*vm));
-  vm->memory().forbid_writes();  // Only an arriving migration allows them again.
   Fd memfd = vm->take_ledger();
   std::unique_ptr<LedgerFile> file;
   // A VMM whose ledger cannot be read is left just as it is, running or paused.

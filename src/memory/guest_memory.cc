@@ -30,15 +30,30 @@ Error no_room_for(std::string_view what) {
 }  // namespace
 
 Result<GuestMemory> GuestMemory::map(std::span<const RegionFile> regions) {
+  GuestMemory memory = PF_TRY(open(regions));
+  PF_TRY(memory.map_regions());
+  return memory;
+}
+
+Result<GuestMemory> GuestMemory::open(std::span<const RegionFile> regions) {
   GuestMemory memory;
   memory.layout_ = PF_TRY(validate_regions(regions));
   for (const auto& [fd, offset, bytes, vmm_address, numa] : regions) {
     Fd copy = PF_TRY(duplicate(fd.get()));
-    memory.mappings_.push_back(
-        PF_TRY(GuardedMapping::map(copy, offset, bytes, GuardedMapping::OnPoison::kBreak)));
     memory.files_.push_back({std::move(copy), offset, bytes, vmm_address, numa});
   }
   return memory;
+}
+
+Result<> GuestMemory::map_regions() {
+  if (!mappings_.empty()) return {};
+  std::vector<GuardedMapping> mappings;
+  for (const RegionFile& file : files_) {
+    mappings.push_back(PF_TRY(
+        GuardedMapping::map(file.fd, file.offset, file.bytes, GuardedMapping::OnPoison::kBreak)));
+  }
+  mappings_ = std::move(mappings);
+  return {};
 }
 
 void GuestMemory::allow_writes() const {

@@ -20,6 +20,9 @@ class GuestMemory {
  public:
   // Validates and maps the regions, without allocating anything. It copies the descriptors.
   static Result<GuestMemory> map(std::span<const RegionFile> regions);
+  // The same in two steps. Between them only the files may be used, and by one thread.
+  static Result<GuestMemory> open(std::span<const RegionFile> regions);
+  Result<> map_regions();
 
   std::span<const RegionShape> shapes() const { return layout_.shapes(); }
   const VmmLayout& layout() const { return layout_; }

@@ -66,8 +66,8 @@ VmmSession::~VmmSession() {
   close_promptly(std::move(next_socket_));
 }
 
-Result<std::unique_ptr<VmmSession>> VmmSession::accept(Fd socket, Instant deadline) {
-  auto session = read_attach(socket, deadline);
+Result<std::unique_ptr<VmmSession>> VmmSession::accept(Fd socket, Instant deadline, Map map) {
+  auto session = read_attach(socket, deadline, map);
   if (session) {
     (*session)->socket_ = std::move(socket);
   } else {
@@ -77,7 +77,8 @@ Result<std::unique_ptr<VmmSession>> VmmSession::accept(Fd socket, Instant deadli
   return session;
 }
 
-Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, Instant deadline) {
+Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, Instant deadline,
+                                                            Map map) {
   ucred peer = PF_TRY(vmm::peer_of(socket));
   Fd process = PF_TRY(vmm::process_of(socket));
   vmm::Received received = PF_TRY(await_message(socket, deadline));
@@ -103,7 +104,8 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   Fd ledger = attach->has_ledger ? *next_fd : Fd();
   if (ledger) PF_TRY(memfd_size(ledger));
 
-  GuestMemory memory = PF_TRY(GuestMemory::map(regions));
+  GuestMemory memory = PF_TRY(GuestMemory::open(regions));
+  if (map == Map::kNow) PF_TRY(memory.map_regions());
   FaultQueue faults = PF_TRY(FaultQueue::open(userfaultfd, memory.layout()));
   WriteTracker writes = PF_TRY(WriteTracker::open(userfaultfd, pagemap, memory.layout()));
   std::unique_ptr<VmmSession> session(

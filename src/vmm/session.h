@@ -33,9 +33,13 @@ class VmmSession {
   using Done = std::function<void(Result<>)>;
   using Saved = std::function<void(Result<std::vector<std::byte>>)>;
   using Steered = std::function<void(const vmm::Steer&)>;
+  enum class Map : bool { kNow, kLater };
 
   // Reads and validates the VMM's Attach. If that fails, the VMM has been told why.
-  static Result<std::unique_ptr<VmmSession>> accept(Fd socket, Instant deadline);
+  static Result<std::unique_ptr<VmmSession>> accept(Fd socket, Instant deadline,
+                                                    Map map = Map::kNow);
+  // After Map::kLater, this has to succeed before the session is admitted or shared.
+  Result<> map_memory() { return memory_.map_regions(); }
   ~VmmSession();
 
   // Answers the Attach. Exactly one of these comes before any command.
@@ -132,7 +136,8 @@ class VmmSession {
 
   VmmSession(vmm::Attach attach, GuestMemory memory, FaultQueue faults, WriteTracker writes);
 
-  static Result<std::unique_ptr<VmmSession>> read_attach(const Fd& socket, Instant deadline);
+  static Result<std::unique_ptr<VmmSession>> read_attach(const Fd& socket, Instant deadline,
+                                                         Map map);
   void send(const vmm::Message& message, std::span<const int> fds, Answered answered);
   void fail_later(Error error, Answered answered);
   void report_failures();
@@ -144,7 +149,7 @@ class VmmSession {
   void lose_reply(Command command, const Error& why) PF_REQUIRES(mutex_);
 
   const vmm::Attach attach_;
-  const GuestMemory memory_;
+  GuestMemory memory_;
   const FaultQueue faults_;
   const WriteTracker writes_;
   Fd ledger_;

@@ -37,6 +37,12 @@ void Launches::begin_search(AttemptId attempt, std::string_view vm, std::string_
   searches_.push_back({attempt, std::string(vm), std::string(source)});
 }
 
+void Launches::note_launching(AttemptId attempt) {
+  ScopedLock lock(mutex_);
+  auto search = std::ranges::find(searches_, attempt, &Search::attempt);
+  if (search != searches_.end()) search->is_launching = true;
+}
+
 void Launches::note_launch(AttemptId attempt) {
   ScopedLock lock(mutex_);
   auto search = std::ranges::find(searches_, attempt, &Search::attempt);
@@ -56,6 +62,15 @@ void Launches::end_search(AttemptId attempt, bool found) {
   if (launch != launches_.end()) launch->until = found ? Instant() : now() + timeout_;
   searches_.erase(search);
   discard_strays();
+}
+
+Result<> Launches::check_none_for_another(std::string_view vm, std::string_view source) {
+  ScopedLock lock(mutex_);
+  for (const Search& search : searches_) {
+    if (!search.is_launching || search.vm != vm || search.source == source) continue;
+    return fail(Error::Kind::kRefused, "a VM named {} is on its way there from another host", vm);
+  }
+  return {};
 }
 
 // A stray never counts as waiting, or it would fail a move from another host that looks just then.

@@ -23,8 +23,12 @@ class Launches {
 
   // A migration looks for a VMM, may launch one, and then has found one or no longer wants any.
   void begin_search(AttemptId attempt, std::string_view vm, std::string_view source);
+  void note_launching(AttemptId attempt);
   void note_launch(AttemptId attempt);
   void end_search(AttemptId attempt, bool found);
+  // Fails while a VMM is being launched for a VM of that name from another host. Such a VMM may not
+  // have been told its source, and would take whichever came first.
+  Result<> check_none_for_another(std::string_view vm, std::string_view source);
 
   // Admits a VMM that waits for a VM.
   Result<> admit(const Vm& vm);
@@ -35,6 +39,7 @@ class Launches {
     std::string vm;
     std::string source;
     Instant until = kNever;  // For its launch to bring a VMM.
+    bool is_launching = false;
   };
 
   bool is_stray(const VmmSession& vmm) PF_REQUIRES(mutex_);

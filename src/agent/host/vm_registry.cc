@@ -106,6 +106,8 @@ Result<> VmRegistry::admit(Vm vm, State state) {
                 twin->vm->pid(), vm->name());
   }
   PF_TRY(check_room_for(*vm, state));
+  PF_TRY(vm->map_memory());
+  vm->memory().forbid_writes();  // Only an arriving migration allows them again.
   // If this fails, the VMM has gone or will attach again. Its session waits to see which.
   std::ignore = vm->admit();
   entries_.push_back({std::move(vm), state});

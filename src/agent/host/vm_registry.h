@@ -28,9 +28,10 @@ class VmRegistry {
   explicit VmRegistry(Authenticate authenticate, std::vector<uid_t> owners = {})
       : authenticate_(std::move(authenticate)), owners_(std::move(owners)) {}
 
-  // Tells the VMM that it is admitted, before any migration can find it and give it a command.
-  // Fails for a second running VM of one name, and for a second VMM that waits for one. It also
-  // bounds the VMMs of one name, how much memory is mapped, and the share of one tenant.
+  // Maps its memory, and tells the VMM that it is admitted, before any migration can find it and
+  // give it a command. Fails for a second running VM of one name, and for a second VMM that waits
+  // for one. It also bounds the VMMs of one name, how much memory is mapped, and the share of one
+  // tenant.
   Result<> admit(Vm vm, State state);
   // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
   // copy, and is refused until the time given.

@@ -192,6 +192,7 @@ void Incoming::adopt(Greeted greeted) {
 
 Result<std::unique_ptr<driver::ArrivingVm>> Incoming::claim_vm() {
   std::string_view source = first_record_.peer.view();
+  PF_TRY(host_.launches.check_none_for_another(vm_name_, source));
   auto ticket_of = [&](const VmmSession& vmm) { return host_.ticket_of(vmm, first_record_); };
   Vm vm = PF_TRY(host_.vms.claim_arriving(vm_name_, source, file_->layout().shapes(),
                                           first_record_.ticket, ticket_of));
@@ -208,6 +209,7 @@ std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {
 Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
   const Config::Launcher& launcher = host_.config.launcher;
   if (launcher.command.empty() || first_record_.is_managed()) return {};
+  host_.launches.note_launching(first_record_.attempt);
   host_.vms.expect(vm_name_, now() + launcher.timeout);
   Child child =
       PF_TRY(host_.launcher.launch(vm_name_, first_record_.peer.view(), file_->layout().shapes()));
