@@ -18,6 +18,21 @@ pytestmark = pytest.mark.heavy
 STORM = dict(vcpus=16, pattern="distinct", record="4KiB", phase="after_switchover")
 
 
+# The agents' own TCP meets this path. It and their patience are scaled up, for a busy machine.
+@pytest.mark.parametrize("round_trip_ms", [100, 900])
+def test_no_lane_is_given_up_while_tcp_waits_for_a_round_trip(rig, round_trip_ms):
+    rig.config |= {"link.rate": "1Gbit", "link.silence": "1s", "log_level": "debug"}
+    rig.config["link.congestion_control"] = ["cubic"]  # It sends each window at once.
+    a, b = (rig.host(name, own_network=True) for name in "ab")
+    link = rig.packet_link(b, {}, gbit=1, delay_us=round_trip_ms * 500)
+    vm = rig.vm(spec("4MiB", "4KiB", [QUERIES]))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, link, precopy_passes=1)
+    a.wait(vm.name, lambda now: now.outcome or "nothing heard" in b.log.read_text())
+    assert "nothing heard" not in b.log.read_text()
+    assert_moved(vm, a, b, leaving, arriving)
+
+
 # The first is the control.
 @pytest.mark.parametrize("round_trip_ms", [150, 300])
 def test_postcopy_ends_on_a_long_path(rig, round_trip_ms):

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "agent/host/system_runtime.h"
@@ -12,6 +13,8 @@ namespace {
 
 // A lane that keeps up with a sound peer runs out of input after every few frames.
 constexpr Duration kLongestBurst = 10ms;
+// A long path earns a peer at most this many times the usual patience.
+constexpr int kMostStretch = 10;
 
 constexpr std::array<char, kMaxNotesBytes> kPadding{};
 
@@ -123,6 +126,12 @@ Result<> Connection::wait(const EventFd& bell, Instant until, Duration patience)
   bytes_heard_ = stream_.bytes_received();
   until = std::min(until, PF_TRY(send_fillers()));
   pollfd socket = stream_.poll_request();
+  // TCP sends nothing for a round trip when its window is full, as in slow start, and heartbeats
+  // queue behind that. Giving up then would only begin another slow start.
+  if (is_answered_ && now() >= heard_ + patience) {
+    patience =
+        std::clamp(2 * stream_.tcp_state().shortest_round_trip, patience, kMostStretch * patience);
+  }
   Instant silent = heard_ + patience;
   if (now() < silent) {
     bell.wait(std::min(until, silent), socket);

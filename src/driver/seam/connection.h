@@ -39,8 +39,8 @@ class Connection {
   virtual Result<bool> flush() = 0;
 
   // Sleeps until there is input or room for more output, `event` is notified or it is `until`. It
-  // fails if nothing at all has been read for `patience`. Read all input and flush before calling
-  // it.
+  // fails if nothing at all has been read for `patience`, or for two round trips if that is longer.
+  // Read all input and flush before calling it.
   virtual Result<> wait(Event& event, Instant until, Duration patience) = 0;
 
   // Gives what was sent some time to arrive.
