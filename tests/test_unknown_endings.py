@@ -79,11 +79,13 @@ def test_explain_says_that_it_lacks_what_the_disk_did_not_take(rig, a, b, disk):
             (link := rig.directory / "link").symlink_to("nowhere")
             link.rename(file)
         move.reach("finish").relay.answers_after_s = 2  # The disk is mended before the debrief.
+        debrief_at = time.monotonic() + 2
         move.assert_moves()
         if disk == "failing":
             time.sleep(0.5)
             file.unlink()
+        was_mended_in_time = time.monotonic() < debrief_at
         told = json.loads(a.cli("explain", move.id, "--json").stdout)
     causes = {part["cause"] for part in told.get("blackout", {}).get("parts", [])}
     gaps = {gap["cause"] for gap in told["missing"]} - {"source_part"}  # That is of faults.
-    assert gaps or "vmm_save" in causes
+    assert "vmm_save" in causes or (gaps and not was_mended_in_time)
