@@ -12,7 +12,7 @@ from libvirt.attempt import Attempt
 from libvirt.change import Change
 from libvirt.chaos import Chaos, draw_tries
 from libvirt.intruder import TENANT_UID, Intruder
-from libvirt.referee import Referee, Verdict
+from libvirt.referee import Referee, Verdict, needs_operator
 from libvirt.trouble import NO_FAULT, Trouble, draw
 from qemu import Client
 from qemu.guest import DISK_BYTES
@@ -78,6 +78,51 @@ def test_a_domain_that_left_within_a_short_downtime_was_not_paused():
     attempt = Attempt(SimpleNamespace(name="db1"), left, None, None, CALM)
     list(Change("allow {} ms", "precopy").kind.do(attempt, 1))
     assert not attempt.may_be_paused
+
+
+class Named(SimpleNamespace):
+    __hash__ = object.__hash__
+
+
+PAUSED = "paused (migrating)"
+KILLS_AT_SOURCE = {"kill the source's libvirtd", "kill both libvirtds"}
+KILLS_AT_DESTINATION = {"kill the destination's libvirtd", "kill both libvirtds"}
+ORPHANS = KILLS_AT_SOURCE | {"kill virsh", "stop the source's libvirtd for long"}
+SEVERS = ORPHANS | KILLS_AT_DESTINATION | {"reset all connections", "cut the link for long"}
+SEVERS |= {"stop the destination's libvirtd for long"}
+
+
+@pytest.mark.parametrize(
+    "at_source, at_destination, agents_wait, faults",
+    [
+        (PAUSED, None, False, ORPHANS),
+        (PAUSED, PAUSED, True, SEVERS),
+        ("shut off (migrated)", "running (migrated)", False, SEVERS),
+        ("running (booted)", "paused (starting up)", False, KILLS_AT_DESTINATION),
+        (None, PAUSED, False, set()),
+        (PAUSED, PAUSED, False, set()),
+        (PAUSED, "running (migrated)", False, set()),
+        ("paused (post-copy failed)", None, False, set()),
+        ("running (booted)", "shut off (failed)", False, set()),
+    ],
+)
+def test_a_repair_is_allowed_only_after_the_faults_for_which_the_guide_lists_it(
+    at_source, at_destination, agents_wait, faults
+):
+    a, b = (Named(name=name, qemu=lambda _: None) for name in "ab")
+    states = {host: state for host, state in ((a, at_source), (b, at_destination)) if state}
+    afoot = [
+        "a is in handover, waiting for the VM's manager to say where it is to run",
+        "b is in handover, waiting for ",
+    ]
+    allowed = set()
+    for trouble in [CALM, *itertools.islice(draw(random.Random(1)), 2000)]:
+        attempt = Attempt(SimpleNamespace(name="db1"), a, b, None, trouble)
+        attempt.move = SimpleNamespace(was_offered=lambda: True)
+        attempt.flags += ["--suspend"] * agents_wait
+        if needs_operator(attempt, states, afoot * agents_wait):
+            allowed.add(trouble.fault + " for long" * ("for long" in str(trouble)))
+    assert allowed == faults
 
 
 @pytest.mark.heavy

@@ -170,6 +170,51 @@ def test_a_domain_is_ordinary_again_after_its_destination_has_refused_the_handov
     domain.audit()
 
 
+# Between the save and the offer.
+
+
+def held_before_the_offer(domain, source, destination, *flags):
+    """The destination has loaded the domain, and the last of its memory crawls."""
+    source.virsh("migrate-setmaxdowntime", domain.name, 2_000_000)
+    source.limit(100)
+    move = Move(domain, source, destination, *flags)
+    move.await_progress()
+    source.agent.wait("db1", lambda now: now.phase == "handover")
+    source.agent.set_max_rate(0.001)
+    source.agent.wait("db1", lambda now: "the rest of its memory" in now.waiting_for)
+    return move
+
+
+@pytest.mark.parametrize("flags", [(), ("--p2p",)])
+def test_a_domain_arrives_though_its_qemu_dies_once_it_is_saved(cloud, hosts, flags):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_before_the_offer(domain, alpha, beta, *flags)
+    alpha.kill_qemu("db1")
+    wait_until(lambda: "shutting down" in alpha.domain_log("db1"), "libvirt to notice")
+    alpha.agent.set_max_rate(0)
+    move.process.wait()
+    assert beta.agent.wait("db1").outcome == "completed"
+    runs_on(beta)
+    domain.audit()
+
+
+@pytest.mark.parametrize("how", ["domjobabort", "cancel", "the other QEMU dies", "virsh dies"])
+def test_a_domain_that_is_saved_can_still_stay(cloud, hosts, how):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_before_the_offer(domain, alpha, beta)
+    {
+        "domjobabort": move.abort,
+        "cancel": lambda: alpha.agent.cancel("db1"),
+        "the other QEMU dies": lambda: beta.kill_qemu("db1"),
+        "virsh dies": move.process.kill,
+    }[how]()
+    move.fail()
+    runs_on(alpha)
+    domain.audit()
+
+
 # `domjobabort` at the offer.
 
 

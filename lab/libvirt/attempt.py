@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rig import RigError, wait_until
 
+from .domain import NATIVE
 from .host import VirshError
 from .move import Move
 from .trouble import DOWNTIME_MS, NO_FAULT, PHASES
@@ -143,6 +144,8 @@ class Attempt:
             if vcpus:
                 changes = len(vcpus.changes()) - self._vcpu_changes
                 return changes > PHASES.index(phase) - PHASES.index("handover")
+            if phase == "offer" and self.domain.fields["emulator"] != NATIVE:
+                return move.was_offered()  # libvirt hears "completed" before that.
             end, sign = _SIGNS[phase]
             return re.search(sign, move.dialogue(getattr(move, end)))
 

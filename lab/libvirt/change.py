@@ -28,7 +28,7 @@ _AGENTS_PORTS = "7420-7421"
 _NO_ANSWER = re.compile("Disconnected from|End of file|Cannot recv data|keepalive timeout")
 
 # A change "before" has begun when `virsh migrate` starts, and "after" begins as that exits. With
-# "pass 2" the dirty log comes on. "offer" begins when the source's libvirtd hears that the
+# "pass 2" the dirty log comes on. "offer" begins when the source's QEMU hears that the
 # destination may run the domain. The others are as in trouble.py.
 _EARLY = ("before", "start", "prepare", "precopy")
 _LATE = ("precopy", "pass 2", "handover", "offer", "resumed")

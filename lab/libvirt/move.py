@@ -39,6 +39,10 @@ class Move:
             file.seek(self._dialogue_starts[host])
             return file.read().decode("latin-1")
 
+    def was_offered(self):
+        log = self.source.domain_log(self.domain.name, self._log_starts[self.source])
+        return "pageferry: the domain is offered" in log
+
     def await_progress(self, condition=lambda job: job.get("memory_processed")):
         """Returns the source's `domjobinfo` once it meets `condition`: that memory is moving."""
 

@@ -182,7 +182,7 @@ class Referee:
                 if not afoot and len(states) <= 1 and are_well:
                     return True
                 if time.monotonic() > since + _STUCK_S:
-                    words.extend(filter(None, [self._intervene(attempt, states)]))
+                    words.extend(filter(None, [self._intervene(attempt, states, afoot)]))
                     since = time.monotonic()
 
         try:
@@ -199,8 +199,10 @@ class Referee:
             ) from None
         return next(iter(seen), None)
 
-    def _intervene(self, attempt, states):
+    def _intervene(self, attempt, states, afoot):
         """Does what libvirt's manual or docs/libvirt.md asks of an operator, if anything."""
+        if not self._native and not needs_operator(attempt, states, afoot):
+            return None
         name, source, destination = self._domain.name, attempt.source, attempt.destination
         for host in (host for host, state in states.items() if state.startswith("shut off")):
             host.kill_libvirtd()
@@ -213,9 +215,6 @@ class Referee:
             )
             destination.start_libvirtd()
             return "after libvirt was made to forget a QEMU that never started"
-        # On pageferry no postcopy needs an operator, and neither does a copy beside one that runs.
-        if not self._native and re.search("post-copy|running", str(states.values())):
-            return None
         if len(states) == 2 and "post-copy failed" in str(states.values()):
             Move(
                 self._domain, source, destination, "--postcopy", "--postcopy-resume"
@@ -236,8 +235,6 @@ class Referee:
         if len(states) == 2:
             (source if attempt.succeeded_at else destination).virsh("destroy", name)
             return "after `virsh destroy` of one of two paused copies"
-        if not self._native and not attempt.trouble.hits_libvirt:
-            return None
         next(iter(states)).virsh("resume", name)
         return "after `virsh resume`"
 
@@ -259,6 +256,27 @@ class Referee:
         return ["by QEMU's own migration"]
 
 
+def needs_operator(attempt, states, afoot):
+    """Whether the table in docs/libvirt.md has these states, after this try's fault.
+
+    No postcopy is in it, nor a copy beside one that runs, nor anything after a fault of an agent.
+    """
+    trouble, source, destination = attempt.trouble, attempt.source, attempt.destination
+    at_source, at_destination = states.get(source, ""), states.get(destination, "")
+    if afoot:
+        return _awaits_choice(attempt, states, afoot)
+    if at_destination == _NEVER_STARTED:
+        is_due = trouble.kills_libvirtd("destination") and not at_source.startswith("shut off")
+        return is_due and not destination.qemu(attempt.domain.name)
+    if at_source.startswith("shut off"):
+        has_moved = _is_well(at_destination, attempt.may_be_paused)
+        return has_moved and trouble.postcopy and trouble.severs_libvirt
+    is_paused = at_source.startswith("paused") and _is_well(at_source, True)
+    # Until the offer, the agent itself runs a domain that stays.
+    is_due = trouble.orphans_source and attempt.move.was_offered()
+    return is_paused and not at_destination and is_due
+
+
 def _awaits_choice(attempt, states, afoot):
     """libvirt has lost track of a paused domain's move, and left both copies, as it does natively.
 
@@ -270,7 +288,7 @@ def _awaits_choice(attempt, states, afoot):
         f"{destination} is in handover, waiting for ",
     }
     are_paused = [_is_well(state, True) and state.startswith("paused") for state in states.values()]
-    is_due = attempt.arrives_paused and attempt.trouble.hits_libvirt
+    is_due = attempt.arrives_paused and attempt.trouble.severs_libvirt
     return is_due and are_paused == [True, True] and set(afoot) == waits
 
 

@@ -99,10 +99,24 @@ class Trouble(NamedTuple):
         length = " for long" * (self.length_s == _LONG_S)
         return f"{mode}, {self.fault}{length} in {self.phase} +{1e3 * self.delay_s:.0f} ms"
 
+    def kills_libvirtd(self, end):
+        return self.fault in (f"kill the {end}'s libvirtd", "kill both libvirtds")
+
     @property
-    def hits_libvirt(self):
-        """Only then may libvirt lose track of a move, and leave it to an operator."""
-        return any(word in self.fault for word in ("libvirtd", "virsh", "link", "connections"))
+    def orphans_source(self):
+        """The source's libvirtd loses whoever was to tell it how the move has ended."""
+        loses_virsh = self.fault == "kill virsh" or self._lasts("stop the source's libvirtd")
+        return self.kills_libvirtd("source") or (loses_virsh and not self.p2p)
+
+    @property
+    def severs_libvirt(self):
+        """A connection over which libvirt runs the move is lost. No brief stop or cut does that."""
+        stops = (f"stop the {end}'s libvirtd" for end in ("source", "destination"))
+        is_reset = self.fault == "reset all connections" or self.kills_libvirtd("destination")
+        return self.orphans_source or is_reset or any(map(self._lasts, ("cut the link", *stops)))
+
+    def _lasts(self, fault):
+        return self.fault == fault and self.length_s >= _LONG_S
 
     def strike(self, move):
         for _ in self.fault != NO_FAULT and _FAULTS[self.fault](move) or ():

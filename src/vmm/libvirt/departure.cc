@@ -129,6 +129,10 @@ void Departure::cancel_save() {
 
 void Departure::handle_qemu_status(const std::string& status) {
   save_status_ = status;
+  // Until it has heard this, libvirt answers this QEMU's death by ending the other. The agents no
+  // longer need it, and the destination's libvirt goes no further until the VM is offered.
+  bool is_saved = status == "completed" && stopped_ != kNever && is_in(PAGEFERRY_PHASE_COPYING);
+  if (is_saved && !is_over() && !wants_vm_) show("completed");
   if (is_over() || (status != "pre-switchover" && status != "device")) return;
   stopped_ = std::min(stopped_, domain_.now());
   if (wants_vm_ || is_in(PAGEFERRY_PHASE_FAILING)) return cancel_save();
@@ -195,6 +199,7 @@ void Departure::follow_phase() {
   // An offer that crosses a cancel is not passed on, so that libvirt does not take it up.
   if (is_in(PAGEFERRY_PHASE_COPYING) || (wants_vm_ && !is_handed_over())) return;
 
+  if (offered_ == kNever) domain_.log("the domain is offered to its destination");
   offered_ = std::min(offered_, domain_.now());
   // libvirt never takes a VM back once it has heard of postcopy, so it hears of that only when the
   // destination owns the VM. Until then "completed" sends it on to the destination just as well.
@@ -292,7 +297,8 @@ Json Departure::report() const {
   report["total-time"] = (std::min(completed_, domain_.now()) - began_) / 1ms;
   report["setup-time"] = (agreed_ - began_) / 1ms;
   if (status_ == "completed") {
-    report["downtime"] = (offered_ - std::min(stopped_, offered_)) / 1ms;
+    Instant until = std::min(offered_, domain_.now());
+    report["downtime"] = (until - std::min(stopped_, until)) / 1ms;
   } else if (figures.expected_downtime_ms > 0) {
     report["expected-downtime"] = figures.expected_downtime_ms;
   }

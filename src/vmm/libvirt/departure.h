@@ -9,7 +9,7 @@ namespace pageferry::libvirt {
 //   setup            the agents are agreeing. If they do not, see fall_back()
 //   active           precopy
 //   pre-switchover   the VM has stopped. This, `migrate-continue` and "device" are QEMU's own
-//   completed        the VM is offered
+//   completed        the VM is saved. The destination shows the same once it is offered
 //   postcopy-active  the destination owns it, with memory still to come. "completed" follows again
 //
 // libvirt then runs the VM at the destination, or gives up and runs it here. It can do the second

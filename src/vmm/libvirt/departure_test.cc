@@ -83,6 +83,17 @@ TEST_F(Leaving, ASettingThatQemuRefusesDoesNotCount) {
   EXPECT_EQ(orders.flags, 0);
 }
 
+TEST_F(Leaving, LibvirtGoesOnOnceTheVmIsSavedAndCanStillAbort) {
+  run_to_precopy();
+  pause();
+  command("migrate-continue");
+  for (const char* status : {"device", "completed"}) qemu_shows(status);
+  EXPECT_EQ(report()["status"], "completed");
+  command("migrate_cancel");
+  EXPECT_THAT(to_libvirt, Contains("migrate_cancel ok"));
+  EXPECT_TRUE(wants_vm());
+}
+
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   migrate();
   agent_says(PAGEFERRY_PHASE_COPYING);
