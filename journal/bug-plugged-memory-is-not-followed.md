@@ -12,5 +12,6 @@ pageferry refuses to move either domain, so no byte goes wrong.
 **Fix.** After libvirt's last step of either, the proxy detaches the VM, finds its memory anew and attaches it again. It waits while the agent may still have a migration of it, which would take that for the VMM's death.
 
 **Failed attempt.** That alone freed nothing. The adapter found the memory by `info mtree -f`, and after that command QEMU 7.2 never freed a region that it had shown. It now walks the same view itself.
+And at first any change barred the domain from moving for good, also a DIMM that was plugged in and out again. An independent tester of the handover found that.
 
 **Test.** `tests/test_libvirt_dimms.py`.

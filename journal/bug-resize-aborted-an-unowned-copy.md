@@ -10,4 +10,6 @@ Found by an independent tester of the connectors.
 
 **Fix.** Once libvirt has ended its job, the proxy refuses the commands of QEMU's block layer at either copy until that holds the disks, but for a few that write nothing.
 
-**Test.** `test_no_disk_is_changed_by_a_copy_that_does_not_hold_it`.
+**Failed attempt.** That missed a domain that had stayed, and whose resume had been given up over a busy disk, as an independent tester of the handover found. It now takes its disks first.
+
+**Test.** `test_no_disk_is_changed_by_a_copy_that_does_not_hold_it`, and `Leaving.ADomainThatStayedWithoutItsDisksTakesThemBeforeItChangesOne`.

@@ -2,7 +2,7 @@
 
 import pytest
 import test_libvirt
-from libvirt import LoadedDomain
+from libvirt import LoadedDomain, Move
 from rig import procfs, wait_until
 
 cloud = test_libvirt.cloud
@@ -35,6 +35,17 @@ def test_an_unplugged_dimm_is_freed(cloud):
         return sum({file.stat().st_ino: file.stat().st_blocks for file in files}.values()) >> 11
 
     wait_until(lambda: held_mib() <= 256, "the DIMM to be freed", timeout=10, every=0.1)
+
+
+def test_a_domain_moves_once_a_dimm_that_was_plugged_in_is_out_again(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    dimm = with_slots(cloud, alpha, "")
+    alpha.virsh("attach-device", "db1", dimm)
+    assert "backends have changed" in Move(cloud.domains[0], alpha, beta).fail()
+    alpha.virsh("detach-device", "db1", dimm)
+    wait_until(lambda: "dimm" not in alpha.virsh("dumpxml", "db1"), "the guest", every=0.2)
+    test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
+    cloud.domains[0].audit()
 
 
 @pytest.mark.parametrize("plugged", ["at the start", "later"])

@@ -322,7 +322,13 @@ end:
 #ifdef BUG_SOURCE_WAS_NOT_OFF
 #define source_is_off true
 #else
-#define source_is_off (!s_vmm || s_stage == LOST || (s_stage == HANDED_OVER && !d_given_back))
+#define source_is_off (!s_vmm || s_stage == LOST || s_stage == HANDED_OVER)
+#endif
+
+#ifdef BUG_MANAGED_GIVEN_BACK_IS_TAKEN_OVER
+#define d_may_take_over(b) true
+#else
+#define d_may_take_over(b) (!d_given_back || d_hears(b, LOST))
 #endif
 
 #ifdef BUG_OWNER_FAILS
@@ -407,7 +413,8 @@ end:
               d_stage[b] = STAYED; cancel_was_confirmed = true } \
   :: d_step { d_held[b] && d_stage[b] < HANDED_OVER -> \
               d_asks_to_keep[b] = true } \
-  :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off -> d_advance(b, HANDED_OVER) } \
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off && d_may_take_over(b) -> \
+              assert(!d_given_back || !s_resumed); d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
   :: d_step { b <= attempts -> kill_destination_agent(); disk_attempt = b; disk_stage = PREPARING }

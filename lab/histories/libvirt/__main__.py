@@ -200,8 +200,12 @@ class Episode:
         while not self._has_ended.wait(0.001):
             with open(self._log(end), "rb") as file:
                 file.seek(self._logged[end])
-                if re.search(sign, file.read().decode("latin-1")):
-                    break
+                has_come = re.search(sign, file.read().decode("latin-1"))
+            if has_come and event["at"] == "offer":  # On pageferry, libvirt hears that early.
+                said = self.hosts[end].domain_log(NAME, self._said)
+                has_come = "pageferry: moving" not in said or "is offered" in said
+            if has_come:
+                break
         time.sleep(event["delay"])
 
     def _fault(self, fault):

@@ -205,9 +205,9 @@ Result<> DestinationHandover::take_over(const Arrival& arrival, Instant silent_s
     return fail(kRefused, "{} of the VM's memory is missing here",
                 format_size(arrival.missing_bytes));
   }
-  if (gives_back() && ledger_.record().needed_postcopy != 0) {
-    return fail(kRefused, "{} was given the VM back, and may have run it while it sent the rest",
-                peer());
+  // Memory that came after that may be of a VM that ran.
+  if (gives_back() && (!source_lost_ || ledger_.record().needed_postcopy != 0)) {
+    return fail(kRefused, "{} was given the VM back, and so may have run it again", peer());
   }
   // A source that has said that it lost the VM never runs it again, whether it answers or not.
   if (!source_lost_) PF_TRY(check_source_may_be_off(silent_since, now));

@@ -178,7 +178,8 @@ void SourceHandover::handle_resumed(const Result<>& result, Instant now) {
   if (result) return end_resuming(Resumption::kDone);
   resume_failure_ = std::string_view(result.error().message);
   resume_at_ = now + kResumeRetry;
-  unsigned retries = stays_at_source(peer_stage_) ? kResumeRetriesIfPromised : kResumeRetries;
+  bool is_promised = stays_at_source(peer_stage_) || ledger_.is_given_back();
+  unsigned retries = is_promised ? kResumeRetriesIfPromised : kResumeRetries;
   if (failed_resumes_++ >= retries) give_up_resuming();
 }
 

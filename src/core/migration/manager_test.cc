@@ -243,6 +243,11 @@ TEST_F(GivenBack, ButNotIfThatMayHaveRunIt) {
   EXPECT_FALSE(runs_at_destination_);
 }
 
+TEST_F(GivenBack, ItCannotBeTakenOverFromASourceThatMayHaveRunIt) {
+  for (LaneId lane : {kUrgentLane, kBulkLane}) destination_->handle_lane_down(lane, now_);
+  EXPECT_FALSE(destination_->take_over(now_ + 1h));
+}
+
 TEST_F(GivenBack, NeitherARestartNorAClaimUndoesThePromise) {
   restart_destination();
   restart_source();

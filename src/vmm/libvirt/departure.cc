@@ -50,6 +50,10 @@ Answer Departure::answer(const std::string& command) {
   if (takes_disks(command) && !save_status_.empty() && (!is_over() || is_handed_over())) {
     return success();
   }
+  if (needs_disks(command) && is_over() && !is_handed_over() && !save_status_.empty()) {
+    // The agent may have given up trying to resume it.
+    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
+  }
   if (is_over()) return Pass{};
   // The reset of a saved VM waits for libvirt's decision, and would block libvirt's monitor.
   if (stopped_ != kNever && may_reset(command)) return refuse_reset();

@@ -72,6 +72,18 @@ TEST_F(Leaving, TheDisksAreNotTakenWhileTheOfferStands) {
   EXPECT_THAT(to_qemu, ElementsAre("blockdev-set-active"));
 }
 
+TEST_F(Leaving, ADomainThatStayedWithoutItsDisksTakesThemBeforeItChangesOne) {
+  run_to_offer();
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  disks = fail("busy");
+  command("block_resize");
+  EXPECT_THAT(to_qemu, IsEmpty());
+  disks = {};
+  command("block_resize");
+  EXPECT_TRUE(has_disks);
+  EXPECT_THAT(to_qemu, ElementsAre("block_resize"));
+}
+
 TEST_F(Leaving, ASettingThatQemuRefusesDoesNotCount) {
   command("migrate-set-parameters", {{"downtime-limit", 10U}});
   qemus_reply = failure("no");

@@ -28,7 +28,7 @@ Result<> Machine::open() {
     refuses_definition_ = !result && result.error().kind == kRefused;
     return result;
   };
-  backends_ = PF_TRY(of_definition(inspect(monitor_, managed_)));
+  first_backends_ = backends_ = PF_TRY(of_definition(inspect(monitor_, managed_)));
   PF_TRY(qemu_.link.check());
   ram_ = PF_TRY(of_definition(Ram::find(qemu_, monitor_, backends_)));
   PF_TRY(run_state_.install());
@@ -43,7 +43,7 @@ Result<> Machine::open() {
 
 Result<> Machine::check_movable() {
   if (PF_TRY(inspect(monitor_, managed_)) != backends_ || !ram_.is_plugged_in(qemu_) ||
-      memory_has_changed_) {
+      backends_ != first_backends_ || has_lost_memory_) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
   return check_no_jobs(monitor_, managed_);
@@ -55,10 +55,11 @@ bool Machine::has_other_memory() {
 }
 
 Result<> Machine::find_memory_again() {
-  memory_has_changed_ = true;
-  backends_.clear();
+  std::vector<Backend> before = std::exchange(backends_, {});
   ram_.release(qemu_);
   std::vector<Backend> backends = PF_TRY(list_backends(monitor_, managed_));
+  // The same list means that one has been replaced.
+  has_lost_memory_ |= backends == before || !std::ranges::includes(backends, first_backends_);
   Ram ram = PF_TRY(Ram::find(qemu_, monitor_, backends));
   BigLock lock(qemu_);  // QEMU's threads look at it under that.
   ram_ = std::move(ram);

@@ -31,7 +31,7 @@ class Machine {
   Result<> check_movable();
   // Whether memory has been plugged in or out since ram() was found.
   bool has_other_memory();
-  // Lets go of ram(), and finds it anew. The VM must not be attached, and cannot move afterwards.
+  // Lets go of ram(), and finds it anew. The VM must not be attached.
   Result<> find_memory_again();
   // Readies QEMU for load(), unless that has been done.
   Result<> expect_vm();
@@ -105,6 +105,7 @@ class Machine {
   const bool managed_;
   bool expects_vm_ = false;
   RunState run_state_{qemu_};
+  std::vector<Backend> first_backends_;
   std::vector<Backend> backends_;
   Ram ram_;
   // Without a manager, all that a destination knows of the VM is the command line that it started
@@ -124,8 +125,8 @@ class Machine {
   bool is_arriving_ = false;
   bool owes_restoring_ = false;
   bool refuses_definition_ = false;
-  bool memory_has_changed_ = false;
-  bool has_saved_ = false;  // Or tried to, since it was last resumed.
+  bool has_lost_memory_ = false;  // Some that it started with.
+  bool has_saved_ = false;        // Or tried to, since it was last resumed.
 };
 
 }  // namespace pageferry::qemu
