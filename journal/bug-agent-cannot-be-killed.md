@@ -9,6 +9,9 @@ Found by the audit. A hostile VMM wrote to its memory's file from a page that it
 **Fix.** The agent makes neither call. It finds holes with `cachestat()`, which takes no lock. A short-lived child punches them, and keeps no descriptor but that VM's. So the agent dies when it is killed, and the next one serves the other VMs.
 A punch that comes late would destroy what has arrived since. So the child holds a lock on the ledger, and the next agent turns that one VMM away until the child has gone. While a punch waits, the status says so.
 
+**A bug of the fix.** An independent tester found that a discarded VM's memory was never freed if no process or descriptor could be had just then. That punch now needs no descriptor, and waits for a process.
+Zeros that arrive during such a shortage are written, and do not become holes.
+
 **Options that lost.** A thread with descriptors of its own frees the sockets, but systemd would not see the process end. Writing zeros in place of a punch breaks "zeros become holes". `mincore()` takes a swapped page for a hole.
 
 **What is left.** The child shares the agent's memory, so one that outlives it keeps what that agent had mapped until the VMM lets go. An agent that waits for a child stops only when it is killed.

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import shutil
 import signal
 import socket
@@ -267,3 +268,18 @@ def test_connections_of_one_vmm_that_arrive_together_pick_its_move_up_once(rig, 
         await_pick_up(host)
         staged.assert_moves()
         assert host.log.read_text().count('"VMM attached"') == 2  # Once to each agent.
+
+
+@unsanitized
+@pytest.mark.parametrize("what, spare", [("threads", -20), ("descriptors", 0)])
+def test_a_cancel_frees_the_destinations_memory_once_a_shortage_has_passed(hosts, what, spare):
+    a, b = hosts.values()
+    leaving, arriving = FakeVmm(b"x" * 2**20), FakeVmm(bytes(2**20), incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    a.migrate("fake", b, precopy_passes=10**9)
+    wait_until(lambda: arriving.read() == leaving.read(), "the first pass")
+    with getattr(shortage, what)(b.process, spare):
+        a.cancel("fake")
+        wait_until(lambda: END in arriving.commands, "the ending")
+        time.sleep(0.5)
+    wait_until(lambda: os.fstat(arriving.memory.fileno()).st_blocks == 0, "the memory to be freed")

@@ -154,11 +154,11 @@ uint64_t GuestMemory::hole_bytes() const {
   return bytes;
 }
 
-void GuestMemory::discard(const Puncher& puncher) const {
+void GuestMemory::discard() const {
   std::vector<Puncher::Hole> holes;
   for (size_t region = 0; region < files_.size(); ++region) note_hole(layout_.whole(region), holes);
-  // If this fails, as when the VMM has sealed its file, the memory goes when the VMM exits.
-  std::ignore = puncher.punch(holes);
+  // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
+  Puncher::give_back(holes);
 }
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }

@@ -71,7 +71,7 @@ class GuestMemory {
   uint64_t hole_bytes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
-  void discard(const Puncher& puncher = {}) const;
+  void discard() const;
 
   // False once a touch has found no memory behind it, as when the VMM has shrunk its file, or a
   // poisoned page. From then on its region reads as zeros and loses writes, so ask after copying

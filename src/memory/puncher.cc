@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <thread>
 #include <vector>
 
 #include "os/impatience.h"
@@ -55,6 +56,8 @@ Result<> run_in_child(Errand errand) {
   alignas(16) std::array<std::byte, 64 * kKiB> stack;
   // Without a signal for its exit, no other wait for a child can take it.
   pid_t child = __clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, &errand);
+  if (child < 0 && (errno == EAGAIN || errno == ENOMEM))
+    return fail(Error::Kind::kRefused, "this host has no process left to empty guest memory");
   if (child < 0) return fail_errno("starting a process to empty guest memory");
   int status = 0;
   while (::waitpid(child, &status, __WALL) < 0) {
@@ -89,6 +92,13 @@ Result<> Puncher::punch(std::span<const Hole> holes) const {
   last_progress_ = now();
   --calls_;
   return punched;
+}
+
+void Puncher::give_back(std::span<const Hole> holes) {
+  for (;; std::this_thread::sleep_for(10ms)) {
+    Result<> punched = Puncher().punch(holes);
+    if (punched || punched.error().kind != Error::Kind::kRefused) return;
+  }
 }
 
 Result<> Puncher::check_none_pending(const Fd& ledger) {

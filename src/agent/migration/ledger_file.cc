@@ -207,8 +207,7 @@ Result<std::optional<std::vector<std::byte>>> LedgerFile::kept_state() const {
 
 void LedgerFile::drop_fingerprints() const {
   Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), state_offset(layout_) + kStateRoom};
-  // Nothing reads them again, so it does no harm if this takes effect under the next agent.
-  std::ignore = Puncher().punch({&all, 1});
+  Puncher::give_back({&all, 1});
 }
 
 }  // namespace pageferry
