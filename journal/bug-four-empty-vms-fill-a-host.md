@@ -1,6 +1,6 @@
 # Four empty VMs keep all others from booting
 
-**Fixed.** Cost: a tenant that has more than the host's own memory is refused once the host has 32 TiB of VMs, and not at 64. One owner can have 448 VMs on a host, and not 512.
+**Fixed.** Cost: tenants that have more than the host's own memory get 32 TiB together, and not 64. One owner can have 448 VMs on a host, and not 512.
 
 Found by an independent tester.
 
@@ -13,4 +13,6 @@ A VMM with a ledger is held to its tenant's bound too, since one with a manager 
 
 **Wrong guess.** A bound for each user. All of libvirt's domains have one user, so two hostile ones would have shut out the rest.
 
-**Test.** Both in [test_many_names.py](../tests/test_many_names.py). The bounds on regions and on VMMs with ledgers have no test of their own.
+**Failed attempt.** The first cure counted what small tenants held against the large ones. A tester pointed out that a running VM could then be refused after a restart, if it attached last.
+
+**Test.** Those in [test_many_names.py](../tests/test_many_names.py). The bounds on regions and on VMMs with ledgers have no test of their own.

@@ -1,6 +1,6 @@
 # Page lending could lose writes, or the VM
 
-**Partly fixed.** Cost: each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. That call waits for every core of the host: beside a real-time process with bursts of 30 ms, a tester saw the slowest fault rise from 4 ms to between 16 and 29. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends.
+**Partly fixed.** Cost: each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. That call waits for every core of the host: beside a real-time process with bursts of 30 ms, a tester saw the slowest fault rise from 4 ms to between 16 and 29, and the stall in taking back rise three to five times. By reading, a real-time thread that never yields, with throttling off, could hold it up for good. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends.
 
 Found by the audit, among the limits that [the documents](../docs/lending.md#limits) admitted. Lending is off unless both the VMM and the operator ask for it, and QEMU never has it. It has three parts.
 

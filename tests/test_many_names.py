@@ -54,3 +54,12 @@ def test_an_owner_who_takes_all_that_it_can_keeps_no_other_from_attaching(rig, s
                 size //= 2
         assert admitted >= 2
         assert Tenant(rig, other, 16 * MiB, name="db").start().attach(a)
+
+
+@pytest.mark.parametrize("names", ["ABc", "cAB"])
+def test_vms_that_fit_do_so_in_whichever_order_they_attach(a, names):
+    with contextlib.ExitStack() as held:
+        for name in names:
+            size = 16 * 1024 * GiB if name.isupper() else MiB
+            held.enter_context(attach_holes(a, b"web-0" + name.encode(), size))
+        assert len(a.vms()) == 3

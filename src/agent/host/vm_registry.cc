@@ -3,6 +3,7 @@
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <variant>
 
 #include "base/limits.h"
 #include "daemon/log.h"
@@ -37,7 +38,7 @@ struct Holding {
   }
 };
 
-// Beyond this, room is kept for tenants that ask for little. So a few cannot take all of it.
+// All that the tenants who ask for much can have together. The rest is kept for the others.
 constexpr Holding kOpenToAll{kMaxVms - 64, 16 * kMaxVms, kMostBytesWhenIdle / 2};
 
 uint64_t memory_of_host() {
@@ -46,32 +47,43 @@ uint64_t memory_of_host() {
   return uint64_t{host.totalram} * host.mem_unit;
 }
 
-Result<> check_share(const Holding& own, const Holding& all) {
-  auto refuse = [](const std::string& what) {
-    return fail(kRefused, "this host has over {}, and keeps the rest for tenants with less", what);
+// A tenant is a user or a name.
+using Tenants = std::map<std::variant<uid_t, std::string_view>, Holding>;
+
+// What the modest hold does not count, so that after a restart all fit again in any order.
+Result<> check_share(const Holding& own, const Tenants& tenants) {
+  const Holding modest{kMostOfOneName, kMaxRegions, memory_of_host()};
+  auto is_too_much = [&](uint64_t Holding::* what) {
+    uint64_t sum = 0;
+    for (const auto& [tenant, held] : tenants) sum += held.*what > modest.*what ? held.*what : 0;
+    return own.*what > modest.*what && sum > kOpenToAll.*what;
   };
-  if (own.vmms > kMostOfOneName && all.vmms > kOpenToAll.vmms)
-    return refuse(fmt::format("{} VMs", kOpenToAll.vmms));
-  if (own.regions > kMaxRegions && all.regions > kOpenToAll.regions)
-    return refuse(fmt::format("{} regions of memory", kOpenToAll.regions));
-  if (own.bytes > memory_of_host() && all.bytes > kOpenToAll.bytes)
-    return refuse(format_size(kOpenToAll.bytes) + " of VMs");
+  auto refuse = [](const std::string& what) {
+    return fail(kRefused, "this host gives large tenants {}, and keeps the rest for others", what);
+  };
+  if (is_too_much(&Holding::vmms)) return refuse(fmt::format("{} VMs", kOpenToAll.vmms));
+  if (is_too_much(&Holding::regions)) return refuse(fmt::format("{} regions", kOpenToAll.regions));
+  if (is_too_much(&Holding::bytes)) return refuse(format_size(kOpenToAll.bytes) + " of VMs");
   return {};
 }
 
 }  // namespace
 
 Result<> VmRegistry::check_room_for(const VmmSession& vmm, State state) const {
-  Holding of_name, of_tenant, of_all;
-  bool is_owner = std::ranges::count(owners_, vmm.user()) > 0;
+  auto tenant_of = [&](const VmmSession& one) -> Tenants::key_type {
+    if (std::ranges::count(owners_, one.user()) > 0) return one.user();
+    return one.name();
+  };
+  Holding of_name, of_all;
+  Tenants tenants;
   auto count = [&](const VmmSession& other) {
-    bool is_namesake = other.name() == vmm.name();
-    if (is_namesake) of_name.add(other);
-    if (is_namesake || (is_owner && other.user() == vmm.user())) of_tenant.add(other);
+    if (other.name() == vmm.name()) of_name.add(other);
+    tenants[tenant_of(other)].add(other);
     of_all.add(other);
   };
   count(vmm);
   for (const Entry& entry : entries_) count(*entry.vm);
+  const Holding own = tenants[tenant_of(vmm)];
 
   if (of_name.vmms > kMostOfOneName || of_name.bytes > kMaxVmBytes) {
     return fail(kRefused, "too many VMMs have attached as {}; end those that it has left",
@@ -79,12 +91,12 @@ Result<> VmRegistry::check_room_for(const VmmSession& vmm, State state) const {
   }
   // What others hold must not keep a migration from its VMM. But a ledger can be had for the
   // asking.
-  if (state == kLeaving || state == kArriving) return check_share(of_tenant, of_tenant);
+  if (state == kLeaving || state == kArriving) return check_share(own, {{tenant_of(vmm), own}});
   if (of_all.bytes > kMostBytesWhenIdle) {
     return fail(kRefused, "the VMs of this host would have over {} together",
                 format_size(kMostBytesWhenIdle));
   }
-  return check_share(of_tenant, of_all);
+  return check_share(own, tenants);
 }
 
 Result<> VmRegistry::admit(Vm vm, State state) {
