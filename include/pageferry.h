@@ -267,7 +267,8 @@ pageferry_vm* pageferry_attach(const pageferry_options* options);
 /* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions
  * are made inaccessible first, so that nothing can read memory that never came. If it is paused for
  * a migration, it moves on without this VMM, which must neither run it again nor change its memory.
- */
+
+ * A dirty log that is on is stopped, and a throttle lifted, on the calling thread. */
 void pageferry_detach(pageferry_vm* vm);
 
 /* Gives the agent a manager's orders for this VM, without waiting. Orders and progress are lost

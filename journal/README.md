@@ -85,6 +85,7 @@ wrong.
 
 ## How we know that it is right
 - [audit](audit.md): what independent audits found, and their verdict on each change to a test.
+- [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
 - [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [simulator](simulator.md): the first deterministic simulator, and the bugs that it found. *Replaced by the next.*

@@ -10,4 +10,6 @@ Suspected by an independent tester of the connectors, and reproduced by a develo
 
 **Fix.** The inventory has each disk's address, as QEMU's stream spells it.
 
+**Failed attempt.** At first the addresses were also demanded after any block job or change of medium, which shut out older adapters for nothing. An independent tester found that.
+
 **Test.** `test_disks_that_have_changed_places_move_only_where_that_is_known`.

@@ -1,6 +1,6 @@
 # A disk that had grown during a move arrived with its old size
 
-**Fixed.** Cost: under `pageferry run`, a move fails if a disk was resized after the destination had opened it, and has to be repeated. After a resize, the destination must name all disks' files as the source does.
+**Fixed.** Cost: under `pageferry run`, a move fails if a disk was resized after the destination had opened it, and has to be repeated. After a resize, a destination whose adapter does not know sizes is refused.
 
 Found by an independent tester of the connectors.
 

@@ -1,6 +1,6 @@
 # A second QEMU wrote into a running VM's memory before it was refused
 
-**Fixed.** Cost: none.
+**Fixed.** Cost: the refusal takes 3 s.
 
 Suspected by an independent tester of the connectors, and reproduced by a developer.
 
@@ -9,5 +9,7 @@ Suspected by an independent tester of the connectors, and reproduced by a develo
 **Cause.** The adapter tried the file's lock only when QEMU had built and reset its machine.
 
 **Fix.** `pageferry run` tries the lock of each file that the command line or a file for `-readconfig` names, before it starts QEMU. The adapter still has the last word, as for two QEMUs that start at once.
+
+**Failed attempt.** At first it did not wait, and so refused a QEMU whose predecessor on that file was just exiting. An independent tester found that.
 
 **Test.** `test_a_second_qemu_writes_nothing_into_a_memory_file_that_is_in_use`.

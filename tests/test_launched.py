@@ -10,6 +10,7 @@ from fake_vmm import FakeVmm
 from relay import Relay, final_memory
 from rig import procfs, wait_until
 from rig.units import MiB
+from shims import preloading
 from staging import SMALL
 from support import is_stopped
 from tenant import Tenant
@@ -165,7 +166,6 @@ def test_a_launched_vmm_is_taken_back_in_postcopy_though_its_launcher_has_exited
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="only the agent that has gone knew of the launch", strict=True)
 def test_a_cancel_frees_a_vmm_that_a_daemon_starts_for_an_agent_that_has_restarted(rig, a):
     vm = rig.vm(SMALL)
     with SlowLauncher(rig, vm, as_daemon=True) as launcher:
@@ -179,3 +179,59 @@ def test_a_cancel_frees_a_vmm_that_a_daemon_starts_for_an_agent_that_has_restart
         b.start()
         launcher.let(pid)
         wait_until(lambda: not launcher.lives(pid), "the launched VMM to exit", timeout=10)
+
+
+@pytest.mark.heavy
+def test_a_daemons_vmm_is_freed_if_the_agent_that_launched_it_never_heard_of_the_cancel(rig, a):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm, as_daemon=True) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        pid = launcher.await_launch()
+        b.kill()
+        a.cancel(id)
+        a.wait(id)
+        a.kill()
+        b.start()
+        launcher.let(pid)
+        launcher.await_exit(pid)
+
+
+@pytest.mark.heavy
+def test_a_cancel_frees_the_vmm_of_the_packaged_unit(rig, a):
+    """It neither descends from the launcher, nor is told its source."""
+    vm = rig.vm(SMALL)
+    launched = rig.directory / "launched"
+    b = rig.host("b", {"launcher.command": ["touch", str(launched)]}, start=False)
+    unit = f"pageferry-incoming@{vm.name}.service"
+    b.agent_wrapper = preloading(rig, "pose_as_unit.c", POSE_AS_UNIT=unit)
+    b.start()
+    vm.boot(a)
+    id = a.migrate(vm.name, b).id
+    wait_until(launched.exists, "the launcher")
+    a.cancel(id)
+    assert b.wait(id).outcome == "cancelled"
+    vm.spawn(b, "--incoming")
+    wait_until(lambda: "no longer needed" in b.log.read_text(), "the VMM to be freed", timeout=20)
+
+
+@pytest.mark.heavy
+def test_a_launch_is_repeated_once_the_vms_last_vmm_has_exited(rig, a):
+    """`systemctl start` does nothing to a unit that is still active."""
+    vm, active = rig.vm(SMALL), rig.directory / "active"
+    script = f'if [ -e {active} ]; then touch {active}.asked; else exec "$@"; fi'
+    b = rig.host("b", {"launcher.command": ["sh", "-c", script, "sh", *vm.command]})
+    active.touch()
+    last, arriving = vm.boot(b), vm.expect(a, "--on", "resume=hold")
+    id = b.migrate(vm.name, a).id
+    arriving.wait("held")
+    last.process.signal(signal.SIGSTOP)
+    arriving.release()
+    assert b.wait(id).outcome == a.wait(id).outcome == "completed"
+    wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+    id = a.migrate(vm.name, b).id
+    wait_until(Path(f"{active}.asked").exists, "the launcher")
+    active.unlink()
+    last.process.kill()
+    assert a.wait(id).outcome == "completed"

@@ -65,6 +65,7 @@ pageferry_library(agent
     authenticator.cc
     descriptor_store.cc
     sockets.cc
+    startable.cc
   LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)

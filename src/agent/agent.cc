@@ -137,6 +137,7 @@ Agent::~Agent() {
     stopping_ = true;
     for (const auto& migration : migrations_) migration->driver().stop();
   }
+  host_.is_stopping = true;
   debriefs_.stop();
   migration_threads_.wait();
   host_.vms.close_all();
@@ -692,6 +693,7 @@ void Agent::steer(const Vm& vm, const vmm::Steer& orders) {
   if (vm->tell_again(orders.request) || orders.request == 0) return;
   log::info("order", {{"vm", vm->name()}, {"pid", vm->pid()}, {"to", orders.destination}});
   if (Result<> begun = begin_for_manager(vm, orders); !begun) {
+    if (host_.is_stopping) return;  // The order is repeated, and the next agent may obey it.
     log::warn("refused a manager", {{"vm", vm->name()}, {"error", begun.error().message}});
     vm->tell({.request = orders.request, .reason = begun.error().message});
   }

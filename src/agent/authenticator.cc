@@ -2,7 +2,6 @@
 
 #include <fnmatch.h>
 #include <openssl/sha.h>
-#include <systemd/sd-login.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,19 +13,10 @@ namespace {
 
 using enum Error::Kind;
 
-// This reads the process's cgroup, which only root can change. A unit of a user's own manager
-// counts as "user@UID.service".
 Result<bool> is_in_unit_of(pid_t process, const std::string& vm) {
-  char* found = nullptr;
-  if (int status = ::sd_pid_get_unit(process, &found); status < 0) {
-    errno = -status;
-    bool is_shortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
-    if (is_shortage) return fail_errno("asking for the unit of process {}", process);
-    return false;  // It has no unit, or the host has no systemd.
-  }
-  std::unique_ptr<char, decltype(&std::free)> unit(found, std::free);
-  return unit.get() == fmt::format("pageferry-vm@{}.service", vm) ||
-         unit.get() == fmt::format("pageferry-incoming@{}.service", vm);
+  std::string unit = PF_TRY(unit_of(process));
+  return unit == fmt::format("pageferry-vm@{}.service", vm) ||
+         unit == fmt::format("pageferry-incoming@{}.service", vm);
 }
 
 // If it has exited, what was read under its id may have been about another process.

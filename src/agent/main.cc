@@ -1,4 +1,3 @@
-#include <sched.h>
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
@@ -11,6 +10,7 @@
 #include "agent/membership/former_sockets.h"
 #include "agent/migration/keeper.h"
 #include "agent/sockets.h"
+#include "agent/startable.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/metrics_server.h"
@@ -41,23 +41,11 @@ Result<std::optional<TlsContext>> load_tls(const Config& config) {
   return PF_TRY(config.tls->load());
 }
 
-Result<> keep_to(const std::vector<unsigned>& cpus) {
-  if (cpus.empty()) return {};
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (unsigned cpu : cpus) CPU_SET(cpu, &set);
-  if (::sched_setaffinity(0, sizeof set, &set) == 0) return {};
-  return fail(Error::Kind::kInvalid,
-              "threads.cpus names no core that this process may use: compare it with `lscpu`");
-}
-
 // All that a start would check, but for what an agent that runs has taken.
 Result<> check_config(const Options& options) {
   Config config = PF_TRY(configure(options));
   PF_TRY(load_tls(config));
-  PF_TRY(keep_to(config.threads.cpus));
-  PF_TRY(Sockets::check(config));
-  return FleetMember::check(config);
+  return check_startable(config);
 }
 
 // The file is read anew, since it may name other files, or a first list of revocations.

@@ -1,6 +1,9 @@
+#include <unistd.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "agent/startable.h"
 #include "cli/commands.h"
 #include "cli/display.h"
 #include "cli/host_checks.h"
@@ -14,8 +17,18 @@ using Findings = std::vector<std::pair<std::string_view, Finding>>;
 
 constexpr const char* kQemuConf = "/etc/libvirt/qemu.conf";
 
-Finding judge(const Result<Config>& config, const std::filesystem::path& file) {
-  if (config) return {kOk, file.native() + " is valid"};
+Finding judge_start(Config config, const Options& options) {
+  if (options.insecure_no_tls) config.tls.reset();
+  Result<> startable = check_startable(config);
+  if (startable) return {kOk, std::filesystem::path(options.config).native() + " is valid"};
+  if (startable.error().kind == Error::Kind::kInvalid || ::geteuid() == 0) {
+    return {kProblem, startable.error().message};
+  }
+  return {kWarning, startable.error().message, "the agent's user may be allowed; check as root"};
+}
+
+Finding judge(const Result<Config>& config, const Options& options) {
+  if (config) return judge_start(*config, options);
   if (config.error().kind == Error::Kind::kInvalid) return {kProblem, config.error().message};
   return {kProblem, config.error().message,
           "name it with --config, or create it: an empty file gives the defaults"};
@@ -28,7 +41,7 @@ Findings examine(const Options& options) {
       {"kernel", check_kernel()},
       {"userfaultfd", check_userfaultfd(config.local.vmm_users)},
       {"huge pages", check_huge_pages("/sys/kernel/mm/hugepages")},
-      {"configuration", judge(loaded, options.config)},
+      {"configuration", judge(loaded, options)},
       {"certificates", options.insecure_no_tls
                            ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
                            : check_certificates_for_agent(*config.tls, config.local.vmm_socket)}};

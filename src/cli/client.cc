@@ -85,8 +85,10 @@ OrFailure<Reply> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
   Reply reply;
   grpc::Status status = (*stub_.*method)(&context, request, &reply);
   if (status.ok()) return reply;
-  // Well before our own deadline, it is the agent that has stopped waiting, for another host.
+  // Well before our own deadline, it is the agent that has stopped waiting, for another host. But
+  // gRPC can be early too, as when the clock is set, and then uses these words.
   if (status.error_code() == grpc::DEADLINE_EXCEEDED &&
+      status.error_message() != "Deadline Exceeded" &&
       std::chrono::system_clock::now() < context.deadline() - timeout / 10) {
     return give_up(kOutcomeUnknown, "{}", status.error_message());
   }

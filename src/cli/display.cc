@@ -28,8 +28,13 @@ class PlainDisplay final : public Display {
   void show(const v1::Migration& m) override {
     // A wait tells how long it has lasted, and that is no news.
     std::string news = state_of(m) + m.waiting_for().substr(0, m.waiting_for().find(','));
-    if (news == news_ && now() < next_line_) return;
-    if (news_.empty()) print(fmt::format("Moving {} (migration {}).\n", route_of(m), m.id()));
+    if (news == news_ && m.id() == id_ && now() < next_line_) return;
+    if (news_.empty()) {
+      print(fmt::format("Moving {} (migration {}).\n", route_of(m), m.id()));
+    } else if (m.id() != id_) {
+      print(fmt::format("libvirt carries that out as migration {}.\n", m.id()));
+    }
+    id_ = m.id();
     news_ = news;
     next_line_ = now() + (m.waiting_for().empty() ? 1s : 10s);
 
@@ -41,6 +46,7 @@ class PlainDisplay final : public Display {
     print(line + "\n");
   }
 
+  std::string id_;
   std::string news_;
   Instant next_line_;
 };

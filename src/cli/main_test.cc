@@ -106,6 +106,29 @@ TEST_F(Cli, EachErrorHasItsExitCode) {
   EXPECT_EQ(run("list --socket elsewhere.sock"), 3);
 }
 
+TEST_F(Cli, AWatchOutlastsADeadlineThatGrpcEndsEarly) {
+  control_.script(
+      {at(0, kUnderWay), fail(kPending, "Deadline Exceeded"), at(1, v1::OUTCOME_COMPLETED)});
+  EXPECT_EQ(run("status db --watch --patience 5min"), 0) << dir_.read("err");
+}
+
+TEST_F(Cli, SaysWhenLibvirtGivesAnOrderItsOwnId) {
+  v1::Migration begun = at(0.5, kUnderWay), ended = at(1, v1::OUTCOME_COMPLETED);
+  begun.set_id("m2");
+  ended.set_id("m2");
+  control_.script({at(0, kUnderWay), begun, ended});
+  EXPECT_EQ(run("migrate db --to b"), 0);
+  EXPECT_THAT(out_, HasSubstr("carries that out as migration m2"));
+}
+
+TEST_F(Cli, DoesNotClaimToKnowWhyALinkIsLate) {
+  v1::Migration contended = at(0.5, kUnderWay);
+  contended.set_contended(true);
+  control_.script({contended});
+  EXPECT_EQ(run("status db"), 0);
+  EXPECT_THAT(out_, HasSubstr("taken for contended"));
+}
+
 TEST_F(Cli, EachOutcomeHasItsExitCode) {
   for (auto [outcome, code, words] : {std::tuple{v1::OUTCOME_COMPLETED, 0, "Moved db to host-b"},
                                       {v1::OUTCOME_FAILED, 10, "failed. db runs on at the source"},

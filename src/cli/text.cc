@@ -195,7 +195,9 @@ std::string summary(const v1::Migration& m) {
   add("reason", m.reason());
   add("waiting for", m.waiting_for());
   add("pace", pace_of(m));
-  add("link", "contended: others keep its queue full, so this host takes a set share",
+  add("link",
+      "taken for contended, so this host takes a set share: frames are late even one at a time, as "
+      "with other traffic, a longer route or busy hosts",
       m.contended());
   add("capped at", format_rate(Rate::gbit(m.max_rate_gbit())), m.max_rate_gbit() > 0);
   add("host's cap", format_rate(Rate::gbit(m.host_max_rate_gbit())), m.host_max_rate_gbit() > 0);

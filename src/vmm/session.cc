@@ -157,7 +157,8 @@ bool VmmSession::is_same_vmm(const VmmSession& other) const {
 Result<> VmmSession::reconnect(VmmSession& other) {
   ScopedLock lock(mutex_);
   if (socket_ && !vmm::hung_up(socket_)) return fail(kRefused, "this VM is attached already");
-  PF_TRY(other.admit());
+  // One that has hung up already may have called only to detach, which is still there to be read.
+  std::ignore = other.admit();
   close_promptly(std::exchange(next_socket_, std::move(other.socket_)));
   event_.ring();
   return {};

@@ -3,6 +3,7 @@
 #include <netdb.h>
 
 #include "agent/dry_run/inquiry.h"
+#include "agent/migration/dial.h"
 #include "os/random.h"
 
 namespace pageferry {
@@ -38,8 +39,10 @@ Result<> check_fit(const wire::Prospect& prospect) {
 
 Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                                            const std::string& address) {
-  std::vector<std::string> names = PF_TRY(names_for(address));
-  auto rest = [deadline = now() + kPatience](Instant) -> Result<> {
+  std::vector<std::string> names = PF_TRY(
+      ask_resolver<std::vector<std::string>>(host, [address] { return names_for(address); }));
+  auto rest = [&host, deadline = now() + kPatience](Instant) -> Result<> {
+    if (host.is_stopping) return fail("the agent is stopping");
     if (now() < deadline) return {};
     return fail("no answer within {}", format_duration(kPatience));
   };

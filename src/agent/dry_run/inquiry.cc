@@ -40,7 +40,7 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
 
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
                     const wire::Hello& hello, const Rest& rest) {
-  Endpoint endpoint = PF_TRY(locate_destination(record, channel));
+  Endpoint endpoint = PF_TRY(locate_destination(host, record, channel));
   Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
   return exchange(connection, hello, rest);
 }

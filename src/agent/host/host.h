@@ -82,6 +82,7 @@ struct Host {
   // The VMs that have been found room for, and how much of each will stay a hole.
   Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;
   Metrics metrics;
+  std::atomic<bool> is_stopping = false;
   mutable Watchdog watchdog;
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.
   Fd pagemap;                         // The agent's own.

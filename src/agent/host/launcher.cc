@@ -1,10 +1,13 @@
 #include "agent/host/launcher.h"
 
 #include <sys/stat.h>
+#include <systemd/sd-login.h>
 #include <unistd.h>
 
 #include <charconv>
 #include <csignal>
+#include <cstdlib>
+#include <sstream>
 
 #include "agent/host/command.h"
 #include "base/units.h"
@@ -17,12 +20,29 @@ namespace fs = std::filesystem;
 
 // Enough for a script that runs the VMM under a few wrappers that fork, such as sudo.
 constexpr int kMostGenerations = 16;
+constexpr std::string_view kPending = ".pending";
 
 }  // namespace
+
+Result<std::string> unit_of(pid_t process) {
+  char* found = nullptr;
+  if (int status = ::sd_pid_get_unit(process, &found); status < 0) {
+    errno = -status;
+    bool is_shortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+    if (is_shortage) return fail_errno("asking for the unit of process {}", process);
+    return "";  // It has no unit, or the host has no systemd.
+  }
+  std::unique_ptr<char, decltype(&std::free)> unit(found, std::free);
+  return unit.get();
+}
 
 std::optional<Error> Child::failure() const {
   if (end_.wait_for(0s) != std::future_status::ready) return std::nullopt;
   return end_.get();
+}
+
+bool Child::has_succeeded() const {
+  return end_.wait_for(0s) == std::future_status::ready && !end_.get();
 }
 
 Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
@@ -94,6 +114,44 @@ fs::path Launcher::record_of(std::string_view vm, pid_t process, const Birth& bi
 bool Launcher::has_started_any() const {
   std::error_code error;
   return fs::exists(folder(), error);
+}
+
+fs::path Launcher::pending_file(AttemptId attempt) const {
+  return folder() / fmt::format("{}{}", attempt.value, kPending);
+}
+
+// A symbolic link holds its text from the moment that it exists, and takes no page of a full /run.
+void Launcher::note_pending(const Pending& launch) const {
+  fs::path file = pending_file(launch.attempt), draft = file.native() + ".new";
+  std::string text = fmt::format("{} {} {} {}", launch.attempt.value,
+                                 launch.until.time_since_epoch().count(), launch.vm, launch.source);
+  ::mkdir(folder().c_str(), S_IRWXU);
+  ::unlink(draft.c_str());
+  if (::symlink(text.c_str(), draft.c_str()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0)
+    return;
+  log::warn("cannot record a launch",
+            {{"error", fail_errno("making {}", file.native()).error().message}});
+}
+
+void Launcher::forget_pending(AttemptId attempt) const { ::unlink(pending_file(attempt).c_str()); }
+
+std::vector<Launcher::Pending> Launcher::pending() const {
+  std::vector<Pending> all;
+  std::error_code error, ignored;
+  for (fs::directory_iterator entry(folder(), error), end; entry != end; entry.increment(error)) {
+    struct stat file{};
+    if (entry->path().extension() != kPending || ::lstat(entry->path().c_str(), &file) != 0 ||
+        file.st_uid != ::geteuid())
+      continue;
+    std::istringstream text(fs::read_symlink(entry->path(), ignored).native());
+    Pending launch;
+    Duration::rep until = 0;
+    if (!(text >> launch.attempt.value >> until >> launch.vm)) continue;
+    std::getline(text.ignore(), launch.source);
+    launch.until = Instant(Duration(until));
+    all.push_back(std::move(launch));
+  }
+  return all;
 }
 
 void Launcher::forget_the_dead() const {

@@ -9,7 +9,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "base/vm_spec.h"
 #include "os/process.h"
 
@@ -23,10 +25,15 @@ class Child {
   // What went wrong, if it has exited with an error or was killed. An exit with status 0 is no
   // failure, because a launcher may leave the VMM to a daemon. It never blocks.
   std::optional<Error> failure() const;
+  bool has_succeeded() const;
 
  private:
   std::shared_future<std::optional<Error>> end_;
 };
+
+// The systemd unit of a process, or "". It is read from its cgroup, which only root can change. A
+// unit of a user's own manager counts as "user@UID.service".
+Result<std::string> unit_of(pid_t process);
 
 // Starts the VMMs of arriving VMs, and knows them again, also after the agent has restarted. For
 // that it keeps an empty file for each process that it started, in a folder beside the socket.
@@ -48,7 +55,19 @@ class Launcher {
   // False if no agent of this socket has ever started one.
   bool has_started_any() const;
 
+  // A launch that has yet to bring its VMM. These notes outlive the agent too.
+  struct Pending {
+    AttemptId attempt;
+    std::string vm;
+    std::string source;
+    Instant until = kNever;  // Set once its migration has ended.
+  };
+  void note_pending(const Pending& launch) const;
+  void forget_pending(AttemptId attempt) const;
+  std::vector<Pending> pending() const;
+
  private:
+  std::filesystem::path pending_file(AttemptId attempt) const;
   std::filesystem::path record_of(std::string_view vm, pid_t process, const Birth& birth) const;
   Result<std::filesystem::path> record(std::string_view vm, pid_t process,
                                        const Birth& birth) const;

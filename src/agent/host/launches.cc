@@ -15,6 +15,11 @@ void discard(VmmSession& vmm) {
   vmm.end(PAGEFERRY_DISCARDED);
 }
 
+bool is_in_packaged_unit(const VmmSession& vmm) {
+  return vmm.pid() != 0 && unit_of(vmm.pid()).value_or("") ==
+                               fmt::format("pageferry-incoming@{}.service", vmm.name());
+}
+
 }  // namespace
 
 Launches::Launches(VmRegistry& vms, const Launcher& launcher, Duration timeout,
@@ -24,17 +29,27 @@ Launches::Launches(VmRegistry& vms, const Launcher& launcher, Duration timeout,
       timeout_(timeout),
       sources_are_back_(reattached_by + kRedialTime) {
   if (!launcher.has_started_any()) return;
+  ScopedLock starting(mutex_);
+  for (Launcher::Pending& launch : launcher.pending()) {
+    bool had_ended = launch.until != kNever;
+    launch.until = std::min(launch.until, (had_ended ? now() : sources_are_back_) + timeout);
+    launcher.note_pending(launch);
+    (had_ended ? launches_ : inherited_).push_back({std::move(launch)});
+  }
   after_restart_ = std::jthread([this](const std::stop_token& stop) {
     std::stop_callback wake(stop, [this] { stop_.ring(); });
     while (!stop.stop_requested() && now() < sources_are_back_) stop_.wait(sources_are_back_);
     ScopedLock lock(mutex_);
-    if (!stop.stop_requested()) discard_strays();
+    if (stop.stop_requested()) return;
+    launches_.insert(launches_.end(), inherited_.begin(), inherited_.end());
+    inherited_.clear();
+    discard_strays();
   });
 }
 
 void Launches::begin_search(AttemptId attempt, std::string_view vm, std::string_view source) {
   ScopedLock lock(mutex_);
-  searches_.push_back({attempt, std::string(vm), std::string(source)});
+  searches_.push_back({{attempt, std::string(vm), std::string(source)}});
 }
 
 void Launches::note_launching(AttemptId attempt) {
@@ -46,20 +61,29 @@ void Launches::note_launching(AttemptId attempt) {
 void Launches::note_launch(AttemptId attempt) {
   ScopedLock lock(mutex_);
   auto search = std::ranges::find(searches_, attempt, &Search::attempt);
-  if (search != searches_.end()) launches_.push_back(*search);
+  if (search == searches_.end()) return;
+  launches_.push_back(*search);
+  launcher_.note_pending(*search);
 }
 
 void Launches::end_search(AttemptId attempt, bool found) {
   ScopedLock lock(mutex_);
   auto search = std::ranges::find(searches_, attempt, &Search::attempt);
   if (search == searches_.end()) return;
+  auto is_alike = [&](const Search& other) {
+    return other.vm == search->vm && other.source == search->source;
+  };
   auto launch = std::ranges::find(launches_, attempt, &Search::attempt);
-  if (found && launch == launches_.end()) {
-    launch = std::ranges::find_if(launches_, [&](const Search& other) {
-      return other.vm == search->vm && other.source == search->source;
-    });
+  if (found && launch == launches_.end()) launch = std::ranges::find_if(launches_, is_alike);
+  if (launch != launches_.end() && found) {
+    forget(launches_, launch);
+  } else if (launch != launches_.end()) {
+    launch->until = now() + timeout_;
+    launcher_.note_pending(*launch);
+  } else if (auto older = std::ranges::find_if(inherited_, is_alike);
+             found && older != inherited_.end()) {
+    forget(inherited_, older);
   }
-  if (launch != launches_.end()) launch->until = found ? Instant() : now() + timeout_;
   searches_.erase(search);
   discard_strays();
 }
@@ -71,6 +95,11 @@ Result<> Launches::check_none_for_another(std::string_view vm, std::string_view 
     return fail(Error::Kind::kRefused, "a VM named {} is on its way there from another host", vm);
   }
   return {};
+}
+
+void Launches::forget(std::vector<Search>& among, std::vector<Search>::iterator launch) {
+  launcher_.forget_pending(launch->attempt);
+  among.erase(launch);
 }
 
 // A stray never counts as waiting, or it would fail a move from another host that looks just then.
@@ -86,19 +115,23 @@ Result<> Launches::admit(const Vm& vm) {
 }
 
 // Finding one uses its launch up. A launcher may leave the VMM to a daemon, and only the source
-// that it was given tells it then from one that an operator has started.
+// that it was given, or the packaged unit, tells it then from one that an operator has started.
 bool Launches::is_stray(const VmmSession& vmm) {
-  std::erase_if(launches_, [](const Search& launch) { return launch.until <= now(); });
+  std::erase_if(launches_, [&](const Search& launch) {
+    if (now() < launch.until) return false;
+    launcher_.forget_pending(launch.attempt);
+    return true;
+  });
   auto wants_it = [&](const Search& search) {
     return search.vm == vmm.name() && (vmm.source().empty() || vmm.source() == search.source);
   };
   if (vmm.is_managed() || std::ranges::any_of(searches_, wants_it)) return false;
   bool descends = vmm.pid() != 0 && launcher_.has_started(vmm.pid(), vmm.name()).value_or(false);
   auto launch = std::ranges::find_if(launches_, [&](const Search& one) {
-    return wants_it(one) && (descends || !vmm.source().empty());
+    return wants_it(one) && (descends || !vmm.source().empty() || is_in_packaged_unit(vmm));
   });
   if (launch == launches_.end()) return descends && now() >= sources_are_back_;
-  launches_.erase(launch);
+  forget(launches_, launch);
   return true;
 }
 

@@ -34,14 +34,11 @@ class Launches {
   Result<> admit(const Vm& vm);
 
  private:
-  struct Search {
-    AttemptId attempt;
-    std::string vm;
-    std::string source;
-    Instant until = kNever;  // For its launch to bring a VMM.
+  struct Search : Launcher::Pending {
     bool is_launching = false;
   };
 
+  void forget(std::vector<Search>& among, std::vector<Search>::iterator launch) PF_REQUIRES(mutex_);
   bool is_stray(const VmmSession& vmm) PF_REQUIRES(mutex_);
   void discard_strays() PF_REQUIRES(mutex_);
 
@@ -52,7 +49,8 @@ class Launches {
 
   CheckedMutex mutex_;
   std::vector<Search> searches_ PF_GUARDED_BY(mutex_);
-  std::vector<Search> launches_ PF_GUARDED_BY(mutex_);  // These have yet to bring a VMM.
+  std::vector<Search> launches_ PF_GUARDED_BY(mutex_);   // These have yet to bring a VMM.
+  std::vector<Search> inherited_ PF_GUARDED_BY(mutex_);  // Nor had these, whose source may call.
 
   EventFd stop_;
   std::jthread after_restart_;

@@ -102,7 +102,7 @@ wire::Hello hello_for(const Debriefs::Half& own) {
 }
 
 Result<std::unique_ptr<Connection>> dial(const Host& host, const Record& record) {
-  Endpoint endpoint = PF_TRY(locate_destination(record, Channel::kBulk));
+  Endpoint endpoint = PF_TRY(locate_destination(host, record, Channel::kBulk));
   return std::make_unique<Connection>(
       PF_TRY(dial_destination(host, record, Channel::kBulk, endpoint)));
 }

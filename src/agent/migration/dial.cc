@@ -1,10 +1,20 @@
 #include "agent/migration/dial.h"
 
+#include <arpa/inet.h>
+
 namespace pageferry {
 
-Result<Endpoint> locate_destination(const Record& record, Channel channel) {
-  return Endpoint::resolve(std::string(record.address.view()),
-                           channel == Channel::kUrgent ? record.urgent_port : record.bulk_port);
+Result<Endpoint> locate(const Host& host, const std::string& name, uint16_t port) {
+  in6_addr address{};
+  if (::inet_pton(name.contains(':') ? AF_INET6 : AF_INET, name.c_str(), &address) == 1) {
+    return Endpoint::resolve(name, port);
+  }
+  return ask_resolver<Endpoint>(host, [name, port] { return Endpoint::resolve(name, port); });
+}
+
+Result<Endpoint> locate_destination(const Host& host, const Record& record, Channel channel) {
+  return locate(host, std::string(record.address.view()),
+                channel == Channel::kUrgent ? record.urgent_port : record.bulk_port);
 }
 
 Result<Connection> dial_destination(const Host& host, const Record& record, Channel channel,

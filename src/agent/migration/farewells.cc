@@ -41,7 +41,7 @@ Result<Connection> dial(const Host& host, const v1::Migration& ended) {
   auto [address, port] = PF_TRY(parse_host_port(
       ended.untold_destination().empty() ? ended.ask_at() : ended.untold_destination(), 0));
   Record route{.peer = std::string_view(ended.peer())};
-  return dial_destination(host, route, Channel::kUrgent, PF_TRY(Endpoint::resolve(address, port)));
+  return dial_destination(host, route, Channel::kUrgent, PF_TRY(locate(host, address, port)));
 }
 
 }  // namespace

@@ -12,6 +12,9 @@
 namespace pageferry {
 namespace {
 
+// Time for a service manager to notice an exit, and for a VMM that it did start to attach.
+constexpr Duration kRelaunchDelay = 2s;
+
 std::unique_ptr<LedgerFile> numbered(std::unique_ptr<LedgerFile> file, History& history) {
   uint64_t& number = file->ledger().marks().number;
   number = history.number_for(to_string(file->ledger().record().id), number);
@@ -159,7 +162,7 @@ Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
   return [this, channel = lane.channel(),
           endpoint =
               std::optional<Endpoint>()]() mutable -> Result<std::unique_ptr<driver::Connection>> {
-    if (!endpoint) endpoint = PF_TRY(locate_destination(first_record_, channel));
+    if (!endpoint) endpoint = PF_TRY(locate_destination(host_, first_record_, channel));
     auto connection = std::make_unique<Connection>(
         PF_TRY(dial_destination(host_, first_record_, channel, *endpoint)));
     connection->carry(observer_.notes());
@@ -211,10 +214,36 @@ Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {
   if (launcher.command.empty() || first_record_.is_managed()) return {};
   host_.launches.note_launching(first_record_.attempt);
   host_.vms.expect(vm_name_, now() + launcher.timeout);
-  Child child =
-      PF_TRY(host_.launcher.launch(vm_name_, first_record_.peer.view(), file_->layout().shapes()));
-  host_.launches.note_launch(first_record_.attempt);
-  return Launch{launcher.timeout, [child] { return child.failure(); }};
+  auto has_predecessor = [this] {
+    return std::ranges::any_of(host_.vms.list(), [&](const v1::Vm& vm) {
+      return vm.name() == vm_name_ && vm.state() == v1::Vm::STATE_GONE;
+    });
+  };
+  auto launch = [this] {
+    return host_.launcher.launch(vm_name_, first_record_.peer.view(), file_->layout().shapes());
+  };
+  struct Try {
+    Child child;
+    bool may_be_void;
+    Instant again = kNever;
+  };
+  bool may_be_void = has_predecessor();
+  host_.launches.note_launch(first_record_.attempt);  // First, since we may be killed in between.
+  auto latest = std::make_shared<Try>(PF_TRY(launch()), may_be_void);
+  // A service manager starts nothing while the VM's last VMM here is still exiting.
+  auto failure = [latest, has_predecessor, launch]() -> std::optional<Error> {
+    if (latest->may_be_void && !has_predecessor()) {
+      latest->may_be_void = false;
+      latest->again = now() + kRelaunchDelay;
+    }
+    if (now() < latest->again || !latest->child.has_succeeded()) return latest->child.failure();
+    latest->again = kNever;
+    Result<Child> child = launch();
+    if (!child) return child.error();
+    latest->child = *child;
+    return std::nullopt;
+  };
+  return Launch{launcher.timeout, failure};
 }
 
 }  // namespace pageferry

@@ -157,6 +157,8 @@ void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration
     sampled_at_ = now;
     sampled_bytes_ = summary.transferred_bytes;
   }
+  // The last look may have been long before the other host fell silent.
+  if (!has_ended(record.stage) && summary.silent_since != kNever) rate_ = {};
   status.set_rate_gbit(rate_.as_gbit());
   if (std::optional<Duration> left = time_left_.guess(summary, now))
     status.set_time_left_s(to_seconds(*left));

@@ -10,7 +10,8 @@ namespace pageferry {
 // will be, so the guess is rough, but it is steady: it never rises faster than the clock runs.
 class TimeLeft {
  public:
-  // Empty until there is something to go by, and once the migration has ended.
+  // Empty until there is something to go by, while the migration waits for something or for its
+  // guest to write less, and once it has ended.
   std::optional<Duration> guess(const Summary& summary, Instant now);
 
  private:

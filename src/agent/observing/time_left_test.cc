@@ -30,6 +30,15 @@ TEST_F(TimeLeftTest, RisesNoFasterThanTheClock) {
   EXPECT_NEAR(guess_at(10100ms, 0.8, 100 * kGiB), before + 0.1, 1e-6);
 }
 
+TEST_F(TimeLeftTest, IsUnknownWhileTheMoveWaitsOrDoesNotConverge) {
+  EXPECT_GT(guess_at(10s, 0.8, 0), 0);
+  summary_.is_held_back = true;
+  EXPECT_EQ(guess_at(11s, 0.8, 0), -1);
+  summary_.is_held_back = false;
+  summary_.waiting_for = "the agent on b";
+  EXPECT_EQ(guess_at(12s, 0.8, 0), -1);
+}
+
 TEST_F(TimeLeftTest, GoesByThePaceOfPostcopy) {
   summary_.record.paused = summary_.record.handed_over = Instant(10s);
   summary_.transferred_bytes = 10 * kGiB;

@@ -59,8 +59,8 @@ constexpr Phrase kReasons[] = {
      "Raise or lift it: `pageferry max-rate`, link.max_rate, or under libvirt `virsh "
      "migrate-setspeed`."},
     {Use::REASON_CONTENDED, "leaving room for other traffic",
-     "Others kept the link's queue full. Raise link.contended_percent, or give migrations a link "
-     "of their own: see docs/network.md."},
+     "Frames were late even one at a time, most likely behind others' traffic. Raise "
+     "link.contended_percent, or give migrations a link of their own: see docs/network.md."},
     {Use::REASON_GRANT, "leaving room for other sources",
      "Several hosts sent to this destination at once. Move fewer VMs there at a time."},
     {Use::REASON_TURN, "behind other frames", kLateLanes},

@@ -87,7 +87,7 @@ class Ledger : public BlockLedger {
  public:
   // A keeper reads these two words, and may be of another version. They must never move.
   static constexpr uint64_t kKeeperOffset = kResumeNoteOffset - sizeof(uint64_t);
-  static constexpr uint64_t kSpentOffset = 4 * kKiB - sizeof(uint64_t);
+  static constexpr uint64_t kSpentOffset = pageferry::kSpentOffset;
 
   static uint64_t bytes_for(Role role, const Layout& layout);
 

@@ -418,6 +418,7 @@ Summary Destination::summary(Instant now) const {
   return {.record = ledger_.record(),
           .cleaned_up = handover_.is_cleaned_up(),
           .waiting_for = waiting_for(now),
+          .silent_since = lane_status_.down_since(),
           .offer = offer(),
           .is_promised = is_promised(),
           .progress = progress,

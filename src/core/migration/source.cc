@@ -620,6 +620,8 @@ Summary Source::summary(Instant now) const {
           .cleaned_up = handover_.is_cleaned_up(),
           .resumption = handover_.resumption(),
           .waiting_for = waiting_for(now),
+          .silent_since = lane_status_.down_since(),
+          .is_held_back = stage() == kCopying && cap_.applies() && cap_.is_holding(),
           .offer = offer(),
           .may_be_refused = handover_.peer_resumed() == kNever,
           .is_given_back = ledger_.is_given_back(),
@@ -671,6 +673,8 @@ wire::Progress Source::progress() const {
   } else {
     double passes = record.passes + (passes_.under_way() ? swept : 0);
     share = passes < 1 ? 0.7 * passes : 0.85 - 0.15 * std::exp2(1 - passes);
+    // On a slow link the sweep is over long before the pass is.
+    remaining = std::min(remaining + table_.taken_bytes(), ledger_.layout().bytes());
   }
   return {static_cast<uint32_t>(share * 1e6), record.passes, remaining};
 }

@@ -14,6 +14,8 @@ struct Summary {
   bool cleaned_up = false;  // It has ended, and this host has dealt with the ending.
   Resumption resumption = Resumption::kOpen;
   std::string waiting_for;
+  Instant silent_since = kNever;  // Since when there has been no lane to the other host.
+  bool is_held_back = false;      // Precopy goes on until the guest writes less, if it ever does.
   wire::Offer offer = wire::Offer::kNone;
   bool may_be_refused = false;  // This source has yet to hear that the destination owns the VM.
   bool is_given_back = false;   // It may be running the VM again, whatever its stage.

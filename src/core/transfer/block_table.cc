@@ -211,6 +211,7 @@ std::optional<Piece> BlockTable::take(ChunkIndex chunk, BlockMask blocks) {
   if (!frozen_) clean_.handle_read(chunk, blocks);
   ledger_.note_sending(chunk);
   taken_[chunk] |= blocks;
+  taken_bytes_ += bytes_of(blocks);
   ++pieces_taken_;
   bytes_ahead_ -= std::min(bytes_ahead_, bytes_of(blocks));
   return piece;
@@ -244,6 +245,7 @@ void BlockTable::handle_delivered(const Piece& piece) {
   // What was read before the pause never counts after it.
   PF_CHECK(is_taken(piece) && piece.final == frozen_);
   taken_[piece.chunk] &= ~piece.blocks;
+  taken_bytes_ -= bytes_of(piece.blocks);
   count_off_piece();
   if (piece.final) {
     settled_bytes_ += ledger_.settled().add(piece.chunk, piece.blocks);
@@ -256,6 +258,7 @@ void BlockTable::handle_delivered(const Piece& piece) {
 void BlockTable::release(const Piece& piece) {
   PF_CHECK(is_taken(piece));
   taken_[piece.chunk] &= ~piece.blocks;
+  taken_bytes_ -= bytes_of(piece.blocks);
   count_off_piece();
   if (!piece.final) clean_.doubt(piece.chunk, piece.blocks);
   sweep_ = std::min(sweep_, piece.chunk);

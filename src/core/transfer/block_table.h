@@ -156,6 +156,8 @@ class BlockTable {
   bool is_settled(const Footprint& page) const { return ledger_.is_settled(page); }
   // What the present pass has yet to look at, or in the last pass, to settle.
   uint64_t remaining_bytes() const;
+  // What has been taken to be compared or sent, and has yet to be delivered.
+  uint64_t taken_bytes() const { return taken_bytes_; }
 
  private:
   struct Verified {
@@ -197,6 +199,7 @@ class BlockTable {
   uint64_t passed_over_ = 0;
   uint64_t hot_bytes_ = 0;
   uint64_t pieces_taken_ = 0;
+  uint64_t taken_bytes_ = 0;
   uint64_t earlier_pieces_ = 0;
   uint64_t clean_ranges_taken_ = 0;
   uint64_t bytes_ahead_ = 0;        // That scans have found due, and the sweep has yet to take.

@@ -116,8 +116,10 @@ std::optional<std::string> PostcopyCap::reason_to_stay(Instant now) const {
   bool is_futile = futile_trials_ >= kMostFutileTrials && cap_.has_own_deadline == 0;
   if (deadline() == kNever || (now < deadline() && !is_futile)) return {};
   if (!backlog_) {
-    return fmt::format("the deadline of {} passed in the first pass of precopy; set a later one",
-                       format_duration(cap_.deadline));
+    return fmt::format(
+        "the deadline of {} passed in the first pass of precopy since the agent started; set a "
+        "later one",
+        format_duration(cap_.deadline));
   }
   return fmt::format("postcopy would take {}, over the cap of {}, {}", format_duration(work()),
                      format_duration(cap_.max_postcopy),

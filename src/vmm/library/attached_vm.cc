@@ -44,8 +44,8 @@ Result<> note(const Fd& ledger, ResumeNote note) {
 }
 
 // An agent that has read the Attach, or will yet, keeps the VM until it reads this.
-void take_leave(const Fd& socket) {
-  if (socket) std::ignore = retry_if_short([&] { return send(socket, Detach{}); });
+bool take_leave(const Fd& socket) {
+  return socket && retry_if_short([&] { return send(socket, Detach{}); });
 }
 
 // The reply goes to the connection that asked, so a new agent never gets one meant for a dead one.
@@ -218,19 +218,19 @@ void AttachedVm::stay_attached(Fd unanswered) {
     // Nobody reads the log now, and it slows the guest.
     retry_if_short([&] { callback_thread_.post([this] { log_.stop(); }); });
     lift_throttle();
-    if (detaching_) take_leave(*shared);
+    owes_leave_ = !detaching_ || !take_leave(*shared);
     ::shutdown(shared->get(), SHUT_RDWR);
   }
 }
 
 // There is no deadline, because giving up on a slow agent would be to detach.
-bool AttachedVm::is_admitted(const Fd& socket) const {
+bool AttachedVm::is_admitted(const Fd& socket) {
   Result<Verdict> verdict = await_verdict(socket, detach_bell_, kNever);
-  if (verdict == Verdict::kNoneYet) take_leave(socket);
+  if (verdict == Verdict::kNoneYet && take_leave(socket)) owes_leave_ = false;
   return verdict == Verdict::kAdmitted;
 }
 
-Fd AttachedVm::reattach(Fd unanswered) const {
+Fd AttachedVm::reattach(Fd unanswered) {
   if (unanswered && is_admitted(unanswered)) return unanswered;
   unanswered = {};
   // A guest may be waiting for every millisecond, so the pause is a small share of the outage so
@@ -240,6 +240,8 @@ Fd AttachedVm::reattach(Fd unanswered) const {
     if (detaching_) break;
     if (Result<Fd> socket = dial(); socket && is_admitted(*socket)) return std::move(*socket);
   }
+  // The agent may live, and keeps a VM whose connection has only broken.
+  if (owes_leave_) take_leave(dial().value_or(Fd()));
   return {};
 }
 

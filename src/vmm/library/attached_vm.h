@@ -62,8 +62,8 @@ class AttachedVm : public pageferry_vm {
   Result<Fd> dial() const;
   void stay_attached(Fd unanswered);
   void pass_on(const Progress& progress) const;
-  bool is_admitted(const Fd& socket) const;
-  Fd reattach(Fd unanswered) const;
+  bool is_admitted(const Fd& socket);
+  Fd reattach(Fd unanswered);
   void obey(const std::shared_ptr<const Fd>& socket);
   Result<Work> take_note(Received command);
   void lift_throttle();
@@ -96,6 +96,7 @@ class AttachedVm : public pageferry_vm {
   Instant throttle_lapses_ = kNever;
   std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
+  bool owes_leave_ = false;  // An agent has admitted it, and has not been sent Detach.
   std::atomic<bool> detaching_ = false;
   EventFd detach_bell_;
   std::thread socket_thread_;

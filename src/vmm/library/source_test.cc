@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "base/layout.h"
 #include "base/limits.h"
 #include "os/descriptor.h"
 #include "vmm/library/test_vmm.h"
@@ -41,6 +42,55 @@ TEST_F(SourceTest, ANewAgentMayRepeatEveryStep) {
   EXPECT_THAT(agent_->resume().get(), FailsWith("must not run"));
   EXPECT_THAT(agent_->begin(new_ledger()).get(), FailsWith("has moved"));
   EXPECT_EQ(calls(), (Calls{"pause", "save", "moved"}));
+}
+
+TEST_F(SourceTest, ADetachInPrecopyStopsTheLogAndLiftsTheThrottle) {
+  static std::atomic<bool> logs, is_throttled;
+  pageferry_options chosen = options();
+  chosen.dirty_log = {[](void*) { return logs = true, 0; },
+                      [](void*, size_t, uint64_t, uint64_t, uint64_t*) { return 0; },
+                      [](void*) { logs = false; }};
+  chosen.throttle = {nullptr, [](void*, unsigned) { return is_throttled = true, 0; },
+                     [](void*) { is_throttled = false; }};
+  {
+    std::jthread admitting([&] { restart_agent(); });
+    vm_ = pageferry_attach(&chosen);
+  }
+  must(agent_->begin(ledger_).get());
+  uint64_t chunks = Layout(session().memory().shapes()).chunk_limit().value;
+  std::latch answered(2);
+  auto expect_success = [&](const Result<>& result) {
+    EXPECT_TRUE(result);
+    answered.count_down();
+  };
+  session().start_log(must(create_memfd("masks", chunks * sizeof(BlockMask))), expect_success);
+  session().throttle({.cpu_percent = 50}, expect_success);
+  answered.wait();
+  pageferry_detach(std::exchange(vm_, nullptr));
+  EXPECT_FALSE(logs);
+  EXPECT_FALSE(is_throttled);
+  agent_.reset();
+}
+
+TEST_F(SourceTest, ADetachIsHeardThoughTheConnectionHasJustBroken) {
+  int connection = -1;
+  pageferry_options chosen = options();
+  {
+    std::jthread admitting([&] {
+      Fd socket = accept();
+      connection = socket.get();
+      agent_.emplace(std::move(socket));
+    });
+    vm_ = pageferry_attach(&chosen);
+  }
+  ::shutdown(connection, SHUT_RDWR);
+  pageferry_detach(std::exchange(vm_, nullptr));
+
+  pollfd caller{.fd = listener_.get(), .events = POLLIN};
+  ASSERT_EQ(::poll(&caller, 1, 0), 1);
+  ASSERT_TRUE(session().reconnect(*must(VmmSession::accept(accept(), kNever))));
+  agent_->await_close();
+  EXPECT_FALSE(session().alive());
 }
 
 TEST_F(SourceTest, AVmThatStayedCanMoveLater) {

@@ -65,6 +65,7 @@ Holds& holds() {
 }
 
 std::atomic<bool> was_swapped = false;
+std::atomic<bool> was_resized = false;
 const char* (*text_argument)(const void* arguments, const char* name) = nullptr;
 
 // Of the commands that are watched, only `qom-set` names a property, and `qemu-io` a command.
@@ -75,12 +76,13 @@ void note_swap(const void* arguments) {
   if (const char* property = text_of("property")) {
     if (!std::string_view(property).starts_with("drive")) return;
   } else if (const char* command = text_of("command")) {
-    if (!std::string_view(command).contains("reopen") &&
-        !std::string_view(command).contains("trunc"))
-      return;
+    if (std::string_view(command).contains("trunc")) was_resized = true;
+    if (!std::string_view(command).contains("reopen")) return;
   }
   was_swapped = true;
 }
+
+void note_resize(const void* /*arguments*/) { was_resized = true; }
 
 void (*before_copy)() = nullptr;
 
@@ -127,12 +129,14 @@ Result<> watch_for_swaps() {
   watch<5>(PF_TRY(find_human_handler("hmp_change")));
   watch<6>(PF_TRY(find_human_handler("hmp_qom_set")));
   watch<7>(PF_TRY(find_human_handler("hmp_qemu_io")));
-  watch<8>(find(commands, "block_resize"));
-  watch<9>(PF_TRY(find_human_handler("hmp_block_resize")));
+  watch<0, note_resize>(find(commands, "block_resize"));
+  watch<1, note_resize>(PF_TRY(find_human_handler("hmp_block_resize")));
   return {};
 }
 
 bool has_seen_a_swap() { return was_swapped; }
+
+bool has_seen_a_resize() { return was_resized; }
 
 Result<> call_before_copies(void (*call)()) {
   Linker link;

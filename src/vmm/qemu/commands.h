@@ -27,6 +27,7 @@ void refuse_human(void* monitor, const void* arguments);
 // it once, with a BigLock.
 Result<> watch_for_swaps();
 bool has_seen_a_swap();
+bool has_seen_a_resize();
 // The same for the commands that migrate or save a VM, or ask what would block that.
 Result<> call_before_copies(void (*call)());
 

@@ -6,13 +6,18 @@
 #include <filesystem>
 #include <fstream>
 #include <regex>
+#include <thread>
 
 #include "os/fd.h"
+#include "os/wait.h"
 
 namespace pageferry::qemu {
 namespace {
 
 using Error::Kind::kRefused;
+
+// An agent lets go of a VM's memory a moment after its VMM has exited.
+constexpr Duration kPatienceForFile = 3s;
 
 struct Hazard {
   std::string_view name;
@@ -88,15 +93,21 @@ std::string mem_path_in(const std::string& text) {
 }
 
 // A VM holds a flock() on a file that is all its own, and else a lock on a range beyond its end.
+bool is_in_use(const Fd& file) {
+  struct flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 62};
+  if (::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) return true;
+  return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 Result<> check_is_free(const std::string& path) {
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(path, ignored)) return {};
   Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return {};  // QEMU says what is wrong.
-  struct flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 62};
-  bool has_a_part = ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
-  if (!has_a_part && (::flock(file.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK))
-    return {};
+  for (Instant deadline = now() + kPatienceForFile; now() < deadline;) {
+    if (!is_in_use(file)) return {};
+    std::this_thread::sleep_for(10ms);
+  }
   return fail(kRefused,
               "the memory file {} is in use by another VM. Give mem-path a directory, so that each "
               "QEMU makes a file of its own",

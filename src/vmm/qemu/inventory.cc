@@ -8,6 +8,8 @@ namespace pageferry::qemu {
 namespace {
 
 constexpr std::string_view kDisk = "the disk ";
+constexpr std::string_view kAddress = "the guest's address of the disk ";
+constexpr std::string_view kSize = "the size of the disk ";
 constexpr std::string_view kOver = " over ";
 
 std::string entry(const Inventory& inventory, const std::string& thing) {
@@ -55,15 +57,16 @@ Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
   Inventory inventory;
   int disks = 0;
   for (const Json& disk : PF_TRY(monitor.execute("query-block"))) {
-    if (!disk.contains("qdev") || !disk.contains("inserted")) continue;
+    if (!disk.contains("qdev")) continue;
     std::string name = disk.value("device", "");
     if (name.empty()) name = disk.value("qdev", "");
-    inventory[fmt::format("{}{}", kDisk, name)] = files_of(disk["inserted"].at("image"));
-    inventory[fmt::format("the guest's address of the disk {}", name)] =
-        address_of(qemu, disk.value("qdev", ""));
+    inventory[fmt::format("{}{}", kAddress, name)] = address_of(qemu, disk.value("qdev", ""));
+    if (!disk.contains("inserted")) continue;
+    const Json& image = disk["inserted"].at("image");
+    inventory[fmt::format("{}{}", kDisk, name)] = files_of(image);
     // A SCSI disk goes by the size that its image had when QEMU opened it.
-    inventory[fmt::format("the size of the disk {}", name)] =
-        std::to_string(disk["inserted"]["image"].value("virtual-size", uint64_t{0}));
+    inventory[fmt::format("{}{}", kSize, name)] =
+        std::to_string(image.value("virtual-size", uint64_t{0}));
     ++disks;
   }
   inventory["the total of disks with a medium"] = std::to_string(disks);
@@ -88,6 +91,21 @@ Inventory changes(const Inventory& before, const Inventory& now) {
     }
   }
   return changed;
+}
+
+// An older adapter knows neither addresses nor sizes, so they are asked for only where they matter.
+Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts) {
+  Inventory needs = changes(at_start, now);
+  for (const auto& [thing, what] : now) {
+    if (thing.starts_with(kAddress) ? doubts.addresses
+        : thing.starts_with(kSize)  ? doubts.sizes
+                                    : doubts.rest)
+      needs[thing] = what;
+  }
+  // Otherwise a size has changed only with the files.
+  std::erase_if(needs,
+                [&](const auto& one) { return !doubts.sizes && one.first.starts_with(kSize); });
+  return needs;
 }
 
 Inventory identify_files(const Inventory& inventory) {

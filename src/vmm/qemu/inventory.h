@@ -20,6 +20,16 @@ Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor);
 // All that is not as it was, as it is now.
 Inventory changes(const Inventory& before, const Inventory& now);
 
+// What may have been changed and changed back, with the destination started in between.
+struct Doubts {
+  bool addresses;
+  bool sizes;
+  bool rest;
+};
+
+// What a destination has to match.
+Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts);
+
 // Which regular file each name in the disks' chains stands for on this host, now.
 Inventory identify_files(const Inventory& inventory);
 

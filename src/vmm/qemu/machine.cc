@@ -161,11 +161,10 @@ Result<> Machine::write_stream() {
 
 Result<> Machine::save(pageferry_state* state) {
   Fd stream = std::move(stream_);
-  Inventory needs = changes(started_with_, present_);
-  // Each of these can undo a change, and the destination may have been started in between.
-  if (monitor_.has_seen_a_job_or_an_unplug() || has_seen_a_swap()) {
-    needs.insert(present_.begin(), present_.end());
-  }
+  Inventory needs = demands(started_with_, present_,
+                            {.addresses = monitor_.has_seen_an_unplug(),
+                             .sizes = has_seen_a_resize(),
+                             .rest = monitor_.has_seen_a_job_or_an_unplug() || has_seen_a_swap()});
   for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
   Preamble preamble{
       .format = needs.empty() ? kPlain : kChanged, .on_resume = on_resume_, .hints = hints_};

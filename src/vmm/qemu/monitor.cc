@@ -29,7 +29,8 @@ class Monitor::Inbox {
   explicit Inbox(Fd socket) : socket_(std::move(socket)) {}
 
   int fd() const { return socket_.get(); }
-  bool has_seen_a_job_or_an_unplug() const { return has_seen_a_job_or_an_unplug_; }
+  bool has_seen_a_job_or_an_unplug() const { return has_seen_a_job_ || has_seen_an_unplug_; }
+  bool has_seen_an_unplug() const { return has_seen_an_unplug_; }
 
   void read_until_closed() {
     Result<> read;
@@ -79,9 +80,8 @@ class Monitor::Inbox {
   }
 
   Result<> handle_line(std::string_view line) {
-    if (line.contains(R"("event": "BLOCK_JOB_)") || line.contains(R"("event": "DEVICE_DELETED")")) {
-      has_seen_a_job_or_an_unplug_ = true;
-    }
+    if (line.contains(R"("event": "BLOCK_JOB_)")) has_seen_a_job_ = true;
+    if (line.contains(R"("event": "DEVICE_DELETED")")) has_seen_an_unplug_ = true;
     // A guest decides how fast events come, so those of no use are not even parsed.
     if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
     Json message = Json::parse(line, nullptr, false);
@@ -98,7 +98,8 @@ class Monitor::Inbox {
 
   const Fd socket_;
   std::string unread_;
-  std::atomic<bool> has_seen_a_job_or_an_unplug_ = false;
+  std::atomic<bool> has_seen_a_job_ = false;
+  std::atomic<bool> has_seen_an_unplug_ = false;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   Result<> open_ PF_GUARDED_BY(mutex_);
@@ -115,6 +116,8 @@ Result<Monitor> Monitor::open(Fd socket) {
 }
 
 bool Monitor::has_seen_a_job_or_an_unplug() const { return inbox_->has_seen_a_job_or_an_unplug(); }
+
+bool Monitor::has_seen_an_unplug() const { return inbox_->has_seen_an_unplug(); }
 
 void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
 

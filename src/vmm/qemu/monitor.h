@@ -32,6 +32,7 @@ class Monitor {
 
   // Whether a block job had ended, or a device had gone, by the time of the latest answer.
   bool has_seen_a_job_or_an_unplug() const;
+  bool has_seen_an_unplug() const;
 
   void close();
 
