@@ -10,6 +10,7 @@ pageferry refuses to move either domain, so no byte goes wrong.
 **Cause.** The adapter, the library and the agent hold each backend from the start, and nothing tells them of a change.
 
 **Fix.** After libvirt's last step of either, the proxy detaches the VM, finds its memory anew and attaches it again. It waits while the agent may still have a migration of it, which would take that for the VMM's death.
+The size of a domain that is not attached came from its command line. If that has slots for DIMMs, the agent now asks libvirtd whenever the domain's file has changed, and waits up to 100 ms for it.
 
 **Failed attempt.** That alone freed nothing. The adapter found the memory by `info mtree -f`, and after that command QEMU 7.2 never freed a region that it had shown. It now walks the same view itself.
 And at first any change barred the domain from moving for good, also a DIMM that was plugged in and out again. An independent tester of the handover found that.

@@ -2,7 +2,7 @@
 
 import pytest
 import test_libvirt
-from libvirt import LoadedDomain, Move
+from libvirt import NATIVE, LoadedDomain, Move
 from rig import procfs, wait_until
 
 cloud = test_libvirt.cloud
@@ -13,9 +13,9 @@ CELL = "<numa><cell id='0' cpus='0-1' memory='256' unit='MiB' memAccess='shared'
 SLOTS = "<maxMemory slots='4' unit='GiB'>2</maxMemory>"
 
 
-def with_slots(cloud, host, devices):
+def with_slots(cloud, host, devices, **options):
     """Boots such a domain, and returns the XML of a DIMM."""
-    domain = LoadedDomain(cloud, memory="small", devices=devices)
+    domain = LoadedDomain(cloud, memory="small", devices=devices, **options)
     domain.fields["backing"] += "<allocation mode='immediate'/>"
     text = domain.template.read_text().replace("</model></cpu>", f"</model>{CELL}</cpu>")
     domain.template = cloud.storage / "template.xml"
@@ -60,3 +60,16 @@ def test_the_agent_tells_a_domains_true_size(cloud, plugged):
         return sum(region.bytes for region in alpha.agent.vms()["db1"].regions) >> 20
 
     wait_until(lambda: listed_mib() == 384, "its true size", timeout=10, every=0.1)
+
+
+def test_so_it_does_of_a_domain_that_is_not_attached(cloud):
+    (alpha,) = cloud.hosts("alpha")
+    dimm = with_slots(cloud, alpha, DIMM, emulator=NATIVE)
+
+    def listed_mib():
+        return sum(region.bytes for region in alpha.agent.vms()["db1"].regions) >> 20
+
+    assert listed_mib() == 384
+    for command, mib in (("detach-device", 256), ("attach-device", 384), ("attach-device", 512)):
+        alpha.virsh(command, "db1", dimm)
+        wait_until(lambda: listed_mib() == mib, "its true size", every=0.1)

@@ -12,12 +12,15 @@
 #include "base/vm_spec.h"
 #include "daemon/printable.h"
 #include "os/process.h"
+#include "os/wait.h"
 
 namespace pageferry {
 namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
+
+constexpr Duration kRestAfterSilence = 2s;
 
 // A domain's own folder is closed to us, but it is in the same file system as those around it.
 uint64_t page_bytes_at(fs::path path) {
@@ -55,15 +58,31 @@ uint64_t parse_memory_option(const std::string& value) {
                                     : std::strtoull(value.c_str(), nullptr, 10) * kMiB;
 }
 
-void read_command_line(const fs::path& file, v1::Vm& vm) {
+// Returns whether the domain has slots for DIMMs.
+bool read_command_line(const fs::path& file, v1::Vm& vm) {
   std::ifstream in(file);
   uint64_t bytes = 0;
+  bool has_slots = false;
   for (std::string option, value; std::getline(in, value, '\0'); option = value) {
     if (option == "-m") bytes = parse_memory_option(value);
+    has_slots |= option == "-m" && value.contains(",slots=");
     if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
     if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
   }
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
+  return has_slots;
+}
+
+// libvirt has DIMMs last, and backs them as it does the rest unless it is told otherwise.
+void resize(v1::Vm& vm, uint64_t bytes) {
+  std::vector<v1::Region> before(vm.regions().begin(), vm.regions().end());
+  vm.clear_regions();
+  for (const v1::Region& region : before) {
+    uint64_t kept = std::min(bytes, region.bytes());
+    if (kept > 0) add_region(vm, kept, region.page_bytes());
+    bytes -= kept;
+  }
+  if (bytes > 0) add_region(vm, bytes, before.front().page_bytes());
 }
 
 // QEMU's own memory counts as the guest's, which is off by little.
@@ -108,7 +127,9 @@ Result<std::vector<v1::Vm>> Domains::list() {
   Known found;
   for (const std::string& name : PF_TRY(names())) found[name] = describe(name, before);
   std::vector<v1::Vm> domains;
-  for (const auto& [name, vm] : found) {
+  for (auto& [name, domain] : found) {
+    follow_dimms(name, domain);
+    const v1::Vm& vm = domain.vm;
     domains.emplace_back(vm).set_unallocated_bytes(
         unallocated_bytes(proc_ / std::to_string(vm.pid()) / "status", vm));
   }
@@ -151,11 +172,24 @@ Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {
   return {};
 }
 
-v1::Vm Domains::describe(const std::string& name, const Known& known) const {
+// The command line has only the memory that a domain started with. libvirtd writes its file anew
+// after each change, and makes none while it is away.
+void Domains::follow_dimms(const std::string& name, Domain& domain) {
+  if (!domain.has_slots || domain.vm.regions().empty() || now() < asks_again_at_.load()) return;
+  std::error_code error;
+  fs::file_time_type written = fs::last_write_time(run_dir_ / (name + ".xml"), error);
+  if (error || written == domain.sized_from) return;
+  Result<uint64_t> bytes = ask_for_memory(run_dir_ / "../libvirt-sock-ro", name);
+  if (!bytes) return asks_again_at_.store(now() + kRestAfterSilence);
+  resize(domain.vm, *bytes);
+  domain.sized_from = written;
+}
+
+Domains::Domain Domains::describe(const std::string& name, const Known& known) const {
   int pid = 0;
   std::ifstream(run_dir_ / (name + ".pid")) >> pid;
   auto same = known.find(name);
-  if (same != known.end() && same->second.pid() == pid && !same->second.regions().empty()) {
+  if (same != known.end() && same->second.vm.pid() == pid && !same->second.vm.regions().empty()) {
     return same->second;
   }
   v1::Vm vm;
@@ -163,8 +197,8 @@ v1::Vm Domains::describe(const std::string& name, const Known& known) const {
   vm.set_state(v1::Vm::STATE_RUNNING);
   vm.set_pid(pid);
   vm.set_managed(true);
-  read_command_line(proc_ / std::to_string(pid) / "cmdline", vm);
-  return vm;
+  bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm);
+  return {.vm = std::move(vm), .has_slots = has_slots};
 }
 
 }  // namespace pageferry

@@ -10,6 +10,7 @@
 #include "agent/libvirt/libvirtd.h"
 #include "base/result.h"
 #include "base/synchronized.h"
+#include "base/units.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
@@ -42,15 +43,22 @@ class Domains {
   Result<> check_all_among(std::span<const v1::Vm> vms);
 
  private:
-  using Known = std::map<std::string, v1::Vm>;
+  struct Domain {
+    v1::Vm vm;
+    bool has_slots = false;                      // For DIMMs.
+    std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
+  };
+  using Known = std::map<std::string, Domain>;
 
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
-  v1::Vm describe(const std::string& name, const Known& known) const;
+  Domain describe(const std::string& name, const Known& known) const;
+  void follow_dimms(const std::string& name, Domain& domain);
 
   const std::filesystem::path run_dir_;
   const std::filesystem::path proc_;
   // By libvirt's name. Reading a command line takes a lock that the guest's faults need too.
   Synchronized<Known> known_;
+  Synchronized<Instant> asks_again_at_;  // After libvirtd has not answered.
 };
 
 }  // namespace pageferry

@@ -14,6 +14,7 @@ namespace {
 
 // It answers in a millisecond, unless it is stopped or has the domain locked.
 constexpr Duration kPatience = 5s;
+constexpr Duration kPatienceForMemory = 100ms;
 // Of a reply. The longest that we expect has a domain's name, or an error's text.
 constexpr uint32_t kMaxReplyBytes = 64 * kKiB;
 
@@ -22,7 +23,13 @@ constexpr uint32_t kProgram = 0x20008086;
 constexpr uint32_t kProgramVersion = 1;
 constexpr uint32_t kReadOnly = 1;
 constexpr uint32_t kPolkit = 2;
-enum class Procedure : uint8_t { kOpen = 1, kLookUpByName = 23, kListAuth = 66, kAuthPolkit = 70 };
+enum class Procedure : uint8_t {
+  kOpen = 1,
+  kGetMaxMemory = 17,
+  kLookUpByName = 23,
+  kListAuth = 66,
+  kAuthPolkit = 70
+};
 
 // A message begins with its length, program, version, procedure, type, serial and status.
 constexpr size_t kWordBytes = 4;
@@ -40,7 +47,7 @@ std::string text(std::string_view value) {
 
 class Client {
  public:
-  static Result<Client> connect(const std::filesystem::path& path) {
+  static Result<Client> connect(const std::filesystem::path& path, Duration patience) {
     sockaddr_un address{.sun_family = AF_UNIX};
     if (path.native().size() >= sizeof address.sun_path) return fail("its path is too long");
     path.native().copy(address.sun_path, path.native().size());
@@ -49,7 +56,12 @@ class Client {
         ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
       return fail_errno("connecting");
     }
-    return Client(std::move(socket));
+    Client client(std::move(socket), now() + patience);
+    if (PF_TRY(client.call(Procedure::kListAuth)) == word(1) + word(kPolkit)) {
+      PF_TRY(client.call(Procedure::kAuthPolkit));
+    }
+    PF_TRY(client.call(Procedure::kOpen, word(1) + text("qemu:///system") + word(kReadOnly)));
+    return client;
   }
 
   // Returns the body of the reply.
@@ -71,7 +83,7 @@ class Client {
   }
 
  private:
-  explicit Client(Fd socket) : socket_(std::move(socket)) {}
+  Client(Fd socket, Instant deadline) : socket_(std::move(socket)), deadline_(deadline) {}
 
   Result<std::string> read(size_t bytes) {
     std::string data(bytes, '\0');
@@ -89,15 +101,11 @@ class Client {
 
   Fd socket_;
   uint32_t serial_ = 0;
-  Instant deadline_ = now() + kPatience;
+  Instant deadline_;
 };
 
 Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domain) {
-  Client client = PF_TRY(Client::connect(socket));
-  if (PF_TRY(client.call(Procedure::kListAuth)) == word(1) + word(kPolkit)) {
-    PF_TRY(client.call(Procedure::kAuthPolkit));
-  }
-  PF_TRY(client.call(Procedure::kOpen, word(1) + text("qemu:///system") + word(kReadOnly)));
+  Client client = PF_TRY(Client::connect(socket, kPatience));
   std::string name = text(domain);
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, name));
   Uuid uuid;
@@ -115,6 +123,16 @@ Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view 
   if (uuid) return uuid;
   return fail("asking libvirtd at {} for the domain's UUID: {}", socket.native(),
               uuid.error().message);
+}
+
+Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
+  Client client = PF_TRY(Client::connect(socket, kPatienceForMemory));
+  std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
+  std::string answer = PF_TRY(client.call(Procedure::kGetMaxMemory, found));
+  uint64_t kib = 0;
+  for (uint8_t byte : answer) kib = kib << 8 | byte;
+  if (answer.size() != sizeof kib || kib == 0) return fail("its answer is not a size");
+  return kib * kKiB;
 }
 
 }  // namespace pageferry

@@ -18,4 +18,7 @@ using Uuid = std::array<uint8_t, 16>;
 // virsh takes a name such as "7" for the number of another domain.
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain);
 
+// The same for the bytes of its memory, with the DIMMs that it has now. This waits only a moment.
+Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
+
 }  // namespace pageferry
