@@ -70,8 +70,9 @@ def test_holes_that_come_and_go_in_precopy_arrive(rig, a, b, restart):
 def resident(guest):
     """What the memfds of a stand-in guest's memory hold."""
     fds = Path(f"/proc/{guest.process.pid}/fd").iterdir()
-    files = {fd.stat().st_ino: fd.stat() for fd in fds if "memfd:" in os.readlink(fd)}
-    return sum(file.st_blocks * 512 for file in files.values() if file.st_size >= 64 * MiB)
+    files = {fd.stat().st_ino: fd.stat() for fd in fds if "memfd:guest-memory" in os.readlink(fd)}
+    assert files
+    return sum(file.st_blocks * 512 for file in files.values())
 
 
 def test_a_guest_that_touches_holes_in_postcopy_is_given_only_those(rig, a, b):
