@@ -1,17 +1,16 @@
-# A VMM that punches holes in its ledger delays the faults of other VMs
+# A VMM that punched holes in its ledger delayed the faults of other VMs
 
-**Open.** No cure was tried in code.
+**Fixed.** Cost: the agent's unit has one more capability, `CAP_LINUX_IMMUTABLE`. A source frees its fingerprints only once it has stopped repeating its ending. After going back to an older agent in mid-move, they stay until that VM next moves.
 
-Suspected by the audit, and reproduced. While its own VM left, a process with 60,000 mappings of the ledger kept punching holes in it. The p99 of another VM's faults rose from 1.6 to 36 ms, and with no pause between the punches to 400 ms, on a busy machine. More mappings, in more processes, should make that as long as the VMM likes.
+Suspected by the audit, and reproduced. While its own VM left, a process with 60,000 mappings of the ledger kept punching holes in it. The p99 of another VM's faults rose from 1.6 ms to between 10 ms and 2 s, on a busy machine.
 
-**Cause.** A touch of a page that is being punched waits for the whole punch, and the source touches a ledger's bitmaps under the lock that all leaving VMs share. By reading, a destination is open to the same, since whoever shares out its link takes each migration's lock.
+**Cause.** A touch of a page that is being punched waits for the whole punch, and the source touches a ledger's bitmaps under the lock that all leaving VMs share. By reading, a destination was open to the same.
 
-**Cures that were weighed.**
-- A private copy of the bitmaps does not help while each change is written through, since that write waits too. The writes would have to be logged, and made in order after the lock is let go. That is the cure, and it changes all that must survive a kill.
-- A seal against writing stops the punch, but also the next agent's mapping.
-- A descriptor that can only be read would do at a source. But an older agent could not map it, so after going back to one, those VMMs would be turned away for life.
-- Watching for holes, and dropping such a ledger, misses a VMM that fills each hole again. And a false alarm would cost an honest VM.
+**Fix.** The agent marks a ledger immutable before the VMM gets it. The kernel then refuses to punch it, by `fallocate` and by `madvise`, but still lets whoever has it open map it and write to it. So an older agent can take it on.
+To free the fingerprints, the child that punches lifts the mark for that one call. The VMM could slip its own punches in just then, so that is now done last, when the migration is off the agent's list and no longer takes the shared lock.
+Without the capability all works as before, and `pageferry check` warns.
 
-An operator can cancel that VM's move, or end its VMM.
+**A wrong guess.** This page used to say that the only cure was to log each write and make it after the lock is let go. A seal against writing would also have stopped the next agent's mapping, and an older agent could not map a descriptor that can only be read.
 
-**Test.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` in [test_hostile_tenant.py](../tests/test_hostile_tenant.py), which is expected to fail.
+**Tests.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` and `test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed`, in [test_hostile_tenant.py](../tests/test_hostile_tenant.py).
+A ledger can no longer be opened anew for writing through `/proc`, so tests that act as its VMM now borrow that VMM's own descriptor.

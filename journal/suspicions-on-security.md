@@ -6,7 +6,7 @@
 | With strict overcommit, a shrunk file kills the agent | [Fixed](bug-strict-overcommit.md) |
 | A user that cannot be looked up for a moment stops the agent for good | Fixed: the unit tries again after a bad configuration too |
 | A VMM can fill `vm.max_map_count` | Fixed by the bounds on [a name](bug-one-vmm-attached-many-times.md) and on [a tenant's regions](bug-four-empty-vms-fill-a-host.md). It has no test of its own |
-| Holes in a ledger hold up the lock that all leaving VMs share | True, and [open](bug-holes-in-a-ledger-delay-others.md) |
+| Holes in a ledger hold up the lock that all leaving VMs share | True, and [fixed](bug-holes-in-a-ledger-delay-others.md) |
 | A poisoned page kills the agent, in precopy or in postcopy | True, and [fixed](bug-a-poisoned-page-killed-every-agent.md) |
 | A restarted source spins on a dead VMM | Fixed: `test_a_restarted_source_does_not_ask_a_dead_vmm_to_pause_for_ever` |
 | A move that fails leaves a balloon's huge pages allocated at the source | True by reading, and left. No byte changes, and a pool that runs out only fails the move. To punch them again could destroy what the guest has written since. Not to fill them would take reading all of that VM through its file, and the kernel's write tracking needs them mapped. [vmm.md](../docs/vmm.md) says so |

@@ -9,6 +9,7 @@ from multiprocessing.connection import Connection
 from types import SimpleNamespace
 
 from fake_vmm import FakeVmm
+from rig import procfs
 from rig.process import PATIENCE_S, Process
 
 
@@ -78,7 +79,7 @@ class _Program:
             os.seteuid(0)
 
     def take_ledger(self, path):
-        self._vmm.ledger = open(path, "r+b", buffering=0)
+        self._vmm.ledger = open(procfs.borrow(path), "r+b", buffering=0)
 
     def ledger(self):
         return f"/proc/{os.getpid()}/fd/{self._vmm.ledger.fileno()}"

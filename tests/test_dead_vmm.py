@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from rig import wait_until
+from rig import procfs, wait_until
 from rig.network import loopback_address
 from shims import preloading
 from staging import Staged
@@ -100,9 +100,8 @@ def forget_the_state(vmm):
     for link in Path(f"/proc/{vmm.process.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             if "pageferry-ledger" in os.readlink(link):
-                with open(link, "r+b", buffering=0) as ledger:
-                    ledger.seek(-MAX_STATE - 8, os.SEEK_END)
-                    ledger.write(bytes(8))
+                with open(procfs.borrow(link), "r+b", buffering=0) as ledger:
+                    os.pwrite(ledger.fileno(), bytes(8), link.stat().st_size - MAX_STATE - 8)
 
 
 def restart_and_kill_at_the_second_pause(host, vmm, keeps_state=False):

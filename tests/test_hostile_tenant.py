@@ -17,7 +17,7 @@ from pathlib import Path
 import fake_vmm
 import pytest
 from fake_vmm import ATTACH, END, REPLY, FakeVmm, message
-from rig import wait_until
+from rig import procfs, wait_until
 from rig.network import loopback_address
 from rig.process import Process
 from rig.units import GiB, MiB
@@ -279,11 +279,10 @@ CHUNKS = 1024
 # It does what a thread of the VMM could. The ledger's map of settled blocks begins at 4 KiB, with
 # a bit for each chunk that is whole, a bit for each that is there in part, and their masks.
 FLIPPER = r"""
-#include <fcntl.h>
 #include <stdint.h>
 #include <sys/mman.h>
-int main(int argc, char** argv) {
-  volatile uint64_t* ledger = mmap(0, 16384, 3, MAP_SHARED, open(argv[1], O_RDWR), 0);
+int main(void) {
+  volatile uint64_t* ledger = mmap(0, 16384, 3, MAP_SHARED, 0, 0);
   volatile uint64_t *whole = ledger + 512, *in_part = whole + CHUNKS / 64;
   for (;;) {
     for (int i = 0; i < CHUNKS; ++i) in_part[CHUNKS / 64 + i] = 0xffffff;
@@ -301,6 +300,12 @@ def ledger_of(guest):
             return link
 
 
+def set_upon_ledger(rig, program, guest):
+    """Starts the program with that VMM's own descriptor of its ledger as its standard input."""
+    with open(procfs.borrow(wait_until(lambda: ledger_of(guest), "the ledger"))) as ledger:
+        return rig.adopt(Process([program], program.with_suffix(".log"), stdin=ledger))
+
+
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it is a race between two cores")
 def test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent(rig, a, b):
     flipper = rig.directory / "flipper"
@@ -314,10 +319,10 @@ def test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent(rig, a, b):
         leaving.hold("save")
         a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.1)
         leaving.wait("held")
-        ledger = wait_until(lambda: ledger_of(leaving), "the ledger")
-        flipping = rig.adopt(Process([flipper, ledger], rig.directory / "flipper.log"))
+        flipping = set_upon_ledger(rig, flipper, leaving)
         leaving.release()
         arriving.await_event("ended", timeout=1.5)
+        assert flipping.alive
         for process in (flipping, leaving.process, arriving.process):
             process.kill()
         assert a.process.alive, f"the agent died in move {attempt + 1}: {a.log.read_text()[-200:]}"
@@ -331,10 +336,10 @@ PUNCHER = r"""
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-int main(int argc, char** argv) {
-  int ledger = open(argv[1], O_RDWR);
+int main(void) {
+  int ledger = 0;
   struct stat file;
-  fstat(ledger, &file);
+  if (fstat(ledger, &file) != 0 || (fcntl(ledger, F_GETFL) & O_ACCMODE) != O_RDWR) return 1;
   for (int i = 0; i < 60000; ++i) mmap(0, file.st_size, PROT_READ, MAP_SHARED, ledger, 0);
   puts("ready"), fflush(stdout);
   for (;;) fallocate(ledger, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 4096, file.st_size);
@@ -342,14 +347,13 @@ int main(int argc, char** argv) {
 """
 
 
-@pytest.mark.xfail(reason="ledgers are touched under the lock that all leaving VMs share")
 def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, a, b):
     puncher, log = rig.directory / "puncher", rig.directory / "puncher.log"
     subprocess.run(["cc", "-o", puncher, "-xc", "-"], input=PUNCHER, text=True, check=True)
     tenant = rig.vm(spec("256MiB", "4KiB"))
     leaving, _ = tenant.boot(a), tenant.expect(b)
     a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
-    rig.adopt(Process([puncher, wait_until(lambda: ledger_of(leaving), "the ledger")], log))
+    set_upon_ledger(rig, puncher, leaving)
     wait_until(lambda: "ready" in log.read_text(), "the mappings")
 
     reader = dict(vcpus=1, record="4KiB", ops_per_s=200, phase="after_switchover")
@@ -358,6 +362,33 @@ def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, 
     a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
     arriving.wait("resumed")
     assert b.wait(vm.name, lambda now: now.faults and now.faults.count > 200).faults.p99_ms < 5
+
+
+def can_punch(ledger):
+    """By either call that does it."""
+    whole = ctypes.c_long(0), ctypes.c_long(os.fstat(ledger.fileno()).st_size)
+    keep_size_and_punch = 3
+    if ctypes.CDLL(None).fallocate(ledger.fileno(), keep_size_and_punch, *whole) == 0:
+        return True
+    with mmap.mmap(ledger.fileno(), 4096) as mapping, contextlib.suppress(PermissionError):
+        mapping.madvise(mmap.MADV_REMOVE)
+        return True
+    return False
+
+
+def test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed(a, b):
+    leaving, arriving = FakeVmm(b"x" * (64 * MiB)), FakeVmm(bytes(64 * MiB), incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    a.migrate("fake", b, precopy_passes=ENDLESS * 1000)
+    a.wait("fake", lambda now: now.passes > 1)
+    assert not can_punch(leaving.ledger) and not can_punch(arriving.ledger)
+    a.kill()
+    a.start()
+    assert leaving.attach(a)
+    held = os.fstat(leaving.ledger.fileno()).st_blocks
+    a.cancel("fake")
+    wait_until(lambda: os.fstat(leaving.ledger.fileno()).st_blocks < held / 2, "the fingerprints")
+    wait_until(lambda: not can_punch(leaving.ledger), "the ledger to be guarded again")
 
 
 def test_a_file_that_shrinks_under_strict_overcommit_spares_the_agent(rig):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import wire
-from rig import wait_until
+from rig import procfs, wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, assert_runs_on, is_stopped, move
 from test_take_over import take_back
@@ -109,8 +109,8 @@ def erase_marks(vmm):
     memfds = [fd for fd in fds if fd.exists() and os.readlink(fd).startswith("/memfd:")]
     erased = 0
     for fd in memfds:
-        with fd.open("r+b", buffering=0) as file:
-            if file.read(7) == b"PLEDGER":
+        with open(procfs.borrow(fd), "rb", buffering=0) as file:
+            if os.pread(file.fileno(), 7, 0) == b"PLEDGER":
                 erased += os.pwrite(file.fileno(), bytes(MARKS.stop - MARKS.start), MARKS.start)
     assert erased
 

@@ -1,8 +1,11 @@
 """What the kernel says of a process, read from /proc."""
 
 import contextlib
+import ctypes
 import os
 from pathlib import Path
+
+SYS_PIDFD_GETFD = 438
 
 
 def _stat(pid):
@@ -71,3 +74,14 @@ def extra_memory(pid):
             file = (proc / "map_files" / f"{start:x}-{end:x}").stat()
             ledgers[file.st_ino] = file.st_blocks * 512
     return private * 1024 + sum(ledgers.values())
+
+
+def borrow(link):
+    """A copy of the descriptor /proc/PID/fd/N, which allows all that it allows its owner."""
+    _, _, pid, _, number = Path(link).parts
+    with open(os.pidfd_open(int(pid)), "rb", buffering=0) as handle:
+        libc = ctypes.CDLL(None, use_errno=True)
+        fd = libc.syscall(SYS_PIDFD_GETFD, handle.fileno(), int(number), 0)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), f"cannot borrow {link}")
+    return fd

@@ -80,7 +80,6 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
   Dialer make_dialer(LaneId lane) override;
   Result<> keep_state(std::span<const std::byte> state) override;
   Result<std::optional<std::vector<std::byte>>> kept_state() override;
-  void drop_fingerprints() override {}
 
   bool note_sent(LaneId lane, const wire::Frame& frame) override;
   void note_received(LaneId lane, const wire::Frame& frame) override;

@@ -569,6 +569,7 @@ void Agent::run(std::shared_ptr<Migration> migration) {
       ScopedLock end_lock(mutex_);
       std::erase(migrations_, migration);
     }
+    migration->drop_fingerprints();
     migration.reset();  // The VM's memory is not kept for the debrief.
     debriefs_.hold(*appointment, own);
   });

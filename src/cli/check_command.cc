@@ -57,6 +57,7 @@ Findings examine(const Options& options) {
   } else {
     findings.emplace_back("network", Finding{kProblem, tcp.error().message});
   }
+  findings.emplace_back("ledgers", check_ledger_guard());
   if (config.threads.realtime) {
     findings.emplace_back("real-time priority", check_realtime());
     findings.emplace_back("idle cores", check_idle_cores());

@@ -22,6 +22,7 @@
 #include "memory/probe.h"
 #include "net/tls_context.h"
 #include "os/cpu_latency_request.h"
+#include "os/memfd.h"
 
 namespace pageferry::cli {
 namespace {
@@ -153,6 +154,14 @@ Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem:
   });
   if (read) return finding;
   return {kProblem, read.error().message, "let the agent's user read it"};
+}
+
+Finding check_ledger_guard() {
+  Result<Fd> memfd = create_memfd("pageferry-check", 0);
+  if (memfd && refuse_holes(memfd->get(), true))
+    return {kOk, "this user may keep VMMs from punching holes in them"};
+  return {kWarning, "this user cannot guard them, so a hostile VMM can delay other VMs' faults",
+          "give the agent CAP_LINUX_IMMUTABLE"};
 }
 
 Finding check_realtime() {

@@ -23,6 +23,7 @@ Finding check_kernel();
 // `socket`. Call them before any thread is started.
 Finding check_userfaultfd(std::span<const uid_t> vmm_users = {});
 Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem::path& socket);
+Finding check_ledger_guard();
 Finding check_realtime();
 Finding check_idle_cores();
 // What lanes get from TCP without CAP_NET_ADMIN, which the packaged agent does not have.

@@ -293,7 +293,6 @@ void Outgoing::tell_vmm() {
   pages_.reset();
   log_.reset();
   vm_.reset();
-  environment_.drop_fingerprints();
 }
 
 }  // namespace pageferry::driver

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "os/impatience.h"
+#include "os/memfd.h"
 #include "os/wait.h"
 
 // This is clone(), which ThreadSanitizer would take for a fork.
@@ -43,11 +44,13 @@ int run_child(void* argument) {
     }
     if (::syscall(SYS_close_range, first, ~0U, 0) != 0) return errno;
   }
-  for (auto [file, offset, bytes] : holes) {
+  for (auto [file, offset, bytes, is_guarded] : holes) {
+    if (is_guarded) refuse_holes(file, false);
     if (::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                     static_cast<off_t>(bytes)) != 0) {
       return errno;
     }
+    if (is_guarded) refuse_holes(file, true);
   }
   return 0;
 }

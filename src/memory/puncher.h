@@ -21,6 +21,7 @@ class Puncher {
     int file = -1;
     uint64_t offset = 0;
     uint64_t bytes = 0;
+    bool is_guarded = false;  // By refuse_holes(), which is lifted for this one.
   };
 
   Puncher() = default;

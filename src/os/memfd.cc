@@ -1,7 +1,9 @@
 #include "os/memfd.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -32,6 +34,11 @@ Result<Fd> create_memfd(const char* name, std::span<const std::byte> contents) {
     done += written;
   }
   return memfd;
+}
+
+bool refuse_holes(int memfd, bool refuses) {
+  int flags = refuses ? FS_IMMUTABLE_FL : 0;
+  return ::ioctl(memfd, FS_IOC_SETFLAGS, &flags) == 0;
 }
 
 Result<uint64_t> memfd_size(const Fd& memfd) {

@@ -14,6 +14,11 @@ namespace pageferry {
 Result<Fd> create_memfd(const char* name, uint64_t bytes);
 Result<Fd> create_memfd(const char* name, std::span<const std::byte> contents);
 
+// Has the kernel refuse to punch holes in a memfd, or allow it again, and returns whether it does
+// as asked. That takes CAP_LINUX_IMMUTABLE, and the file's lock. Whoever has the file open may
+// still write to it, but nobody may open it anew for that. It allocates nothing.
+bool refuse_holes(int memfd, bool refuses);
+
 // The size of a memfd. Anything but a memfd on ordinary pages whose size is sealed is an error.
 Result<uint64_t> memfd_size(const Fd& memfd);
 

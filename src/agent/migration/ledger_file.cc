@@ -85,6 +85,8 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   uint64_t bytes = record.role == Role::kSource ? state_offset(layout) + kStateRoom
                                                 : Ledger::bytes_for(record.role, layout);
   Fd memfd = PF_TRY(create_memfd(memfd_name(route_and_ticket_of(vm, record)).c_str(), bytes));
+  // A touch waits for a punch, under a lock that other VMs need. `check` tells if this must fail.
+  refuse_holes(memfd.get(), true);
   auto file = PF_TRY(map(std::move(memfd), shapes));
   PF_TRY(file->allocate(file->mapping_.bytes().first(Ledger::kHeaderBytes)));
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
@@ -206,7 +208,8 @@ Result<std::optional<std::vector<std::byte>>> LedgerFile::kept_state() const {
 }
 
 void LedgerFile::drop_fingerprints() const {
-  Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), state_offset(layout_) + kStateRoom};
+  Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), state_offset(layout_) + kStateRoom,
+                    true};
   Puncher::give_back({&all, 1});
 }
 

@@ -39,6 +39,10 @@ void Migration::run() {
   if (driver().summary().cleaned_up) std::ignore = remove_offer_note();
 }
 
+void Migration::drop_fingerprints() {
+  if (first_record_.role == Role::kSource && file_->is_spent()) file_->drop_fingerprints();
+}
+
 void Migration::remember(bool ended) {
   v1::Migration status = write_status(ended);
   if (status.still_paused()) {

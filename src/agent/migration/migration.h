@@ -24,6 +24,8 @@ class Migration : protected virtual driver::Environment {
 
   // Carries the migration to its end on the calling thread, or until its driver is stopped.
   void run();
+  // Comes last. The VMM can punch holes in the ledger meanwhile, and a touch would wait for those.
+  void drop_fingerprints();
 
   Record record() { return driver().summary().record; }
   v1::Migration status() { return write_status(false); }
@@ -87,7 +89,6 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
   Result<std::optional<std::vector<std::byte>>> kept_state() override {
     return file_->kept_state();
   }
-  void drop_fingerprints() override { file_->drop_fingerprints(); }
 
   driver::Outgoing driver_;
 };

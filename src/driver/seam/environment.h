@@ -50,9 +50,6 @@ class SourceEnvironment : public virtual Environment {
   virtual Result<> keep_state(std::span<const std::byte> state) = 0;
   // What an earlier agent has put there, if anything. It fails if that cannot be told now.
   virtual Result<std::optional<std::vector<std::byte>>> kept_state() = 0;
-  // Gives back the memory of the fingerprints and the state, which the VMM would hold until it next
-  // moves.
-  virtual void drop_fingerprints() = 0;
 };
 
 class DestinationEnvironment : public virtual Environment {
