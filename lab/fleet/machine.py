@@ -36,6 +36,13 @@ def fleetlock(planner, tls, path, headers=None):
         return 0, str(error)
 
 
+def _wall_time_of(monotonic_ns):
+    while True:
+        before, wall, after = time.monotonic(), time.time(), time.monotonic()
+        if after - before < 1e-3:
+            return wall - before + monotonic_ns / 1e9
+
+
 def with_endings_of_vmms(record):
     """An agent with a full disk may end a move just before it is killed. The VMM has seen that."""
     moves = [entry for entry in record if entry["event"] == "migration"]
@@ -83,7 +90,10 @@ class Machine:
         self.host.start()
 
     def _note(self, event, **details):
-        self.record.append(dict(event=event, host=self.name, time=time.time(), **details))
+        # A guest's own clock is right even if this process was slow to hear of it. The wall clock
+        # may be set later in the run, so the two are compared at once.
+        now = _wall_time_of(details["at_ns"]) if "at_ns" in details else time.time()
+        self.record.append(dict(event=event, host=self.name, time=now, **details))
 
     def ask(self, path):
         """Asks each planner until one decides, and returns its answer as fleetlock() does."""
@@ -164,9 +174,7 @@ class Machine:
         self._note(
             "host", rack=self.rack, bytes=parse_size(self._memory), big_vm=parse_size(big_vm)
         )
-        # A guest's own clock is right even if this process was slow to hear of it.
-        boot = time.time() - time.monotonic()
-        record = [dict(e, time=boot + e["at_ns"] / 1e9) if "at_ns" in e else e for e in self.record]
+        record = list(self.record)
         self._remember_moves()
         for move in self._moves.values():
             if move.role == "source":

@@ -171,6 +171,9 @@ class Cell {
   // cell_judge.cc
   void judge_endings(Host& host);
   bool was_counted(const Host& host, const Ending& ending, bool is_current) const;
+  bool counts_moves() const;
+  void note_counted_move(const std::string& from, uint32_t digest);
+  void count_arrival(const v1::Claim& claim);
   void note_loss(const std::string& from, const v1::Migration& migration);
   bool shows_up(const v1::Loss& loss, bool must_run) const;
   void drop_false_losses();

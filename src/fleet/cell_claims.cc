@@ -51,6 +51,14 @@ bool is_over(const v1::Claim& claim, const Host* from, const Host* to) {
   return from->parted.contains(name) || (hears_destination && !to->may_have_unseen_vms());
 }
 
+void note_id(v1::Claim& claim, const Host* host, const std::string& peer) {
+  if (host == nullptr) return;
+  for (const v1::Migration& m : host->migrations) {
+    if (m.vm() != claim.vm().name() || m.peer() != peer || m.id().empty()) continue;
+    if (std::ranges::count(claim.earlier(), digest_of(m)) == 0) claim.set_move(digest_of(m));
+  }
+}
+
 // Its pages are not known until a VMM has taken it, so it holds room on those of each size.
 v1::Vm guess_vm(const v1::Migration& migration) {
   v1::Vm vm;
@@ -145,6 +153,10 @@ void Cell::tend_claims() {
   for (auto& [name, host] : hosts_) {
     if (now_ > host.heard + kLongSilence) host.leaving.clear();
   }
+  for (v1::Claim& claim : *intent_.mutable_claims()) {
+    note_id(claim, find_host(claim.to()), claim.from());
+    note_id(claim, find_host(claim.from()), claim.to());
+  }
   drop_claims([&](const v1::Claim& claim) {
     Host* from = find_host(claim.from());
     Host* to = find_host(claim.to());
@@ -153,6 +165,7 @@ void Cell::tend_claims() {
     auto has_it = [&](const Host* host) { return host && host->find(claim.vm().name()); };
     bool is_explained = from != nullptr && from->explained.contains(claim.vm().name());
     if (!has_it(from) && !has_it(to) && !is_explained) doubt_fate_of(claim);
+    if (from != nullptr && from->present && !has_it(from) && has_it(to)) count_arrival(claim);
     return true;
   });
   claim_moves_of_others();

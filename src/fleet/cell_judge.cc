@@ -69,6 +69,35 @@ bool Cell::was_counted(const Host& host, const Ending& ending, bool is_current) 
          unix_ms() + (ending.began - now_) / 1ms < started;
 }
 
+bool Cell::counts_moves() const {
+  return is_active(intent_.rollout()) || !intent_.unpatched().empty();
+}
+
+void Cell::note_counted_move(const std::string& from, uint32_t digest) {
+  auto member = intent_.mutable_hosts()->find(from);
+  if (member == intent_.hosts().end()) return;
+  auto& counted = *member->second.mutable_counted();
+  counted.Add(digest);
+  if (counted.size() > kCountedMoves) counted.erase(counted.begin());
+}
+
+// The VM has got there, though its source's disk may have lost that ending.
+void Cell::count_arrival(const v1::Claim& claim) {
+  const Host& from = hosts_.at(claim.from());
+  if (!counts_moves() || !claim.has_move() || from.parted.contains(claim.vm().name())) return;
+  v1::Rollout& current = *intent_.mutable_rollout();
+  if (std::ranges::count(intent_.counted_losses(), ~claim.move()) > 0 &&
+      current.moves_failed() > 0) {
+    current.set_moves_failed(current.moves_failed() - 1);
+  } else if (auto member = intent_.hosts().find(from.name);
+             member == intent_.hosts().end() ||
+             std::ranges::count(member->second.counted(), claim.move()) > 0) {
+    return;
+  }
+  note_counted_move(from.name, claim.move());
+  current.set_moves_completed(current.moves_completed() + 1);
+}
+
 // It changes the mark in place, since the drain's other moves need not wait for that.
 void Cell::note_loss(const std::string& from, const v1::Migration& migration) {
   if (!is_lost(migration) && migration.outcome() != v1::OUTCOME_UNKNOWN) return;
@@ -109,13 +138,9 @@ void Cell::drop_false_losses() {
 void Cell::judge(const Host& teller, const Ending& ending, const std::string& from,
                  const std::string& to) {
   const v1::Migration& migration = ending.migration;
-  if (!is_active(intent_.rollout()) && intent_.unpatched().empty()) return;
-  if (migration.outcome() == v1::OUTCOME_CANCELLED) return;
-  auto member = intent_.mutable_hosts()->find(from);
-  if (migration.role() == v1::ROLE_SOURCE && member != intent_.hosts().end()) {
-    auto& off_it = *member->second.mutable_counted();
-    if (!migration.id().empty()) off_it.Add(digest_of(migration));
-    if (off_it.size() > kCountedMoves) off_it.erase(off_it.begin());
+  if (!counts_moves() || migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  if (migration.role() == v1::ROLE_SOURCE && !migration.id().empty()) {
+    note_counted_move(from, digest_of(migration));
   }
   auto& counted = *intent_.mutable_counted_losses();
   if (std::ranges::count(counted, digest_of(migration)) > 0) return;

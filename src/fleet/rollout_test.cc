@@ -724,6 +724,29 @@ TEST_F(Rollout, CountsAMoveThatEndsWhileItIsAbortedOrAfterItsHostWasPutBack) {
   EXPECT_TRUE(cell_->start_rollout(plan));
 }
 
+TEST_F(Rollout, CountsAMoveOnceThatArrivedThoughItsSourceHasLostTheEnding) {
+  for (bool has_a_record : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    start_with_one_move();
+    FakeHost& busy = hosts_["busy"];
+    v1::Migration move = migration("busy", "vm");
+    busy.silent = true;
+    end_move("busy", "vm");
+    migration("busy", "vm").set_outcome(v1::OUTCOME_UNKNOWN);
+    if (!has_a_record) busy.report.clear_migrations();
+    restart_agent("busy");
+    pass();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+    move.set_outcome(v1::OUTCOME_COMPLETED);
+    busy.ended = {move};
+    elect();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+    EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 0);
+  }
+}
+
 TEST_F(Rollout, CountsNoMoveAgainWhenItsHostIsCordonedUnheard) {
   start_with_one_move();
   add_host("other", 0);
