@@ -1,6 +1,6 @@
 # Any local user could keep a host from being rebooted
 
-**Fixed.** Cost: while there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if it booted while the agent was down, and its VMM then either became a user who may not run VMs or forked away from the library's threads, under a name that no VMM had before.
+**Partly fixed.** Cost: while there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if no agent of this version has had it attached, and its VMM has forked away from the library's threads, under a name that no VMM had before.
 
 Found by the audit.
 
@@ -14,4 +14,8 @@ Found by the audit.
 
 **Not chosen.** A file that only the listed users can open would not be locked by VMMs that run already. Passing over locks of another shape would have satisfied the first test, and stopped nobody.
 
-**Failed attempt.** At first a process's locks were compared only by their offsets. Those are the same for every socket named `vmm.sock`, so other hosts' VMMs on the test machine were blamed.
+**Failed attempts.** At first a process's locks were compared only by their offsets. Those are the same for every socket named `vmm.sock`, so other hosts' VMMs on the test machine were blamed.
+And any process of a user who may not run VMs was passed over. But a VMM can boot its VM as root, unseen, and then become such a user, and its host was granted a reboot. Found by an independent tester of the fleet's fixes. Now that holds only for a process that began while an agent was up, which a VMM would have had to ask.
+
+**What remains.** A stranger's process that begins while the agent is down, and copies a VMM's lock and thread, still holds the reboot up. `pageferry list --vms` names it. All that an agent without privilege can read of it is the same as for that VMM, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse.
+`test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm` is expected to fail.

@@ -54,7 +54,25 @@ def test_only_a_user_who_may_run_vms_can_pass_for_a_vmm(rig):
     wait_until(lambda: f"(process {listed.pid})" in doubt(a.host), "its name", every=0.2)
     wait_until(lambda: "not attached" in refusal(a), "a refusal", every=0.2)
     listed.kill()
+    wait_until(lambda: not doubt(a.host), "the stranger to be known", every=0.2)
+    a.restart_agent()
     await_grant(a)
+
+
+def test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    a.host.kill()
+    pose_as_a_vmm(rig, a.host, user=61003)
+    a.host.start()
+    wait_until(lambda: "not attached" in refusal(a), "a refusal", every=0.2)
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a VMM that has given up root")
+def test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm(rig, a):
+    a.kill()
+    pose_as_a_vmm(rig, a)
+    a.start()
+    assert not doubt(a)
 
 
 @pytest.mark.skipif(
@@ -78,8 +96,8 @@ def test_a_stranger_holds_up_neither_a_shutdown_nor_the_end_of_a_move_whose_vmm_
         wait_until(lambda: list(a.config["state_dir"].glob("*.migration")), "a record")
         a.kill()
         move.leaving.process.kill()
-        pose_as_a_vmm(rig, a, length=0)
         a.start()
+        pose_as_a_vmm(rig, a, length=0)
         wait_until(lambda: not any(m.vmm_may_return for m in a.migrations()), "the VMM to go")
         assert shut_down(rig, a).wait() == 0
 

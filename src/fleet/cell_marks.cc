@@ -124,7 +124,7 @@ Result<v1::HostStatus> Cell::cordon(const std::string& name) {
   PF_TRY(check_known(name));
   v1::Mark mark = mark_of(intent_, name);
   mark.set_cordoned(true);
-  if (mark.granted_boot().empty()) mark.clear_turn();
+  if (!may_hold_grant(mark)) mark.clear_turn();
   set_mark(name, mark);
   take_back_untold_grants();
   return describe(name);
@@ -136,8 +136,8 @@ Result<v1::HostStatus> Cell::uncordon(const std::string& name, bool dead) {
   v1::Mark mark = mark_of(intent_, name);
   // A grant cannot be taken back, so its host stays out. Only a person can tell one that is gone
   // for good from one that is rebooting.
-  if (is_out(mark) && !mark.granted_boot().empty()) hold_out_for_grant(mark);
-  if (mark.granted_boot().empty() && !awaits_rollout(intent_, name)) mark.clear_turn();
+  if (is_out(mark) && may_hold_grant(mark)) hold_out_for_grant(mark);
+  if (!may_hold_grant(mark) && !awaits_rollout(intent_, name)) mark.clear_turn();
   if (dead) {
     mark.clear_turn();
     drop_claims_of_dead(name);
@@ -283,7 +283,7 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
   }
   if (host.facts.boot_id().empty()) return fail(kRefused, "its agent reports no boot id");
   // Its last grant has to go first. The intent takes this one from the host, once that has it.
-  if (!host.closed || !mark.granted_boot().empty() || is_offered(mark, host)) return false;
+  if (!host.closed || may_hold_grant(mark)) return false;
   touch();
   mark.set_grant(host.untold_grant = intent_.version());
   mark.set_patches(counts_for_rollout(intent_, name));
@@ -302,7 +302,7 @@ Result<> Cell::handle_steady(const std::string& name, Instant begun) {
       first_gave_back_[name] = begun != kNever ? begun : now_;
     }
     mark.set_steady(true);
-  } else if (!awaits_rollout(intent_, name)) {
+  } else if (!may_hold_grant(mark) && !awaits_rollout(intent_, name)) {
     mark.clear_turn();
   }
   set_mark(name, mark);
@@ -345,16 +345,40 @@ void Cell::take_back_untold_grants() {
     if (host.untold_grant == 0) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool cannot_keep = !host.granted && !host.disk_problem.empty();
+    bool is_stopped = is_only_cordoned(mark) || !check_rollout_lets_reboot(name);
     if (is_offered(mark, host)) {
-      if (!cannot_keep || host.obeyed < host.door_orders) continue;
+      if (!(cannot_keep || is_stopped) || host.granted || host.obeyed < host.door_orders) continue;
     } else if (mark.grant() == host.untold_grant) {
-      bool is_stopped = is_only_cordoned(mark) || !check_rollout_lets_reboot(name);
       if (!cannot_keep && !has_rebooted(mark, host) && !is_stopped) continue;
       mark.set_steady(true);
       mark.clear_patches();
       set_mark(name, mark);
     }
     host.untold_grant = 0;
+  }
+  drop_void_offers();
+}
+
+bool Cell::is_still_its_turn(const std::string& name) const {
+  const v1::Mark& mark = mark_of(intent_, name);
+  return awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
+}
+
+void Cell::drop_void_offers() {
+  std::vector<std::string> offered;
+  for (const auto& [name, mark] : intent_.marks()) {
+    if (mark.granted_boot().empty() && mark.grant() != 0) offered.push_back(name);
+  }
+  for (const std::string& name : offered) {
+    Result<Host*> host = find_present(name);
+    if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
+    v1::Mark mark = mark_of(intent_, name);
+    if (is_offered(mark, **host)) continue;
+    if (!is_still_its_turn(name)) mark.clear_turn();
+    mark.clear_turn_is_for_grant();
+    mark.clear_grant();
+    mark.clear_patches();
+    set_mark(name, mark);
   }
 }
 
@@ -379,9 +403,7 @@ void Cell::take_back_rebooted() {
     bool rebooted = has_rebooted(mark, **host) && has_used_its_grant(**host);
     if (rebooted && mark.patches() && !mark.untold()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
-    bool is_still_its_turn =
-        !rebooted && awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
-    if (!is_still_its_turn) mark.clear_turn();
+    if (rebooted || !is_still_its_turn(name)) mark.clear_turn();
     (*intent_.mutable_hosts())[name].set_returned_grant(mark.grant());
     mark.clear_turn_is_for_grant();
     mark.clear_granted_boot();

@@ -142,7 +142,7 @@ Result<v1::RolloutStatus> Cell::abort_rollout() {
   intent_.mutable_rollout()->set_state(v1::Rollout::STATE_ABORTED);
   touch();
   for (auto [name, mark] : std::map(intent_.marks().begin(), intent_.marks().end())) {
-    if (mark.granted_boot().empty()) mark.clear_turn();
+    if (!may_hold_grant(mark)) mark.clear_turn();
     set_mark(name, mark);
   }
   take_back_untold_grants();

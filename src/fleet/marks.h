@@ -13,9 +13,14 @@ inline const v1::Mark& mark_of(const v1::Intent& intent, const std::string& host
 // It is being emptied, is empty, or is rebooting.
 inline bool is_out(const v1::Mark& mark) { return mark.drain() || mark.turn(); }
 
+// An offer counts too, until the host is known not to have taken it.
+inline bool may_hold_grant(const v1::Mark& mark) {
+  return !mark.granted_boot().empty() || mark.grant() != 0;
+}
+
 // It only stands for its own removal.
 inline bool is_blank(const v1::Mark& mark) {
-  return !mark.cordoned() && !is_out(mark) && mark.granted_boot().empty();
+  return !mark.cordoned() && !is_out(mark) && !may_hold_grant(mark);
 }
 
 // It has been allowed to reboot, and may yet do so.

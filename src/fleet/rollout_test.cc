@@ -666,6 +666,32 @@ TEST_F(Rollout, GivesNoFirstYesInAPauseUnderTheNextPlannerAndCountsNoCrashMeanwh
   }
 }
 
+TEST_F(Rollout, AHostThatFallsSilentAsItTakesItsGrantKeepsItsTurn) {
+  for (bool aborts : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+    elect();
+    start(1, 1);
+    uint64_t ticket = cell_->ask_to_reboot("a").value();
+    pass(200ms);
+    ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+    while (!hosts_["a"].report.granted()) pass(50ms);
+    hosts_["a"].silent = true;
+    if (aborts) std::ignore = cell_->abort_rollout();
+    if (!aborts) std::ignore = cell_->cordon("a");
+    pass(10s);
+    EXPECT_FALSE(may_reboot("b"));
+    if (!aborts) std::ignore = cell_->uncordon("a");
+    pass();
+    elect();
+    restart_agent("a");
+    pass();
+    EXPECT_EQ(may_reboot("a"), !aborts);
+  }
+}
+
 TEST_F(Rollout, JudgesNoOldMoveThatAnOlderAgentRetells) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 100);
   hosts_["c"].tells_the_time = false;

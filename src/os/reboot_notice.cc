@@ -11,7 +11,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string link_beside(const fs::path& vmm_socket) { return vmm_socket.native() + ".reboot"; }
+// A VMM may know the socket by a link.
+std::string link_beside(const fs::path& vmm_socket) {
+  std::error_code error;
+  fs::path real = fs::weakly_canonical(vmm_socket, error);
+  return (error ? vmm_socket : real).native() + ".reboot";
+}
 
 std::string kernels_boot_id() {
   std::string id;

@@ -15,6 +15,7 @@
 #include <sstream>
 
 #include "agent/host/state_file.h"
+#include "base/units.h"
 #include "os/process.h"
 
 namespace pageferry {
@@ -25,6 +26,7 @@ namespace fs = std::filesystem;
 constexpr const char* kUserfaultfdDevice = "/dev/userfaultfd";
 // So many kinds of VMM are remembered once they have gone.
 constexpr int kMostGone = 64;
+constexpr int kMostPosers = 256;
 
 // What /proc tells of a process that has gone is empty.
 Result<std::string> read_proc(const std::string& path) {
@@ -50,6 +52,12 @@ Result<std::vector<int>> numbers_in(const std::string& path) {
   }
   if (errno != 0 && errno != ENOENT && errno != ESRCH) return fail_errno("listing {}", path);
   return numbers;
+}
+
+uint64_t ticks_since_boot() {
+  timespec up{};
+  ::clock_gettime(CLOCK_BOOTTIME, &up);
+  return (up.tv_sec * 1s + up.tv_nsec * 1ns) / (Duration(1s) / ::sysconf(_SC_CLK_TCK));
 }
 
 // Not so in a container, nor with `hidepid`.
@@ -190,7 +198,9 @@ std::vector<vmm::PresenceId> ids_of(std::span<const v1::Vm* const> attached) {
 }  // namespace
 
 Census::Census(const Config& config)
-    : config_(config), notes_file_(config.local.api_socket.native() + ".vmms") {
+    : config_(config),
+      notes_file_(config.local.api_socket.native() + ".vmms"),
+      began_(ticks_since_boot()) {
   admitted_.with([&](v1::AdmittedVmms& admitted) {
     if (!state_file::read(notes_file_, admitted)) admitted.Clear();
   });
@@ -222,6 +232,35 @@ Result<> Census::check_all_among(std::span<const v1::Vm> vms) {
     return vm.state() == v1::Vm::STATE_GONE || vm.state() == v1::Vm::STATE_WAITING;
   };
   return check_other_sockets(attached, std::ranges::all_of(vms, is_gone));
+}
+
+void Census::note_caller(pid_t pid, vmm::PresenceId id) {
+  v1::Vm vm;
+  vm.set_pid(pid);
+  vm.set_presence_id(id);
+  const v1::Vm* caller = &vm;
+  if (!config_.fleet.planners.empty()) note({&caller, 1});
+}
+
+// For a process whose user may not run VMs. If it is younger than we are, it would have had to ask.
+bool Census::is_known_poser(pid_t pid) {
+  Result<Birth> birth = birth_of(pid);
+  if (!birth) return false;
+  return admitted_.with([&](v1::AdmittedVmms& admitted) {
+    auto& posers = *admitted.mutable_posers();
+    auto is_it = [&](auto& one) {
+      return one.pid() == pid && one.born() == birth->ticks_since_boot;
+    };
+    if (std::ranges::any_of(posers, is_it)) return true;
+    if (birth->ticks_since_boot <= began_) return false;
+    posers.erase(std::remove_if(posers.begin(), posers.end(), std::not_fn(lives)), posers.end());
+    if (posers.size() == kMostPosers) return true;
+    v1::AdmittedVmms::Vmm& poser = *posers.Add();
+    poser.set_pid(pid);
+    poser.set_born(birth->ticks_since_boot);
+    std::ignore = state_file::write(notes_file_, admitted);
+    return true;
+  });
 }
 
 // A VMM may give up its user's rights once it has attached, or fork and leave its threads behind.
@@ -291,10 +330,11 @@ Result<pid_t> Census::find_suspect(Attached attached, const v1::AdmittedVmms& ad
       return (vmm.pid() == pid && lives(vmm)) || (users.have(process) && is_alike(vmm, process));
     };
     bool is_keeper = process.name == vmm::kKeeperName && process.users.front() == ::getuid();
-    bool looks_so =
-        (sessions == 0 && (is_keeper || std::ranges::any_of(admitted.vmms(), was_admitted))) ||
-        (users.have(process) && PF_TRY(count_library_threads(process)) > sessions);
-    return looks_so && (!is_sought || may_hold(pid, is_sought));
+    bool is_known =
+        sessions == 0 && (is_keeper || std::ranges::any_of(admitted.vmms(), was_admitted));
+    if (!is_known && PF_TRY(count_library_threads(process)) <= sessions) return false;
+    if (is_sought && !may_hold(pid, is_sought)) return false;
+    return is_known || users.have(process) || !is_known_poser(pid);
   };
   if (pid_t last = last_suspect_; last != 0 && is_suspect(last).value_or(false)) return last;
   for (pid_t pid : PF_TRY(numbers_in("/proc"))) {

@@ -18,6 +18,9 @@ namespace pageferry {
 // Each VMM holds a lock (vmm/presence.h), but any user can take one like it, and the kernel does
 // not say whose it is. So a lock is passed over if /proc shows every process, and none that could
 // be a VMM. The agent may not look at another user's descriptors, so it goes by what all can read.
+//
+// A process that is older than this object may have attached unseen, and given up its rights since.
+// So construct it only once VMMs can connect.
 class Census {
  public:
   explicit Census(const Config& config);
@@ -28,12 +31,15 @@ class Census {
 
   // Succeeds only if no VMM lives but those of `vms`. It may have to read much of /proc.
   Result<> check_all_among(std::span<const v1::Vm> vms);
+  // For a VMM that may connect and was turned away. It may have stopped waiting, and run its VM.
+  void note_caller(pid_t pid, vmm::PresenceId id);
 
  private:
   using Attached = std::span<const v1::Vm* const>;
   using IsSought = std::function<bool(vmm::ShownLock)>;
 
   void note(Attached attached);
+  bool is_known_poser(pid_t pid);
   Result<> check_other_sockets(Attached attached, bool is_empty);
   Result<> check_is_a_strangers(const Error& lock, Attached attached, const IsSought& is_sought);
   // The first process that could be a VMM beside those that are attached, or 0.
@@ -42,6 +48,7 @@ class Census {
 
   const Config& config_;
   const std::filesystem::path notes_file_;
+  const uint64_t began_;  // In ticks since the boot.
   std::vector<std::string> former_sockets_;
   Synchronized<v1::AdmittedVmms> admitted_;
   std::atomic<pid_t> last_suspect_ = 0;
