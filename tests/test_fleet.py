@@ -209,6 +209,7 @@ def test_a_host_keeps_its_grant_and_is_granted_nothing_that_it_cannot_keep(rig):
 
     for daemon in plane.daemons():
         daemon.kill()
+    (b.host.directory / "vmm.sock.reboot").unlink()
     b.restart_agent()
     assert "being drained" in turned_away()
     b.restart_agent(disk="empty")

@@ -249,6 +249,14 @@ def test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down(r
     assert not happens(lambda: status(plane)["patched"], 3)
 
 
+def test_a_host_that_is_unheard_is_not_listed_as_having_no_vms(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]))
+    a.host.kill()
+    fail_over(plane)
+    (row,) = (line for line in plane.cli("hosts").stdout.splitlines() if line.startswith("a "))
+    assert "?" in row.split() and "0" not in row.split()
+
+
 def test_moves_from_before_a_rollout_are_not_judged_in_it(rig):
     broken = {"launcher.command": ["false"]}
     plane, a, b, c = start_fleet(rig, dict(a=["db"], b=[], c=[]), b=broken)

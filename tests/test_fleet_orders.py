@@ -1,9 +1,12 @@
 """A fleet's orders hold, whatever restarts or comes late. The planners have their defaults."""
 
 import contextlib
+import os
+import signal
 import socket
 import ssl
 import subprocess
+import time
 
 import pytest
 from fleet.machine import FLEETLOCK_PORT
@@ -12,6 +15,7 @@ from fleets import ROLLOUT, refusal, start_fleet
 from rig import RigError, wait_until
 from rig.host import write_toml
 from rig.network import loopback_address
+from rig.process import Process
 from support import TAKEN, reload
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -160,6 +164,26 @@ def test_an_old_uncordon_that_comes_late_ends_no_later_drain(rig):
     for network in networks:
         network.flowing.set()
     assert not happens(lambda: plane.hosts()["a"]["state"] == "STATE_READY", 3)
+
+
+def test_an_uncordon_whose_answer_was_lost_ends_no_later_cordon(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    plane.ask("cordon", "a")
+    log = plane.active_planner(CELL).process.log
+    # Nothing is confirmed while these are paused, so the command has to try again.
+    b.host.pause()
+    c.host.pause()
+    uncordon = rig.adopt(Process(plane.cli_command("uncordon", "a"), os.devnull))
+    wait_until(lambda: '"uncordon a"' in log.read_text(), "its first try")
+    uncordon.signal(signal.SIGSTOP)
+    time.sleep(4)  # By then the planner has given that try up.
+    b.host.resume()
+    c.host.resume()
+    plane.ask("cordon", "a")
+    fail_over(plane)
+    uncordon.signal(signal.SIGCONT)
+    assert uncordon.wait() == 0
+    assert plane.hosts()["a"]["state"] == "STATE_CORDONED"
 
 
 def test_a_cordon_a_pause_and_an_abort_each_stop_what_they_are_to(rig):

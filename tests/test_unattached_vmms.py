@@ -2,6 +2,7 @@
 
 import signal
 import sys
+import time
 
 import pytest
 from fleets import SEES_EVERY_PROCESS, await_grant, refusal, start_fleet
@@ -35,6 +36,7 @@ threading.Thread(target=pose).start()
 def pose_as_a_vmm(rig, host, user=NOBODY, length=1):
     log = rig.directory / f"poser-{user}.log"
     host.directory.chmod(0o755)
+    time.sleep(0.02)  # The kernel tells a process's age only to 10 ms.
     as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
     command = [*as_user, "--pdeathsig=KILL", sys.executable, "-I", "-c", POSES, length]
     process = rig.adopt(Process(command, log, cwd=host.directory))

@@ -13,6 +13,7 @@ constexpr Duration kSurveyInterval = 100ms;
 // A roll call goes on for up to twice its time while new hosts keep coming at most this far apart.
 constexpr Duration kStragglerTime = 500ms;
 constexpr size_t kRememberedTerms = 256;
+constexpr int kRememberedOrders = 256;
 
 }  // namespace
 
@@ -176,6 +177,18 @@ Result<> Cell::check_ticket(const v1::Ticket& ticket, const std::string& subject
   bool is_old = ticket.term() != term_ || ticket.unix_ms() < unix_ms() - kTicketLife / 1ms;
   if (is_overtaken || is_old) return fail("the order came too late, and was not carried out");
   return {};
+}
+
+bool Cell::has_obeyed(uint64_t order) const {
+  return std::ranges::count(intent_.obeyed(), order) > 0;
+}
+
+void Cell::note_obeyed(uint64_t order) {
+  if (order == 0) return;
+  auto& obeyed = *intent_.mutable_obeyed();
+  obeyed.Add(order);
+  if (obeyed.size() > kRememberedOrders) obeyed.erase(obeyed.begin());
+  touch();
 }
 
 int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }

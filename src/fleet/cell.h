@@ -65,6 +65,9 @@ class Cell {
   v1::Ticket ticket() const;
   Result<> check_ticket(const v1::Ticket& ticket, const std::string& subject) const;
   void note_order(const std::string& subject) { latest_orders_[subject] = ++orders_taken_; }
+  // For a ticket's `order`. 0 is none.
+  bool has_obeyed(uint64_t order) const;
+  void note_obeyed(uint64_t order);
   v1::ListHostsResponse list() const;
   Result<v1::HostStatus> status(const std::string& name) const;
   Result<v1::HostStatus> cordon(const std::string& name);
@@ -156,6 +159,7 @@ class Cell {
   Duration time_to_empty(const Host& host) const;
 
   // cell_rollout.cc
+  void pass_over_earlier_moves();
   void restart_rollout();
   void pause_if_running(std::string_view why);
   void reopen_rollout();

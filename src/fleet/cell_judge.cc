@@ -101,7 +101,9 @@ void Cell::count_arrival(const v1::Claim& claim) {
 // It changes the mark in place, since the drain's other moves need not wait for that.
 void Cell::note_loss(const std::string& from, const v1::Migration& migration) {
   if (!is_lost(migration) && migration.outcome() != v1::OUTCOME_UNKNOWN) return;
-  if (!mark_of(intent_, from).drain()) return;
+  // A rollout pauses instead.
+  const v1::Mark& mark = mark_of(intent_, from);
+  if (!mark.drain() && (!mark.turn() || awaits_rollout(intent_, from))) return;
   auto& losses = *intent_.mutable_marks()->at(from).mutable_losses();
   auto loss = std::ranges::find(losses, migration.vm(), &v1::Loss::vm);
   if (loss == losses.end()) {

@@ -15,6 +15,8 @@ using enum Placer::Choice;
 // For how long others wait for the room of a host that is silent, or cannot be let reboot.
 constexpr Duration kLeastPatience = 1min;
 constexpr Duration kMostPatience = 1h;
+// Of the clocks of planners. It bounds the moves from before a rollout that the intent lists.
+constexpr Duration kMostSkew = 24h;
 constexpr std::string_view kMayLackHosts =
     "it has no more hosts to patch, but an older planner kept no list of them, so one that has "
     "been away since may be missing; compare `pageferry hosts` with your inventory, and resume it";
@@ -53,7 +55,7 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
   if (!is_new && !is_active(current)) PF_TRY(check_reason_was_shown());
   if (is_new) {
     enroll_hosts();
-    for (auto& [name, member] : *intent_.mutable_hosts()) member.clear_counted();
+    pass_over_earlier_moves();
     for (auto& [name, mark] : *intent_.mutable_marks()) {
       std::string rack = rack_of(name);
       (*intent_.mutable_hosts())[name].set_rack(rack);
@@ -72,6 +74,18 @@ Result<v1::RolloutStatus> Cell::start_rollout(const v1::RolloutPlan& plan) {
   touch();
   current.set_ordered_in(intent_.version());
   return rollout();
+}
+
+// A later planner could tell these from the rollout's own only by clocks.
+void Cell::pass_over_earlier_moves() {
+  for (auto& [name, member] : *intent_.mutable_hosts()) {
+    const Host* host = find_host(name);
+    if (host == nullptr) continue;
+    member.clear_counted();
+    for (const Ended& ended : host->ended) {
+      if (now_ < ended.at + kMostSkew) member.add_counted(ended.digest);
+    }
+  }
 }
 
 void Cell::restart_rollout() {

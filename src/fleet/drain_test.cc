@@ -497,6 +497,31 @@ TEST_F(Drain, OfAHostThatHasRebootedWaitsForWhatIsOnItsWay) {
   EXPECT_EQ(drain("a").state(), v1::HostStatus::STATE_DRAINING);
 }
 
+TEST_F(Drain, ThatAskingBeganNamesItsLossesAndAvoidsThatHost) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "db", 10);
+  elect();
+  ASSERT_FALSE(may_reboot("a"));
+  pass();
+  add_vm("a", "web", 10);
+  end_move("a", "db", v1::OUTCOME_LOST);
+  pass();
+  EXPECT_EQ(cell_->status("a")->losses_size(), 1);
+  EXPECT_EQ(moving(), Moves());
+}
+
+TEST_F(Drain, AnOrderThatIsRepeatedIsKnownToTheNextPlannerToo) {
+  add_host("a", 100);
+  elect();
+  EXPECT_FALSE(cell_->has_obeyed(7));
+  cell_->note_obeyed(7);
+  cell_->note_obeyed(0);
+  pass();
+  elect();
+  EXPECT_TRUE(cell_->has_obeyed(7));
+  EXPECT_FALSE(cell_->has_obeyed(0));
+}
+
 TEST_F(Drain, LosesNoVmThatWasShutDownBeforeItsMoveWasOrdered) {
   for (const char* host : {"a", "b"}) add_host(host, 100);
   add_vm("a", "db", 10);

@@ -71,7 +71,7 @@ std::map<std::string, v1::Migration> note_endings(Host& host, const v1::Report& 
     if (is_source ? !has_ended(m) : m.outcome() != v1::OUTCOME_LOST) continue;
     if (!m.id().empty()) {
       if (std::ranges::count(host.ended, digest_of(m), &Ended::digest) > 0) continue;
-      host.ended.push_back({digest_of(m), m.vm()});
+      host.ended.push_back({digest_of(m), m.vm(), end_of(m, report, host.heard)});
       if (host.ended.size() > 2 * kRetoldEndings) host.ended.pop_front();
     }
     auto known = host.leaving.find(m.vm());

@@ -80,6 +80,7 @@ struct Ending {
 struct Ended {
   uint32_t digest = 0;
   std::string vm;
+  Instant at;
 };
 
 // Stands for a migration's id in the intent. It is the same in every planner.

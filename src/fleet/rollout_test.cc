@@ -692,6 +692,21 @@ TEST_F(Rollout, AHostThatFallsSilentAsItTakesItsGrantKeepsItsTurn) {
   }
 }
 
+TEST_F(Rollout, JudgesNoMoveFromBeforeItThoughTheNextPlannersClockIsAhead) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  v1::Migration& before = *hosts_["c"].report.add_migrations();
+  before.set_id("before the rollout");
+  before.set_role(v1::ROLE_SOURCE);
+  before.set_outcome(v1::OUTCOME_LOST);
+  before.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  pass();
+  start(1, 1);
+  clock_ahead_ = 1h;
+  elect();
+  EXPECT_EQ(state(), v1::Rollout::STATE_RUNNING);
+}
+
 TEST_F(Rollout, JudgesNoOldMoveThatAnOlderAgentRetells) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 100);
   hosts_["c"].tells_the_time = false;

@@ -254,7 +254,8 @@ bool Census::is_known_poser(pid_t pid) {
     if (std::ranges::any_of(posers, is_it)) return true;
     if (birth->ticks_since_boot <= began_) return false;
     posers.erase(std::remove_if(posers.begin(), posers.end(), std::not_fn(lives)), posers.end());
-    if (posers.size() == kMostPosers) return true;
+    // Only a fleet's agent notes whom it has admitted, which goes before this.
+    if (config_.fleet.planners.empty() || posers.size() == kMostPosers) return true;
     v1::AdmittedVmms::Vmm& poser = *posers.Add();
     poser.set_pid(pid);
     poser.set_born(birth->ticks_since_boot);

@@ -9,6 +9,7 @@
 #include "agent/host/host_facts.h"
 #include "agent/membership/disk_store.h"
 #include "base/fleet_timing.h"
+#include "os/reboot_notice.h"
 #include "os/scratch_dir.h"
 
 namespace pageferry {
@@ -55,6 +56,7 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
 TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
   ScratchDir dir;
   auto open = [&](const char* boot_id) {
+    std::filesystem::remove(dir / "vmm.sock.reboot");
     return DiskStore(dir / "state", dir / "vmm.sock", boot_id, [] {});
   };
   open("first").set_granted(true, 7);
@@ -63,6 +65,17 @@ TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
   EXPECT_FALSE(open("second").granted());
   open("first").set_granted(false, 0);
   EXPECT_FALSE(open("first").granted());
+}
+
+TEST(DiskStore, PostsItsGrantWhereALinkToTheSocketLeads) {
+  ScratchDir dir;
+  dir.write("vmm.sock", "");
+  std::filesystem::create_symlink(dir / "vmm.sock", dir / "link");
+  DiskStore store(dir / "state", dir / "vmm.sock", "boot", [] {});
+  store.set_granted(true, 7);
+  EXPECT_FALSE(reboot_notice::check_none(dir / "link"));
+  store.set_granted(false, 0);
+  EXPECT_TRUE(reboot_notice::check_none(dir / "link"));
 }
 
 TEST(DiskStore, ClaimsNothingThatItCouldNotWriteAndTriesAgain) {

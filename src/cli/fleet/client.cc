@@ -107,12 +107,13 @@ OrFailure<void> FleetClient::call_cell(const std::string& name, Cell& cell, cons
                  reasons);
 }
 
-grpc::Status FleetClient::add_ticket(Stub& stub, grpc::ClientContext& context) {
+grpc::Status FleetClient::add_ticket(Stub& stub, grpc::ClientContext& context, uint64_t order) {
   grpc::ClientContext own;
   own.set_deadline(context.deadline());
   v1::Ticket ticket;
   grpc::Status status = stub.GetTicket(&own, {}, &ticket);
   if (status.error_code() == grpc::UNIMPLEMENTED) return grpc::Status::OK;
+  ticket.set_order(order);
   if (status.ok()) context.AddMetadata(kTicketKey, ticket.SerializeAsString());
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
   return status;

@@ -8,6 +8,7 @@
 
 #include "cli/exit_code.h"
 #include "cli/fleet/options.h"
+#include "os/random.h"
 #include "pageferry/v1/fleet.grpc.pb.h"
 
 namespace pageferry::cli {
@@ -62,9 +63,10 @@ class FleetClient {
   Answers<Reply> gather(Method<Request, Reply> method, const Request& request, Duration patience,
                         Kind kind) {
     std::map<std::string, Reply> replies;
+    const auto order = draw_random<uint64_t>();
     auto call = [&](const std::string& cell, Stub& stub, grpc::ClientContext* context) {
       if (kind == Kind::kOrder) {
-        if (grpc::Status got = add_ticket(stub, *context); !got.ok()) return got;
+        if (grpc::Status got = add_ticket(stub, *context, order); !got.ok()) return got;
       }
       return (stub.*method)(context, request, &replies[cell]);
     };
@@ -80,7 +82,7 @@ class FleetClient {
   Answers<void> call_cells(const Call& call, Duration patience,
                            const std::function<bool()>& is_enough);
   static OrFailure<void> call_cell(const std::string& name, Cell& cell, const Call& call);
-  static grpc::Status add_ticket(Stub& stub, grpc::ClientContext& context);
+  static grpc::Status add_ticket(Stub& stub, grpc::ClientContext& context, uint64_t order);
   OrFailure<void> keep_to_cell_of(const std::string& host);
 
   std::map<std::string, Cell> cells_;

@@ -142,7 +142,7 @@ std::string table(const v1::ListHostsResponse& list) {
   for (const v1::HostStatus& host : list.hosts()) {
     Row& row = rows.emplace_back(Row{host.name(), host.cell(), host.rack(),
                                      state_of(host) + (host.unpatched() ? ", unpatched" : ""),
-                                     std::to_string(host.vms())});
+                                     host.unheard() ? "?" : std::to_string(host.vms())});
     for (uint64_t page : {4 * kKiB, 2 * kMiB, kGiB}) {
       auto pool = std::ranges::find(host.free(), page, &v1::Pool::page_bytes);
       row.push_back(pool == host.free().end() ? "-" : format_size(pool->bytes()));

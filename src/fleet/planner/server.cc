@@ -56,6 +56,21 @@ Order about_rollout(const std::string& words) {
   return {"rollout " + words, Cell::kRolloutSubject};
 }
 
+// An order that lifts a stop must not be carried out again when only its answer was lost, since it
+// would lift the next one too.
+template <typename Ask, typename Look>
+auto once(const Context& call, Ask ask, Look look) {
+  uint64_t order = ticket_of(call).value_or(v1::Ticket()).order();
+  return [=](Cell& cell) -> std::invoke_result_t<Ask, Cell&> {
+    if (cell.has_obeyed(order)) return look(cell);
+    auto reply = ask(cell);
+    if (reply) cell.note_obeyed(order);
+    return reply;
+  };
+}
+
+v1::RolloutStatus show_rollout(Cell& cell) { return cell.show_rollout(); }
+
 class OperatorService final : public v1::Fleet::Service {
  public:
   OperatorService(Leader& leader, TlsContext tls) : leader_(leader), tls_(std::move(tls)) {}
@@ -77,8 +92,11 @@ class OperatorService final : public v1::Fleet::Service {
                   v1::HostStatus* reply) override {
     const std::string& host = request->host();
     const char* flag = request->forget() ? " --forget" : request->dead() ? " --dead" : "";
+    auto uncordon = once(
+        *call, [&](Cell& cell) { return cell.uncordon(host, request->dead()); },
+        [&](Cell& cell) { return cell.status(host); });
     return set_door(call, "uncordon " + host + flag, host, reply, [&](Cell& cell) {
-      return request->forget() ? cell.forget(host) : cell.uncordon(host, request->dead());
+      return request->forget() ? cell.forget(host) : uncordon(cell);
     });
   }
   Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
@@ -102,10 +120,10 @@ class OperatorService final : public v1::Fleet::Service {
   Status StartRollout(Context* call, const v1::RolloutPlan* plan,
                       v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("start " + plan->ShortDebugString()), reply,
-                 [&](Cell& cell) { return cell.start_rollout(*plan); });
+                 once(*call, [&](Cell& cell) { return cell.start_rollout(*plan); }, show_rollout));
   }
   Status GetRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, {}, reply, [](Cell& cell) { return cell.show_rollout(); });
+    return serve(call, {}, reply, show_rollout);
   }
   Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("pause"), reply,
@@ -113,7 +131,7 @@ class OperatorService final : public v1::Fleet::Service {
   }
   Status ResumeRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("resume"), reply,
-                 [](Cell& cell) { return cell.resume_rollout(); });
+                 once(*call, [](Cell& cell) { return cell.resume_rollout(); }, show_rollout));
   }
   Status AbortRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("abort"), reply,
