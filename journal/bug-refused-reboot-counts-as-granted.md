@@ -17,5 +17,6 @@ a cordon, and counted as patched after any reboot.
 **Failed attempt.** At first the planner stored the grant, and took it back if the disk then failed. One that was elected in that moment had to take it for held.
 
 At first an offer did not hold the host's turn either. If its agent stalled as it wrote the grant, a cordon or an abort freed that turn, and the host was later told yes beyond the limits. Found by an independent tester of the fleet's fixes. Now it stays out until it has said whether it took the offer. Test: `Rollout.AHostThatFallsSilentAsItTakesItsGrantKeepsItsTurn`.
+And [an offer outlived its turn](bug-offer-outlives-its-turn.md).
 
 **Not chosen.** Taking back any grant that the intent notes as untold. A planner of 95c73a8 would tell it and leave the note, and the next would take back a grant that is held.

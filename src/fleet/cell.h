@@ -126,8 +126,6 @@ class Cell {
   Result<> check_rollout_lets_reboot(const std::string& name) const;
   void adopt_grants();
   void take_back_untold_grants();
-  void drop_void_offers();
-  bool is_still_its_turn(const std::string& name) const;
   void take_back_rebooted();
   bool has_used_its_grant(const Host& host) const;
   bool is_to_be_emptied(const Host& host) const;

@@ -296,13 +296,13 @@ Result<> Cell::handle_steady(const std::string& name, Instant begun) {
   PF_TRY(check_is_fresh(begun, host != nullptr ? host->told_yes : Instant()));
   gave_back_[name] = now_;
   v1::Mark mark = mark_of(intent_, name);
-  if (!mark.granted_boot().empty()) {
+  if (may_hold_grant(mark)) {
     if (!mark.steady() && (host == nullptr || !has_rebooted(mark, *host))) {
       mark.set_steady_came_first(true);
       first_gave_back_[name] = begun != kNever ? begun : now_;
     }
     mark.set_steady(true);
-  } else if (!may_hold_grant(mark) && !awaits_rollout(intent_, name)) {
+  } else if (!awaits_rollout(intent_, name)) {
     mark.clear_turn();
   }
   set_mark(name, mark);
@@ -319,8 +319,7 @@ void Cell::adopt_grants() {
       hold_out_for_grant(mark);
       set_mark(name, mark);
     }
-    bool was_offered = mark.granted_boot().empty() && mark.grant() != 0 &&
-                       host.grant.value_or(mark.grant()) == mark.grant();
+    bool was_offered = has_only_an_offer(mark) && host.grant.value_or(mark.grant()) == mark.grant();
     uint64_t number = was_offered ? mark.grant() : host.grant.value_or(0);
     bool was_returned = number != 0 && number <= intent_.hosts().at(name).returned_grant();
     bool is_same_boot = mark.granted_boot() == host.facts.boot_id();
@@ -330,8 +329,7 @@ void Cell::adopt_grants() {
     mark.set_grant(number);
     mark.set_untold(was_offered);
     if (!is_same_boot && !was_offered) mark.clear_patches();
-    mark.clear_steady();
-    mark.clear_steady_came_first();
+    if (!was_offered) mark.clear_steady(), mark.clear_steady_came_first();
     set_mark(name, mark);
     news_.push_back(name +
                     (was_offered ? " may reboot" : " holds a grant that the intent had lost"));
@@ -347,7 +345,8 @@ void Cell::take_back_untold_grants() {
     bool cannot_keep = !host.granted && !host.disk_problem.empty();
     bool is_stopped = is_only_cordoned(mark) || !check_rollout_lets_reboot(name);
     if (is_offered(mark, host)) {
-      if (!(cannot_keep || is_stopped) || host.granted || host.obeyed < host.door_orders) continue;
+      bool is_void = cannot_keep || is_stopped || !is_out(mark);
+      if (!is_void || host.granted || host.obeyed < host.door_orders) continue;
     } else if (mark.grant() == host.untold_grant) {
       if (!cannot_keep && !has_rebooted(mark, host) && !is_stopped) continue;
       mark.set_steady(true);
@@ -355,30 +354,6 @@ void Cell::take_back_untold_grants() {
       set_mark(name, mark);
     }
     host.untold_grant = 0;
-  }
-  drop_void_offers();
-}
-
-bool Cell::is_still_its_turn(const std::string& name) const {
-  const v1::Mark& mark = mark_of(intent_, name);
-  return awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
-}
-
-void Cell::drop_void_offers() {
-  std::vector<std::string> offered;
-  for (const auto& [name, mark] : intent_.marks()) {
-    if (mark.granted_boot().empty() && mark.grant() != 0) offered.push_back(name);
-  }
-  for (const std::string& name : offered) {
-    Result<Host*> host = find_present(name);
-    if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
-    v1::Mark mark = mark_of(intent_, name);
-    if (is_offered(mark, **host)) continue;
-    if (!is_still_its_turn(name)) mark.clear_turn();
-    mark.clear_turn_is_for_grant();
-    mark.clear_grant();
-    mark.clear_patches();
-    set_mark(name, mark);
   }
 }
 
@@ -391,19 +366,23 @@ bool Cell::has_used_its_grant(const Host& host) const {
 }
 
 // Reboot agents also say "steady" whenever they start, so only a new boot id proves a reboot.
+// An offer that is void goes the same way.
 void Cell::take_back_rebooted() {
-  std::vector<std::string> steady;
+  std::vector<std::string> names;
   for (const auto& [name, mark] : intent_.marks()) {
-    if (mark.steady()) steady.push_back(name);
+    if (mark.steady() || has_only_an_offer(mark)) names.push_back(name);
   }
-  for (const std::string& name : steady) {
+  for (const std::string& name : names) {
     Result<Host*> host = find_present(name);
     if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
+    if (is_offered(mark, **host)) continue;
     bool rebooted = has_rebooted(mark, **host) && has_used_its_grant(**host);
     if (rebooted && mark.patches() && !mark.untold()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
-    if (rebooted || !is_still_its_turn(name)) mark.clear_turn();
+    bool is_still_its_turn =
+        !rebooted && awaits_rollout(intent_, name) && !mark.cordoned() && !mark.turn_is_for_grant();
+    if (!is_still_its_turn) mark.clear_turn();
     (*intent_.mutable_hosts())[name].set_returned_grant(mark.grant());
     mark.clear_turn_is_for_grant();
     mark.clear_granted_boot();

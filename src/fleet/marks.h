@@ -43,9 +43,13 @@ inline void note_counted(const Host& host, v1::Mark& mark) {
   for (const Ended& ended : host.ended) mark.add_counted(ended.digest);
 }
 
-// This term has offered it that grant, and its disk has yet to take it.
+inline bool has_only_an_offer(const v1::Mark& mark) {
+  return mark.granted_boot().empty() && mark.grant() != 0;
+}
+
+// This term has offered it that grant, its disk has yet to take it, and it is still wanted.
 inline bool is_offered(const v1::Mark& mark, const Host& host) {
-  return mark.granted_boot().empty() && mark.grant() != 0 && mark.grant() == host.untold_grant;
+  return has_only_an_offer(mark) && mark.grant() == host.untold_grant && !mark.steady();
 }
 
 inline bool is_active(const v1::Rollout& rollout) {

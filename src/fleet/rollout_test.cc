@@ -32,6 +32,14 @@ class Rollout : public CellTest {
     reboot(host);
   }
 
+  // The host has yet to hear of it.
+  void offer_grant(const std::string& host) {
+    uint64_t ticket = cell_->ask_to_reboot(host).value();
+    pass(400ms);
+    ASSERT_FALSE(cell_->grant_reboot(host, ticket).value());
+    ASSERT_NE(cell_->intent().marks().at(host).grant(), 0);
+  }
+
   // Leaves "vm" on its way from "busy" to "spare", which has been patched.
   void start_with_one_move(uint64_t page = 2 * kMiB) {
     for (const char* host : {"busy", "spare"}) add_host(host, 100), add_pool(host, 100, kGiB);
@@ -689,6 +697,37 @@ TEST_F(Rollout, AHostThatFallsSilentAsItTakesItsGrantKeepsItsTurn) {
     restart_agent("a");
     pass();
     EXPECT_EQ(may_reboot("a"), !aborts);
+  }
+}
+
+TEST_F(Rollout, AHostThatWasCalledDeadBeforeItHeardOfItsGrantGetsAnotherTurn) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  offer_grant("a");
+  hosts_["a"].silent = true;
+  pass(10s);
+  ASSERT_TRUE(cell_->uncordon("a", /*dead=*/true));
+  pass();
+  restart_agent("a");
+  for (const char* host : {"b", "a", "c"}) patch(host);
+  EXPECT_EQ(state(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(Rollout, ALockThatGoesBackWhileItsGrantIsOnItsWayStaysBack) {
+  for (bool has_arrived : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+    elect();
+    offer_grant("a");
+    while (has_arrived && !hosts_["a"].report.granted()) pass(50ms);
+    ASSERT_TRUE(cell_->handle_steady("a"));
+    pass();
+    EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_READY);
+    EXPECT_FALSE(hosts_["a"].report.granted());
+    EXPECT_TRUE(may_reboot("b"));
   }
 }
 
