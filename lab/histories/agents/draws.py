@@ -5,7 +5,8 @@ from rig.units import GiB, KiB, MiB
 # crowd: small VMs on 3 or 4 hosts. storm: up to 300 vCPUs. opened: ranges are opened while pages
 # are missing. ranges: long clean runs. giant: 1 GiB pages. large: up to 2.2 GiB of 2 MiB pages.
 # far: a round trip of up to 300 ms. narrow: tiny VMs on 20 or 50 Mbit. Those two paths never heal.
-SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3)
+# widows: a small crowd, in most of whose moves the source's VMM dies in the pause.
+SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3, widows=6)
 UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
 BIG_SHAPES = ("ranges", "large", "giant")
 FAULTS = dict(
@@ -83,6 +84,30 @@ AIMS = [
     ("any", [("save", "widow_in_a_cut", "source")]),
     ("any", [("save", "widow_and_lose_the_other", "source")]),
 ]
+# The source's VMM dies in the pause, and the attempt fails. Then the next meets a fault too.
+WIDOW_AIMS = [
+    ("any", [aim, *more])
+    for aim in (
+        ("pause", "widow_in_a_cut", "source"),
+        ("save", "widow_and_lose_the_other", "source"),
+        ("save", "widow_and_lose_the_other", "source"),
+        ("load", "lose_both_in_a_cut", None),
+        ("loaded", "lose_both_in_a_cut", None),
+    )
+    for more in (
+        [],
+        [("next VMM", "any", None)],
+        [("next VMM", "any", None), ("next load", "any", None)],
+        [("next load", "kill_vmm", "to")],
+        [("widowed", "bad_disk", None)],
+        [("next load", "kill", None)],
+    )
+] + [
+    ("any", [("load", "kill_vmm", "source"), ("loaded", "take_back", "to")]),
+    ("any", [("load", "kill_vmm", "source"), ("load", "power_off", "to")]),
+    (0, [("resume", "kill_vmm", "source"), ("widowed", "kill_vmm", "to")]),
+    *[("any", [(moment, "widow_and_abandon", None)]) for moment in ("save", "load", "loaded")] * 2,
+]
 # A restarted destination does not know what is mapped, and so opens every sealed run.
 # What was set aside is then still missing.
 OPENING_AIMS = [
@@ -102,13 +127,14 @@ def draw_setting(rnd, shape):
         "crowd": rnd.choice([1000, 2000, 4000]),
         "storm": rnd.choice([400, 1000]),
         "opened": 1000,
+        "widows": 2000,
         "ranges": 6000,
         "large": 8000,
         "giant": 8000,
         "far": 1000,
         "narrow": rnd.choice([20, 50]),
     }[shape]
-    impatient = rnd.random() < 0.3 and shape not in ("giant", "far")
+    impatient = rnd.random() < (0.5 if shape == "widows" else 0.3) and shape not in ("giant", "far")
     config = {
         "link.rate": f"{int(mbit * rnd.choice([0.95, 0.95, 0.95, 0.5, 3]))}Mbit",
         "log_level": "debug",
@@ -121,7 +147,7 @@ def draw_setting(rnd, shape):
             ["40ms", "500ms", "500ms"] if shape in BIG_SHAPES else ["1ms", "40ms", "40ms", "300ms"]
         ),
         "migration.long_first_pass": rnd.choice(["1s", "50ms"]),
-        "launcher": shape == "crowd" and rnd.random() < 0.3,
+        "launcher": shape in ("crowd", "widows") and rnd.random() < 0.3,
     }
     if shape == "opened":
         config |= {"migration.max_blackout": "40ms", "link.rate": "950Mbit"}
@@ -149,9 +175,10 @@ def draw_setting(rnd, shape):
         config=config,
         plain=rnd.random() < 0.25,
         realtime_cores=rnd.choice([0, 0, 0, 1, 1, 2]) * (not defaults),
-        hosts=rnd.choice([3, 3, 4]) if shape == "crowd" else rnd.choice([2, 3]),
+        hosts=rnd.choice([3, 3, 4]) if shape in ("crowd", "widows") else rnd.choice([2, 3]),
         vms={
             "crowd": rnd.choice([3, 4, 5]),
+            "widows": rnd.choice([2, 3]),
             "storm": 2,
             "opened": rnd.choice([1, 2]),
             "ranges": rnd.choice([1, 2]),

@@ -58,8 +58,11 @@ class Vm:
             move = self.moves_to[guest.host]
             self.world.note("vmm_for", g=guest.pid, move=move.number)
             move.waiting.append(guest)
+            # One load fails. A VMM that takes the place of that one is sound.
+            has_failed = move.there("return", name="load", failed=1)
             for plant in move.plants["to"]:
-                guest.say(*plant)
+                if not (has_failed and plant[:2] == ("fail", "load")):
+                    guest.say(*plant)
         guest.say("go")
 
     def state_at(self, host, guest):
@@ -107,6 +110,9 @@ class Vm:
             ):
                 self.guest = None
                 return False
+        is_lost = move.id and move.decided and not (arrived or move.here("ended", ending="stayed"))
+        if is_lost and not self.plant and self.rnd.random() < 0.8 and move.may_be_booted_afresh():
+            return self.boot_afresh(move)
         cleaning = self.cleaning[self.guest.host if arrived else to] = self.world.spawn(
             move.clean_up
         )
@@ -136,6 +142,31 @@ class Vm:
             "verified", lambda: guest.has("verified", since) or not guest.alive
         ) and guest.has("verified", since)
         return answer and answer["runs"] and not answer["wrongs"] and not self.plant
+
+    def boot_afresh(self, move):
+        """Under its old name, on any host, and before the hosts of its last move have tidied up."""
+        host = self.rnd.choice(self.world.hosts)
+        if host in self.cleaning:
+            self.cleaning.pop(host).join()
+        move.is_booted_afresh = True
+        for guest in move.waiting if host is move.to else []:
+            guest.end("done")
+        self.world.note("booted_afresh", move=move.number, host=host.name)
+
+        def boot():
+            with open(self.world.scratch / f"{self.name}.truth", "r+b") as truth:
+                truth.write(bytes(8))  # Who runs it.
+            self.guest = self.start(host, "boot")
+            return not self.guest.has("refused")
+
+        move.expect("boots_afresh", boot, 0.2)
+        # As for the next move. The old copy must not take it.
+        if host is not move.to and move.lacks_a_vmm():
+            self.start(move.to, "incoming")
+            time.sleep(1.5)
+        cleaning = self.world.spawn(move.clean_up)
+        self.cleaning[move.source] = self.cleaning[move.to] = cleaning
+        return self.guest.alive
 
     def run_a_second_copy(self):
         host = next(host for host in self.world.hosts if host is not self.guest.host)

@@ -70,7 +70,7 @@ RESTARTS = {
     "take_back",
 }
 CUTS = {"cut", "reset", "loss", "damage", "outage", "one_channel", "abandon_in_a_cut"}
-CUTS |= {"small_packets", "widow_in_a_cut"}
+CUTS |= {"small_packets", "widow_in_a_cut", "lose_both_in_a_cut", "widow_and_abandon"}
 BAD_DISKS = {"full_disk", "failing_disk", "hung_disk"}
 STOPS = {"stop", "long_stop", "late_order", "kill_vmm_behind_stopped_agent"}
 VMM_STOPS = {"stop_vmm", "restart_behind_stopped_vmm"}
@@ -80,6 +80,7 @@ STALLS |= {"widow_and_lose_the_other"}
 MOMENT_S = 0.5
 WAITS = {
     "begins": 48,
+    "boots_afresh": 48,
     "ends": 22,
     "source_lets_go": 17,
     "source_ends": 19,
@@ -270,6 +271,7 @@ class Judge:
                 self.waits,
                 self.fate,
                 self.only_copy,
+                self.afterlife,
                 self.small_packets,
                 self.stale_orders,
                 self.callbacks,
@@ -521,11 +523,9 @@ class Judge:
         if not first(m.waits, what="ends", done=True) or m.refused:
             return
         if not m.arrived and not m.stayed:
-            # A destination that has lost power cannot prove that it never ran the VM.
-            may_have_run = m.ran or (loaded and self.r.restarts(m.to, m.began, m.over))
-            # only_copy() judges the death of the source's VMM.
-            excused = m.source_died < INF or self.was_given_up(m)
-            excused = excused or (m.to_died < INF and may_have_run)
+            # only_copy() judges the death of the source's VMM, and excuses none after a resume.
+            excused = (m.source_died < INF and not m.ran) or self.was_given_up(m)
+            excused = excused or self.runner_died(m) < INF or self.source_lost_power(m)
             self.hold(12, excused, m, f"the VM was lost: {m.last_word(m.source).get('reason')}")
         else:
             self.hold(12, True, m, "")
@@ -591,45 +591,103 @@ class Judge:
         """By an operator's whim. One who gives up a move that is stuck only finds the loss."""
         return any(op["t0"] < m.despaired for op in m.abandoned)
 
+    def runner_died(self, m):
+        """When a VMM died that ran the VM, or whose restarted agent cannot prove that it did not.
+        One that an operator has vouched for, or that another has followed, does not count."""
+        loads = [e for e in m.there if e["what"] == "call" and e["name"] == "load"]
+        if not loads:
+            return INF
+        g = (m.ran or loads[-1])["g"]
+        died = self.r.destroyed.get(g, INF)
+        if m.ran:
+            return died if m.to_died < INF else INF
+        loaded = first(m.there, g=g, what="return", name="load", failed=0)
+        vouched = any(op["code"] == 0 and op["t"] > died for op in m.ordered("take-back"))
+        is_unsure = loaded and self.r.restarts(m.to, m.began, m.over)
+        return died if is_unsure and not (vouched and not m.managed) else INF
+
+    def source_lost_power(self, m):
+        outages = self.r.faults_on({m.source}, m.began, m.over, {"power_off"})
+        return m.source_died < INF and any(f["move"] == m.number for f in outages)
+
+    def was_to_stay(self, m):
+        """The source had a cause to keep the VM, and its VMM died before it had resumed it."""
+        if m.ran or self.was_sought_a_vmm(m):
+            return False
+        causes = [op["t0"] for op in m.ordered("cancel")] + [t for t, f in m.flags if f & 1]
+        causes += [f["t"] for f in m.faults if f["kind"] == "hangup"]
+        causes += [m.to_died, when(first(m.there, what="return", name="load", failed=1))]
+        causes += [m.paused["t"] + self.timeout_s("pause")]
+        if self.has_timed_out(m, by=self.r.gone(m.g)):
+            causes.append(0)
+        says_so = any("before it had resumed" in s["reason"] for s in m.seen[m.source])
+        # An agent that has restarted may have decided that, and not know it any more.
+        has_forgotten = self.r.restarts(m.source, m.paused["t"], m.over) and (
+            m.last_word(m.source).get("outcome") != "OUTCOME_LOST"
+        )
+        was_resuming = first(m.here, what="call", name="resume")
+        return min(causes) < self.r.gone(m.g) + 0.05 and (says_so or was_resuming or has_forgotten)
+
+    def was_sought_a_vmm(self, m):
+        return any("only copy" in s["waiting_for"] for s in m.seen[m.source])
+
     def only_copy(self, m):
         """The source's VMM has died, and its agent had all memory and the state."""
         died, saved = m.source_died, first(m.here, what="return", name="save", failed=0)
         if died == INF or not saved or m.stayed or not first(m.waits, what="ends", done=True):
             return
         is_deaf = self.r.was_down(m.source, saved["t"], died) or "hangup" in m.kinds
-        has_state = when(first(m.there, what="call", name="load")) < died or (
+        has_state = first(m.there, what="call", name="load") or (
             saved["t"] + MOMENT_S < died and not is_deaf and not m.kinds & VMM_STOPS
         )
-        if not has_state or self.was_given_up(m):
+        if not (has_state or self.was_sought_a_vmm(m)) or self.was_given_up(m):
             return
-        # The source may have decided to keep the VM, and its VMM died before that was done.
-        cancels = [op["t0"] for op in m.ordered("cancel")] + [t for t, f in m.flags if f & 1]
-        hangups = [f["t"] for f in m.faults if f["kind"] == "hangup"]
-        load_failed = when(first(m.there, what="return", name="load", failed=1))
-        if min(cancels + hangups + [m.to_died, load_failed]) < self.r.gone(m.g) + 0.05:
+        if not m.arrived and self.was_to_stay(m):
+            self.tally["lost as it was to stay"] += 1
             return
-        if first(m.here, what="call", name="resume") or (
-            died - m.paused["t"] > self.timeout_s("pause") - 0.05
-        ):
-            return
-        restarts = self.r.restarts(m.source, m.paused["t"], m.over)
-        outages = self.r.faults_on({m.source}, m.paused["t"], m.over, {"power_off"})
-        if any(f["move"] == m.number for f in outages):
+        if self.source_lost_power(m):
             self.tally["lost with the source's power"] += not m.arrived
             return
+        restarts = self.r.restarts(m.source, m.paused["t"], m.over)
         self.tally["only copies through a restart"] += bool(restarts)
-        loaded = first(m.there, what="return", name="load", failed=0)
-        may_have_run = m.ran or (loaded and self.r.restarts(m.to, m.began, m.over))
-        if m.to_died < m.despaired and may_have_run:
+        loaders = {e["g"] for e in m.there if e["what"] == "call" and e["name"] == "load"}
+        self.tally["second attempts"] += len(loaders) > 1
+        if self.runner_died(m) < m.despaired:
             return
+        load_failed = when(first(m.there, what="return", name="load", failed=1))
         after = ", and a restart of its agent" * bool(restarts)
         after += ", and a failure at the destination" * (min(m.to_died, load_failed) < m.despaired)
+        after += ", under a manager" * m.managed
         self.hold(
             [14, 12] + [13] * bool(restarts),
             m.arrived,
             m,
             f"the VM was lost with its paused VMM{after}: {m.last_word(m.source).get('reason')}",
         )
+
+    def afterlife(self, m):
+        """Whoever hears that a VM is lost may boot it afresh, so that copy may never start."""
+        for e in self.r.by_move[m.number]:
+            if e["e"] == "booted_afresh":
+                self.tally["booted afresh"] += 1
+                runs = [r for r in m.here + m.there if r["what"] == "call" and r["t"] > e["t"]]
+                self.hold(
+                    11, not first(runs, name="resume"), m, "the old copy ran after a fresh boot"
+                )
+        for host, seen in m.seen.items():
+            # A take-over is an operator's answer to a source that has lost the VM.
+            if (said := first(seen, outcome="OUTCOME_LOST")) and not m.taken_over:
+                self.hold(
+                    [40, 11],
+                    not said["t"] < when(m.ran) < INF or self.was_under_way(m, host, said),
+                    m,
+                    f"{host} said LOST ({said['reason']}), and then that copy was started",
+                )
+
+    def was_under_way(self, m, host, said):
+        """An operator has called the destination gone, which had yet to act on the handover."""
+        loaded = first(m.there, g=m.ran["g"], what="return", name="load", failed=0)
+        return host == m.source and m.abandoned and when(loaded) < said["t"] and not m.arrived
 
     def small_packets(self, m):
         for e in self.r.of["no_large_packets"]:
@@ -665,14 +723,14 @@ class Judge:
         text = self.r.episode["config"].get(f"migration.{which}_timeout", default)
         return float(text[:-2]) / 1000 if text.endswith("ms") else float(text[:-1])
 
-    def has_timed_out(self, m):
+    def has_timed_out(self, m, by=INF):
         """The reason says so, and faults took half of that time. A busy machine may take 3 s."""
         reason = m.last_word(m.source).get("reason", "gave up waiting")
         if not re.search("gave up waiting|handover took over", reason):
             return False
         timeout = self.timeout_s("pause" if "handover took over" in reason else "peer")
         stalled = sum(min(f["until"], m.over) - f["t"] for f in m.faults if f["kind"] in STALLS)
-        has_passed = min(when(m.stayed), m.over) - m.began > timeout
+        has_passed = min(when(m.stayed), m.over, by) - m.began > timeout
         return has_passed and (timeout <= 3 or stalled > timeout / 2)
 
     def callbacks(self, m):
@@ -868,20 +926,17 @@ class Judge:
                 return when(first(m.there, what="return", name="resume", failed=0)) <= t
             if outcome in ("CANCELLED", "FAILED"):
                 if host == m.to:
-                    return not m.ran or self.has_twin(m)
+                    return not m.ran or self.has_twin(m, t)
                 if self.died_paused(m, t):
                     return False
                 return m.lied or (not m.ran and (m.stayed or m.source_died < INF or m.over == INF))
             if outcome == "STILL PAUSED":
                 return bool(first(m.here, what="return", name="resume", failed=1))
             if outcome == "LOST":
+                if m.arrived:
+                    return m.taken_over or self.runner_died(m) < t
                 return (
-                    not m.stayed
-                    and not m.arrived
-                    or m.abandoned
-                    or m.taken_over
-                    or m.to_died < t
-                    or (m.stayed and m.source_died < t)
+                    not m.stayed or m.abandoned or m.taken_over or min(m.to_died, m.source_died) < t
                 )
             return m.abandoned or self.lost_its_ledger(m, host, t, reason)
 
@@ -994,9 +1049,10 @@ class Judge:
             and not self.r.restarts(m.source, m.began, t)
         )
 
-    def has_twin(self, m):
+    def has_twin(self, m, t):
         """An attempt that the source never chose may fail beside the one that runs the VM."""
-        return self.r.restarts(m.to, m.began, m.over)
+        is_later = m.source_died < when(first(self.r.vmm[m.ran["g"]], what="attached")) > t
+        return self.r.restarts(m.to, m.began, m.over) and not is_later
 
     def precopy(self, m):
         if (
@@ -1020,6 +1076,8 @@ class Judge:
                 self.hold(47, made == asked, m, f"{asked} passes were asked for, and {made} made")
             elif first(m.waits, what="destination_ends", done=True) and not m.abandoned:
                 self.hold(47, forgot < INF, m, "neither host says how many passes were made")
+                made = m.last_word(m.to).get("passes", 0)
+                self.hold(47, made in (0, asked), m, f"{m.to} counts {made} of {asked} passes", 0)
 
     def rate(self, m):
         orders = [

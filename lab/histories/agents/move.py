@@ -4,6 +4,7 @@ It judges nothing. Where a promise says that something will happen, it waits and
 """
 
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -11,7 +12,7 @@ import time
 
 from rig import keepers
 
-from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS
+from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS, WIDOW_AIMS
 from .world import last_json, now, until
 
 ENDLESS = 1_000_000
@@ -20,7 +21,7 @@ PATIENCE = 75
 WANT_VM, ALLOW_POSTCOPY, START_POSTCOPY, ALLOW_THROTTLE = 1, 2, 4, 8
 REFUSED, COPYING, OFFERED = 1, 2, 3
 OF_BOTH_HOSTS = """kill_both cut reset loss damage outage abandon_in_a_cut small_packets
-    widow_in_a_cut widow_and_lose_the_other""".split()
+    widow_in_a_cut widow_and_lose_the_other lose_both_in_a_cut widow_and_abandon""".split()
 
 
 class Move:
@@ -39,6 +40,7 @@ class Move:
         )
         self.waiting, self.id, self.threads, self.orders = [], None, [], 0
         self.is_given_up, self.managers = False, []
+        self.is_abandoned = self.is_booted_afresh = False
         self.began_unix_ms = int(time.time() * 1000)
         self.managed, self.rate_lock, self.capped, self.taken_over = (
             bool(vm.spec["ticket"]),
@@ -51,6 +53,8 @@ class Move:
         passes, self.aims = rnd.choice(AIMS) if rnd.random() < 0.3 and not vm.plant else ("any", [])
         opens = rnd.random() < (0.8 if vm.setting["shape"] == "opened" else 0.05) and not vm.plant
         passes, self.aims = rnd.choice(OPENING_AIMS) if opens else (passes, self.aims)
+        if vm.setting["shape"] == "widows" and not opens and rnd.random() < 0.7:
+            passes, self.aims = rnd.choice(WIDOW_AIMS)
         self.passes = self.passes if passes == "any" else passes
         self.options = ["--precopy-passes", self.passes] if self.passes is not None else []
         for chance, more in (
@@ -102,7 +106,7 @@ class Move:
             self.plants["to"] += [("fail", "load", 1)] * (rnd.random() < 0.2)
         for moment in {moment for moment, _, _ in self.aims} & {"pause", "save", "load"}:
             self.plants["to" if moment == "load" else "source"].append(("slow", moment, 30))
-        is_widowed = any(kind == "widow_and_lose_the_other" for _, kind, _ in self.aims)
+        is_widowed = any("lose" in kind for _, kind, _ in self.aims)
         self.plants["to"] += [("slow", "load", 400)] * (opens or is_widowed)
         self.plants["to"] += [("lent_to",)] * ("--lend-pages" in self.options)
         if vm.plant:
@@ -145,7 +149,9 @@ class Move:
         )
 
     def ask(self, host, *words, **more):
-        return host.ask(*words, move=self.number, **more)
+        code, answer = host.ask(*words, move=self.number, **more)
+        self.is_abandoned |= words[0] == "abandon" and code == 0
+        return code, answer
 
     def expect(self, what, condition, step=0.005, help=None):
         """Waits for something that is promised, in the end with all faults healed."""
@@ -190,7 +196,7 @@ class Move:
             return self.world.note("move_over", move=self.number, begun=False)
         begun = self.begin_as_manager() if self.managed else self.begin()
         if begun:
-            self.world.spawn(self.tend_the_only_copy)
+            self.tending = self.world.spawn(self.tend_the_only_copy)
         if begun and self.id:
             self.do_harm()
         if begun:
@@ -198,7 +204,7 @@ class Move:
         self.world.note("move_over", move=self.number, begun=bool(begun))
 
     def tend_the_only_copy(self):
-        """While the source has it, the destination is given a VMM for it."""
+        """While the source has it, the destination is given a VMM for it, and another try."""
         until(lambda: self.is_widowed() or self.is_decided() or self.vm.move is not self, 600, 0.05)
         heard = now()
         while self.is_widowed() and not self.is_decided() and not self.is_given_up:
@@ -208,10 +214,18 @@ class Move:
                 heard = now()
             if phase == "PHASE_ENDED" or now() > heard + 5:
                 self.is_given_up = True
-            elif phase and len(self.waiting) < 3 and not any(g.alive for g in self.waiting):
+            elif phase and self.lacks_a_vmm():
                 if self.start_vmm() and self.managed:
                     self.managers.append(self.world.spawn(self.claim, self.waiting[-1]))
+            elif "retry" in status.get("waiting_for", ""):
+                self.ask(self.source, "retry", status["id"], "--not-started-elsewhere")
             time.sleep(0.2)
+
+    def lacks_a_vmm(self):
+        tried = [guest for guest in self.waiting if guest.has("attached")]
+        return len(tried) < 10 and not any(
+            guest.alive and not guest.has("return", name="load", failed=1) for guest in self.waiting
+        )
 
     def claim(self, guest):
         guest.say("steer", 0)
@@ -378,10 +392,25 @@ class Move:
             if self.ask(host, "status", self.id)[1].get("waiting_for")
         ]
         if (
-            not self.leaving.alive
+            not (self.leaving.alive or self.is_booted_afresh)
             and self.to in stuck
             and self.ask(self.to, "take-over", self.id, "--source-is-powered-off")[0] == 0
         ):
+            return
+        # A destination that has lost power cannot promise that it never ran the VM, but we can.
+        loaders = [guest for guest in self.waiting if guest.has("call", name="load")]
+        if (
+            self.is_widowed()
+            and self.helped > 2
+            and not (self.there("call", name="resume") or self.is_booted_afresh)
+            and not any(guest.alive for guest in loaders)
+            and re.search(
+                "no record|take-back",
+                self.ask(self.source, "status", self.id)[1].get("waiting_for", ""),
+            )
+            and self.ask(self.source, "take-back", self.id, "--destination-is-powered-off")[0] == 0
+        ):
+            self.helped = 0
             return
         # In precopy a source waits on past its timeout, while that peer takes up its other moves.
         # And a whole offer has no timeout, so a manager whose destination has gone keeps the VM.
@@ -401,6 +430,16 @@ class Move:
             ):
                 for guest in self.waiting:
                     guest.end("fault")
+
+    def may_be_booted_afresh(self):
+        """A host has called the VM lost or given it up, and no VMM is left that has had it."""
+        self.is_given_up = True
+        self.tending.join()
+        holders = [self.leaving] + [g for g in self.waiting if g.has("call", name="load")]
+        if not until(lambda: not any(guest.alive for guest in holders), 1):
+            return False
+        answers = (self.ask(host, "status", self.id)[1] for host in (self.source, self.to))
+        return self.is_abandoned or any(a.get("outcome") == "OUTCOME_LOST" for a in answers)
 
     def clean_up(self):
         """Sees that the side which does not have the VM lets go."""
@@ -495,15 +534,18 @@ class Move:
             "loaded": lambda: self.there("return", name="load"),
             "resume": lambda: self.there("call", name="resume"),
             "widowed": lambda: not self.leaving.alive and not time.sleep(0.6),
+            "next VMM": lambda: sum(bool(g.has("attached")) for g in self.waiting) > 1,
+            "next load": lambda: any(g.has("call", name="load") for g in self.waiting[1:]),
             "end": self.is_decided,
         }
         order = list(moments)
-        weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 0, 1]
+        weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 0, 0, 0, 1]
         drawn = rnd.choices(
             order, weights, k=rnd.choice([0, 0, 1] if self.aims else [1, 1, 2, 2, 3, 4, 6])
         )
-        plan = self.aims + [
-            (moment, rnd.choices(list(FAULTS), list(FAULTS.values()))[0], None) for moment in drawn
+        plan = [
+            (moment, rnd.choices([*FAULTS], FAULTS.values())[0] if kind == "any" else kind, side)
+            for moment, kind, side in self.aims + [(moment, "any", None) for moment in drawn]
         ]
         for moment, kind, side in sorted(plan, key=lambda fault: order.index(fault[0])):
             later = order.index(moment) < 3 and moments["pause"]
@@ -590,10 +632,24 @@ class Move:
                     time.sleep(rnd.choice([gap, 1.3, 3.5]))
             elif kind == "widow_in_a_cut":
                 with world.rules(*both_ways):
-                    time.sleep(0.6)
+                    time.sleep(rnd.choice([0.1, 0.6]))
                     if not self.is_decided():
                         self.leaving.end("fault")
                     time.sleep(2.6)
+            elif kind == "lose_both_in_a_cut":
+                with world.rules(*both_ways):
+                    for victim in rnd.sample([[self.leaving], list(self.waiting)], 2):
+                        for guest in victim if not self.is_decided() else []:
+                            guest.end("fault")
+                        time.sleep(rnd.choice([0, 0.1]))
+                    time.sleep(gap)
+            elif kind == "widow_and_abandon":
+                with world.rules(*both_ways):
+                    if not self.is_decided():
+                        self.leaving.end("fault")
+                        self.abandon_when_allowed(host)
+                    # Whoever has abandoned a VM need not go on tending it.
+                    self.is_given_up |= self.is_abandoned and rnd.random() < 0.7
             elif kind == "widow_and_lose_the_other":
                 loading = until(lambda: self.there("call", name="load"), 2, 0.001)
                 if loading and not self.is_decided():
@@ -662,8 +718,7 @@ class Move:
                     )
             elif kind == "abandon_in_a_cut":
                 with world.rules(*both_ways):
-                    time.sleep(1.2)
-                    self.order("abandon", host)
+                    self.abandon_when_allowed(host)
             elif kind == "slow_link":
                 host.shape(self.vm.setting["mbit"] // rnd.choice([4, 20]))
                 time.sleep(gap + 0.3)
@@ -722,6 +777,14 @@ class Move:
         )[0] not in (4, 5):
             self.taken_over = True
 
+    def abandon_when_allowed(self, host):
+        """That takes up to 5 s of silence."""
+        for wait in (1.2, 4.3):
+            time.sleep(wait)
+            self.order("abandon", host)
+            if self.vm.abandoned == self.number or self.is_decided():
+                return
+
     def take_back(self):
         """The destination has lost power. As the runbook says, only a VM that never ran there."""
         for guest in self.waiting:
@@ -742,6 +805,7 @@ class Move:
                 ["max-rate", "1Mbit", move.id],
                 ["take-over", move.id, "--source-is-powered-off"],
                 ["take-back", move.id, "--destination-is-powered-off"],
+                ["retry", move.id, "--not-started-elsewhere"],
             ]
         )
         host = rnd.choice([move.source, move.to])

@@ -277,7 +277,9 @@ class Run:
         elif kind == "dirty-rate":
             ask("calc-dirty-rate", calc_time=1)
         elif kind == "resize":
-            ask("block_resize", device="data", size=(256 + 64 * self.counts["moves"]) * MiB)
+            size = (256 + 64 * self.counts["moves"]) * MiB
+            if "error" in ask("block_resize", device="data", size=size):
+                return "a resize that was refused"
         elif kind == "snapshot":
             ask("blockdev-snapshot-internal-sync", device="data", name=f"s{self.counts['moves']}")
         elif kind == "reset":
@@ -326,8 +328,11 @@ class Run:
             raise Breach(f"a move does not end: {story}: {source.status(self.id)}") from None
         migration = source.status(self.id)
         story += [migration.outcome, f"by {migration.tracking}"]
-        if migration.outcome not in (outcomes or ["completed"]):
+        # The destination has opened the disk with its old size, so it must not take the VM.
+        if migration.outcome not in (outcomes or ["failed" if "resize" in story else "completed"]):
             raise Breach(f"a move has ended wrongly: {story}: {migration.reason}")
+        if migration.outcome == "failed" and "load failed" not in migration.reason:
+            raise Breach(f"a move has failed for another reason: {story}: {migration.reason}")
         if migration.outcome == "completed":
             self.counts["completed"] += 1
             destination.wait(self.id)
