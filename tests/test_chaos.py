@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from chaos.checker import PROMISES, check, fails_only_for_a_reason
+from chaos.checker import PROMISES, check, fails_only_for_a_reason, never_lost
 from chaos.episode import COMPARING_BYTES_PER_S, play
 from chaos.move import Move
 from chaos.plan import draw_capped_episode, draw_episode, draw_lively_episode
@@ -293,3 +293,27 @@ def test_a_cancel_may_end_as_a_failure_only_if_lost_with_a_disk(
     ]
     (story,) = stories([entry | {"at_ns": at_ns} for at_ns, entry in enumerate(entries)])
     assert any(fails_only_for_a_reason(story)) != is_excused
+
+
+def story_of(*entries):
+    move = dict(kind="move", id="1", vm="db", told_to_fail=False, source="a", destination="b")
+    entries = [dict(kind="episode", impatient=False), move, *entries]
+    (story,) = stories([entry | {"at_ns": at_ns} for at_ns, entry in enumerate(entries)])
+    return story
+
+
+@pytest.mark.parametrize("do", ["kill_vmm", "destroy"])
+def test_a_source_may_lose_a_vm_only_with_its_whole_host(do):
+    harms = [dict(kind="harm", do=harm, id="1", side="source") for harm in (do, "kill_vmm")]
+    story = story_of(dict(kind="harm", do="kill", host="a", disk="intact"), *harms)
+    assert any(never_lost(story)) == (do != "destroy")
+
+
+@pytest.mark.parametrize("reason", ["the VMM has exited", "reset"])
+def test_a_move_whose_vmm_was_killed_must_say_so(reason):
+    failed = {"outcome": "failed", "reason": reason}
+    story = story_of(
+        dict(kind="harm", do="kill_vmm", id="1", side="destination"),
+        dict(kind="call", target="1", verb="status", host="a", reply=failed),
+    )
+    assert any(fails_only_for_a_reason(story)) == (reason == "reset")

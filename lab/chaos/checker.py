@@ -128,8 +128,7 @@ def _was_destroyed(story):
     """Whether a host lost its part of the VM after the handover, which nothing can survive."""
     if story.first("destination", "resumed") < story.vmm_killed_ns("destination") < math.inf:
         return True
-    kills = [kill for kill in story.agent_kills("source") if kill["at_ns"] > story.started_ns]
-    return bool(kills) and story.vmm_killed_ns("source") < math.inf
+    return story.was_destroyed("source")
 
 
 def never_lost(story):
@@ -155,10 +154,17 @@ def _cancel_was_forgotten(story):
     if not {None, *_UNANSWERED} & errors or story.endings("destination") != ["discarded"]:
         return False
     gone_ns, kills = story.vmm_gone_ns("destination"), story.agent_kills("destination")
-    before = [kill["disk"] for kill in kills if kill["at_ns"] < gone_ns]
     after = [kill["disk"] for kill in kills if kill["at_ns"] >= gone_ns]
     # What an agent on a full disk knows dies with it.
-    return any(disk != "intact" for disk in after) or (bool(after) and before[-1:] == ["full"])
+    was_full = story.had_a_full_disk("destination", gone_ns)
+    return any(disk != "intact" or was_full for disk in after)
+
+
+def _names_its_vmm(story, reason):
+    """One that was killed, or told to fail. A restarted agent may only have missed it."""
+    if not story.told_to_fail and story.vmm_killed_ns("destination") == math.inf:
+        return False
+    return "VMM" in reason or any(story.agent_kills(side) for side in SIDES)
 
 
 def _names_what_it_met(story, reason):
@@ -198,7 +204,7 @@ def fails_only_for_a_reason(story):
             if status["outcome"] in ("cancelled", "failed", "lost") and not status["reason"]:
                 yield f"the {side} gives no reason"
             timed_out = story.impatient and any(text in status["reason"] for text in _TIMEOUTS)
-            excused = timed_out or story.told_to_fail or story.vmm_killed_ns(SIDES[1]) < math.inf
+            excused = timed_out or _names_its_vmm(story, status["reason"])
             excused |= "has no record" in status["reason"] and _cancel_was_forgotten(story)
             excused |= _names_what_it_met(story, status["reason"])
             excused |= _names_a_lost_log(story, status["reason"])

@@ -111,9 +111,16 @@ class Story:
         return min([self.vmm_killed_ns(side), *(event["at_ns"] for event in left)])
 
     def agent_kills(self, side):
-        """All kills of that host's agent, from the episode's start to this migration's end."""
+        """The kills of that host's agent in this migration's round."""
+        return select(self._harms(), "harm", do="kill", host=self.hosts[side])
+
+    def had_a_full_disk(self, side, at_ns):
+        """It stays full until the agent's next kill."""
         kills = select(self._entries, "harm", do="kill", host=self.hosts[side])
-        return [kill for kill in kills if kill["at_ns"] < self.last_ns]
+        return [kill["disk"] for kill in kills if kill["at_ns"] < at_ns][-1:] == ["full"]
+
+    def was_destroyed(self, side):
+        return bool(select(self._own, "harm", do="destroy", side=side))
 
     def _round_began_ns(self):
         rounds = (e["at_ns"] for e in select(self._entries, "agents"))
@@ -134,7 +141,8 @@ class Story:
     def could_not_write(self, side):
         """Whether that host's history may have missed a write in this round."""
         shortages = select(self._harms(), "harm", do="short", host=self.hosts[side])
-        return any(shortage["of"] in ("descriptors", "disk") for shortage in shortages)
+        was_short = any(shortage["of"] in ("descriptors", "disk") for shortage in shortages)
+        return was_short or self.had_a_full_disk(side, self._round_began_ns())
 
     def phase_at(self, at_ns):
         if at_ns >= min(self.first(side, "ended") for side in SIDES):
