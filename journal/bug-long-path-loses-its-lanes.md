@@ -13,4 +13,6 @@ Over the lab's link of packets at 300 ms, a move of 16 MiB lost 10 to 51 lanes b
 
 **Wrong guess.** That the machine's load had starved the history's delay line. Moves over the lab's own link had all ended, but only since some chunks got through between the cuts.
 
-**Test.** `test_no_lane_is_given_up_while_tcp_waits_for_a_round_trip`.
+**What is left.** That cost breaks the promise on silence, as an independent tester measured. With a round trip longer than `link.silence`, that promise and the one that a move ends cannot both hold. A little below it, the second round trip is a margin for queues.
+
+**Tests.** `test_no_lane_is_given_up_while_tcp_waits_for_a_round_trip`, and `test_a_cut_of_a_long_path_is_noticed_within_link_silence`, which is expected to fail.

@@ -273,6 +273,71 @@ def test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_si
     assert waiting.read() == tenant.read()
 
 
+# The lock on a file is fair, so whoever else wants it waits for all of these threads.
+ZEROER = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <unistd.h>
+void* run(void* punches) {
+  for (;;) fallocate(0, punches ? FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE : 0, 0, 256 << 20);
+}
+int main(void) {
+  pthread_t thread;
+  for (long i = 0; i < 1000; ++i) pthread_create(&thread, 0, run, (void*)(i % 2)), usleep(300);
+  puts("ready"), fflush(stdout);
+  pause();
+}
+"""
+
+
+def offer_huge_pages(host, file):
+    files = [file, fake_vmm.userfaultfd(), open("/proc/self/pagemap", "rb")]
+    size = os.fstat(file.fileno()).st_size
+    body = struct.pack("=H6sBQQQ16x6BHQ", 6, b"tenant", 1, 0, size, 0, 0, 0, 1, 0, 0, 0, 0, 0)
+    connection = fake_vmm.connect(host)
+    socket.send_fds(connection, [message(ATTACH, body)], [file.fileno() for file in files])
+    return connection
+
+
+WINS_THE_RACE = pytest.mark.xfail(reason="mmap() takes the file's lock with our own locked")
+
+
+@pytest.mark.parametrize("begins", ["before", pytest.param("meanwhile", marks=WINS_THE_RACE)])
+def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else(rig, begins):
+    if not rig.reserve(2 * MiB, 256 * MiB):
+        pytest.skip("huge pages cannot be had")
+    zeroer, log, gate = (rig.directory / name for name in ("zeroer", "zeroer.log", "gate"))
+    subprocess.run(
+        ["cc", "-pthread", "-o", zeroer, "-xc", "-"], input=ZEROER, text=True, check=True
+    )
+    a = rig.host("a", start=False)
+    a.agent_wrapper = preloading(rig, "late_mapping.c", MAPPING_GATE=gate)
+    a.start()
+    with open(os.memfd_create("huge", os.MFD_HUGETLB), "r+b", buffering=0) as file:
+        file.truncate(256 * MiB)
+        if begins == "meanwhile":
+            gate.touch()
+            connection = offer_huge_pages(a, file)
+            wait_until(gate.read_text, "the agent to be about to map")
+        zeroing = rig.adopt(Process([zeroer], log, stdin=file))
+        wait_until(lambda: "ready" in log.read_text(), "the threads")
+        if begins == "before":
+            connection = offer_huge_pages(a, file)
+        gate.unlink(missing_ok=True)
+        time.sleep(0.5)
+        began = time.monotonic()
+        (letting_go := threading.Timer(6, zeroing.kill)).start()
+        assert FakeVmm(bytes(MiB)).attach(a)
+        waited = time.monotonic() - began
+        letting_go.cancel()
+        zeroing.kill()
+        wait_until(lambda: "tenant" in a.vms(), "the tenant to get in once it has let go")
+        connection.close()
+    assert waited < 5, "the queue for that lock takes some 15 s"
+
+
 VM = spec("256MiB", "2MiB", (STORM | {"vcpus": 128},))
 CHUNKS = 1024
 

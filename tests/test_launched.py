@@ -130,6 +130,27 @@ def test_no_other_host_gets_the_vmm_that_is_launched_for_one(rig, a):
         assert a.wait(id).outcome == "completed"
 
 
+def test_no_other_host_gets_the_launched_vmm_after_a_restart(rig, a):
+    vm, c = rig.vm(SMALL), rig.host("c")
+    vm.command = ["env", "-u", "PAGEFERRY_SOURCE", *vm.command]  # As the packaged unit.
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        vm.boot(a)
+        assert FakeVmm(bytes(vm.memory), vm.name).attach(c)
+        id = a.migrate(vm.name, b).id
+        pid = launcher.await_launch()
+        a.pause()  # So that the other host is the first to call.
+        b.kill()
+        b.start()
+        other = c.migrate(vm.name, b, precopy_passes=10**6).id
+        wait_until(lambda: any(known.id == other for known in b.migrations()), "its call")
+        launcher.let(pid)
+        refused = c.wait(other, lambda now: now.outcome or now.transferred_bytes > 0)
+        assert refused.outcome == "failed" and "from another host" in refused.reason
+        a.resume()
+        assert a.wait(id).outcome == "completed"
+
+
 def test_a_vmm_that_an_operator_has_started_goes_on_waiting_after_a_cancel(rig, a):
     vm = rig.vm(SMALL)
     with SlowLauncher(rig, vm) as launcher:

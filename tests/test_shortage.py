@@ -283,3 +283,18 @@ def test_a_cancel_frees_the_destinations_memory_once_a_shortage_has_passed(hosts
         wait_until(lambda: END in arriving.commands, "the ending")
         time.sleep(0.5)
     wait_until(lambda: os.fstat(arriving.memory.fileno()).st_blocks == 0, "the memory to be freed")
+
+
+@unsanitized
+@pytest.mark.parametrize("end", ["source", "destination"])
+def test_an_agent_that_lacks_a_process_to_free_memory_with_still_stops(rig, hosts, end):
+    a, b = hosts.values()
+    vm = rig.vm(SMALL)
+    leaving, _ = vm.boot(a), vm.expect(b)
+    id = a.migrate(vm.name, b, precopy_passes=10**9).id
+    a.wait(id, lambda now: now.passes > 1)
+    with shortage.limited(hosts[end].process, "nproc", 1):
+        a.cancel(id)
+        leaving.wait("ended")
+        time.sleep(3)
+        assert hosts[end].stop() == 0

@@ -118,7 +118,7 @@ void touch_memory(const GuestMemory& memory, Input& input, const Descriptors& ow
       *memory.at(region, offset) = std::byte{1};
     }
   }
-  memory.discard();
+  memory.discard(false);
 }
 
 void command(VmmSession& session, Input& input, const Descriptors& own) {

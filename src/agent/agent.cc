@@ -628,6 +628,10 @@ void Agent::serve_vmm(Fd socket) {
   --silent_vmms_;
   if (!session) return log::warn("turned a VMM away", {{"error", session.error().message}});
   Vm vm = *std::move(session);
+  if (Result<> is_free = vm->memory().await_free_locks(); !is_free) {
+    log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", is_free.error().message}});
+    return vm->refuse(is_free.error().message);
+  }
   if (vm->is_kept()) return serve_keeper(vm);
   // A VMM whose connection broke may call again before its first call is dealt with.
   std::unique_lock turn(attach_mutexes_[vm->pid() % attach_mutexes_.size()]);

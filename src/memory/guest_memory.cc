@@ -45,6 +45,14 @@ Result<GuestMemory> GuestMemory::open(std::span<const RegionFile> regions) {
   return memory;
 }
 
+Result<> GuestMemory::await_free_locks() const {
+  std::vector<int> huge;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (!has_small_pages(region)) huge.push_back(files_[region].fd.get());
+  }
+  return Puncher::await_free_locks(huge);
+}
+
 Result<> GuestMemory::map_regions() {
   if (!mappings_.empty()) return {};
   std::vector<GuardedMapping> mappings;
@@ -154,11 +162,11 @@ uint64_t GuestMemory::hole_bytes() const {
   return bytes;
 }
 
-void GuestMemory::discard() const {
+void GuestMemory::discard(const std::atomic<bool>& gives_up) const {
   std::vector<Puncher::Hole> holes;
   for (size_t region = 0; region < files_.size(); ++region) note_hole(layout_.whole(region), holes);
   // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
-  Puncher::give_back(holes);
+  Puncher::give_back(holes, gives_up);
 }
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }

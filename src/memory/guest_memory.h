@@ -23,6 +23,8 @@ class GuestMemory {
   // The same in two steps. Between them only the files may be used, and by one thread.
   static Result<GuestMemory> open(std::span<const RegionFile> regions);
   Result<> map_regions();
+  // Call this first. Mapping huge pages waits for their file's lock with our address space locked.
+  Result<> await_free_locks() const;
 
   std::span<const RegionShape> shapes() const { return layout_.shapes(); }
   const VmmLayout& layout() const { return layout_; }
@@ -71,7 +73,7 @@ class GuestMemory {
   uint64_t hole_bytes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
-  void discard() const;
+  void discard(const std::atomic<bool>& gives_up) const;
 
   // False once a touch has found no memory behind it, as when the VMM has shrunk its file, or a
   // poisoned page. From then on its region reads as zeros and loses writes, so ask after copying

@@ -45,7 +45,7 @@ TEST_P(GuestMemoryTest, AllocatesOnlyWhenAskedAndKeepsWhatIsThere) {
   must(memory.prefault(region_->pages(0, 3)));
   EXPECT_EQ(allocated_bytes(*region_), 3 * GetParam());
   EXPECT_EQ(region_->read(1), 7);
-  memory.discard();
+  memory.discard(false);
   EXPECT_EQ(allocated_bytes(*region_), 0);
 }
 

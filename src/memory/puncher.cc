@@ -24,15 +24,30 @@ extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument
 namespace pageferry {
 namespace {
 
+// A lock that is had this soon has no long queue, whatever a busy core has added.
+constexpr Duration kAtOnce = 20ms;
+constexpr int kTriesOfLocks = 5;
+
 struct Errand {
   std::span<const Puncher::Hole> holes;
   std::span<const int> kept;  // Descriptors, in rising order.
+  bool awaits_locks = false;  // Of all that it keeps.
 };
+
+// On hugetlbfs, even asking for the position takes the file's lock.
+bool are_locks_free(std::span<const int> files) {
+  for (int tries = 0; tries < kTriesOfLocks; ++tries) {
+    Instant began = now();
+    for (int file : files) ::syscall(SYS_lseek, file, 0, SEEK_CUR);
+    if (now() - began < kAtOnce) return true;
+  }
+  return false;
+}
 
 // It runs in the place of the thread that waits for it, and may neither allocate nor take a lock.
 // It exits with an errno, or 0.
 int run_child(void* argument) {
-  const auto& [holes, kept] = *static_cast<const Errand*>(argument);
+  const auto& [holes, kept, awaits_locks] = *static_cast<const Errand*>(argument);
   ::prctl(PR_SET_NAME, "pageferry-punch");
   {
     // The agent may have closed a lingering socket since, and left the last close to us.
@@ -52,10 +67,11 @@ int run_child(void* argument) {
     }
     if (is_guarded) refuse_holes(file, true);
   }
-  return 0;
+  return awaits_locks && !are_locks_free(kept) ? EBUSY : 0;
 }
 
-Result<> run_in_child(Errand errand) {
+// Returns false if it waited for locks in vain.
+Result<bool> run_in_child(Errand errand) {
   alignas(16) std::array<std::byte, 64 * kKiB> stack;
   // Without a signal for its exit, no other wait for a child can take it.
   pid_t child = __clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, &errand);
@@ -66,7 +82,8 @@ Result<> run_in_child(Errand errand) {
   while (::waitpid(child, &status, __WALL) < 0) {
     if (errno != EINTR) return fail_errno("waiting for the process that empties guest memory");
   }
-  if (status == 0) return {};
+  if (status == 0) return true;
+  if (errand.awaits_locks && WIFEXITED(status) && WEXITSTATUS(status) == EBUSY) return false;
   errno = WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
   return fail_errno("emptying guest memory");
 }
@@ -91,17 +108,27 @@ Result<> Puncher::punch(std::span<const Hole> holes) const {
 
   if (calls_ == 0) last_progress_ = now();
   ++calls_;
-  Result<> punched = run_in_child({holes, kept});
+  Result<bool> punched = run_in_child({holes, kept});
   last_progress_ = now();
   --calls_;
-  return punched;
+  PF_TRY(punched);
+  return {};
 }
 
-void Puncher::give_back(std::span<const Hole> holes) {
+void Puncher::give_back(std::span<const Hole> holes, const std::atomic<bool>& gives_up) {
   for (;; std::this_thread::sleep_for(10ms)) {
     Result<> punched = Puncher().punch(holes);
-    if (punched || punched.error().kind != Error::Kind::kRefused) return;
+    if (punched || punched.error().kind != Error::Kind::kRefused || gives_up) return;
   }
+}
+
+Result<> Puncher::await_free_locks(std::span<const int> files) {
+  if (files.empty()) return {};
+  std::vector kept(files.begin(), files.end());
+  std::ranges::sort(kept);
+  if (run_in_child({.kept = kept, .awaits_locks = true}).value_or(true)) return {};
+  return fail(Error::Kind::kRefused,
+              "the VMM keeps the lock on its memory's file busy; it is admitted once it lets go");
 }
 
 Result<> Puncher::check_none_pending(const Fd& ledger) {

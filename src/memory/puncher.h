@@ -31,8 +31,12 @@ class Puncher {
   // After a failure some may have been punched, and none will be.
   Result<> punch(std::span<const Hole> holes) const;
   // For memory that nobody will use again, so that a late punch does no harm. It takes no lock and
-  // no descriptor, and waits for as long as the host has no process to give.
-  static void give_back(std::span<const Hole> holes);
+  // no descriptor, and waits for as long as the host has no process to give, or until `gives_up`.
+  static void give_back(std::span<const Hole> holes, const std::atomic<bool>& gives_up);
+
+  // Has a child wait until these files' locks can be had at once, and fails if they are kept busy.
+  // Without a process to spare it cannot tell, and succeeds.
+  static Result<> await_free_locks(std::span<const int> files);
 
   // When the calls that are under way last got on, or kNever if there are none.
   Instant busy_since() const { return calls_ > 0 ? last_progress_.load() : kNever; }

@@ -34,7 +34,7 @@ Launches::Launches(VmRegistry& vms, const Launcher& launcher, Duration timeout,
     bool had_ended = launch.until != kNever;
     launch.until = std::min(launch.until, (had_ended ? now() : sources_are_back_) + timeout);
     launcher.note_pending(launch);
-    (had_ended ? launches_ : inherited_).push_back({std::move(launch)});
+    (had_ended ? launches_ : inherited_).push_back({std::move(launch), !had_ended});
   }
   after_restart_ = std::jthread([this](const std::stop_token& stop) {
     std::stop_callback wake(stop, [this] { stop_.ring(); });
@@ -63,6 +63,7 @@ void Launches::note_launch(AttemptId attempt) {
   auto search = std::ranges::find(searches_, attempt, &Search::attempt);
   if (search == searches_.end()) return;
   launches_.push_back(*search);
+  launches_.back().is_launching = false;  // The search says so, for as long as it lasts.
   launcher_.note_pending(*search);
 }
 
@@ -79,6 +80,7 @@ void Launches::end_search(AttemptId attempt, bool found) {
     forget(launches_, launch);
   } else if (launch != launches_.end()) {
     launch->until = now() + timeout_;
+    launch->is_launching = false;
     launcher_.note_pending(*launch);
   } else if (auto older = std::ranges::find_if(inherited_, is_alike);
              found && older != inherited_.end()) {
@@ -90,8 +92,11 @@ void Launches::end_search(AttemptId attempt, bool found) {
 
 Result<> Launches::check_none_for_another(std::string_view vm, std::string_view source) {
   ScopedLock lock(mutex_);
-  for (const Search& search : searches_) {
-    if (!search.is_launching || search.vm != vm || search.source == source) continue;
+  auto is_in_the_way = [&](const Search& one) {
+    return one.is_launching && now() < one.until && one.vm == vm && one.source != source;
+  };
+  for (const auto* among : {&searches_, &launches_, &inherited_}) {
+    if (std::ranges::none_of(*among, is_in_the_way)) continue;
     return fail(Error::Kind::kRefused, "a VM named {} is on its way there from another host", vm);
   }
   return {};

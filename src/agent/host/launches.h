@@ -35,7 +35,7 @@ class Launches {
 
  private:
   struct Search : Launcher::Pending {
-    bool is_launching = false;
+    bool is_launching = false;  // Or an earlier agent was, for a migration that had not ended.
   };
 
   void forget(std::vector<Search>& among, std::vector<Search>::iterator launch) PF_REQUIRES(mutex_);

@@ -200,7 +200,7 @@ class ArrivingSessionVm final : public SessionVm<driver::ArrivingVm> {
   void forbid_writes() override { memory_.forbid_writes(); }
   // A manager may have filled it by other means, if the migration came too late.
   void discard_memory() override {
-    if (!vm_->is_managed()) memory_.discard();
+    if (!vm_->is_managed()) memory_.discard(host_.is_stopping);
   }
 
   std::unique_ptr<driver::FaultReader> read_faults() override {

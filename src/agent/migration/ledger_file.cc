@@ -207,10 +207,10 @@ Result<std::optional<std::vector<std::byte>>> LedgerFile::kept_state() const {
   return state;
 }
 
-void LedgerFile::drop_fingerprints() const {
+void LedgerFile::drop_fingerprints(const std::atomic<bool>& gives_up) const {
   Puncher::Hole all{fd_.get(), ledger_->fingerprints_offset(), state_offset(layout_) + kStateRoom,
                     true};
-  Puncher::give_back({&all, 1});
+  Puncher::give_back({&all, 1}, gives_up);
 }
 
 }  // namespace pageferry

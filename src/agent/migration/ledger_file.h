@@ -52,7 +52,7 @@ class LedgerFile {
 
   // Gives back the memory of a source's fingerprints and state, which the VMM would hold until it
   // next moves.
-  void drop_fingerprints() const;
+  void drop_fingerprints(const std::atomic<bool>& gives_up) const;
 
   // For all holes that this migration punches.
   const Puncher& puncher() const { return puncher_; }

@@ -40,7 +40,8 @@ void Migration::run() {
 }
 
 void Migration::drop_fingerprints() {
-  if (first_record_.role == Role::kSource && file_->is_spent()) file_->drop_fingerprints();
+  if (first_record_.role == Role::kSource && file_->is_spent())
+    file_->drop_fingerprints(host_.is_stopping);
 }
 
 void Migration::remember(bool ended) {
