@@ -429,6 +429,42 @@ def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, 
     assert b.wait(vm.name, lambda now: now.faults and now.faults.count > 200).faults.p99_ms < 5
 
 
+COLLAPSER = r"""
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+enum { kHuge = 2 << 20, kCollapse = 25 };
+int main(void) {
+  for (int i = 0; i < 60000; ++i) mmap(0, kHuge, PROT_READ, MAP_SHARED, 0, 0);
+  volatile char* last = mmap((void*)0x100000000000, kHuge, 3, MAP_SHARED | MAP_FIXED, 0, 0);
+  puts("ready"), fflush(stdout);
+  for (;; usleep(100000)) {
+    for (int at = 0; at < kHuge; at += 4096) last[at];
+    madvise((void*)last, kHuge, kCollapse);
+  }
+}
+"""
+
+
+@pytest.mark.xfail(reason="ledgers are touched under the lock that all leaving VMs share")
+def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
+    collapser = rig.directory / "collapser"
+    subprocess.run(["cc", "-o", collapser, "-xc", "-"], input=COLLAPSER, text=True, check=True)
+    tenant = rig.vm(spec("256MiB", "4KiB"))
+    leaving, _ = tenant.boot(a), tenant.expect(b)
+    a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
+    reader = dict(vcpus=1, record="4KiB", ops_per_s=200, phase="after_switchover")
+    vm = rig.vm(spec("256MiB", "4KiB", [reader]))
+    _, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    collapsing = set_upon_ledger(rig, collapser, leaving)
+    wait_until(lambda: "ready" in collapsing.log.read_text(), "the mappings")
+    time.sleep(15)
+    collapsing.kill()
+    assert b.status(vm.name).faults.max_ms < 500
+
+
 def can_punch(ledger):
     """By either call that does it."""
     whole = ctypes.c_long(0), ctypes.c_long(os.fstat(ledger.fileno()).st_size)

@@ -160,7 +160,7 @@ Finding check_ledger_guard() {
   Result<Fd> memfd = create_memfd("pageferry-check", 0);
   if (memfd && refuse_holes(memfd->get(), true))
     return {kOk, "this user may keep VMMs from punching holes in them"};
-  return {kWarning, "this user cannot guard them, so a hostile VMM can delay other VMs' faults",
+  return {kWarning, "this user cannot guard them, so a hostile VMM's holes can delay other VMs",
           "give the agent CAP_LINUX_IMMUTABLE"};
 }
 

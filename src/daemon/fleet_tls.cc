@@ -29,7 +29,8 @@ class ServerCheck final : public tls::ExternalCertificateVerifier {
   bool Verify(tls::TlsCustomVerificationCheckRequest* server,
               std::function<void(grpc::Status)> later, grpc::Status* verdict) override {
     auto turn = take_turn();
-    if (!trust_.revokes({server->peer_cert().data(), server->peer_cert().size()})) {
+    grpc::string_ref own = server->peer_cert(), chain = server->peer_cert_full_chain();
+    if (!trust_.revokes({own.data(), own.size()}, {chain.data(), chain.size()})) {
       return name_check_.Verify(server, std::move(later), verdict);
     }
     *verdict = {grpc::UNAUTHENTICATED, "its certificate is revoked"};

@@ -72,6 +72,21 @@ int verify_own_certificate(SSL_CTX* context, int purpose) {
   return check ? X509_STORE_CTX_get_error(check.get()) : X509_V_ERR_OUT_OF_MEM;
 }
 
+using Chain = openssl::Owned<STACK_OF(X509)>;
+
+// Null means that memory has run out.
+Chain read_chain(std::string_view pem) {
+  Chain chain(sk_X509_new_null());
+  if (!chain || pem.empty()) return chain;
+  openssl::Owned<BIO> bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  if (!bio) return nullptr;
+  while (openssl::Owned<X509> one{PEM_read_bio_X509(bio.get(), nullptr, nullptr, nullptr)}) {
+    if (!X509_add_cert(chain.get(), one.get(), X509_ADD_FLAG_UP_REF)) return nullptr;
+  }
+  ERR_clear_error();
+  return chain;
+}
+
 }  // namespace
 
 Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, const path& key,
@@ -105,13 +120,22 @@ Result<TlsContext> TlsContext::load(const path& ca, const path& certificate, con
   return TlsContext(std::move(tls), std::move(name));
 }
 
-bool TlsContext::revokes(std::string_view pem_certificate) const {
-  openssl::Owned<BIO> bio(
-      BIO_new_mem_buf(pem_certificate.data(), static_cast<int>(pem_certificate.size())));
-  openssl::Owned<X509> certificate(bio ? PEM_read_bio_X509(bio.get(), nullptr, nullptr, nullptr)
-                                       : nullptr);
+bool TlsContext::revokes(std::string_view pem_certificate, std::string_view pem_chain) const {
+  Chain own = read_chain(pem_certificate);
+  Chain shown = read_chain(pem_chain);
+  if (!shown || sk_X509_num(own.get()) <= 0) return true;
+  std::shared_ptr<SSL_CTX> context = current();
+  X509_STORE* store = SSL_CTX_get_cert_store(context.get());
+  // A peer need not show the CAs that we have ourselves.
+  Chain whole(
+      X509_build_chain(sk_X509_value(own.get(), 0), shown.get(), store, 1, nullptr, nullptr));
   ERR_clear_error();
-  return !certificate || is_revoked(SSL_CTX_get_cert_store(current().get()), certificate.get());
+  for (const Chain* chain : {&own, &shown, &whole}) {
+    for (int i = 0; i < sk_X509_num(chain->get()); ++i) {
+      if (is_revoked(store, sk_X509_value(chain->get(), i))) return true;
+    }
+  }
+  return false;
 }
 
 struct TlsContext::Peer {

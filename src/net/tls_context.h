@@ -32,8 +32,9 @@ class TlsContext {
   // When the first of the revocation lists says that a newer one is due. It stays in force.
   std::optional<std::chrono::sys_seconds> revocations_expiry() const;
 
-  // For a peer that another library has verified. What is no certificate counts as revoked.
-  bool revokes(std::string_view pem_certificate) const;
+  // For a peer that another library has verified, with the chain that it showed. What is no
+  // certificate counts as revoked, and so does one whose issuer is.
+  bool revokes(std::string_view pem_certificate, std::string_view pem_chain) const;
 
   // Whom a stream has authenticated. It keeps this for as long as it is open. It fails if they were
   // revoked during the handshake.

@@ -17,10 +17,12 @@ using Context = grpc::ServerContext;
 
 // Empty if its certificate is revoked, which gRPC does not check.
 std::string caller_of(const grpc::ServerContextBase& context, const TlsContext& tls) {
-  auto pem = context.auth_context()->FindPropertyValues("x509_pem_cert");
-  if (pem.empty() || tls.revokes({pem[0].data(), pem[0].size()})) return "";
-  auto names = context.auth_context()->FindPropertyValues("x509_subject_alternative_name");
-  return names.empty() ? "" : std::string(names[0].data(), names[0].size());
+  auto first = [&](const char* property) {
+    auto values = context.auth_context()->FindPropertyValues(property);
+    return values.empty() ? "" : std::string(values[0].data(), values[0].size());
+  };
+  if (tls.revokes(first("x509_pem_cert"), first("x509_pem_cert_chain"))) return "";
+  return first("x509_subject_alternative_name");
 }
 
 Status status_of(const Result<>& result) {
