@@ -298,3 +298,12 @@ def test_an_agent_that_lacks_a_process_to_free_memory_with_still_stops(rig, host
         leaving.wait("ended")
         time.sleep(3)
         assert hosts[end].stop() == 0
+
+
+@unsanitized
+def test_an_agent_that_waits_for_a_thread_still_stops(hosts):
+    a = hosts["source"]
+    with shortage.limited(a.process, "nproc", 1), fake_vmm.connect(a):
+        wait_until(lambda: '"event":"waiting"' in a.log.read_text(), "it to wait for one")
+        a.process.signal(signal.SIGTERM)
+        assert a.process.wait(30) == 0

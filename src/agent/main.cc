@@ -11,6 +11,7 @@
 #include "agent/migration/keeper.h"
 #include "agent/sockets.h"
 #include "agent/startable.h"
+#include "agent/waiting_libc.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/metrics_server.h"
@@ -98,6 +99,7 @@ Result<> serve(const Options& options) {
 
   serve_until_stopped({.reload = [&] { return reload(options, tls, agent, member.get()); },
                        .check_pulse = [&] { return agent.check_pulse(); }});
+  exit_rather_than_wait();
   agent.stop_awaiting_vmms();
   return {};
 }

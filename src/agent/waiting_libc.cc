@@ -3,6 +3,8 @@
 // defines these functions in place of the C library's. The wait is as safe as a SIGSTOP, and
 // host/headroom.h keeps it rare.
 
+#include "agent/waiting_libc.h"
+
 #include <dlfcn.h>
 #include <fmt/core.h>
 #include <malloc.h>
@@ -27,6 +29,9 @@ namespace {
 
 constexpr Duration kRetry = 5ms;
 constexpr Duration kComplaintInterval = 1s;
+constexpr Duration kLongestWaitInAStop = 1s;
+
+constinit std::atomic<bool> is_stopping = false;
 
 // It writes the line itself, because the log allocates.
 void complain(std::string_view lack) {
@@ -50,9 +55,10 @@ void complain(std::string_view lack) {
 
 // Repeats `call` for as long as `is_short` says so of its result.
 auto await(std::string_view lack, auto call, auto is_short) {
-  for (;;) {
+  for (Duration waited{};; waited += kRetry) {
     auto result = call();
     if (!is_short(result)) return result;
+    if (is_stopping && waited >= kLongestWaitInAStop) ::_exit(0);
     complain(lack);
     std::this_thread::sleep_for(kRetry);
   }
@@ -78,6 +84,9 @@ Function* in_libc(const char* name) {
 }
 
 }  // namespace
+
+void exit_rather_than_wait() { is_stopping = true; }
+
 }  // namespace pageferry
 
 using namespace pageferry;
