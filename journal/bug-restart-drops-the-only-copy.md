@@ -11,7 +11,7 @@ Once both have gone, the keeper brings them to the next agent, as a session that
 It holds the VMM's presence, so `abandon`, a fleet's reboot and the shutdown script all see that the host is not empty. `KillMode=process` spares it.
 
 **What is left.** Killing the VMM, the agent and the keeper is the loss of the host. A VMM that dies before any agent has read its state has taken that with it.
-A migration that an older agent began has a keeper after the upgrade, but no room for the state, which it needs only until the destination has loaded it.
+A migration that an older agent began has a keeper after the upgrade, and [a file of its own for the state](bug-older-ledger-has-no-room-for-the-state.md).
 
 **Tests.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, [test_keeper.py](../tests/test_keeper.py), `test_a_restarted_source_has_the_state_that_the_last_agent_kept`,
 the simulator's family `orphans` with the planted `kept_state_is_forgotten`, and the model's `BUG_ALL_GOES_WITH_THE_AGENT`.

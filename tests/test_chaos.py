@@ -11,6 +11,7 @@ from chaos.checker import PROMISES, check, fails_only_for_a_reason, never_lost
 from chaos.episode import COMPARING_BYTES_PER_S, play
 from chaos.move import Move
 from chaos.plan import draw_capped_episode, draw_episode, draw_lively_episode
+from chaos.plan import draw_orphaned_episode
 from chaos.plan import draw_packet_episode, draw_plain_episode, draw_scarce_episode
 from chaos.schedule import Fault, Round, Trip
 from chaos.story import select, stories
@@ -22,6 +23,7 @@ DRAW = dict(
     lively=draw_lively_episode,
     scarce=draw_scarce_episode,
     capped=draw_capped_episode,
+    orphaned=draw_orphaned_episode,
     packets=draw_packet_episode,
 )
 FIXED_SEEDS = [(kind, seed) for kind, seeds in fixed_seeds("chaos") for seed in seeds]

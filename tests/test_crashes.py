@@ -204,7 +204,9 @@ def test_a_destroyed_host_is_waited_for_until_an_operator_gives_the_vm_up(rig, a
         assert not vmm.events("ended")
 
         host.abandon(move.id)
-        assert host.wait(move.id).outcome == "lost"
+        # A source that has sent everything cannot know that it has not arrived.
+        unsure = ["unknown"] * (destroyed == "destination")
+        assert host.wait(move.id).outcome in ["lost", *unsure]
         assert vmm.ending() == "discarded"
         assert not move.leaving.events("resumed")
 

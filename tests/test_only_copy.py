@@ -1,4 +1,4 @@
-"""Open bugs: a source that gives up the only copy of a VM, or calls one lost that is not."""
+"""A source never gives up the only copy of a VM, nor calls one lost that may not be."""
 
 import shutil
 import signal
@@ -12,10 +12,6 @@ from support import assert_healthy
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
-
-
-def known_bug(reason):
-    return pytest.mark.xfail(reason=reason, strict=True)
 
 
 def kill_source_vmm(move):
@@ -44,7 +40,6 @@ def test_restarting_the_source_agent_is_safe_after_its_vmm_has_died(rig, a, b):
         assert_healthy(move.arriving)
 
 
-@known_bug("a destination that has not heard of the pause gives up, and the source then does")
 def test_an_outage_at_the_pause_costs_only_time_though_the_source_vmm_dies(rig, a):
     b = rig.host("b", {"migration.peer_timeout": "1s"})
     with Staged(rig, a, b) as move:
@@ -60,7 +55,6 @@ def test_an_outage_at_the_pause_costs_only_time_though_the_source_vmm_dies(rig, 
         assert_healthy(move.arriving)
 
 
-@known_bug("a source begins no second attempt")
 @pytest.mark.parametrize("mishap", ["dies", "refuses once"])
 def test_a_second_vmm_can_take_a_vm_that_never_ran_in_the_first(rig, a, b, mishap):
     with Staged(rig, a, b) as move:
@@ -74,11 +68,12 @@ def test_a_second_vmm_can_take_a_vm_that_never_ran_in_the_first(rig, a, b, misha
             move.arriving.ask("on", point="load", action="none")
         second = move.vm.expect(b)
         move.go_on()
+        a.wait(move.id, lambda now: now.waiting_for.startswith("retry or abandon"))
+        a.retry(move.id)
         assert outcome_within(10, a, move.id) == "completed"
         assert_healthy(second if second.events("resumed") else move.arriving)
 
 
-@known_bug("only the destination's disk knew that the VM had arrived")
 def test_a_source_does_not_call_a_vm_lost_that_has_arrived_and_moved_on(rig, a, b):
     c = rig.host("c")
     with Staged(rig, a, b) as move:

@@ -69,9 +69,8 @@ def test_a_source_that_hears_that_the_vm_has_arrived_stops_calling_it_lost(rig, 
     a = rig.host("a")
     with Staged(rig, a, b) as move:
         move.reach("finish").cut_off()
-        a.wait(move.id, lambda now: "out of reach" in now.waiting_for)
-        a.abandon(move.id)
-        assert a.wait(move.id).outcome == "lost"
+        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "abandon", every=0.2)
+        assert a.wait(move.id).outcome == "unknown"
         move.go_on()
         wait_until(lambda: not a.status(move.id).untold_destination, "b to say its ending")
         assert a.cli("status", "--watch", move.id).returncode == 0

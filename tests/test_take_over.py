@@ -64,7 +64,7 @@ def test_a_vm_that_lacks_memory_is_not_taken_over_and_can_be_abandoned(rig, a, b
         said = take_over(move)
         assert said.returncode == 5 and "memory is missing" in said.stderr
 
-        b.abandon(move.id)
+        wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the abandon")
         assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
         assert "It never ran here. Ask a" in b.cli("status", "--watch", move.id).stdout
 

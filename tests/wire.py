@@ -41,6 +41,7 @@ class Hello(NamedTuple):
     key: bytes = bytes(16)
     ticket: int = 0
     debriefs: bool = False
+    after: bytes = b""
 
 
 class Reject(NamedTuple):
@@ -65,6 +66,10 @@ class Status(NamedTuple):
     lacks_state: bool = False
     never_resumed: bool = False
     gives_back: bool = False
+    will_pause: bool = False
+    may_time_out: bool = False
+    would_begin_again: bool = False
+    is_unsure: bool = False
 
 
 class Chunk(NamedTuple):
@@ -174,9 +179,9 @@ _TEXT = _Items(1)
 
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
-    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB"),
+    Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB", _Items(8, "B")),
     Reject: ("B", _TEXT),
-    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBB"),
+    Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBBBBBB"),
     Chunk: "QQQQQBB",
     CleanBitmap: ("Q", "Q", _Items(8)),
     StatePart: "QQQ",

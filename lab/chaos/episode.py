@@ -173,9 +173,13 @@ class _Round:
                         waiting_since.pop((move, side), None)
                         continue
                     since = waiting_since.setdefault((move, side), time.monotonic())
-                    if time.monotonic() > since + ABANDON_S and move.has_reached("resumed"):
+                    if time.monotonic() <= since + ABANDON_S:
+                        continue
+                    if move.has_reached("resumed"):
                         move.order(side, "abandon")
-                        del waiting_since[move, side]
+                    elif side == "source":
+                        move.save(move.waits_for(side, healed_ns) or "")
+                    del waiting_since[move, side]
             return all(move.is_settled(healed_ns) for move in self._moves)
 
         wait_until(is_settled, "the migrations to end, with all faults healed", HANG_S)
@@ -212,6 +216,8 @@ class _Round:
             move.order(side, do)
         elif do == "kill_vmm":
             move.kill_vmm(side)
+        elif do == "kill_unresumed":
+            move.kill_unresumed(for_s)
         elif do == "miss":
             move.miss(**details)
         elif do == "fail_log":

@@ -35,7 +35,7 @@ class Move:
         self._killed = set()
         self._turns = {side: threading.Lock() for side in self.hosts}
         self._born_ns = time.monotonic_ns()
-        self._told_to_fail = self._log_is_failing = False
+        self._told_to_fail = self._log_is_failing = self._never_ran = False
         for side, tripwires in trip.tripwires.items():
             for point, action in tripwires.items():
                 self.guests[side].ask("on", point=point, action=action)
@@ -104,6 +104,29 @@ class Move:
         self._record.add("harm", do="kill_vmm", id=self.id, side=side)
         self._killed.add(side)
         self.guests[side].process.kill()
+
+    def kill_unresumed(self, stall_s):
+        """Stalls the destination's VMM, and then kills it unless it has begun to resume the VM."""
+        process = self.guests["destination"].process
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            process.signal(signal.SIGSTOP)
+            wait_until(lambda: not process.alive or probes.is_stopped(process.pid), "a VMM to stop")
+            if not probes.has_yet_to_resume(process.pid):
+                return process.signal(signal.SIGCONT)
+            time.sleep(stall_s)
+            self._never_ran = True
+            self.kill_vmm("destination")
+
+    def save(self, waiting_for):
+        """Does as the runbook says, for a source that waits for an operator who knows the truth."""
+        if waiting_for.startswith("retry or abandon"):
+            if self._never_ran:
+                self._never_ran = False
+                self.guests["destination"] = self.vm.expect(self.hosts["destination"])
+                self._killed.discard("destination")
+            self.order("source", "retry")
+        elif self._never_ran:
+            self.order("source", "take_back")
 
     def destroy(self, side):
         """That host's agent has been killed. Its other VMs are spared."""

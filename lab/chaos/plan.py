@@ -111,6 +111,38 @@ def draw_capped_episode(seed):
     return add_changes(episode)
 
 
+def draw_orphaned_episode(seed):
+    """That seed's episode with VMMs that die where all of the VM is left, and no other twist."""
+    episode, rng = draw_plain_episode(seed), random.Random(f"orphaned {seed}")
+    # A source that had timed out would be running the VM when its VMM is killed.
+    episode.impatient = False
+    for plan in episode.rounds:
+        plan.faults = [f for f in plan.faults if f.do not in ("kill_vmm", "destroy", "cancel")]
+        for trip in plan.trips:
+            trip.tripwires["source"]["paused"] = rng.choice(("none", "5ms"))
+            trip.tripwires["destination"] |= {"load": "none", "loaded": "30ms"}
+        plan.faults += _draw_deaths(rng, rng.randrange(len(plan.trips)))
+    return add_changes(episode)
+
+
+def _draw_deaths(rng, vm):
+    def after(at, do, **details):
+        return Fault(do, vm, at, rng.choice((0, 0.005, 0.06)), details)
+
+    sides = rng.choice((["source"], ["destination"], SIDES, SIDES))
+    at = "loaded" if "destination" in sides else rng.choice(("loaded", "resumed"))
+    # It stretches the time from the load to the resume.
+    faults = [Fault("stall", vm, at, 0, {"channel": "all", "for_ms": rng.choice((20, 100))})]
+    # The source's VMM dies first, or it would be running the VM again by then.
+    kills = [("kill_vmm", {"side": "source"})] * ("source" in sides)
+    if "destination" in sides:
+        kills.append(("kill_unresumed", {"for_ms": rng.choice((0, 20, 200))}))
+    if "source" in sides:
+        agent = "kill", {"sides": ["source"], "for_ms": 20, "disk": rng.choice(DISKS)}
+        kills.insert(rng.randint(0, len(kills)), agent)
+    return faults + [after("recovery" if n else at, do, **its) for n, (do, its) in enumerate(kills)]
+
+
 def _draw_vm(rng, mib, page_size):
     vcpus = rng.choice((4, 16, 64))
     ops_per_s = rng.choice((200, 4000, 12000))

@@ -38,6 +38,7 @@ bool s_kept;
 bool s_held = true, s_has_state;
 bool s_vmm_gone;     /* The agent has heard so, which may be long after the kernel could tell it. */
 bool s_state_unread; /* The VMM has sent it. */
+bool s_has_word;     /* An operator's, that the VM has not been started elsewhere. */
 byte s_peer_stage;
 bool d_held[ATTEMPTS + 1];
 
@@ -54,6 +55,8 @@ byte s_said, d_said[ATTEMPTS + 1];
 
 /* An operator has given the VM up. */
 bool abandoned;
+/* Someone who found no VMM for it has booted it afresh, on a third host. */
+bool booted_afresh;
 /* A destination has told an operator that the VM stays, with no word from the source. */
 bool cancel_was_confirmed;
 
@@ -197,10 +200,30 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 /* No cancel, from either side, and no timeout ends a migration that is the VM's only way to live on. */
 #define cancel_is_safe s_vmm
 
+/* A source without a VMM leaves an attempt that has refused the VM. Its lanes go with it. */
+#define s_is_between_attempts (s_stage == PAUSED && s_attempt == 0)
+#ifdef BUG_NO_SECOND_ATTEMPT
+#define s_could_begin_again false
+#else
+#define s_could_begin_again (!is_managed && s_vmm_gone && s_has_state && (s_stage == PAUSED || s_stage == HANDED_OVER))
+#endif
+#ifdef BUG_A_LOST_VM_BEGINS_AGAIN
+#define lets_begin_again(stage) true
+#else
+#define lets_begin_again(stage) stays_at_source(stage)
+#endif
+#ifdef BUG_ATTEMPT_BEGINS_UNASKED
+#define s_waits_for_operator false
+#else
+#define s_waits_for_operator (s_is_between_attempts && !s_has_word)
+#endif
+#define s_may_be_retried (s_held && s_is_between_attempts && !s_has_word && !booted_afresh)
+#define s_leave_attempt() assert(!ran_at_destination); d_said[s_attempt] = 0; s_said = 0; s_attempt = 0; s_stage = PAUSED; s_peer_stage = 0
+
 /* Source::handle_status and Source::follow_peer. */
 inline follow_peer(b, stage) {
   if
-  :: s_attempt == 0 && !has_ended(stage) -> s_attempt = b
+  :: s_attempt == 0 && !has_ended(stage) -> s_attempt = b; s_has_word = false
   :: else
   fi;
   if
@@ -213,8 +236,9 @@ inline follow_peer(b, stage) {
   :: !has_ended(s_stage) && stage == COMPLETED -> s_advance(COMPLETED)
   :: else ->
     if
-    :: !s_vmm_lives -> s_advance(LOST)
-    :: s_stage == HANDED_OVER && !is_refusal(stage) -> s_advance(LOST)
+    :: !s_vmm_lives && lets_begin_again(stage) /* It decides once it has heard of the death. */
+    :: !s_vmm_lives && !lets_begin_again(stage) -> s_advance(LOST)
+    :: s_vmm_lives && s_stage == HANDED_OVER && !is_refusal(stage) -> s_advance(LOST)
     :: else -> s_advance(STAYED)
     fi
   fi;
@@ -223,6 +247,7 @@ inline follow_peer(b, stage) {
 
 #define s_hears(b, stage) \
   :: d_step { s_held && !is_alone && said(d_said[b], stage) && is_ours(b) && \
+              !(s_is_between_attempts && stage > COMPLETED) && !s_waits_for_operator && \
               stage > s_peer_stage && !has_ended(s_peer_stage) -> follow_peer(b, stage) }
 
 #define s_hears_attempt(b) \
@@ -236,8 +261,14 @@ end:
   do
   s_hears_attempt(1)
   s_hears_attempt(2)
-  :: d_step { s_held && (s_stage > PAUSED || s_has_state) && !said(s_said, s_stage) ->
+  :: d_step { s_held && (s_stage > PAUSED || s_has_state) && !s_is_between_attempts && !said(s_said, s_stage) ->
               say(s_said, s_stage) }
+  :: d_step { s_held && s_vmm_gone && has_ended(s_peer_stage) && !has_ended(s_stage) ->
+              if
+              :: s_could_begin_again -> s_leave_attempt()
+              :: else -> s_advance(LOST)
+              fi }
+  :: d_step { s_may_be_retried -> s_has_word = true }
   :: d_step { s_held && s_stage == PREPARING && s_peer_stage == COPYING -> s_stage = COPYING }
   :: d_step { s_held && s_stage == COPYING -> s_stage = PAUSING }
   :: d_step { s_held && s_wants_state && s_running -> s_running = false }
@@ -366,7 +397,9 @@ proctype destination(byte b) {
 end:
   do
   /* A hello that lets it begin can come at any time, however late. */
-  :: d_step { attempts == b - 1 && !d_held[b - 1] && disk_attempt == 0 ->
+  :: d_step { attempts == b - 1 && ((!d_held[b - 1] && disk_attempt == 0) ||
+                (s_held && s_is_between_attempts && !s_waits_for_operator &&
+                 (!d_held[b - 1] || has_ended(d_stage[b - 1])))) ->
               attempts++; d_held[b] = true; d_vmm[b] = true }
   :: d_step { d_held[b] && d_stage[b] == PREPARING && d_vmm[b] ->
               d_advance(b, COPYING); disk_attempt = b; disk_stage = PREPARING }
@@ -375,7 +408,8 @@ end:
   :: d_step { d_held[b] && d_stage[b] == PAUSED && d_may_take(b) && d_vmm_lives(b) ->
               assert(d_vmm[b] && !s_resumed); d_advance(b, HANDED_OVER) }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
-              assert(!cancel_was_confirmed); d_running[b] = true; ran_at_destination = true }
+              assert(!cancel_was_confirmed && !ran_at_destination && !booted_afresh);
+              d_running[b] = true; ran_at_destination = true }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
 #ifdef MANAGED
   /* A manager that has not given up claims what is offered. */
@@ -432,7 +466,10 @@ end:
                    state_is_somewhere && !wants_at_source && !s_resumed)
 #define can_go_back (s_vmm && d_held[s_attempt] && !d_vmm[s_attempt] && d_stage[s_attempt] <= HANDED_OVER && \
                      !ran_at_destination)
-#define can_live (!abandoned && (both_vmms_live || can_go_on || can_go_back))
+#define can_begin_again (!is_managed && !s_vmm && (s_kept || s_has_state || s_state_unread) && !has_ended(s_stage) && \
+                         attempts == 1 && !ran_at_destination && d_held[1] && \
+                         (d_stage[1] == STAYED || (!d_vmm[1] && d_stage[1] <= HANDED_OVER)))
+#define can_live (!abandoned && !booted_afresh && (both_vmms_live || can_go_on || can_go_back || can_begin_again))
 
 init {
 #ifdef MANAGED
@@ -450,9 +487,14 @@ progress:
   :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm &&
               destination_is_off -> s_advance(STAYED) }
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
-  :: d_step { s_kept -> s_kept = false }
+  :: d_step { s_kept && !s_held -> s_kept = false }
+  :: d_step { s_held && s_could_begin_again && s_attempt != 0 && s_peer_stage < HANDED_OVER &&
+              destination_is_off -> s_leave_attempt() }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
-              s_claimed = false; s_state_unread = false }
+              s_claimed = false; s_state_unread = false; s_has_word = false }
+  /* The word lapses. And while the source waits for one, anybody may boot the VM afresh. */
+  :: d_step { s_has_word -> s_has_word = false }
+  :: d_step { s_is_between_attempts && !s_has_word -> booted_afresh = true }
 #ifdef MANAGED
   :: d_step { wants_at_source = true }
   :: d_step { wants_at_destination && s_stage == PAUSED -> wants_at_destination = false; claims_lapse() }

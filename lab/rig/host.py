@@ -202,6 +202,12 @@ class Host:
     def take_over(self, vm):
         return self.api.call("TakeOver", id_or_vm=vm, source_is_powered_off=True)
 
+    def take_back(self, vm):
+        return self.api.call("TakeBack", id_or_vm=vm, destination_is_powered_off=True)
+
+    def retry(self, vm):
+        return self.api.call("Retry", id_or_vm=vm, not_started_elsewhere=True)
+
     def migrations(self):
         return self.api.call("ListMigrations").migrations
 

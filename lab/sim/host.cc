@@ -130,6 +130,8 @@ const Summary* Host::recall(const Guest& guest) const {
   return past != agent_->history.end() ? &past->second : nullptr;
 }
 
+void Host::succeed(Outgoing& last) { run<Outgoing>(last.file(), *last.vmm(), &last); }
+
 void Host::remove_later(Migration& migration) {
   world_.timeline.after({}, [this, gone = &migration, kills = kills_] {
     if (kills != kills_) return;

@@ -37,6 +37,7 @@ class Host {
   Result<> check_resources() const;
   void remember(const Summary& summary, bool ended);
   const Summary* recall(const Guest& guest) const;
+  void succeed(Outgoing& last);
   void remove_later(Migration& migration);
 
   // Mishaps. A restarted agent's VMMs attach within `attach_time`.

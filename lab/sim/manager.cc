@@ -2,8 +2,13 @@
 
 namespace pageferry::sim {
 
-Manager::Manager(World& world, Guest& guest, Host& source, Host& destination)
-    : world_(world), guest_(guest), source_(source), destination_(destination) {
+Manager::Manager(World& world, Guest& guest, Host& source, Host& destination,
+                 std::function<void()> end_source)
+    : world_(world),
+      guest_(guest),
+      source_(source),
+      destination_(destination),
+      end_source_(std::move(end_source)) {
   terms_.allows_postcopy = guest.plan().manager->allows_postcopy;
   terms_.allows_throttle = guest.plan().cap.may_throttle != 0;
   world_.timeline.after({}, [this] { steer(); });
@@ -41,10 +46,22 @@ void Manager::steer() {
 
   for (Migration* migration : destination_.migrations_of(guest_)) {
     if (claims_from_ != kNever || !destination_.takes_orders()) break;
-    if (migration->driver().summary().offer == wire::Offer::kNone) continue;
+    wire::Offer offer = migration->driver().summary().offer;
+    if (offer == wire::Offer::kNone) continue;
+    is_whole_ = offer == wire::Offer::kWhole;
     claims_from_ = now + world_.dice.spread(10us, world_.dice.one_in(10) ? 10s : 50ms);
   }
-  has_claimed_ |= now >= claims_from_ && !terms_.wants_vm;
+  if (now >= claims_from_ && !terms_.wants_vm) {
+    // If the source's VMM has died by itself, an operator has to resume the VM.
+    bool has_died =
+        !has_ended_source_ && std::ranges::none_of(source_.vmms_of(guest_), &Vmm::alive);
+    if (!is_whole_ || !guest_.plan().manager->leaves_paused || has_died) {
+      has_claimed_ = true;
+    } else if (std::ranges::any_of(destination_.vmms_of(guest_), &Vmm::alive) &&
+               !std::exchange(has_ended_source_, true)) {
+      end_source_();
+    }
+  }
   bool refuses = guest_.plan().manager->refuses;
   steer(destination_, {.wants_vm = has_claimed_, .asks_first = refuses, .refuses_vm = refuses});
   world_.timeline.after(world_.dice.spread(100us, 50ms), [this] { steer(); });

@@ -10,7 +10,8 @@ namespace pageferry::sim {
 class Manager {
  public:
   // The VM's plan has a manager.
-  Manager(World& world, Guest& guest, Host& source, Host& destination);
+  Manager(World& world, Guest& guest, Host& source, Host& destination,
+          std::function<void()> end_source);
 
   // This does nothing unless postcopy is allowed.
   void start_postcopy();
@@ -20,6 +21,7 @@ class Manager {
   // While the VM was paused, it allowed less downtime than it takes to compare all memory.
   bool may_refuse_comparing() const;
   bool has_claimed() const { return has_claimed_; }
+  bool has_ended_source() const { return has_ended_source_; }
 
  private:
   void steer();
@@ -30,11 +32,14 @@ class Manager {
   Guest& guest_;
   Host& source_;
   Host& destination_;
+  const std::function<void()> end_source_;
   Terms terms_;  // The source's.
   Duration least_downtime_ = Duration::max();
   Instant downtime_changed_until_;
   Instant claims_from_ = kNever;
   bool has_claimed_ = false;
+  bool is_whole_ = false;
+  bool has_ended_source_ = false;
 };
 
 }  // namespace pageferry::sim

@@ -69,6 +69,7 @@ void Migration::start() {
   auto run = [this] {
     driver().run();
     process().yield();
+    make_successor();
     host_.remove_later(*this);
   };
   process().spawn(run, this);
@@ -116,7 +117,7 @@ void Migration::note_stage() {
                           name_of(stage), record().attempt.value, record().reason.view());
     if (stage != first_stage_ && vmm_ != nullptr && !vmm_->alive()) check_step(stage);
   }
-  world_.after_call(guest_.number(), record().role, stage);
+  world_.after_call(guest_.number(), record());
 }
 
 // This side has just taken a step, and its VMM is dead.
@@ -153,10 +154,16 @@ void Migration::trace(LaneId lane, std::string_view verb, const wire::Frame& fra
                         lane.value, verb, describe(frame));
 }
 
-Outgoing::Outgoing(Host& host, const LedgerFile& file, Vmm& vmm)
+Outgoing::Outgoing(Host& host, const LedgerFile& file, Vmm& vmm, Outgoing* last)
     : Migration(host, vmm.guest(), file, &vmm),
       requested_(guest_.layout().chunk_limit().value),
-      driver_(host.driver(), *this, "vm", make_leaving_vm(*this, vmm)) {}
+      driver_(host.driver(), *this, "vm", make_leaving_vm(*this, vmm)) {
+  if (last != nullptr) driver_.succeed(last->driver_);
+}
+
+void Outgoing::make_successor() {
+  if (driver_.begins_again()) host_.succeed(*this);
+}
 
 // A lane keeps its dialer for as long as it tries to be up.
 Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {

@@ -15,6 +15,8 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
  public:
   virtual driver::Migration& driver() = 0;
 
+  // Puts another in its place, if it has left its attempt.
+  virtual void make_successor() {}
   // Runs the driver on a thread of its own, and then has the host forget the migration.
   void start();
   // Follows an operator's order, which comes from outside any thread.
@@ -72,8 +74,9 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
 
 class Outgoing final : public Migration, private driver::SourceEnvironment {
  public:
-  Outgoing(Host& host, const LedgerFile& file, Vmm& vmm);
+  Outgoing(Host& host, const LedgerFile& file, Vmm& vmm, Outgoing* last = nullptr);
 
+  void make_successor() override;
   driver::Migration& driver() override { return driver_; }
 
  private:
@@ -103,6 +106,7 @@ class Incoming final : public Migration, private driver::DestinationEnvironment 
  private:
   Result<std::unique_ptr<driver::ArrivingVm>> claim_vm() override;
   bool is_vm_claimed() override;
+  bool has_spare_vmm() override { return true; }
   Result<std::optional<Launch>> launch_vmm() override;
 
   Instant vmm_waits_from_;

@@ -6,10 +6,17 @@ namespace pageferry::sim {
 
 using enum Mishap::Kind;
 
-void Run::count_call(size_t vm, Role side, Stage stage) {
+void Run::count_call(size_t vm, const Record& record) {
   Fate& fate = fates_[vm];
-  Stage& furthest = fate.furthest[std::to_underlying(side)];
-  furthest = std::max(furthest, stage);
+  Stage& furthest = fate.furthest[std::to_underlying(record.role)];
+  furthest = std::max(furthest, record.stage);
+  if (record.role == Role::kSource && record.stage == Stage::kFailed) {
+    fate.has_missed_cap |= record.reason.view().contains("over the cap of") ||
+                           record.reason.view().contains("passed in the first pass");
+  }
+  fate.has_been_owned |= record.role == Role::kDestination && record.handed_over != kNever;
+  if (record.is_between_attempts() && !std::exchange(fate.has_left_attempt, true))
+    fate.booted_afresh = world_.dice.one_in(4);
 
   Instant now = world_.timeline.now();
   Instant last_over = now;
@@ -168,7 +175,7 @@ void Run::destroy(Host& host) {
     if (&host_of(vm, Role::kSource) == &host) fate.may_be_lost = true;
     if (&host_of(vm, Role::kDestination) != &host) continue;
     fate.may_stay = fate.destination_destroyed = true;
-    fate.may_be_lost |= fate.furthest[std::to_underlying(Role::kDestination)] >= Stage::kPaused;
+    fate.may_be_lost |= fate.has_been_owned;
   }
   host.destroy();
 }
@@ -240,18 +247,40 @@ bool Run::take_over(size_t vm) {
   return false;
 }
 
-// The same for a destination that is off, and has never begun to run the VM.
+// The same for a destination that is off or has lost its VMM, and has never begun to run the VM.
 bool Run::take_back(size_t vm) {
   Host& host = host_of(vm, Role::kSource);
   Host& destination = host_of(vm, Role::kDestination);
-  if (!host.takes_orders() || !destination.destroyed() ||
+  auto holds_it = [](const Vmm* vmm) { return vmm->alive() && vmm->ledger() && !vmm->ending(); };
+  if (!host.takes_orders() ||
+      (!destination.destroyed() &&
+       std::ranges::any_of(destination.vmms_of(guests_[vm]), holds_it)) ||
       std::ranges::any_of(destination.vmms_of(guests_[vm]), &Vmm::has_begun_to_resume))
     return false;
   for (Migration* migration : host.migrations_of(guests_[vm])) {
     Result<> result = migration->driver().take_back();
     migration->note_stage();
     world_.timeline.trace("take-back: {}", result ? "accepted" : result.error().message);
+    fates_[vm].may_stay |= result.has_value();
     if (result || result.error().message.contains("try again")) return true;
+  }
+  return false;
+}
+
+// And that nobody has booted the VM afresh.
+bool Run::retry(size_t vm) {
+  Host& host = host_of(vm, Role::kSource);
+  if (!host.takes_orders()) return false;
+  for (Migration* migration : host.migrations_of(guests_[vm])) {
+    Summary summary = migration->driver().summary();
+    if (!summary.record.is_between_attempts()) continue;
+    if (fates_[vm].booted_afresh || host_of(vm, Role::kDestination).destroyed()) {
+      abandon(vm, Role::kSource);
+    } else if (summary.waiting_for.starts_with("retry or abandon")) {
+      Result<> result = migration->driver().retry();
+      world_.timeline.trace("retry: {}", result ? "accepted" : result.error().message);
+    }
+    return true;
   }
   return false;
 }

@@ -305,7 +305,19 @@ void draw_orphans(Dice& dice, Plan& plan) {
                             .disk = mishap.disk});
   };
   add(kKillVmm, kSource);
-  for (uint64_t left = dice.between(1, 3); left > 0; --left) add(kKillAgent, kSource);
+  for (uint64_t left = dice.between(1, 3); left > 0; --left) {
+    Mishap::Kind kind = dice.pick(
+        {kKillAgent, kKillAgent, kKillVmm, kKillVmm, kFailVmmStep, kHangVmm, kAbandon, kBlackhole});
+    add(kind, kind == kKillAgent && !dice.one_in(3) ? kSource : kDestination);
+    // The destination would time out, if it had not heard of the pause.
+    if (kind == kBlackhole) plan.mishaps.back().length = 3 * plan.settings.peer_timeout;
+  }
+}
+
+void add_paused_vms(Dice dice, Plan& plan) {
+  for (VmPlan& vm : plan.vms) {
+    if (vm.manager && !vm.manager->refuses) vm.manager->leaves_paused = dice.one_in(4);
+  }
 }
 
 void add_patches(Dice dice, Plan& plan) {
@@ -438,6 +450,7 @@ Plan draw_plan(Family family, uint64_t seed) {
     }
   }
   if (family == Family::kManagers) add_refusals(Dice(guest::derive(seed, 101)), plan);
+  if (family == Family::kManagers) add_paused_vms(Dice(guest::derive(seed, 102)), plan);
   if (family == Family::kChanges) add_changes(Dice(guest::derive(seed, 110)), plan);
   if (family == Family::kPackets) draw_packets(dice, plan);
   if (family == Family::kPaths) draw_paths(dice, plan);

@@ -14,7 +14,8 @@ namespace pageferry::sim {
 struct ManagerPlan {
   bool allows_postcopy = false;
   bool postcopy_after_precopy = false;  // As virsh's flag: it orders that after the first pass.
-  bool refuses = false;                 // It finds at the handover that the VM cannot run there.
+  bool leaves_paused = false;  // It takes a whole VM by ending the source's VMM, and claims none.
+  bool refuses = false;        // It finds at the handover that the VM cannot run there.
 };
 
 struct VmPlan {

@@ -77,6 +77,14 @@ plant(unheard_is_unloaded "no needless loss" handover/source_handover.cc
       "is_left_without_state() && peer_lacks_state_" "is_left_without_state()")
 plant(kept_state_is_forgotten "no needless loss" migration/source.cc
       "handover_.state_to_fall_back_on()" "std::nullopt" 1 3 --family orphans)
+plant(no_second_attempt "one runner" handover/source_handover.cc
+      "could_begin_again() ? leave_attempt" "false ? leave_attempt" 1 3 --family orphans)
+plant(attempt_begins_unasked "one runner" handover/source_handover.cc
+      "  ledger_.forget_destination()" "  word_lapses_ = kNever, ledger_.forget_destination()" 1 3 --family orphans)
+plant(attempt_after_the_vm_has_run "one runner|right memory" handover/source_handover.cc
+      "stays_at_source(peer_stage_) && !vmm_lives()" "!vmm_lives()" 1 3 --family orphans)
+plant(first_attempts_blocks_count "it ends|right memory" handover/source_handover.cc
+      "ledger_.forget_destination()" "" 1 3 --family orphans)
 plant(dead_vmm_is_asked_for_ever "no spinning" handover/source_handover.cc
       "if (vmm_gone_) return Task::kNone" "")
 plant(every_death_loses_the_vm "one runner" handover/destination_handover.cc

@@ -25,7 +25,8 @@ Run::Run(const Plan& plan, bool tracing, Stopwatch* stopwatch)
     fates_[vm].source = &host_of(vm, Role::kSource).launch(guest, Role::kSource);
     if (guest.plan().manager) {
       fates_[vm].manager = std::make_unique<Manager>(world_, guest, host_of(vm, Role::kSource),
-                                                     host_of(vm, Role::kDestination));
+                                                     host_of(vm, Role::kDestination),
+                                                     [this, vm] { kill_vmm(vm, Role::kSource); });
       patience_ += 10s;
     }
     patience_ += 10 * guest.plan().max_rate.value_or(plan.rate).time_for(guest.layout().bytes());
@@ -77,9 +78,11 @@ void Run::watch() {
   for (size_t vm = 0; healthy > 0s && vm < fates_.size(); ++vm) {
     if (has_settled(vm)) continue;
     over_ = false;
-    if ((has_lost_a_ledger(vm) || has_nowhere_to_run(vm)) && healthy > 2s) call_operator(vm);
+    if (!retry(vm) && (has_lost_a_ledger(vm) || has_nowhere_to_run(vm)) && healthy > 2s)
+      call_operator(vm);
     const Fate& fate = fates_[vm];
-    if (fate.manager && (fate.destination_destroyed || fate.vmm_killed[kAtSource]) && healthy > 2s)
+    if (fate.manager && !fate.manager->has_ended_source() &&
+        (fate.destination_destroyed || fate.vmm_killed[kAtSource]) && healthy > 2s)
       desert(vm);
     timeline.require(
         healthy < patience_, "it ends", "VM {} is {} at the source and {} at the destination", vm,
@@ -112,11 +115,12 @@ bool Run::has_lost_a_ledger(size_t vm) const {
                           (fate.disk_harmed && fate.furthest[kAtDestination] >= kFailed);
   return (source_gone &&
           ((fate.agent_killed[kAtSource] && !is_kept) || fate.destination_destroyed)) ||
-         (destination_gone && fate.agent_killed[kAtDestination]) || fate.may_be_lost;
+         (destination_gone && fate.agent_killed[kAtDestination]) || fate.may_be_lost ||
+         fate.destination_destroyed || fate.was_given_up;
 }
 
 bool Run::has_nowhere_to_run(size_t vm) {
-  return fates_[vm].vmm_killed[kAtSource] &&
+  return fates_[vm].manager && fates_[vm].vmm_killed[kAtSource] &&
          std::ranges::any_of(host_of(vm, Role::kDestination).vmms_of(guests_[vm]),
                              &Vmm::has_failed_to_load);
 }
@@ -131,7 +135,11 @@ void Run::call_operator(size_t vm) {
     if (!waiting || (side == Role::kDestination ? take_over(vm) : take_back(vm))) continue;
     cancel(vm, side);
     // A manager's VM that has all arrived cannot be abandoned. The refusal says to end its VMM.
+    // That an operator had to give the VM up is no excuse for its loss.
+    Fate& fate = fates_[vm];
+    bool might_be_lost = fate.may_be_lost;
     if (abandon(vm, side).contains("end the VMM here") && has_lost_a_ledger(vm)) kill_vmm(vm, side);
+    fate.was_given_up |= std::exchange(fate.may_be_lost, might_be_lost);
   }
 }
 
@@ -140,7 +148,16 @@ void Run::judge(size_t vm, Tally& tally) {
   const Fate& fate = fates_[vm];
   Guest& guest = guests_[vm];
   Vmm* runner = guest.runner();
-  bool may_be_lost = fate.may_be_lost || has_lost_a_ledger(vm);
+  timeline.require(!fate.booted_afresh || runner == nullptr, "one runner",
+                   "VM {} has been booted afresh, and its old copy runs too", vm);
+  // An operator can save what has never been the destination's, as long as the source has all of
+  // it.
+  bool is_kept = fate.source->has_kept_state();
+  bool may_be_lost =
+      fate.may_be_lost || fate.booted_afresh ||
+      (fate.vmm_killed[kAtSource] &&
+       (fate.destination_destroyed || (fate.agent_killed[kAtSource] && !is_kept))) ||
+      (fate.has_been_owned && fate.vmm_killed[kAtDestination] && fate.agent_killed[kAtDestination]);
   for (Vmm* vmm : host_of(vm, Role::kDestination).vmms_of(guest)) {
     timeline.require(
         vmm == runner || !vmm->alive() || !vmm->ledger() || vmm->ending() || has_lost_a_ledger(vm),
@@ -151,8 +168,9 @@ void Run::judge(size_t vm, Tally& tally) {
       fate.may_stay || guest.has_lacked_room() || outages_ > world_.plan.settings.pause_timeout / 4;
   may_stay |=
       fate.manager && fate.manager->may_refuse_comparing() && fate.source->has_lost_log_in_pause();
-  may_stay |= !fate.manager && guest.plan().cap.is_set();
-  may_be_lost |= may_stay && fate.vmm_killed[kAtSource];
+  may_stay |= !fate.manager && guest.plan().cap.is_set() && fate.has_missed_cap;
+  // Only a manager starts no second VMM.
+  may_be_lost |= fate.manager && may_stay && fate.vmm_killed[kAtSource];
   // A VM that was refused lives on at the destination, until its source has begun to resume it.
   if (fate.manager && guest.plan().manager->refuses) {
     may_stay = true;

@@ -46,6 +46,11 @@ class Run {
     std::array<bool, 2> vmm_killed{};
     std::array<bool, 2> agent_killed{};
     bool disk_harmed = false;
+    bool has_left_attempt = false;
+    bool was_given_up = false;    // By the operator who is called at the end.
+    bool has_been_owned = false;  // By a destination, after which a take-back may be refused.
+    bool has_missed_cap = false;  // As the source has said.
+    bool booted_afresh = false;   // On some other host, by someone who found no VMM for it.
     bool destination_destroyed = false;
   };
   struct Pending {
@@ -56,7 +61,7 @@ class Run {
   void start(size_t vm);
 
   // In mishaps.cc.
-  void count_call(size_t vm, Role side, Stage stage);
+  void count_call(size_t vm, const Record& record);
   void strike(const Mishap& mishap);
   void set_max_rate(const Mishap& mishap);
   void hiccup();
@@ -69,6 +74,7 @@ class Run {
   std::string abandon(size_t vm, Role side);
   bool take_over(size_t vm);
   bool take_back(size_t vm);
+  bool retry(size_t vm);
 
   void watch();
   bool has_settled(size_t vm);

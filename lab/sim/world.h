@@ -21,7 +21,7 @@ struct World {
   Tenants tenants{timeline, dice, pace, plan};
 
   // Hears of the stage that each call leaves a core in.
-  std::function<void(size_t vm, Role side, Stage stage)> after_call;
+  std::function<void(size_t vm, const Record& record)> after_call;
   Stopwatch* stopwatch = nullptr;
 };
 

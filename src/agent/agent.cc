@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <map>
 
@@ -275,8 +276,8 @@ std::vector<v1::Migration> Agent::migrations() {
       past.set_vmm_may_return(!by_id.contains(past.id()) && may_return(past, heard) &&
                               !has_heard_all(heard));
     }
-    auto [entry, is_new] = by_id.try_emplace(past.id(), past);
-    if (has_ended(past) && has_ended(entry->second)) entry->second = past;
+    auto [entry, is_new] = by_id.try_emplace(past.id(), as_shown(past));
+    if (has_ended(past) && has_ended(entry->second)) entry->second = as_shown(past);
   }
   std::vector<v1::Migration> all;
   for (auto& [id, migration] : by_id) all.push_back(std::move(migration));
@@ -444,6 +445,10 @@ Result<v1::Migration> Agent::take_back(std::string_view id_or_vm) {
   return order(id_or_vm, Command::kTakeBack);
 }
 
+Result<v1::Migration> Agent::retry(std::string_view id_or_vm) {
+  return order(id_or_vm, Command::kRetry);
+}
+
 Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
   if (copy.role() != v1::ROLE_DESTINATION || copy.phase() != v1::PHASE_HANDOVER) return {};
   auto runs_it = [&](const v1::Vm& vm) {
@@ -507,6 +512,12 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
                 "its source whether another has begun",
                 known.vm());
   }
+  if (known.has_kept_in()) {
+    if (command != Command::kAbandon)
+      return fail(kRefused, "the migration is waiting for {}", known.waiting_for());
+    stop_awaiting_source(known.id());
+    return status(known.id());
+  }
   if (command == Command::kTakeOver) PF_TRY(check_is_not_stale(known));
   for (const auto& migration : under_way()) {
     if (to_string(migration->record().id) != known.id()) continue;
@@ -514,6 +525,7 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
            : command == Command::kSwitchOver ? migration->driver().switch_over()
            : command == Command::kAbandon    ? migration->driver().abandon()
            : command == Command::kTakeBack   ? migration->driver().take_back()
+           : command == Command::kRetry      ? migration->driver().retry()
                                              : migration->driver().take_over());
     return migration->status();
   }
@@ -542,6 +554,14 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
   return known;
 }
 
+void Agent::stop_awaiting_source(const std::string& id) {
+  std::optional<v1::Migration> past = host_.history->find(id);
+  if (!past || !past->has_kept_in()) return;
+  past->clear_kept_in();
+  if (!host_.history->save(*past)) host_.metrics.count_disk_error();
+  tell_of_change();
+}
+
 void Agent::drop_revoked_peers() {
   for (const auto& migration : under_way()) migration->check_revocations();
 }
@@ -560,7 +580,8 @@ void Agent::run(std::shared_ptr<Migration> migration) {
   migrations_.push_back(migration);
   migration_threads_.spawn([this, appointment, migration = std::move(migration)]() mutable {
     tell_of_change();
-    migration->run();
+    do migration->run();
+    while (replace_by_successor(migration));
     tell_of_change();
     farewells_.add(to_string(migration->record().id));
     Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
@@ -573,6 +594,23 @@ void Agent::run(std::shared_ptr<Migration> migration) {
     migration.reset();  // The VM's memory is not kept for the debrief.
     debriefs_.hold(*appointment, own);
   });
+}
+
+// Only the migration holds the VM, so it stays until it has one.
+bool Agent::replace_by_successor(std::shared_ptr<Migration>& migration) {
+  for (bool has_warned = false;; std::this_thread::sleep_for(100ms)) {
+    Result<std::shared_ptr<Migration>> next = migration->make_successor();
+    if (!next && !std::exchange(has_warned, true)) {
+      log::warn("cannot begin again",
+                {{"vm", migration->vm_name()}, {"error", next.error().message}});
+    }
+    ScopedLock lock(mutex_);
+    if (stopping_ || (next && !*next)) return false;
+    if (!next) continue;
+    std::ranges::replace(migrations_, migration, *next);
+    migration.swap(*next);
+    return true;
+  }
 }
 
 void Agent::tell_of_change() {
@@ -646,6 +684,7 @@ void Agent::serve_vmm(Fd socket) {
   if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});
 
   note_heard(*vm);
+  tell_of_namesakes(vm->name());
   tell_of_change();
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->serve([&](const vmm::Steer& orders) { steer(vm, orders); });
@@ -656,6 +695,23 @@ void Agent::serve_vmm(Fd socket) {
   catch_up_with_resumes();
 }
 
+bool Agent::has_run_since(const v1::Migration& copy) {
+  auto runs_it = [&](const v1::Vm& vm) {
+    return vm.name() == copy.vm() && vm.presence_id() != copy.presence_id() &&
+           (vm.state() == v1::Vm::STATE_RUNNING || vm.state() == v1::Vm::STATE_LEAVING);
+  };
+  auto is_newer = [&](const v1::Migration& other) { return shows_stale(other, copy); };
+  return std::ranges::any_of(host_.vms.list(), runs_it) ||
+         std::ranges::any_of(host_.history->all(), is_newer);
+}
+
+void Agent::tell_of_namesakes(const std::string& vm) {
+  for (const auto& migration : under_way()) {
+    if (migration->vm_name() != vm || migration->record().role != Role::kSource) continue;
+    if (has_run_since(migration->status())) migration->driver().note_namesake();
+  }
+}
+
 void Agent::serve_keeper(const Vm& vm) {
   if (Result<> adopted = adopt_kept(vm); !adopted) {
     log::warn("turned a keeper away",
@@ -663,6 +719,7 @@ void Agent::serve_keeper(const Vm& vm) {
     return vm->refuse(adopted.error().message);
   }
   note_heard(*vm);
+  tell_of_namesakes(vm->name());
   tell_of_change();
   std::ignore = vm->admit();
   vm->close();
@@ -670,7 +727,8 @@ void Agent::serve_keeper(const Vm& vm) {
 
 // A keeper goes on calling until its ledger is spent, or names another.
 Result<> Agent::adopt_kept(const Vm& vm) {
-  auto file = PF_TRY(LedgerFile::open(vm->take_ledger(), vm->name(), vm->memory().shapes()));
+  auto file = PF_TRY(
+      LedgerFile::open(vm->take_ledger(), vm->name(), vm->memory().shapes(), vm->take_annex()));
   if (!file || file->is_spent()) return {};
   Record record = file->ledger().record();
   if (record.role != Role::kSource) return fail(kInvalid, "its ledger is not a source's");
@@ -783,11 +841,20 @@ std::optional<wire::Frame> Agent::route(Greeted& greeted) {
   Migrations running = under_way();
   std::vector<Record> records = records_of(running);
   std::optional<v1::Migration> past = host_.history->find(to_string(hello.id));
+  // Not on this thread, which must never wait for the disk.
+  if (past && past->has_kept_in() && past->peer() == peer && Farewells::tells_ending(hello))
+    migration_threads_.spawn([this, id = past->id()] { stop_awaiting_source(id); });
   Route route = route_hello(hello, peer, records, to_past(past));
   if (const auto* rejection = std::get_if<wire::Reject>(&route)) return *rejection;
   if (const auto* join = std::get_if<JoinMigration>(&route)) return hand_to(*running[join->index]);
   if (std::holds_alternative<TellEnding>(route)) return last_word(*past);
   if (std::holds_alternative<AnswerDryRun>(route)) return answer_dry_run(hello, peer);
+
+  if (hello.after && past && (past->outcome() == v1::OUTCOME_LOST || has_run_since(*past))) {
+    return reject(false,
+                  fmt::format("{} has run on that host since, so this copy is stale; abandon it",
+                              past->vm()));
+  }
 
   // Once set_closed() has returned, every migration that got in is listed.
   return door_.with([&](Door door) -> std::optional<wire::Frame> {
@@ -872,6 +939,12 @@ Result<std::shared_ptr<Migration>> Agent::begin_incoming(const wire::Hello& hell
                 .key = hello.key,
                 .ticket = hello.ticket};
   auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
+  if (hello.after) {
+    v1::Migration last = host_.history->find(to_string(hello.id)).value_or(v1::Migration());
+    file->ledger().shown().millionths = static_cast<uint32_t>(std::lround(last.progress() * 1e6));
+    file->ledger().marks().was_owned = last.kept_in() == v1::PHASE_POSTCOPY ? 1 : 0;
+    file->ledger().marks().source_keeps_vm = 1;
+  }
   auto migration =
       std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()), nullptr);
   run(migration);

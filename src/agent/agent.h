@@ -43,6 +43,7 @@ class Agent : public Control {
   Result<v1::Migration> abandon(std::string_view id_or_vm) override;
   Result<v1::Migration> take_over(std::string_view id_or_vm) override;
   Result<v1::Migration> take_back(std::string_view id_or_vm) override;
+  Result<v1::Migration> retry(std::string_view id_or_vm) override;
   Result<v1::MigrationReport> report(std::string_view id_or_vm) override;
   Result<v1::Traces> traces(std::string_view id_or_vm) override;
   std::vector<v1::Migration> migrations() override;
@@ -69,7 +70,7 @@ class Agent : public Control {
  private:
   using Migrations = std::vector<std::shared_ptr<Migration>>;
   enum class Door { kOpen, kClosed, kAwaitingPlanner };
-  enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver, kTakeBack };
+  enum class Command { kCancel, kSwitchOver, kAbandon, kTakeOver, kTakeBack, kRetry };
   struct Refusal {
     MigrationId id;
     std::string peer;
@@ -88,6 +89,9 @@ class Agent : public Control {
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
+  void stop_awaiting_source(const std::string& id);
+  bool has_run_since(const v1::Migration& copy);
+  void tell_of_namesakes(const std::string& vm);
   void serve_keeper(const Vm& vm);
   Result<> adopt_kept(const Vm& vm);
   Result<> check_room_for_idle(const Vm& vm);
@@ -105,6 +109,7 @@ class Agent : public Control {
 
   Result<std::shared_ptr<Migration>> begin_outgoing(const Vm& vm, const Record& record);
   void run(std::shared_ptr<Migration> migration);
+  bool replace_by_successor(std::shared_ptr<Migration>& migration);
   void tell_of_change();
   Migrations under_way();
   static std::vector<Record> records_of(const Migrations& migrations);

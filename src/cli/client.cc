@@ -57,6 +57,10 @@ OrFailure<v1::Migration> Client::take_back(const v1::TakeBackRequest& request) {
   return call(&Stub::TakeBack, request);
 }
 
+OrFailure<v1::Migration> Client::retry(const v1::RetryRequest& request) {
+  return call(&Stub::Retry, request);
+}
+
 OrFailure<v1::Migration> Client::take_over(const v1::TakeOverRequest& request) {
   return call(&Stub::TakeOver, request);
 }

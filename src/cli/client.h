@@ -27,6 +27,7 @@ class Client {
   OrFailure<v1::MaxRate> set_max_rate(const v1::MaxRate& request);
   OrFailure<v1::Migration> abandon(const std::string& id_or_vm);
   OrFailure<v1::Migration> take_back(const v1::TakeBackRequest& request);
+  OrFailure<v1::Migration> retry(const v1::RetryRequest& request);
   OrFailure<v1::Migration> take_over(const v1::TakeOverRequest& request);
   OrFailure<v1::MigrationReport> report(const std::string& id_or_vm);
   OrFailure<v1::Traces> traces(const std::string& id_or_vm);

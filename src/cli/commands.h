@@ -39,6 +39,7 @@ struct Options {
   bool vms = false;
   bool yes = false;
   bool destination_is_powered_off = false;
+  bool not_started_elsewhere = false;
   bool source_is_powered_off = false;
   std::string output;
   std::string trace;
@@ -67,6 +68,7 @@ Exit max_rate(const Options& options);
 Exit abandon(const Options& options);
 Exit take_over(const Options& options);
 Exit take_back(const Options& options);
+Exit retry(const Options& options);
 Exit check(const Options& options);
 Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);

@@ -173,6 +173,9 @@ class CommandLine {
                     "Run a VM here again, if its destination went before it ran it"))
         .add_flag("--destination-is-powered-off", options_.destination_is_powered_off,
                   "State that you have made sure of this");
+    with_target(add(app_, "retry", retry, "Make another attempt for a VM whose VMM here has died"))
+        .add_flag("--not-started-elsewhere", options_.not_started_elsewhere,
+                  "State that you have made sure of this");
   }
 
   void add_check() {

@@ -153,6 +153,24 @@ Exit take_back(const Options& options) {
                   migration.vm(), migration.peer(), migration.id()));
 }
 
+Exit retry(const Options& options) {
+  if (!options.not_started_elsewhere) {
+    return give_up(kUsage,
+                   "if {} has been started afresh on any host since its pause, another attempt "
+                   "runs it twice, or on disks that have changed. If in doubt, abandon it. "
+                   "Otherwise make sure that nobody has started it or will, and repeat this with "
+                   "--not-started-elsewhere",
+                   options.target);
+  }
+  v1::RetryRequest request;
+  request.set_id_or_vm(options.target);
+  request.set_not_started_elsewhere(true);
+  v1::Migration migration = PF_TRY(client_for(options).retry(request));
+  return report(options, migration,
+                fmt::format("Trying {} again. Follow it with `pageferry status --watch {}`.\n",
+                            migration.vm(), migration.id()));
+}
+
 Exit take_over(const Options& options) {
   constexpr std::string_view kWarning =
       "If the source ran the VM again before it went, this copy is older than the VM's disks, and "

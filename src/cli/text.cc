@@ -46,7 +46,10 @@ std::string headline(const v1::Migration& m) {
     case v1::OUTCOME_FAILED:
       // A destination can fail by itself, with no word from the source.
       if (m.role() == v1::ROLE_DESTINATION) {
-        stays = fmt::format("It never ran here. Ask {} whether it runs on there.", m.peer());
+        stays = fmt::format(
+            "It never ran here. Ask {} whether it runs on there, or is kept there for another "
+            "attempt.",
+            m.peer());
       }
       return fmt::format("Moving {} failed. {}", route_of(m), stays);
     case v1::OUTCOME_LOST:

@@ -1,5 +1,7 @@
 #include "core/block_ledger.h"
 
+#include <algorithm>
+
 namespace pageferry {
 namespace {
 
@@ -44,6 +46,11 @@ std::span<Fingerprint, kChunkBlocks> BlockLedger::fingerprints(ChunkIndex chunk)
   std::span table = words(fingerprints_offset() + chunk.value * kBytes, kBytes / sizeof(uint64_t));
   return std::span<Fingerprint, kChunkBlocks>(reinterpret_cast<Fingerprint*>(table.data()),
                                               kChunkBlocks);
+}
+
+void BlockLedger::forget_destination() {
+  std::ranges::fill(words(kHeaderBytes, settled_words(*layout_)), 0);
+  std::ranges::fill(words(second_map_offset(), chunk_count()), 0);
 }
 
 uint64_t BlockLedger::fingerprints_offset() const {

@@ -29,6 +29,8 @@ class BlockLedger {
   // Source: the destination holds only zeros of a chunk until some of it has been sent.
   bool may_have_sent(ChunkIndex chunk) const { return sent()[chunk]; }
   void note_sending(ChunkIndex chunk) { sent().set(chunk, true); }
+  // Source: the next destination has none of the VM. What may have been sent stays on record.
+  void forget_destination();
   std::span<Fingerprint, kChunkBlocks> fingerprints(ChunkIndex chunk) const;
   // Source: nothing from here on is needed once the migration has ended.
   uint64_t fingerprints_offset() const;

@@ -61,6 +61,7 @@ enum class Task : uint8_t {
   kLoad,
   kResume,
   kPlace,
+  kBeginAgain,  // This source has left its attempt. Stop it, and make another from its ledger.
   // These three follow an ending. They cannot fail, and each is reported to handle_done().
   kRelease,       // Stop tracking writes to a VM that stays, or trapping one that has arrived.
   kRecordEnding,  // On the host's disk.

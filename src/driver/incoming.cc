@@ -74,6 +74,11 @@ Result<> Incoming::take_back() {
               record().peer.view());
 }
 
+Result<> Incoming::retry() {
+  return fail(Error::Kind::kRefused, "this is the destination; only {} can make another attempt",
+              record().peer.view());
+}
+
 void Incoming::adopt(Greeted greeted) {
   if (core_.stopped()) return;
   ScopedLock lock(lanes_mutex_);
@@ -192,6 +197,7 @@ void Incoming::load() {
   });
   CommandTimes times{asked, vm_->callback_times()};
   if (result) core_.lock()->handle_loaded(*result, now(), times);
+  if (result && !*result && environment_.has_spare_vmm()) core_.lock()->handle_spare_vmm(now());
 }
 
 void Incoming::resume() {

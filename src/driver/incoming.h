@@ -23,6 +23,7 @@ class Incoming : public Side<Destination, ArrivingVm> {
   Result<> set_max_rate(std::optional<Rate> rate) override;
   Result<> take_over() override { return core_.lock()->take_over(now()); }
   Result<> take_back() override;
+  Result<> retry() override;
 
   // Takes a connection that the agent has found to belong to this migration.
   void adopt(Greeted greeted);

@@ -34,8 +34,12 @@ class Migration {
   virtual Result<> set_max_rate(std::optional<Rate> rate) = 0;
   virtual Result<> take_over() = 0;
   virtual Result<> take_back() = 0;
+  virtual Result<> retry() = 0;
   // The peer's certificate has been revoked. That fails the migration if the VM can still stay.
   virtual void distrust_peer() = 0;
+
+  // Another VMM has run a VM of that name on this host. A source takes note of that.
+  virtual void note_namesake() {}
 
   // Only for a VM that has a manager.
   virtual void steer(const Terms& terms) = 0;

@@ -48,18 +48,23 @@ void Outgoing::run() {
   do_tasks();
   sampler_event_->notify();
   throttler_.reset();
+  if (begins_again_) hashing_.close();
 }
 
 // A VM must not be given up for want of a state that we were only too short of memory to read.
 void Outgoing::find_kept_state() {
+  if (has_state_) return core_.lock()->handle_kept_state(lane_context_.state.size());
   Stage stage = lane_context_.record.stage;
   for (bool has_warned = false; stage >= Stage::kPausing && !has_ended(stage) && !core_.stopped();
        runtime_.sleep(kBetweenLooks)) {
     auto kept = environment_.kept_state();
     if (kept && *kept) {
       lane_context_.state = std::move(**kept);
+      has_state_ = true;
       core_.lock()->handle_kept_state(lane_context_.state.size());
     }
+    // Postcopy does not wait for it. Only another attempt needs it, and looks again.
+    if (!kept && stage == Stage::kHandedOver) core_.lock()->handle_kept_state({});
     if (kept || stage == Stage::kHandedOver || !vm_->has_exited()) return;
     if (!std::exchange(has_warned, true)) warn("cannot read the VM's state", kept.error().message);
     stage = core_.lock()->stage();
@@ -105,6 +110,7 @@ void Outgoing::perform(Task task) {
   if (task == Task::kScan) scan();
   if (task == Task::kPause) pause();
   if (task == Task::kResume) resume();
+  if (task == Task::kBeginAgain) begin_again();
   if (task == Task::kRelease) release();
   if (task == Task::kRecordEnding) record_ending();
   if (task == Task::kTellVmm) tell_vmm();
@@ -258,6 +264,7 @@ void Outgoing::pause() {
   if (!state) return;
   if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
   lane_context_.state = std::move(**state);
+  has_state_ = true;
   if (Result<> kept = environment_.keep_state(lane_context_.state); !kept)
     warn("cannot keep the VM's state", kept.error().message);
   CommandTimes times{asked, vm_->callback_times()};
@@ -268,6 +275,17 @@ void Outgoing::resume() {
   auto result = ask_vmm(Task::kResume, [&](auto done) { vm_->resume(done); });
   if (result && !*result) warn("cannot resume the VM", result->error().message);
   if (result) core_.lock()->handle_resumed(*result, now());
+}
+
+void Outgoing::begin_again() {
+  warn("keeping the VM for another attempt", record().reason.view());
+  begins_again_ = true;
+  core_.stop();
+}
+
+void Outgoing::succeed(Outgoing& last) {
+  has_state_ = last.has_state_;
+  lane_context_.state = std::move(last.lane_context_.state);
 }
 
 void Outgoing::release() {

@@ -15,9 +15,15 @@ class Outgoing : public Side<Source, LeavingVm> {
            const std::shared_ptr<LeavingVm>& vm);
 
   void run() override;
+  // Once run() has returned: it has left its attempt, and another has to be made from its ledger.
+  bool begins_again() const { return begins_again_; }
+  // That one takes the VM's state over with this, before it runs.
+  void succeed(Outgoing& last);
   Result<> cancel(Duration patience) override;
   Result<> take_over() override;
   Result<> take_back() override { return core_.lock()->take_back(now()); }
+  Result<> retry() override { return core_.lock()->retry(now()); }
+  void note_namesake() override { core_.lock()->handle_namesake(now()); }
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
   Result<> set_max_rate(std::optional<Rate> rate) override {
     return core_.lock()->set_max_rate(rate);
@@ -40,11 +46,14 @@ class Outgoing : public Side<Source, LeavingVm> {
   void compare(Channel channel, TraceThread thread);
   void pause();
   void resume();
+  void begin_again();
   void release();
   void tell_vmm();
 
   SourceEnvironment& environment_;
   SendLane::Context lane_context_;
+  bool has_state_ = false;
+  bool begins_again_ = false;
   // At most one is in use, and none if this agent took over after the pause.
   std::optional<PageScanner> pages_;
   std::optional<LogScanner> log_;

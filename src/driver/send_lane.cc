@@ -25,6 +25,10 @@ void SendLane::run() {
   runtime_.make_punctual(fmt::format("send-{}", lane_.value), lane_.channel());
   down_since_ = now();
   while (!core_.stopped() && !std::holds_alternative<HangUp>(core_.poll_lane(lane_))) {
+    if (core_.lock()->waits_for_operator(now())) {
+      core_.event(lane_).wait(kNever);
+      continue;
+    }
     Reconnector::Need need = core_.lock()->need_for(lane_);
     if (reconnector_.take_turn(need, now())) call();
     core_.event(lane_).wait(now() + reconnector_.pause(now()));

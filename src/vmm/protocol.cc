@@ -168,7 +168,10 @@ void fields(auto& io, Progress& progress) {
   io(progress.reason);
 }
 void fields(auto&, TimeCallbacks&) {}
-void fields(auto& io, Kept& kept) { io(kept.keeper); }
+void fields(auto& io, Kept& kept) {
+  io(kept.keeper);
+  io(kept.has_annex);
+}
 void fields(auto& io, CallbackTimes& times) {
   io(times.began);
   io(times.stopped);
@@ -191,7 +194,7 @@ size_t descriptors_of(const Message& message) {
   }
   if (const auto* reply = std::get_if<Reply>(&message)) return reply->has_state ? 1 : 0;
   if (std::holds_alternative<Lend>(message) || std::holds_alternative<StartLog>(message)) return 1;
-  if (std::holds_alternative<Kept>(message)) return 1;
+  if (const auto* kept = std::get_if<Kept>(&message)) return kept->has_annex ? 2 : 1;
   if (std::holds_alternative<Queues>(message)) return kLendingQueues;
   return std::holds_alternative<Begin>(message) || std::holds_alternative<Load>(message) ? 1 : 0;
 }

@@ -154,6 +154,7 @@ struct TimeCallbacks {
 // that VMM. See agent/migration/keeper.h.
 struct Kept {
   uint64_t keeper = 0;
+  bool has_annex = false;  // The second descriptor is a file for the VM's state.
   bool operator==(const Kept&) const = default;
 };
 

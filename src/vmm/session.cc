@@ -84,10 +84,12 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   vmm::Received received = PF_TRY(await_message(socket, deadline));
   vmm::Message message = PF_TRY(std::move(received.message));
   bool is_kept = std::holds_alternative<vmm::Kept>(message);
+  Fd annex;
   if (is_kept) {
     if (peer.uid != 0 && peer.uid != ::geteuid())
       return fail(kRefused, "only the agent's own user may bring a VM that was kept");
     process = std::move(received.fds[0]);
+    if (received.fds.size() > 1) annex = std::move(received.fds[1]);
     received = PF_TRY(await_message(socket, deadline));
     message = PF_TRY(std::move(received.message));
   }
@@ -111,6 +113,7 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   std::unique_ptr<VmmSession> session(
       new VmmSession(*attach, std::move(memory), std::move(faults), std::move(writes)));
   session->ledger_ = std::move(ledger);
+  session->annex_ = std::move(annex);
   session->peer_ = peer;
   session->process_ = std::move(process);
   session->userfaultfd_ = PF_TRY(FileId::of(userfaultfd));
@@ -120,14 +123,17 @@ Result<std::unique_ptr<VmmSession>> VmmSession::read_attach(const Fd& socket, In
   return session;
 }
 
-Result<> VmmSession::entrust(const Fd& keeper, uint64_t id, const Fd& ledger) const {
+Result<> VmmSession::entrust(const Fd& keeper, uint64_t id, const Fd& ledger,
+                             const Fd& annex) const {
   vmm::Attach attach = attach_;
   attach.has_ledger = true;
   std::vector<int> fds;
   for (const RegionFile& region : memory_.files()) fds.push_back(region.fd.get());
   for (int fd : writes_.descriptors()) fds.push_back(fd);
   fds.push_back(ledger.get());
-  PF_TRY(vmm::send(keeper, vmm::Kept{id}, std::array{process_.get()}));
+  std::vector<int> own{process_.get()};
+  if (annex) own.push_back(annex.get());
+  PF_TRY(vmm::send(keeper, vmm::Kept{id, own.size() > 1}, own));
   return vmm::send(keeper, attach, fds);
 }
 

@@ -61,8 +61,10 @@ class VmmSession {
 
   // A keeper has brought it, and the process that connected is that keeper. It is never alive.
   bool is_kept() const { return is_kept_; }
+  // Only a keeper brings one.
+  Fd take_annex() { return std::move(annex_); }
   // Sends a keeper all that it takes to bring this session to another agent.
-  Result<> entrust(const Fd& keeper, uint64_t id, const Fd& ledger) const;
+  Result<> entrust(const Fd& keeper, uint64_t id, const Fd& ledger, const Fd& annex) const;
 
   // The kernel's word on the process that connected. Its id is 0 if our namespace has none for it,
   // and may be another's once it has exited.
@@ -157,6 +159,7 @@ class VmmSession {
   Fd process_;          // A pidfd.
   FileId userfaultfd_;  // Each attachment has one of its own.
   bool is_kept_ = false;
+  Fd annex_;
 
   std::atomic<bool> alive_ = true;
   std::atomic<bool> closed_ = false;

@@ -21,6 +21,7 @@ void fields(auto& io, Hello& f) {
   io(f.id, f.attempt, f.epoch, f.lane, f.may_begin, f.vm, f.shapes, f.lend_pages, f.only_asks,
      f.hole_bytes, f.key, f.ticket);
   if (f.version >= kDebriefVersion) io(f.debriefs);
+  if (f.version >= kGiveBackVersion) io(f.after);
 }
 void fields(auto& io, Reject& f) { io(f.for_good, f.reason); }
 void fields(auto& io, Status& f) {
@@ -28,7 +29,8 @@ void fields(auto& io, Status& f) {
      f.notes, f.offer, f.claims, f.other_postcopy);
   if (f.version >= kRangeVersion) io(f.rest_is_delivered);
   if (f.version >= kLeaseVersion) io(f.source_time, f.lacks_state, f.never_resumed);
-  if (f.version >= kGiveBackVersion) io(f.gives_back);
+  if (f.version >= kGiveBackVersion)
+    io(f.gives_back, f.will_pause, f.may_time_out, f.would_begin_again, f.is_unsure);
 }
 void fields(auto& io, Chunk& f) {
   io(f.sequence, f.chunk, f.blocks, f.data, f.zeros, f.final, f.more);

@@ -78,6 +78,8 @@ TEST(Codec, EveryFrameComesBackAsItWas) {
       Status{.never_resumed = true},
       Status{.gives_back = true},
       Status{.version = kLeaseVersion, .never_resumed = true},
+      Status{.will_pause = true, .would_begin_again = true},
+      Status{.may_time_out = true, .is_unsure = true},
       Status{.version = kOldestVersion},
       CleanRange{{1}, {{{2}, {2 + kRangeChunks}}, exceptions}},
       CleanRange{{1}, {{{2}, {2 + kStepChunks}}, exceptions}, true},

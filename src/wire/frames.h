@@ -26,9 +26,9 @@ inline constexpr uint16_t kGiveBackVersion = 8;  // and a refusal that keeps its
 
 using Reason = Text<kMaxReasonBytes>;
 
-// How far one side has come. A side never goes back, and stays at the first ending it reaches. So
-// the two need no other control messages: each repeats its stage on every lane, and neither loss
-// nor order can mislead the other.
+// How far one side has come. Within an attempt it never goes back, and it stays at the first ending
+// it reaches. So the two need no other control messages: each repeats its stage on every lane, and
+// neither loss nor order can mislead the other.
 enum class Stage : uint8_t {
   kPreparing,
   kCopying,     // The source is in precopy. The destination has its memory ready.
@@ -68,6 +68,9 @@ struct Hello {
   FingerprintKey key{};     // With which the destination checks patched blocks.
   Ticket ticket;            // If the VM has a manager. Only a VMM with the same one takes it.
   bool debriefs = false;    // It only asks, and for a Debrief of a migration that has ended.
+  // The VM is paused, and no attempt has it. One may begin though earlier ones are on record. This
+  // is the last that the source has seen fail, if any.
+  std::optional<AttemptId> after;
 
   // If this is false, only the two versions have been read, and the rest may be laid out otherwise.
   bool has_common_version() const {
@@ -141,6 +144,14 @@ struct Status {
   // From the destination: it will not take the VM that was handed over, unless the source asks it
   // to keep it.
   bool gives_back = false;
+  // From the source: it would like to pause the VM, or has done so.
+  bool will_pause = false;
+  // From the destination: it has not heard that, and so would give up on a source that fell silent.
+  bool may_time_out = false;
+  // From the source: its VMM has gone, and it keeps the VM for another attempt if this one fails.
+  bool would_begin_again = false;
+  // With kLost, from a destination that has only closed its record. It does not know of the VM.
+  bool is_unsure = false;
 
   bool operator==(const Status&) const = default;
 };

@@ -147,6 +147,15 @@ class Service final : public v1::Agent::Service {
     });
   }
 
+  Status Retry(ServerContext* call, const v1::RetryRequest* request,
+               v1::Migration* reply) override {
+    return obey(*call, "retry " + request->id_or_vm(), reply, [&]() -> Result<v1::Migration> {
+      if (request->not_started_elsewhere()) return control_.retry(request->id_or_vm());
+      return fail(Error::Kind::kInvalid,
+                  "make sure that the VM has not been started elsewhere, and state so");
+    });
+  }
+
   Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,
                         v1::ListMigrationsResponse* reply) override {
     for (v1::Migration& migration : control_.migrations()) {

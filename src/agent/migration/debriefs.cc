@@ -185,10 +185,11 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
   History& history = *host_.history;
   std::string id = to_string(own.record.id);
   // A second attempt must not overwrite the recording of the one that the history tells of.
-  std::optional<v1::Migration> known = history.find(id);
-  if (!known || known->phase() != v1::PHASE_ENDED || known->berth() != own.record.attempt.value) {
-    return;
-  }
+  auto is_on_record = [&] {
+    std::optional<v1::Migration> known = history.find(id);
+    return known && known->phase() == v1::PHASE_ENDED && known->berth() == own.record.attempt.value;
+  };
+  if (!is_on_record()) return;
   v1::Recording recording = own.recording;
   if (recording.has_debrief() || history.recording(id).has_debrief()) return;
 
@@ -207,7 +208,7 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
     debrief.set_error(printable(swapped.error().message));
     log::debug("debrief failed", {{"id", id}, {"error", debrief.error()}});
   }
-  std::ignore = history.save_recording(id, recording);
+  if (is_on_record()) std::ignore = history.save_recording(id, recording);
 }
 
 Result<> Debriefs::swap_halves(Appointment& appointment, const Half& own,

@@ -17,6 +17,7 @@ constexpr Duration kCallTime = 5s;
 // In between, the pause is a tenth of the time for which calls have failed.
 constexpr Duration kShortestPause = 200ms;
 constexpr Duration kLongestPause = 5min;
+constexpr Epoch kLastEpoch{std::numeric_limits<decltype(Epoch::value)>::max()};
 
 std::string destination_of(const Record& record) {
   std::string_view address = record.address.view();
@@ -30,7 +31,7 @@ wire::Hello hello_for(const v1::Migration& ended) {
   // The ending is final, so it outranks whatever any agent of this host has said before. A
   // destination looks at the regions only to begin a migration.
   wire::Hello hello{.attempt = {ended.berth()},
-                    .epoch = {std::numeric_limits<decltype(Epoch::value)>::max()},
+                    .epoch = kLastEpoch,
                     .vm = std::string_view(ended.vm()),
                     .shapes = {{kBlockBytes, kBlockBytes}}};
   std::from_chars(ended.id().data(), ended.id().data() + ended.id().size(), hello.id.value, 16);
@@ -45,6 +46,10 @@ Result<Connection> dial(const Host& host, const v1::Migration& ended) {
 }
 
 }  // namespace
+
+bool Farewells::tells_ending(const wire::Hello& hello) {
+  return hello.epoch == kLastEpoch && !hello.only_asks;
+}
 
 void Farewells::note_if_owed(const Record& record, v1::Migration& ended) {
   if (owes_farewell(record)) ended.set_untold_destination(destination_of(record));

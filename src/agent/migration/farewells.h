@@ -34,6 +34,9 @@ class Farewells {
   // Its VMM has brought the ledger.
   void stop_asking(const std::string& id);
 
+  // Whether a source calls only to tell an ending.
+  static bool tells_ending(const wire::Hello& hello);
+
  private:
   struct Schedule {
     Instant since;

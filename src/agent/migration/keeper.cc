@@ -125,7 +125,7 @@ Result<Keeper::Process> Keeper::start() const {
     return fail_errno("making a socket");
   Process process{.id = draw_random<uint64_t>() | 1, .line = Fd(ends[0])};
   const Fd theirs(ends[1]);
-  PF_TRY(vm_->entrust(process.line, process.id, file_.fd()));
+  PF_TRY(vm_->entrust(process.line, process.id, file_.fd(), file_.annex()));
   auto on_start = [&](pid_t pid) {
     process.handle = Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
   };

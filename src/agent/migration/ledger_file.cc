@@ -63,7 +63,7 @@ Result<> authenticate(const Fd& memfd, std::string_view vm, Ledger& ledger) {
   }
   // An older agent made it, and nothing vouches for its ticket. A ticket counts only where a
   // destination begins, so the migration may go on if one has.
-  if (record.attempt == AttemptId{} && !has_ended(record.stage)) {
+  if (record.attempt == AttemptId{} && record.stage < Stage::kPaused) {
     ledger.advance(Stage::kFailed, now(), "the agent was upgraded as it began; try again");
   }
   return {};
@@ -98,7 +98,8 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
 }
 
 Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view vm,
-                                                     std::span<const RegionShape> shapes) {
+                                                     std::span<const RegionShape> shapes,
+                                                     Fd annex) {
   auto file = PF_TRY(map(std::move(memfd), shapes));
   if (!PF_TRY(file->find_poison(0, Ledger::kHeaderBytes)).empty()) return lost_to_poison();
   Result<Ledger> ledger = Ledger::open(file->mapping_.bytes(), file->layout_);
@@ -110,6 +111,12 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::open(Fd memfd, std::string_view 
   Result<> usable = file->get_round_poison();
   if (!usable && usable.error().kind == Error::Kind::kRefused && file->is_spent()) return nullptr;
   PF_TRY(usable);
+  const Record& record = file->ledger_->record();
+  if (!annex && record.role == Role::kSource && !has_ended(record.stage) &&
+      !PF_TRY(file->has_room_for_state())) {
+    annex = PF_TRY(create_memfd("pageferry-state", kStateRoom));
+  }
+  file->annex_ = std::move(annex);
   return file;
 }
 
@@ -175,13 +182,17 @@ Result<> LedgerFile::populate_fingerprints(ChunkIndex chunk) const {
   return allocate(std::as_bytes(ledger_->fingerprints(chunk)));
 }
 
+Result<bool> LedgerFile::has_room_for_state() const {
+  return annex_ || PF_TRY(memfd_size(fd_)) >= state_offset(layout_) + kStateRoom;
+}
+
 // Writing to the file would wait for a lock that the VMM can hold.
 Result<GuardedMapping> LedgerFile::map_state(uint64_t bytes) const {
-  uint64_t offset = state_offset(layout_);
-  if (bytes > kMaxStateBytes || PF_TRY(memfd_size(fd_)) < offset + kStateRoom)
+  uint64_t offset = annex_ ? 0 : state_offset(layout_);
+  if (bytes > kMaxStateBytes || !PF_TRY(has_room_for_state()))
     return fail("the migration's ledger has no room for it");
-  GuardedMapping state = PF_TRY(
-      GuardedMapping::map(fd_, offset, sizeof(uint64_t) + bytes, GuardedMapping::OnPoison::kBreak));
+  GuardedMapping state = PF_TRY(GuardedMapping::map(
+      annex_ ? annex_ : fd_, offset, sizeof(uint64_t) + bytes, GuardedMapping::OnPoison::kBreak));
   PF_TRY(state.allocate(state.bytes()));
   return state;
 }
@@ -196,7 +207,7 @@ Result<> LedgerFile::keep_state(std::span<const std::byte> state) const {
 }
 
 Result<std::optional<std::vector<std::byte>>> LedgerFile::kept_state() const {
-  if (PF_TRY(memfd_size(fd_)) < state_offset(layout_) + kStateRoom) return std::nullopt;
+  if (!PF_TRY(has_room_for_state())) return std::nullopt;
   GuardedMapping head = PF_TRY(map_state(0));
   uint64_t word = size_word(head);
   if (word == 0 || word - 1 > kMaxStateBytes) return std::nullopt;

@@ -25,9 +25,13 @@ class LedgerFile {
   // error has taken what cannot be done without. Returns null instead of any other
   // refusal if the ledger is spent.
   static Result<std::unique_ptr<LedgerFile>> open(Fd memfd, std::string_view vm,
-                                                  std::span<const RegionShape> shapes);
+                                                  std::span<const RegionShape> shapes,
+                                                  Fd annex = {});
 
   const Fd& fd() const { return fd_; }
+  // An older agent's ledger has no room for the VM's state, and cannot grow. This file then has it,
+  // and only a keeper holds that.
+  const Fd& annex() const { return annex_; }
   const Layout& layout() const { return layout_; }
   Ledger& ledger() { return *ledger_; }
   const Ledger& ledger() const { return *ledger_; }
@@ -45,7 +49,7 @@ class LedgerFile {
   Result<> populate_fingerprints(ChunkIndex chunk) const;
   bool intact() const { return mapping_.intact(); }
 
-  // A source's file has room for the VM's state behind the ledger, unless an older agent made it.
+  // A source's file has room for the VM's state behind the ledger, or else in its annex.
   Result<> keep_state(std::span<const std::byte> state) const;
   // It fails if that cannot be told now.
   Result<std::optional<std::vector<std::byte>>> kept_state() const;
@@ -65,10 +69,12 @@ class LedgerFile {
   Result<std::vector<uint64_t>> find_poison(uint64_t from, uint64_t limit) const;
   Result<> get_round_poison();
   uint64_t end_of_bitmaps() const;
+  Result<bool> has_room_for_state() const;
   Result<GuardedMapping> map_state(uint64_t bytes) const;
   Result<> allocate(std::span<const std::byte> part) const;
 
   Fd fd_;
+  Fd annex_;
   const Puncher puncher_{fd_};
   GuardedMapping mapping_;
   Layout layout_;

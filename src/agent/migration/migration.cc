@@ -84,6 +84,11 @@ void Migration::check_revocations() {
   }
 }
 
+Vm Migration::vmm() {
+  ScopedLock lock(status_mutex_);
+  return vmm_.lock();
+}
+
 bool Migration::answers_to(const Vm& vm, uint64_t request) {
   ScopedLock lock(status_mutex_);
   return vmm_.lock() == vm && first_record_.request == request;
@@ -163,6 +168,19 @@ Outgoing::Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm)
   set_vmm(vm);
 }
 
+// It has a view of the ledger of its own, since this one may still be asked for its status.
+Result<std::shared_ptr<Migration>> Outgoing::make_successor() {
+  if (!driver_.begins_again()) return nullptr;
+  Fd memfd = PF_TRY(duplicate(file_->fd().get()));
+  Fd annex = file_->annex() ? PF_TRY(duplicate(file_->annex().get())) : Fd();
+  auto file = PF_TRY(
+      LedgerFile::open(std::move(memfd), vm_name_, file_->layout().shapes(), std::move(annex)));
+  if (!file) return nullptr;
+  auto next = std::make_shared<Outgoing>(host_, std::move(file), vmm());
+  next->driver_.succeed(driver_);
+  return next;
+}
+
 Outgoing::Dialer Outgoing::make_dialer(LaneId lane) {
   return [this, channel = lane.channel(),
           endpoint =
@@ -212,6 +230,11 @@ std::unique_ptr<driver::ArrivingVm> Incoming::take(Vm vm) {
   observer_.set_vmm(vm->pid());
   set_vmm(vm);
   return make_arriving_vm(host_, *file_, std::move(vm), stop_waiting_);
+}
+
+bool Incoming::has_spare_vmm() {
+  return !host_.config.launcher.command.empty() ||
+         host_.vms.find_waiting(vm_name_, first_record_.peer.view(), file_->layout().shapes());
 }
 
 Result<std::optional<Incoming::Launch>> Incoming::launch_vmm() {

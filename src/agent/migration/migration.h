@@ -27,8 +27,11 @@ class Migration : protected virtual driver::Environment {
   // Comes last. The VMM can punch holes in the ledger meanwhile, and a touch would wait for those.
   void drop_fingerprints();
 
+  // Once run() has returned: the migration that has to take its place, if any.
+  virtual Result<std::shared_ptr<Migration>> make_successor() { return nullptr; }
+
   Record record() { return driver().summary().record; }
-  v1::Migration status() { return write_status(false); }
+  v1::Migration status() { return as_shown(write_status(false)); }
   v1::Recording recording() { return observer_.recording(); }
   v1::Trace trace() { return observer_.trace(); }
   uint16_t peer_version() { return observer_.notes().peer_version(); }
@@ -52,6 +55,7 @@ class Migration : protected virtual driver::Environment {
   void expect_faults(bool expected) override;
   void tell_manager() override;
   void set_vmm(const Vm& vm);
+  Vm vmm();
   void note_lane(const Stream& stream);
   Result<> remove_offer_note();
   void log(Severity severity, std::string_view event, std::string_view error,
@@ -80,6 +84,7 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
   Outgoing(Host& host, std::unique_ptr<LedgerFile> file, const Vm& vm);
 
   driver::Migration& driver() override { return driver_; }
+  Result<std::shared_ptr<Migration>> make_successor() override;
 
  private:
   Dialer make_dialer(LaneId lane) override;
@@ -109,6 +114,7 @@ class Incoming final : public Migration, private driver::DestinationEnvironment 
   void remember(bool ended) override;
   Result<std::unique_ptr<driver::ArrivingVm>> claim_vm() override;
   bool is_vm_claimed() override { return host_.vms.is_arriving(vm_name_); }
+  bool has_spare_vmm() override;
   Result<std::optional<Launch>> launch_vmm() override;
   std::unique_ptr<driver::ArrivingVm> take(Vm vm);
 

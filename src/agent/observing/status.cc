@@ -94,10 +94,19 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_managed(record.is_managed());
 
   bool over = summary.cleaned_up || was_over_;
-  status.set_phase(over ? v1::PHASE_ENDED : phase_of(record));
+  const Marks& marks = ledger_.marks();
+  // A later attempt shows no earlier phase.
+  v1::Phase phase = std::max(phase_of(record), marks.was_owned != 0         ? v1::PHASE_POSTCOPY
+                                               : marks.source_keeps_vm != 0 ? v1::PHASE_HANDOVER
+                                                                            : v1::PHASE_PREPARE);
+  status.set_phase(over ? v1::PHASE_ENDED : phase);
   for (auto [stage, outcome] : kEndings) {
     if (over && record.stage == stage) status.set_outcome(outcome);
   }
+  if (over && record.stage == Stage::kLost && summary.is_unsure)
+    status.set_outcome(v1::OUTCOME_UNKNOWN);
+  if (status.outcome() == v1::OUTCOME_FAILED && marks.source_keeps_vm != 0)
+    status.set_kept_in(phase);
   status.set_still_paused(summary.resumption == Resumption::kGivenUp);
   if (over && summary.resumption == Resumption::kVmmGone && stays_at_source(record.stage)) {
     status.set_outcome_for_peer(status.outcome());
@@ -164,6 +173,16 @@ void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration
     status.set_time_left_s(to_seconds(*left));
 }
 
+v1::Migration as_shown(v1::Migration status) {
+  if (!status.has_kept_in()) return status;
+  status.set_phase(status.kept_in());
+  status.clear_outcome();
+  status.set_waiting_for(fmt::format("retry or abandon on {}, which has the VM's only copy ({})",
+                                     status.peer(), status.reason()));
+  status.clear_reason();
+  return status;
+}
+
 void log_status(std::string_view event, const v1::Migration& status) {
   log::info(event, {{"id", status.id()},
                     {"vm", status.vm()},
@@ -196,6 +215,7 @@ wire::Status last_word(const v1::Migration& ended) {
     if ((differs ? ended.outcome_for_peer() : ended.outcome()) == outcome) status.stage = stage;
   }
   status.never_resumed = ended.role() == v1::ROLE_DESTINATION && stays_at_source(status.stage);
+  status.is_unsure = ended.role() == v1::ROLE_DESTINATION && ended.outcome() == v1::OUTCOME_UNKNOWN;
   const v1::FaultTimes& faults = ended.faults();
   status.faults = {faults.count(), from_seconds(faults.p50_ms() / 1e3),
                    from_seconds(faults.p99_ms() / 1e3), from_seconds(faults.max_ms() / 1e3)};

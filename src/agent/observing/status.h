@@ -34,6 +34,9 @@ class StatusWriter {
   TimeLeft time_left_;
 };
 
+// An attempt that has failed is no ending while the source may begin another.
+v1::Migration as_shown(v1::Migration status);
+
 void log_status(std::string_view event, const v1::Migration& status);
 
 // What a host says of a migration that has ended and is only in its history.

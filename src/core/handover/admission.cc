@@ -28,7 +28,12 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
   auto is_meant = [&](std::string_view its_peer, AttemptId attempt) {
     return its_peer == peer && (hello.attempt == AttemptId{} || hello.attempt == attempt);
   };
-  bool id_is_taken = past.has_value();
+  // What is on the disk is then no news to the source.
+  bool replaces_past =
+      hello.after && hello.may_begin && hello.attempt == AttemptId{} && past &&
+      past->role == Role::kDestination && past->peer == peer &&
+      (!past->ending || (past->attempt == *hello.after && past->ending != Stage::kCompleted));
+  bool id_is_taken = past && !replaces_past;
   for (size_t index = 0; index < under_way.size(); ++index) {
     const Record& record = under_way[index];
     if (record.id != hello.id) continue;
@@ -36,7 +41,7 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
     if (is_meant(record.peer.view(), record.attempt)) return JoinMigration{index};
     id_is_taken = true;
   }
-  if (past && past->ending && past->role == Role::kDestination &&
+  if (past && past->ending && past->role == Role::kDestination && !replaces_past &&
       is_meant(past->peer, past->attempt)) {
     return TellEnding{};
   }

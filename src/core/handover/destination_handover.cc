@@ -45,7 +45,8 @@ wire::Status DestinationHandover::take_status(Instant now) {
           .claims = claims(now),
           .source_time = source_time_,
           .never_resumed = never_resumed_,
-          .gives_back = gives_back()};
+          .gives_back = gives_back(),
+          .may_time_out = record.source_has_paused == 0};
 }
 
 Result<> DestinationHandover::handle_status(const wire::Status& status, const Arrival& arrival,
@@ -57,9 +58,11 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
       (stays_at_source(status.stage) && owner)) {
     return fail("the source is in a stage that is out of place");
   }
-  if (status.stage >= kPausing && ledger_.record().source_has_paused == 0) {
+  if ((status.stage >= kPausing || status.will_pause) && ledger_.record().source_has_paused == 0) {
     ledger_.update([](Record& record) { record.source_has_paused = 1; });
   }
+  if (status.would_begin_again) ledger_.marks().source_keeps_vm = 1;
+  if (has_ended(status.stage)) ledger_.marks().source_keeps_vm = 0;
   source_time_ = std::max(source_time_, status.source_time);
   if (status.offer > offer_) {
     offer_ = status.offer;
@@ -101,6 +104,12 @@ void DestinationHandover::handle_loaded(const Result<>& result, Instant now) {
   if (!result) return retry_later(result.error(), now);
   vmm_failure_.reset();
   advance(kPaused, now);
+}
+
+// A load that has failed may have written to memory, so no VMM is given a second one.
+void DestinationHandover::handle_spare_vmm(Instant now) {
+  if (stage() == kCopying && vmm_failure_ && ledger_.marks().source_keeps_vm != 0)
+    give_up(vmm_failure_->view(), now);
 }
 
 // A resume that has failed may have let the VM run for a moment, so it cannot go back. But all of
@@ -191,6 +200,8 @@ Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_sin
                 "only the VM's manager can give this copy up, since it may be ending the other. "
                 "Have it end the VMM here, as `virsh destroy` does");
   }
+  if (!source_lost_ && !vmm_failure_) PF_TRY(check_silence(peer(), silent_since, settings_, now));
+  ledger_.marks().source_keeps_vm = 0;
   // A source that comes back after all can still run a VM that has never run here.
   advance(stage() == kHandedOver || source_lost_ ? kLost : kFailed, now,
           "abandoned by an operator at the destination");

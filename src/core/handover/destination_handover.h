@@ -21,8 +21,9 @@ struct Arrival {
 //
 // It runs the VM only after the source has said that it gave the VM up, or an operator that the
 // source is powered off. Until then it may refuse the VM, for good, which lets the source run it
-// on. But a source whose VMM has died cannot do that. So once the source has paused, no timeout
-// ends the destination, and after a cancel or a failed load it only asks the source to keep the VM.
+// on. But a source whose VMM has died cannot do that. So once the source is about to pause, no
+// timeout ends the destination, and after a cancel or a failed load it only asks the source to keep
+// the VM.
 //
 // Where a method takes `silent_since`, that is when the last lane went down, or kNever if one is
 // up.
@@ -51,6 +52,9 @@ class DestinationHandover {
   Task next_task(const Arrival& arrival) const;
   void handle_prepared(const Result<>& result, Instant now);
   void handle_loaded(const Result<>& result, Instant now);
+  // Another VMM could take the VM. If this one cannot load it, and the source would begin again,
+  // this attempt makes way.
+  void handle_spare_vmm(Instant now);
   void handle_resumed(const Result<>& result, Instant now);
   void handle_done(Task task);
   void handle_vmm_gone(Instant now);

@@ -51,15 +51,26 @@ constexpr Fate fate_of(Role role, Stage ending) {
 }
 
 // Whether the other host may wait for this ending for ever, so that it has to be told even after
-// the ledger has gone. A destination does once the source has paused.
+// the ledger has gone. A destination does once it has heard of the pause.
 inline bool owes_farewell(const Record& ended) {
-  return ended.role == Role::kSource && ended.paused != kNever && ended.stage != Stage::kCompleted;
+  return ended.role == Role::kSource && ended.may_have_told_of_pause() &&
+         ended.stage != Stage::kCompleted;
 }
 
 // Only an operator's false word that the other host was powered off leads to this.
 constexpr bool runs_twice(Stage at_source, Stage at_destination) {
   return stays_at_source(at_source) &&
          (at_destination == Stage::kHandedOver || at_destination == Stage::kCompleted);
+}
+
+// Lanes are also down for a moment whenever they reconnect, or an agent restarts. So an operator's
+// word that the peer has gone is not taken sooner than this.
+inline Result<> check_silence(std::string_view peer, Instant silent_since, const Settings& settings,
+                              Instant now) {
+  Duration least = std::min<Duration>(settings.peer_timeout, 5s), silent = now - silent_since;
+  if (silent >= least) return {};
+  return fail(Error::Kind::kRefused, "{} has been out of reach for only {}; try again in {}", peer,
+              format_duration(silent), format_duration(least - silent));
 }
 
 // Cancelling what is cancelled does no harm, and any other ending is not what was asked for.

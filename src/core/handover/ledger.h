@@ -28,7 +28,7 @@ struct Record {
   Instant paused = kNever;
   Instant handed_over = kNever;
   Instant ended = kNever;
-  uint8_t source_has_paused = 0;  // As far as the destination has heard.
+  uint8_t source_has_paused = 0;  // Or is about to, as it has said or the destination has heard.
   uint8_t lend_pages = 0;
   uint8_t wants_cancel = 0;       // An operator at the destination does.
   uint8_t has_asked_to_keep = 0;  // The destination has, so the source may have run the VM again.
@@ -55,6 +55,11 @@ struct Record {
   wire::Offer offer = wire::Offer::kNone;
 
   bool is_managed() const { return ticket != Ticket{}; }
+  bool may_have_told_of_pause() const { return paused != kNever || source_has_paused != 0; }
+  // A source pauses only for an attempt, so it has left one.
+  bool is_between_attempts() const {
+    return role == Role::kSource && stage == Stage::kPaused && attempt == AttemptId{};
+  }
 };
 
 // The furthest that operators have been shown. Nothing is decided by it.
@@ -76,6 +81,12 @@ struct Marks {
   uint8_t was_told_to_switch = 0;   // By an operator.
   uint8_t peer_may_have_owned = 0;  // An agent that kept no marks may have heard so.
   Epoch epoch;                      // Of the last source agent that kept them.
+  uint8_t is_unsure = 0;          // The source has given its copy up, but the VM may have arrived.
+  uint8_t is_superseded = 0;      // The VM has been started afresh at the source.
+  uint8_t source_keeps_vm = 0;    // If this attempt fails, as the destination has heard.
+  uint8_t was_owned = 0;          // By an earlier attempt here, which never ran it. Only for show.
+  uint64_t final_bytes_sent = 0;  // To this attempt. What was sent twice counts twice.
+  AttemptId failed_attempt;       // The last that the source has left, or seen fail since.
 };
 
 // All of a migration that must outlive an agent. It lies in memory that the VMM holds too, and a

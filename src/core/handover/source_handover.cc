@@ -17,36 +17,67 @@ constexpr Duration kResumeRetry = 250ms;
 constexpr unsigned kResumeRetries = 8;
 constexpr unsigned kResumeRetriesIfPromised = 120;
 
-// Lanes are also down for a moment whenever they reconnect, or an agent restarts.
-constexpr Duration kSilenceForTakeBack = 5s;
-
 constexpr std::string_view kIsReturning = "{} has given the VM back, and it is being resumed here";
+constexpr std::string_view kBeginsAgain =
+    "the migration is just leaving its attempt; try once more";
 constexpr std::string_view kVmmExited = "the VMM at the source has exited";
 
 }  // namespace
 
 SourceHandover::SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
                                std::function<void()> on_ending)
-    : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {}
+    : ledger_(ledger), settings_(settings), wakeups_(wakeups), on_ending_(std::move(on_ending)) {
+  // An agent may be killed halfway through this, so each does all of it.
+  if (!is_between_attempts()) return;
+  ledger_.forget_destination();
+  Marks& marks = ledger_.marks();
+  marks.peer_has_owned = marks.peer_may_have_owned = 0;
+  marks.final_bytes_sent = 0;
+}
 
 void SourceHandover::handle_new_epoch() {
   Marks& marks = ledger_.marks();
   Epoch epoch = ledger_.record().epoch;
   if (stage() == kHandedOver && marks.epoch.value + 1 != epoch.value) marks.peer_may_have_owned = 1;
+  if (stage() >= kPaused && marks.epoch.value + 1 != epoch.value)
+    marks.final_bytes_sent = ledger_.layout().bytes();
   marks.epoch = epoch;
 }
 
-Result<> SourceHandover::admit_status(const wire::Status& status) {
+std::optional<AttemptId> SourceHandover::attempt_to_follow() const {
+  if (!is_between_attempts()) return {};
+  return ledger_.marks().failed_attempt;
+}
+
+Result<> SourceHandover::admit_status(const wire::Status& status, Instant now) {
+  if (has_left_attempt_) return fail(kBeginsAgain);
+  // It was given nothing, or has been left.
+  if (is_between_attempts() && status.stage > kCompleted) {
+    if (std::exchange(ledger_.marks().failed_attempt, status.attempt) != status.attempt)
+      word_lapses_ = {};
+    last_failure_ = status.reason;
+    return fail("{}", status.reason.view());
+  }
+  if (waits_for_operator(now)) return fail("{}", last_failure_.view());
+  if (is_between_attempts()) word_lapses_ = now + settings_.peer_timeout;
   // A destination that forgot a migration may begin it again. Only the attempt that we began to
   // fill has our memory, and only its word counts.
   bool ready = status.stage >= kCopying && !has_ended(status.stage);
   if (ledger_.record().attempt == AttemptId{} && ready) {
-    ledger_.update([&](Record& record) { record.attempt = status.attempt; });
+    ledger_.update([&](Record& record) {
+      record.attempt = status.attempt;
+      record.reason = {};
+    });
   }
   AttemptId attempt = ledger_.record().attempt;
   if (attempt != AttemptId{} && status.attempt != attempt) return fail("another attempt answered");
 
   if (!is_possible(status)) return fail("the destination is in a stage that is out of place");
+  // An operator who knows that the VM never ran there can still save it.
+  if (status.is_unsure && !has_ended(stage()) && (stage() == kHandedOver || !vmm_lives()) &&
+      (vmm_lives() || could_begin_again()) && !may_be_stale() && !is_returning()) {
+    return fail("it cannot tell whether it ran the VM; use take-back or abandon here");
+  }
   return {};
 }
 
@@ -66,6 +97,7 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     wakeups_.tasks = true;
   }
   peer_is_older_ = status.version < wire::kLeaseVersion;
+  peer_awaits_pause_ |= status.stage >= kCopying && !status.may_time_out;
   peer_lacks_state_ |= status.lacks_state;
   if (peer_lacks_state_ && status.stage < kPaused && is_left_without_state())
     advance(kLost, now, kVmmExited);
@@ -91,11 +123,46 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
   if (peer_stage_ == kCompleted) {
     advance(kCompleted, now, status.reason.view().empty() ? "" : reason);
+  } else if (stays_at_source(peer_stage_) && !vmm_lives()) {
+    refusal_ = std::string_view(reason);
+    if (vmm_gone_) follow_refusal(now);  // Or else the VM's state may yet come.
   } else if (!vmm_lives() || (stage() == kHandedOver && !stays_at_source(peer_stage_))) {
-    advance(kLost, now, reason);
+    status.is_unsure ? give_copy_up(reason, now) : advance(kLost, now, reason);
   } else {
     advance(peer_stage_ == kCancelled ? kCancelled : kFailed, now, reason);
   }
+}
+
+// A manager starts no second VMM for a VM whose first has gone.
+bool SourceHandover::could_begin_again() const {
+  return !ledger_.record().is_managed() && (stage() == kPaused || stage() == kHandedOver) &&
+         (state_bytes_ || may_have_kept_state_) && ledger_.marks().is_superseded == 0;
+}
+
+void SourceHandover::follow_refusal(Instant now) {
+  could_begin_again() ? leave_attempt(refusal_->view()) : advance(kLost, now, refusal_->view());
+}
+
+// The one step back that a stage ever takes. Nothing that was said to that attempt reaches the
+// next, since a connection belongs to one.
+void SourceHandover::leave_attempt(std::string_view why) {
+  ledger_.marks().failed_attempt = ledger_.record().attempt;
+  ledger_.update([&](Record& record) {
+    record.stage = kPaused;
+    record.attempt = {};
+    record.reason = why;
+  });
+  has_left_attempt_ = true;
+  needs_lanes_ = false;
+  on_ending_();
+  wakeups_.everyone();
+}
+
+// A destination that has been sent all of the VM may have run it, and moved it on, unheard.
+void SourceHandover::give_copy_up(std::string_view why, Instant now) {
+  Marks& marks = ledger_.marks();
+  marks.is_unsure = marks.final_bytes_sent >= ledger_.layout().bytes() ? 1 : 0;
+  advance(kLost, now, why);
 }
 
 // Of an older destination's claim we know only how long it has lain here.
@@ -110,6 +177,13 @@ void SourceHandover::handle_claim(const wire::Status& status, Instant now, Durat
 void SourceHandover::start_copying(Instant now) {
   PF_CHECK(may_start_copying());
   advance(kCopying, now);
+}
+
+bool SourceHandover::announce_pause() {
+  if (ledger_.record().source_has_paused != 0) return false;
+  ledger_.update([](Record& record) { record.source_has_paused = 1; });
+  wakeups_.everyone();
+  return true;
 }
 
 void SourceHandover::pause(Instant now) {
@@ -133,6 +207,7 @@ void SourceHandover::hand_over_if_claimed(Instant now) {
 }
 
 Task SourceHandover::next_task() const {
+  if (has_left_attempt_) return Task::kBeginAgain;
   if (has_to_resume()) return resume_at_ == kNever ? Task::kResume : Task::kNone;
   if (has_ended(stage())) return clean_up_.next_task();
   if (stage() < kPausing && !prepared_) return Task::kPrepare;
@@ -184,6 +259,7 @@ void SourceHandover::handle_resumed(const Result<>& result, Instant now) {
 }
 
 Instant SourceHandover::handle_time(Instant now) {
+  end_if_superseded(now);
   if (resume_failure_ && peer_resumed_ != kNever) give_up_resuming();
   if (now >= resume_at_) resume_at_ = kNever;
   return std::min(resume_at_, expire_lanes(now));
@@ -216,12 +292,15 @@ void SourceHandover::handle_vmm_gone(Instant now) {
   if (may_have_returned()) finish_return(now);
   if (has_to_resume())
     end_resuming(Resumption::kVmmGone, "the VMM at the source exited before it had resumed the VM");
-  if (std::exchange(vmm_gone_, true) || stage() >= kHandedOver) return;
+  if (std::exchange(vmm_gone_, true) || is_over()) return;
+  if (refusal_) return follow_refusal(now);
+  if (stage() == kHandedOver) return;
   // That is how a manager decides for the destination if the VM is to stay paused there.
   if (is_offered()) return advance(kHandedOver, now);
   // With its memory in our hands and its state in either agent's, the VM can still live on at the
   // destination. An earlier agent may have sent that state.
-  if (stage() < kPaused || (is_left_without_state() && peer_lacks_state_))
+  if (stage() < kPaused || (is_left_without_state() && peer_lacks_state_) ||
+      (is_left_without_state() && is_between_attempts()))
     advance(kLost, now, kVmmExited);
 }
 
@@ -232,7 +311,18 @@ bool SourceHandover::vmm_lives() {
 
 void SourceHandover::handle_memory_lost(Instant now) {
   if (may_have_returned()) finish_return(now);
-  if (!has_ended(stage())) advance(kLost, now, "the VM's memory at the source was cut short");
+  if (!is_over()) give_copy_up("the VM's memory at the source was cut short", now);
+}
+
+void SourceHandover::handle_namesake(Instant now) {
+  if (ledger_.record().is_managed() || has_ended(stage()) || vmm_lives()) return;
+  ledger_.marks().is_superseded = 1;
+  end_if_superseded(now);
+}
+
+void SourceHandover::end_if_superseded(Instant now) {
+  if (ledger_.marks().is_superseded != 0 && stage() < kHandedOver && !is_over() && !vmm_lives())
+    advance(kLost, now, "the VM has been started afresh at the source, so this copy is stale");
 }
 
 void SourceHandover::keep_if_asked(Instant now) {
@@ -280,8 +370,10 @@ Result<> SourceHandover::cancel(Instant now) {
 
 Result<> SourceHandover::take_back(Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
-  if (!vmm_lives()) return fail(kRefused, "the VMM here has exited, so the VM can only move on");
-  if (stage() < kHandedOver)
+  bool resumes = vmm_lives();
+  if (!resumes && (!would_begin_again() || is_between_attempts()))
+    return fail(kRefused, "the VMM here has exited, so the VM can only move on");
+  if (stage() < kHandedOver && resumes)
     return fail(kRefused, "the VM is still this host's; {}", how_to_keep());
   if (ledger_.marks().peer_has_owned != 0) {
     return fail(kRefused, "{} has said that it runs the VM, so this copy is stale", peer());
@@ -293,14 +385,20 @@ Result<> SourceHandover::take_back(Instant silent_since, Instant now) {
                 peer());
   }
   if (silent_since == kNever) return fail(kRefused, "{} answers, so it is not powered off", peer());
-  Duration least = std::min(settings_.peer_timeout, kSilenceForTakeBack);
-  if (Duration silent = now - silent_since; silent < least) {
-    return fail(kRefused, "{} has been out of reach for only {}; try again in {}", peer(),
-                format_duration(silent), format_duration(least - silent));
-  }
+  PF_TRY(check_silence(peer(), silent_since, settings_, now));
   is_taken_back_ = true;
-  advance(kFailed, now,
-          "taken back by an operator, who stated that the destination was powered off");
+  std::string_view why =
+      "taken back by an operator, who stated that the destination was powered off";
+  resumes ? advance(kFailed, now, why) : leave_attempt(why);
+  return {};
+}
+
+Result<> SourceHandover::retry(Instant now) {
+  if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (has_left_attempt_) return fail(kRefused, kBeginsAgain);
+  if (!is_between_attempts()) return fail(kRefused, "an attempt is under way");
+  word_lapses_ = now + settings_.peer_timeout;
+  wakeups_.everyone();
   return {};
 }
 
@@ -308,26 +406,30 @@ void SourceHandover::keep(Instant now) {
   if (stage() < kHandedOver && vmm_lives()) advance(kCancelled, now, "cancelled by its manager");
 }
 
-Result<> SourceHandover::abandon(bool peer_is_reachable, Instant now) {
+Result<> SourceHandover::abandon(Instant silent_since, Instant now) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (has_left_attempt_) return fail(kRefused, kBeginsAgain);
   if (stage() < kHandedOver && vmm_lives()) {
     return fail(kRefused, "the VM can still run on here; {}", how_to_keep());
   }
   if (may_have_returned()) return fail(kRefused, kIsReturning, peer());
-  if (peer_is_reachable && !(peer_is_older_ && is_left_without_state())) {
+  bool may_never_end = is_between_attempts() || (peer_is_older_ && is_left_without_state());
+  if (silent_since == kNever && !may_never_end) {
     bool needs_claim = stage() < kHandedOver && ledger_.record().is_managed();
     return fail(kRefused, "{} can be reached, so {}", peer(),
                 needs_claim ? "the VM's manager can still run the VM there, or end its VMM there"
                             : "the migration will finish by itself");
   }
-  advance(kLost, now, "abandoned by an operator at the source");
+  if (!may_never_end) PF_TRY(check_silence(peer(), silent_since, settings_, now));
+  give_copy_up("abandoned by an operator at the source", now);
   return {};
 }
 
 Instant SourceHandover::expire_lanes(Instant now) {
   const Record& record = ledger_.record();
   if (!needs_lanes_ || record.ended == kNever) return kNever;
-  Instant until = record.ended + (record.paused == kNever ? settings_.peer_timeout : kLongFarewell);
+  Instant until =
+      record.ended + (record.may_have_told_of_pause() ? kLongFarewell : settings_.peer_timeout);
   if (now < until) return until;
   needs_lanes_ = false;
   wakeups_.everyone();

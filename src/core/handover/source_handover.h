@@ -23,9 +23,15 @@ namespace pageferry {
 // A destination may give such a VM back, and then keeps its copy. So the source stays in its stage
 // until its VMM has answered the resume. If that VMM goes without having run the VM, the
 // destination is asked to keep it after all.
+//
+// A source whose VMM has gone cannot take a VM back. Where it otherwise would, it keeps the memory
+// and the state, leaves that attempt, and is replaced by a source that can begin another. The VM
+// then has no VMM anywhere, and no host can know that nobody has booted it afresh. So each further
+// attempt takes an operator's word.
 class SourceHandover {
  public:
-  // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it.
+  // Carries on from wherever the ledger stands. `on_ending` is called once an ending is in it,
+  // or the attempt has been left.
   SourceHandover(Ledger& ledger, const Settings& settings, Wakeups& wakeups,
                  std::function<void()> on_ending);
 
@@ -35,15 +41,31 @@ class SourceHandover {
   void handle_new_epoch();
 
   Stage stage() const { return ledger_.stage(); }
+  // An attempt that is never chosen must be free to time out, so none hears of the pause sooner.
+  Stage stage_to_tell() const { return is_between_attempts() ? Stage::kPreparing : stage(); }
+  bool is_over() const { return has_ended(stage()) || has_left_attempt_; }
   Stage peer_stage() const { return peer_stage_; }
   // When it first heard that the destination owns the VM, or kNever.
   Instant peer_resumed() const { return peer_resumed_; }
 
   // Whether a destination that does not know the migration may begin it.
-  bool may_begin() const { return ledger_.record().attempt == AttemptId{} && !has_ended(stage()); }
+  bool may_begin(Instant now) const {
+    return ledger_.record().attempt == AttemptId{} && !has_ended(stage()) &&
+           !waits_for_operator(now);
+  }
+  bool is_between_attempts() const { return ledger_.record().is_between_attempts(); }
+  bool waits_for_operator(Instant now) const {
+    return is_between_attempts() && now >= word_lapses_;
+  }
+  // For Hello::after.
+  std::optional<AttemptId> attempt_to_follow() const;
+  bool would_begin_again() const { return vmm_gone_ && could_begin_again(); }
+  bool has_left_attempt() const { return has_left_attempt_; }
+  // Why the last attempt has failed, while there is none.
+  std::string_view last_failure() const { return last_failure_.view(); }
   // Fails if the status is from another attempt than the one that has our memory, or cannot be
   // true. Only one that has passed goes to handle_status().
-  Result<> admit_status(const wire::Status& status);
+  Result<> admit_status(const wire::Status& status, Instant now);
   void handle_status(const wire::Status& status, Instant now);
   // The status claims the VM. That counts only for kClaimLease from when it is known to have been
   // so: since then the manager may have given up, or its host may have gone.
@@ -56,6 +78,10 @@ class SourceHandover {
   void start_copying(Instant now);
   bool is_prepared() const { return prepared_; }
   bool may_pause() const { return is_ready_in(Stage::kCopying) && prepared_; }
+  // The VMM may die in the pause, so that has to wait until the destination has noted that it
+  // comes, and will not time out. announce_pause() returns whether that is news.
+  bool peer_awaits_pause() const { return peer_awaits_pause_; }
+  bool announce_pause();
   void pause(Instant now);
   // The VM is loaded at the destination, and has been neither offered nor handed over.
   bool may_let_go() const { return is_loaded() && !is_offered(); }
@@ -79,6 +105,9 @@ class SourceHandover {
   // The VMM has gone, and every answer that it gave has been handed in.
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now);
+  // Another VMM has run a VM of this name here. If ours has gone, that is the VM booted afresh, and
+  // this copy is handed over no more.
+  void handle_namesake(Instant now);
   // Returns when to call it again.
   Instant handle_time(Instant now);
   Resumption resumption() const { return resumption_; }
@@ -89,7 +118,11 @@ class SourceHandover {
   bool is_left_without_state() const {
     return vmm_gone_ && !state_bytes_ && stage() == Stage::kPaused && peer_stage_ < Stage::kPaused;
   }
-  void handle_kept_state(uint64_t state_bytes) { kept_state_bytes_ = state_bytes; }
+  // Without a size, the ledger could not be read just now.
+  void handle_kept_state(std::optional<uint64_t> state_bytes) {
+    kept_state_bytes_ = state_bytes;
+    may_have_kept_state_ = true;
+  }
   // The size of the state that an earlier agent has kept, if this one is waiting for the VMM's.
   std::optional<uint64_t> state_to_fall_back_on() const {
     return next_task() == Task::kPause ? kept_state_bytes_ : std::nullopt;
@@ -110,11 +143,14 @@ class SourceHandover {
 
   // The operator.
   Result<> cancel(Instant now);
-  Result<> abandon(bool peer_is_reachable, Instant now);
+  Result<> abandon(Instant silent_since, Instant now);
   // Runs the VM here again after the handover, on the operator's word that the destination is
   // powered off and never ran it. `silent_since` is when the last lane went down, or kNever if one
-  // is up.
+  // is up. Without a VMM, it only leaves that attempt.
   Result<> take_back(Instant silent_since, Instant now);
+  // The operator's word that the VM has not been started elsewhere. It is good for one attempt, and
+  // lapses with this agent, or if the destination is silent for too long before that is chosen.
+  Result<> retry(Instant now);
   // The manager. This ends the migration, unless the VM has been handed over.
   void keep(Instant now);
 
@@ -127,6 +163,14 @@ class SourceHandover {
     return asked_to_keep_ && stage() < Stage::kHandedOver && !vmm_exited_ && !is_offered();
   }
   bool vmm_lives();
+  bool could_begin_again() const;
+  bool may_be_stale() const {
+    return ledger_.marks().peer_has_owned != 0 || ledger_.marks().peer_may_have_owned != 0;
+  }
+  void end_if_superseded(Instant now);
+  void follow_refusal(Instant now);
+  void leave_attempt(std::string_view why);
+  void give_copy_up(std::string_view why, Instant now);
   bool is_returning() const { return stage() == Stage::kHandedOver && ledger_.is_given_back(); }
   bool may_have_returned();
   void finish_return(Instant now);
@@ -151,6 +195,7 @@ class SourceHandover {
   bool prepared_ = false;
   std::optional<uint64_t> state_bytes_;
   std::optional<uint64_t> kept_state_bytes_;
+  bool may_have_kept_state_ = false;
   Instant saved_ = kNever;  // When this agent got the state.
   HasExited has_exited_;
   bool vmm_exited_ = false;  // Its last answer may still be on its way.
@@ -169,6 +214,12 @@ class SourceHandover {
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;
   Instant peer_resumed_ = kNever;
+  bool peer_awaits_pause_ = false;
+
+  std::optional<wire::Reason> refusal_;  // It came after the VMM had exited.
+  bool has_left_attempt_ = false;
+  Instant word_lapses_;
+  wire::Reason last_failure_ = ledger_.record().reason;
 };
 
 }  // namespace pageferry

@@ -286,8 +286,10 @@ Result<> Destination::handle_status(const wire::Status& status, Instant now) {
   if (status.stage >= kPausing && !has_ended(status.stage))
     pause_heard_ = std::min(pause_heard_, now);
   bool gave_back = handover_.gives_back();
+  bool knew_of_pause = ledger_.record().source_has_paused != 0;
   PF_TRY(handover_.handle_status(status, arrival(), now));
   if (!gave_back && handover_.gives_back()) lane_status_.tell_again();
+  if (status.will_pause && !knew_of_pause) lane_status_.tell_again();
   return {};
 }
 

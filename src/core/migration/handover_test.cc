@@ -122,6 +122,8 @@ TEST_F(Handover, AnAbandonedDestinationLetsASourceThatReturnsRunTheVm) {
   run_to_handover();
   EXPECT_THAT(destination_->abandon(now_).error().message, HasSubstr("can be reached"));
   cut_off_for(1s);
+  EXPECT_THAT(destination_->abandon(now_).error().message, HasSubstr("try again in 4"));
+  now_ += 4s;
   EXPECT_TRUE(destination_->abandon(now_));
   restart_destination();
   expect_ending(kFailed);
@@ -273,12 +275,20 @@ TEST_F(Handover, ARestartInPostcopyIsNotTakenForTheResume) {
 }
 
 TEST_F(Handover, ATimeoutBeforeItResumesTheVmAtTheSource) {
+  ASSERT_TRUE(run_until([&] { return source_->stage() == kPausing; }));
   urgent_.delivers = bulk_.delivers = false;
   ASSERT_TRUE(run_until([&] { return !runs_at_source_; }));
   now_ += Settings{}.pause_timeout;
   EXPECT_TRUE(run_until([&] { return runs_at_source_; }));
   urgent_.delivers = bulk_.delivers = true;
   expect_ending(kFailed);
+}
+
+TEST_F(Handover, TheVmIsNotPausedForADestinationThatWouldStillTimeOut) {
+  urgent_.delivers = bulk_.delivers = false;
+  EXPECT_FALSE(run_until([&] { return !runs_at_source_; }));
+  urgent_.delivers = bulk_.delivers = true;
+  expect_ending(kCompleted);
 }
 
 TEST_F(Handover, OnlyOurAttemptCanGiveTheVmBack) {

@@ -60,12 +60,13 @@ wire::Hello Source::hello(LaneId lane, std::string_view vm, Instant now) {
           .attempt = record.attempt,
           .epoch = record.epoch,
           .lane = lane,
-          .may_begin = handover_.may_begin(),
+          .may_begin = handover_.may_begin(now),
           .vm = vm,
           .shapes = {shapes.begin(), shapes.end()},
           .lend_pages = record.lend_pages != 0,
           .key = record.key,
-          .ticket = record.ticket};
+          .ticket = record.ticket,
+          .after = handover_.attempt_to_follow()};
 }
 
 Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now,
@@ -81,7 +82,7 @@ Result<> Source::handle_frame(LaneId lane, const wire::Frame& frame, Instant now
     if (status->claims) handover_.handle_claim(*status, now, unread_for);
   } else if (const auto* reject = std::get_if<wire::Reject>(&frame)) {
     return fail(reject->for_good ? Error::Kind::kInvalid : kRefused, "{}", reject->reason.view());
-  } else if (has_ended(stage())) {
+  } else if (handover_.is_over()) {
     return {};
   } else if (ack != nullptr && carrying) {
     PF_TRY(sender_.handle_ack(lane, *ack, now, unread_for));
@@ -117,7 +118,7 @@ Result<> Source::handle_lending(const wire::Frame& frame, Instant now) {
 }
 
 Result<> Source::handle_status(LaneId lane, const wire::Status& status, Instant now) {
-  PF_TRY(handover_.admit_status(status));
+  PF_TRY(handover_.admit_status(status, now));
 
   sender_.handle_peer_version(status.version);
   Lane& state = lanes_[lane.value];
@@ -192,22 +193,25 @@ Reconnector::Need Source::need_for(LaneId lane) const {
 SourceStep Source::poll_lane(LaneId lane, Instant now) {
   if (!handover_.needs_lanes()) return HangUp{};
   if (!lane_status_.up().contains(lane)) return Wait{kNever, WaitReason::kNoLane};
-  if (lane_status_.take_status_turn(lane, stage(), now,
+  if (lane_status_.take_status_turn(lane, handover_.stage_to_tell(), now,
                                     stage() == kPaused && handover_.is_offered())) {
     const Record& record = ledger_.record();
-    return wire::Status{.stage = stage(),
+    return wire::Status{.stage = handover_.stage_to_tell(),
                         .attempt = record.attempt,
                         .reason = record.reason,
                         .progress = progress(),
                         .asks_to_keep = handover_.cannot_take_offer_back(),
                         .offer = record.offer,
                         .rest_is_delivered = rest_was_delivered_,
-                        .source_time = now - record.started};
+                        .source_time = now - record.started,
+                        .will_pause = stage() == kCopying && record.source_has_paused != 0,
+                        .would_begin_again = handover_.would_begin_again()};
   }
 
   bool had_scan = table_.next_scan().has_value();
   Instant link_idle_at = link_.drained_at();
   SourceStep next = sender_.poll(lane, now);
+  if (table_.frozen()) count_final_bytes(next);
   account_for(lane, next, link_idle_at, now);
   wakeups_.tasks |= !had_scan && table_.next_scan();
   if (auto* wait = std::get_if<Wait>(&next)) {
@@ -215,6 +219,20 @@ SourceStep Source::poll_lane(LaneId lane, Instant now) {
     wait->until = std::min(wait->until, lane_status_.next_heartbeat(lane));
   }
   return next;
+}
+
+void Source::count_final_bytes(const SourceStep& step) {
+  uint64_t& sent = ledger_.marks().final_bytes_sent;
+  const auto* frame = std::get_if<wire::Frame>(&step);
+  if (const auto* chunks = std::get_if<ChunkFrames>(&step)) {
+    for (const wire::Chunk& chunk : *chunks) sent += bytes_of(chunk.blocks);
+  } else if (const auto* patches = std::get_if<wire::Patches>(frame)) {
+    for (const wire::Update& update : patches->updates) sent += bytes_of(update.blocks);
+  } else if (const auto* range = std::get_if<wire::CleanRange>(frame)) {
+    uint64_t clean = (range->clean.chunks.size() - range->clean.exceptions.size()) * kChunkBytes;
+    for (ChunkBlocks exception : range->clean.exceptions) clean += bytes_of(exception.blocks);
+    sent += clean;
+  }
 }
 
 void Source::account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now) {
@@ -357,7 +375,11 @@ void Source::handle_paused(const Result<uint64_t>& state_bytes, Instant now,
 
 void Source::handle_vmm_gone(Instant now) {
   if (std::optional<uint64_t> kept = handover_.state_to_fall_back_on()) handle_paused(*kept, now);
+  bool knew = handover_.would_begin_again();
   handover_.handle_vmm_gone(now);
+  if (knew || !handover_.would_begin_again()) return;
+  lane_status_.tell_again();
+  wakeups_.everyone();
 }
 
 void Source::give_up_if_due(Instant now) {
@@ -398,6 +420,7 @@ Instant Source::handle_time(Instant now) {
 
 // Takes every step forward that has become possible.
 void Source::step(Instant now) {
+  if (handover_.has_left_attempt()) return;
   if (handover_.may_start_copying()) {
     handover_.start_copying(now);
     idle_.start(now);
@@ -453,7 +476,11 @@ void Source::step_precopy(Instant now) {
   // Postcopy is not begun over a link that is already half down.
   if (ends_precopy(decision) && lane_status_.degraded_since() != kNever)
     decision = Decision::kLinkHalfDown;
-  if (ends_precopy(decision)) return pause(decision, now);
+  if (ends_precopy(decision)) {
+    if (handover_.peer_awaits_pause()) return pause(decision, now);
+    if (handover_.announce_pause()) lane_status_.tell_again();
+    return;
+  }
   if (passes_.under_way()) return;
   pass_log_.handle_decision(decision, now);
   if (decision == Decision::kLinkHalfDown || now < rests_until_) return;
@@ -591,8 +618,16 @@ void Source::follow_order() {
   cap_.waive();
 }
 
+Result<> Source::retry(Instant now) {
+  PF_TRY(handover_.retry(now));
+  last_trouble_.clear();
+  return {};
+}
+
 Result<> Source::set_max_rate(std::optional<Rate> rate) {
   if (has_ended(stage())) return fail(kRefused, "the migration has already ended");
+  if (handover_.has_left_attempt())
+    return fail(kRefused, "it is just beginning again; try once more");
   ledger_.update([&](Record& record) { record.max_rate = rate.value_or(Rate()); });
   sender_.flow().limit().set(rate);
   wakeups_.everyone();
@@ -625,6 +660,7 @@ Summary Source::summary(Instant now) const {
           .offer = offer(),
           .may_be_refused = handover_.peer_resumed() == kNever,
           .is_given_back = ledger_.is_given_back(),
+          .is_unsure = ledger_.marks().is_unsure != 0,
           .backlog = table_.frozen() ? std::nullopt : cap_.backlog(),
           .progress = progress(),
           .faults = faults_,
@@ -686,6 +722,15 @@ std::string Source::waiting_for(Instant now) const {
   if (waits_for_disk(task, ledger_.record(), settings_, now)) return std::string(kTheDisk);
   if (task == Task::kResume) return "the VMM here to resume the VM";
   if (has_ended(stage())) return {};
+  if (handover_.has_left_attempt()) return "this agent to leave an attempt that has failed";
+  if (handover_.is_between_attempts()) {
+    bool has_heard = lane_status_.up().empty() && !last_trouble_.empty();
+    std::string_view why = has_heard ? last_trouble_ : handover_.last_failure();
+    if (waits_for_operator(now))
+      return fmt::format("retry or abandon, since the VM's only copy is here ({})", why);
+    return fmt::format("another VMM on {} to take the VM, whose only copy is here ({})", peer(),
+                       why);
+  }
   if (auto why = unreadable_.reason(now)) return fmt::format("memory here: {}", *why);
   if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
     return last_trouble_.empty() ? outage : fmt::format("{} ({})", outage, last_trouble_);

@@ -89,9 +89,12 @@ class Source {
   void handle_done(Task task) { handover_.handle_done(task); }
   void watch_vmm(HasExited has_exited) { handover_.watch_vmm(std::move(has_exited)); }
   // An earlier agent has kept the VM's state. That stands in for the VMM's answer if none comes.
-  void handle_kept_state(uint64_t state_bytes) { handover_.handle_kept_state(state_bytes); }
+  void handle_kept_state(std::optional<uint64_t> state_bytes) {
+    handover_.handle_kept_state(state_bytes);
+  }
   void handle_vmm_gone(Instant now);
   void handle_memory_lost(Instant now) { handover_.handle_memory_lost(now); }
+  void handle_namesake(Instant now) { handover_.handle_namesake(now); }
   // Returns when to call it again.
   Instant handle_time(Instant now);
 
@@ -104,8 +107,11 @@ class Source {
   Result<> cancel(Instant now) { return handover_.cancel(now); }
   Result<> switch_over(Instant now);
   Result<> set_max_rate(std::optional<Rate> rate);
-  Result<> abandon(Instant now) { return handover_.abandon(!lane_status_.up().empty(), now); }
+  Result<> abandon(Instant now) { return handover_.abandon(lane_status_.down_since(), now); }
   Result<> take_back(Instant now) { return handover_.take_back(lane_status_.down_since(), now); }
+  Result<> retry(Instant now);
+  // While this holds, no lane calls the destination.
+  bool waits_for_operator(Instant now) const { return handover_.waits_for_operator(now); }
   Summary summary(Instant now) const;
   void observe(Observation& into, Instant now) const;
 
@@ -148,6 +154,7 @@ class Source {
   }
   WaitReason why_lanes_are_idle(Instant now) const;
   void account_for(LaneId lane, SourceStep& step, Instant link_idle_at, Instant now);
+  void count_final_bytes(const SourceStep& step);
   void offer_state(Instant now);
   Result<> handle_lending(const wire::Frame& frame, Instant now);
   Result<> handle_status(LaneId lane, const wire::Status& status, Instant now);

@@ -67,6 +67,7 @@ TEST_F(PassesAreLogged, AnOrderCutsAPassShort) {
   run_passes(1);
   EXPECT_THAT(decisions(), ElementsAre(kMoreOrdered, kNone));
   ASSERT_TRUE(source_->switch_over(now_));
+  run_to_pause();
   ASSERT_THAT(decisions(), ElementsAre(kMoreOrdered, kOrdered));
   EXPECT_TRUE(passes()[1].cut_short);
 }

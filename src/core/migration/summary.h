@@ -19,6 +19,7 @@ struct Summary {
   wire::Offer offer = wire::Offer::kNone;
   bool may_be_refused = false;  // This source has yet to hear that the destination owns the VM.
   bool is_given_back = false;   // It may be running the VM again, whatever its stage.
+  bool is_unsure = false;       // Its ending is kLost, but the VM may have arrived.
   bool is_promised = false;  // This destination waits for its manager to take the VM or refuse it.
   std::optional<Backlog> backlog;  // In precopy, from the end of its first pass.
   wire::Progress progress;

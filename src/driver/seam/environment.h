@@ -64,6 +64,8 @@ class DestinationEnvironment : public virtual Environment {
   virtual Result<std::unique_ptr<ArrivingVm>> claim_vm() = 0;
   // Whether another migration has claimed a VMM for this VM.
   virtual bool is_vm_claimed() = 0;
+  // Whether another attempt would find a VMM, or launch one.
+  virtual bool has_spare_vmm() = 0;
   // Returns nothing if the host has no launcher.
   virtual Result<std::optional<Launch>> launch_vmm() = 0;
 };

@@ -1,0 +1,327 @@
+"""A VM whose source VMM has died is kept until an attempt takes it, or an operator gives it up."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from rig import wait_until
+from rig.api import ApiError
+from rig.network import loopback_address
+from shims import preloading
+from staging import SMALL, SMALL_STORM, Staged
+from support import QUERIES, assert_healthy, assert_runs_on, is_stopped, need_hugetlb, spec
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+
+def kill(vmm, host):
+    vmm.process.kill()
+    wait_until(lambda: not host.vms(), "the agent to notice")
+
+
+def await_the_question(move, why=""):
+    def asks(now):
+        return now.waiting_for.startswith("retry or abandon") and why in now.waiting_for
+
+    move.a.wait(move.id, asks)
+
+
+def await_the_news(relay):
+    """The destination has had a heartbeat's time to read that the source's VMM has died."""
+
+    def told_at():
+        said = [lane.source_status for lane in relay.lanes() if lane.source_status]
+        return max((status.source_time for status in said if status.would_begin_again), default=0)
+
+    first = wait_until(told_at, "the news")
+    wait_until(lambda: told_at() > first + 10**8, "a heartbeat")
+
+
+def kill_both(move, link="up"):
+    move.reach("loaded")
+    if link == "down":
+        move.cut_off()
+    kill(move.leaving, move.a)
+    if link == "up":
+        await_the_news(move.relay)
+    kill(move.arriving, move.b)
+    move.go_on()
+    await_the_question(move)
+
+
+def assert_nothing_begins(move, vmm, seconds=2):
+    before = move.b.status(move.id)
+    time.sleep(seconds)
+    now = move.b.status(move.id)
+    assert (now.outcome, now.berth) == (before.outcome, before.berth)
+    assert move.b.vms()[move.vm.name].state == "waiting" and not vmm.events("loaded")
+    assert move.a.status(move.id).waiting_for.startswith("retry or abandon")
+
+
+def assert_another_vmm_takes_it(move):
+    await_the_question(move)
+    second = move.vm.expect(move.b)
+    assert move.a.cli("retry", move.id, "--not-started-elsewhere").returncode == 0
+    assert move.a.wait(move.id).outcome == move.b.wait(move.id).outcome == "completed"
+    assert_healthy(second)
+    assert not move.arriving.events("resumed")
+    assert not move.a.keepers()
+
+
+def take_back(move):
+    def is_accepted():
+        return move.a.cli("take-back", move.id, "--destination-is-powered-off").returncode == 0
+
+    wait_until(is_accepted, "the take-back", every=0.2)
+
+
+@pytest.mark.parametrize("point", ["state", "load", "loaded", "given-up"])
+@pytest.mark.parametrize("first", ["source", "destination"])
+def test_both_vmms_may_die_before_the_vm_has_run(rig, a, b, point, first):
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        move.reach(point).cut_off()
+        for vmm, host in [(move.leaving, a), (move.arriving, b)][:: 1 if first == "source" else -1]:
+            kill(vmm, host)
+        move.go_on()
+        assert_another_vmm_takes_it(move)
+
+
+def test_what_the_first_attempt_was_given_is_sent_again(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").relay.hold(lambda frame: False)
+        a.wait(move.id, lambda now: now.remaining_bytes == 0)
+        kill(move.leaving, a)
+        kill(move.arriving, b)
+        move.go_on()
+        assert_another_vmm_takes_it(move)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+@pytest.mark.parametrize("at", ["a", "b"])
+def test_the_copy_outlives_either_agent(rig, a, b, at, disk):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        host = a if at == "a" else b
+        host.kill()
+        if disk == "empty":
+            shutil.rmtree(host.config["state_dir"])
+        host.start()
+        assert_another_vmm_takes_it(move)
+
+
+def test_the_copy_is_given_up_only_on_an_operators_word(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        with pytest.raises(ApiError, match="can only move on"):
+            a.cancel(move.id)
+        a.abandon(move.id)
+        assert a.wait(move.id).outcome == "lost"
+        assert not a.keepers()
+
+
+@pytest.mark.parametrize("agent", ["up", "down"])
+def test_the_copy_is_given_up_when_the_vm_is_booted_afresh_at_the_source(rig, a, b, agent):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        if agent == "down":
+            a.kill()
+        rig.vm(SMALL, name=move.vm.name).boot(a)
+        if agent == "down":
+            a.start()
+        ended = a.wait(move.id)
+        assert ended.outcome == "lost" and "started afresh" in ended.reason
+
+
+@pytest.mark.parametrize("restarts", [None, "a", "b"])
+def test_no_attempt_begins_unasked_beside_a_vm_that_was_booted_on_a_third_host(rig, a, b, restarts):
+    with Staged(rig, a, b) as move:
+        kill_both(move, link="down")
+        assert b.wait(move.id).outcome == "failed"
+        fresh, c = rig.vm(SMALL, name=move.vm.name), rig.host("c")
+        fresh.boot(c)
+        if restarts:
+            host = a if restarts == "a" else b
+            host.kill()
+            host.start()
+        waiting = fresh.expect(b)
+        assert_nothing_begins(move, waiting)
+        assert a.cli("retry", move.id).returncode == 2
+        assert c.wait(c.migrate(fresh.name, b).id).outcome == "completed"
+        assert_healthy(waiting)
+
+
+@pytest.mark.parametrize("cause", ["a failure", "silence", "a restart"])
+def test_an_operators_word_does_not_outlast(rig, b, cause):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        if cause != "a failure":
+            move.cut_off()
+        a.retry(move.id)
+        if cause == "a restart":
+            a.kill()
+            a.start()
+        await_the_question(move, "no VMM is waiting" if cause == "a failure" else "")
+        move.go_on()
+        second = move.vm.expect(b)
+        assert_nothing_begins(move, second)
+        a.retry(move.id)
+        assert a.wait(move.id).outcome == "completed"
+        assert_healthy(second)
+
+
+UNHEARD = pytest.mark.xfail(reason="it cannot know that the source's VMM has died", strict=True)
+
+
+@pytest.mark.parametrize("link", ["up", pytest.param("down", marks=UNHEARD)])
+def test_a_destination_tells_no_ending_while_the_source_keeps_the_vm(rig, a, b, link):
+    with Staged(rig, a, b) as move:
+        kill_both(move, link)
+        time.sleep(1)
+        before = b.status(move.id)
+        assert not before.outcome and "retry or abandon on a" in before.waiting_for
+        b.kill()
+        b.start()
+        a.retry(move.id)
+        await_the_question(move, "no VMM is waiting")
+        now = b.wait(move.id, lambda now: "no VMM is waiting" in now.waiting_for)
+        assert not now.outcome and now.phase == "handover" and now.progress >= before.progress
+        assert_another_vmm_takes_it(move)
+
+
+@pytest.mark.parametrize("at", ["a", "b"])
+def test_abandon_ends_a_destinations_wait_for_another_attempt(rig, a, b, at):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        b.wait(move.id, lambda now: "retry or abandon on a" in now.waiting_for)
+        (a if at == "a" else b).abandon(move.id)
+        assert b.wait(move.id).outcome == "failed"
+
+
+@pytest.mark.xfail(reason="only a VMM with the migration's ticket can take it", strict=True)
+def test_a_vm_that_has_lost_its_manager_gets_another_attempt(rig, a):
+    address = loopback_address()
+    b = rig.host(address, {"link.listen": address})
+    vm = rig.vm(SMALL, flags=["--ticket", "7"])
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.ask("steer", request=1, destination=b.name, max_downtime_ms=60_000)
+    move = wait_until(a.migrations, "the move to begin")[0].id
+    a.wait(move, lambda now: "manager" in now.waiting_for)
+    arriving.process.signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(arriving.process), "the VMM to stop")
+    kill(leaving, a)
+    kill(arriving, b)
+    now = a.wait(move, lambda now: now.outcome or now.waiting_for.startswith("retry"))
+    assert not now.outcome
+
+
+def test_retry_is_refused_while_an_attempt_is_under_way(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill(move.reach("loaded").leaving, a)
+        for host, why in [(a, "an attempt is under way"), (b, "this is the destination")]:
+            with pytest.raises(ApiError, match=why):
+                host.retry(move.id)
+
+
+def test_no_attempt_begins_where_the_vm_has_run_since(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        fresh, c = rig.vm(SMALL, name=move.vm.name), rig.host("c")
+        fresh.boot(b), fresh.expect(c)
+        assert b.wait(b.migrate(fresh.name, c).id).outcome == "completed"
+        waiting = fresh.expect(b)
+        a.retry(move.id)
+        a.wait(move.id, lambda now: "has run on that host since" in now.waiting_for)
+        assert not waiting.events("loaded")
+
+
+def test_a_vm_that_has_run_at_the_destination_is_never_given_a_second_start(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        kill(move.reach("postcopy").leaving, a)
+        kill(move.arriving, b)
+        second = move.vm.expect(b)
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "lost"
+        assert not second.events("loaded")
+
+
+def test_a_poisoned_page_at_the_destination_does_not_discard_the_only_copy(rig, a):
+    b = rig.host("b", start=False)
+    poison = rig.directory / "poison"
+    shim = dict(POISON_WHEN=poison, POISON_BYTES=22 << 20, POISON_CODE=4)
+    b.agent_wrapper = preloading(rig, "poison_a_page.c", **shim)
+    b.start()
+    with Staged(rig, a, b, spec("22MiB", "2MiB", [QUERIES]), passes=0) as move:
+        need_hugetlb(move.vm)
+        kill(move.reach("loaded").leaving, a)
+        poison.touch()
+        maps = f"/proc/{b.process.pid}/maps"
+        wait_until(lambda: " ---s " in open(maps).read(), "the poison")
+        move.relay.hold(lambda frame: False)
+        b.wait(move.id, lambda now: "memory error" in now.reason + now.waiting_for)
+        assert b.stop() == 0
+        b.agent_wrapper = []
+        b.start()
+        move.go_on()
+        assert_another_vmm_takes_it(move)
+
+
+@pytest.mark.parametrize("vmm", ["lives", "has died"])
+@pytest.mark.parametrize("record", ["open", "closed"])
+def test_a_vm_is_taken_back_from_a_destination_that_has_rebooted(rig, b, vmm, record):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        if vmm == "has died":
+            kill(move.leaving, a)
+        b.kill()
+        move.arriving.process.kill()
+        b.start()
+        if record == "closed":
+            assert b.abandon(move.id).outcome == "unknown"
+        move.go_on()
+        why = "take-back or abandon" if record == "closed" else "no record"
+        a.wait(move.id, lambda now: why in now.waiting_for)
+        take_back(move)
+        if vmm == "has died":
+            return assert_another_vmm_takes_it(move)
+        assert move.leaving.ending() == "stayed"
+        assert_runs_on(move.leaving)
+
+
+def test_a_false_word_starts_no_second_attempt_beside_one_that_runs(rig, b):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        kill(move.reach("given-up").leaving, a)
+        move.relay.let_hear(source=Stage.PAUSED, destination=Stage.LOST)
+        move.arriving.wait("resumed")
+        move.cut_off()
+        second = move.vm.expect(b)
+        take_back(move)
+        await_the_question(move)
+        move.go_on()
+        a.retry(move.id)
+        assert a.wait(move.id).outcome == "completed"
+        assert_healthy(move.arriving)
+        assert not second.events("loaded")
+
+
+@pytest.mark.parametrize("at", ["source", "destination"])
+def test_a_vm_is_not_abandoned_for_a_moments_silence(rig, a, b, at):
+    vm = rig.vm(spec("16MiB", "4KiB", groups=[]))
+    _, arriving = vm.boot(a), vm.expect(b)
+    move = a.migrate(vm.name, b, 0, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    here, there = (a, b) if at == "source" else (b, a)
+    since = time.monotonic()
+    there.kill()
+
+    def is_accepted():
+        return here.cli("abandon", move.id, "--yes").returncode == 0
+
+    wait_until(is_accepted, "the abandon", every=0.1)
+    assert time.monotonic() - since >= 5
+    # Most of it was never sent, so the source knows too.
+    assert here.wait(move.id).outcome == "lost"
