@@ -208,7 +208,8 @@ def test_a_pause_that_waits_for_half_of_the_link(rig, a, b):
             return json.loads(a.cli("explain", staged.id, "--json").stdout)["passes"][-1]
 
         wait_until(lambda: latest()["decision"] == "link_half_down", "the pause to be due")
-        time.sleep(2 * DELAY_S)
+        # Only what has taken most of precopy is blamed, and a busy machine makes the pass long.
+        time.sleep(2 * DELAY_S + latest()["total_ms"] / 1000)
         staged.assert_moves()
         for told in explanations(a, b):
             assert "link_half_down" in [verdict["cause"] for verdict in told["verdicts"]]

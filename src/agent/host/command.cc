@@ -40,10 +40,10 @@ std::vector<char*> pointers_to(Strings& strings) {
 }
 
 // A child takes these over from the thread that spawns it.
-void become_ordinary_thread() {
+void become_ordinary_thread(bool keeps_our_cpus) {
   cpu_set_t all;
   std::memset(&all, 0xff, sizeof all);
-  ::sched_setaffinity(0, sizeof all, &all);
+  if (!keeps_our_cpus) ::sched_setaffinity(0, sizeof all, &all);
   sched_param none{};
   ::sched_setscheduler(0, SCHED_OTHER, &none);
   ::setpriority(PRIO_PROCESS, 0, 0);
@@ -104,7 +104,7 @@ Result<> start_command(Command command, ExitHandler on_exit) {
   // The thread sleeps for as long as the child lives.
   std::thread([command = std::move(command), started = std::move(started),
                on_exit = std::move(on_exit)]() mutable {
-    become_ordinary_thread();
+    become_ordinary_thread(command.keeps_our_cpus);
     Result<pid_t> pid = spawn(command);
     if (pid && command.on_start) command.on_start(*pid);
     started.set_value(pid);

@@ -20,7 +20,8 @@ struct Command {
   std::vector<std::string> variables;
   // Its stderr, which is /dev/null if this is null.
   const Fd* errors = nullptr;
-  const Fd* input = nullptr;  // Likewise its stdin.
+  const Fd* input = nullptr;    // Likewise its stdin.
+  bool keeps_our_cpus = false;  // The others may be set aside for guests.
   // If set, it gets the process's id while that can be no other's, before start_command() returns.
   std::function<void(pid_t)> on_start;
 };

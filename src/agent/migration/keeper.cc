@@ -132,6 +132,7 @@ Result<Keeper::Process> Keeper::start() const {
   PF_TRY(start_command({.words = {kName, socket_, vm_->name()},
                         .program = "/proc/self/exe",
                         .input = &theirs,
+                        .keeps_our_cpus = true,
                         .on_start = on_start},
                        [](const std::optional<std::string>&) {}));
   if (!process.handle) return fail("its process cannot be watched");
