@@ -10,4 +10,6 @@ Found by the fleet's chaos, with the seed 423363679, once it no longer excused [
 
 **Fix.** A claim notes its move's id. If it ends with the VM at the destination and no such word from the source, the move counts as completed, once. An `unknown` ending still pauses the rollout, since nobody has judged that move's faults.
 
-**Test.** `Rollout.CountsAMoveOnceThatArrivedThoughItsSourceHasLostTheEnding`.
+**Test.** `Rollout.CountsAMoveOnceThatArrivedThoughItsSourceHasLostTheEnding`, `.CountsAMoveThatArrivedWhileItsSourceIsAwayAndJudgesItOnceThatIsBack`.
+
+**Failed attempt.** At first it was counted only if the source was reporting as the claim ended, and [any VM of that name](bug-fresh-vm-passes-for-a-lost-one.md) would do. An independent tester of the operator's side found both.

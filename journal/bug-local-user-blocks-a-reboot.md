@@ -15,7 +15,10 @@ Found by the audit.
 **Not chosen.** A file that only the listed users can open would not be locked by VMMs that run already. Passing over locks of another shape would have satisfied the first test, and stopped nobody.
 
 **Failed attempts.** At first a process's locks were compared only by their offsets. Those are the same for every socket named `vmm.sock`, so other hosts' VMMs on the test machine were blamed.
-And any process of a user who may not run VMs was passed over. But a VMM can boot its VM as root, unseen, and then become such a user, and its host was granted a reboot. Found by an independent tester of the fleet's fixes. Now that holds only for a process that began while an agent was up, which a VMM would have had to ask.
+And any process of a user who may not run VMs was passed over. But a VMM can boot its VM as root, unseen, and then become such a user, and its host was granted a reboot. Found by an independent tester of the fleet's fixes.
+Then that held only for a process that began while an agent was up, which a VMM would have had to ask. But nobody is asked at a former or a mistyped socket, and an independent tester of the operator's side had a reboot granted over such a VM.
 
-**What remains.** A stranger's process that begins while the agent is down, and copies a VMM's lock and thread, still holds the reboot up. `pageferry list --vms` names it. All that an agent without privilege can read of it is the same as for that VMM, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse.
-`test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm` is expected to fail.
+**What remains.** A stranger who copies a VMM's thread holds the reboot up, and `pageferry hosts` names the process. If it began while the agent was down, it also passes for a VMM on the host itself, as for a shutdown.
+All that an agent without privilege can read of it is the same as for a VMM that has given up root, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse, so that part of the fix was undone.
+`test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root` shows the loss.
+`test_a_stranger_who_poses_as_a_vmm_cannot_keep_a_host_from_rebooting` and `test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm` are expected to fail.

@@ -13,4 +13,4 @@ Found by ourselves: our documents admitted it, and the chaos excused it. The aud
 **Tests.** `Rollout.CountsAMoveThatEndsWhileItIsAbortedOrAfterItsHostWasPutBack`, and `the_rollout_counts_each_move_once` in the chaos.
 
 **Failed attempt.** An agent of 95c73a8 does not say what time it is, so all its old moves seemed new to the next planner, and paused the rollout. Found by an independent tester of the operator's side. They are now dated by the planner's clock. Test: `Rollout.JudgesNoOldMoveThatAnOlderAgentRetells`.
-Clocks alone also told any agent's earlier moves from the rollout's own, so a planner whose clock was ahead counted them. Found by an independent tester of the fleet's fixes. A rollout now begins by listing the moves of the last day. Test: `Rollout.JudgesNoMoveFromBeforeItThoughTheNextPlannersClockIsAhead`.
+Clocks alone also told any agent's earlier moves from the rollout's own, so a planner whose clock was ahead counted them. Found by an independent tester of the fleet's fixes. A rollout now begins by listing the moves of the last day. At first that list was not asked about a loss that a destination retold, which an independent tester of the operator's side found. Test: `Rollout.JudgesNoMoveFromBeforeItThoughTheNextPlannersClockIsAhead`.

@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: none.
 
-Found by ourselves, in a review of [the fix that began to offer grants](bug-refused-reboot-counts-as-granted.md).
+Found by ourselves, in a review of [the fix that began to offer grants](bug-refused-reboot-counts-as-granted.md), and at the same time by an independent tester of the operator's side.
 
 **How it showed.** In two ways. A reboot agent gave up waiting for its answer, and `steady-state` was confirmed. The grant then reached the host's disk. The host stayed `rebooting`, started no VM, and kept every other from its turn.
 Or the host fell silent before it had heard of the grant, was called dead, and came back in the same boot. The rollout never gave it another turn.

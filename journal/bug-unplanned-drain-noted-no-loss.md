@@ -1,6 +1,6 @@
 # A drain that FleetLock had begun noted no lost VM
 
-**Fixed.** Cost: if no other host has room, its VMs stay until it is uncordoned.
+**Fixed.** Cost: if no other host has room, its VMs stay until it is uncordoned. The host comes back from its reboot cordoned.
 
 Suspected by an independent tester of the operator's side, by reading.
 
@@ -10,4 +10,6 @@ Suspected by an independent tester of the operator's side, by reading.
 
 **Fix.** They are noted for any drain outside a rollout.
 
-**Tests.** `Drain.ThatAskingBeganNamesItsLossesAndAvoidsThatHost`.
+**Tests.** `Drain.ThatAskingBeganNamesItsLossesAndAvoidsThatHost`, `.ThatAskingBeganNamesItsLossAfterTheRebootToo`.
+
+**Failed attempt.** At first the losses went with the host's turn, a reboot later. Found by an independent tester of the operator's side.

@@ -5,7 +5,7 @@ import sys
 import time
 
 import pytest
-from fleets import SEES_EVERY_PROCESS, await_grant, refusal, start_fleet
+from fleets import SEES_EVERY_PROCESS, await_grant, happens, refusal, start_fleet
 from rig import PROGRAMS, wait_until
 from rig.process import Process
 from staging import SMALL, Staged
@@ -57,16 +57,30 @@ def test_only_a_user_who_may_run_vms_can_pass_for_a_vmm(rig):
     wait_until(lambda: "not attached" in refusal(a), "a refusal", every=0.2)
     listed.kill()
     wait_until(lambda: not doubt(a.host), "the stranger to be known", every=0.2)
-    a.restart_agent()
+
+
+@pytest.mark.parametrize("how", ["agent_down", "former_socket", "unknown_socket"])
+def test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root(rig, how):
+    settings = {"local.vmm_socket": rig.directory / "a/new.sock"}
+    plane, a = start_fleet(rig, dict(a=[]), a=settings if how == "unknown_socket" else {})
+    if how == "agent_down":
+        a.host.kill()
+    elif how == "former_socket":
+        a.host.config.update(settings)
+        a.restart_agent()
+    vmm = pose_as_a_vmm(rig, a.host, user=61003)
+    if how == "agent_down":
+        a.host.start()
+    wait_until(lambda: "not attached" in refusal(a), "a refusal", every=0.2)
+    vmm.kill()
     await_grant(a)
 
 
-def test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root(rig):
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a VMM that has given up root")
+def test_a_stranger_who_poses_as_a_vmm_cannot_keep_a_host_from_rebooting(rig):
     plane, a = start_fleet(rig, dict(a=[]))
-    a.host.kill()
-    pose_as_a_vmm(rig, a.host, user=61003)
-    a.host.start()
-    wait_until(lambda: "not attached" in refusal(a), "a refusal", every=0.2)
+    pose_as_a_vmm(rig, a.host)
+    assert happens(lambda: a.ask("pre-reboot")[0] == 200, 10)
 
 
 @pytest.mark.xfail(strict=True, reason="it cannot be told from a VMM that has given up root")

@@ -678,7 +678,6 @@ void Agent::serve_vmm(Fd socket) {
   turn.unlock();
   if (!attached) {
     log::warn("turned a VMM away", {{"vm", vm->name()}, {"error", attached.error().message}});
-    census_.note_caller(vm->pid(), vm->presence_id());
     return vm->refuse(attached.error().message);
   }
   if (known) return log::warn("VMM attached again", {{"vm", vm->name()}, {"pid", vm->pid()}});

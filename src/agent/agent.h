@@ -51,6 +51,9 @@ class Agent : public Control {
   Result<> check_all_among(std::span<const v1::Vm> vms) override {
     return census_.check_all_among(vms);
   }
+  Result<> check_before_a_reboot(std::span<const v1::Vm> vms) override {
+    return census_.check_before_a_reboot(vms);
+  }
   void set_closed(bool closed) override { door_.store(closed ? Door::kClosed : Door::kOpen); }
   void stay_open_until(Instant time) override { open_until_ = time; }
   void on_change(std::function<void()> wake) override { on_change_.store(std::move(wake)); }

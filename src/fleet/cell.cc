@@ -179,7 +179,10 @@ Result<> Cell::check_ticket(const v1::Ticket& ticket, const std::string& subject
   return {};
 }
 
-bool Cell::has_obeyed(uint64_t order) const {
+Result<bool> Cell::has_obeyed(uint64_t order) const {
+  for (const auto& [refused, error] : refusals_) {
+    if (refused == order) return std::unexpected(error);
+  }
   return std::ranges::count(intent_.obeyed(), order) > 0;
 }
 
@@ -189,6 +192,12 @@ void Cell::note_obeyed(uint64_t order) {
   obeyed.Add(order);
   if (obeyed.size() > kRememberedOrders) obeyed.erase(obeyed.begin());
   touch();
+}
+
+void Cell::note_refused(uint64_t order, const Error& error) {
+  if (order == 0 || error.kind != Error::Kind::kRefused) return;
+  refusals_.emplace_back(order, error);
+  if (std::ssize(refusals_) > kRememberedOrders) refusals_.pop_front();
 }
 
 int64_t Cell::unix_ms() const { return began_unix_ms_ + (now_ - began_) / 1ms; }

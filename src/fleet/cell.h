@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -65,11 +66,13 @@ class Cell {
   v1::Ticket ticket() const;
   Result<> check_ticket(const v1::Ticket& ticket, const std::string& subject) const;
   void note_order(const std::string& subject) { latest_orders_[subject] = ++orders_taken_; }
-  // For a ticket's `order`. 0 is none.
-  bool has_obeyed(uint64_t order) const;
+  // For a ticket's `order`. 0 is none. One that this term has refused fails as it did then.
+  Result<bool> has_obeyed(uint64_t order) const;
   void note_obeyed(uint64_t order);
+  void note_refused(uint64_t order, const Error& error);
   v1::ListHostsResponse list() const;
   Result<v1::HostStatus> status(const std::string& name) const;
+  v1::HostStatus describe(const std::string& name) const;  // Even if it is unknown.
   Result<v1::HostStatus> cordon(const std::string& name);
   Result<v1::HostStatus> uncordon(const std::string& name, bool dead = false);
   Result<v1::HostStatus> forget(const std::string& name);
@@ -138,6 +141,8 @@ class Cell {
                               const std::string& to) const;
   void claim_moves_of_others();
   void doubt_fate_of(const v1::Claim& claim);
+  void doubt_fate_after_a_crash(const v1::Claim& claim);
+  void settle(const v1::Claim& claim);
   void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);
   void drop_claims_of_dead(const std::string& name);
   void tend_claims();
@@ -176,9 +181,10 @@ class Cell {
   void judge_endings(Host& host);
   bool was_counted(const Host& host, const Ending& ending, bool is_current) const;
   bool counts_moves() const;
+  bool lists_move(const std::string& host, uint32_t digest) const;
   void note_counted_move(const std::string& from, uint32_t digest);
   void count_arrival(const v1::Claim& claim);
-  void note_loss(const std::string& from, const v1::Migration& migration);
+  v1::Loss* note_loss(const std::string& from, const v1::Migration& migration);
   bool shows_up(const v1::Loss& loss, bool must_run) const;
   void drop_false_losses();
   void judge(const Host& teller, const Ending& ending, const std::string& from,
@@ -186,7 +192,6 @@ class Cell {
   double fault_limit_ms(const Host& from, const Ending& ending) const;
 
   // cell_status.cc
-  v1::HostStatus describe(const std::string& name) const;
   v1::HostStatus rehearse_drain(const Host& host) const;
 
   const std::string name_;
@@ -208,6 +213,7 @@ class Cell {
   std::set<std::string> forgotten_;  // So that the order can be repeated.
   uint64_t orders_taken_ = 0;
   std::map<std::string, uint64_t> latest_orders_;  // By subject.
+  std::deque<std::pair<uint64_t, Error>> refusals_;
   v1::Intent intent_;
   bool trusts_intent_ = false;
   uint64_t recalled_ = 0;  // Or else the latest version that is known to have been missed.

@@ -59,6 +59,13 @@ void note_id(v1::Claim& claim, const Host* host, const std::string& peer) {
   }
 }
 
+Ending unknown_ending(const v1::Claim& claim) {
+  Ending ending;
+  ending.migration.set_vm(claim.vm().name());
+  ending.migration.set_outcome(v1::OUTCOME_UNKNOWN);
+  return ending;
+}
+
 // Its pages are not known until a VMM has taken it, so it holds room on those of each size.
 v1::Vm guess_vm(const v1::Migration& migration) {
   v1::Vm vm;
@@ -76,6 +83,8 @@ uint64_t Cell::add_claim(const Host& from, const Move& move) {
   v1::Claim& claim = *intent_.add_claims();
   claim.set_from(from.name);
   claim.set_to(move.to);
+  claim.set_from_boot(digest_of_boot(from.facts));
+  claim.set_to_boot(digest_of_boot(hosts_.at(move.to).facts));
   v1::Vm& vm = *claim.mutable_vm();
   vm.set_name(move.vm.name);
   vm.set_managed(move.vm.managed);
@@ -120,14 +129,46 @@ void Cell::claim_moves_of_others() {
 
 // Nobody has told how its move ended, and nobody will.
 void Cell::doubt_fate_of(const v1::Claim& claim) {
-  Ending ending;
-  ending.migration.set_vm(claim.vm().name());
-  ending.migration.set_outcome(v1::OUTCOME_UNKNOWN);
+  const Ending ending = unknown_ending(claim);
   note_loss(claim.from(), ending.migration);
   v1::Loss loss;
   loss.set_vm(claim.vm().name());
   loss.set_unsure(true);
   if (!shows_up(loss, /*must_run=*/false)) judge(Host(), ending, claim.from(), claim.to());
+}
+
+// Its host may boot a VM of that name as it comes up, which proves nothing.
+void Cell::doubt_fate_after_a_crash(const v1::Claim& claim) {
+  const Ending ending = unknown_ending(claim);
+  if (v1::Loss* loss = note_loss(claim.from(), ending.migration)) loss->set_outlasts_its_name(true);
+  const Host* from = find_host(claim.from());
+  if (from != nullptr && from->explained.contains(claim.vm().name())) return;
+  judge(Host(), ending, claim.from(), claim.to());
+}
+
+// For a move that is over.
+void Cell::settle(const v1::Claim& claim) {
+  const std::string& name = claim.vm().name();
+  const Host* from = find_host(claim.from());
+  const Host* to = find_host(claim.to());
+  if (from != nullptr && from->parted.contains(name)) return;
+  auto has_crashed = [&](const Host* host) {
+    return host != nullptr && claim.has_to_boot() &&
+           digest_of_boot(host->facts) != (host == to ? claim.to_boot() : claim.from_boot());
+  };
+  auto has_it = [&](const Host* host) { return host && host->find(name) && !has_crashed(host); };
+  if (has_it(from) && from->present) return;
+  if (has_it(to)) return count_arrival(claim);
+
+  bool has_moved_on = std::ranges::any_of(hosts_, [&](const auto& entry) {
+    const Host& host = entry.second;
+    return &host != from && &host != to && host.find(name) != nullptr;
+  });
+  if ((has_crashed(from) || has_crashed(to)) && !has_moved_on) {
+    doubt_fate_after_a_crash(claim);
+  } else if (from == nullptr || !from->explained.contains(name)) {
+    doubt_fate_of(claim);
+  }
 }
 
 void Cell::drop_claims(const std::function<bool(const v1::Claim&)>& is_void) {
@@ -162,10 +203,7 @@ void Cell::tend_claims() {
     Host* to = find_host(claim.to());
     if (is_told(from, claim.vm().name(), claim.to()) || !is_over(claim, from, to)) return false;
     if (to != nullptr) to->await_landing(vm_of(claim.vm(), policy_));
-    auto has_it = [&](const Host* host) { return host && host->find(claim.vm().name()); };
-    bool is_explained = from != nullptr && from->explained.contains(claim.vm().name());
-    if (!has_it(from) && !has_it(to) && !is_explained) doubt_fate_of(claim);
-    if (from != nullptr && from->present && !has_it(from) && has_it(to)) count_arrival(claim);
+    settle(claim);
     return true;
   });
   claim_moves_of_others();

@@ -52,13 +52,9 @@ void Cell::judge_endings(Host& host) {
 bool Cell::was_counted(const Host& host, const Ending& ending, bool is_current) const {
   const v1::Migration& migration = ending.migration;
   if (migration.id().empty()) return false;
-  auto has_it = [&](const auto& digests) {
-    return std::ranges::count(digests, digest_of(migration)) > 0;
-  };
-  auto member = intent_.hosts().find(host.name);
-  if (member != intent_.hosts().end() && has_it(member->second.counted())) return true;
-  const v1::Mark& mark = mark_of(intent_, host.name);
-  if (has_it(mark.counted())) return true;
+  if (lists_move(host.name, digest_of(migration))) return true;
+  if (std::ranges::count(mark_of(intent_, host.name).counted(), digest_of(migration)) > 0)
+    return true;
   bool is_fresh = !ending.is_retold && now_ < ending.at + kFleetSilence;
   if (is_current || is_fresh) return false;
   // A rollout of an older planner has noted its moves only in the marks.
@@ -73,6 +69,12 @@ bool Cell::counts_moves() const {
   return is_active(intent_.rollout()) || !intent_.unpatched().empty();
 }
 
+bool Cell::lists_move(const std::string& host, uint32_t digest) const {
+  auto member = intent_.hosts().find(host);
+  return member != intent_.hosts().end() &&
+         std::ranges::count(member->second.counted(), digest) > 0;
+}
+
 void Cell::note_counted_move(const std::string& from, uint32_t digest) {
   auto member = intent_.mutable_hosts()->find(from);
   if (member == intent_.hosts().end()) return;
@@ -81,29 +83,26 @@ void Cell::note_counted_move(const std::string& from, uint32_t digest) {
   if (counted.size() > kCountedMoves) counted.erase(counted.begin());
 }
 
-// The VM has got there, though its source's disk may have lost that ending.
+// The VM has got there, though its source is away or its disk has lost that ending.
 void Cell::count_arrival(const v1::Claim& claim) {
-  const Host& from = hosts_.at(claim.from());
-  if (!counts_moves() || !claim.has_move() || from.parted.contains(claim.vm().name())) return;
+  if (!counts_moves() || !claim.has_move() || !intent_.hosts().contains(claim.from())) return;
   v1::Rollout& current = *intent_.mutable_rollout();
   if (std::ranges::count(intent_.counted_losses(), ~claim.move()) > 0 &&
       current.moves_failed() > 0) {
     current.set_moves_failed(current.moves_failed() - 1);
-  } else if (auto member = intent_.hosts().find(from.name);
-             member == intent_.hosts().end() ||
-             std::ranges::count(member->second.counted(), claim.move()) > 0) {
+  } else if (lists_move(claim.from(), claim.move()) || lists_move(claim.from(), ~claim.move())) {
     return;
   }
-  note_counted_move(from.name, claim.move());
+  note_counted_move(claim.from(), ~claim.move());
   current.set_moves_completed(current.moves_completed() + 1);
 }
 
 // It changes the mark in place, since the drain's other moves need not wait for that.
-void Cell::note_loss(const std::string& from, const v1::Migration& migration) {
-  if (!is_lost(migration) && migration.outcome() != v1::OUTCOME_UNKNOWN) return;
+v1::Loss* Cell::note_loss(const std::string& from, const v1::Migration& migration) {
+  if (!is_lost(migration) && migration.outcome() != v1::OUTCOME_UNKNOWN) return nullptr;
   // A rollout pauses instead.
   const v1::Mark& mark = mark_of(intent_, from);
-  if (!mark.drain() && (!mark.turn() || awaits_rollout(intent_, from))) return;
+  if (!mark.drain() && (!mark.turn() || awaits_rollout(intent_, from))) return nullptr;
   auto& losses = *intent_.mutable_marks()->at(from).mutable_losses();
   auto loss = std::ranges::find(losses, migration.vm(), &v1::Loss::vm);
   if (loss == losses.end()) {
@@ -111,19 +110,21 @@ void Cell::note_loss(const std::string& from, const v1::Migration& migration) {
     if (losses.size() < kLossesOfADrain) losses.Add()->set_unsure(true);
     loss = std::prev(losses.end());
   }
-  if (!loss->unsure()) return;
+  if (!loss->unsure()) return nullptr;
   loss->set_vm(migration.vm());
   loss->set_unsure(!is_lost(migration));
   if (is_lost(migration) && migration.role() == v1::ROLE_SOURCE)
     loss->set_lost_by(migration.peer());
   touch();
+  return &*loss;
 }
 
 bool Cell::shows_up(const v1::Loss& loss, bool must_run) const {
-  return loss.unsure() && std::ranges::any_of(hosts_, [&](const auto& entry) {
-           const Vm* vm = entry.second.present ? entry.second.find(loss.vm()) : nullptr;
-           return vm != nullptr && (!must_run || vm->state == v1::Vm::STATE_RUNNING);
-         });
+  if (!loss.unsure() || loss.outlasts_its_name()) return false;
+  return std::ranges::any_of(hosts_, [&](const auto& entry) {
+    const Vm* vm = entry.second.present ? entry.second.find(loss.vm()) : nullptr;
+    return vm != nullptr && (!must_run || vm->state == v1::Vm::STATE_RUNNING);
+  });
 }
 
 void Cell::drop_false_losses() {
@@ -141,7 +142,13 @@ void Cell::judge(const Host& teller, const Ending& ending, const std::string& fr
                  const std::string& to) {
   const v1::Migration& migration = ending.migration;
   if (!counts_moves() || migration.outcome() == v1::OUTCOME_CANCELLED) return;
+  // A destination lists only what it had lost before the rollout.
+  if (lists_move(to, digest_of(migration))) return;
+  v1::Rollout& current = *intent_.mutable_rollout();
   if (migration.role() == v1::ROLE_SOURCE && !migration.id().empty()) {
+    bool has_arrived = lists_move(from, ~digest_of(migration)) && current.moves_completed() > 0;
+    if (has_arrived && migration.outcome() == v1::OUTCOME_UNKNOWN) return;
+    if (has_arrived) current.set_moves_completed(current.moves_completed() - 1);
     note_counted_move(from, digest_of(migration));
   }
   auto& counted = *intent_.mutable_counted_losses();
@@ -155,7 +162,6 @@ void Cell::judge(const Host& teller, const Ending& ending, const std::string& fr
   }
   if (counted.size() > kCountedLosses) counted.erase(counted.begin());
 
-  v1::Rollout& current = *intent_.mutable_rollout();
   bool failed = migration.outcome() != v1::OUTCOME_COMPLETED;
   current.set_moves_failed(current.moves_failed() + (failed && is_news ? 1 : 0));
   current.set_moves_completed(current.moves_completed() + (failed ? 0 : 1));

@@ -510,16 +510,31 @@ TEST_F(Drain, ThatAskingBeganNamesItsLossesAndAvoidsThatHost) {
   EXPECT_EQ(moving(), Moves());
 }
 
+TEST_F(Drain, ThatAskingBeganNamesItsLossAfterTheRebootToo) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  add_vm("a", "db", 10);
+  elect();
+  ASSERT_FALSE(may_reboot("a"));
+  pass();
+  end_move("a", "db", v1::OUTCOME_LOST);
+  pass();
+  ASSERT_TRUE(may_reboot("a"));
+  reboot("a");
+  EXPECT_EQ(cell_->status("a")->losses_size(), 1);
+  EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_CORDONED);
+  EXPECT_EQ(cell_->uncordon("a")->state(), v1::HostStatus::STATE_READY);
+}
+
 TEST_F(Drain, AnOrderThatIsRepeatedIsKnownToTheNextPlannerToo) {
   add_host("a", 100);
   elect();
-  EXPECT_FALSE(cell_->has_obeyed(7));
+  EXPECT_EQ(cell_->has_obeyed(7), false);
   cell_->note_obeyed(7);
   cell_->note_obeyed(0);
   pass();
   elect();
-  EXPECT_TRUE(cell_->has_obeyed(7));
-  EXPECT_FALSE(cell_->has_obeyed(0));
+  EXPECT_EQ(cell_->has_obeyed(7), true);
+  EXPECT_EQ(cell_->has_obeyed(0), false);
 }
 
 TEST_F(Drain, LosesNoVmThatWasShutDownBeforeItsMoveWasOrdered) {

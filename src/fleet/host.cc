@@ -117,6 +117,10 @@ uint32_t digest_of(const v1::Migration& migration) {
   return XXH32(migration.id().data(), migration.id().size(), 0);
 }
 
+uint32_t digest_of_boot(const v1::HostFacts& facts) {
+  return XXH32(facts.boot_id().data(), facts.boot_id().size(), 0);
+}
+
 Result<> check_bounds(const v1::Report& report) {
   if (report.vms_size() > kMostVms || report.migrations_size() > kMostMigrations ||
       std::ranges::count_if(report.migrations(), std::not_fn(has_ended)) > kMostUnderWay) {

@@ -85,6 +85,7 @@ struct Ended {
 
 // Stands for a migration's id in the intent. It is the same in every planner.
 uint32_t digest_of(const v1::Migration& migration);
+uint32_t digest_of_boot(const v1::HostFacts& facts);
 
 // Fails for a report that no sound agent would send. Some of a report goes into the intent, which
 // every host's first report has to carry, and much of it is gone through in each poll.

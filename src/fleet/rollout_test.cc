@@ -734,11 +734,13 @@ TEST_F(Rollout, ALockThatGoesBackWhileItsGrantIsOnItsWayStaysBack) {
 TEST_F(Rollout, JudgesNoMoveFromBeforeItThoughTheNextPlannersClockIsAhead) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 100);
   elect();
-  v1::Migration& before = *hosts_["c"].report.add_migrations();
-  before.set_id("before the rollout");
-  before.set_role(v1::ROLE_SOURCE);
-  before.set_outcome(v1::OUTCOME_LOST);
-  before.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  for (auto [host, role] : {std::pair("b", v1::ROLE_DESTINATION), {"c", v1::ROLE_SOURCE}}) {
+    v1::Migration& before = *hosts_[host].report.add_migrations();
+    before.set_id(host);
+    before.set_role(role);
+    before.set_outcome(v1::OUTCOME_LOST);
+    before.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  }
   pass();
   start(1, 1);
   clock_ahead_ = 1h;
@@ -824,6 +826,43 @@ TEST_F(Rollout, CountsAMoveOnceThatArrivedThoughItsSourceHasLostTheEnding) {
     elect();
     EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
     EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 0);
+  }
+}
+
+TEST_F(Rollout, CountsAMoveThatArrivedWhileItsSourceIsAwayAndJudgesItOnceThatIsBack) {
+  start_with_one_move();
+  add_host("other", 0);
+  pass();
+  hosts_["busy"].silent = true;
+  migration("busy", "vm").mutable_faults()->set_p99_ms(1000);
+  end_move("busy", "vm");
+  elect();
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+  restart_agent("busy");
+  pass();
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("fault p99"));
+}
+
+TEST_F(Rollout, TakesNoVmThatWasBootedAfterACrashForTheOneThatWasMoving) {
+  for (const char* boots_it : {"busy", "spare"}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    start_with_one_move();
+    drain("busy");
+    for (auto& [name, host] : hosts_) {
+      host.report.clear_vms();
+      host.report.clear_migrations();
+      host.report.mutable_facts()->set_boot_id("after the crash");
+      restart_agent(name);
+    }
+    add_vm(boots_it, "vm", 10);
+    pass();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 0);
+    EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 1);
+    EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("may have lost"));
+    EXPECT_EQ(cell_->status("busy")->losses_size(), 1);
   }
 }
 

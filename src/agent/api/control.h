@@ -44,6 +44,10 @@ class Control {
   virtual std::vector<v1::Vm> vms() = 0;
   // Fails unless the host is known to have no VMM but those of `vms`. By default it has none.
   virtual Result<> check_all_among(std::span<const v1::Vm> /*vms*/) { return {}; }
+  // The same, but a stranger who poses as a VMM is taken for one.
+  virtual Result<> check_before_a_reboot(std::span<const v1::Vm> vms) {
+    return check_all_among(vms);
+  }
   // A closed host refuses migrations that have not yet reached it. Until the first call, a host of
   // a fleet makes them wait, and any other is open.
   virtual void set_closed(bool closed) = 0;

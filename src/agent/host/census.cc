@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 constexpr const char* kUserfaultfdDevice = "/dev/userfaultfd";
 // So many kinds of VMM are remembered once they have gone.
 constexpr int kMostGone = 64;
-constexpr int kMostPosers = 256;
+constexpr uint64_t kAnyAge = UINT64_MAX;
 
 // What /proc tells of a process that has gone is empty.
 Result<std::string> read_proc(const std::string& path) {
@@ -206,7 +206,11 @@ Census::Census(const Config& config)
   });
 }
 
-Result<> Census::check_all_among(std::span<const v1::Vm> vms) {
+Result<> Census::check_all_among(std::span<const v1::Vm> vms) { return check(vms, began_); }
+
+Result<> Census::check_before_a_reboot(std::span<const v1::Vm> vms) { return check(vms, kAnyAge); }
+
+Result<> Census::check(std::span<const v1::Vm> vms, uint64_t born_by) {
   std::vector<const v1::Vm*> attached;
   for (const v1::Vm& vm : vms) {
     if (vm.presence_id() != 0) attached.push_back(&vm);
@@ -214,54 +218,25 @@ Result<> Census::check_all_among(std::span<const v1::Vm> vms) {
   bool is_in_fleet = !config_.fleet.planners.empty();
   if (is_in_fleet) note(attached);
   const std::vector<vmm::PresenceId> ids = ids_of(attached);
-  auto check = [&](const fs::path& socket, const Result<>& unlocked) -> Result<> {
+  auto check_at = [&](const fs::path& socket, const Result<>& unlocked) -> Result<> {
     if (unlocked || unlocked.error().kind != Error::Kind::kRefused) return unlocked;
-    return check_is_a_strangers(unlocked.error(), attached, [&](vmm::ShownLock lock) {
+    uint64_t unseen_until = socket == config_.local.vmm_socket ? born_by : kAnyAge;
+    return check_is_a_strangers(unlocked.error(), attached, unseen_until, [&](vmm::ShownLock lock) {
       return vmm::may_be_of_another(lock, socket, ids);
     });
   };
   for (const std::string& path : former_sockets_) {
-    if (Result<> none = check(path, vmm::check_none_left_at(path, ids)); !none) {
+    if (Result<> none = check_at(path, vmm::check_none_left_at(path, ids)); !none) {
       return fail("{}, and calls {}; set local.vmm_socket back", none.error().message, path);
     }
   }
   const fs::path& socket = config_.local.vmm_socket;
-  PF_TRY(check(socket, vmm::check_all_attached(socket, ids)));
+  PF_TRY(check_at(socket, vmm::check_all_attached(socket, ids)));
   if (!is_in_fleet) return {};
   auto is_gone = [](const v1::Vm& vm) {
     return vm.state() == v1::Vm::STATE_GONE || vm.state() == v1::Vm::STATE_WAITING;
   };
-  return check_other_sockets(attached, std::ranges::all_of(vms, is_gone));
-}
-
-void Census::note_caller(pid_t pid, vmm::PresenceId id) {
-  v1::Vm vm;
-  vm.set_pid(pid);
-  vm.set_presence_id(id);
-  const v1::Vm* caller = &vm;
-  if (!config_.fleet.planners.empty()) note({&caller, 1});
-}
-
-// For a process whose user may not run VMs. If it is younger than we are, it would have had to ask.
-bool Census::is_known_poser(pid_t pid) {
-  Result<Birth> birth = birth_of(pid);
-  if (!birth) return false;
-  return admitted_.with([&](v1::AdmittedVmms& admitted) {
-    auto& posers = *admitted.mutable_posers();
-    auto is_it = [&](auto& one) {
-      return one.pid() == pid && one.born() == birth->ticks_since_boot;
-    };
-    if (std::ranges::any_of(posers, is_it)) return true;
-    if (birth->ticks_since_boot <= began_) return false;
-    posers.erase(std::remove_if(posers.begin(), posers.end(), std::not_fn(lives)), posers.end());
-    // Only a fleet's agent notes whom it has admitted, which goes before this.
-    if (config_.fleet.planners.empty() || posers.size() == kMostPosers) return true;
-    v1::AdmittedVmms::Vmm& poser = *posers.Add();
-    poser.set_pid(pid);
-    poser.set_born(birth->ticks_since_boot);
-    std::ignore = state_file::write(notes_file_, admitted);
-    return true;
-  });
+  return check_other_sockets(attached, born_by, std::ranges::all_of(vms, is_gone));
 }
 
 // A VMM may give up its user's rights once it has attached, or fork and leave its threads behind.
@@ -293,35 +268,35 @@ void Census::note(Attached attached) {
 
 // A reboot also ends the VMMs of a socket that nothing tells of. One in a container may share no
 // directory with us. Looking for that takes long, and matters only once the host seems empty.
-Result<> Census::check_other_sockets(Attached attached, bool is_empty) {
+Result<> Census::check_other_sockets(Attached attached, uint64_t born_by, bool is_empty) {
   const fs::path root = root_of_host(config_);
   const std::vector<vmm::PresenceId> ids = ids_of(attached);
   Result<> none = vmm::check_none_below(root, ids);
   if (!none && none.error().kind != Error::Kind::kRefused) return none;
   if (!none) {
-    none = check_is_a_strangers(none.error(), attached, [&](vmm::ShownLock lock) {
+    none = check_is_a_strangers(none.error(), attached, born_by, [&](vmm::ShownLock lock) {
       return vmm::may_be_of_another_below(lock, root, ids);
     });
   }
   if (none && is_empty && root == root.root_path()) {
-    pid_t suspect = PF_TRY(find_suspect(attached, {}, {}));
+    pid_t suspect = PF_TRY(find_suspect(attached, {}, born_by, {}));
     if (suspect != 0) none = fail("a VMM lives that is not attached (process {})", suspect);
   }
   if (none) return {};
   return fail("{}, and calls another socket; set local.vmm_socket back", none.error().message);
 }
 
-Result<> Census::check_is_a_strangers(const Error& lock, Attached attached,
+Result<> Census::check_is_a_strangers(const Error& lock, Attached attached, uint64_t born_by,
                                       const IsSought& is_sought) {
   if (!sees_every_process()) return std::unexpected(lock);
-  Result<pid_t> suspect = find_suspect(attached, admitted_.load(), is_sought);
+  Result<pid_t> suspect = find_suspect(attached, admitted_.load(), born_by, is_sought);
   if (!suspect) return std::unexpected(lock);
   if (*suspect == 0) return {};
   return fail("{} (process {})", lock.message, *suspect);
 }
 
 Result<pid_t> Census::find_suspect(Attached attached, const v1::AdmittedVmms& admitted,
-                                   const IsSought& is_sought) {
+                                   uint64_t born_by, const IsSought& is_sought) {
   const VmmUsers users(config_.local.vmm_users);
   auto is_suspect = [&](pid_t pid) -> Result<bool> {
     Process process = PF_TRY(read_process(pid));
@@ -335,7 +310,9 @@ Result<pid_t> Census::find_suspect(Attached attached, const v1::AdmittedVmms& ad
         sessions == 0 && (is_keeper || std::ranges::any_of(admitted.vmms(), was_admitted));
     if (!is_known && PF_TRY(count_library_threads(process)) <= sessions) return false;
     if (is_sought && !may_hold(pid, is_sought)) return false;
-    return is_known || users.have(process) || !is_known_poser(pid);
+    if (is_known || users.have(process)) return true;
+    Result<Birth> birth = birth_of(pid);
+    return !birth || birth->ticks_since_boot <= born_by;
   };
   if (pid_t last = last_suspect_; last != 0 && is_suspect(last).value_or(false)) return last;
   for (pid_t pid : PF_TRY(numbers_in("/proc"))) {

@@ -31,19 +31,22 @@ class Census {
 
   // Succeeds only if no VMM lives but those of `vms`. It may have to read much of /proc.
   Result<> check_all_among(std::span<const v1::Vm> vms);
-  // For a VMM that may connect and was turned away. It may have stopped waiting, and run its VM.
-  void note_caller(pid_t pid, vmm::PresenceId id);
+  // The same, but it passes no process over for its age. That may be a VMM that calls a socket
+  // which nobody serves.
+  Result<> check_before_a_reboot(std::span<const v1::Vm> vms);
 
  private:
   using Attached = std::span<const v1::Vm* const>;
   using IsSought = std::function<bool(vmm::ShownLock)>;
 
+  // A process that was `born_by` then, in ticks since the boot, may be a VMM whoever its user is.
+  Result<> check(std::span<const v1::Vm> vms, uint64_t born_by);
   void note(Attached attached);
-  bool is_known_poser(pid_t pid);
-  Result<> check_other_sockets(Attached attached, bool is_empty);
-  Result<> check_is_a_strangers(const Error& lock, Attached attached, const IsSought& is_sought);
+  Result<> check_other_sockets(Attached attached, uint64_t born_by, bool is_empty);
+  Result<> check_is_a_strangers(const Error& lock, Attached attached, uint64_t born_by,
+                                const IsSought& is_sought);
   // The first process that could be a VMM beside those that are attached, or 0.
-  Result<pid_t> find_suspect(Attached attached, const v1::AdmittedVmms& admitted,
+  Result<pid_t> find_suspect(Attached attached, const v1::AdmittedVmms& admitted, uint64_t born_by,
                              const IsSought& is_sought);
 
   const Config& config_;

@@ -40,6 +40,9 @@ class LibvirtControl final : public Control {
   Result<> check_all_among(std::span<const v1::Vm> vms) override {
     return agent_.check_all_among(vms);
   }
+  Result<> check_before_a_reboot(std::span<const v1::Vm> vms) override {
+    return agent_.check_before_a_reboot(vms);
+  }
   void set_closed(bool closed) override { agent_.set_closed(closed); }
   void stay_open_until(Instant time) override { agent_.stay_open_until(time); }
   void on_change(std::function<void()> wake) override { agent_.on_change(std::move(wake)); }

@@ -96,7 +96,7 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
        memory = config.fleet.memory,
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
-        Result<> complete = control.check_all_among(vms);
+        Result<> complete = control.check_before_a_reboot(vms);
         if (complete) complete = domains->check_all_among(vms);
         if (!complete) present.set_unaccounted(printable(complete.error().message));
         present.set_up_s(to_seconds(now() - booted));

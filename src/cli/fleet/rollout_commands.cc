@@ -79,11 +79,15 @@ OrFailure<bool> take_in(const Options& options, const std::string& cell,
 }
 
 // A planner that is away for a moment is no reason to stop: the rollout goes on when one is back.
-OrFailure<void> watch_until_stopped(const Options& options, FleetClient& client, Answers& latest) {
+OrFailure<void> watch_until_stopped(const Options& options, FleetClient& client, Answers& latest,
+                                    const std::string& name) {
   LiveText live;
   std::string trouble;
   std::map<std::string, Watched> watched;
-  for (const auto& [cell, answer] : latest) PF_TRY(take_in(options, cell, answer, watched[cell]));
+  for (const auto& [cell, answer] : latest) {
+    watched[cell].name = name;
+    PF_TRY(take_in(options, cell, answer, watched[cell]));
+  }
   while (any_is(latest, v1::Rollout::STATE_RUNNING) || std::ranges::any_of(latest, has_stopped)) {
     options.json ? print(text_of(options, latest)) : live.show(trouble + text_of(options, latest));
     if (interrupted_within(kWatchInterval)) {
@@ -101,9 +105,11 @@ OrFailure<void> watch_until_stopped(const Options& options, FleetClient& client,
   return {};
 }
 
-Exit follow(const Options& options, FleetClient& client, Answers answers) {
+// Without a name, it follows the rollout that each cell has.
+Exit follow(const Options& options, FleetClient& client, Answers answers,
+            const std::string& name = "") {
   if (!check_all(answers)) return report(options, answers);
-  PF_TRY(watch_until_stopped(options, client, answers));
+  PF_TRY(watch_until_stopped(options, client, answers, name));
   PF_TRY(report(options, answers));
   bool stopped_short =
       any_is(answers, v1::Rollout::STATE_PAUSED) || any_is(answers, v1::Rollout::STATE_ABORTED);
@@ -137,7 +143,8 @@ Exit rollout_start(const Options& options) {
   if (options.postcopy_cap) *plan.mutable_postcopy_cap() = *options.postcopy_cap;
   FleetClient client = PF_TRY(FleetClient::open(fleet));
   Answers answers = client.order(&Stub::StartRollout, plan);
-  return options.detach ? report(options, answers) : follow(options, client, std::move(answers));
+  if (options.detach) return report(options, answers);
+  return follow(options, client, std::move(answers), plan.name());
 }
 
 Exit rollout_status(const Options& options) {

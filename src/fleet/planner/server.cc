@@ -58,20 +58,25 @@ Order about_rollout(const std::string& words) {
   return {"rollout " + words, Cell::kRolloutSubject};
 }
 
-// An order that lifts a stop must not be carried out again when only its answer was lost, since it
-// would lift the next one too.
+// A command tries again when only its answer was lost. To carry it out again could undo a later
+// order, or pass over a refusal that nobody has read.
 template <typename Ask, typename Look>
 auto once(const Context& call, Ask ask, Look look) {
   uint64_t order = ticket_of(call).value_or(v1::Ticket()).order();
-  return [=](Cell& cell) -> std::invoke_result_t<Ask, Cell&> {
-    if (cell.has_obeyed(order)) return look(cell);
+  return [=](Cell& cell) -> Result<std::invoke_result_t<Look, Cell&>> {
+    if (PF_TRY(cell.has_obeyed(order))) return look(cell);
+    uint64_t before = cell.intent().version();
     auto reply = ask(cell);
-    if (reply) cell.note_obeyed(order);
+    if (!reply) cell.note_refused(order, reply.error());
+    if (reply && cell.intent().version() != before) cell.note_obeyed(order);
     return reply;
   };
 }
 
 v1::RolloutStatus show_rollout(Cell& cell) { return cell.show_rollout(); }
+auto show_host(const std::string& host) {
+  return [host](Cell& cell) { return cell.describe(host); };
+}
 
 class OperatorService final : public v1::Fleet::Service {
  public:
@@ -87,19 +92,25 @@ class OperatorService final : public v1::Fleet::Service {
     return serve(call, {}, reply, [&](Cell& cell) { return cell.status(ref->host()); });
   }
   Status Cordon(Context* call, const v1::HostRef* ref, v1::HostStatus* reply) override {
-    return set_door(call, "cordon " + ref->host(), ref->host(), reply,
-                    [&](Cell& cell) { return cell.cordon(ref->host()); });
+    const std::string& host = ref->host();
+    return set_door(call, "cordon " + host, host, reply,
+                    once(*call, [&](Cell& cell) { return cell.cordon(host); }, show_host(host)));
   }
   Status Uncordon(Context* call, const v1::UncordonRequest* request,
                   v1::HostStatus* reply) override {
     const std::string& host = request->host();
     const char* flag = request->forget() ? " --forget" : request->dead() ? " --dead" : "";
     auto uncordon = once(
-        *call, [&](Cell& cell) { return cell.uncordon(host, request->dead()); },
-        [&](Cell& cell) { return cell.status(host); });
-    return set_door(call, "uncordon " + host + flag, host, reply, [&](Cell& cell) {
-      return request->forget() ? cell.forget(host) : uncordon(cell);
-    });
+        *call,
+        [&](Cell& cell) {
+          return request->forget() ? cell.forget(host) : cell.uncordon(host, request->dead());
+        },
+        [&](Cell& cell) {
+          v1::HostStatus status = cell.describe(host);
+          if (request->forget()) status.set_forgotten(true);
+          return status;
+        });
+    return set_door(call, "uncordon " + host + flag, host, reply, uncordon);
   }
   Status Drain(Context* call, const v1::DrainRequest* request, v1::HostStatus* reply) override {
     const std::string& host = request->host();
@@ -108,7 +119,7 @@ class OperatorService final : public v1::Fleet::Service {
       if (Result<> heard = leader_.hear_anew(host); !heard) return status_of(heard);
     }
     return serve(call, about_host(request->dry_run() ? "" : "drain " + host, host), reply,
-                 [&](Cell& cell) { return cell.drain(*request); });
+                 once(*call, [&](Cell& cell) { return cell.drain(*request); }, show_host(host)));
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
@@ -116,7 +127,7 @@ class OperatorService final : public v1::Fleet::Service {
       return cell.list();
     };
     return serve(call, {"accept-intent", Cell::kIntentSubject, Leader::Doubt::kIgnore}, reply,
-                 accept);
+                 once(*call, accept, std::mem_fn(&Cell::list)));
   }
 
   Status StartRollout(Context* call, const v1::RolloutPlan* plan,
@@ -128,8 +139,8 @@ class OperatorService final : public v1::Fleet::Service {
     return serve(call, {}, reply, show_rollout);
   }
   Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, about_rollout("pause"), reply,
-                 [](Cell& cell) { return cell.pause_rollout("an operator paused it"); });
+    auto pause = [](Cell& cell) { return cell.pause_rollout("an operator paused it"); };
+    return serve(call, about_rollout("pause"), reply, once(*call, pause, show_rollout));
   }
   Status ResumeRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("resume"), reply,
@@ -137,7 +148,7 @@ class OperatorService final : public v1::Fleet::Service {
   }
   Status AbortRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("abort"), reply,
-                 [](Cell& cell) { return cell.abort_rollout(); });
+                 once(*call, [](Cell& cell) { return cell.abort_rollout(); }, show_rollout));
   }
 
  private:
@@ -163,7 +174,12 @@ class OperatorService final : public v1::Fleet::Service {
     }
     auto action = [&](Cell& cell) -> Result<> {
       if (auto ticket = ticket_of(*call)) PF_TRY(cell.check_ticket(*ticket, order.subject));
-      *reply = PF_TRY(Result<Reply>(ask(cell)));
+      Result<Reply> answer = ask(cell);
+      if (!answer && answer.error().kind == Error::Kind::kRefused && !order.words.empty()) {
+        log::info("refused an order",
+                  {{"operator", caller}, {"order", order.words}, {"why", answer.error().message}});
+      }
+      *reply = PF_TRY(std::move(answer));
       if (order.words.empty()) return {};
       cell.note_order(order.subject);
       log::info("order", {{"operator", caller}, {"order", order.words}});
