@@ -8,7 +8,7 @@ Suspected by an independent tester of the connectors, and reproduced by a develo
 
 **Cause.** The adapter tried the file's lock only when QEMU had built and reset its machine.
 
-**Fix.** `pageferry run` tries the lock of each file that the command line or a file for `-readconfig` names, before it starts QEMU. The adapter still has the last word, as for two QEMUs that start at once.
+**Fix.** `pageferry run` tries the lock of each file that the command line or a file for `-readconfig` names, before it starts QEMU. That left [a race](bug-two-qemus-raced-for-a-memory-file.md), which is mended too.
 
 **Failed attempt.** At first it did not wait, and so refused a QEMU whose predecessor on that file was just exiting. An independent tester found that.
 

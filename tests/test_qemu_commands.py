@@ -4,8 +4,10 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 from counting import Counting
@@ -196,6 +198,38 @@ def test_a_second_qemu_writes_nothing_into_a_memory_file_that_is_in_use(rig, a, 
         second = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=120)
         assert second.returncode == 5 and "in use by another VM" in second.stderr
         assert os.pread(first.fileno(), 4, spot) == b"kept"
+
+
+@pytest.mark.parametrize("exists", [True, False], ids=["old-file", "new-file"])
+def test_of_two_qemus_that_start_at_once_on_a_file_the_later_is_refused(rig, a, qemu, exists):
+    """The first is slow: it waits for a client before it opens its memory."""
+    spot, rom, gate = 8 * MiB, rig.directory / "rom", rig.directory / "gate"
+    rom.write_bytes(b"slow")
+    file = Path(f"/dev/shm/pageferry-test-{os.getpid()}")
+    line = [qemu, "-m", "16M", "-nodefaults", "-display", "none", "-S"]
+    line += ["-object", f"memory-backend-file,id=ram,size=16M,share=on,mem-path={file}"]
+    line += ["-machine", "memory-backend=ram"]
+    variables = {**os.environ, "PAGEFERRY_VMM_SOCKET": a.vmm_socket}
+
+    def start(name, *options):
+        command = a.cli_command("run", "--name", name, "--", *line, *options)
+        return rig.adopt(Process(command, rig.directory / f"{name}.log", env=variables))
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(file.unlink, missing_ok=True)
+        if exists:
+            file.touch()
+        loader = ["-device", f"loader,file={rom},addr={spot},force-raw=on"]
+        slow = start("slow", "-chardev", f"socket,id=gate,path={gate},server=on", *loader)
+        wait_until(gate.exists, "the first QEMU to wait")
+        quick = start("quick")
+        wait_until(lambda: a.vms() or not quick.alive, "the second to attach or exit")
+        client = stack.enter_context(socket.socket(socket.AF_UNIX))
+        wait_until(lambda: client.connect_ex(str(gate)) == 0, "the first to listen")
+        wait_until(lambda: "slow" in a.vms() or not slow.alive, "the first to attach or exit")
+        assert file.read_bytes()[spot : spot + 4] == b"slow"
+        assert list(a.vms()) == ["slow"], "it has written into the other's memory"
+        assert quick.wait() == 5
 
 
 @pytest.mark.parametrize("sizes", [[], ["3G"], ["3G", "2G"]], ids=["control", "grown", "and-back"])

@@ -64,6 +64,7 @@ pageferry_library(agent
     agent_metrics.cc
     authenticator.cc
     descriptor_store.cc
+    examination.cc
     sockets.cc
     startable.cc
   LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})

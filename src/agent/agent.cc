@@ -888,6 +888,10 @@ Result<> Agent::check_open_to(const std::string& peer, Door door) const {
     return fail(Error::Kind::kRefused,
                 "that host takes no VMs from {}; add it to migration.sources there", peer);
   }
+  return check_open(door);
+}
+
+Result<> Agent::check_open(Door door) const {
   if (door == Door::kClosed) {
     return fail(Error::Kind::kRefused,
                 "that host is cordoned or being drained; uncordon it, or name another");

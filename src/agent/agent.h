@@ -67,6 +67,9 @@ class Agent : public Control {
   // Call it after a reload. It fails the migrations with revoked hosts whose VMs can still stay.
   void drop_revoked_peers();
 
+  // Fails while a cordon, a grant or a silent planner keeps all VMs away.
+  Result<> check_takes_vms() const { return check_open(door_.load()); }
+
   // Fails if a thread has not woken since the last check, and hangs if a lock is stuck.
   Result<> check_pulse();
 
@@ -104,6 +107,7 @@ class Agent : public Control {
   // Peers.
   std::optional<wire::Frame> route(Greeted& greeted);
   Result<> check_open_to(const std::string& peer, Door door) const;
+  Result<> check_open(Door door) const;
   Result<> check_room_for(std::string_view peer);
   Result<> check_headroom_for(MigrationId id, const std::string& peer);
   wire::Prospect answer_dry_run(const wire::Hello& hello, const std::string& peer);

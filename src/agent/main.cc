@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "agent/api/api_server.h"
+#include "agent/examination.h"
 #include "agent/host/state_file.h"
 #include "agent/libvirt/libvirt_control.h"
 #include "agent/membership/fleet_member.h"
@@ -51,11 +52,13 @@ Result<> check_config(const Options& options) {
 
 // The file is read anew, since it may name other files, or a first list of revocations.
 Result<> reload(const Options& options, const std::optional<TlsContext>& tls, Agent& agent,
-                FleetMember* member) {
+                FleetMember* member, std::atomic<uint64_t>& tls_digest) {
   Config config = PF_TRY(configure(options));
   if (!config.tls || !tls) return fail("TLS is off");
+  uint64_t digest = digest_of(config.tls);
   Credentials credentials = PF_TRY(Credentials::load(*config.tls));
   PF_TRY(tls->replace_with(credentials.context));
+  tls_digest = digest;
   agent.drop_revoked_peers();
   return member != nullptr ? member->replace_certificates(credentials) : Result<>();
 }
@@ -75,6 +78,7 @@ Result<> serve(const Options& options) {
   Fd pagemap = PF_TRY(open_own_pagemap());
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) return fail_errno("turning core dumps off");
 
+  std::atomic<uint64_t> tls_digest = digest_of(config.tls);
   std::optional<TlsContext> tls = PF_TRY(load_tls(config));
   Fd state_lock = PF_TRY(state_file::lock_directory(config.state_dir));
   Sockets sockets = PF_TRY(Sockets::open(config));
@@ -86,7 +90,9 @@ Result<> serve(const Options& options) {
   for (const std::string& socket : former_sockets) control.adopt_orders(orders_beside(socket));
   std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
       config.metrics.listen, MetricsServer::kAgentPort, [&] { return agent.metrics(); });
-  ApiServer api(std::move(sockets.api), control);
+  ApiServer api(std::move(sockets.api), control, [&] {
+    return examine_agent(config, {tls_digest, metrics != nullptr, agent.check_takes_vms()});
+  });
   std::unique_ptr<FleetMember> member = PF_TRY(FleetMember::start(config, control));
   if (!config.tls) log::warn("TLS is off: anyone who can reach this host can pose as a peer");
   log::info("ready", {{"version", PAGEFERRY_VERSION},
@@ -97,8 +103,9 @@ Result<> serve(const Options& options) {
                       {"rate", format_rate(config.link.rate)},
                       {"tls", config.tls.has_value()}});
 
-  serve_until_stopped({.reload = [&] { return reload(options, tls, agent, member.get()); },
-                       .check_pulse = [&] { return agent.check_pulse(); }});
+  serve_until_stopped(
+      {.reload = [&] { return reload(options, tls, agent, member.get(), tls_digest); },
+       .check_pulse = [&] { return agent.check_pulse(); }});
   exit_rather_than_wait();
   agent.stop_awaiting_vmms();
   return {};

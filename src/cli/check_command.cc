@@ -13,12 +13,11 @@ namespace pageferry::cli {
 namespace {
 
 using enum Finding::Level;
-using Findings = std::vector<std::pair<std::string_view, Finding>>;
+using Findings = std::vector<std::pair<std::string, Finding>>;
 
 constexpr const char* kQemuConf = "/etc/libvirt/qemu.conf";
 
-Finding judge_start(Config config, const Options& options) {
-  if (options.insecure_no_tls) config.tls.reset();
+Finding judge_start(const Config& config, const Options& options) {
   Result<> startable = check_startable(config);
   if (startable) return {kOk, std::filesystem::path(options.config).native() + " is valid"};
   if (startable.error().kind == Error::Kind::kInvalid || ::geteuid() == 0) {
@@ -34,8 +33,28 @@ Finding judge(const Result<Config>& config, const Options& options) {
           "name it with --config, or create it: an empty file gives the defaults"};
 }
 
+void ask_agent(Client& client, const Result<Config>& config, Findings& findings) {
+  findings.emplace_back("agent", check_agent(client));
+  if (findings.back().second.level == kProblem) return;
+  OrFailure<v1::Examination> agent = client.examine();
+  if (!agent) {
+    findings.emplace_back(
+        "in force", agent.error().code == ExitCode::kError
+                        ? Finding{kWarning, "the agent is too old to say what it has and lacks",
+                                  "restart it from this version"}
+                        : Finding{kProblem, agent.error().message});
+    return;
+  }
+  if (config) findings.emplace_back("in force", check_in_force(*config, *agent));
+  for (const v1::Examination::Lack& lack : agent->lacks()) {
+    findings.emplace_back(lack.name(),
+                          Finding{lack.is_problem() ? kProblem : kWarning, lack.detail()});
+  }
+}
+
 Findings examine(const Options& options) {
   Result<Config> loaded = load_config(options.config);
+  if (loaded && options.insecure_no_tls) loaded->tls.reset();
   Config config = loaded.value_or(Config());
   Findings findings = {
       {"kernel", check_kernel()},
@@ -44,9 +63,10 @@ Findings examine(const Options& options) {
       {"configuration", judge(loaded, options)},
       {"certificates", options.insecure_no_tls
                            ? Finding{kWarning, "none: guest memory crosses the network unencrypted"}
-                           : check_certificates_for_agent(*config.tls, config.local.vmm_socket)}};
+                           : check_certificates_for_agent(*config.tls, config.local.vmm_socket)},
+      {"VMMs' socket", check_vmm_socket(config.local)}};
   Client client(options.socket.value_or(config.local.api_socket));
-  findings.emplace_back("agent", check_agent(client));
+  ask_agent(client, loaded, findings);
   if (std::error_code ignored; std::filesystem::exists(kQemuConf, ignored)) {
     findings.emplace_back("libvirt", check_libvirt(config, kQemuConf));
   }
@@ -87,12 +107,16 @@ std::string as_text(const Findings& findings, bool ready) {
     if (!finding.remedy.empty()) text += fmt::format("{:29}to mend: {}\n", "", finding.remedy);
   }
   if (!ready) return text + "\nThis host is not ready.\n";
-  auto doubts_libvirt = [](const auto& named) {
-    return named.first == "libvirt" && named.second.level != kOk;
+  auto doubts = [&](std::string_view name) {
+    return std::ranges::any_of(findings, [&](const auto& named) {
+      return named.first.starts_with(name) && named.second.level != kOk;
+    });
   };
-  return text + (std::ranges::any_of(findings, doubts_libvirt)
-                     ? "\nThis host is ready, but not known to be so for libvirt's domains.\n"
-                     : "\nThis host is ready.\n");
+  std::string_view but = doubts("arrivals")   ? ", but takes no VMs for now"
+                         : doubts("libvirt")  ? ", but not known to be so for libvirt's domains"
+                         : doubts("in force") ? ", but its agent is not known to be"
+                                              : "";
+  return fmt::format("{}\nThis host is ready{}.\n", text, but);
 }
 
 }  // namespace

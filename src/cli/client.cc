@@ -79,6 +79,8 @@ OrFailure<v1::ListMigrationsResponse> Client::migrations() {
 
 OrFailure<v1::ListVmsResponse> Client::vms() { return call(&Stub::ListVms, v1::ListVmsRequest()); }
 
+OrFailure<v1::Examination> Client::examine() { return call(&Stub::Examine, v1::ExamineRequest()); }
+
 template <typename Request, typename Reply>
 OrFailure<Reply> Client::call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                            Reply*),

@@ -33,6 +33,7 @@ class Client {
   OrFailure<v1::Traces> traces(const std::string& id_or_vm);
   OrFailure<v1::ListMigrationsResponse> migrations();
   OrFailure<v1::ListVmsResponse> vms();
+  OrFailure<v1::Examination> examine();
 
  private:
   using Stub = v1::Agent::Stub;

@@ -1,6 +1,7 @@
 #include "cli/host_checks.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <grp.h>
 #include <linux/capability.h>
 #include <openssl/pem.h>
@@ -17,9 +18,12 @@
 #include <climits>
 #include <fstream>
 #include <future>
+#include <ranges>
 #include <regex>
 
+#include "agent/examination.h"
 #include "memory/probe.h"
+#include "net/certs.h"
 #include "net/tls_context.h"
 #include "os/cpu_latency_request.h"
 #include "os/memfd.h"
@@ -164,6 +168,23 @@ Finding check_ledger_guard() {
           "give the agent CAP_LINUX_IMMUTABLE"};
 }
 
+Finding check_vmm_socket(const Config::Local& local) {
+  auto call = [&] { return call_as_a_vmm(local.vmm_socket); };
+  if (::geteuid() != 0) {
+    // This user need not be one who may call.
+    std::error_code error;
+    if (!std::filesystem::exists(local.vmm_socket, error) && !error) {
+      return {kProblem, local.vmm_socket.native() + " is missing", "restart the agent"};
+    }
+    return {kOk, "only root can try it as the VMMs' users"};
+  }
+  if (Result<> called = call(); !called) return {kProblem, called.error().message};
+  for (uid_t user : local.vmm_users) {
+    if (Result<> called = try_as(user, call); !called) return {kProblem, called.error().message};
+  }
+  return {kOk, "root and the users in local.vmm_users can call it"};
+}
+
 Finding check_realtime() {
   auto try_it = [] {
     sched_param lowest{.sched_priority = 1};
@@ -226,6 +247,10 @@ Finding check_huge_pages(const std::filesystem::path& pools) {
 Finding check_certificates(const TlsFiles& tls) {
   Result<TlsContext> context = tls.load();
   if (!context) return {kProblem, context.error().message};
+  if (!is_host_name(context->name())) {
+    return {kProblem, fmt::format("{} is not a host's certificate", tls.certificate.native()),
+            "make one with `pageferry certs host`"};
+  }
   // Peers refuse this host as soon as any certificate in its chain has expired.
   auto left = context->expiry() - std::chrono::system_clock::now();
   int host_days = static_cast<int>(std::chrono::floor<std::chrono::days>(left).count());
@@ -246,7 +271,32 @@ Finding check_certificates(const TlsFiles& tls) {
 Finding check_agent(Client& client) {
   OrFailure<v1::ListVmsResponse> list = client.vms();
   if (!list) return {kProblem, list.error().message};
+  if (list->has_unaccounted()) {
+    return {kWarning, "it may not know all VMs of this host: " + list->unaccounted()};
+  }
   return {kOk, fmt::format("answers at {}; VMMs attached: {}", client.socket(), list->vms_size())};
+}
+
+Finding check_in_force(const Config& config, const v1::Examination& agent) {
+  std::map<std::string, std::string> running(agent.settings().begin(), agent.settings().end());
+  decltype(running) different;
+  std::ranges::set_symmetric_difference(config.written, running,
+                                        std::inserter(different, different.end()));
+  if (!different.empty()) {
+    return {kProblem,
+            fmt::format("the agent has started with another {}",
+                        fmt::join(std::views::keys(different), ", ")),
+            "restart it"};
+  }
+  if (config.tls.has_value() != (agent.tls_digest() != 0)) {
+    return {kProblem, config.tls ? "the agent runs without TLS" : "the agent runs with TLS",
+            "give --insecure-no-tls to neither, or to both"};
+  }
+  if (digest_of(config.tls) != agent.tls_digest()) {
+    return {kProblem, "the agent has other certificates or revocations than the files have now",
+            "reload it, and see its log"};
+  }
+  return {kOk, "the agent has these settings and certificates"};
 }
 
 }  // namespace pageferry::cli

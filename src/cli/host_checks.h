@@ -19,10 +19,11 @@ struct Finding {
 };
 
 Finding check_kernel();
-// For root, these two also try as the VMMs' users, and as the agent's, who owns the directory of
+// For root, these three also try as the VMMs' users, and as the agent's, who owns the directory of
 // `socket`. Call them before any thread is started.
 Finding check_userfaultfd(std::span<const uid_t> vmm_users = {});
 Finding check_certificates_for_agent(const TlsFiles& tls, const std::filesystem::path& socket);
+Finding check_vmm_socket(const Config::Local& local);
 Finding check_ledger_guard();
 Finding check_realtime();
 Finding check_idle_cores();
@@ -37,5 +38,7 @@ Finding check_certificates(const TlsFiles& tls);
 // For a host that has libvirt, whose settings for QEMU are in `qemu_conf`.
 Finding check_libvirt(const Config& config, const std::filesystem::path& qemu_conf);
 Finding check_agent(Client& client);
+// Whether the agent that runs has what `config` and its TLS files say now.
+Finding check_in_force(const Config& config, const v1::Examination& agent);
 
 }  // namespace pageferry::cli

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <fstream>
 #include <ranges>
+#include <sstream>
 
 #include "os/fd.h"
 
@@ -64,6 +65,14 @@ Result<ConfigReader> ConfigReader::open(const std::filesystem::path& file) {
     return fail(kInvalid, "{}:{}: {}", file.native(), error.source().begin.line,
                 error.description());
   }
+}
+
+std::map<std::string, std::string> ConfigReader::written() const {
+  std::map<std::string, std::string> values;
+  for (const std::string& key : known_) {
+    if (has(key)) values[key] = (std::ostringstream() << root_.at_path(key)).str();
+  }
+  return values;
 }
 
 void ConfigReader::flag(std::string_view key, bool& value) {

@@ -5,6 +5,7 @@
 
 #include <concepts>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -43,6 +44,9 @@ class ConfigReader {
 
   bool has(std::string_view key) const { return static_cast<bool>(root_.at_path(key)); }
   void reject(std::string_view key, std::string_view why);
+
+  // The value of each key that has been asked for and is there, in TOML.
+  std::map<std::string, std::string> written() const;
 
   // Also fails if the file has a key that nobody has asked for.
   Result<> finish();

@@ -2,9 +2,13 @@
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -34,7 +38,45 @@ std::vector<Fd> take_descriptors(msghdr& header) {
   return fds;
 }
 
+Result<Fd> connect_to(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof(address.sun_path)) {
+    return fail(Error::Kind::kInvalid, "the socket's path {} is too long", path);
+  }
+  path.copy(address.sun_path, path.size());
+  Fd socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (socket &&
+      ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0) {
+    return socket;
+  }
+  // EAGAIN is a full backlog, at which nobody accepts.
+  if (errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN) {
+    return fail(Error::Kind::kNotFound, "nobody listens at {} (is pageferry-agent running?)", path);
+  }
+  return fail_errno("connecting to {} (is it open to this user?)", path);
+}
+
+Result<> check_agent(const Fd& socket, const std::filesystem::path& path) {
+  uid_t agent = PF_TRY(peer_of(socket)).uid;
+  if (agent == 0 || agent == ::geteuid()) return {};
+  struct stat directory{};
+  if (::stat((path.has_parent_path() ? path.parent_path() : ".").c_str(), &directory) == 0 &&
+      directory.st_uid == agent) {
+    return {};
+  }
+  return fail(Error::Kind::kRefused,
+              "user {} listens at {}, and is not root, this user or the directory's owner; put the "
+              "socket in a directory that the agent's user owns",
+              agent, path.string());
+}
+
 }  // namespace
+
+Result<Fd> connect_to_agent(const std::string& path) {
+  Fd socket = PF_TRY(connect_to(path));
+  PF_TRY(check_agent(socket, path));
+  return socket;
+}
 
 Received receive(const Fd& socket) {
   using enum Received::Status;

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "os/fd.h"
@@ -10,6 +11,10 @@
 
 // Messages and their descriptors over a SOCK_SEQPACKET socket. Nothing here waits.
 namespace pageferry::vmm {
+
+// The error is kNotFound if no agent is there, and kRefused unless it runs as root, as this user,
+// or as the owner of the socket's directory.
+Result<Fd> connect_to_agent(const std::string& path);
 
 struct Received {
   enum class Status {

@@ -85,7 +85,8 @@ bool rings_within(const EventFd& bell, Duration time) {
 
 class Service final : public v1::Agent::Service {
  public:
-  Service(Control& control, const EventFd& stopping) : control_(control), stopping_(stopping) {}
+  Service(Control& control, ApiServer::Examine examine, const EventFd& stopping)
+      : control_(control), examine_(std::move(examine)), stopping_(stopping) {}
 
   Status Migrate(ServerContext* call, const v1::MigrateRequest* request,
                  v1::Migration* reply) override {
@@ -185,6 +186,12 @@ class Service final : public v1::Agent::Service {
     return Status::OK;
   }
 
+  Status Examine(ServerContext*, const v1::ExamineRequest*, v1::Examination* reply) override {
+    if (!examine_) return {grpc::UNIMPLEMENTED, ""};
+    *reply = examine_();
+    return Status::OK;
+  }
+
   Status WatchMigration(ServerContext*, const v1::MigrationRef* ref,
                         grpc::ServerWriter<v1::Migration>* writer) override {
     Status status(grpc::RESOURCE_EXHAUSTED, "too many are watching: poll GetMigration instead");
@@ -208,6 +215,7 @@ class Service final : public v1::Agent::Service {
   }
 
   Control& control_;
+  const ApiServer::Examine examine_;
   const EventFd& stopping_;
   std::atomic<int> watches_ = 0;
   std::atomic<size_t> dry_runs_ = 0;
@@ -246,9 +254,9 @@ int release_to_grpc(Fd socket) {
 
 }  // namespace
 
-ApiServer::ApiServer(UnixListener listener, Control& control)
+ApiServer::ApiServer(UnixListener listener, Control& control, Examine examine)
     : listener_(std::move(listener)),
-      service_(std::make_unique<Service>(control, stopping_)),
+      service_(std::make_unique<Service>(control, std::move(examine), stopping_)),
       health_(std::make_unique<Health>()),
       server_(serve(*service_, *health_)) {
   PF_CHECK(server_ != nullptr);

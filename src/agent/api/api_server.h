@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "agent/api/control.h"
@@ -22,8 +23,11 @@ class ApiServer {
   static constexpr int kMaxWatches = 96;
   static constexpr int kMaxThreads = 160;
 
-  // `control` must outlive the server.
-  ApiServer(UnixListener listener, Control& control);
+  using Examine = std::function<v1::Examination()>;
+
+  // `control` must outlive the server. Without `examine`, that call is answered as by an older
+  // agent.
+  ApiServer(UnixListener listener, Control& control, Examine examine = {});
   ~ApiServer();
 
  private:

@@ -130,6 +130,8 @@ Result<Config> load_config(const std::filesystem::path& file) {
   require_different(in, config.local.vmm_socket != config.local.api_socket, "local.vmm_socket",
                     "local.api_socket");
   PF_TRY(in.finish());
+  config.written = in.written();
+  std::erase_if(config.written, [](const auto& each) { return each.first.starts_with("tls."); });
   return config;
 }
 

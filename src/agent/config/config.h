@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -148,6 +149,9 @@ struct Config {
     std::vector<RegionShape> memory;
     std::filesystem::path boot_id_file = "/proc/sys/kernel/random/boot_id";
   } fleet;
+
+  // No key of its own: what the file says, but for [tls], which a reload reads again.
+  std::map<std::string, std::string> written;
 };
 
 // An unknown key or a bad value is an error that names the file, the line and the key.

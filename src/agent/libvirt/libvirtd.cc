@@ -125,6 +125,13 @@ Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view 
               uuid.error().message);
 }
 
+Result<> check_answers(const std::filesystem::path& socket) {
+  Result<Client> client = Client::connect(socket, kPatience);
+  if (client) return {};
+  return fail("no domain can move on pageferry: calling libvirtd at {}: {}",
+              socket.lexically_normal().native(), client.error().message);
+}
+
 Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
   Client client = PF_TRY(Client::connect(socket, kPatienceForMemory));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));

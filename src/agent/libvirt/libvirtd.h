@@ -21,4 +21,7 @@ Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view 
 // The same for the bytes of its memory, with the DIMMs that it has now. This waits only a moment.
 Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
 
+// Fails if such a question could not be put.
+Result<> check_answers(const std::filesystem::path& socket);
+
 }  // namespace pageferry

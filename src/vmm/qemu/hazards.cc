@@ -3,12 +3,13 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <regex>
 #include <thread>
 
-#include "os/fd.h"
+#include "os/descriptor.h"
 #include "os/wait.h"
 
 namespace pageferry::qemu {
@@ -86,26 +87,36 @@ Result<> check_run_with(const std::string& value) {
 // In "key=value", where a comma is doubled, in JSON, or in a line of a file for -readconfig.
 std::string mem_path_in(const std::string& text) {
   const std::regex keyed(R"re(mem[-_]path(?:"?\s*[=:]\s*"((?:[^"\\]|\\.)*)"|=((?:[^,]|,,)*)))re");
-  std::smatch match;
-  if (!std::regex_search(text, match, keyed)) return "";
+  std::smatch match;  // Of several, QEMU takes the last.
+  for (std::sregex_iterator each(text.begin(), text.end(), keyed), end; each != end; ++each) {
+    match = *each;
+  }
+  if (match.empty()) return "";
   if (match[1].matched) return std::regex_replace(match.str(1), std::regex(R"(\\(.))"), "$1");
   return std::regex_replace(match.str(2), std::regex(",,"), ",");
 }
 
 // A VM holds a flock() on a file that is all its own, and else a lock on a range beyond its end.
-bool is_in_use(const Fd& file) {
+bool try_to_lock(const Fd& file) {
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return errno != EWOULDBLOCK;
   struct flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 62};
-  if (::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) return true;
-  return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  if (::fcntl(file.get(), F_OFD_GETLK, &range) != 0 || range.l_type == F_UNLCK) return true;
+  ::flock(file.get(), LOCK_UN);
+  return false;
 }
 
-Result<> check_is_free(const std::string& path) {
+// It makes a file that is missing, as QEMU would.
+Result<> lock_file(const std::string& path, std::vector<Fd>& locked) {
   std::error_code ignored;
-  if (!std::filesystem::is_regular_file(path, ignored)) return {};
-  Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  auto status = std::filesystem::status(path, ignored);
+  if (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) return {};
+  Fd file(::open(path.c_str(), O_RDWR | O_CREAT, 0644));
   if (!file) return {};  // QEMU says what is wrong.
+  FileId id = PF_TRY(FileId::of(file));
+  if (std::ranges::any_of(locked, [&](const Fd& each) { return FileId::of(each) == id; }))
+    return {};
   for (Instant deadline = now() + kPatienceForFile; now() < deadline;) {
-    if (!is_in_use(file)) return {};
+    if (try_to_lock(file)) return locked.push_back(std::move(file)), Result<>();
     std::this_thread::sleep_for(10ms);
   }
   return fail(kRefused,
@@ -159,22 +170,27 @@ Result<> check_command(std::span<const std::string> command) {
   return {};
 }
 
-Result<> check_memory_files(std::span<const std::string> command) {
+Result<std::vector<Fd>> lock_memory_files(std::span<const std::string> command) {
+  std::vector<Fd> locked;
   for (size_t i = 1; i + 1 < command.size(); ++i) {
     std::string_view option = command[i];
     if (option.starts_with("--")) option.remove_prefix(1);
     const std::string& value = command[i + 1];
-    if (option == "-mem-path") PF_TRY(check_is_free(value));
-    if (option == "-object") PF_TRY(check_is_free(mem_path_in(value)));
-    // What is read from a pipe would be lost to QEMU.
+    if (option == "-mem-path") PF_TRY(lock_file(value, locked));
+    if (option == "-object") PF_TRY(lock_file(mem_path_in(value), locked));
     std::error_code ignored;
-    if (option != "-readconfig" || !std::filesystem::is_regular_file(value, ignored)) continue;
+    if (option != "-readconfig" || !std::filesystem::exists(value, ignored)) continue;
+    // What is read from a pipe would be lost to QEMU.
+    if (!std::filesystem::is_regular_file(value, ignored)) {
+      return fail(kRefused, "-readconfig {} cannot be searched for memory files. Use a plain file",
+                  value);
+    }
     std::ifstream file(value);
-    for (std::string line; std::getline(file, line);) {
-      if (!line.starts_with('#')) PF_TRY(check_is_free(mem_path_in(line)));
+    for (std::string line; std::getline(file >> std::ws, line);) {
+      if (!line.starts_with('#')) PF_TRY(lock_file(mem_path_in(line), locked));
     }
   }
-  return {};
+  return locked;
 }
 
 }  // namespace pageferry::qemu

@@ -28,8 +28,8 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
                    const std::filesystem::path& adapter) {
   PF_TRY(validate_vm_name(name));
   PF_TRY(check_command(command));
-  PF_TRY(check_memory_files(command));
   PF_TRY(check_adapter(adapter));
+  std::vector<Fd> memory_files = PF_TRY(lock_memory_files(command));
 
   bool start_paused = std::ranges::count(command, "-S") > 0;
   command.emplace_back("-S");

@@ -89,7 +89,7 @@ Result<Start> start_of(Monitor& monitor, std::span<const Part> parts, const Back
               backend.id);
 }
 
-// QEMU keeps a backend's file open.
+// QEMU keeps a backend's file open. This locks it, unless `pageferry run` has opened and locked it.
 Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
@@ -100,12 +100,23 @@ Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
     std::istringstream(line) >> std::hex >> start >> mark >> end >> access >> offset >> major >>
         mark >> minor >> std::dec >> inode;
     if (start != address) continue;
+    bool is_open = false;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       int fd = std::stoi(entry.path().filename());
       struct stat file{};
-      if (::fstat(fd, &file) == 0 && file.st_ino == inode && file.st_dev == makedev(major, minor)) {
+      if (::fstat(fd, &file) != 0 || file.st_ino != inode || file.st_dev != makedev(major, minor)) {
+        continue;
+      }
+      is_open = true;
+      if (::flock(fd, LOCK_EX | LOCK_NB) == 0) {
         return pageferry_region{reinterpret_cast<void*>(address), backend.bytes, fd, offset};
       }
+    }
+    if (is_open) {
+      return fail(kRefused,
+                  "the file of the memory backend {} is in use by another VM. Give mem-path a "
+                  "directory, so that each QEMU makes a file of its own",
+                  backend.id);
     }
   }
   return fail(kRefused,
@@ -126,12 +137,6 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     ram.inventory_["the memory backend " + backend.id] =
         fmt::format("{} bytes at {:#x}", backend.bytes, start.guest);
     pageferry_region region = PF_TRY(region_at(start.host, backend));
-    if (::flock(region.fd, LOCK_EX | LOCK_NB) != 0) {
-      return fail(kRefused,
-                  "the file of the memory backend {} is in use by another VM. Give mem-path a "
-                  "directory, so that each QEMU makes a file of its own",
-                  backend.id);
-    }
     struct statfs file_system{};
     if (::fstatfs(region.fd, &file_system) != 0) return fail_errno("examining {}", backend.id);
     ram.regions_.push_back(region);
