@@ -176,7 +176,14 @@ enum {
   PAGEFERRY_ASK_FIRST = 1 << 6,
   /* In that phase, the VM goes back to the source. It is discarded here once that has answered its
    * resume, and is resumed here all the same if the source's VMM exits first. */
-  PAGEFERRY_REFUSE_VM = 1 << 7
+  PAGEFERRY_REFUSE_VM = 1 << 7,
+  /* At the source, this is PAGEFERRY_WANT_VM until the VM is offered with all its memory, and from
+   * then on it is nothing. An older agent passes over it.
+   *
+   * It has no gain in speed to measure, and is off because it cancels. Set it in place of
+   * PAGEFERRY_WANT_VM while the manager may hear of that offer first, and then end the source's
+   * VMM. See journal/bug-abort-crossed-the-offer.md. */
+  PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8
 };
 
 typedef struct pageferry_orders {

@@ -10,4 +10,7 @@ Found by an independent tester of the connectors.
 
 **Fix.** The inventory has each disk's size. A resize counts as a change even if it is undone, since the destination may have started in between.
 
-**Test.** `test_a_vm_moves_only_to_a_qemu_that_knows_the_size_of_its_disk`.
+**Failed attempts.** At first sizes were demanded after any block job, which shut older adapters out. Then they were demanded only after a resize, but a commit also grows a base to its overlay's size. Independent testers found both.
+Now a size that differs from the start is always demanded. After a job, all sizes go in a second inventory, which older adapters pass over. So such an adapter can still take a base that it had opened before a commit, if the source had started on the overlay.
+
+**Tests.** `test_a_vm_moves_only_to_a_qemu_that_knows_the_size_of_its_disk`, `test_nor_to_one_that_has_opened_a_base_before_a_commit_grew_it`, `Inventory.AfterABlockJobAnAdapterThatKnowsNeitherAddressesNorSizesWillDo`.

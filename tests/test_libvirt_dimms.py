@@ -2,13 +2,14 @@
 
 import pytest
 import test_libvirt
-from libvirt import NATIVE, LoadedDomain, Move
+from libvirt import NATIVE, LoadedDomain, Move, VirshError
 from rig import procfs, wait_until
 
 cloud = test_libvirt.cloud
 pytestmark = pytest.mark.heavy
 
 DIMM = "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>"
+PRIVATE_DIMM = DIMM.replace("'dimm'", "'dimm' access='private'")
 CELL = "<numa><cell id='0' cpus='0-1' memory='256' unit='MiB' memAccess='shared'/></numa>"
 SLOTS = "<maxMemory slots='4' unit='GiB'>2</maxMemory>"
 
@@ -48,12 +49,47 @@ def test_a_domain_moves_once_a_dimm_that_was_plugged_in_is_out_again(cloud):
     cloud.domains[0].audit()
 
 
-@pytest.mark.parametrize("plugged", ["at the start", "later"])
+def test_or_after_qemu_has_refused_one(cloud):
+    """libvirt adds the backend, and deletes it again while the adapter looks."""
+    alpha, beta = cloud.hosts("alpha", "beta")
+    dimm = with_slots(cloud, alpha, "")
+    bad = "<address type='dimm' slot='0' base='0x1000'/>"
+    dimm.write_text(DIMM.replace("</target>", f"</target>{bad}"))
+    for _ in range(20):
+        with pytest.raises(VirshError, match="device_add"):
+            alpha.virsh("attach-device", "db1", dimm)
+    test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
+
+
+def test_a_domain_whose_memory_cannot_be_followed_is_still_paused_and_resumed(cloud):
+    """Each disk makes QEMU use memory that the library has freed."""
+    alpha, beta = cloud.hosts("alpha", "beta")
+    xml = with_slots(cloud, alpha, "<controller type='scsi' model='virtio-scsi'/>" + DIMM)
+    test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
+    xml.write_text(PRIVATE_DIMM)
+    beta.virsh("attach-device", "db1", xml)
+    beta.virsh("detach-device-alias", "db1", "dimm0")
+    wait_until(lambda: "dimm0" not in beta.virsh("dumpxml", "db1"), "the guest", every=0.2)
+    for name in ("sda", "sdb", "sdc", "sdd"):
+        (disk := cloud.storage / name).write_bytes(bytes(1 << 20))
+        disk.chmod(0o666)
+        beta.virsh("attach-disk", "db1", disk, name, "--targetbus", "scsi", "--subdriver", "raw")
+        beta.virsh("suspend db1; resume db1")
+    cloud.domains[0].audit()
+
+
+@pytest.mark.parametrize("plugged", ["at the start", "later", "privately", "after a failed move"])
 def test_the_agent_tells_a_domains_true_size(cloud, plugged):
     """The planner places a domain by this."""
-    (alpha,) = cloud.hosts("alpha")
+    alpha, beta = cloud.hosts("alpha", "beta")
     dimm = with_slots(cloud, alpha, DIMM * (plugged == "at the start"))
-    if plugged == "later":
+    if plugged == "privately":
+        dimm.write_text(PRIVATE_DIMM)
+    if plugged == "after a failed move":
+        alpha.agent.kill()
+        Move(cloud.domains[0], alpha, beta).fail()
+        alpha.agent.start()
+    if plugged != "at the start":
         alpha.virsh("attach-device", "db1", dimm)
 
     def listed_mib():

@@ -218,6 +218,27 @@ def test_a_domain_that_is_saved_can_still_stay(cloud, hosts, how):
 # `domjobabort` at the offer.
 
 
+@pytest.mark.parametrize("_", range(3))
+def test_an_abort_that_the_offer_overtakes_loses_no_domain(cloud, hosts, _):
+    """The source's QEMU stalls, and then finds both waiting. Which it reads first is chance."""
+    alpha, beta = hosts
+    move = held_before_the_offer(booted(cloud), alpha, beta, "--suspend")
+    wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to go on")
+    time.sleep(0.5)
+    os.kill(qemu := alpha.qemu("db1"), signal.SIGSTOP)
+    with until_told(alpha, "migrate_cancel"):
+        aborting = subprocess.Popen(alpha.virsh_command("domjobabort", "db1"))
+    alpha.agent.set_max_rate(0)
+    wait_until(lambda: "manager" in alpha.agent.status("db1").waiting_for, "the offer")
+    time.sleep(2)
+    os.kill(qemu, signal.SIGCONT)
+    assert aborting.wait() != 0
+    move.succeed()
+    assert beta.agent.wait("db1").outcome == "completed"
+    beta.virsh("resume", "db1")
+    cloud.domains[0].audit()
+
+
 def test_an_abort_keeps_a_domain_that_is_offered_with_postcopy(cloud, hosts):
     alpha, beta = hosts
     domain = booted(cloud)
@@ -341,6 +362,22 @@ def with_a_busy_disk(domain):
     reader = domain.cloud.rig.adopt(Process(["stdbuf", "-oL", *command], log))
     wait_until(lambda: "read 512" in log.read_text(), "the reader")
     return reader
+
+
+def test_a_paused_domain_that_has_arrived_without_its_disks_can_be_saved(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    reader = with_a_busy_disk(domain)
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    beta.agent.wait("db1")
+    with pytest.raises(VirshError, match="could not take the VM's disks"):
+        beta.virsh("save", "db1", file := cloud.storage / "saved")
+    reader.kill()
+    beta.virsh("save", "db1", file)
+    beta.virsh("restore", file, "--running")
+    domain.audit()
 
 
 @pytest.mark.parametrize("claim", ["slow", "prompt"])

@@ -20,6 +20,7 @@ from test_qemu_disks import (
     REFUSAL,
     add_node,
     assert_refuses,
+    await_jobs,
     drive,
     finish,
     holds_the_write,
@@ -286,3 +287,24 @@ def test_a_stalled_qemu_takes_a_snapshot_once_the_ending_is_told(rig, a, b, qemu
 def sleeps(pid, name):
     (thread,) = (t for t, comm in procfs.threads(pid, "comm").items() if name in comm)
     return ") S " in procfs.threads(pid, "stat")[thread]
+
+
+@pytest.mark.parametrize("overlay_from", ["precopy", "the start"])
+def test_nor_to_one_that_has_opened_a_base_before_a_commit_grew_it(rig, a, b, qemu, overlay_from):
+    base = rig.directory / "base.qcow2"
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", base, "1G"], check=True)
+    top = image(rig, "-b", base, "-F", "qcow2")
+    vm = Counting(rig, a, qemu, *drive(base if overlay_from == "precopy" else top))
+    arriving = Counting(rig, b, qemu, *drive(base), incoming=True)
+    in_precopy(a, b)
+    if overlay_from == "precopy":
+        snapshot = {"device": "disk", "snapshot-file": str(top), "mode": "existing"}
+        vm.monitor.execute("blockdev-snapshot-sync", snapshot)
+    vm.monitor.execute("block-commit", {"device": "disk"})
+    wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "ready", "the commit")
+    vm.monitor.execute("block-job-complete", {"device": "disk"})
+    await_jobs(vm)
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and "the size of the disk" in arriving.log.read_text()
+    Counting(rig, b, qemu, *drive(base), incoming=True)
+    assert move(a, b) == "completed"

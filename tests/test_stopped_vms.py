@@ -7,7 +7,7 @@ import pytest
 from counting import Counting
 from qemu.versions import QEMU
 from relay import Relay
-from rig import wait_until
+from rig import RigError, wait_until
 from rig.process import Process
 from staging import Staged, restart
 from test_outdated_words import assert_is_said_to_run, await_vmm, leave_paused
@@ -70,6 +70,28 @@ def test_a_vm_that_qemus_own_cont_has_resumed_is_not_called_paused(rig, a, b):
     holder.kill()
     vm.monitor.execute("cont")
     assert a.cli("status", "--watch", id).returncode == 11
+
+
+@pytest.mark.parametrize("where", ["source", "destination"])
+def test_no_command_aborts_a_vm_that_was_left_without_its_disks(rig, a, b, qemu, where):
+    file = image(rig)
+    vm = Counting(rig, a, qemu, *drive(file))
+    arriving = Counting(rig, b, qemu, *drive(file), incoming=True)
+    with held_before_the_handover(a, b):
+        holder = lock(rig, file)
+        if where == "source":
+            a.cancel("db1")
+        else:
+            vm = arriving
+    assert a.cli("status", "--watch", "db1").returncode == 17
+    holder.kill()
+    for line in ("block_resize disk 3G", 'migrate "exec:cat >/dev/null"'):
+        assert "give it `cont` first" in vm.human(line)
+    with pytest.raises(RigError, match="give it `cont` first"):
+        vm.monitor.execute("block_resize", {"device": "disk", "size": 3 << 30})
+    vm.monitor.execute("cont")
+    assert vm.human("block_resize disk 3G") == ""
+    vm.await_counting()
 
 
 @pytest.mark.parametrize("disk", ["locked", "free"])

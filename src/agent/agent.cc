@@ -763,7 +763,8 @@ void Agent::steer(const Vm& vm, const vmm::Steer& orders) {
 }
 
 Result<> Agent::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
-  if (orders.has(PAGEFERRY_WANT_VM)) return fail("it was cancelled");
+  if (orders.has(PAGEFERRY_WANT_VM | PAGEFERRY_WANT_VM_UNLESS_WHOLE))
+    return fail("it was cancelled");
   if (orders.has(PAGEFERRY_REQUIRE_TLS) && !host_.tls) return fail("the agent runs without TLS");
   PF_TRY(check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(under_way().size()));

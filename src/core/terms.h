@@ -16,6 +16,7 @@ struct Terms {
   bool refuses_vm = false;  // It gives such a VM back.
 
   // Only a source uses the rest.
+  bool wants_vm_unless_whole = false;  // As `wants_vm`, until the whole VM has been offered.
   // Switch to postcopy now. Until then, the VM is offered only with all its memory: a manager knows
   // of no postcopy but one that it has ordered, and takes any other failed move to have stayed.
   bool starts_postcopy = false;

@@ -56,6 +56,7 @@ Terms terms_of(const vmm::Steer& orders) {
       .claim_lapses = lapses ? Instant(std::chrono::milliseconds(orders.max_downtime_ms)) : kNever,
       .asks_first = orders.has(PAGEFERRY_ASK_FIRST),
       .refuses_vm = orders.has(PAGEFERRY_REFUSE_VM),
+      .wants_vm_unless_whole = orders.has(PAGEFERRY_WANT_VM_UNLESS_WHOLE),
       .starts_postcopy =
           orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
       .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),

@@ -160,6 +160,13 @@ TEST_F(Managed, NoFailureOfTheSourcesTakesTheOfferOfAWholeVmBack) {
   EXPECT_EQ(source_->stage(), kPaused);
 }
 
+TEST_F(Managed, NorDoesAnAbortThatHasCrossedIt) {
+  run_to_offer();
+  source_->steer({.wants_vm_unless_whole = true}, now_);
+  idle();
+  EXPECT_EQ(source_->stage(), kPaused);
+}
+
 TEST_F(Managed, AManagerThatAsksFirstCanTakeThePromisedVm) {
   run_to_offer();
   destination_->steer({.wants_vm = true, .asks_first = true}, now_);

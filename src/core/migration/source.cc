@@ -641,7 +641,8 @@ void Source::steer(const Terms& terms, Instant now) {
     ledger_.update([&](Record& record) { record.cap = cap_.record(); });
   }
   if (terms == std::exchange(terms_, terms)) return;
-  if (terms.wants_vm) handover_.keep(now);
+  bool is_whole = ledger_.record().offer == wire::Offer::kWhole;
+  if (terms.wants_vm || (terms.wants_vm_unless_whole && !is_whole)) handover_.keep(now);
   // Until postcopy is ordered, the ledger's cap of zero holds up the pause.
   cap_.set_max_blackout(terms.max_downtime);
   if (may_use_postcopy()) cap_.waive();

@@ -49,10 +49,11 @@ Answer Arrival::answer(const std::string& command) {
   // libvirt ends its job by resetting QEMU's settings.
   bool finishes = command == "migrate-set-capabilities" && offered_;
   libvirt_has_finished_ |= finishes;
-  if (needs_disks(command) && libvirt_has_finished_ && !has_disks_) {
-    if (!owns_vm_) return await_handover();
-    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
-    has_disks_ = true;
+  if (needs_disks(command) && libvirt_has_finished_ && !has_disks_ && !owns_vm_) {
+    return await_handover();
+  }
+  if (may_need_disks(command) && libvirt_has_finished_) {
+    if (Result<> taken = regain_disks(); !taken) return failure(taken.error().message);
   }
   if (owns_vm_) return Pass{};
   if (command == "cont") return offered_ ? claim() : failure("the domain has yet to arrive");
@@ -62,6 +63,13 @@ Answer Arrival::answer(const std::string& command) {
   // Ours go first, or they would undo that.
   if (finishes) domain_.restore_settings();
   return Pass{};
+}
+
+Result<> Arrival::regain_disks() {
+  if (!owns_vm_ || has_disks_) return {};
+  PF_TRY(domain_.take_disks());
+  has_disks_ = true;
+  return {};
 }
 
 // Within its job, libvirt answers a `cont` that fails by killing this QEMU, which has the only copy
@@ -114,7 +122,7 @@ Answer Arrival::await_handover() {
 
 void Arrival::handle_resumed() {
   owns_vm_ = true;
-  if (!has_disks_) std::ignore = domain_.take_disks();
+  if (Result<> taken = regain_disks(); !taken) domain_.log(taken.error().message);
 }
 
 void Arrival::steer() {

@@ -23,6 +23,7 @@ class Arrival final : public Job {
 
   Answer answer(const std::string& command) override;
   bool tries_again(const std::string& command, const std::string& why) override;
+  Result<> regain_disks() override;
   void handle_progress(const Progress& progress) override;
   Instant handle_time() override;
 

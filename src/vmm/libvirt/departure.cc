@@ -50,9 +50,8 @@ Answer Departure::answer(const std::string& command) {
   if (takes_disks(command) && !save_status_.empty() && (!is_over() || is_handed_over())) {
     return success();
   }
-  if (needs_disks(command) && is_over() && !is_handed_over() && !save_status_.empty()) {
-    // The agent may have given up trying to resume it.
-    if (Result<> taken = domain_.take_disks(); !taken) return failure(taken.error().message);
+  if (may_need_disks(command)) {
+    if (Result<> taken = regain_disks(); !taken) return failure(taken.error().message);
   }
   if (is_over()) return Pass{};
   // The reset of a saved VM waits for libvirt's decision, and would block libvirt's monitor.
@@ -68,6 +67,12 @@ Answer Departure::answer(const std::string& command) {
   return Pass{};
 }
 
+// The agent may have given up trying to resume it.
+Result<> Departure::regain_disks() {
+  if (!is_over() || is_handed_over() || save_status_.empty()) return {};
+  return domain_.take_disks();
+}
+
 // It succeeds only if the VM stays. The offer of a whole VM cannot be taken back: if that is to
 // stay paused, of which we are not told, libvirt may be about to end this QEMU.
 Answer Departure::answer_cancel() {
@@ -78,6 +83,12 @@ Answer Departure::answer_cancel() {
         "pageferry: too late to abort, since all of the domain is on {} and libvirt has gone on to "
         "take it over there. See what `pageferry status` waits for, and destroy neither copy",
         destination_));
+  }
+  // libvirt waits at the destination by now, where it may hear of that offer before we do. So only
+  // the agent can say which came first.
+  if (status_ == "completed" && is_in(PAGEFERRY_PHASE_COPYING) && !wants_vm_) {
+    if (!std::exchange(asks_for_vm_, true)) std::ignore = steer();
+    return Hold{};
   }
   keep_vm();
   if (offered_ != kNever) return Hold{};  // A claim may come first.
@@ -156,6 +167,7 @@ Result<> Departure::steer() {
                       : is_stopped ? 0
                                    : preferences_.max_bandwidth;
   return domain_.steer({.flags = flag(wants_vm_, PAGEFERRY_WANT_VM) |
+                                 flag(asks_for_vm_, PAGEFERRY_WANT_VM_UNLESS_WHOLE) |
                                  flag(preferences_.has("postcopy-ram"), PAGEFERRY_ALLOW_POSTCOPY) |
                                  flag(starts_postcopy_, PAGEFERRY_START_POSTCOPY) |
                                  flag(preferences_.has("auto-converge"), PAGEFERRY_ALLOW_THROTTLE) |
@@ -289,7 +301,7 @@ void Departure::stay(std::string_view why) {
   domain_.log(fmt::format("the domain stays here: {}", why));
   error_ = fmt::format("pageferry: {}", why);
   end();
-  show(wants_vm_ ? "cancelled" : "failed");
+  show(wants_vm_ || (asks_for_vm_ && completed_ == kNever) ? "cancelled" : "failed");
 }
 
 Json Departure::report() const {

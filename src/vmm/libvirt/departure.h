@@ -23,6 +23,7 @@ class Departure final : public Job {
 
   Answer answer(const std::string& command) override;
   void handle_qemu_status(const std::string& status) override;
+  Result<> regain_disks() override;
   void handle_progress(const Progress& progress) override;
   Instant handle_time() override;
 
@@ -65,7 +66,8 @@ class Departure final : public Job {
   uint64_t request_ = 0;
   bool starts_postcopy_ = false;
   bool wants_vm_ = false;
-  bool deserted_ = false;  // libvirt has ended its job, and so will not end QEMU.
+  bool asks_for_vm_ = false;  // Unless all of it has been offered.
+  bool deserted_ = false;     // libvirt has ended its job, and so will not end QEMU.
 
   std::optional<std::string> obstacle_;
 

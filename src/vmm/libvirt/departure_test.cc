@@ -84,6 +84,22 @@ TEST_F(Leaving, ADomainThatStayedWithoutItsDisksTakesThemBeforeItChangesOne) {
   EXPECT_THAT(to_qemu, ElementsAre("block_resize"));
 }
 
+TEST_F(Leaving, OrBeforeItIsSaved) {
+  run_to_offer();
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  Json off = {{"capability", "pause-before-switchover"}, {"state", false}};
+  command("migrate-set-capabilities", {{"capabilities", Json::array({off})}});
+  forget();
+  disks = fail("busy");
+  command("migrate", {{"uri", "fd:save"}});
+  command("human-monitor-command");
+  EXPECT_THAT(to_qemu, IsEmpty());
+  disks = {};
+  command("migrate", {{"uri", "fd:save"}});
+  EXPECT_TRUE(has_disks);
+  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+}
+
 TEST_F(Leaving, ASettingThatQemuRefusesDoesNotCount) {
   command("migrate-set-parameters", {{"downtime-limit", 10U}});
   qemus_reply = failure("no");
@@ -102,8 +118,22 @@ TEST_F(Leaving, LibvirtGoesOnOnceTheVmIsSavedAndCanStillAbort) {
   for (const char* status : {"device", "completed"}) qemu_shows(status);
   EXPECT_EQ(report()["status"], "completed");
   command("migrate_cancel");
+  EXPECT_EQ(orders.flags, PAGEFERRY_WANT_VM_UNLESS_WHOLE);
+  EXPECT_THAT(to_libvirt, Not(Contains("migrate_cancel ok")));
+  agent_says(PAGEFERRY_PHASE_FAILING);
   EXPECT_THAT(to_libvirt, Contains("migrate_cancel ok"));
   EXPECT_TRUE(wants_vm());
+}
+
+TEST_F(Leaving, ButNotIfTheOfferOfTheWholeVmHasOvertakenTheAbort) {
+  run_to_precopy();
+  pause();
+  command("migrate-continue");
+  for (const char* status : {"device", "completed"}) qemu_shows(status);
+  command("migrate_cancel");
+  agent_says(PAGEFERRY_PHASE_OFFERED);
+  EXPECT_THAT(to_libvirt, Contains("migrate_cancel failed"));
+  EXPECT_FALSE(wants_vm());
 }
 
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {

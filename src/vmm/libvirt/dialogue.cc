@@ -4,6 +4,8 @@
 
 namespace pageferry::libvirt {
 
+constexpr Duration kFollowAgainAfter = 1s;
+
 Job* Dialogue::job() {
   Job* job = departure_ ? static_cast<Job*>(departure_.get()) : arrival_.get();
   return job != nullptr && !job->has_yielded() ? job : nullptr;
@@ -73,7 +75,11 @@ void Dialogue::set_capabilities(Command& command) {
 
 Answer Dialogue::answer_migrate(const Json& command) {
   if (job() != nullptr && !job()->is_over()) return job()->answer("migrate");
-  if (job() != nullptr) domain_.await_settings();
+  if (job() != nullptr) {
+    domain_.await_settings();
+    // QEMU aborts when a migration lets go of disks that it does not hold.
+    if (Result<> taken = job()->regain_disks(); !taken) return failure(taken.error().message);
+  }
   departure_.reset();
   arrival_.reset();
   why_native_.clear();
@@ -223,7 +229,10 @@ void Dialogue::handle_stream() {
 Instant Dialogue::handle_time() {
   Instant next = job() != nullptr ? job()->handle_time() : kNever;
   bool is_at_rest = !incoming_ && !arrives_natively_ && (job() == nullptr || job()->is_over());
-  if (memory_may_differ_ && is_at_rest) memory_may_differ_ = !domain_.follow_memory();
+  if (memory_may_differ_ && is_at_rest) {
+    memory_may_differ_ = !domain_.follow_memory();
+    if (memory_may_differ_) next = std::min(next, domain_.now() + kFollowAgainAfter);
+  }
   // A command that was held may begin a job, and lets the next one in.
   bool was_ready = is_ready();
   try_command();

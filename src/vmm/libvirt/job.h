@@ -28,6 +28,8 @@ class Job {
   virtual bool tries_again(const std::string& /*command*/, const std::string& /*why*/) {
     return false;
   }
+  // Has a VM that the move has left on this host take its disks, which may have been busy then.
+  virtual Result<> regain_disks() = 0;
   // QEMU's own events tell of the migration that carries the device state, and libvirt sees none.
   virtual void handle_qemu_status(const std::string& /*status*/) {}
   virtual void handle_progress(const Progress& progress) = 0;
@@ -57,6 +59,9 @@ class Job {
   static bool takes_disks(std::string_view command) { return command == "blockdev-set-active"; }
   // QEMU aborts at many of these while it does not hold the disks, and takes them for others.
   static bool needs_disks(std::string_view command);
+  static bool may_need_disks(std::string_view command) {
+    return needs_disks(command) || command == "human-monitor-command";
+  }
   static Json refuse_reset() {
     return failure("the domain is being handed over; try again once the migration has ended");
   }

@@ -6,6 +6,8 @@ namespace pageferry::libvirt {
 
 using qemu::Machine;
 
+constexpr Duration kQuestionInterval = 500ms;
+
 ManagedVm::ManagedVm(DomainCommand domain, Fd monitor)
     : domain_(std::move(domain)), opened_(gate_.install()), requests_(draw_random<uint32_t>()) {
   gate_.on_start([this] {
@@ -181,9 +183,21 @@ void ManagedVm::adopt_vm() {
   if (!begun) qemu::say(begun.error().message);  // prepare_to_leave() attaches it then.
 }
 
+std::optional<uint64_t> ManagedVm::unfinished_request() {
+  ScopedLock lock(mutex_);
+  return is_moving_ ? std::optional(requests_) : std::nullopt;
+}
+
 // An agent takes a VMM that detaches in mid-move for one that has died.
 bool ManagedVm::follow_memory() {
-  if (ScopedLock lock(mutex_); is_moving_) return false;
+  if (std::optional<uint64_t> request = unfinished_request()) {
+    // An agent that never got the order would say nothing of it unasked.
+    if (now() >= next_question_) {
+      next_question_ = now() + kQuestionInterval;
+      std::ignore = steer({.flags = PAGEFERRY_WANT_VM, .request = *request});
+    }
+    return false;
+  }
   auto follow = [this]() -> Result<> {
     bool differs = false;
     PF_TRY(with_machine(*adapter_, [&](Machine& machine) {
@@ -192,7 +206,7 @@ bool ManagedVm::follow_memory() {
     }));
     if (!differs) return {};
     leaving_vm_.store(nullptr);
-    pageferry_detach(std::exchange(vm_, nullptr));
+    stop_waiting();
     PF_TRY(with_machine(*adapter_, [](Machine& machine) { return machine.find_memory_again(); }));
     return attach(false);
   };

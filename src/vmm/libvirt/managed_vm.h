@@ -57,6 +57,7 @@ class ManagedVm final : private qemu::Manager {
   void await_background();
   Result<> open(Fd monitor);
   Result<> attach(bool incoming);
+  std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;
   qemu::Gate gate_;
@@ -65,6 +66,7 @@ class ManagedVm final : private qemu::Manager {
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
   bool holds_discards_ = false;
+  Instant next_question_;
   Synchronized<pageferry_vm*> leaving_vm_;  // For QEMU's main thread.
 
   const EventFd bell_;

@@ -16,4 +16,7 @@ set_target_properties(pageferry-qemu PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/pageferry)
 install(TARGETS pageferry-qemu DESTINATION lib/pageferry)
 
-pageferry_test(qemu SOURCES gate_test.cc hazards_test.cc safety_test.cc)
+pageferry_test(qemu
+  SOURCES gate_test.cc hazards_test.cc inventory_test.cc safety_test.cc
+          inspection.cc inventory.cc monitor.cc
+  LINKS nlohmann_json::nlohmann_json)

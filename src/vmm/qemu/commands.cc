@@ -48,6 +48,10 @@ bool is_among(std::span<const char* const> names, std::string_view name) {
   });
 }
 
+void print_error(void* monitor, const char* text) {
+  exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", text);
+}
+
 // How many disabled sets have each command.
 struct Holds {
   struct Human {
@@ -167,8 +171,11 @@ Result<void**> find_human_handler(const char* name) {
   return fail(Error::Kind::kRefused, "this QEMU's human monitor does not have {}", name);
 }
 
-void refuse_human(void* monitor, const void* /*arguments*/) {
-  exported<int(void*, const char*, ...)>("monitor_printf")(monitor, "Error: %s\n", kRefusal);
+void refuse_human(void* monitor, const void* /*arguments*/) { print_error(monitor, kRefusal); }
+
+void Commands::speak_of_a_stopped_vm() {
+  refusal_ = kLeftStopped;
+  refuse_human_ = [](void* monitor, const void*) { print_error(monitor, kLeftStopped); };
 }
 
 Commands Commands::that_copy() {
@@ -254,14 +261,16 @@ void Commands::set_enabled(bool enabled) {
   for (const char* name : found_) {
     int& count = holds().qmp[name];
     if (enabled && --count == 0) enable_(qmp_commands_, name);
-    if (!enabled && count++ == 0) disable_(qmp_commands_, name, kRefusal);
+    if (enabled) continue;
+    ++count;
+    disable_(qmp_commands_, name, refusal_);
   }
   for (void** slot : slots_) {
     auto& [count, original] = holds().human[slot];
     if (enabled && --count == 0) *slot = original;
-    if (!enabled && count++ == 0) {
-      original = std::exchange(*slot, reinterpret_cast<void*>(refuse_human));
-    }
+    if (enabled) continue;
+    if (count++ == 0) original = *slot;
+    *slot = reinterpret_cast<void*>(refuse_human_);
   }
 }
 

@@ -8,6 +8,8 @@ namespace pageferry::qemu {
 
 inline constexpr const char* kRefusal =
     "pageferry is moving this VM; try again when the move has ended";
+inline constexpr const char* kLeftStopped =
+    "a move has left this VM stopped, and it may not hold its disks; give it `cont` first";
 
 using QmpHandler = void(void* arguments, void* answer, QemuError** error);
 using HumanHandler = void(void* monitor, const void* arguments);
@@ -48,6 +50,8 @@ class Commands {
   // Every monitor answers a command with kRefusal while any set that has it is disabled. Either
   // call may be repeated.
   void set_enabled(bool enabled);
+  // Has this set answer with kLeftStopped instead. The set that was disabled last has the word.
+  void speak_of_a_stopped_vm();
 
  private:
   using Names = std::vector<const char*>;
@@ -71,6 +75,8 @@ class Commands {
 
   Names found_;
   std::vector<void**> slots_;  // In the human monitor's table.
+  const char* refusal_ = kRefusal;
+  HumanHandler* refuse_human_ = refuse_human;
   bool is_enabled_ = true;
 };
 

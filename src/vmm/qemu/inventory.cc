@@ -102,10 +102,19 @@ Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts
                                     : doubts.rest)
       needs[thing] = what;
   }
-  // Otherwise a size has changed only with the files.
-  std::erase_if(needs,
-                [&](const auto& one) { return !doubts.sizes && one.first.starts_with(kSize); });
+  // A size that has come with other files needs no word of its own.
+  std::erase_if(needs, [&](const auto& one) {
+    if (doubts.sizes || !one.first.starts_with(kSize)) return false;
+    std::string disk = fmt::format("{}{}", kDisk, one.first.substr(kSize.size()));
+    return entry(at_start, disk) != entry(now, disk);
+  });
   return needs;
+}
+
+Inventory sizes_in(const Inventory& inventory) {
+  Inventory sizes = inventory;
+  std::erase_if(sizes, [](const auto& each) { return !each.first.starts_with(kSize); });
+  return sizes;
 }
 
 Inventory identify_files(const Inventory& inventory) {

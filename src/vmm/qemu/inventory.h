@@ -30,6 +30,8 @@ struct Doubts {
 // What a destination has to match.
 Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts);
 
+Inventory sizes_in(const Inventory& inventory);
+
 // Which regular file each name in the disks' chains stands for on this host, now.
 Inventory identify_files(const Inventory& inventory);
 

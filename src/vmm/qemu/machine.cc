@@ -51,15 +51,17 @@ Result<> Machine::check_movable() {
 
 bool Machine::has_other_memory() {
   Result<std::vector<Backend>> backends = list_backends(monitor_, managed_);
-  return (backends && *backends != backends_) || !ram_.is_plugged_in(qemu_);
+  return backends != backends_ || !ram_.is_plugged_in(qemu_);
 }
 
 Result<> Machine::find_memory_again() {
   std::vector<Backend> before = std::exchange(backends_, {});
+  bool was_unplugged = !ram_.is_plugged_in(qemu_);
   ram_.release(qemu_);
   std::vector<Backend> backends = PF_TRY(list_backends(monitor_, managed_));
-  // The same list means that one has been replaced.
-  has_lost_memory_ |= backends == before || !std::ranges::includes(backends, first_backends_);
+  // The same list then means that one has been replaced.
+  has_lost_memory_ |=
+      (was_unplugged && backends == before) || !std::ranges::includes(backends, first_backends_);
   Ram ram = PF_TRY(Ram::find(qemu_, monitor_, backends));
   BigLock lock(qemu_);  // QEMU's threads look at it under that.
   ram_ = std::move(ram);
@@ -169,8 +171,10 @@ Result<> Machine::save(pageferry_state* state) {
   Preamble preamble{
       .format = needs.empty() ? kPlain : kChanged, .on_resume = on_resume_, .hints = hints_};
   needs.insert(ram_.inventory().begin(), ram_.inventory().end());
-  std::string inventory = Json(needs).dump();
-  Trailer trailer{.inventory_bytes = inventory.size()};
+  std::string inventory = with_trailer(needs);
+  // A commit makes a base as large as its overlay.
+  if (!managed_ && monitor_.has_seen_a_job_or_an_unplug())
+    inventory.insert(0, with_trailer(sizes_in(present_)));
   struct stat file{};
   if (::fstat(stream.get(), &file) != 0) return fail_errno("measuring QEMU's device state");
   MemoryPatience patience(false);  // This may be much, and the VM stands still meanwhile.
@@ -180,8 +184,7 @@ Result<> Machine::save(pageferry_state* state) {
   }
   if (pageferry_state_append(state, &preamble, sizeof preamble) != 0 ||
       pageferry_state_append(state, bytes.data(), bytes.size()) != 0 ||
-      pageferry_state_append(state, inventory.data(), inventory.size()) != 0 ||
-      pageferry_state_append(state, &trailer, sizeof trailer) != 0) {
+      pageferry_state_append(state, inventory.data(), inventory.size()) != 0) {
     return fail("{}; give the VM less video memory", pageferry_last_error());
   }
   return {};
@@ -235,25 +238,46 @@ Result<> Machine::read_stream() {
                           {{"uri", kStreamUri}, {"key", blocker_.key()}, {"direction", "in"}});
 }
 
-Result<std::span<const char>> Machine::check_inventory(std::span<const char> state) {
+std::string Machine::with_trailer(const Inventory& inventory) {
+  std::string text = Json(inventory).dump();
+  Trailer trailer{.inventory_bytes = text.size()};
+  return text.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+}
+
+Inventory Machine::take_last_inventory(std::span<const char>& state) {
   Trailer trailer;
-  if (state.size() < sizeof trailer) return state;
+  if (state.size() < sizeof trailer) return {};
   size_t end = state.size() - sizeof trailer;
   std::memcpy(&trailer, &state[end], sizeof trailer);
-  if (trailer.format != kInventory || trailer.inventory_bytes > end) return state;
+  if (trailer.format != kInventory || trailer.inventory_bytes > end) return {};
 
   std::span text = state.subspan(end - trailer.inventory_bytes, trailer.inventory_bytes);
-  auto needs = Json::parse(text.begin(), text.end()).get<Inventory>();
+  state = state.first(end - text.size());
+  return Json::parse(text.begin(), text.end()).get<Inventory>();
+}
+
+Result<std::span<const char>> Machine::check_inventory(std::span<const char> state) {
+  Inventory needs = take_last_inventory(state);
   Inventory own = present_;
   own.insert(ram_.inventory().begin(), ram_.inventory().end());
   PF_TRY(check_same(needs, own));
+  PF_TRY(check_same(take_last_inventory(state), own));
   for (const auto& [thing, _] : needs) {
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
   }
-  return state.first(end - text.size());
+  return state;
 }
 
 Result<> Machine::resume() {
+  Result<> resumed = catching([this] { return try_to_resume(); });
+  if (!managed_ && (!resumed || on_resume_ == OnResume::kStayPaused)) {
+    BigLock lock(qemu_);
+    gate_.commands().hold_until_start(!resumed);
+  }
+  return resumed;
+}
+
+Result<> Machine::try_to_resume() {
   gate_.commands().release_others_at_start();
   gate_.open();
   // For a moment after it has written the stream, QEMU would refuse to go on.

@@ -80,6 +80,7 @@ class Machine {
 
   // Our state is this, QEMU's stream, the inventory that the destination must match, as JSON, and
   // the trailer. Older adapters send neither of the last two, and QEMU does not read that far.
+  // Ahead of the inventory may be another, with its own trailer, which older adapters pass over.
   struct Preamble {
     Format format = kPlain;
     OnResume on_resume = OnResume::kNothing;
@@ -91,12 +92,16 @@ class Machine {
     Format format = kInventory;
   };
 
-  // Returns the state without its inventory.
+  // Returns the state without its inventories.
   Result<std::span<const char>> check_inventory(std::span<const char> state);
+  static std::string with_trailer(const Inventory& inventory);
+  // Takes one off the end of the state, if that has one.
+  static Inventory take_last_inventory(std::span<const char>& state);
   void hold_commands();
   Result<> prepare_stream(Settings::Side side);
   Result<> write_stream();
   Result<> read_stream();
+  Result<> try_to_resume();
   Result<std::string> status();
 
   Exports qemu_;

@@ -11,6 +11,7 @@ RunCommands* installed = nullptr;  // QEMU gives a command no context.
 
 void RunCommands::guard_others(bool incoming) {
   others_.emplace(Commands::that_may_disturb_a_switchover());
+  needing_disks_.emplace(Commands::that_may_disturb_a_switchover()).speak_of_a_stopped_vm();
   is_incoming_ = incoming;
 }
 
@@ -47,6 +48,7 @@ Result<> RunCommands::install() {
   if (!others_) return {};
   PF_TRY(watch_for_swaps());
   PF_TRY(others_->find());
+  PF_TRY(needing_disks_->find());
   hold_others(is_incoming_);
   return {};
 }
@@ -56,7 +58,14 @@ void RunCommands::hold_others(bool held) {
   if (others_) others_->set_enabled(!held);
 }
 
+void RunCommands::hold_until_start(bool held) {
+  if (!needing_disks_) return;
+  needing_disks_->set_enabled(true);  // So that it has the last word again.
+  needing_disks_->set_enabled(!held || is_in("running"));
+}
+
 void RunCommands::handle_start() {
+  hold_until_start(false);
   if (releases_at_start_) hold_others(false);
 }
 

@@ -31,6 +31,9 @@ class RunCommands {
   void hold_others(bool held);
   // Whoever sees the VM run from now on finds them released.
   void release_others_at_start() { releases_at_start_ = true; }
+  // QEMU aborts at many of the same commands while it does not hold the disks. So after a resume
+  // that has failed they are refused until the VM starts, or this is undone. It needs a BigLock.
+  void hold_until_start(bool held);
   // QEMU is starting the VM, and has taken its disks.
   void handle_start();
 
@@ -71,6 +74,7 @@ class RunCommands {
 
   Gate& gate_;
   std::optional<Commands> others_;
+  std::optional<Commands> needing_disks_;
   bool is_incoming_ = false;
   std::atomic<bool> releases_at_start_ = false;
   std::atomic<bool> refuses_stops_ = false;
