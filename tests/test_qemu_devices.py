@@ -3,10 +3,12 @@
 import struct
 
 import pytest
+from counting import Counting
 from libvirt import Cloud, LoadedDomain, Move as DomainMove
 from qemu.versions import QEMU
 from rig import wait_until
 from rig.units import MiB, SMALL_PAGE
+from test_qemu_disks import move as move_vm
 from test_qemu_log import NEW, Move, accelerator, write_unlogged  # noqa: F401
 
 pytestmark = pytest.mark.heavy
@@ -105,6 +107,26 @@ def test_the_usual_devices_keep_the_log(rig, a, b, qemu, accelerator, machine): 
     move.vm.qtest("writeq", 300 * SMALL_PAGE, 1)
     migration = move.finish()
     assert (migration.tracking, migration.missed_blocks) == ("log", 0)
+
+
+def test_a_vm_with_a_disk_on_an_lsi_controller_stays(rig, a, b, qemu):
+    """QEMU aborts if it saves one that is busy."""
+    options = "-drive driver=null-co,id=disk,if=none -device lsi -device scsi-hd,drive=disk".split()
+    vm = Counting(rig, a, qemu, *options)
+    Counting(rig, b, qemu, incoming=True)
+    assert move_vm(a, b) == "failed" and "controller is busy" in vm.log.read_text()
+    vm.await_counting()
+
+
+def test_so_does_such_a_domain(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    drive = "<disk type='file' device='cdrom'><target dev='sda' bus='scsi'/></disk>"
+    controller = "<controller type='scsi' model='lsilogic'/>"
+    domain = LoadedDomain(cloud, memory="small", devices=controller + drive)
+    domain.boot(alpha)
+    assert "controller is busy" in DomainMove(domain, alpha, beta).fail()
+    domain.audit()
 
 
 def test_a_domain_with_a_device_that_is_not_known_needs_postcopy(rig):

@@ -83,6 +83,28 @@ Result<> check_no_jobs(Monitor& monitor, bool managed) {
   return {};
 }
 
+// The LSI controllers assert that no request waits for the guest to fetch its data.
+Result<> check_can_be_saved(Monitor& monitor) {
+  for (const char* parent : kDevicePaths) {
+    for (const Child& device : PF_TRY(children_of(monitor, parent))) {
+      if (!device.type.starts_with("lsi53c8")) continue;
+      std::string path = fmt::format("{}/{}", parent, device.id);
+      for (const Child& bus : PF_TRY(children_of(monitor, path))) {
+        Json where = {{"path", fmt::format("{}/{}", path, bus.id)}};
+        if (bus.type != "SCSI" ||
+            !PF_TRY(monitor.execute("qom-list", where)).dump().contains("link<scsi-")) {
+          continue;
+        }
+        return fail(kRefused,
+                    "QEMU aborts if it saves a VM while its {} controller is busy. Put that "
+                    "controller's disks on virtio-scsi",
+                    device.type);
+      }
+    }
+  }
+  return {};
+}
+
 Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
   PF_TRY(check_children(monitor, "/objects", managed));
   for (const char* path : kDevicePaths) PF_TRY(check_children(monitor, path, managed));

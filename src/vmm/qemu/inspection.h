@@ -29,6 +29,9 @@ Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path);
 // Refuses a machine on whose disks a job is working.
 Result<> check_no_jobs(Monitor& monitor, bool managed);
 
+// Refuses a machine at whose save QEMU may abort. It may run, and its user may mend it.
+Result<> check_can_be_saved(Monitor& monitor);
+
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
 // is allowed only under a manager, which holds off discards during a move.

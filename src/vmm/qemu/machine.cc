@@ -46,6 +46,7 @@ Result<> Machine::check_movable() {
       backends_ != first_backends_ || has_lost_memory_) {
     return fail(kRefused, "the VM's memory backends have changed since it started");
   }
+  PF_TRY(check_can_be_saved(monitor_));
   return check_no_jobs(monitor_, managed_);
 }
 
