@@ -242,7 +242,7 @@ def test_the_referee_holds_virsh_to_its_word(chaos):
         referee.judge(attempt)
 
     referee.vcpus.forget()
-    alpha.virsh(f"resume {domain.name}; suspend {domain.name}")
+    alpha.virsh(f"resume {domain.name}; suspend {domain.name}; destroy {domain.name}")
     beta.virsh("create", "--paused", diskless_xml(domain))
     with pytest.raises(RigError, match="source has run it after virsh had succeeded"):
         referee.judge(attempt)

@@ -1,9 +1,12 @@
 """Memory that is plugged into a domain, or out of it, while it runs."""
 
+import contextlib
+
 import pytest
 import test_libvirt
 from libvirt import NATIVE, LoadedDomain, Move, VirshError
 from rig import procfs, wait_until
+from rig.units import MiB
 
 cloud = test_libvirt.cloud
 pytestmark = pytest.mark.heavy
@@ -24,6 +27,14 @@ def with_slots(cloud, host, devices, **options):
     domain.boot(host)
     (dimm := cloud.storage / "dimm.xml").write_text(DIMM)
     return dimm
+
+
+@contextlib.contextmanager
+def paused(host):
+    """Under TCG, with or without pageferry, a `device_add` can hang QEMU 7.2 while a vCPU runs."""
+    host.virsh("suspend", "db1")
+    yield
+    host.virsh("resume", "db1")
 
 
 def test_an_unplugged_dimm_is_freed(cloud):
@@ -55,9 +66,10 @@ def test_or_after_qemu_has_refused_one(cloud):
     dimm = with_slots(cloud, alpha, "")
     bad = "<address type='dimm' slot='0' base='0x1000'/>"
     dimm.write_text(DIMM.replace("</target>", f"</target>{bad}"))
-    for _ in range(20):
-        with pytest.raises(VirshError, match="device_add"):
-            alpha.virsh("attach-device", "db1", dimm)
+    with paused(alpha):
+        for _ in range(20):
+            with pytest.raises(VirshError, match="device_add"):
+                alpha.virsh("attach-device", "db1", dimm)
     test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
 
 
@@ -67,14 +79,15 @@ def test_a_domain_whose_memory_cannot_be_followed_is_still_paused_and_resumed(cl
     xml = with_slots(cloud, alpha, "<controller type='scsi' model='virtio-scsi'/>" + DIMM)
     test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
     xml.write_text(PRIVATE_DIMM)
-    beta.virsh("attach-device", "db1", xml)
+    with paused(beta):
+        beta.virsh("attach-device", "db1", xml)
     beta.virsh("detach-device-alias", "db1", "dimm0")
     wait_until(lambda: "dimm0" not in beta.virsh("dumpxml", "db1"), "the guest", every=0.2)
     for name in ("sda", "sdb", "sdc", "sdd"):
         (disk := cloud.storage / name).write_bytes(bytes(1 << 20))
         disk.chmod(0o666)
-        beta.virsh("attach-disk", "db1", disk, name, "--targetbus", "scsi", "--subdriver", "raw")
-        beta.virsh("suspend db1; resume db1")
+        with paused(beta):
+            beta.virsh(f"attach-disk db1 {disk} {name} --targetbus scsi --subdriver raw")
     cloud.domains[0].audit()
 
 
@@ -109,3 +122,19 @@ def test_so_it_does_of_a_domain_that_is_not_attached(cloud):
     for command, mib in (("detach-device", 256), ("attach-device", 384), ("attach-device", 512)):
         alpha.virsh(command, "db1", dimm)
         wait_until(lambda: listed_mib() == mib, "its true size", every=0.1)
+
+
+def test_and_the_pages_of_a_dimm_that_has_its_own(cloud):
+    if not cloud.rig.reserve(2 * MiB, 128 * MiB):
+        pytest.skip("this machine has too few huge pages")
+    (alpha,) = cloud.hosts("alpha")
+    dimm = with_slots(cloud, alpha, "", emulator=NATIVE)
+    pages = "<source><pagesize unit='KiB'>2048</pagesize></source>"
+    dimm.write_text(DIMM.replace("<target>", f"{pages}<target>"))
+    alpha.virsh("attach-device", "db1", dimm)
+
+    def listed():
+        return [(region.bytes, region.page_bytes) for region in alpha.agent.vms()["db1"].regions]
+
+    wait_until(lambda: len(listed()) == 2, "the DIMM", every=0.1)
+    assert listed() == [(256 * MiB, 4096), (128 * MiB, 2 * MiB)]

@@ -20,8 +20,9 @@ def _say(text=""):
 
 def _move(domain, source, destination, with_postcopy):
     """Returns when it began and ended."""
-    # Slow enough that the order to switch over comes in time.
-    flags = ["--p2p", *["--postcopy", "--bandwidth", "50"] * with_postcopy]
+    # Slow enough that the order to switch over comes in time, and the rest does not fit the pause.
+    postcopy = ["--postcopy", "--bandwidth", "10", "--postcopy-bandwidth", "100"]
+    flags = ["--p2p", *postcopy * with_postcopy]
     began, move = time.time(), Move(domain, source, destination, *flags)
     _say(f"\n{source.name}$ virsh {' '.join(move.arguments)}")
     if with_postcopy:
@@ -30,7 +31,8 @@ def _move(domain, source, destination, with_postcopy):
         source.virsh("migrate-postcopy", domain.name)
     move.succeed()
     ended = time.time()
-    move.by_pageferry()
+    if (move.by_pageferry().postcopy_s > 0) != with_postcopy:
+        raise RigError(f"the move was {'without' if with_postcopy else 'with'} postcopy")
     _say(f"{destination.name}$ pageferry status {domain.name}")
     _say(destination.agent.cli("status", domain.name).stdout.rstrip())
     if destination.state(domain.name) != "running (migrated)" or source.state(domain.name):

@@ -74,8 +74,15 @@ bool read_command_line(const fs::path& file, v1::Vm& vm) {
 }
 
 // libvirt has DIMMs last, and backs them as it does the rest unless it is told otherwise.
-void resize(v1::Vm& vm, uint64_t bytes) {
-  std::vector<v1::Region> before(vm.regions().begin(), vm.regions().end());
+void resize(v1::Vm& vm, std::vector<v1::Region> before, const DomainMemory& memory) {
+  uint64_t bytes = memory.bytes;
+  for (const RegionShape& dimm : memory.odd_dimms) {
+    bytes -= std::min(bytes, dimm.bytes);
+    auto same = std::find_if(before.begin() + 1, before.end(), [&](const v1::Region& region) {
+      return region.bytes() == dimm.bytes && region.page_bytes() == dimm.page_bytes;
+    });
+    if (same != before.end()) before.erase(same);
+  }
   vm.clear_regions();
   for (const v1::Region& region : before) {
     uint64_t kept = std::min(bytes, region.bytes());
@@ -83,6 +90,7 @@ void resize(v1::Vm& vm, uint64_t bytes) {
     bytes -= kept;
   }
   if (bytes > 0) add_region(vm, bytes, before.front().page_bytes());
+  for (const RegionShape& dimm : memory.odd_dimms) add_region(vm, dimm.bytes, dimm.page_bytes);
 }
 
 // QEMU's own memory counts as the guest's, which is off by little.
@@ -179,9 +187,9 @@ void Domains::follow_dimms(const std::string& name, Domain& domain) {
   std::error_code error;
   fs::file_time_type written = fs::last_write_time(run_dir_ / (name + ".xml"), error);
   if (error || written == domain.sized_from) return;
-  Result<uint64_t> bytes = ask_for_memory(run_dir_ / "../libvirt-sock-ro", name);
-  if (!bytes) return asks_again_at_.store(now() + kRestAfterSilence);
-  resize(domain.vm, *bytes);
+  Result<DomainMemory> memory = ask_for_memory(run_dir_ / "../libvirt-sock-ro", name);
+  if (!memory) return asks_again_at_.store(now() + kRestAfterSilence);
+  resize(domain.vm, domain.started_with, *memory);
   domain.sized_from = written;
 }
 
@@ -198,7 +206,8 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   vm.set_pid(pid);
   vm.set_managed(true);
   bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm);
-  return {.vm = std::move(vm), .has_slots = has_slots};
+  std::vector<v1::Region> regions(vm.regions().begin(), vm.regions().end());
+  return {.vm = std::move(vm), .started_with = std::move(regions), .has_slots = has_slots};
 }
 
 }  // namespace pageferry

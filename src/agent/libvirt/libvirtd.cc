@@ -15,8 +15,8 @@ namespace {
 // It answers in a millisecond, unless it is stopped or has the domain locked.
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceForMemory = 100ms;
-// Of a reply. The longest that we expect has a domain's name, or an error's text.
-constexpr uint32_t kMaxReplyBytes = 64 * kKiB;
+// Of a reply. The longest that we expect has a domain's XML.
+constexpr uint32_t kMaxReplyBytes = kMiB;
 
 // From libvirt's remote_protocol.x, whose numbers never change.
 constexpr uint32_t kProgram = 0x20008086;
@@ -25,6 +25,7 @@ constexpr uint32_t kReadOnly = 1;
 constexpr uint32_t kPolkit = 2;
 enum class Procedure : uint8_t {
   kOpen = 1,
+  kGetXml = 14,
   kGetMaxMemory = 17,
   kLookUpByName = 23,
   kListAuth = 66,
@@ -116,6 +117,25 @@ Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domai
   return uuid;
 }
 
+// libvirt writes all sizes in KiB.
+std::vector<RegionShape> odd_dimms_in(const std::string& xml) {
+  std::vector<RegionShape> dimms;
+  for (size_t at = xml.find("\n  <devices>");
+       (at = xml.find("\n    <memory model='dimm'", at)) != std::string::npos; ++at) {
+    std::string dimm = xml.substr(at, xml.find("</memory>", at) - at);
+    auto bytes_of = [&](std::string_view tag) -> uint64_t {
+      size_t start = dimm.find(tag);
+      return start == std::string::npos
+                 ? 0
+                 : std::strtoull(&dimm[start + tag.size()], nullptr, 10) * kKiB;
+    };
+    if (uint64_t page_bytes = bytes_of("<pagesize unit='KiB'>")) {
+      dimms.push_back({bytes_of("<size unit='KiB'>"), page_bytes});
+    }
+  }
+  return dimms;
+}
+
 }  // namespace
 
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain) {
@@ -132,14 +152,15 @@ Result<> check_answers(const std::filesystem::path& socket) {
               socket.lexically_normal().native(), client.error().message);
 }
 
-Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
+Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
   Client client = PF_TRY(Client::connect(socket, kPatienceForMemory));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
   std::string answer = PF_TRY(client.call(Procedure::kGetMaxMemory, found));
   uint64_t kib = 0;
   for (uint8_t byte : answer) kib = kib << 8 | byte;
   if (answer.size() != sizeof kib || kib == 0) return fail("its answer is not a size");
-  return kib * kKiB;
+  return DomainMemory{kib * kKiB,
+                      odd_dimms_in(client.call(Procedure::kGetXml, found + word(0)).value_or(""))};
 }
 
 }  // namespace pageferry

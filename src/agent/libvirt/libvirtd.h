@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
+#include "base/vm_spec.h"
 
 namespace pageferry {
 
@@ -18,8 +20,13 @@ using Uuid = std::array<uint8_t, 16>;
 // virsh takes a name such as "7" for the number of another domain.
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain);
 
-// The same for the bytes of its memory, with the DIMMs that it has now. This waits only a moment.
-Result<uint64_t> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
+struct DomainMemory {
+  uint64_t bytes = 0;
+  std::vector<RegionShape> odd_dimms;  // Those among them that name a page size of their own.
+};
+
+// The same for its memory, with the DIMMs that it has now. This waits only a moment.
+Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
 
 // Fails if such a question could not be put.
 Result<> check_answers(const std::filesystem::path& socket);
