@@ -7,9 +7,13 @@ import signal
 import socket
 
 import pytest
-from rig import wait_until
+from rig import PROGRAMS, wait_until
 from rig.certificates import Authority
 from rig.host import write_toml
+
+unsanitized = pytest.mark.skipif(
+    PROGRAMS.parent.name != "release", reason="a sanitizer needs descriptors, and its own user"
+)
 
 
 def findings(host, level="problem"):
@@ -71,12 +75,14 @@ def test_a_socket_that_vmms_cannot_find(a):
     assert "nobody listens" in findings(a)["VMMs' socket"]
 
 
+@unsanitized
 def test_a_socket_in_a_directory_that_is_closed_to_the_vmms(rig):
     (closed := rig.directory / "closed").mkdir(0o700)
     host = rig.host("a", {"local.vmm_socket": closed / "vmm.sock", "local.vmm_users": [61002]})
     assert "as the user 61002" in findings(host)["VMMs' socket"]
 
 
+@unsanitized
 def test_an_agent_with_too_few_descriptors_for_any_move(a):
     resource.prlimit(a.process.pid, resource.RLIMIT_NOFILE, (128, 128))
     assert "RLIMIT_NOFILE" in findings(a)["limits"]
