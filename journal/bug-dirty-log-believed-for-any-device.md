@@ -25,4 +25,8 @@ QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, wo
 | AHCI | Not until a port is stopped, so the adapter reports those blocks |
 
 **Tests.** `test_memory_is_compared_for_a_device_that_is_not_known`, `test_the_log_is_given_up_for_such_a_device_that_comes_and_goes` and `test_a_domain_with_a_device_that_is_not_known_needs_postcopy` fail on the old code.
-`test_the_usual_devices_keep_the_log` shows that the list is wide enough, but leaves those devices idle. Under load, with `--verify`, the tests drive only virtio's disk and network. For the others the list rests on the search above.
+`test_the_usual_devices_keep_the_log` shows that the list is wide enough, but leaves those devices idle. Under load, with `--verify`, the tests drive only virtio's disk and network.
+
+**Once, by hand,** a Linux guest under TCG read disks with `O_DIRECT` on IDE, SATA, a CD drive, virtio-scsi, and USB on xHCI, EHCI and UHCI, while it pinged on e1000, e1000e and rtl8139 and read virtio-rng.
+No block was missed in 20 moves with `--verify`: 8 on QEMU 7.2 with q35, 8 on 10 with pc, and 4 on 10 with q35 and an LSI controller. On 7.2 that controller [aborted QEMU](bug-busy-lsi-controller-aborted-qemu.md).
+For sound, displays, the TPM and the rest, the list rests on the search above. So it does for vhost-net, which the kernels at hand lack: the kernel keeps that log, and QEMU merges it for us as for its own migration.

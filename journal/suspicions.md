@@ -8,6 +8,13 @@ The audit and the independent testers left suspicions that came from reading alo
 | `megasas` writes unmarked | [The log is no longer believed](bug-dirty-log-believed-for-any-device.md) with such a device |
 | A failed move breaks a background snapshot on older kernels | [Mended](bug-another-userfaultfd-unregistered.md) |
 | `cache=unsafe` is not refused | So, and [mended](bug-cache-unsafe-not-refused.md) |
+| A thread that cannot be had ends a domain that arrives natively | So, and [mended](bug-no-thread-killed-a-domain.md) |
+| A QEMU that lacks a symbol moves in the clear | So, and [mended](bug-cleartext-by-missing-symbol.md) |
+| In a cut, a destination that waits for a page keeps the disks from a source that resumes | No longer so. It [takes them only after the handover](bug-claim-wrote-the-disks.md), when no timeout resumes the source: `test_a_destination_that_never_gets_the_domain_writes_nothing_to_its_disk` |
+| `-run-with` is not refused on QEMU 10 | So, and [mended](bug-run-with-not-refused.md) |
+| `yank` of the adapter's monitor, or a dump, leaves the VM stopped after a switchover | A dump is refused then. `yank` is not, since it may be the only way out of a hung NBD disk. By reading, the status then says that the VM stands still, and `cont` runs it |
+| A guest that powers itself off in postcopy is called `lost` | So, and not changed. The agent knows only that its VMM exited before all memory had arrived, and gives that as the reason |
+| `status` says `comparing` after a restart in postcopy | That is true of all that is left, and [documented](../docs/architecture.md) |
 | An export at a waiting destination takes the disks | Not once it waits, but [while it starts](bug-early-export-lost-writes.md). Mended |
 | A pivot after `block-commit` gets past the comparison of the disks | Not so: `test_no_vm_moves_onto_an_overlay_that_was_committed_in_precopy` |
 | A disk that is swapped in its slot does | Not so: `test_nor_onto_a_disk_that_was_swapped_back`. But [two that change slots](bug-disks-changed-places.md) did. Mended |
