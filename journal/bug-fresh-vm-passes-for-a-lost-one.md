@@ -8,8 +8,10 @@ Found by an independent tester of the operator's side.
 
 **Cause.** The planner took any VM of that name for proof that the move had lost nothing.
 
-**Fix.** A claim notes both hosts' boot ids. A VM on one that has rebooted since proves nothing.
+**Fix.** A claim notes both hosts' boot ids, and the VMM in which the VM was arriving. A VM on a host that has rebooted since, or in another VMM, proves nothing.
 
-**Test.** `Rollout.TakesNoVmThatWasBootedAfterACrashForTheOneThatWasMoving`.
+**Tests.** `Rollout.TakesNoVmThatWasBootedAfterACrashForTheOneThatWasMoving`, `.TakesNoVmForArrivedThatStillWaitsOrHasAnotherVmm`.
+
+**Failed attempt.** The boot ids alone were not enough, as the same tester showed. A copy that still waited for its memory passed for one that had arrived, and so did a VM whose VMM was restarted without a reboot.
 
 **What stays.** A VM of that name on a third host is taken to have moved on, since a VM has no other identity. That is false if somebody booted it there, who then knows of the loss.

@@ -59,6 +59,17 @@ void note_id(v1::Claim& claim, const Host* host, const std::string& peer) {
   }
 }
 
+void note_vmm(v1::Claim& claim, const Host* to) {
+  const Vm* vm = to != nullptr ? to->find(claim.vm().name()) : nullptr;
+  if (vm != nullptr && vm->state == v1::Vm::STATE_ARRIVING) claim.set_to_vmm(vm->presence_id);
+}
+
+bool has_another_vmm(const v1::Claim& claim, const Host& to) {
+  const Vm* vm = to.find(claim.vm().name());
+  return vm != nullptr && vm->presence_id != 0 && claim.to_vmm() != 0 &&
+         vm->presence_id != claim.to_vmm();
+}
+
 Ending unknown_ending(const v1::Claim& claim) {
   Ending ending;
   ending.migration.set_vm(claim.vm().name());
@@ -137,7 +148,7 @@ void Cell::doubt_fate_of(const v1::Claim& claim) {
   if (!shows_up(loss, /*must_run=*/false)) judge(Host(), ending, claim.from(), claim.to());
 }
 
-// Its host may boot a VM of that name as it comes up, which proves nothing.
+// A VM of that name may be booted afresh, which proves nothing.
 void Cell::doubt_fate_after_a_crash(const v1::Claim& claim) {
   const Ending ending = unknown_ending(claim);
   if (v1::Loss* loss = note_loss(claim.from(), ending.migration)) loss->set_outlasts_its_name(true);
@@ -153,12 +164,13 @@ void Cell::settle(const v1::Claim& claim) {
   const Host* to = find_host(claim.to());
   if (from != nullptr && from->parted.contains(name)) return;
   auto has_crashed = [&](const Host* host) {
-    return host != nullptr && claim.has_to_boot() &&
-           digest_of_boot(host->facts) != (host == to ? claim.to_boot() : claim.from_boot());
+    if (host == nullptr || !claim.has_to_boot()) return false;
+    if (host == from) return digest_of_boot(host->facts) != claim.from_boot();
+    return digest_of_boot(host->facts) != claim.to_boot() || has_another_vmm(claim, *host);
   };
   auto has_it = [&](const Host* host) { return host && host->find(name) && !has_crashed(host); };
   if (has_it(from) && from->present) return;
-  if (has_it(to)) return count_arrival(claim);
+  if (has_it(to) && to->find(name)->state != v1::Vm::STATE_ARRIVING) return count_arrival(claim);
 
   bool has_moved_on = std::ranges::any_of(hosts_, [&](const auto& entry) {
     const Host& host = entry.second;
@@ -197,6 +209,7 @@ void Cell::tend_claims() {
   for (v1::Claim& claim : *intent_.mutable_claims()) {
     note_id(claim, find_host(claim.to()), claim.from());
     note_id(claim, find_host(claim.from()), claim.to());
+    note_vmm(claim, find_host(claim.to()));
   }
   drop_claims([&](const v1::Claim& claim) {
     Host* from = find_host(claim.from());

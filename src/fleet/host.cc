@@ -109,8 +109,8 @@ Vm vm_of(const v1::Vm& vm, const Policy& policy) {
   size_t separator = vm.name().find_last_of(policy.group_separators);
   std::string group =
       vm.name().substr(0, separator == std::string::npos ? separator : separator + 1);
-  return {vm.name(),  std::move(group), Memory::of(vm.regions()),
-          vm.state(), vm.managed(),     vm.obstacle()};
+  return {vm.name(),    std::move(group), Memory::of(vm.regions()), vm.state(),
+          vm.managed(), vm.obstacle(),    vm.presence_id()};
 }
 
 uint32_t digest_of(const v1::Migration& migration) {

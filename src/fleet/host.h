@@ -22,6 +22,7 @@ struct Vm {
   v1::Vm::State state = v1::Vm::STATE_UNSPECIFIED;
   bool managed = false;  // As in v1::Vm.
   std::string obstacle;
+  uint32_t presence_id = 0;
 };
 
 Vm vm_of(const v1::Vm& vm, const Policy& policy);

@@ -866,6 +866,31 @@ TEST_F(Rollout, TakesNoVmThatWasBootedAfterACrashForTheOneThatWasMoving) {
   }
 }
 
+TEST_F(Rollout, TakesNoVmForArrivedThatStillWaitsOrHasAnotherVmm) {
+  for (bool still_waits : {true, false}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    start_with_one_move();
+    add_vm("spare", "vm", 10);
+    v1::Vm& there = *hosts_["spare"].report.mutable_vms(0);
+    there.set_state(v1::Vm::STATE_ARRIVING);
+    there.set_presence_id(1);
+    drain("busy");
+
+    v1::Report& source = hosts_["busy"].report;
+    source.clear_vms();
+    source.clear_migrations();
+    source.mutable_facts()->set_boot_id("after the crash");
+    restart_agent("busy");
+    if (still_waits) add_vm("busy", "vm", 10);
+    if (!still_waits) there.set_state(v1::Vm::STATE_RUNNING), there.set_presence_id(2);
+    pass();
+    EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 0);
+    EXPECT_EQ(cell_->status("busy")->losses_size(), 1);
+  }
+}
+
 TEST_F(Rollout, CountsNoMoveAgainWhenItsHostIsCordonedUnheard) {
   start_with_one_move();
   add_host("other", 0);
