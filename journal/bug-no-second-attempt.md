@@ -11,6 +11,7 @@ and a new `Source` keeps the VM until an operator says `retry` or `abandon`. A V
 
 **Two failed attempts.** At first the source looked for another VMM by itself, for ever. An independent tester booted the VM afresh meanwhile, and it ran twice once the search took a VMM that was meant for the new one. That never landed.
 The first cure was to look for a VM of that name on both hosts. That stays, but neither can know of a boot on a third, and a VM without any VMM invites one. So each attempt takes an operator's word, which a failure, a silence or a restart uses up.
+That look had a bug of its own, which a tester found after it had landed: a VMM that the VM had left long before passed for a fresh boot when it attached again, and the only copy was given up. Now only one that runs counts, or a later migration.
 
 **Not chosen.** Loading again in the same VMM: a load that failed may have written to memory.
 

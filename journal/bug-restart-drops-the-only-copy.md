@@ -10,7 +10,7 @@ Found by the audit. The destination then waited for ever for memory that nobody 
 Once both have gone, the keeper brings them to the next agent, as a session that has exited, and goes on offering them until the ledger names another keeper or is spent.
 It holds the VMM's presence, so `abandon`, a fleet's reboot and the shutdown script all see that the host is not empty. `KillMode=process` spares it.
 
-**What is left.** Killing the VMM, the agent and the keeper is the loss of the host. A VMM that dies before any agent has read its state has taken that with it.
+**What is left.** Killing the VMM, the agent and the keeper is the loss of the host. A VMM that dies before it has [saved its state](bug-saved-state-that-no-agent-read.md) has taken that with it.
 A migration that an older agent began has a keeper after the upgrade, and [a file of its own for the state](bug-older-ledger-has-no-room-for-the-state.md).
 
 **Tests.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, [test_keeper.py](../tests/test_keeper.py), `test_a_restarted_source_has_the_state_that_the_last_agent_kept`,

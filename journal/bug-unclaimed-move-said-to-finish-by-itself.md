@@ -9,4 +9,6 @@ But `abandon` there is refused with "the migration will finish by itself", and a
 
 **Fix.** Both now say that it is up to the manager. So do `abandon` and `take-back` at a source that has offered the VM, which also pointed to `cancel`.
 
+**Since then** [such a move does finish by itself](bug-paused-domain-waited-for-a-claim.md), and the source says so again.
+
 **Test.** [test_unclaimed_vm.py](../tests/test_unclaimed_vm.py).

@@ -5,11 +5,11 @@ import shutil
 import signal
 
 import pytest
-from rig import wait_until
+from rig import procfs, wait_until
 from rig.api import ApiError
 from shims import preloading
 from staging import SMALL_STORM, Staged, await_pick_up
-from support import assert_healthy
+from support import assert_healthy, is_stopped
 from wire import StatePart
 
 pytestmark = pytest.mark.heavy
@@ -38,6 +38,22 @@ def test_a_paused_vm_outlives_both_its_vmm_and_its_agent(rig, a, b, point, first
         a.kill()
         move.leaving.process.kill()
         move.relay.cut()  # What it holds, the state too, is lost.
+        a.start()
+        assert_arrives(move)
+
+
+@pytest.mark.parametrize("agent", ["killed", "stalled"])
+def test_a_state_that_no_agent_has_read_outlives_its_vmm(rig, a, b, agent):
+    with Staged(rig, a, b) as move:
+        move.reach("pause")
+        a.kill() if agent == "killed" else a.pause()
+        wait_until(lambda: agent == "killed" or is_stopped(a.process), "the agent to stop")
+        move.release_guest()
+        pid = move.leaving.process.pid
+        wait_until(lambda: procfs.descriptors(pid, "/memfd:pageferry-state"), "the state")
+        move.leaving.process.kill()
+        a.kill()
+        move.relay.cut()
         a.start()
         assert_arrives(move)
 

@@ -199,6 +199,21 @@ def test_a_domain_arrives_though_its_qemu_dies_once_it_is_saved(cloud, hosts, fl
     domain.audit()
 
 
+def test_so_does_one_that_is_to_stay_paused(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_before_the_offer(domain, alpha, beta, "--suspend")
+    alpha.kill_qemu("db1")
+    wait_until(lambda: "shutting down" in alpha.domain_log("db1"), "libvirt to notice")
+    alpha.agent.set_max_rate(0)
+    move.process.wait()
+    assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == "completed"
+    assert "paused" in beta.virsh("domstate", "db1")
+    beta.virsh("resume", "db1")
+    runs_on(beta)
+    domain.audit()
+
+
 @pytest.mark.parametrize("how", ["domjobabort", "cancel", "the other QEMU dies", "virsh dies"])
 def test_a_domain_that_is_saved_can_still_stay(cloud, hosts, how):
     alpha, beta = hosts

@@ -5,11 +5,12 @@ import signal
 import time
 
 import pytest
+from fake_vmm import FakeVmm
 from rig import wait_until
 from rig.api import ApiError
 from rig.network import loopback_address
 from shims import preloading
-from staging import SMALL, SMALL_STORM, Staged
+from staging import SMALL, SMALL_STORM, Staged, restart
 from support import QUERIES, assert_healthy, assert_runs_on, is_stopped, need_hugetlb, spec
 from wire import Stage
 
@@ -132,6 +133,33 @@ def test_the_copy_is_given_up_when_the_vm_is_booted_afresh_at_the_source(rig, a,
             a.start()
         ended = a.wait(move.id)
         assert ended.outcome == "lost" and "started afresh" in ended.reason
+
+
+def test_a_vm_that_is_booted_afresh_at_the_source_in_the_pause_runs_only_there(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").relay.hold(lambda frame: False)
+        a.wait(move.id, lambda now: now.remaining_bytes == 0)
+        kill(move.leaving, a)
+        rig.vm(SMALL, name=move.vm.name).boot(a)
+        assert a.wait(move.id).outcome == "lost"
+        move.go_on()
+        assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
+
+
+def test_a_vmm_that_the_vm_has_left_is_not_taken_for_a_fresh_boot(rig, a, b):
+    c = rig.host("c")
+    old, far = FakeVmm(bytes(1 << 20), "vm0"), FakeVmm(bytes(1 << 20), "vm0", True)
+    assert old.attach(a) and far.attach(c)
+    assert a.wait(a.migrate("vm0", c).id).outcome == "completed"
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").leaving.process.kill()
+        a.kill()
+        restart(a)
+        a.wait(move.id, lambda now: now.phase)
+        assert move.vm.name == old.name and old.attach(a)
+        wait_until(lambda: a.vms()[old.name].state == "gone", "the old VMM to be dealt with")
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
 
 
 @pytest.mark.parametrize("restarts", [None, "a", "b"])
@@ -289,6 +317,49 @@ def test_a_vm_is_taken_back_from_a_destination_that_has_rebooted(rig, b, vmm, re
             return assert_another_vmm_takes_it(move)
         assert move.leaving.ending() == "stayed"
         assert_runs_on(move.leaving)
+
+
+def test_no_vm_is_taken_back_that_has_run_on_this_host_since(rig, b):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with Staged(rig, a, b) as move:
+        move.reach("given-up").relay.hold(lambda frame: False)
+        move.relay.let_hear(destination=Stage.LOST)
+        assert b.wait(move.id).outcome == "completed"
+        move.cut_off()
+        last = move.vm.expect(a)
+        wait_until(lambda: b.vms()[move.vm.name].state == "running", "the VM to be free")
+        assert a.wait(b.wait(b.migrate(move.vm.name, a).id).id).outcome == "completed"
+        b.kill()
+
+        def answer():
+            said = a.cli("take-back", move.id, "--destination-is-powered-off")
+            return "try again" not in said.stderr and said
+
+        assert "this copy is stale" in wait_until(answer, "an answer", every=0.2).stderr
+        assert not move.leaving.events("resumed")
+        assert_healthy(last)
+
+
+def test_an_attempt_that_returns_late_does_not_undo_an_arrival(rig, a):
+    b = rig.host("b", {"local.reattach_time": "1s"})
+    with Staged(rig, a, b) as move:
+        move.reach("prepare").cut_off()
+        move.arriving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        second = move.vm.expect(b)
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        move.arriving.process.signal(signal.SIGCONT)
+
+        def has_ended():
+            assert b.status(move.id).outcome == b.migrations()[-1].outcome == "completed"
+            return move.arriving.events("ended")
+
+        assert wait_until(has_ended, "the first VMM to be discarded")[0]["ending"] == "discarded"
+        assert_healthy(second)
 
 
 def test_a_false_word_starts_no_second_attempt_beside_one_that_runs(rig, b):

@@ -1,17 +1,15 @@
-"""A managed VM whose source VMM has died before the offer waits for its manager's claim."""
+"""A managed VM whose source VMM has died before the offer needs no claim, which may never come."""
 
 import signal
 
 import pytest
 from rig import wait_until
 from rig.network import loopback_address
-from support import is_stopped, spec
-
-WANT_VM = 1
+from support import assert_healthy, is_stopped, spec
 
 
 @pytest.mark.heavy
-def test_a_move_that_waits_for_a_claim_is_not_said_to_finish_by_itself(rig, a):
+def test_a_vm_that_is_offered_without_its_vmm_is_handed_over(rig, a):
     address = loopback_address()
     b = rig.host(address, {"link.listen": address})
     vm = rig.vm(spec("16MiB", "4KiB"), flags=["--ticket", "7"])
@@ -27,14 +25,5 @@ def test_a_move_that_waits_for_a_claim_is_not_said_to_finish_by_itself(rig, a):
     leaving.process.kill()
     a.wait(move, lambda _: vm.name not in a.vms())
     arriving.process.signal(signal.SIGCONT)
-    a.wait(move, lambda now: "manager" in now.waiting_for)
-    refusal = a.cli("abandon", move, "--yes").stderr
-    at_destination = b.cli("abandon", move, "--yes").stderr
-
-    def claim():
-        arriving.ask("steer", flags=WANT_VM)
-        return b.status(move).outcome
-
-    assert wait_until(claim, "the VM to arrive", every=0.05) == "completed"
-    assert "finish by itself" not in refusal
-    assert "manager" in refusal and "manager" in at_destination
+    assert a.wait(move).outcome == b.wait(move).outcome == "completed"
+    assert_healthy(arriving)

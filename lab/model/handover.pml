@@ -286,7 +286,11 @@ end:
 #endif
 #ifdef MANAGED
   :: d_step { s_held && s_stage == PAUSED && s_peer_stage == PAUSED && !s_offered ->
-              s_offered = true; s_note = true }
+              s_offered = true; s_note = true;
+              if
+              :: s_vmm_gone && s_exit_hands_over -> s_advance(HANDED_OVER)
+              :: else
+              fi }
   :: d_step { !s_held && !s_vmm && s_note && !said(s_said, HANDED_OVER) ->
               assert(!s_resumed); say(s_said, HANDED_OVER); say(s_said, ONLY_COPY) }
   :: d_step { s_held && s_offered && !said(s_said, OFFERED) -> say(s_said, OFFERED) }
@@ -515,8 +519,9 @@ progress:
 #ifdef MANAGED
   /* Until it has claimed the VM, a manager gets it back with no help from the other host, ever. */
   :: atomic { s_vmm && !wants_at_destination -> wants_at_source = true; is_alone = true; break }
-  /* Or it ends the source's VMM, having seen the offer and a VMM at the destination. */
-  :: atomic { s_offered && !abandoned && both_vmms_live && !wants_at_source && !wants_at_destination ->
+  /* Or it ends the source's VMM, having seen the offer and a VMM at the destination. Or that dies just before. */
+  :: atomic { (s_offered || (s_kept && s_stage == PAUSED && d_stage[1] == PAUSED)) && !abandoned && both_vmms_live &&
+              !wants_at_source && !wants_at_destination ->
               s_vmm = false; ends_source = true; break }
 #endif
   od;

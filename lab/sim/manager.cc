@@ -52,10 +52,7 @@ void Manager::steer() {
     claims_from_ = now + world_.dice.spread(10us, world_.dice.one_in(10) ? 10s : 50ms);
   }
   if (now >= claims_from_ && !terms_.wants_vm) {
-    // If the source's VMM has died by itself, an operator has to resume the VM.
-    bool has_died =
-        !has_ended_source_ && std::ranges::none_of(source_.vmms_of(guest_), &Vmm::alive);
-    if (!is_whole_ || !guest_.plan().manager->leaves_paused || has_died) {
+    if (!is_whole_ || !guest_.plan().manager->leaves_paused) {
       has_claimed_ = true;
     } else if (std::ranges::any_of(destination_.vmms_of(guest_), &Vmm::alive) &&
                !std::exchange(has_ended_source_, true)) {

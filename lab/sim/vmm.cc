@@ -47,6 +47,7 @@ void Vmm::pause(driver::LeavingVm::Saved saved) {
   auto save = [this] {
     guest_.stop_on(*this);
     if (!saved_) saved_ = unless_failing();
+    if (*saved_ && world_.plan.has_keepers && ledger_file_) ledger_file_->state() = guest_.state();
     return *saved_;
   };
   post(vm_state_.pause(), save,

@@ -74,6 +74,9 @@ Result<Record> record_for(const v1::MigrateRequest& request) {
 
 bool has_ended(const v1::Migration& migration) { return migration.phase() == v1::PHASE_ENDED; }
 
+constexpr std::string_view kIsStale =
+    "{} has run on this host since, so this copy is stale; abandon {}";
+
 constexpr Duration kAttachTime = 2s;
 // A VMM holds its lock from a moment before the agent has dealt with it.
 constexpr Duration kAdmissionTime = 500ms;
@@ -265,7 +268,7 @@ std::vector<v1::Migration> Agent::migrations() {
   // In this order, one that is picked up or ends meanwhile is in at least one of the lists.
   const Heard heard = heard_.load();
   std::map<std::string, v1::Migration> by_id;
-  for (const auto& migration : under_way()) {
+  for (const auto& migration : current_attempts()) {
     v1::Migration status = migration->status();
     by_id[status.id()] = status;
   }
@@ -348,13 +351,27 @@ Result<> Agent::await_news_of(const std::string& vm) {
   }
 }
 
+// A VMM that was stalled may bring back an attempt whose place another has taken. Nobody is shown
+// that.
+Agent::Migrations Agent::current_attempts() {
+  Migrations running = under_way();
+  std::erase_if(running, [&](const auto& migration) {
+    Record record = migration->record();
+    if (record.role != Role::kDestination || record.stage == Stage::kHandedOver) return false;
+    std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
+    return past && past->outcome() == v1::OUTCOME_COMPLETED &&
+           past->berth() != record.attempt.value;
+  });
+  return running;
+}
+
 Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
   auto is_meant = [&](const v1::Migration& migration) {
     return migration.id() == id_or_vm || migration.vm() == id_or_vm;
   };
   auto find_under_way = [&] {
     std::optional<v1::Migration> latest;
-    for (const auto& migration : under_way()) {
+    for (const auto& migration : current_attempts()) {
       v1::Migration status = migration->status();
       if (has_ended(status) || !is_meant(status)) continue;
       if (!latest || comes_second(*latest, status)) latest = std::move(status);
@@ -450,6 +467,8 @@ Result<v1::Migration> Agent::retry(std::string_view id_or_vm) {
 }
 
 Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
+  if (copy.role() == v1::ROLE_SOURCE && !has_ended(copy) && has_run_since(copy))
+    return fail(kRefused, kIsStale, copy.vm(), copy.id());
   if (copy.role() != v1::ROLE_DESTINATION || copy.phase() != v1::PHASE_HANDOVER) return {};
   auto runs_it = [&](const v1::Vm& vm) {
     return vm.name() == copy.vm() &&
@@ -459,8 +478,7 @@ Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
   if (std::ranges::none_of(host_.vms.list(), runs_it) &&
       std::ranges::none_of(migrations(), is_newer))
     return {};
-  return fail(kRefused, "{} has run on this host since, so this copy is stale; abandon {}",
-              copy.vm(), copy.id());
+  return fail(kRefused, kIsStale, copy.vm(), copy.id());
 }
 
 Result<v1::Migration> Agent::cancel_late(const v1::Migration& ended) {
@@ -518,8 +536,9 @@ Result<v1::Migration> Agent::order(std::string_view id_or_vm, Command command) {
     stop_awaiting_source(known.id());
     return status(known.id());
   }
-  if (command == Command::kTakeOver) PF_TRY(check_is_not_stale(known));
-  for (const auto& migration : under_way()) {
+  if (command == Command::kTakeOver || command == Command::kTakeBack || command == Command::kRetry)
+    PF_TRY(check_is_not_stale(known));
+  for (const auto& migration : current_attempts()) {
     if (to_string(migration->record().id) != known.id()) continue;
     PF_TRY(command == Command::kCancel       ? migration->driver().cancel(kCancelWait)
            : command == Command::kSwitchOver ? migration->driver().switch_over()
@@ -694,13 +713,16 @@ void Agent::serve_vmm(Fd socket) {
   catch_up_with_resumes();
 }
 
+// A VMM that is leaving may be one that the VM left long ago, so its migration has to show it.
 bool Agent::has_run_since(const v1::Migration& copy) {
   auto runs_it = [&](const v1::Vm& vm) {
     return vm.name() == copy.vm() && vm.presence_id() != copy.presence_id() &&
-           (vm.state() == v1::Vm::STATE_RUNNING || vm.state() == v1::Vm::STATE_LEAVING);
+           vm.state() == v1::Vm::STATE_RUNNING;
   };
   auto is_newer = [&](const v1::Migration& other) { return shows_stale(other, copy); };
+  auto is_under_way = [&](const auto& migration) { return is_newer(migration->status()); };
   return std::ranges::any_of(host_.vms.list(), runs_it) ||
+         std::ranges::any_of(under_way(), is_under_way) ||
          std::ranges::any_of(host_.history->all(), is_newer);
 }
 

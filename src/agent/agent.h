@@ -119,6 +119,7 @@ class Agent : public Control {
   bool replace_by_successor(std::shared_ptr<Migration>& migration);
   void tell_of_change();
   Migrations under_way();
+  Migrations current_attempts();
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
   void catch_up_with_resumes();

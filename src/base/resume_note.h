@@ -16,6 +16,10 @@ inline constexpr uint64_t kDetachNoteOffset = 4064;  // Nor must this.
 enum class RunNote : uint64_t { kUnknown, kRuns, kStandsStill };
 inline constexpr uint64_t kRunNoteOffset = 4048;  // This must never change.
 
+// Where in a source's ledger the VMM may leave the VM's state, or zero. That follows a word which
+// is one more than its size, and zero until all of it is there.
+inline constexpr uint64_t kStateNoteOffset = 4056;  // This must never change.
+
 // The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
 inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.
 

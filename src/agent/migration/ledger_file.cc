@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <bit>
+#include <cstring>
 
 #include "base/limits.h"
 #include "os/descriptor.h"
@@ -17,7 +18,7 @@
 namespace pageferry {
 namespace {
 
-// The state follows a word that is one more than its size, and zero until all of it is there.
+// See kStateNoteOffset.
 constexpr uint64_t kStateRoom = sizeof(uint64_t) + kMaxStateBytes;
 
 uint64_t state_offset(const Layout& layout) {
@@ -92,6 +93,8 @@ Result<std::unique_ptr<LedgerFile>> LedgerFile::create(std::string_view vm,
   file->ledger_ = Ledger::create(file->mapping_.bytes(), file->layout_, record);
   // A source looks at its bitmaps at once. A destination has only a peer's word for their size.
   if (record.role != Role::kSource) return file;
+  uint64_t room = state_offset(layout);
+  std::memcpy(file->mapping_.bytes().data() + kStateNoteOffset, &room, sizeof room);
   PF_TRY(file->populate());
   file->mapping_.zero_poison_from(file->end_of_bitmaps());
   return file;

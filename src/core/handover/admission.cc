@@ -58,6 +58,11 @@ Result<std::optional<Stage>> reattach(const Record& record, std::span<const Reco
       return fail(Error::Kind::kRefused, "its migration is still held by its last connection");
     }
   }
+  // While its VMM was stalled, another attempt has taken the VM.
+  if (record.role == Role::kDestination && record.stage < Stage::kHandedOver && past &&
+      past->ending == Stage::kCompleted && past->attempt != record.attempt) {
+    return Stage::kFailed;
+  }
   if (has_ended(record.stage) || !has_stayed(past, record.role)) return std::nullopt;
   // A source's ending is in its ledger before it is on the disk.
   if (record.role == Role::kSource) {

@@ -81,6 +81,12 @@ TEST(Admission, ALateVmmTakesOnAFailureOnlyIfItHasNotLoadedTheVm) {
   EXPECT_EQ(reattach(arriving(kOurs), {}, past(kLost, kOther)).value(), std::nullopt);
 }
 
+TEST(Admission, ALateVmmIsDiscardedIfAnotherHasTakenTheVm) {
+  EXPECT_EQ(reattach(arriving(kOurs), {}, past(kCompleted, kOther)).value(), kFailed);
+  EXPECT_EQ(reattach(arriving(kOurs, kPaused), {}, past(kCompleted, kOther)).value(), kFailed);
+  EXPECT_EQ(reattach(arriving(kOurs, kHandedOver), {}, past(kCompleted)).value(), std::nullopt);
+}
+
 TEST(Admission, OnlyAnAgentThatHasJustStartedHasTwins) {
   EXPECT_TRUE(makes_way_for_twin(true, kStart + 1s, kStart));
   EXPECT_FALSE(makes_way_for_twin(false, kStart + 1s, kStart));

@@ -76,7 +76,8 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
     } else if (refuses_promise_ || gives_back()) {
       give_back(arrival, now);
     }
-  } else if (status.stage == kLost && (owner || holds_whole_vm(arrival))) {
+  } else if (status.stage == kLost &&
+             (owner || (holds_whole_vm(arrival) && status.reason.view() != kStartedAfresh))) {
     // What is here may be all that is left of the VM, so an operator decides.
     source_lost_ = status.reason;
   } else if (has_ended(status.stage)) {

@@ -37,6 +37,10 @@ class CleanUp {
 inline constexpr std::string_view kArrivedStopped =
     "the VM arrived stopped, since its VMM could not start it; see the VMM's log";
 
+// And the destination of this.
+inline constexpr std::string_view kStartedAfresh =
+    "the VM has been started afresh at the source, so this copy is stale";
+
 inline constexpr std::string_view kTheDisk = "the disk here, to record the ending";
 inline bool waits_for_disk(Task task, const Record& record, const Settings& settings, Instant now) {
   return task == Task::kRecordEnding && record.ended <= now - settings.notable_wait();

@@ -198,7 +198,8 @@ void SourceHandover::let_go(bool whole, Instant now) {
     if (record.is_managed())
       record.offer = whole ? wire::Offer::kWhole : wire::Offer::kWithPostcopy;
   });
-  if (!is_offered()) return advance(kHandedOver, now);
+  // A manager that leaves the VM paused there claims nothing, and has no VMM left here to end.
+  if (!is_offered() || vmm_gone_) return advance(kHandedOver, now);
   wakeups_.everyone();
 }
 
@@ -322,7 +323,7 @@ void SourceHandover::handle_namesake(Instant now) {
 
 void SourceHandover::end_if_superseded(Instant now) {
   if (ledger_.marks().is_superseded != 0 && stage() < kHandedOver && !is_over() && !vmm_lives())
-    advance(kLost, now, "the VM has been started afresh at the source, so this copy is stale");
+    advance(kLost, now, kStartedAfresh);
 }
 
 void SourceHandover::keep_if_asked(Instant now) {
@@ -414,12 +415,8 @@ Result<> SourceHandover::abandon(Instant silent_since, Instant now) {
   }
   if (may_have_returned()) return fail(kRefused, kIsReturning, peer());
   bool may_never_end = is_between_attempts() || (peer_is_older_ && is_left_without_state());
-  if (silent_since == kNever && !may_never_end) {
-    bool needs_claim = stage() < kHandedOver && ledger_.record().is_managed();
-    return fail(kRefused, "{} can be reached, so {}", peer(),
-                needs_claim ? "the VM's manager can still run the VM there, or end its VMM there"
-                            : "the migration will finish by itself");
-  }
+  if (silent_since == kNever && !may_never_end)
+    return fail(kRefused, "{} can be reached, so the migration will finish by itself", peer());
   if (!may_never_end) PF_TRY(check_silence(peer(), silent_since, settings_, now));
   give_copy_up("abandoned by an operator at the source", now);
   return {};

@@ -108,6 +108,10 @@ Result<std::unique_ptr<AttachedVm>> AttachedVm::attach(const pageferry_options& 
 void AttachedVm::detach(std::unique_ptr<AttachedVm> vm) {
   vm->callback_thread_.stop();
   bool in_callback = vm->steps_.forbid();
+  // The VM moves on only if the agent gets its state before it hears of this.
+  {
+    std::scoped_lock answered(vm->pausing_);
+  }
   vm->detaching_ = true;
   vm->detach_bell_.ring();
   vm->socket_thread_.join();
@@ -258,8 +262,11 @@ void AttachedVm::obey(const std::shared_ptr<const Fd>& socket) {
       continue;
     }
     tells_times |= received.message && std::holds_alternative<TimeCallbacks>(*received.message);
+    bool is_pause = received.message && std::holds_alternative<Pause>(*received.message);
     Result<Work> noted = fail_if_short([&] { return take_note(std::move(received)); });
-    callback_thread_.post([this, socket, tells_times, work = std::move(noted)]() mutable {
+    callback_thread_.post([this, socket, tells_times, is_pause, work = std::move(noted)]() mutable {
+      std::unique_lock pausing(pausing_, std::defer_lock);
+      if (is_pause) pausing.lock();
       Result<int> state =
           work ? fail_if_short(std::ref(*work)) : std::unexpected(std::move(work).error());
       std::optional<CallbackTimes> times = steps_.take_times();
@@ -295,7 +302,7 @@ Result<AttachedVm::Work> AttachedVm::take_note(Received command) {
     PF_TRY(vm_state_.pause());
     return [this] {
       throttle_.handle_pause();
-      return steps_.pause();
+      return steps_.pause(notes_);
     };
   }
   if (std::holds_alternative<Load>(message)) {

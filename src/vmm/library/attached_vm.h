@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -97,6 +98,7 @@ class AttachedVm : public pageferry_vm {
   std::optional<Result<std::unique_ptr<TakeBackThread>>> lending_;  // From the first Lend on.
 
   bool owes_leave_ = false;  // An agent has admitted it, and has not been sent Detach.
+  std::mutex pausing_;       // Held from the start of a Pause to its answer.
   std::atomic<bool> detaching_ = false;
   EventFd detach_bell_;
   std::thread socket_thread_;

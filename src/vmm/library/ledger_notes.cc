@@ -23,6 +23,15 @@ void LedgerNotes::note(RunNote note) {
   if (has_resume_) std::ignore = ::pwrite(ledger_, &note, sizeof note, kRunNoteOffset);
 }
 
+void LedgerNotes::keep_state(std::span<const std::byte> state) {
+  ScopedLock lock(mutex_);
+  uint64_t room = 0, word = state.size() + 1;
+  if (::pread(ledger_, &room, sizeof room, kStateNoteOffset) != sizeof room || room == 0) return;
+  auto at = static_cast<off_t>(room);
+  if (::pwrite(ledger_, state.data(), state.size(), at + off_t{sizeof word}) == std::ssize(state))
+    std::ignore = ::pwrite(ledger_, &word, sizeof word, at);
+}
+
 bool LedgerNotes::is_spent() {
   ScopedLock lock(mutex_);
   uint64_t word = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/mutex.h"
 #include "base/resume_note.h"
 #include "os/fd.h"
@@ -17,6 +19,8 @@ class LedgerNotes {
   // Does nothing until the ledger's migration has ordered a resume.
   void note(RunNote note);
   bool is_spent();
+  // For a keeper, in case no agent reads it. It is no matter if that fails.
+  void keep_state(std::span<const std::byte> state);
 
  private:
   CheckedMutex mutex_;

@@ -93,6 +93,16 @@ TEST_F(SourceTest, ADetachIsHeardThoughTheConnectionHasJustBroken) {
   EXPECT_FALSE(session().alive());
 }
 
+TEST_F(SourceTest, ADetachLetsASaveThatIsUnderWayAnswerFirst) {
+  behaviour_["save"] = [] { return std::this_thread::sleep_for(100ms), 0; };
+  begin();
+  auto state = agent_->pause();
+  calls(2);
+  pageferry_detach(std::exchange(vm_, nullptr));
+  ASSERT_EQ(state.wait_for(10s), std::future_status::ready);
+  EXPECT_TRUE(state.get());
+}
+
 TEST_F(SourceTest, AVmThatStayedCanMoveLater) {
   begin();
   pause();

@@ -28,13 +28,13 @@ bool Steps::forbid() {
   return may_be_waiting_;
 }
 
-Result<int> Steps::pause() {
-  if (!saved_) saved_ = pause_and_save();
+Result<int> Steps::pause(LedgerNotes& notes) {
+  if (!saved_) saved_ = pause_and_save(notes);
   if (!*saved_) return std::unexpected(saved_->error());
   return (*saved_)->get();
 }
 
-Result<Fd> Steps::pause_and_save() {
+Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
   running_ = false;  // Even a pause that fails may have stopped something.
   PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
   note_when_stopped();
@@ -45,6 +45,7 @@ Result<Fd> Steps::pause_and_save() {
     return fail("the VM's state exceeds {}, or the VMM's memory", format_size(kMaxStateBytes));
   }
   PF_TRY(saved);
+  notes.keep_state(state.bytes);
   return create_memfd("pageferry-state", state.bytes);
 }
 

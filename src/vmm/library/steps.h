@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "os/fd.h"
 #include "pageferry.h"
+#include "vmm/library/ledger_notes.h"
 
 // What the save callback has appended so far.
 struct pageferry_state {
@@ -30,7 +31,7 @@ class Steps {
 
   // Returns a memfd with the saved state, which stays open until the next resume(). A failure
   // stands until then too.
-  Result<int> pause();
+  Result<int> pause(LedgerNotes& notes);
   Result<> load(const Fd& state);
   Result<> resume();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
@@ -42,7 +43,7 @@ class Steps {
   bool forbid();
 
  private:
-  Result<Fd> pause_and_save();
+  Result<Fd> pause_and_save(LedgerNotes& notes);
   void note_when_stopped();
   Result<> read_and_load(const Fd& state);
   Result<> run_unless_forbidden(const char* name, bool may_wait, auto callback);
