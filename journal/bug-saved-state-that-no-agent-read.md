@@ -6,6 +6,6 @@ Found by an independent tester, in two ways. The agent was killed while the VMM 
 
 **Cause.** Only the agent put the state into the ledger. And a detach closed the socket while the callback thread was still to answer.
 
-**Fix.** The library writes the state into the ledger before it answers, at a place that the ledger names. A detach lets that answer go first.
+**Fix.** The library writes the state into the ledger before it answers, at a place that the ledger names. An agent looks there once the VMM has gone. A detach lets that answer go first.
 
 **Tests.** `test_a_state_that_no_agent_has_read_outlives_its_vmm` and `SourceTest.ADetachLetsASaveThatIsUnderWayAnswerFirst`. The simulator's VMM does the same. The model's does not, and so allows a loss here that the code avoids.

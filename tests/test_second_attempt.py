@@ -89,6 +89,38 @@ def test_both_vmms_may_die_before_the_vm_has_run(rig, a, b, point, first):
         assert_another_vmm_takes_it(move)
 
 
+@pytest.mark.parametrize("cause", ["the other VMM dies", "a cancel"])
+@pytest.mark.parametrize("agent", ["lives", "dies"])
+def test_a_vm_is_kept_whose_vmm_dies_as_it_is_to_resume_it(rig, a, b, cause, agent):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").leaving.process.signal(
+            signal.SIGSTOP
+        )  # As one is that takes long to die.
+        wait_until(lambda: is_stopped(move.leaving.process), "the VMM to stop")
+        if cause == "a cancel":
+            a.cancel(move.id)
+        else:
+            kill(move.arriving, b)
+        move.go_on()
+        a.wait(move.id, lambda now: "to resume the VM" in now.waiting_for)
+        b.wait(move.id)
+        if agent == "dies":
+            a.kill()
+        move.leaving.process.kill()
+        if agent == "dies":
+            a.start()
+        assert_another_vmm_takes_it(move)
+
+
+def test_but_not_one_that_it_may_have_run(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").leaving.hold("resumed")
+        a.cancel(move.id)
+        wait_until(lambda: move.leaving.events("held")[-1]["point"] == "resumed", "the resume")
+        move.leaving.process.kill()
+        assert a.wait(move.id).outcome == "lost"
+
+
 def test_what_the_first_attempt_was_given_is_sent_again(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("loaded").relay.hold(lambda frame: False)

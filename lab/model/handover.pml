@@ -72,6 +72,7 @@ bool cancel_was_confirmed;
 bool s_offered, s_claimed;
 bool s_note; /* The note of the offer, which outlives both the agent and the VMM. */
 bool s_resumed;
+bool s_ran_again; /* The same note, where there is no manager. */
 bool wants_at_source, wants_at_destination;
 bool ends_source; /* It leaves the VM paused at the destination, and so never claims it. */
 bool is_alone; /* The source will never hear from the destination again. */
@@ -218,6 +219,11 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #define s_waits_for_operator (s_is_between_attempts && !s_has_word)
 #endif
 #define s_may_be_retried (s_held && s_is_between_attempts && !s_has_word && !booted_afresh)
+#ifdef BUG_RESUMED_VM_BEGINS_AGAIN
+#define s_may_leave_ending true
+#else
+#define s_may_leave_ending (!s_ran_again && !ran_at_destination) /* A take-over is a start elsewhere. */
+#endif
 #define s_leave_attempt() assert(!ran_at_destination); d_said[s_attempt] = 0; s_said = 0; s_attempt = 0; s_stage = PAUSED; s_peer_stage = 0
 
 /* Source::handle_status and Source::follow_peer. */
@@ -303,12 +309,15 @@ end:
   :: d_step { s_held && s_stage == HANDED_OVER && !s_vmm && !s_has_begun_to_return &&
               !said(s_said, ONLY_COPY) -> say(s_said, ONLY_COPY) }
 #endif
-  :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true }
+  :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true;
+              s_ran_again = !is_managed }
   :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
               s_vmm_gone = true;
               s_has_state = s_has_state || s_kept;
               if
               :: s_exit_hands_over -> s_advance(HANDED_OVER)
+              :: !is_managed && stays_at_source(s_stage) && s_has_state && s_may_leave_ending ->
+                 assert(!s_ran_again); s_stage = PAUSED; s_said = 0; s_attempt = 0; s_peer_stage = 0
               :: !s_exit_hands_over && s_stage < PAUSED -> assert(!state_is_somewhere); s_advance(LOST)
               :: else
               fi }

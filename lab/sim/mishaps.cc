@@ -159,7 +159,9 @@ void Run::kill_vmm(size_t vm, Role side) {
   if (side == Role::kSource)
     fate.may_be_lost |= (stage < Stage::kPaused && !fate.source->has_sent_state() &&
                          !fate.source->has_kept_state()) ||
-                        stays_at_source(stage);
+                        (stays_at_source(stage) &&
+                         (fate.manager || fate.source->has_begun_to_resume() ||
+                          !(fate.source->has_kept_state() || fate.source->has_sent_state())));
   if (side == Role::kDestination) fate.may_stay = true;
   if (side == Role::kDestination)
     fate.may_be_lost |=
@@ -278,6 +280,7 @@ bool Run::retry(size_t vm) {
       abandon(vm, Role::kSource);
     } else if (summary.waiting_for.starts_with("retry or abandon")) {
       Result<> result = migration->driver().retry();
+      fates_[vm].cancelled = false;
       world_.timeline.trace("retry: {}", result ? "accepted" : result.error().message);
     }
     return true;

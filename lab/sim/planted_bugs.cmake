@@ -81,6 +81,8 @@ plant(no_second_attempt "one runner" handover/source_handover.cc
       "could_begin_again() ? leave_attempt" "false ? leave_attempt" 1 3 --family orphans)
 plant(attempt_begins_unasked "one runner" handover/source_handover.cc
       "  ledger_.forget_destination()" "  word_lapses_ = kNever, ledger_.forget_destination()" 1 3 --family orphans)
+plant(unresumed_vm_is_discarded "one runner" handover/source_handover.cc
+      "has_to_resume() && has_all_of_the_vm()" "false" 1 3 --family orphans)
 plant(attempt_after_the_vm_has_run "one runner|right memory" handover/source_handover.cc
       "stays_at_source(peer_stage_) && !vmm_lives()" "!vmm_lives()" 1 3 --family orphans)
 plant(first_attempts_blocks_count "it ends|right memory" handover/source_handover.cc

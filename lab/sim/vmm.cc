@@ -27,7 +27,7 @@ void Vmm::begin(const LedgerFile& ledger, Done done) {
     vm_state_.begin();
     ledger_file_ = ledger;
     ledger_ = ledger.open();
-    if (notes_resume()) ledger_->resume_note() = ResumeNote::kNotBegun;
+    ledger_->resume_note() = ResumeNote::kNotBegun;
   }
   post(allowed, [this] { return unless_failing(); }, std::move(done));
 }
@@ -182,14 +182,12 @@ Result<> Vmm::load_once(std::span<const std::byte> state) {
   return *loaded_;
 }
 
-bool Vmm::notes_resume() const { return role_ == Role::kDestination || guest_.plan().manager; }
-
 Result<> Vmm::run_guest() {
   if (guest_.runner() == this || ending_ == PAGEFERRY_DISCARDED) return {};
   world_.timeline.require(role_ == Role::kSource || (loaded_ && *loaded_), "one runner",
                           "the destination resumes a VM that it has not loaded");
   saved_.reset();
-  if (notes_resume()) ledger_->resume_note() = ResumeNote::kBegun;
+  ledger_->resume_note() = ResumeNote::kBegun;
   Result<> resumed = unless_failing();
   if (resumed) guest_.run_on(*this);
   return resumed;

@@ -121,7 +121,6 @@ class Vmm {
   void post(Result<> allowed, Step step, Done done);
   void obey();
   Result<> load_once(std::span<const std::byte> state);
-  bool notes_resume() const;
   Result<> run_guest();
   Result<> collect(ChunkRange chunks);
   void touch_memory();

@@ -101,6 +101,8 @@ class Side : public Migration {
 
   // Does the task and hands in its result, or returns early if await() says so.
   virtual void perform(Task task) = 0;
+  // Called once, before the core hears that the VMM has gone.
+  virtual void find_what_vmm_has_left() {}
 
   void do_tasks() {
     runtime_.make_punctual("tasks", Channel::kBulk);
@@ -174,9 +176,10 @@ class Side : public Migration {
   };
 
   Outlook look(const Answered& answered = {}) {
-    auto core = core_.lock();
     // A VMM's last answer, which may be the VM's state, is handed in before the news of its death.
     bool is_gone = vm_ && !vm_->alive() && !(answered && answered());
+    if (is_gone && !std::exchange(has_seen_death_, true)) find_what_vmm_has_left();
+    auto core = core_.lock();
     if (is_gone && !core_.stopped()) core->handle_vmm_gone(now());
     Instant deadline = core->handle_time(now());
     Task task = core->next_task();
@@ -186,6 +189,7 @@ class Side : public Migration {
 
   Environment& shared_environment_;
   News told_;
+  bool has_seen_death_ = false;
   std::atomic<Instant> vmm_preparing_since_ = kNever;
   std::atomic<Instant> vmm_collecting_since_ = kNever;
 };

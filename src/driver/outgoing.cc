@@ -54,9 +54,9 @@ void Outgoing::run() {
 // A VM must not be given up for want of a state that we were only too short of memory to read.
 void Outgoing::find_kept_state() {
   if (has_state_) return core_.lock()->handle_kept_state(lane_context_.state.size());
-  Stage stage = lane_context_.record.stage;
-  for (bool has_warned = false; stage >= Stage::kPausing && !has_ended(stage) && !core_.stopped();
+  for (bool has_warned = false; core_.lock()->may_need_state() && !core_.stopped();
        runtime_.sleep(kBetweenLooks)) {
+    Stage stage = core_.lock()->stage();
     auto kept = environment_.kept_state();
     if (kept && *kept) {
       lane_context_.state = std::move(**kept);
@@ -67,7 +67,6 @@ void Outgoing::find_kept_state() {
     if (!kept && stage == Stage::kHandedOver) core_.lock()->handle_kept_state({});
     if (kept || stage == Stage::kHandedOver || !vm_->has_exited()) return;
     if (!std::exchange(has_warned, true)) warn("cannot read the VM's state", kept.error().message);
-    stage = core_.lock()->stage();
   }
 }
 

@@ -31,6 +31,9 @@ class Outgoing : public Side<Source, LeavingVm> {
 
  private:
   void perform(Task task) override;
+  void find_what_vmm_has_left() override {
+    if (!has_state_) find_kept_state();
+  }
   void find_kept_state();
   void sample();
   void prepare();

@@ -134,9 +134,13 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
 }
 
 // A manager starts no second VMM for a VM whose first has gone.
+bool SourceHandover::has_all_of_the_vm() const {
+  return !ledger_.record().is_managed() && (state_bytes_ || may_have_kept_state_) &&
+         ledger_.marks().is_superseded == 0;
+}
+
 bool SourceHandover::could_begin_again() const {
-  return !ledger_.record().is_managed() && (stage() == kPaused || stage() == kHandedOver) &&
-         (state_bytes_ || may_have_kept_state_) && ledger_.marks().is_superseded == 0;
+  return (stage() == kPaused || stage() == kHandedOver) && has_all_of_the_vm();
 }
 
 void SourceHandover::follow_refusal(Instant now) {
@@ -150,6 +154,7 @@ void SourceHandover::leave_attempt(std::string_view why) {
   ledger_.update([&](Record& record) {
     record.stage = kPaused;
     record.attempt = {};
+    record.ended = kNever;
     record.reason = why;
   });
   has_left_attempt_ = true;
@@ -291,6 +296,12 @@ void SourceHandover::handle_done(Task task) {
 void SourceHandover::handle_vmm_gone(Instant now) {
   vmm_exited_ = true;
   if (may_have_returned()) finish_return(now);
+  // No operator has been shown that ending here yet, and the VM has not run since its pause.
+  if (has_to_resume() && has_all_of_the_vm() && (stays_at_source(peer_stage_) || !may_be_stale()) &&
+      ledger_.resume_note().load() == ResumeNote::kNotBegun) {
+    leave_attempt(fmt::format("{} before it had resumed the VM; {}", kVmmExited,
+                              ledger_.record().reason.view()));
+  }
   if (has_to_resume())
     end_resuming(Resumption::kVmmGone, "the VMM at the source exited before it had resumed the VM");
   if (std::exchange(vmm_gone_, true) || is_over()) return;

@@ -24,7 +24,8 @@ namespace pageferry {
 // until its VMM has answered the resume. If that VMM goes without having run the VM, the
 // destination is asked to keep it after all.
 //
-// A source whose VMM has gone cannot take a VM back. Where it otherwise would, it keeps the memory
+// A source whose VMM has gone cannot take a VM back. Where it otherwise would, or has
+// meant to, it keeps the memory
 // and the state, leaves that attempt, and is replaced by a source that can begin another. The VM
 // then has no VMM anywhere, and no host can know that nobody has booted it afresh. So each further
 // attempt takes an operator's word.
@@ -118,6 +119,9 @@ class SourceHandover {
   bool is_left_without_state() const {
     return vmm_gone_ && !state_bytes_ && stage() == Stage::kPaused && peer_stage_ < Stage::kPaused;
   }
+  bool may_need_state() const {
+    return (stage() >= Stage::kPausing && !has_ended(stage())) || has_to_resume();
+  }
   // Without a size, the ledger could not be read just now.
   void handle_kept_state(std::optional<uint64_t> state_bytes) {
     kept_state_bytes_ = state_bytes;
@@ -164,6 +168,7 @@ class SourceHandover {
   }
   bool vmm_lives();
   bool could_begin_again() const;
+  bool has_all_of_the_vm() const;
   bool may_be_stale() const {
     return ledger_.marks().peer_has_owned != 0 || ledger_.marks().peer_may_have_owned != 0;
   }

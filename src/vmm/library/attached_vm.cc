@@ -365,7 +365,7 @@ Result<AttachedVm::Work> AttachedVm::begin(Fd ledger, std::optional<uint64_t> bi
     } else if (bitmap_offset) {
       return fail(Error::Kind::kRefused, "the VMM has a VM already, and cannot receive one");
     } else {
-      notes_resume_ = is_managed() && note(ledger, ResumeNote::kNotBegun);
+      notes_resume_ = note(ledger, ResumeNote::kNotBegun).has_value();
     }
     vm_state_.begin();
     notes_.follow(ledger);
