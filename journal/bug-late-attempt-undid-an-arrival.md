@@ -6,6 +6,8 @@ Found by an independent tester. The destination's first VMM was stalled through 
 
 **Cause.** A returning ledger was ended only if the VM had stayed, and any live attempt was shown in preference to the disk.
 
-**Fix.** It is discarded at once if another attempt has completed, and is neither shown nor given orders meanwhile.
+**Fix.** It is discarded once another attempt owns the VM, has completed or has lost it, and is neither shown nor given orders meanwhile.
 
-**Tests.** `test_an_attempt_that_returns_late_does_not_undo_an_arrival` and `Admission.ALateVmmIsDiscardedIfAnotherHasTakenTheVm`.
+**The first fix** looked only for a completion, and only as the VMM returned. A second tester had the later attempt lose the VM: the first then overwrote `lost` with `failed`, and `take-over` ran its stale copy.
+
+**Tests.** `test_an_attempt_that_returns_late_does_not_undo_an_arrival`, `test_a_loaded_attempt_that_returns_late_is_discarded` and `Admission.ALateVmmIsDiscardedIfAnotherHasTakenTheVm`.

@@ -73,7 +73,8 @@ def test_a_source_that_hears_that_the_vm_has_arrived_stops_calling_it_lost(rig, 
         assert a.wait(move.id).outcome == "unknown"
         move.go_on()
         wait_until(lambda: not a.status(move.id).untold_destination, "b to say its ending")
-        assert a.cli("status", "--watch", move.id).returncode == 0
+        now = a.status(move.id)
+        assert now.outcome == "unknown" and "but b has it" in now.reason
         assert_healthy(move.arriving)
 
 

@@ -394,6 +394,44 @@ def test_an_attempt_that_returns_late_does_not_undo_an_arrival(rig, a):
         assert_healthy(second)
 
 
+@pytest.mark.parametrize("returns", ["in postcopy", "after its loss"])
+def test_a_loaded_attempt_that_returns_late_is_discarded(rig, b, returns):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").relay.hold(lambda frame: False)
+        a.wait(move.id, lambda now: now.remaining_bytes == 0)
+        kill(move.leaving, a)
+        move.arriving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
+        b.kill()
+        b.start()
+        take_back(move)
+        await_the_question(move)
+        second = move.vm.expect(b)
+        move.go_on()
+        a.set_max_rate(0.001)
+        a.retry(move.id)
+        second.wait("resumed")
+        if returns == "after its loss":
+            second.process.kill()
+            assert b.wait(move.id).outcome == "lost"
+        move.arriving.process.signal(signal.SIGCONT)
+        assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
+        a.set_max_rate(0)
+        truth = "lost" if returns == "after its loss" else "completed"
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == truth
+
+
+@pytest.mark.xfail(reason="a ledger is sealed to one destination", strict=True)
+def test_a_kept_vm_can_go_to_another_host(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        c = rig.host("c")
+        second = move.vm.expect(c)
+        assert a.wait(a.migrate(move.vm.name, c).id).outcome == "completed"
+        assert_healthy(second)
+
+
 def test_a_false_word_starts_no_second_attempt_beside_one_that_runs(rig, b):
     a = rig.host("a", {"migration.peer_timeout": "3s"})
     with Staged(rig, a, b, SMALL_STORM) as move:

@@ -218,11 +218,14 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #else
 #define s_waits_for_operator (s_is_between_attempts && !s_has_word)
 #endif
-#define s_may_be_retried (s_held && s_is_between_attempts && !s_has_word && !booted_afresh)
+/* What an operator states for a retry. A take-over is a start elsewhere too. */
+#define not_started_elsewhere (!booted_afresh && !ran_at_destination && !(d_vmm[1] && d_stage[1] == HANDED_OVER) && \
+                               !(d_vmm[2] && d_stage[2] == HANDED_OVER))
+#define s_may_be_retried (s_held && s_is_between_attempts && !s_has_word && not_started_elsewhere)
 #ifdef BUG_RESUMED_VM_BEGINS_AGAIN
 #define s_may_leave_ending true
 #else
-#define s_may_leave_ending (!s_ran_again && !ran_at_destination) /* A take-over is a start elsewhere. */
+#define s_may_leave_ending (!s_ran_again)
 #endif
 #define s_leave_attempt() assert(!ran_at_destination); d_said[s_attempt] = 0; s_said = 0; s_attempt = 0; s_stage = PAUSED; s_peer_stage = 0
 
@@ -361,12 +364,14 @@ end:
 
 /*
  * What an operator states for a take-over: the source is powered off, or has said that it lost the
- * VM. A source that is only cut off, but has handed the VM over or has no VMM, does no harm either.
+ * VM. A source that is only cut off, but has handed the VM over or has no VMM, does no harm either,
+ * unless it has been told to retry.
  */
 #ifdef BUG_SOURCE_WAS_NOT_OFF
-#define source_is_off true
+#define source_is_off(b) true
 #else
-#define source_is_off (!s_vmm || s_stage == LOST || s_stage == HANDED_OVER)
+#define source_is_off(b) ((!s_vmm || s_stage == LOST || s_stage == HANDED_OVER) && !booted_afresh && \
+                          (s_attempt == b || (s_attempt == 0 && !s_has_word)))
 #endif
 
 #ifdef BUG_MANAGED_GIVEN_BACK_IS_TAKEN_OVER
@@ -460,7 +465,7 @@ end:
               d_stage[b] = STAYED; cancel_was_confirmed = true } \
   :: d_step { d_held[b] && d_stage[b] < HANDED_OVER -> \
               d_asks_to_keep[b] = true } \
-  :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off && d_may_take_over(b) -> \
+  :: d_step { d_held[b] && d_stage[b] == PAUSED && source_is_off(b) && d_may_take_over(b) -> \
               assert(!d_given_back || !s_resumed); d_advance(b, HANDED_OVER) } \
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER -> d_give_up(b); abandoned = true } \
   :: d_step { d_vmm[b] -> d_vmm[b] = false; d_running[b] = false } \
@@ -505,9 +510,9 @@ progress:
               destination_is_off -> s_leave_attempt() }
   :: d_step { s_held -> s_held = false; s_vmm_gone = false; s_has_state = false; s_peer_stage = 0;
               s_claimed = false; s_state_unread = false; s_has_word = false }
-  /* The word lapses. And while the source waits for one, anybody may boot the VM afresh. */
+  /* The word lapses. And while the source waits for one, whoever finds the VM nowhere may boot it afresh. */
   :: d_step { s_has_word -> s_has_word = false }
-  :: d_step { s_is_between_attempts && !s_has_word -> booted_afresh = true }
+  :: d_step { s_is_between_attempts && !s_has_word && not_started_elsewhere -> booted_afresh = true }
 #ifdef MANAGED
   :: d_step { wants_at_source = true }
   :: d_step { wants_at_destination && s_stage == PAUSED -> wants_at_destination = false; claims_lapse() }

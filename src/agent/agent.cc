@@ -351,18 +351,28 @@ Result<> Agent::await_news_of(const std::string& vm) {
   }
 }
 
-// A VMM that was stalled may bring back an attempt whose place another has taken. Nobody is shown
-// that.
+// A VMM that was stalled may bring back an attempt whose place another has taken.
+bool Agent::is_superseded(const Record& attempt) {
+  if (attempt.role != Role::kDestination || attempt.stage == Stage::kHandedOver) return false;
+  auto owns_it = [&](const Record& other) {
+    return other.id == attempt.id && other.attempt != attempt.attempt &&
+           (other.stage == Stage::kHandedOver || other.stage == Stage::kCompleted);
+  };
+  if (std::ranges::any_of(records_of(under_way()), owns_it)) return true;
+  std::optional<Past> past = to_past(host_.history->find(to_string(attempt.id)));
+  return past && past->has_run && past->attempt != attempt.attempt;
+}
+
 Agent::Migrations Agent::current_attempts() {
   Migrations running = under_way();
-  std::erase_if(running, [&](const auto& migration) {
-    Record record = migration->record();
-    if (record.role != Role::kDestination || record.stage == Stage::kHandedOver) return false;
-    std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
-    return past && past->outcome() == v1::OUTCOME_COMPLETED &&
-           past->berth() != record.attempt.value;
-  });
+  std::erase_if(running, [&](const auto& migration) { return is_superseded(migration->record()); });
   return running;
+}
+
+void Agent::end_superseded_attempts() {
+  for (const auto& migration : under_way()) {
+    if (is_superseded(migration->record())) migration->driver().note_namesake();
+  }
 }
 
 Result<v1::Migration> Agent::status(std::string_view id_or_vm) {
@@ -601,6 +611,7 @@ void Agent::run(std::shared_ptr<Migration> migration) {
     tell_of_change();
     do migration->run();
     while (replace_by_successor(migration));
+    end_superseded_attempts();
     tell_of_change();
     farewells_.add(to_string(migration->record().id));
     Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
@@ -703,6 +714,7 @@ void Agent::serve_vmm(Fd socket) {
 
   note_heard(*vm);
   tell_of_namesakes(vm->name());
+  end_superseded_attempts();
   tell_of_change();
   log::info("VMM attached", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->serve([&](const vmm::Steer& orders) { steer(vm, orders); });

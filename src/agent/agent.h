@@ -120,6 +120,8 @@ class Agent : public Control {
   void tell_of_change();
   Migrations under_way();
   Migrations current_attempts();
+  bool is_superseded(const Record& attempt);
+  void end_superseded_attempts();
   static std::vector<Record> records_of(const Migrations& migrations);
   void await_reattachment();
   void catch_up_with_resumes();

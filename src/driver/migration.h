@@ -38,8 +38,8 @@ class Migration {
   // The peer's certificate has been revoked. That fails the migration if the VM can still stay.
   virtual void distrust_peer() = 0;
 
-  // Another VMM has run a VM of that name on this host. A source takes note of that.
-  virtual void note_namesake() {}
+  // Another VMM has run a VM of that name on this host.
+  virtual void note_namesake() = 0;
 
   // Only for a VM that has a manager.
   virtual void steer(const Terms& terms) = 0;
@@ -68,6 +68,7 @@ class Side : public Migration {
     into.number_in_trace = tracer_.migration();
   }
   Result<> abandon() override { return core_.lock()->abandon(now()); }
+  void note_namesake() override { core_.lock()->handle_namesake(now()); }
   void distrust_peer() override { core_.lock()->handle_peer_revoked(now()); }
   void steer(const Terms& terms) override { core_.lock()->steer(terms, now()); }
 

@@ -23,7 +23,6 @@ class Outgoing : public Side<Source, LeavingVm> {
   Result<> take_over() override;
   Result<> take_back() override { return core_.lock()->take_back(now()); }
   Result<> retry() override { return core_.lock()->retry(now()); }
-  void note_namesake() override { core_.lock()->handle_namesake(now()); }
   Result<> switch_over() override { return core_.lock()->switch_over(now()); }
   Result<> set_max_rate(std::optional<Rate> rate) override {
     return core_.lock()->set_max_rate(rate);

@@ -153,7 +153,8 @@ Result<> Farewells::settle(v1::Migration ended, const std::stop_token& stop) {
     log::error("VM runs twice", {{"id", ended.id()}, {"vm", ended.vm()}, {"peer", ended.peer()}});
   }
   if (last_word(ended).stage == Stage::kLost && there == Stage::kCompleted) {
-    ended.set_outcome(v1::OUTCOME_COMPLETED);
+    // An ending changes only if it was false, and `unknown` never is.
+    if (ended.outcome() == v1::OUTCOME_LOST) ended.set_outcome(v1::OUTCOME_COMPLETED);
     ended.set_reason(fmt::format("it was given up here, but {} has it", ended.peer()));
     log_status("migration ended otherwise", ended);
   }

@@ -199,10 +199,13 @@ void log_status(std::string_view event, const v1::Migration& status) {
 std::optional<Past> to_past(const std::optional<v1::Migration>& stored) {
   if (!stored) return {};
   bool ended = stored->phase() == v1::PHASE_ENDED;
-  return Past{stored->role() == v1::ROLE_DESTINATION ? Role::kDestination : Role::kSource,
-              {stored->berth()},
-              stored->peer(),
-              ended ? std::optional(last_word(*stored).stage) : std::nullopt};
+  return Past{
+      stored->role() == v1::ROLE_DESTINATION ? Role::kDestination : Role::kSource,
+      {stored->berth()},
+      stored->peer(),
+      ended ? std::optional(last_word(*stored).stage) : std::nullopt,
+      stored->role() == v1::ROLE_DESTINATION &&
+          (stored->outcome() == v1::OUTCOME_COMPLETED || stored->outcome() == v1::OUTCOME_LOST)};
 }
 
 wire::Status last_word(const v1::Migration& ended) {

@@ -9,6 +9,8 @@ bool has_stayed(const std::optional<Past>& past, Role role) {
   return past && past->role == role && past->ending && stays_at_source(*past->ending);
 }
 
+bool has_taken_vm(const Past& past) { return past.has_run || past.ending == Stage::kCompleted; }
+
 }  // namespace
 
 Route route_hello(const wire::Hello& hello, std::string_view peer,
@@ -60,7 +62,7 @@ Result<std::optional<Stage>> reattach(const Record& record, std::span<const Reco
   }
   // While its VMM was stalled, another attempt has taken the VM.
   if (record.role == Role::kDestination && record.stage < Stage::kHandedOver && past &&
-      past->ending == Stage::kCompleted && past->attempt != record.attempt) {
+      has_taken_vm(*past) && past->attempt != record.attempt) {
     return Stage::kFailed;
   }
   if (has_ended(record.stage) || !has_stayed(past, record.role)) return std::nullopt;
@@ -76,6 +78,7 @@ bool may_overwrite(const std::optional<Past>& past, const Past& news) {
   if (!past || !past->ending) return true;
   // An attempt that the source never chose must not erase the word that the VM has arrived.
   if (past->ending == Stage::kCompleted) return false;
+  if (past->has_run && past->attempt != news.attempt && !has_taken_vm(news)) return false;
   // A restarted agent knows less of an ending than the one that saw it.
   return past->attempt != news.attempt || past->ending != news.ending;
 }

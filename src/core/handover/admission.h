@@ -19,6 +19,7 @@ struct Past {
   AttemptId attempt;
   std::string peer;
   std::optional<Stage> ending;
+  bool has_run = false;  // The VM may have, at this destination. No other attempt counts then.
 };
 
 // The connection belongs to this one of the migrations that are under way.

@@ -92,6 +92,9 @@ class Destination {
   // a caller that holds a lock brings them along.
   void handle_prepared(const Result<>& result, Instant now, std::optional<PageBits> page_bits = {});
   void handle_loaded(const Result<>& result, Instant now, const CommandTimes& times = {});
+  void handle_namesake(Instant now) {
+    if (stage() < Stage::kHandedOver) handover_.give_up("another attempt has taken the VM", now);
+  }
   void handle_spare_vmm(Instant now) { handover_.handle_spare_vmm(now); }
   void handle_resumed(const Result<>& result, Instant now, const CommandTimes& times = {});
   void handle_done(Task task) { handover_.handle_done(task); }
