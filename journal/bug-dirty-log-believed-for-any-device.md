@@ -29,4 +29,5 @@ QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, wo
 
 **Once, by hand,** a Linux guest under TCG read disks with `O_DIRECT` on IDE, SATA, a CD drive, virtio-scsi, and USB on xHCI, EHCI and UHCI, while it pinged on e1000, e1000e and rtl8139 and read virtio-rng.
 No block was missed in 20 moves with `--verify`: 8 on QEMU 7.2 with q35, 8 on 10 with pc, and 4 on 10 with q35 and an LSI controller. On 7.2 that controller [aborted QEMU](bug-busy-lsi-controller-aborted-qemu.md).
+On 7.2 the disk on xHCI sometimes stood still for up to 30 s after a move, and then went on. It stalled under QEMU's own migration too.
 For sound, displays, the TPM and the rest, the list rests on the search above. So it does for vhost-net, which the kernels at hand lack: the kernel keeps that log, and QEMU merges it for us as for its own migration.
