@@ -1,6 +1,6 @@
 # libvirt does not notice that the link names another QEMU
 
-**Fixed.** Cost: two units of systemd's in the package, a second more before libvirtd starts at boot, and a needless look at QEMU whenever a file in `/etc/pageferry` changes.
+**Fixed.** Cost: three units of systemd's in the package, a second more before libvirtd starts at boot, and a needless look at QEMU whenever a file in `/etc/pageferry` changes.
 
 Found by the audit.
 
@@ -10,6 +10,8 @@ Found by the audit.
 
 **Fix.** A path unit watches the link, its target and the default QEMU, and touches `pageferry-qemu`. So does each boot. It follows the change by up to 2 s, and nothing of ours can be asked sooner:
 libvirt decides by `stat` alone. A host without systemd still needs the `touch`.
+
+**Failed attempt.** With all three watches in one unit, a busy systemd missed a link that was replaced at once, as CI showed. The old link's own event makes it renew all of that unit's watches, which drops the folder's event. The folder now has a unit of its own.
 
 **Wrong guess.** A path unit was first ruled out, in the belief that it would miss an upgrade of the target. It follows the link.
 

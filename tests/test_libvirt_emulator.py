@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -114,33 +115,38 @@ def test_it_does_not_run_itself_for_ever(rig):
 def watched_by_the_package(host, emulator):
     """Runs the package's units under a systemd of their own, with the lab's paths in them."""
     (units := host.folder / "units").mkdir()
-    for unit in (PACKAGING / "libvirt").glob("pageferry-qemu-changed.*"):
+    for unit in (PACKAGING / "libvirt").glob("pageferry-qemu-changed*"):
         text = unit.read_text().replace("/usr/bin/pageferry-qemu", str(emulator))
         text = text.replace("=/etc/", f"={host.folder}/etc/")
         (units / unit.name).write_text(text.replace("[Unit]", "[Unit]\nDefaultDependencies=no"))
     environment = ["env", f"SYSTEMD_UNIT_PATH={units}", f"XDG_RUNTIME_DIR={host.folder}"]
-    watch = "pageferry-qemu-changed.path"
+    watches = [unit.name for unit in units.glob("*.path")]
+    wants = f"[Unit]\nDefaultDependencies=no\nWants={' '.join(watches)}\n"
+    (units / "watches.target").write_text(wants)
 
     def is_waiting():
-        ask = [*environment, *"systemctl --user show --value -p SubState".split(), watch]
-        return subprocess.run(ask, capture_output=True, text=True).stdout == "waiting\n"
+        ask = [*environment, *"systemctl --user show --value -p SubState".split(), *watches]
+        states = subprocess.run(ask, capture_output=True, text=True).stdout.split()
+        return states == ["waiting"] * len(watches)
 
     with own_cgroups(f"pageferry-units-{os.getpid()}") as inside:
-        script = f"""mount -t tmpfs none /run; mkdir -p /run/systemd/system
-            exec /lib/systemd/systemd --user --log-target=console --unit={watch}"""
+        script = """mount -t tmpfs none /run; mkdir -p /run/systemd/system
+            exec /lib/systemd/systemd --user --log-target=console --unit=watches.target"""
         command = [*inside, *environment, "unshare", "--mount", "sh", "-ec", script]
         systemd = Process(command, host.log.with_name("systemd.log"))
         try:
             wait_until(lambda: is_waiting() or not systemd.alive, "systemd to watch", every=0.05)
             if not systemd.alive:
                 raise systemd.failure("could not start")
-            yield
+            yield systemd
             wait_until(is_waiting, "systemd to have done", every=0.05)
         finally:
             systemd.kill()
 
 
-@pytest.mark.parametrize("change", ["a new link", "another link", "another target", "by hand"])
+@pytest.mark.parametrize(
+    "change", ["a new link", "another link", "while systemd is slow", "another target", "by hand"]
+)
 def test_libvirt_notices_when_the_link_names_another_qemu(cloud, change):
     """The other QEMU differs in the name of its newest machine type."""
     (alpha,) = cloud.hosts("alpha")
@@ -171,8 +177,12 @@ def test_libvirt_notices_when_the_link_names_another_qemu(cloud, change):
         emulator.touch()
     else:
         before = emulator.stat().st_ctime_ns
-        with watched_by_the_package(alpha, emulator):
+        with watched_by_the_package(alpha, emulator) as systemd:
+            if change == "while systemd is slow":
+                systemd.signal(signal.SIGSTOP)
+                time.sleep(0.1)
             make_change()
+            systemd.signal(signal.SIGCONT)
             wait_until(lambda: emulator.stat().st_ctime_ns != before, "the package to notice")
     assert "<machine>pc-i440fx-7.9</machine>" in newest()
 

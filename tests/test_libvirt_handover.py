@@ -120,13 +120,12 @@ def test_a_domain_is_ordinary_again_after_the_sources_libvirtd_hung_at_the_offer
     move = Move(domain, alpha, beta, "--postcopy", *CRAWL)
     move.await_progress()
 
-    # The destination's agent holds the offer up, so that libvirtd stops just before it hears of it.
+    # The destination's load holds the offer up, so that libvirtd stops just before it hears of it.
     alpha.virsh("migrate-setspeed", "db1", 20, "--postcopy")
-    beta.agent.pause()
-    alpha.virsh("migrate-postcopy", "db1")
-    wait_until(lambda: '"status":"device"' in move.dialogue(alpha), "QEMU to save the devices")
-    alpha.signal_libvirtd(signal.SIGSTOP)
-    beta.agent.resume()
+    with callbacks_held(beta.qemu("db1")):
+        alpha.virsh("migrate-postcopy", "db1")
+        wait_until(lambda: '"status":"device"' in move.dialogue(alpha), "QEMU to save the devices")
+        alpha.signal_libvirtd(signal.SIGSTOP)
     wait_until(lambda: 'postcopy-active"' in move.dialogue(beta), "the offer")
     time.sleep(0.5)
 

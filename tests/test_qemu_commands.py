@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -257,13 +258,24 @@ def test_a_vm_moves_only_to_a_qemu_that_knows_the_size_of_its_disk(rig, a, b, qe
 def test_a_stalled_qemu_takes_a_snapshot_once_the_ending_is_told(rig, a, b, qemu, disk, stalled):
     spot = 8 * MiB
     vm = Counting(rig, a, qemu, *disk)
+    idle = wait_until(lambda: where_callbacks_wait(vm.process.pid), "the adapter to rest")
     Counting(rig, b, qemu, *disk, incoming=True)
     in_precopy(a, b)
     a.pause()
     assert REFUSAL in vm.human("savevm early")
-    wait_until(lambda: sleeps(vm.process.pid, "pf-callback"), "the adapter to rest")
-    os.pwrite(vm.memory.fileno(), b"saved", spot)
-    with callbacks_held(vm.process.pid) if stalled == "callbacks" else contextlib.nullcontext():
+    with contextlib.ExitStack() as stack:
+
+        def hold_at_rest():
+            """Within a callback it may have QEMU's big lock, without which nothing is answered."""
+            stack.close()
+            time.sleep(0.01)
+            stack.enter_context(callbacks_held(vm.process.pid))
+            return where_callbacks_wait(vm.process.pid) == idle
+
+        wait_until(hold_at_rest, "the adapter to rest")
+        if stalled == "all":
+            stack.close()
+        os.pwrite(vm.memory.fileno(), b"saved", spot)
         if stalled == "all":
             vm.process.signal(signal.SIGSTOP)
         a.resume()
@@ -284,9 +296,11 @@ def test_a_stalled_qemu_takes_a_snapshot_once_the_ending_is_told(rig, a, b, qemu
     assert (moved.outcome, moved.tracking, moved.missed_blocks) == ("completed", "log", 0)
 
 
-def sleeps(pid, name):
-    (thread,) = (t for t, comm in procfs.threads(pid, "comm").items() if name in comm)
-    return ") S " in procfs.threads(pid, "stat")[thread]
+def where_callbacks_wait(pid):
+    """That thread's stack pointer, if it is in futex()."""
+    (thread,) = (t for t, comm in procfs.threads(pid, "comm").items() if "pf-callback" in comm)
+    call = procfs.threads(pid, "syscall")[thread].split()
+    return call[0] == "202" and call[-2]
 
 
 @pytest.mark.parametrize("overlay_from", ["precopy", "the start"])
