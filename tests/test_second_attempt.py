@@ -6,6 +6,7 @@ import time
 
 import pytest
 from fake_vmm import FakeVmm
+from relay import final_memory
 from rig import wait_until
 from rig.api import ApiError
 from rig.network import loopback_address
@@ -394,30 +395,53 @@ def test_an_attempt_that_returns_late_does_not_undo_an_arrival(rig, a):
         assert_healthy(second)
 
 
+def overtake_a_loaded_attempt(move):
+    """Its VMM is stalled. Returns that of a second attempt, which is held in postcopy."""
+    a, b = move.a, move.b
+    move.reach("loaded").relay.hold(lambda frame: False)
+    a.wait(move.id, lambda now: now.remaining_bytes == 0)
+    kill(move.leaving, a)
+    move.arriving.process.signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
+    b.kill()
+    b.start()
+    take_back(move)
+    await_the_question(move)
+    second = move.vm.expect(b)
+    move.go_on()
+    move.relay.hold(final_memory)
+    a.retry(move.id)
+    second.wait("resumed")
+    return second
+
+
+def test_an_attempt_that_returns_late_does_not_speak_for_one_that_may_have_run(rig):
+    a, b = (rig.host(name, {"migration.peer_timeout": "3s"}) for name in "ab")
+    with Staged(rig, a, b) as move:
+        second = overtake_a_loaded_attempt(move)
+        for part in (a, b, second.process):
+            part.kill()
+        b.start()
+        move.arriving.process.signal(signal.SIGCONT)
+        b.wait(move.id, lambda now: now.phase)
+        assert "may be stale" in b.cli("take-over", move.id, "--source-is-powered-off").stderr
+        kill(move.arriving, b)
+        b.kill()
+        b.start()
+        assert not b.status(move.id).outcome
+
+
 @pytest.mark.parametrize("returns", ["in postcopy", "after its loss"])
 def test_a_loaded_attempt_that_returns_late_is_discarded(rig, b, returns):
     a = rig.host("a", {"migration.peer_timeout": "3s"})
     with Staged(rig, a, b) as move:
-        move.reach("loaded").relay.hold(lambda frame: False)
-        a.wait(move.id, lambda now: now.remaining_bytes == 0)
-        kill(move.leaving, a)
-        move.arriving.process.signal(signal.SIGSTOP)
-        wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
-        b.kill()
-        b.start()
-        take_back(move)
-        await_the_question(move)
-        second = move.vm.expect(b)
-        move.go_on()
-        a.set_max_rate(0.001)
-        a.retry(move.id)
-        second.wait("resumed")
+        second = overtake_a_loaded_attempt(move)
         if returns == "after its loss":
             second.process.kill()
             assert b.wait(move.id).outcome == "lost"
         move.arriving.process.signal(signal.SIGCONT)
         assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
-        a.set_max_rate(0)
+        move.go_on()
         truth = "lost" if returns == "after its loss" else "completed"
         assert a.wait(move.id).outcome == b.wait(move.id).outcome == truth
 

@@ -480,6 +480,9 @@ Result<> Agent::check_is_not_stale(const v1::Migration& copy) {
   if (copy.role() == v1::ROLE_SOURCE && !has_ended(copy) && has_run_since(copy))
     return fail(kRefused, kIsStale, copy.vm(), copy.id());
   if (copy.role() != v1::ROLE_DESTINATION || copy.phase() != v1::PHASE_HANDOVER) return {};
+  if (may_have_been_overtaken(copy, host_.history->find(copy.id())))
+    return fail(kRefused, "another attempt may have run {} here, so this copy may be stale",
+                copy.vm());
   auto runs_it = [&](const v1::Vm& vm) {
     return vm.name() == copy.vm() &&
            (vm.state() == v1::Vm::STATE_RUNNING || vm.state() == v1::Vm::STATE_LEAVING);

@@ -50,7 +50,10 @@ void Migration::remember(bool ended) {
     ScopedLock lock(status_mutex_);
     host_.left_paused.add(status.id(), vmm_.lock(), file_->fd());
   }
-  if (!may_overwrite(to_past(host_.history->find(status.id())), *to_past(status))) return;
+  std::optional<v1::Migration> past = host_.history->find(status.id());
+  Past news = *to_past(status);
+  if (!may_overwrite(to_past(past), news)) return;
+  if (file_->is_inherited() && !news.has_run && may_have_been_overtaken(status, past)) return;
   if (ended) host_.metrics.count_ending(status);
   if (ended) Farewells::note_if_owed(record(), status);
   if (!ended) Farewells::note_where_to_ask(record(), status);

@@ -173,6 +173,12 @@ void StatusWriter::write_rate(const Summary& summary, Instant now, v1::Migration
     status.set_time_left_s(to_seconds(*left));
 }
 
+bool may_have_been_overtaken(const v1::Migration& attempt,
+                             const std::optional<v1::Migration>& past) {
+  return attempt.role() == v1::ROLE_DESTINATION && past && past->berth() != attempt.berth() &&
+         past->outcome() != v1::OUTCOME_FAILED && past->outcome() != v1::OUTCOME_CANCELLED;
+}
+
 v1::Migration as_shown(v1::Migration status) {
   if (!status.has_kept_in()) return status;
   status.set_phase(status.kept_in());
