@@ -151,6 +151,23 @@ def test_no_other_host_gets_the_launched_vmm_after_a_restart(rig, a):
         assert a.wait(id).outcome == "completed"
 
 
+def test_a_launch_from_before_a_restart_keeps_no_host_out_once_its_move_is_over(rig, a):
+    vm, c, asked = rig.vm(SMALL), rig.host("c"), rig.directory / "asked"
+    b = rig.host("b", {"launcher.command": ["sh", "-c", f"echo >>{asked}"]})  # As systemctl does.
+    vm.boot(a)
+    id = a.migrate(vm.name, b).id
+    wait_until(asked.exists, "the launcher")
+    b.kill()
+    b.start()
+    wait_until(lambda: asked.read_text().count("\n") > 1, "the second launch")
+    arriving = vm.expect(b)
+    assert a.wait(id).outcome == b.wait(id).outcome == "completed"
+    arriving.process.kill()
+    wait_until(lambda: vm.name not in b.vms(), "the VM to go")
+    vm.boot(c), vm.expect(b)
+    assert c.wait(c.migrate(vm.name, b).id).outcome == "completed"
+
+
 def test_a_vmm_that_an_operator_has_started_goes_on_waiting_after_a_cancel(rig, a):
     vm = rig.vm(SMALL)
     with SlowLauncher(rig, vm) as launcher:

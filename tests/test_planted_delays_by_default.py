@@ -1,5 +1,7 @@
 """With the default `link.silence`, lanes go down in a stall. `explain` still blames its host."""
 
+import time
+
 import pytest
 from test_planted_delays import Move, RewrittenMove, let_planted_time_pass, stop
 from test_planted_delays import planted  # noqa: F401
@@ -41,3 +43,16 @@ def test_a_thread_that_stops_at_the_source(rig, b, planted):  # noqa: F811
         a.plant("hashing sleeps")
         move.run()
         assert blamed(move) in THE_SOURCES_FAULT
+
+
+def test_a_source_that_was_stopped_well_before_the_fault(rig):
+    """For longer than a heartbeat, but not yet for so long that its lanes are given up."""
+    rig.config["link.silence"] = "2s"
+    a, b = rig.host("a"), rig.host("b")
+    move = Move(rig, a, b)
+    stop(a)
+    time.sleep(0.7)
+    move.run_until_it_waits()
+    let_planted_time_pass()
+    a.resume()
+    assert blamed(move) in THE_SOURCES_FAULT

@@ -2,9 +2,12 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
+import grpc
 import pytest
 from fleets import CELL, start_fleet
+from grpc.experimental import session_cache
 from support import TAKEN, reload
 
 NEW_CA = """openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 999
@@ -34,6 +37,19 @@ def append(file, text):
         opened.write(text)
 
 
+def uncordon_in_resumed_sessions(planner, tls, host):
+    files = (Path(tls[key]).read_bytes() for key in ("tls.ca", "tls.key", "tls.certificate"))
+    credentials = grpc.ssl_channel_credentials(*files)
+    cache = session_cache.ssl_session_cache_lru(8)
+    options = [("grpc.use_local_subchannel_pool", 1), ("grpc.ssl_session_cache", cache)]
+    request = bytes([10, len(host)]) + host.encode()
+    for _ in range(3):
+        with grpc.secure_channel(f"{planner.address}:7430", credentials, options) as channel:
+            with pytest.raises(grpc.RpcError) as refusal:
+                channel.unary_unary("/pageferry.v1.Fleet/Uncordon")(request, timeout=60)
+            assert refusal.value.code() == grpc.StatusCode.PERMISSION_DENIED
+
+
 @pytest.mark.parametrize("issuer_is", ["shown", "in the file of CAs"])
 def test_a_planner_obeys_no_operator_whose_issuer_is_revoked(rig, root, issuer_is):
     operator = rig.authority("sub").issue("operator", "eve") | {"tls.ca": root / "ca.crt"}
@@ -49,6 +65,7 @@ def test_a_planner_obeys_no_operator_whose_issuer_is_revoked(rig, root, issuer_i
         assert reload(planner)["event"] == TAKEN
     plane.await_hosts(1)
     assert plane.cli("uncordon", "a", file=as_eve).returncode != 0
+    uncordon_in_resumed_sessions(plane.active_planner(CELL), operator, "a")
     assert plane.hosts()["a"]["state"] == "STATE_CORDONED"
 
 

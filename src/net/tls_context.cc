@@ -130,10 +130,9 @@ bool TlsContext::revokes(std::string_view pem_certificate, std::string_view pem_
   Chain whole(
       X509_build_chain(sk_X509_value(own.get(), 0), shown.get(), store, 1, nullptr, nullptr));
   ERR_clear_error();
-  for (const Chain* chain : {&own, &shown, &whole}) {
-    for (int i = 0; i < sk_X509_num(chain->get()); ++i) {
-      if (is_revoked(store, sk_X509_value(chain->get(), i))) return true;
-    }
+  if (!whole) return true;  // A session that was resumed shows no chain.
+  for (int i = 0; i < sk_X509_num(whole.get()); ++i) {
+    if (is_revoked(store, sk_X509_value(whole.get(), i))) return true;
   }
   return false;
 }

@@ -33,7 +33,7 @@ class TlsContext {
   std::optional<std::chrono::sys_seconds> revocations_expiry() const;
 
   // For a peer that another library has verified, with the chain that it showed. What is no
-  // certificate counts as revoked, and so does one whose issuer is.
+  // certificate counts as revoked, and so does one whose issuer is, or cannot be told.
   bool revokes(std::string_view pem_certificate, std::string_view pem_chain) const;
 
   // Whom a stream has authenticated. It keeps this for as long as it is open. It fails if they were

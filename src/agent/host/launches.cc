@@ -80,11 +80,14 @@ void Launches::end_search(AttemptId attempt, bool found) {
     forget(launches_, launch);
   } else if (launch != launches_.end()) {
     launch->until = now() + timeout_;
-    launch->is_launching = false;
     launcher_.note_pending(*launch);
   } else if (auto older = std::ranges::find_if(inherited_, is_alike);
              found && older != inherited_.end()) {
     forget(inherited_, older);
+  }
+  // This was the migration for which an earlier agent launched, or its source has given that up.
+  for (auto* among : {&launches_, &inherited_}) {
+    for (Search& other : *among) other.is_launching &= !is_alike(other);
   }
   searches_.erase(search);
   discard_strays();

@@ -63,7 +63,7 @@ void SlowFaults::look_at_destination(const Observation& seen, Instant now) {
   }
   if (since == kNever) return;
 
-  Surroundings around(read_events(ring_, since - look_back_), migration_, now);
+  Surroundings around(read_events(ring_, since, look_back_), migration_, now);
   for (const SlowFault& slow : seen.slowest_faults) {
     if (kept_.contains(number_of(slow))) continue;
     Footprint page = slow.lent_from ? Footprint{{*slow.lent_from, *slow.lent_from + 1}, 1}
@@ -99,7 +99,7 @@ void SlowFaults::look_at_source(const Observation& seen, const List& heard, Inst
   }
   if (news.empty()) return;
 
-  Surroundings around(read_events(ring_, since - look_back_), migration_, now);
+  Surroundings around(read_events(ring_, since, look_back_), migration_, now);
   // Loss and queues lower the measured rate, and what they cost is not the wire's.
   Rate wire = std::max(seen.link_rate, nominal_);
   for (const v1::SlowFault* theirs : news) {

@@ -53,11 +53,13 @@ void forget_locks_of_a_stopped_agent(std::vector<ThreadSpan>& spans) {
 
 }  // namespace
 
-std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since) {
+std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since, Duration lead) {
   std::vector<TraceEvent> events;
+  std::optional<Instant> oldest;
   int old = 0;
   ring.read_back([&](TraceEvent event) {
-    old = event.time < since ? old + 1 : 0;
+    if (!oldest && event.time < since) oldest = event.time - lead;
+    old = oldest && event.time < *oldest ? old + 1 : 0;
     if (old > 0) return old < kOldInARow;
     if (is_noted_at_its_end(event)) event.time -= event.length;
     events.push_back(event);

@@ -29,7 +29,9 @@ struct Interval {
 
 // The events from `since` on, oldest first. Those that are noted when they end, such as a wait for
 // a lock, are moved to when they began.
-std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since);
+// They begin `lead` before the last event before `since`, so that a stopped agent's are among them.
+std::vector<TraceEvent> read_events(const driver::EventRing& ring, Instant since,
+                                    Duration lead = {});
 
 // What one thread did from one of its events until the next.
 struct ThreadSpan {
