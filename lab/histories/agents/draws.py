@@ -93,6 +93,8 @@ WIDOW_AIMS = [
         ("save", "widow_and_lose_the_other", "source"),
         ("load", "lose_both_in_a_cut", None),
         ("loaded", "lose_both_in_a_cut", None),
+        ("load", "lose_as_it_is_to_stay", None),
+        ("pause", "widow_unheard", "source"),
     )
     for more in (
         [],

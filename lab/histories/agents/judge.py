@@ -68,14 +68,15 @@ RESTARTS = {
     "restart_behind_stopped_vmm",
     "power_off",
     "take_back",
+    "widow_unheard",
 }
 CUTS = {"cut", "reset", "loss", "damage", "outage", "one_channel", "abandon_in_a_cut"}
 CUTS |= {"small_packets", "widow_in_a_cut", "lose_both_in_a_cut", "widow_and_abandon"}
 BAD_DISKS = {"full_disk", "failing_disk", "hung_disk"}
 STOPS = {"stop", "long_stop", "late_order", "kill_vmm_behind_stopped_agent"}
-VMM_STOPS = {"stop_vmm", "restart_behind_stopped_vmm"}
+VMM_STOPS = {"stop_vmm", "restart_behind_stopped_vmm", "lose_as_it_is_to_stay"}
 STALLS = RESTARTS | CUTS | STOPS | {"stop_vmm", "slow_link", "kill_vmm", "long_path", "crawl"}
-STALLS |= {"widow_and_lose_the_other"}
+STALLS |= {"widow_and_lose_the_other", "lose_as_it_is_to_stay"}
 # How long an agent is given to act on what it has been told, on a busy machine.
 MOMENT_S = 0.5
 WAITS = {
@@ -611,34 +612,29 @@ class Judge:
         return m.source_died < INF and any(f["move"] == m.number for f in outages)
 
     def was_to_stay(self, m):
-        """The source had a cause to keep the VM, and its VMM died before it had resumed it."""
-        if m.ran or self.was_sought_a_vmm(m):
+        """The source had a cause to keep the VM, and its VMM died once it began to resume it."""
+        resuming = when(first(m.here, what="call", name="resume"))
+        if m.ran or resuming == INF:
             return False
-        causes = [op["t0"] for op in m.ordered("cancel")] + [t for t, f in m.flags if f & 1]
+        causes = [op["t0"] for op in m.ordered("cancel") + m.ordered("take-back")]
+        causes += [t for t, f in m.flags if f & 1]
         causes += [f["t"] for f in m.faults if f["kind"] == "hangup"]
         causes += [m.to_died, when(first(m.there, what="return", name="load", failed=1))]
-        causes += [m.paused["t"] + self.timeout_s("pause")]
-        if self.has_timed_out(m, by=self.r.gone(m.g)):
-            causes.append(0)
-        says_so = any("before it had resumed" in s["reason"] for s in m.seen[m.source])
-        # An agent that has restarted may have decided that, and not know it any more.
-        has_forgotten = self.r.restarts(m.source, m.paused["t"], m.over) and (
-            m.last_word(m.source).get("outcome") != "OUTCOME_LOST"
-        )
-        was_resuming = first(m.here, what="call", name="resume")
-        return min(causes) < self.r.gone(m.g) + 0.05 and (says_so or was_resuming or has_forgotten)
+        causes += [m.paused["t"] + self.timeout_s("pause") - MOMENT_S]
+        return min(causes) < resuming or self.has_timed_out(m, by=resuming)
 
     def was_sought_a_vmm(self, m):
         return any("only copy" in s["waiting_for"] for s in m.seen[m.source])
 
     def only_copy(self, m):
-        """The source's VMM has died, and its agent had all memory and the state."""
+        """The source's VMM has died, and has left all memory and the state behind."""
         died, saved = m.source_died, first(m.here, what="return", name="save", failed=0)
         if died == INF or not saved or m.stayed or not first(m.waits, what="ends", done=True):
             return
-        is_deaf = self.r.was_down(m.source, saved["t"], died) or "hangup" in m.kinds
-        has_state = first(m.there, what="call", name="load") or (
-            saved["t"] + MOMENT_S < died and not is_deaf and not m.kinds & VMM_STOPS
+        has_state = (
+            first(m.there, what="call", name="load")
+            or (saved["t"] + MOMENT_S < died and not m.kinds & VMM_STOPS)
+            or (first(self.r.of["end_vmm"], g=m.g, how="detach") and first(m.here, what="exit"))
         )
         if not (has_state or self.was_sought_a_vmm(m)) or self.was_given_up(m):
             return
@@ -858,9 +854,14 @@ class Judge:
             error = op.get("error", "")
             if op["code"] == 0:
                 runs_on = m.stayed or m.source_died < INF
+                # If its VMM has died meanwhile, an operator may have sent the VM on after all.
+                is_revoked = any(
+                    op["t0"] < retry["t"] and retry["t0"] < when(m.ran) and retry["code"] != 5
+                    for retry in m.ordered("retry")
+                )
                 self.hold(
                     [38, 9],
-                    m.lied or (runs_on and not m.ran),
+                    m.lied or (runs_on and (not m.ran or is_revoked)),
                     m,
                     f"{op['host']} accepted a cancel, and the VM did not stay",
                 )

@@ -21,7 +21,8 @@ PATIENCE = 75
 WANT_VM, ALLOW_POSTCOPY, START_POSTCOPY, ALLOW_THROTTLE = 1, 2, 4, 8
 REFUSED, COPYING, OFFERED = 1, 2, 3
 OF_BOTH_HOSTS = """kill_both cut reset loss damage outage abandon_in_a_cut small_packets
-    widow_in_a_cut widow_and_lose_the_other lose_both_in_a_cut widow_and_abandon""".split()
+    widow_in_a_cut widow_and_lose_the_other lose_both_in_a_cut widow_and_abandon
+    lose_as_it_is_to_stay""".split()
 
 
 class Move:
@@ -643,6 +644,22 @@ class Move:
                             guest.end("fault")
                         time.sleep(rnd.choice([0, 0.1]))
                     time.sleep(gap)
+            elif kind == "lose_as_it_is_to_stay" and not self.is_decided():
+                self.leaving.signal(signal.SIGSTOP)
+                if self.waiting and rnd.random() < 0.5:
+                    self.waiting[-1].end("fault")
+                else:
+                    self.threads.append(world.spawn(self.order, "cancel", self.source))
+                time.sleep(gap + 0.1)
+                self.leaving.end("fault")
+            elif kind == "widow_unheard":
+
+                def die_later():
+                    time.sleep(0.7)
+                    if not self.is_decided():
+                        self.leaving.end("fault")
+
+                host.restart(meanwhile=die_later)
             elif kind == "widow_and_abandon":
                 with world.rules(*both_ways):
                     if not self.is_decided():
