@@ -19,3 +19,6 @@ And `uncordon` gave a drained host a turn beyond the limits.
 The planner saw the same as when a reboot agent comes up before the host's agent. Now each report says how long ago the host booted, and the planner compares that with when it took the lock back, by its own clock.
 A later planner has no such time, and does not count the reboot. An agent of 95c73a8 does not say, and counts as before.
 Tests: `test_a_crash_is_no_patch_after_the_lock_went_back_while_the_agent_was_down`, `Rollout.ABootIsAPatchOnlyIfItIsKnownToHaveComeBeforeTheLockWentBack`.
+
+That dated the boot by one report, and so too late by the time that the report was on its way. On a busy machine a true reboot then passed for a crash, and the rollout waited for a second. Found by our CI, as a rare timeout of `test_a_rollout_is_not_done_without_a_host_that_was_away_as_it_began`.
+The planner now asks for more reports, for up to 10 s, until it knows which came first. Test: `Rollout.ABootIsAPatchThoughTheFirstReportOfItWasLongOnItsWay`.

@@ -7,6 +7,6 @@ pageferry_library(fleet
     cell_rollout.cc cell_status.cc cell_witnesses.cc host.cc
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 
-pageferry_test(fleet SOURCES drain_test.cc rollout_test.cc witness_test.cc)
+pageferry_test(fleet SOURCES drain_test.cc mishap_test.cc rollout_test.cc witness_test.cc)
 
 add_subdirectory(planner)

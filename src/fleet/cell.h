@@ -130,7 +130,7 @@ class Cell {
   void adopt_grants();
   void take_back_untold_grants();
   void take_back_rebooted();
-  bool has_used_its_grant(const Host& host) const;
+  std::optional<bool> has_used_its_grant(const Host& host) const;
   bool is_to_be_emptied(const Host& host) const;
 
   // cell_claims.cc

@@ -12,6 +12,8 @@ namespace {
 
 using enum Error::Kind;
 
+constexpr Duration kTimeToDateABoot = 10s;
+
 Result<> check_empty(const Host& host) {
   if (!host.migrations.empty()) {
     return fail(kRefused, "{} migrations are under way on it", host.migrations.size());
@@ -268,13 +270,14 @@ Result<bool> Cell::grant_reboot(const std::string& name, uint64_t ticket) {
       if (is_only_cordoned(mark)) return fail(kRefused, "it is cordoned");
       PF_TRY(check_rollout_lets_reboot(name));
       mark.clear_untold();
+      host.due_grant = mark.grant();
       set_mark(name, mark);
       return false;
     }
     // Former witnesses are still needed, and this host may be one.
     bool is_kept = host.closed && keeps_grant(mark, host) && host.obeyed >= host.door_orders &&
                    mark.version() <= safe_ && intent_.witnesses().former().empty();
-    if (is_kept) host.told_yes = now_, host.untold_grant = 0;
+    if (is_kept) host.told_yes = now_, host.untold_grant = host.due_grant = 0;
     return is_kept;
   }
 
@@ -342,10 +345,17 @@ void Cell::adopt_grants() {
 // and once no new one would be given.
 void Cell::take_back_untold_grants() {
   for (auto& [name, host] : hosts_) {
-    if (host.untold_grant == 0) continue;
+    if (host.untold_grant == 0 && host.due_grant == 0) continue;
     v1::Mark mark = mark_of(intent_, name);
     bool cannot_keep = !host.granted && !host.disk_problem.empty();
     bool is_stopped = is_only_cordoned(mark) || !check_rollout_lets_reboot(name);
+    // A planner too old to note that may have told it, so it is only held back.
+    if (host.due_grant != 0 &&
+        (is_stopped || mark.grant() != host.due_grant || has_rebooted(mark, host))) {
+      if (std::exchange(host.due_grant, 0) == mark.grant()) mark.set_untold(true);
+      set_mark(name, mark);
+    }
+    if (host.untold_grant == 0) continue;
     if (is_offered(mark, host)) {
       bool is_void = cannot_keep || is_stopped || !is_out(mark);
       if (!is_void || host.granted || host.obeyed < host.door_orders) continue;
@@ -360,11 +370,15 @@ void Cell::take_back_untold_grants() {
 }
 
 // A reboot agent may come up before the host's agent. But if it gave the lock back before the boot,
-// that was a crash. If an earlier planner took it back, nobody knows.
-bool Cell::has_used_its_grant(const Host& host) const {
-  if (!mark_of(intent_, host.name).steady_came_first() || !host.booted) return true;
+// that was a crash. If an earlier planner took it back, nobody knows. It is empty while a
+// report that is quicker on its way may yet tell.
+std::optional<bool> Cell::has_used_its_grant(const Host& host) const {
+  if (!mark_of(intent_, host.name).steady_came_first() || !host.boot) return true;
   auto gave_back = first_gave_back_.find(host.name);
-  return gave_back != first_gave_back_.end() && *host.booted <= gave_back->second;
+  if (gave_back == first_gave_back_.end()) return false;
+  if (host.boot->latest <= gave_back->second) return true;
+  if (host.boot->earliest > gave_back->second) return false;
+  return now_ < host.boot->first_heard + kTimeToDateABoot ? std::nullopt : std::optional(false);
 }
 
 // Reboot agents also say "steady" whenever they start, so only a new boot id proves a reboot.
@@ -379,7 +393,12 @@ void Cell::take_back_rebooted() {
     if (!host || (*host)->granted || (*host)->obeyed < (*host)->door_orders) continue;
     v1::Mark mark = mark_of(intent_, name);
     if (is_offered(mark, **host)) continue;
-    bool rebooted = has_rebooted(mark, **host) && has_used_its_grant(**host);
+    std::optional<bool> used = has_rebooted(mark, **host) ? has_used_its_grant(**host) : false;
+    if (!used.has_value()) {
+      if ((*host)->obeyed + 1 == (*host)->next_orders) (*host)->ask();
+      continue;
+    }
+    bool rebooted = *used;
     if (rebooted && mark.patches() && !mark.untold()) intent_.mutable_unpatched()->erase(name);
     if (rebooted) news_.push_back(fmt::format("{} is back from its reboot", name));
     bool is_still_its_turn =

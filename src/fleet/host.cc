@@ -155,9 +155,14 @@ std::vector<Ending> Host::absorb(const v1::Report& report, const Policy& policy,
   heard = now;
   report_number = report.number();
   obeyed = std::max(obeyed, std::min(report.obeyed(), next_orders - 1));
-  if (facts.boot_id() != report.facts().boot_id()) booted.reset();
+  if (facts.boot_id() != report.facts().boot_id()) boot.reset();
   facts = report.facts();
-  if (facts.has_up_s()) booted = std::min(booted.value_or(now), before(now, facts.up_s()));
+  if (facts.has_up_s()) {
+    if (!boot) boot = {Instant::min(), now, now};
+    boot->latest = std::min(boot->latest, before(now, facts.up_s()));
+    bool answers = report.obeyed() != 0 && report.obeyed() == next_orders - 1;
+    if (answers) boot->earliest = std::max(boot->earliest, before(told, facts.up_s()));
+  }
   if (!may_have_unseen_vms()) accounted = now;
   closed = report.closed();
   awaits_door = !report.has_closed();

@@ -84,6 +84,13 @@ struct Ended {
   Instant at;
 };
 
+// When a host booted. A report tells how long ago, and was itself on its way for an unknown time.
+struct Boot {
+  Instant earliest;
+  Instant latest;
+  Instant first_heard;
+};
+
 // Stands for a migration's id in the intent. It is the same in every planner.
 uint32_t digest_of(const v1::Migration& migration);
 uint32_t digest_of_boot(const v1::HostFacts& facts);
@@ -120,7 +127,7 @@ struct Host {
   bool present = false;
   bool is_forgotten = false;  // By an operator, until it reports again.
   Instant heard;
-  std::optional<Instant> booted;  // At the latest, if its agent tells.
+  std::optional<Boot> boot;  // If its agent tells.
   Instant sound;      // When it last reported with nothing that keeps it from a reboot but its VMs.
   Instant accounted;  // When it last reported with every VMM attached.
   uint64_t report_number = 0;
@@ -137,6 +144,7 @@ struct Host {
   std::optional<uint64_t> grant;  // Its number, unless the agent is too old to keep one.
   Instant told_yes;               // When its reboot agent last was.
   uint64_t untold_grant = 0;      // One of this term that its reboot agent has never been told of.
+  uint64_t due_grant = 0;  // One whose `untold` this term has cleared, and that it has yet to tell.
   std::string disk_problem;
   uint64_t copy_version = 0;
   bool needs_copy = false;

@@ -631,6 +631,27 @@ TEST_F(Rollout, ABootIsAPatchOnlyIfItIsKnownToHaveComeBeforeTheLockWentBack) {
   EXPECT_EQ(boot_unheard(-10s, false), 1);
 }
 
+TEST_F(Rollout, ABootIsAPatchThoughTheFirstReportOfItWasLongOnItsWay) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  ASSERT_TRUE(may_reboot("a"));
+  FakeHost& a = hosts_["a"];
+  a.silent = true;
+  pass(1min);
+  const Instant booted = now_ - 1s;
+  ASSERT_TRUE(cell_->handle_steady("a"));
+  pass(20s);
+  a.report.mutable_facts()->set_boot_id("second");
+  a.report.clear_granted();
+  restart_agent("a");
+  a.booted = booted + 10s;  // So it seems, if the report was written that long ago.
+  pass(50ms);
+  a.booted = booted;
+  pass();
+  EXPECT_EQ(cell_->rollout().patched(), 1);
+}
+
 TEST_F(Rollout, GivesNoFirstYesOnceItIsStoppedOrTheHostIsCordoned) {
   for (int order = 0; order < 6; ++order) {
     hosts_.clear();
@@ -672,6 +693,25 @@ TEST_F(Rollout, GivesNoFirstYesInAPauseUnderTheNextPlannerAndCountsNoCrashMeanwh
     crashes ? reboot("a") : patch("a");
     EXPECT_EQ(cell_->rollout().patched(), crashes ? 0 : 1);
   }
+}
+
+TEST_F(Rollout, GivesNoFirstYesInAPauseThatCameJustAsTheNextPlannerWasAboutTo) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+  elect();
+  start(1, 1);
+  offer_grant("a");
+  pass();
+  elect();
+  uint64_t ticket = cell_->ask_to_reboot("a").value();
+  pass(200ms);
+  ASSERT_FALSE(cell_->grant_reboot("a", ticket).value());
+  ASSERT_TRUE(cell_->pause_rollout("by hand"));
+  EXPECT_FALSE(may_reboot("a"));
+  pass();
+  elect();
+  EXPECT_FALSE(may_reboot("a"));
+  ASSERT_TRUE(cell_->resume_rollout());
+  EXPECT_TRUE(may_reboot("a"));
 }
 
 TEST_F(Rollout, AHostThatFallsSilentAsItTakesItsGrantKeepsItsTurn) {
