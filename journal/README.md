@@ -86,6 +86,7 @@ wrong.
 ## How we know that it is right
 - [audit](audit.md): what independent audits found, and their verdict on each change to a test.
 - [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
+- [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
 - [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [simulator](simulator.md): the first deterministic simulator, and the bugs that it found. *Replaced by the next.*
@@ -113,42 +114,21 @@ wrong.
 
 ## Bugs
 Each has a page: who found it, how it showed, its cause, its cure and its test. Those that are open come first.
-[promises-checked](promises-checked.md) has the list of promises, and what each check of them found.
+[promises-checked](promises-checked.md) has the list of promises, and what each check of them found. [cost-of-the-cures](cost-of-the-cures.md) has the timings.
 
 | bug | state | what the cure cost |
 | --- | --- | --- |
-| [One poisoned page killed the source's agent, and every agent after it](bug-a-poisoned-page-killed-every-agent.md) | partly fixed | That VM's memory is read through its file from then on, which is slower. In postcopy the page itself is lost, and nothing can bring it back. |
-| [A VMM that holds its file's lock keeps the agent from being replaced](bug-agent-cannot-be-killed.md) | open | None, since only the documents have changed. |
-| [`status` does not tell of a VM that has arrived stopped](bug-arrived-stopped-untold.md) | open |  |
-| [A stalled QEMU still has its blocker when the ending is told](bug-blocker-outlasts-the-ending.md) | open |  |
+| [A VMM that kept its memory's file busy as it attached froze the agent](bug-attaching-vmm-froze-the-agent.md) | partly fixed | Each VMM with huge pages starts a short-lived process as it attaches. One that keeps its file's lock busy for over 20 ms, five times in a row, is turned away and has to attach again. |
 | [On real processes a fault can find more bulk ahead of it than the bound](bug-bulk-ahead-on-real-processes.md) | open |  |
-| [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](bug-changed-socket-hides-vms.md) | partly fixed | An agent writes a small file beside its API socket, and in a fleet another in `state_dir`. |
-| [A managed move that had completed was called `unknown` after a restart on an old disk](bug-completed-move-called-unknown.md) | partly fixed | None beyond that of [asking the peer](bug-source-never-learnt-an-unsaved-ending.md). |
-| [A cordoned host took a VM from `pageferry migrate`](bug-cordoned-host-takes-a-vm.md) | partly fixed | No VM can be moved there by hand either. `cordon` and `uncordon` wait for the host to report. |
-| [A drain succeeds though its VM was lost with both hosts](bug-drain-succeeds-after-both-hosts-crash.md) | open |  |
-| [After a full disk, `explain` lacks its own half and says that nothing is missing](bug-explain-after-a-full-disk.md) | open |  |
+| [A destination says `failed`, and after a `retry` says `completed`](bug-failed-and-then-completed.md) | partly fixed | A destination that waits for another attempt shows an open migration, and needs an `abandon` of its own if the source is lost meanwhile. |
 | [With many vCPUs, the p99 of faults is over 5 ms](bug-faults-over-5-ms.md) | open |  |
-| [Four empty VMs keep all others from booting](bug-four-empty-vms-fill-a-host.md) | open |  |
-| [A cancel during the launch left a VMM behind](bug-launched-vmm-left-behind.md) | partly fixed | A VMM that an operator starts with the same source, within `launcher.timeout` of a launch that brought none, is taken for the launcher's and discarded once. |
-| [Page lending can lose a VM whose kernel fails in the middle of an `mmap`](bug-lending-can-leave-a-hole.md) | open |  |
-| [libvirt does not notice that the link names another QEMU](bug-libvirt-misses-another-qemu.md) | open |  |
-| [Any local user can keep a host from being rebooted](bug-local-user-blocks-a-reboot.md) | open | None, since nothing has changed. |
-| [A source calls a VM lost that has arrived and moved on](bug-moved-on-vm-called-lost.md) | open |  |
-| [The source discarded a whole VM that had never run at the destination](bug-never-run-vm-discarded.md) | partly fixed | One word of the ledger that the VMM writes, a flag in `Status`, and the command `take-back`. A VM that has a manager cannot be taken back. |
-| [A VM whose source VMM has died is lost if its one attempt fails](bug-no-second-attempt.md) | open |  |
-| [A destination refused the only copy of a domain over a busy disk](bug-only-copy-refused-over-a-disk.md) | partly fixed | A destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long. |
-| [A domain's memory is taken to be what it started with](bug-plugged-memory-is-not-followed.md) | open |  |
-| [`qom-set` swaps a disk behind the comparison of the disks](bug-qom-set-swaps-a-disk-unnoticed.md) | open |  |
-| [A reboot that was refused counted as granted, and as a patch](bug-refused-reboot-counts-as-granted.md) | partly fixed | None. |
-| [Restarting the source's agent loses a VM whose source VMM has died](bug-restart-drops-the-only-copy.md) | open |  |
-| [A VM that a cancel has resumed is called `STILL PAUSED`, and cannot be moved](bug-resumed-vm-called-still-paused.md) | open |  |
-| [A revocation fails the moves that a host makes with its new certificate](bug-revocation-goes-by-name.md) | open |  |
-| [A rollout was done without the hosts that its planner had not heard](bug-rollout-done-without-a-host.md) | partly fixed | The intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way. |
-| [A restarted agent says that a QEMU has ended, which still runs](bug-running-qemu-said-to-have-ended.md) | open |  |
-| [A shutdown misses a postcopy that only a stalled VMM knows of](bug-shutdown-misses-a-stalled-vmm.md) | open |  |
-| [A move that waits for a manager's claim is said to finish by itself](bug-unclaimed-move-said-to-finish-by-itself.md) | open |  |
-| [A restarted source says `unknown` of a managed move, and then `completed`](bug-unknown-and-then-completed.md) | open |  |
-| [A grant that was given back unused went on counting](bug-unused-grant-stays-in-the-mark.md) | partly fixed | A reboot agent that gives the lock back and reboots all the same is asked for a second reboot. |
+| [A VMM that punched holes in its ledger delayed the faults of other VMs](bug-holes-in-a-ledger-delay-others.md) | partly fixed | The agent's unit has one more capability, `CAP_LINUX_IMMUTABLE`. A source frees its fingerprints only once it has stopped repeating its ending. After going back to an older agent in mid-move, they stay until that VM next moves. |
+| [A VM whose source VMM has died can go to no other destination](bug-kept-vm-has-one-destination.md) | open |  |
+| [Page lending could lose writes, or the VM](bug-lending-can-leave-a-hole.md) | partly fixed | Each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. That call waits for every core of the host: beside a real-time process with bursts of 30 ms, a tester saw the slowest fault rise from 4 ms to between 16 and 29, and the stall in taking back rise three to five times. By reading, a real-time thread that never yields, with throttling off, could hold it up for good. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends. |
+| [Any local user could keep a host from being rebooted](bug-local-user-blocks-a-reboot.md) | partly fixed | While there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if no agent of this version has had it attached, and its VMM has forked away from the library's threads, under a name that no VMM had before. |
+| [On a path of over 200 ms, healthy lanes were given up again and again](bug-long-path-loses-its-lanes.md) | partly fixed | On a path whose round trip is over 100 ms, a silent lane is noticed after two round trips, and not within the default 250 ms. That is at most ten times the usual wait. Shorter paths are as before. |
+| [A VM that has a manager gets no second attempt](bug-managed-vm-gets-no-second-attempt.md) | open |  |
+| [A VM whose source VMM has died is lost if its one attempt fails](bug-no-second-attempt.md) | partly fixed | One more round trip before the pause, in which the VM still runs and writes. A second attempt waits for an operator, and sends all memory again. There is a new command, `retry`. Version 8 of the wire has four more flags and one more field. |
 | [`max-rate 0Mbit` lifted the cap](bug-a-cap-of-zero-lifted-the-cap.md) | fixed | A script that said `0Gbit` for no cap has to say `none`. |
 | [With lending, a kill between settling and sealing left a move that never ended](bug-a-kill-before-sealing-left-pages-lent.md) | fixed | None. |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](bug-a-lane-that-was-never-up-was-unexplained.md) | fixed | One more event for each lane. |
@@ -156,73 +136,113 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A manager's leave to slow the guest was read only from its first order](bug-a-managers-leave-to-throttle-was-read-once.md) | fixed | None. |
 | [A move lost its room when its source could not tell of it](bug-a-move-loses-its-room.md) | fixed | Each move waits for a write of the intent, which has a new field, and its end is another. A dead source holds its room until `uncordon --dead`. |
 | [`explain` now and then left much of a fault on a small page unexplained](bug-a-neighbours-request-left-a-fault-unexplained.md) | fixed | One optional field in `SlowFault`. With a destination that lacks it, the old answer is given. |
+| [One poisoned page killed the source's agent, and every agent after it](bug-a-poisoned-page-killed-every-agent.md) | fixed | That VM's memory is read through its file from then on, which is slower. Each loan is copied once more. A restarted agent first reads a ledger's bitmaps, which are 50 MB for 768 GiB. In postcopy the page itself is lost, and nothing can bring it back. |
 | [A thread that touched a punched huge page waited until postcopy ended](bug-a-punched-huge-page-was-never-served.md) | fixed | Such a fault takes a millisecond more than the zeroing of its page. |
 | [A host that refused a page of a memfd killed the VMM, or had stale bytes delivered](bug-a-refused-page-of-a-memfd.md) | fixed | One `madvise` for each chunk that precopy reads for the first time, in place of a page fault for every fourth. A source has its bitmaps (about 50 MiB for 768 GiB) before `migrate` answers. |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](bug-a-restart-said-that-the-vmm-had-no-log.md) | fixed | None. |
+| [`abandon` is accepted while the other host's agent only restarts](bug-abandon-in-a-restart.md) | fixed | It waits for 5 s of silence, or `migration.peer_timeout` if that is less. |
 | [`abandon` destroyed a VM that was handed over and whole](bug-abandon-of-a-whole-vm.md) | fixed | A VMM that hangs in `resume` has to be killed instead. |
 | [`abandon` was accepted while the VMM lived](bug-abandon-while-the-vmm-lives.md) | fixed | The history has each VMM's presence id. For a record of an older agent, any VMM that is not attached blocks `abandon`. |
+| [An abort that crossed the offer of a paused domain lost it](bug-abort-crossed-the-offer.md) | fixed | A flag in the C API. Between the save and the offer, `domjobabort` waits for the source's agent, also while that is down. An older agent passes over the flag, and the abort then waits for the offer and is refused. |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](bug-abort-does-not-stop-reboots.md) | fixed | After an abort, its unpatched hosts are granted no reboot until a rollout is started. |
 | [At the offer, `domjobabort` succeeded and did nothing](bug-abort-that-did-nothing.md) | fixed | An abort that crosses the end of a move is now an error, where QEMU says nothing. |
 | [An aborted move set a paused domain running](bug-aborted-move-ran-a-paused-domain.md) | fixed | None. |
+| [A VMM that held its file's lock kept the agent from being replaced](bug-agent-cannot-be-killed.md) | fixed | A frame that turns small pages with data into holes starts a process, which took 0.11 ms in a small program on a busy machine. So does the end of each move at its source. The agent's sandbox has to allow `cachestat()`. |
+| [An agent that was short of processes did not stop on SIGTERM](bug-agent-short-of-processes-did-not-stop.md) | fixed | If it is stopped in such a shortage, the memory that it was to free stays until that VMM exits or next moves. |
 | [A user that could not be looked up stopped the agent for good](bug-agent-stopped-for-good.md) | fixed | An agent with a bad configuration is started once a second, and logs its complaint each time. Guests still wait for as long as the outage lasts. |
 | [A restarted agent waited for dead VMMs, and would not stop](bug-agent-waited-for-dead-vmms.md) | fixed | None. |
 | [An incoming VMM emptied the file that the source was still sending](bug-an-incoming-vmm-emptied-a-file-in-use.md) | fixed | One lock for each region. A VMM whose file is in use waits three seconds, and is then refused. |
+| [One host could fill the VMM that was launched for another](bug-another-host-could-fill-a-launched-vmm.md) | fixed | While a move waits for the VMM that it has launched, a VM of that name is refused from any other host. |
 | [A failed move could end another userfaultfd's registration](bug-another-userfaultfd-unregistered.md) | fixed | One more system call for each region when a VM stays. |
+| [A rollout counted a move as failed, or not at all, though its VM had arrived](bug-arrived-move-counted-as-failed.md) | fixed | None. |
+| [`status` did not tell of a VM that had arrived stopped](bug-arrived-stopped-untold.md) | fixed | `pageferry_note_running()` in the C API, and the field `arrived_stopped`. A watch of such a move exits with 17, where it exited with 0. The adapter's package needs the library of its own version. |
 | [A source that heard that the VM had arrived went on saying LOST](bug-arrived-vm-called-lost.md) | fixed | None. |
 | [Without the log, memory backends could change places](bug-backends-changed-places.md) | fixed | About 60 bytes of state for each backend. A source with an older adapter is not checked. |
 | [Under libvirt the status gave three times the true blackout](bug-blackout-counted-from-the-order.md) | fixed | None. `explain` still starts at the order to pause, and names the difference. |
+| [A stalled QEMU still had its blocker when the ending was told](bug-blocker-outlasts-the-ending.md) | fixed | `pageferry_wants_log()` in the C API. A resume at the source is answered only once QEMU's settings are back. |
 | [A fault found more bulk ahead of it than the bound](bug-bulk-ahead-of-a-fault.md) | fixed | A frame of bulk joins the queue 63 µs before the link needs it and not 68, and 42 µs and not 63 while the rate is in doubt. So a late thread leaves more gaps. The rate rises half as fast at most. In busy-2m that shows neither in the link's use nor in the time. |
+| [A move aborted a QEMU whose LSI controller was busy](bug-busy-lsi-controller-aborted-qemu.md) | fixed | A VM with a disk on such a controller no longer moves on pageferry, even when that is idle. |
 | [`cache=unsafe` was not refused](bug-cache-unsafe-not-refused.md) | fixed | A VM with such a writable disk no longer boots under `pageferry run`. |
 | [`cancel VM` was answered from an earlier move's record](bug-cancel-answered-from-an-earlier-move.md) | fixed | The name of an ended move is refused while an unknown VMM lives that has not attached. At a destination, a repeated cancel needs the id. |
 | [With `--max-postcopy`, each move of a libvirt domain was refused](bug-cap-keeps-a-domain-from-a-drain.md) | fixed | `drain --max-postcopy` without a deadline is refused for a host with a domain. |
+| [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](bug-changed-socket-hides-vms.md) | fixed | An agent writes a small file beside its API socket, and in a fleet another in `state_dir`. An empty host of a fleet reads /proc for each report. Two agents on one kernel hold up each other's reboots, as they should. |
 | [The workload of chaos was made smaller after a seed had failed](bug-chaos-workload-was-eased.md) | fixed | Episodes with the large VM take longer. One took 142 s for 109, beside the old code on a crowded machine. |
 | [`--check-config` passed files with which the agent could not start](bug-check-config-passed-bad-files.md) | fixed | It has to run on the host that the file is for. It cannot tell whether another program has one of the ports. |
+| [`check` said "ready" of a host whose agent could move nothing](bug-check-knew-only-the-files.md) | fixed | One more call in the agent's API. `check` now fails between a change of the files and the restart or reload, and on a host with `sources = []`. The agent logs its calls at the VMMs' socket. |
 | [`check` gave ten years to a certificate that expired tomorrow](bug-check-missed-an-expiry.md) | fixed | None. |
+| [`pageferry check` said "ready" of files with which the agent cannot start](bug-check-passed-what-cannot-start.md) | fixed | A user who may not make the agent's sockets gets a warning. |
 | [`check` said "ready" of a host that could take no VM](bug-check-tried-only-as-root.md) | fixed | None. Real-time priority and idle cores, which are only warnings, are still tried as the caller. |
 | [A destination wrote to the disks of a domain that it never got](bug-claim-wrote-the-disks.md) | fixed | One more exchange between the destination's agent and its QEMU in the blackout, two flags and a phase in the C API. The source's `cont` waits for the destination's word after any handover. |
 | [A capability that libvirt adds by itself sent memory in the clear](bug-cleartext-by-capability.md) | fixed | `--copy-storage-all` of a disk with checkpoints now needs `--tls` or `allow-cleartext-fallback`. |
 | [A QEMU that lacked one symbol sent memory in the clear](bug-cleartext-by-missing-symbol.md) | fixed | Without `allow-cleartext-fallback`, such a QEMU's domains move only with `--tls`, and a domain does not start while the adapter is missing. |
+| [Closing a rebooted destination's record makes the source discard its whole copy](bug-closed-record-discards-the-only-copy.md) | fixed | Such a source waits for a second order. One older than version 8 of the wire still discards. |
+| [A managed move that had completed was called `unknown` after a restart on an old disk](bug-completed-move-called-unknown.md) | fixed | None beyond that of [asking the peer](bug-source-never-learnt-an-unsaved-ending.md). |
 | [After a slow handover, a `cont` that failed cost the domain](bug-cont-failed-after-the-handover.md) | fixed | While the disks cannot be had, libvirt's monitor of that domain waits, and so does `virsh migrate`. |
 | [`cont` took the disks before the gate held it](bug-cont-took-the-disks.md) | fixed | A destination whose disk is locked tries for 5 s before the VM arrives stopped. |
+| [Status said that others kept the link full, which it cannot know](bug-contended-was-said-as-a-fact.md) | fixed | None. |
+| [A cordoned host took a VM from `pageferry migrate`](bug-cordoned-host-takes-a-vm.md) | fixed | No VM can be moved there by hand either, and `cordon` and `uncordon` wait for the host to report. **While a cell has no planner, none of its hosts takes a VM**, also for the seconds of a failover: `pageferry migrate` waits, and libvirt is refused. |
 | [A host that was called dead, and came back with its grant, was not counted as out](bug-dead-host-back-with-a-grant.md) | fixed | None. |
 | [One dead host stopped a whole rollout](bug-dead-host-stops-a-rollout.md) | fixed | Until a planner has seen a slow reboot end, it waits only a minute for room. So some VMs of the first hosts may move twice. |
 | [A VM whose VMM died while paused was said to run on](bug-dead-vm-said-to-run-on.md) | fixed | The field `outcome_for_peer`. |
+| [A detach went unheard if the connection had just broken](bug-detach-on-a-broken-connection.md) | fixed | None. |
 | [A device that was plugged in during a move saved zeros, or was left behind](bug-device-plugged-in-during-a-move.md) | fixed | Nothing can be plugged in, and no external snapshot or mirror begun, at a destination until postcopy has ended. A waiting destination has only what its command line gives it. |
 | [The dirty log was believed for devices that do not mark it](bug-dirty-log-believed-for-any-device.md) | fixed | A VM with a device that is not on the list has all its memory compared after the pause. With 2 GiB, on four cores of a busy machine, postcopy took 0.54 to 0.88 s with `megasas`, and none with the log (three runs each). |
+| [Two disks changed places in a move](bug-disks-changed-places.md) | fixed | Once a disk was plugged in or out, a destination whose adapter does not know addresses is refused. |
 | [`drain` exited with 0 on a report that was older than the command](bug-drain-answers-from-an-old-report.md) | fixed | Each `drain` waits for a report, or for up to 3 s if the agent hangs. |
 | [A drain that had lost a VM succeeded, and said nothing](bug-drain-loses-a-vm-in-silence.md) | fixed | Such a drain exits with 13 until the host is uncordoned, and stands still if only the host that lost the VM has room. |
+| [A drain succeeded, and a VM then landed on that host](bug-drain-of-a-rebooted-host-ignored-an-arrival.md) | fixed | None. |
+| [A drain succeeded though its VM was lost with both hosts](bug-drain-succeeds-after-both-hosts-crash.md) | fixed | A VM that is shut down just as its order or its ending is lost counts as perhaps lost, and pauses a rollout. |
 | [`drain` exited with 0, and the VMs were still there](bug-drain-succeeds-with-vms-left.md) | fixed | A drain of a host that is rebooting waits until it is back. |
 | [A drain went back and forth between two destinations that failed](bug-drain-tries-two-destinations-for-ever.md) | fixed | None. |
 | [A paused rollout granted a reboot to any host that was drained](bug-drained-host-reboots-in-a-pause.md) | fixed | A drained host gets no grant while a rollout is paused. It is empty, so an operator can still reboot it by hand. |
 | [A dry run of a drain missed a VMM that was not attached](bug-dry-run-misses-a-vmm.md) | fixed | None. |
 | [The dry run of every domain said that it would not move](bug-dry-run-of-a-domain.md) | fixed | A domain has no dry run. |
+| [A VM was discarded if its source's VMM died just as it was to resume it](bug-dying-vmm-was-given-the-vm-back.md) | fixed | One small write by the library at a source's resume. A cancel that was accepted is no promise that the VMM lives to obey it, so such a VM then waits for `retry` or `abandon`. A VMM with an older library still loses it. |
+| [`status` showed an earlier move as the one that QEMU had just made](bug-earlier-move-passed-for-qemus-own.md) | fixed | A field in the API. |
+| [An export at a destination that was starting lost flushed writes](bug-early-export-lost-writes.md) | fixed | An incoming QEMU refuses such commands from its very start. |
+| [A disk that the guest ejected in its last moment came back](bug-ejected-disk-came-back.md) | fixed | 1.5 to 3.4 ms more blackout under `pageferry run` (medians of 20 moves with two disks: 9.7 to 11.2 ms on QEMU 7.2, and 9.3 to 12.7 on 10, on a shared machine). |
 | [One stranger held the thread that accepts lanes](bug-empty-tls-records.md) | fixed | A callback for each TLS record. A peer that splits its handshake into over 64 records is refused. |
 | [pageferry-qemu ran itself for ever](bug-emulator-ran-itself.md) | fixed | None. |
 | [A watch never ended if the agent came back without the VMM](bug-endless-watch.md) | fixed | None. |
+| [After a full disk, `explain` lacked its own half and said that nothing was missing](bug-explain-after-a-full-disk.md) | fixed | `explain` has one more kind of gap, `recording_cut_short`. |
 | [`explain` blamed the destination for a stall at the source](bug-explain-blames-the-wrong-host.md) | fixed | One more event in the ring each time that a lane goes down. |
 | [`explain` said that nothing was missing when a restart had lost its half](bug-explain-hid-that-it-lacked-its-half.md) | fixed | None. |
 | [One failed resume left the VM paused, and it was said to run](bug-failed-resume-at-the-source.md) | fixed | A new exit code, 17, and the field `still_paused`. Such a move ends up to 30 s later. |
 | [A copy from a planner with a fast clock undid a confirmed cordon](bug-fast-clock-loses-a-cordon.md) | fixed | The intent has a lineage of up to 256 terms, about 5 KiB. The cell stops where it went on before. |
 | [Faults beyond 4,096 were forgotten](bug-faults-beyond-4096.md) | fixed | After such a flood every waiting thread faults once more. The source has room for twice as many requests. |
 | [The first revocation revoked nothing](bug-first-revocation.md) | fixed | A reload is now refused if anything in the configuration is bad, as `systemctl reload` already was. |
+| [A reboot was first granted after a confirmed pause, abort or cordon](bug-first-yes-after-a-pause.md) | fixed | None. |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](bug-fleet-chaos-misses-an-ending.md) | fixed | None. The bug was in the lab. |
 | [A name stood for an older move once the latest was forgotten](bug-forgotten-move-uncovered-an-older.md) | fixed | Each record beyond the 1,000 takes one more pass over them. |
 | [A restart forgot an accepted `postcopy`](bug-forgotten-postcopy-order.md) | fixed | One byte in the ledger, of the same version. |
+| [Four empty VMs keep all others from booting](bug-four-empty-vms-fill-a-host.md) | fixed | Tenants that have more than the host's own memory get 32 TiB together, and not 64. One owner can have 448 VMs on a host, and not 512. |
+| [A VM that was booted after a crash passed for the one that had been lost](bug-fresh-vm-passes-for-a-lost-one.md) | fixed | A VM counts as perhaps lost, until its source is uncordoned, if a host crashes during its move and nobody can tell how that ended. |
 | [Three alarms of the fuzzers were their own mistakes](bug-fuzzers-false-alarms.md) | fixed | None. |
+| [A host that was taken out of its fleet took VMs while it held a grant](bug-grant-forgotten-outside-the-fleet.md) | fixed | An operator who is sure that it will not reboot has to remove a link. |
+| [A host was granted a reboot and listed as draining](bug-granted-host-listed-as-draining.md) | fixed | A host that cannot tell how a move off it ended waits for its reboot until that destination is heard, or is called dead. |
+| [A disk that had grown during a move arrived with its old size](bug-grown-disk-arrived-short.md) | fixed | Under `pageferry run`, a move fails if a disk was resized after the destination had opened it, and has to be repeated. After a resize, a destination whose adapter does not know sizes is refused. |
 | [A guest could make its QEMU grow without end](bug-guest-events-piled-up.md) | fixed | One more thread in each QEMU, through which the answers of the adapter's monitor now pass. |
+| [A test of `explain` held only if a pass was quick](bug-half-down-test-needed-a-fast-pass.md) | fixed | None. The test was wrong, and the product is unchanged. |
 | [A hanging disk at the destination kept the VM paused, unseen](bug-hanging-disk-kept-the-vm-paused.md) | fixed | None. |
 | [On QEMU 10, a held reset had already reset the devices](bug-held-reset-wiped-memory.md) | fixed | None. |
+| [A host that reported and sat on its grant held a rollout up unnamed](bug-host-sits-on-its-grant.md) | fixed | None. |
 | [`hv-balloon` and four block drivers were not refused](bug-hv-balloon-and-block-drivers.md) | fixed | None. |
 | [Deleting an internal snapshot in a switchover aborted QEMU](bug-internal-snapshot-in-a-switchover.md) | fixed | Such commands are refused until the VM is resumed. |
+| [A keeper ran on cores that were set aside for guests](bug-keeper-left-the-agents-cores.md) | fixed | None. |
 | [Reloading a planner's key early in its term stopped a sound cell](bug-key-reload-stops-a-cell.md) | fixed | None. |
 | [A flood of key updates held the thread that accepts lanes](bug-key-update-flood.md) | fixed | A peer may change its key only once in 1,024 records. Ours do so once in 65,536. |
 | [On a crowded host, KVM's clock pages were not fetched ahead](bug-kvms-clock-pages-were-not-asked-for.md) | fixed | A vCPU's thread that gets no core can lengthen the pause by 500 ms, where it was 20. |
 | [Precopy never ended if one lane could not connect again](bug-lane-that-stays-down.md) | fixed | Such a move fails, and has to be begun again. |
+| [A completed move was shown as under way again](bug-late-attempt-undid-an-arrival.md) | fixed | None. |
 | [A `steady-state` that was late took back a later grant](bug-late-steady-state.md) | fixed | A request that was open across another of its host's, or across a roll call, gets 503 and has to be sent again. |
 | [An `uncordon` that was late ended a later, confirmed drain](bug-late-uncordon.md) | fixed | Each order takes one more round trip, by the new call `GetTicket`. An older command sends no ticket, and is obeyed as before. |
+| [A cancel during the launch left a VMM behind](bug-launched-vmm-left-behind.md) | fixed | A VMM that an operator starts with the same source, or in the packaged unit, within `launcher.timeout` of a launch that brought none, is taken for the launcher's and discarded once. |
 | [A launched VMM was shut out once its launcher had exited](bug-launched-vmm-shut-out.md) | fixed | One more empty file for each such VMM, removed at the next launch after it has exited. |
 | [A VMM that flipped bits in its ledger crashed the agent](bug-ledger-changed-between-two-reads.md) | fixed | None. |
 | [On libvirt 11.3, no move ran on pageferry, and each with --postcopy failed](bug-libvirt-11-could-not-move.md) | fixed | QEMU's own migration, as a fallback, goes without `postcopy-preempt` and `switchover-ack`. The proxy may wait for the resolver as a move begins. |
+| [Under libvirt 11, a paused domain's QEMU took disks that were not its own](bug-libvirt-11-takes-the-disks.md) | fixed | None. |
+| [libvirt does not notice that the link names another QEMU](bug-libvirt-misses-another-qemu.md) | fixed | Three units of systemd's in the package, a second more before libvirtd starts at boot, and a needless look at QEMU whenever a file in `/etc/pageferry` changes. |
+| [A host and domains that pageferry could not serve looked like any other](bug-libvirt-not-set-up-looked-ready.md) | fixed | None. |
 | [A VMM could make the agent wait in `close`](bug-lingering-sockets.md) | fixed | A timer is made and deleted for each message from a VMM, and the agent takes SIGURG. |
 | [Any local user could keep all VMMs from the agent](bug-local-user-kept-vmms-out.md) | fixed | None. On a file system without ACLs a stranger can still connect, and is hung up on at once. |
 | [Postcopy sent the same chunks for ever on a long path](bug-long-path-sends-for-ever.md) | fixed | On a path of over 100 ms, a fault that is stuck in its lane is rescued later, by the rest of the round trip. |
@@ -230,47 +250,85 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A lost change that showed only under a later planner went unnoticed](bug-lost-change-unnoticed-by-a-later-planner.md) | fixed | That of [the lineage](bug-fast-clock-loses-a-cordon.md). |
 | [A VMM's detach was lost behind its own orders](bug-lost-detach.md) | fixed | `pageferry_steer()` fails once an agent has left half a socket of orders unread, where it failed at a full one. |
 | [A VM moved onto a medium that it had given up](bug-medium-changed-back.md) | fixed | Once a medium was changed or a device unplugged, as after a block job, the destination must name all disks' files as the source does, and have as many devices. |
+| [A move back failed while the VM's last VMM there was still exiting](bug-move-back-while-the-last-vmm-exits.md) | fixed | In that case `launcher.command` may be run twice for one move. |
 | [A move during a block job left zeros on the disk, or crashed QEMU](bug-move-during-a-block-job.md) | fixed | A VM cannot move until its job has ended, and finds that out only at the pause. |
+| [A source calls a VM lost that has arrived and moved on](bug-moved-on-vm-called-lost.md) | fixed | A source that has sent everything says `unknown` also where the VM really is lost, and `PageferryVmLost` does not fire for that. |
+| [Moves were counted twice if their host was cordoned while it was unheard](bug-moves-counted-twice-after-a-cordon.md) | fixed | That of [counting every move](bug-moves-of-an-aborted-rollout-were-not-counted.md). |
+| [A move was not counted if it ended while its rollout was aborted](bug-moves-of-an-aborted-rollout-were-not-counted.md) | fixed | The intent has 4 bytes for each move of a rollout, up to 128 for a host. |
+| [A name server that did not answer kept an agent from stopping](bug-name-server-held-a-restart-up.md) | fixed | A thread for each look-up of a name. Addresses need none. |
+| [The source discarded a whole VM that had never run at the destination](bug-never-run-vm-discarded.md) | fixed | One word of the ledger that the VMM writes, a flag in `Status`, and the command `take-back`. |
 | [With no thread to be had, a domain was killed as it arrived natively](bug-no-thread-killed-a-domain.md) | fixed | Such a domain is attached to its agent only when it is next moved. |
 | [`pageferry migrate 1` moved another domain](bug-numbered-domain.md) | fixed | A host that has changed /etc/pageferry/move-domain keeps its own, and has to take the change by hand. |
+| [A grant that was on its way to a host outlived that host's turn](bug-offer-outlives-its-turn.md) | fixed | None. |
 | [A restarted agent took an offer back while libvirt was ending the source](bug-offer-taken-back.md) | fixed | None. |
 | [An old disk brought back a grant that had been given back](bug-old-disk-revives-a-grant.md) | fixed | A number for each host in the intent. |
 | [An old intent erased a later grant from a host's disk](bug-old-intent-erases-a-grant.md) | fixed | Grants have a number, in the intent, in orders and reports, and on the disk. An older agent keeps none, and is served as before. |
+| [A drain called a VM lost that it had moved](bug-old-loss-laid-on-a-later-drain.md) | fixed | A claim lists the VM's earlier moves. |
 | [Moves from before a rollout paused it](bug-old-moves-pause-a-rollout.md) | fixed | A report has the host's time. |
+| [The keeper of a move that an older agent began had no state](bug-older-ledger-has-no-room-for-the-state.md) | fixed | One more descriptor for such a move, and a flag in the keeper's first message. |
+| [`uncordon --forget` succeeded under a planner that cannot forget](bug-older-planner-did-not-forget.md) | fixed | One more field in the answer. |
+| [Only one end of a move that stood still said what it waited for](bug-one-end-did-not-say-what-it-waited-for.md) | fixed | None. |
 | [One failed call of the userfaultfd was never repeated](bug-one-failed-userfaultfd-call-froze-a-vm.md) | fixed | While the kernel declines to map a page, that VM's thread for faults rests for 1 ms after each try. While it declines to stop trapping, the move stays open, and the source keeps its copy. |
 | [One host could lock every host out of its cell](bug-one-host-locks-a-cell-out.md) | fixed | `fleet.rack` and a rollout's name have at most 253 letters. A planner takes messages of 3 MiB, and no longer of 1. |
 | [One VMM could attach any number of times](bug-one-vmm-attached-many-times.md) | fixed | A ninth VMM of one name is turned away, as is one that brings that name over 16 TiB, or an idle one that brings the host over 64 TiB. |
+| [A destination refused the only copy of a domain over a busy disk](bug-only-copy-refused-over-a-disk.md) | fixed | A destination tries its disks for 5 s and then waits for the source's next heartbeat before it refuses a domain, and the guest is paused for that long. |
 | [`cordon` went to a host's former cell](bug-order-goes-to-a-former-cell.md) | fixed | An order about a host first asks every cell. For a silent host it needs all of their answers, or `--cell`. |
 | [A host that was drained in time was overdue once it was powered off](bug-overdue-after-the-fact.md) | fixed | None. |
 | [A VM moved without its disk's overlay](bug-overlay-stayed-behind.md) | fixed | A VM whose disks or devices have changed moves only once the destination's script says the same, and not to an older adapter. A disk with `snapshot=on` no longer boots under `pageferry run`. Five more monitor commands before each pause. |
 | [A VM could be handed over into a path that carries no memory](bug-path-drops-large-packets.md) | fixed | A state of under 12 KiB takes 12 KiB more on the wire. A precopy of which nothing is acknowledged for `migration.peer_timeout` now fails, though its lanes are up. A source's thread for tasks wakes 16 times a second. |
 | [The pause of an aborted move froze the domain in the next](bug-pause-of-an-earlier-move.md) | fixed | None. |
 | [A paused domain needed `take-over` after a restart of the source's agent](bug-paused-domain-needed-take-over.md) | fixed | Two small files beside the agent's sockets, written in the blackout and not synced. A source that reboots before its agent returns still takes a `take-over`. |
+| [A domain that was to stay paused never finished its move](bug-paused-domain-waited-for-a-claim.md) | fixed | A manager whose source VMM dies before the offer gets the VM at the destination without a claim, as it did if that VMM died after the offer. |
+| [A paused guest's clock went back when it moved a second time](bug-paused-guests-clock-went-back.md) | fixed | A QEMU whose `kvmclock` is laid out otherwise than in 7.2 and 10 moves only running VMs. |
 | [Another VM's faults froze a paused VM for 5 s, and failed its move](bug-paused-vm-starved-by-faults.md) | fixed | For the length of that pause, a storm of other VMs' faults gets as little as half of the link, and the host's cap does not hold the paused VM back while they wait. |
 | [No planner was elected after etcd was restored key by key](bug-planner-key-without-a-lease.md) | fixed | None. |
 | [The planner sent a host more VMs than it had memory for](bug-planner-overfills-small-pages.md) | fixed | A host whose VMs have not touched all their small pages now looks as full as it will be, and is sent less. |
+| [A test's planted delay fell on a copy that nobody waited for](bug-planted-delay-on-a-second-copy.md) | fixed | None. The test was wrong, and the product is unchanged. |
+| [A domain's memory is taken to be what it started with](bug-plugged-memory-is-not-followed.md) | fixed | A query of QEMU's after each `device_add` and `object-del`, and six more of its internal functions. The domain still cannot move on pageferry after such a change. |
+| [A poisoned page at the destination loses a VM whose source VMM has died](bug-poison-in-the-pause-discards-the-only-copy.md) | fixed | None of its own. |
 | [A failed offer with postcopy left libvirt a job that never ended](bug-postcopy-told-too-early.md) | fixed | Between the handover and the destination's word, a `cont` at the source waits where it used to fail at once. |
 | [A preparing destination confirmed a cancel, and forgot it](bug-preparing-destination-forgot-a-cancel.md) | fixed | With the source out of reach, such a cancel exits with 15. |
+| [`qom-set` swapped a disk behind the comparison of the disks](bug-qom-set-swaps-a-disk-unnoticed.md) | fixed | Under `pageferry run`, a waiting destination and a source in its pause refuse every command that is not known to be harmless, such as `system_powerdown`, `set_link` or `qemu-io`. A QEMU whose human monitor has another layout than in 7.2 and 10 is refused. |
 | [One quiet pass could make precopy go on for thousands more](bug-quiet-pass-prolongs-precopy.md) | fixed | None seen. |
 | [An agent with cores of its own spun for ever when its lanes connected again](bug-realtime-lanes-spun-in-openssl.md) | fixed | A thread that finds one of OpenSSL's locks taken for over some microseconds sleeps for 50 µs or more, where it was woken at once. |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](bug-reboot-under-an-arriving-domain.md) | fixed | The agent's unit has `KillMode=process`, and an agent that cannot write beside its sockets moves no domain. |
+| [The referee of libvirt's chaos repaired what no fault of libvirt's had caused](bug-referee-repaired-too-much.md) | fixed | None. It is a bug of the lab. |
+| [A downtime that QEMU had refused counted for pageferry](bug-refused-downtime-counted.md) | fixed | None. |
 | [A manager was told REFUSED, and the same order then began](bug-refused-order-began.md) | fixed | None. |
+| [A reboot that was refused counted as granted, and as a patch](bug-refused-reboot-counts-as-granted.md) | fixed | One more write of the intent for each grant. |
+| [VMMs that were about to be refused filled the agent's address space](bug-refused-vmms-took-address-space.md) | fixed | None. |
 | [A reset at a waiting destination changed memory that had arrived](bug-reset-at-a-waiting-destination.md) | fixed | None. |
 | [A reset at the destination blocked the handover of a paused domain](bug-reset-blocked-the-claim.md) | fixed | `virsh reset` and `qemu-monitor-command --hmp` are refused there until it owns the domain. |
+| [`virsh blockresize` aborted a paused domain that had yet to be handed over](bug-resize-aborted-an-unowned-copy.md) | fixed | Such a command waits up to 5 s for the handover at the destination, and then fails. |
+| [Restarting the source's agent loses a VM whose source VMM has died](bug-restart-drops-the-only-copy.md) | fixed | One small process for each outgoing migration, and one more copy of the VM's state in the blackout. A source's ledger file is 64 MiB longer, all of it a hole but for that state. The ledger's version stays. |
 | [A restart lifted an operator's cap on a managed move](bug-restart-lifted-an-operators-cap.md) | fixed | One word in the ledger, of the same version. |
 | [A restarted agent listed no VM while one ran](bug-restarted-agent-listed-no-vms.md) | fixed | In an agent's first second, `list --vms` may wait. |
 | [A restarted source gave up a VM that the destination had loaded](bug-restarted-source-gave-up-a-loaded-vm.md) | fixed | One flag in `Status`, from version 7. With an older destination that lacks the state, the move waits for `abandon`. |
+| [`rollout resume` went on over a lost VM that nobody had been shown](bug-resume-swallowed-a-loss.md) | fixed | After a failover, `resume` may be refused once for a loss that was shown before it. |
+| [After a DIMM that could not be followed, `virsh resume` aborted QEMU](bug-resume-used-a-freed-vm.md) | fixed | None. A domain with a private DIMM is now listed as `not attached`. |
+| [A VM that had been resumed was called `STILL PAUSED`, and could not be moved](bug-resumed-vm-called-still-paused.md) | fixed | A word of the ledger, and a descriptor for each VM that was left paused. After a restart, answers wait for that VM's VMM to attach, as for one whose move is open. |
+| [An `uncordon` whose answer was lost ended another operator's later cordon](bug-retried-order-obeyed-twice.md) | fixed | The intent lists the latest 256 orders that changed it. |
+| [A revocation fails the moves that a host makes with its new certificate](bug-revocation-goes-by-name.md) | fixed | None. |
 | [A host that was revoked in precopy was still handed the VM](bug-revoked-in-precopy.md) | fixed | None. A move that can no longer be undone goes on, since cutting it off would lose the VM. |
+| [A planner obeyed an operator whose issuer was revoked](bug-revoked-issuer-still-obeyed.md) | fixed | Each call to a planner builds its caller's chain of certificates. A caller whose chain cannot be built is refused: one whose CA has left `tls.ca` since it connected, or who resumes a TLS session under an intermediate that is not in that file. |
+| [A rollout was done without the hosts that its planner had not heard](bug-rollout-done-without-a-host.md) | fixed | The intent lists the cell's hosts. A retired one now has to be removed, with the new `uncordon --forget`, and one that is new to the cell joins a rollout that is under way. |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](bug-run-with-not-refused.md) | fixed | None. |
+| [A restarted agent says that a QEMU has ended, which still runs](bug-running-qemu-said-to-have-ended.md) | fixed | None. |
 | [The dirty log missed what a SATA controller writes](bug-sata-answers-not-logged.md) | fixed | Up to a few more blocks for each port are compared after the pause. Every q35 machine keeps its log. |
+| [A stopped VM that lacked its disks was aborted by a save or a resize](bug-save-aborted-a-vm-without-its-disks.md) | fixed | Under `pageferry run`, a VM that is `ARRIVED STOPPED` or `STILL PAUSED` takes only harmless commands until it has had `cont`. |
+| [libvirt ended a domain's destination when its source's QEMU died in the blackout](bug-saved-domain-lost-with-its-qemu.md) | fixed | A move that fails or is aborted between the save and the offer ends for virsh only when the destination has heard of it, and with libvirt's "domain is not running" in place of our reason. |
+| [A VM was lost with a state that no agent had read](bug-saved-state-that-no-agent-read.md) | fixed | One more copy of the VM's state in the blackout, which was not measured. `pageferry_detach()` waits for a pause that is under way. A VMM that is running keeps the library that it started with. |
 | [A scrape from another machine was cut short](bug-scrape-cut-short.md) | fixed | None. |
+| [A newline in a planner's key file stopped a sound cell](bug-seal-depended-on-line-ends.md) | fixed | If all planners have such a file, one of 95c73a8 no longer knows the seal of a new one, and stops the cell. |
 | [`--postcopy-after-precopy` could wait for ever](bug-second-pass-not-told.md) | fixed | None. |
+| [A second QEMU wrote into a running VM's memory before it was refused](bug-second-qemu-wrote-a-memory-file.md) | fixed | The refusal takes 3 s. |
 | [Settings that could not be put back at once never were](bug-settings-never-put-back.md) | fixed | None. |
 | [Two agents could share a `state_dir`](bug-shared-state-dir.md) | fixed | The file `agent.lock`. |
 | [A short cordon or drain ended a rollout for good](bug-short-cordon-ends-a-rollout.md) | fixed | A watched rollout that is done exits with 14, and no longer with 0, while a host that it left out is in service. |
 | [A shutdown does not find a socket whose key is quoted](bug-shutdown-calls-the-wrong-socket.md) | fixed | None. |
 | [A shutdown goes ahead in postcopy once ten agents have failed to start](bug-shutdown-gives-up-on-the-agent.md) | fixed | A host whose agent cannot start, and on which a VMM holds a ledger, takes the unit's 25 minutes to shut down. A VMM keeps its last ledger, so that holds for an idle host too, if any of its VMs arrived by a move. |
 | [An orderly shutdown did not wait for postcopy](bug-shutdown-in-postcopy.md) | fixed | A shutdown can take up to 25 minutes longer. A postcopy that lasts beyond that is still lost, unless the timeouts are raised. |
+| [A shutdown missed a postcopy that only a stalled VMM knew of](bug-shutdown-misses-a-stalled-vmm.md) | fixed | `ListVms` has one more field. A shutdown also waits, for its 25 minutes, for a stalled VMM that is in no move, if any VMM on the host has been in one. |
 | [A migration with silent lanes kept the link empty](bug-silent-lanes-hold-the-link.md) | fixed | None seen. |
 | [A chunk that took over 0.3 s on its lane never arrived](bug-slow-chunk-never-arrives.md) | fixed | After twelve copies, a chunk that is stuck once more waits until its lane is given up, which takes `link.silence`. The source keeps one more byte for each chunk. |
 | [A link that was slower than `link.rate` was sent everything many times](bug-slow-link-is-sent-everything-again.md) | fixed | Where no frame arrives promptly, as between starved hosts, only 8 MiB and an eighth of what arrives are rescued from stuck lanes. The rest waits until its lane moves or is given up. |
@@ -282,19 +340,32 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A stalled source lost a VM that it could have saved](bug-stalled-source-lost-a-saved-vm.md) | fixed | One `poll` of a pidfd before each ending that keeps the VM. |
 | [A managed move whose VMM was only stalled was said to have ended](bug-stalled-vmm-said-to-have-ended.md) | fixed | The field `vmm_may_return`. |
 | [After five cancels, a host turned the VM away](bug-start-limit-of-incoming-vms.md) | fixed | None. |
+| [Status gave a pace and a time left that it could not know](bug-status-promised-an-end.md) | fixed | No time left is shown while a move waits for anything, or while a cap or a downtime holds its pause up. |
+| [`explain` could not tell why a fault had waited for a source that was stopped before it](bug-stop-before-a-fault-unexplained.md) | fixed | None. |
 | [A `stop` during the switchover was undone](bug-stop-was-undone.md) | fixed | `stop` is refused for the length of the blackout, at a source that has handed over, and at a destination that waits. |
 | [Under strict overcommit, a file that shrank killed the agent](bug-strict-overcommit.md) | fixed | None. |
+| [`take-back` resumed an old copy beside the VM itself](bug-take-back-of-a-stale-copy.md) | fixed | None. |
 | [The tests' relay left a connection open when it cut the link](bug-the-relays-cut-missed-a-connection.md) | fixed | None. The product was right. |
+| [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](bug-two-qemus-raced-for-a-memory-file.md) | fixed | `-readconfig` of a pipe is refused. A QEMU that fails to start may leave an empty file at its `mem-path`. |
+| [A move that waits for a manager's claim is said to finish by itself](bug-unclaimed-move-said-to-finish-by-itself.md) | fixed | None. |
 | [An `uncordon` that was not confirmed was acted on](bug-unconfirmed-uncordon-acted-on.md) | fixed | A host is back in service some tens of milliseconds later. |
+| [`uncordon` did not end a drain that FleetLock had begun](bug-uncordon-left-an-unplanned-drain.md) | fixed | None. |
 | [A host that was drained while it was unheard did not count in its rack](bug-unheard-host-has-no-rack.md) | fixed | None. |
+| [`pageferry hosts` gave 0 VMs for a host that its planner had not heard](bug-unheard-host-listed-as-empty.md) | fixed | One more field. |
+| [A restarted source says `unknown` of a managed move, and then `completed`](bug-unknown-and-then-completed.md) | fixed | Such a move stays open until the peer has answered. If that is gone or has forgotten it, it takes `abandon`, as without a manager. |
+| [A drain that FleetLock had begun noted no lost VM](bug-unplanned-drain-noted-no-loss.md) | fixed | If no other host has room, its VMs stay until it is uncordoned. The host comes back from its reboot cordoned. |
+| [A grant that was given back unused went on counting](bug-unused-grant-stays-in-the-mark.md) | fixed | A reboot agent that gives the lock back and reboots all the same is asked for a second reboot. So is a host whose planner changes between its `steady-state` and its agent's first report. |
 | [A log that could not be written killed the VM](bug-unwritable-log-killed-qemu.md) | fixed | A line that cannot be written is lost. A step of the adapter that finds no memory now waits for it. |
 | [The command exited with 0 when its output could not be written](bug-unwritten-output.md) | fixed | None. |
 | [The guard against other ledgers passed when the agent did not answer](bug-upgrade-guard-failed-open.md) | fixed | Such an upgrade is also refused while the agent is down and a VMM holds the ledger of a move that has ended, or while a record waits to be abandoned. |
+| [Upgrading the planners paused a rollout for a VM that was lost before it](bug-upgrade-paused-a-rollout-for-an-old-loss.md) | fixed | None. |
 | [An upgrade after a failed move shut a running VM out](bug-upgrade-shut-a-running-vm-out.md) | fixed | None. |
 | [The dirty log missed every write to virtio-pmem](bug-virtio-pmem-not-logged.md) | fixed | A VM with virtio-pmem no longer boots under `pageferry run`, and a domain with it goes by QEMU's own migration. |
+| [A VM that was started on a host with a grant was rebooted](bug-vm-booted-after-a-grant.md) | fixed | No VM boots on such a host until it has rebooted or given the lock back. The package for libvirt installs a hook, and reloads libvirtd. |
 | [A VM that was lost with its source did not pause the rollout](bug-vm-lost-with-its-source-pauses-nothing.md) | fixed | The intent keeps digests of the latest 256 losses. |
 | [The destination took a VM for a VMM that had died](bug-vm-taken-for-a-dead-vmm.md) | fixed | One `poll` of a pidfd in each handover. |
 | [A deadline's order to switch over was not repeated if it was void](bug-void-switch-over-not-repeated.md) | fixed | A report names the latest orders that were void. |
+| [A watch gave up, with 15, on a deadline that gRPC had ended early](bug-watch-gave-up-on-an-early-deadline.md) | fixed | None. |
 | [A watch without a planner outlasted both `--patience` and `--deadline`](bug-watch-outlasts-its-patience.md) | fixed | A watch now ends with 3 if a failover takes longer than `--patience`. The drain or rollout goes on. |
 | [A watched rollout exited with 0 when its cell stopped](bug-watch-succeeds-when-its-cell-stops.md) | fixed | None. |
 | [The kernel's write tracking was believed unless a VMM said otherwise](bug-write-tracking-believed-unasked.md) | fixed | A VMM with no dirty log has all its memory compared after the pause, until it sets the new `PAGEFERRY_TRACKED_WRITES`. An older library refuses that flag. A VMM that is running keeps the library, and so the default, that it started with. |

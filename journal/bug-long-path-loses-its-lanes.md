@@ -1,6 +1,6 @@
 # On a path of over 200 ms, healthy lanes were given up again and again
 
-**Fixed.** Cost: on a path whose round trip is over 100 ms, a silent lane is noticed after two round trips, and not within the default 250 ms. That is at most ten times the usual wait. Shorter paths are as before.
+**Partly fixed.** Cost: on a path whose round trip is over 100 ms, a silent lane is noticed after two round trips, and not within the default 250 ms. That is at most ten times the usual wait. Shorter paths are as before.
 
 Found by the independent [check of the promises](promises-checked.md), at a round trip of 300 ms. With no fault, a precopy sent a VM of 12 MiB ten times over and did not end, and in the next episode a vCPU waited 36 s.
 
