@@ -10,6 +10,8 @@ Found by ourselves, as we put the devices of [the dirty log's list](bug-dirty-lo
 
 **Fix.** The move is refused before the pause, with the reason. A controller without disks is let through. Under libvirt this does not count as the user's choice of QEMU's own migration, which saves the controller by the same code.
 
+An independent tester then aborted QEMU 7.2 in the same way with `pvscsi`, in 2 of 5 moves with a throttled disk. That is refused too. We have not read every device for such an assertion.
+
 **Not chosen.** Looking at the queue once the VM has stopped needs the layout of QEMU's private state.
 
-**Tests.** `test_a_vm_with_a_disk_on_an_lsi_controller_stays`, `test_so_does_such_a_domain`. They show the refusal, and not the abort.
+**Tests.** `test_a_vm_with_a_disk_on_an_lsi_or_pvscsi_controller_stays`, `test_so_does_such_a_domain`. They show the refusal, and not the abort.

@@ -138,3 +138,18 @@ def test_and_the_pages_of_a_dimm_that_has_its_own(cloud):
 
     wait_until(lambda: len(listed()) == 2, "the DIMM", every=0.1)
     assert listed() == [(256 * MiB, 4096), (128 * MiB, 2 * MiB)]
+
+
+def test_which_no_other_dimm_inherits(cloud):
+    if not cloud.rig.reserve(2 * MiB, 128 * MiB):
+        pytest.skip("this machine has too few huge pages")
+    (alpha,) = cloud.hosts("alpha")
+    huge = DIMM.replace("<target>", "<source><pagesize unit='KiB'>2048</pagesize></source><target>")
+    with_slots(cloud, alpha, huge + DIMM, emulator=NATIVE)
+    alpha.virsh("detach-device-alias", "db1", "dimm0")
+
+    def listed():
+        return [(region.bytes, region.page_bytes) for region in alpha.agent.vms()["db1"].regions]
+
+    wait_until(lambda: len(listed()) == 2, "the DIMM to go", every=0.1)
+    assert listed() == [(256 * MiB, 4096), (128 * MiB, 4096)]

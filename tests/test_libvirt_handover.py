@@ -213,6 +213,22 @@ def test_so_does_one_that_is_to_stay_paused(cloud, hosts):
     domain.audit()
 
 
+def test_but_not_once_it_has_been_started_afresh_at_the_source(cloud, hosts):
+    alpha, beta = hosts
+    domain = booted(cloud)
+    move = held_before_the_offer(domain, alpha, beta)
+    wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to go on")
+    time.sleep(0.5)
+    alpha.kill_qemu("db1")
+    wait_until(lambda: "db1" not in alpha.virsh("list", "--all"), "libvirt to notice")
+    domain.boot(alpha)
+    alpha.agent.set_max_rate(0)
+    assert alpha.agent.wait("db1").outcome == "lost"
+    assert move.process.wait() != 0
+    wait_until(lambda: not beta.qemu("db1"), "the stale copy to go")
+    domain.audit()
+
+
 @pytest.mark.parametrize("how", ["domjobabort", "cancel", "the other QEMU dies", "virsh dies"])
 def test_a_domain_that_is_saved_can_still_stay(cloud, hosts, how):
     alpha, beta = hosts

@@ -109,9 +109,11 @@ def test_the_usual_devices_keep_the_log(rig, a, b, qemu, accelerator, machine): 
     assert (migration.tracking, migration.missed_blocks) == ("log", 0)
 
 
-def test_a_vm_with_a_disk_on_an_lsi_controller_stays(rig, a, b, qemu):
+@pytest.mark.parametrize("controller", ["lsi", "pvscsi"])
+def test_a_vm_with_a_disk_on_an_lsi_or_pvscsi_controller_stays(rig, a, b, qemu, controller):
     """QEMU aborts if it saves one that is busy."""
-    options = "-drive driver=null-co,id=disk,if=none -device lsi -device scsi-hd,drive=disk".split()
+    options = ["-drive", "driver=null-co,id=disk,if=none", "-device", controller]
+    options += ["-device", "scsi-hd,drive=disk"]
     vm = Counting(rig, a, qemu, *options)
     Counting(rig, b, qemu, incoming=True)
     assert move_vm(a, b) == "failed" and "controller is busy" in vm.log.read_text()

@@ -50,12 +50,12 @@ def the_guest_finds_no_error(a, b):
 
 def nothing_runs_as_root(a, b):
     for unit, user, capabilities in (
-        (AGENT, "pageferry", "cap_sys_nice"),
-        ("pageferry-incoming@demo", "pageferry-vm", None),
+        (AGENT, "pageferry", 1 << 23 | 1 << 9),  # CAP_SYS_NICE and CAP_LINUX_IMMUTABLE.
+        ("pageferry-incoming@demo", "pageferry-vm", 0),
     ):
         status = b.run(f"cat /proc/{_property(b, 'MainPID', unit)}/status")
         assert re.search(r"Uid:\s+(\d+)", status)[1] == b.run(f"id -u {user}")
-        assert int(re.search(r"CapPrm:\s+(\w+)", status)[1], 16) == bool(capabilities) << 23
+        assert int(re.search(r"CapPrm:\s+(\w+)", status)[1], 16) == capabilities
     for order in ("stop pageferry-incoming@demo", "start pageferry-vm@demo"):
         refusal = b.attempt(f"runuser -u pageferry -- systemctl {order}")
         assert refusal.returncode != 0 and "authentication" in refusal.stdout, refusal.stdout

@@ -58,31 +58,29 @@ uint64_t parse_memory_option(const std::string& value) {
                                     : std::strtoull(value.c_str(), nullptr, 10) * kMiB;
 }
 
-// Returns whether the domain has slots for DIMMs.
-bool read_command_line(const fs::path& file, v1::Vm& vm) {
+// Returns whether the domain has slots for DIMMs. `fixed` gets the regions that are not DIMMs.
+bool read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Region>& fixed) {
   std::ifstream in(file);
   uint64_t bytes = 0;
   bool has_slots = false;
   for (std::string option, value; std::getline(in, value, '\0'); option = value) {
     if (option == "-m") bytes = parse_memory_option(value);
     has_slots |= option == "-m" && value.contains(",slots=");
+    int before = vm.regions_size();
     if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
+    if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
+      fixed.push_back(vm.regions(before));
     if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
   }
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
+  if (fixed.empty() && !vm.regions().empty()) fixed.push_back(vm.regions(0));
   return has_slots;
 }
 
-// libvirt has DIMMs last, and backs them as it does the rest unless it is told otherwise.
-void resize(v1::Vm& vm, std::vector<v1::Region> before, const DomainMemory& memory) {
+// libvirt backs DIMMs as it does the rest unless it is told otherwise.
+void resize(v1::Vm& vm, const std::vector<v1::Region>& before, const DomainMemory& memory) {
   uint64_t bytes = memory.bytes;
-  for (const RegionShape& dimm : memory.odd_dimms) {
-    bytes -= std::min(bytes, dimm.bytes);
-    auto same = std::find_if(before.begin() + 1, before.end(), [&](const v1::Region& region) {
-      return region.bytes() == dimm.bytes && region.page_bytes() == dimm.page_bytes;
-    });
-    if (same != before.end()) before.erase(same);
-  }
+  for (const RegionShape& dimm : memory.odd_dimms) bytes -= std::min(bytes, dimm.bytes);
   vm.clear_regions();
   for (const v1::Region& region : before) {
     uint64_t kept = std::min(bytes, region.bytes());
@@ -189,7 +187,7 @@ void Domains::follow_dimms(const std::string& name, Domain& domain) {
   if (error || written == domain.sized_from) return;
   Result<DomainMemory> memory = ask_for_memory(run_dir_ / "../libvirt-sock-ro", name);
   if (!memory) return asks_again_at_.store(now() + kRestAfterSilence);
-  resize(domain.vm, domain.started_with, *memory);
+  resize(domain.vm, domain.without_dimms, *memory);
   domain.sized_from = written;
 }
 
@@ -205,9 +203,9 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   vm.set_state(v1::Vm::STATE_RUNNING);
   vm.set_pid(pid);
   vm.set_managed(true);
-  bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm);
-  std::vector<v1::Region> regions(vm.regions().begin(), vm.regions().end());
-  return {.vm = std::move(vm), .started_with = std::move(regions), .has_slots = has_slots};
+  std::vector<v1::Region> regions;
+  bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm, regions);
+  return {.vm = std::move(vm), .without_dimms = std::move(regions), .has_slots = has_slots};
 }
 
 }  // namespace pageferry

@@ -45,7 +45,7 @@ class Domains {
  private:
   struct Domain {
     v1::Vm vm;
-    std::vector<v1::Region> started_with;
+    std::vector<v1::Region> without_dimms;
     bool has_slots = false;                      // For DIMMs.
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
   };

@@ -327,7 +327,7 @@ void SourceHandover::handle_memory_lost(Instant now) {
 }
 
 void SourceHandover::handle_namesake(Instant now) {
-  if (ledger_.record().is_managed() || has_ended(stage()) || vmm_lives()) return;
+  if (has_ended(stage()) || vmm_lives()) return;
   ledger_.marks().is_superseded = 1;
   end_if_superseded(now);
 }

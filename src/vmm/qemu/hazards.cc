@@ -110,7 +110,9 @@ Result<> lock_file(const std::string& path, std::vector<Fd>& locked) {
   std::error_code ignored;
   auto status = std::filesystem::status(path, ignored);
   if (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) return {};
-  Fd file(::open(path.c_str(), O_RDWR | O_CREAT, 0644));
+  // O_CREAT alone would follow a link, and may be refused for another user's file in /dev/shm.
+  Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644));
+  if (!file) file = Fd(::open(path.c_str(), O_RDWR));
   if (!file) return {};  // QEMU says what is wrong.
   FileId id = PF_TRY(FileId::of(file));
   if (std::ranges::any_of(locked, [&](const Fd& each) { return FileId::of(each) == id; }))

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "os/scratch_dir.h"
+
 namespace pageferry::qemu {
 namespace {
 
@@ -47,6 +49,19 @@ TEST(Hazards, AreNotSeenInNames) {
 
 TEST(Hazards, IncludeAWrapperThatWouldGetTheAdapter) {
   EXPECT_FALSE(check_command(std::vector<std::string>{"taskset", "1", "qemu-system-x86_64"}));
+}
+
+TEST(Hazards, AMemoryFileIsLockedOnceAndNotMadeThroughALink) {
+  ScratchDir dir;
+  auto lock = [&](const char* name) {
+    std::string object = "memory-backend-file,mem-path=" + (dir / name).native();
+    return lock_memory_files(
+        std::vector<std::string>{"qemu", "-object", object, "-object", object});
+  };
+  EXPECT_EQ(lock("ram").value().size(), 1);
+  std::filesystem::create_symlink(dir / "target", dir / "link");
+  EXPECT_TRUE(lock("link"));
+  EXPECT_FALSE(std::filesystem::exists(dir / "target"));
 }
 
 }  // namespace

@@ -83,11 +83,11 @@ Result<> check_no_jobs(Monitor& monitor, bool managed) {
   return {};
 }
 
-// The LSI controllers assert that no request waits for the guest to fetch its data.
+// These controllers assert that their queues are empty, which stopping the VM does not see to.
 Result<> check_can_be_saved(Monitor& monitor) {
   for (const char* parent : kDevicePaths) {
     for (const Child& device : PF_TRY(children_of(monitor, parent))) {
-      if (!device.type.starts_with("lsi53c8")) continue;
+      if (!device.type.starts_with("lsi53c8") && device.type != "pvscsi") continue;
       std::string path = fmt::format("{}/{}", parent, device.id);
       for (const Child& bus : PF_TRY(children_of(monitor, path))) {
         Json where = {{"path", fmt::format("{}/{}", path, bus.id)}};

@@ -1,0 +1,15 @@
+# A domain's old copy ran after the domain had been started afresh
+
+**Fixed.** Cost: a fresh start at the source, between the save and the handover, ends the move as `lost`.
+
+Found by an independent tester of the VMM's side.
+
+**How it showed.** The source's QEMU died after the save, and the domain was started there again, as a watchdog would. The rest of the memory arrived, and the old copy was handed over. It waited for the disk's lock, and ran on the changed disk when the new domain was switched off.
+
+**Cause.** The agent gives up a copy whose VM [has been started afresh](bug-no-second-attempt.md), but left out VMs that have a manager.
+
+**Fix.** It no longer leaves them out.
+
+**Where it ends.** A start after the handover, on another host, or with another emulator is a second boot of a VM that still exists, which pageferry does not prevent for any VM. The guide says to look at `status` first.
+
+**Test.** `test_but_not_once_it_has_been_started_afresh_at_the_source`.
