@@ -8,6 +8,6 @@ Found by an independent tester. With a PKI of the site's own, an intermediate CA
 
 **Fix.** Both now check the whole chain: what the peer showed, and the CAs that we have ourselves.
 
-**A gap in the first fix**, found by the next tester: a resumed TLS session shows no chain, and was let through.
+**A gap in the first fix**, found by the next tester: a resumed TLS session shows no chain, and was let through. The cure of that looked only at the chain that it had built, and the same tester slipped a forged twin of the revoked CA into that.
 
 **Tests.** [test_revoked_issuers.py](../tests/test_revoked_issuers.py).

@@ -131,8 +131,11 @@ bool TlsContext::revokes(std::string_view pem_certificate, std::string_view pem_
       X509_build_chain(sk_X509_value(own.get(), 0), shown.get(), store, 1, nullptr, nullptr));
   ERR_clear_error();
   if (!whole) return true;  // A session that was resumed shows no chain.
-  for (int i = 0; i < sk_X509_num(whole.get()); ++i) {
-    if (is_revoked(store, sk_X509_value(whole.get(), i))) return true;
+  // Building checks no signature, so it may have preferred a forgery to the issuer that was shown.
+  for (const Chain* chain : {&shown, &whole}) {
+    for (int i = 0; i < sk_X509_num(chain->get()); ++i) {
+      if (is_revoked(store, sk_X509_value(chain->get(), i))) return true;
+    }
   }
   return false;
 }
