@@ -134,7 +134,7 @@ plant(tenants_taken_for_a_slow_link "set share" link/capacity.cc
 plant(urgent_overflow "no overflow|bulk ahead" link/link_scheduler.cc
       "long_page ? kLongPageLead" "true ? kLongPageLead" 1 1 --family packets)
 plant(hidden_queue "bulk ahead" link/flow.cc
-      "round_trip_.wants_bare_sample(bytes, now)" "false" 18 3 --family packets)
+      "round_trip_.wants_bare_sample(bytes, now)" "false" 331 3 --family packets)
 spoil(hidden_queue link/round_trip.cc "return largest_alone_" "return true || largest_alone_")
 plant(queue_taken_for_the_path "bulk ahead" link/round_trip.cc
       "bare_ = std::min(bare_, on_path)" "if (bare_ == Duration::max()) bare_ = on_path"
