@@ -7,6 +7,7 @@ Found by two independent testers. A VMM that has been killed counts as alive unt
 **Cause.** That ending was final, and nothing showed that the VM had not run again.
 
 **Fix.** The library notes the start of a resume in a source's ledger, as it did under a manager. If the VMM goes without that note, the source takes back its ending, which it has shown to nobody but the destination, and [keeps the VM](bug-no-second-attempt.md).
+Fresh seeds of `orphans` then showed that a state which came after the move had failed was dropped, if the ledger had no room for it. The agent now keeps that answer too. And a restart forgot the promise of a destination that had owned the VM, which is now in the ledger.
 
 **Not chosen.** Asking the kernel whether the VMM is exiting leaves one that hangs and is killed later.
 

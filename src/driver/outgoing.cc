@@ -51,6 +51,18 @@ void Outgoing::run() {
   if (begins_again_) hashing_.close();
 }
 
+void Outgoing::take_saved_state() {
+  auto state = saved_->with([](auto& saved) { return std::exchange(saved, std::nullopt); });
+  if (!state) return;
+  lane_context_.state = *std::move(state);
+  has_state_ = true;
+}
+
+void Outgoing::find_what_vmm_has_left() {
+  if (!has_state_) take_saved_state();
+  find_kept_state();
+}
+
 // A VM must not be given up for want of a state that we were only too short of memory to read.
 void Outgoing::find_kept_state() {
   if (has_state_) return core_.lock()->handle_kept_state(lane_context_.state.size());
@@ -258,12 +270,16 @@ void Outgoing::compare(Channel channel, TraceThread thread) {
 
 void Outgoing::pause() {
   Instant asked = now();
-  auto state =
-      ask_vmm<std::vector<std::byte>>(Task::kPause, [&](auto saved) { vm_->pause(saved); });
-  if (!state) return;
-  if (!*state) return core_.lock()->handle_paused(std::unexpected(state->error()), now());
-  lane_context_.state = std::move(**state);
-  has_state_ = true;
+  auto result = ask_vmm(Task::kPause, [&](auto done) {
+    vm_->pause([saved = saved_, done](Result<std::vector<std::byte>> state) {
+      if (!state) return done(std::unexpected(state.error()));
+      saved->store(*std::move(state));
+      done({});
+    });
+  });
+  if (!result) return;
+  if (!*result) return core_.lock()->handle_paused(std::unexpected(result->error()), now());
+  take_saved_state();
   if (Result<> kept = environment_.keep_state(lane_context_.state); !kept)
     warn("cannot keep the VM's state", kept.error().message);
   CommandTimes times{asked, vm_->callback_times()};

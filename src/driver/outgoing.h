@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/synchronized.h"
 #include "core/migration/source.h"
 #include "driver/migration.h"
 #include "driver/scanner.h"
@@ -30,9 +31,8 @@ class Outgoing : public Side<Source, LeavingVm> {
 
  private:
   void perform(Task task) override;
-  void find_what_vmm_has_left() override {
-    if (!has_state_) find_kept_state();
-  }
+  void find_what_vmm_has_left() override;
+  void take_saved_state();
   void find_kept_state();
   void sample();
   void prepare();
@@ -54,6 +54,9 @@ class Outgoing : public Side<Source, LeavingVm> {
 
   SourceEnvironment& environment_;
   SendLane::Context lane_context_;
+  // The VMM's answer to the pause, which may come after the migration has stopped waiting for it.
+  using SavedState = Synchronized<std::optional<std::vector<std::byte>>>;
+  const std::shared_ptr<SavedState> saved_ = std::make_shared<SavedState>();
   bool has_state_ = false;
   bool begins_again_ = false;
   // At most one is in use, and none if this agent took over after the pause.

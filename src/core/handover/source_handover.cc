@@ -117,7 +117,10 @@ void SourceHandover::handle_status(const wire::Status& status, Instant now) {
     // An operator there took us for powered off. Our copy is still paused, and must stay so.
     if (stage() == kPaused) advance(kHandedOver, now);
   }
-  if (stays_at_source(peer_stage_)) peer_resumed_ = kNever;
+  if (stays_at_source(peer_stage_)) {
+    peer_resumed_ = kNever;
+    ledger_.marks().peer_has_owned = ledger_.marks().peer_may_have_owned = 0;
+  }
   if (!has_ended(peer_stage_) || has_ended(stage())) return;
 
   std::string reason = fmt::format("{}: {}", peer(), status.reason.view());
@@ -297,7 +300,7 @@ void SourceHandover::handle_vmm_gone(Instant now) {
   vmm_exited_ = true;
   if (may_have_returned()) finish_return(now);
   // No operator has been shown that ending here yet, and the VM has not run since its pause.
-  if (has_to_resume() && has_all_of_the_vm() && (stays_at_source(peer_stage_) || !may_be_stale()) &&
+  if (has_to_resume() && has_all_of_the_vm() && !may_be_stale() &&
       ledger_.resume_note().load() == ResumeNote::kNotBegun) {
     leave_attempt(fmt::format("{} before it had resumed the VM; {}", kVmmExited,
                               ledger_.record().reason.view()));
