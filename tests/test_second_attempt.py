@@ -7,7 +7,7 @@ import time
 import pytest
 from fake_vmm import FakeVmm
 from relay import final_memory
-from rig import wait_until
+from rig import procfs, wait_until
 from rig.api import ApiError
 from rig.network import loopback_address
 from shims import preloading
@@ -276,6 +276,39 @@ def test_a_vm_that_has_lost_its_manager_gets_another_attempt(rig, a):
     kill(arriving, b)
     now = a.wait(move, lambda now: now.outcome or now.waiting_for.startswith("retry"))
     assert not now.outcome
+
+
+def test_an_attempt_that_has_just_begun_outlives_the_destinations_agent(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        second = move.vm.expect(b)
+        second.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(second.process), "the VMM to stop")
+        a.retry(move.id)
+        wait_until(lambda: b.vms()[move.vm.name].state == "arriving", "the claim")
+        wait_until(lambda: "to prepare" in b.status(move.id).waiting_for, "the VMM to be asked")
+        move.cut_off()
+        b.kill()
+        second.process.signal(signal.SIGCONT)
+        wait_until(lambda: procfs.descriptors(second.process.pid, "ledger"), "the ledger")
+        b.start()
+        b.wait(
+            move.id,
+            lambda now: "retry or abandon" not in now.waiting_for or not second.process.alive,
+        )
+        assert second.process.alive and not second.events("ended")
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        assert_healthy(second)
+
+
+@pytest.mark.xfail(reason="each attempt at a destination times only itself", strict=True)
+def test_a_destination_counts_the_wait_for_a_retry_as_blackout(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        time.sleep(1)
+        assert_another_vmm_takes_it(move)
+        assert b.status(move.id).blackout_ms > 0.99 * a.status(move.id).blackout_ms - 100
 
 
 def test_retry_is_refused_while_an_attempt_is_under_way(rig, a, b):

@@ -846,6 +846,8 @@ Result<> Agent::attach(const Vm& vm) {
   farewells_.stop_asking(to_string(record.id));
   std::vector<Record> records = records_of(under_way());
   std::optional<v1::Migration> past = host_.history->find(to_string(record.id));
+  // That is no ending of the migration, and this may be the attempt that has followed it.
+  if (past && past->has_kept_in() && past->berth() != record.attempt.value) past.reset();
   if (std::optional<Stage> ending = PF_TRY(reattach(record, records, to_past(past)))) {
     file->ledger().advance(*ending, now(), past->reason());
   }

@@ -183,8 +183,10 @@ v1::Migration as_shown(v1::Migration status) {
   if (!status.has_kept_in()) return status;
   status.set_phase(status.kept_in());
   status.clear_outcome();
-  status.set_waiting_for(fmt::format("retry or abandon on {}, which has the VM's only copy ({})",
-                                     status.peer(), status.reason()));
+  status.set_waiting_for(
+      fmt::format("retry or abandon on {}, which had the VM's only copy when it last spoke; if it "
+                  "has lost that, abandon here ({})",
+                  status.peer(), status.reason()));
   status.clear_reason();
   return status;
 }
