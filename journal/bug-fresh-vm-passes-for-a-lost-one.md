@@ -1,6 +1,6 @@
 # A VM that was booted after a crash passed for the one that had been lost
 
-**Fixed.** Cost: a VM counts as perhaps lost, until its source is uncordoned, if a host crashes during its move and nobody can tell how that ended.
+**Fixed.** Cost: a VM counts as perhaps lost, until its source is uncordoned, if a host crashes during its move and nobody can tell how that ended. Each move changes the intent up to twice more.
 
 Found by an independent tester of the operator's side.
 
@@ -8,10 +8,11 @@ Found by an independent tester of the operator's side.
 
 **Cause.** The planner took any VM of that name for proof that the move had lost nothing.
 
-**Fix.** A claim notes both hosts' boot ids, and the VMM in which the VM was arriving. A VM on a host that has rebooted since, or in another VMM, proves nothing.
+**Fix.** A claim notes both hosts' boot ids, and both VMMs. A VM on a host that has rebooted since, or in another VMM, proves nothing.
 
 **Tests.** `Rollout.TakesNoVmThatWasBootedAfterACrashForTheOneThatWasMoving`, `.TakesNoVmForArrivedThatStillWaitsOrHasAnotherVmm`.
 
 **Failed attempt.** The boot ids alone were not enough, as the same tester showed. A copy that still waited for its memory passed for one that had arrived, and so did a VM whose VMM was restarted without a reboot.
+Then only the destination's VMM was noted, and not stored, so that the next planner did not know it. An independent tester of the fleet's fixes found both. Test: `Drain.KnowsBothVmmsOfAMoveUnderTheNextPlannerToo`.
 
 **What stays.** A VM of that name on a third host is taken to have moved on, since a VM has no other identity. That is false if somebody booted it there, who then knows of the loss.

@@ -1,6 +1,6 @@
 # An `uncordon` whose answer was lost ended another operator's later cordon
 
-**Fixed.** Cost: the intent lists the latest 256 orders that changed it.
+**Fixed.** Cost: the intent lists the latest 256 orders.
 
 Suspected by an independent tester of the operator's side, by reading.
 
@@ -14,3 +14,4 @@ Suspected by an independent tester of the operator's side, by reading.
 
 **Failed attempt.** At first only `uncordon`, `rollout start` and `resume` were noted. An independent tester of the operator's side then had `accept-intent` lift a second stop, `drain` and `uncordon --forget` end a later cordon, and `rollout abort` end the next rollout.
 A `resume` whose refusal was lost went on over the lost VM that it was to tell of, and a `rollout start` watched the rollout that had replaced its own. Now every order is noted, a refusal is logged and repeated, and the watch goes by the name that it was given.
+For a moment only orders that had changed something were noted, so a needless `resume` or `uncordon` could lift the next stop. Found by an independent tester of the fleet's fixes.

@@ -82,6 +82,14 @@ def test_a_drain_ends_no_later_cordon(rig):
     assert plane.hosts()["a"]["state"] == "STATE_CORDONED"
 
 
+def test_an_uncordon_that_changed_nothing_ends_no_later_cordon(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    uncordon = Unanswered(rig, plane, "uncordon a")
+    plane.ask("cordon", "a")
+    assert uncordon.finish() == 0
+    assert plane.hosts()["a"]["state"] == "STATE_CORDONED"
+
+
 def test_a_host_is_forgotten_once(rig):
     plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
     a.host.kill()

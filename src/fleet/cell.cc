@@ -191,7 +191,8 @@ void Cell::note_obeyed(uint64_t order) {
   auto& obeyed = *intent_.mutable_obeyed();
   obeyed.Add(order);
   if (obeyed.size() > kRememberedOrders) obeyed.erase(obeyed.begin());
-  touch();
+  // An order that changes nothing need not wait for witnesses. It is stored with the next change.
+  if (can_confirm()) touch();
 }
 
 void Cell::note_refused(uint64_t order, const Error& error) {

@@ -5,6 +5,7 @@
 // order, and stays until a report proves that the move is over.
 
 #include <algorithm>
+#include <tuple>
 
 #include "fleet/cell.h"
 #include "fleet/marks.h"
@@ -59,15 +60,26 @@ void note_id(v1::Claim& claim, const Host* host, const std::string& peer) {
   }
 }
 
-void note_vmm(v1::Claim& claim, const Host* to) {
-  const Vm* vm = to != nullptr ? to->find(claim.vm().name()) : nullptr;
-  if (vm != nullptr && vm->state == v1::Vm::STATE_ARRIVING) claim.set_to_vmm(vm->presence_id);
+// 0 unless the host shows the VM in that state.
+uint32_t vmm_of(const v1::Claim& claim, const Host* host, v1::Vm::State state) {
+  const Vm* vm = host != nullptr ? host->find(claim.vm().name()) : nullptr;
+  return vm != nullptr && vm->state == state ? vm->presence_id : 0;
 }
 
-bool has_another_vmm(const v1::Claim& claim, const Host& to) {
-  const Vm* vm = to.find(claim.vm().name());
-  return vm != nullptr && vm->presence_id != 0 && claim.to_vmm() != 0 &&
-         vm->presence_id != claim.to_vmm();
+// Returns whether any was news.
+bool note_identities(v1::Claim& claim, const Host* from, const Host* to) {
+  auto noted = [&] { return std::tuple(claim.move(), claim.from_vmm(), claim.to_vmm()); };
+  const auto before = noted();
+  note_id(claim, to, claim.from());
+  note_id(claim, from, claim.to());
+  if (uint32_t vmm = vmm_of(claim, from, v1::Vm::STATE_LEAVING)) claim.set_from_vmm(vmm);
+  if (uint32_t vmm = vmm_of(claim, to, v1::Vm::STATE_ARRIVING)) claim.set_to_vmm(vmm);
+  return noted() != before;
+}
+
+bool has_another_vmm(const Host& host, const std::string& name, uint32_t noted) {
+  const Vm* vm = host.find(name);
+  return vm != nullptr && vm->presence_id != 0 && noted != 0 && vm->presence_id != noted;
 }
 
 Ending unknown_ending(const v1::Claim& claim) {
@@ -165,8 +177,10 @@ void Cell::settle(const v1::Claim& claim) {
   if (from != nullptr && from->parted.contains(name)) return;
   auto has_crashed = [&](const Host* host) {
     if (host == nullptr || !claim.has_to_boot()) return false;
-    if (host == from) return digest_of_boot(host->facts) != claim.from_boot();
-    return digest_of_boot(host->facts) != claim.to_boot() || has_another_vmm(claim, *host);
+    if (digest_of_boot(host->facts) != (host == to ? claim.to_boot() : claim.from_boot()))
+      return true;
+    if (host == to) return has_another_vmm(*to, name, claim.to_vmm());
+    return has_another_vmm(*from, name, claim.from_vmm()) && !from->stayed.contains(name);
   };
   auto has_it = [&](const Host* host) { return host && host->find(name) && !has_crashed(host); };
   if (has_it(from) && from->present) return;
@@ -207,9 +221,7 @@ void Cell::tend_claims() {
     if (now_ > host.heard + kLongSilence) host.leaving.clear();
   }
   for (v1::Claim& claim : *intent_.mutable_claims()) {
-    note_id(claim, find_host(claim.to()), claim.from());
-    note_id(claim, find_host(claim.from()), claim.to());
-    note_vmm(claim, find_host(claim.to()));
+    if (note_identities(claim, find_host(claim.from()), find_host(claim.to()))) touch();
   }
   drop_claims([&](const v1::Claim& claim) {
     Host* from = find_host(claim.from());
@@ -227,6 +239,7 @@ void Cell::tend_claims() {
       });
     };
     std::erase_if(host.parted, is_unclaimed);
+    std::erase_if(host.stayed, is_unclaimed);
     std::erase_if(host.explained, is_unclaimed);
   }
   list_arrivals();

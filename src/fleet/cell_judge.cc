@@ -34,6 +34,8 @@ void Cell::judge_endings(Host& host) {
     bool has_parted = is_lost(migration) || migration.outcome() == v1::OUTCOME_COMPLETED;
     if (is_current && is_source) host.explained.insert(migration.vm());
     if (is_current && is_source && has_parted) host.parted.insert(migration.vm());
+    bool has_stayed = !has_parted && migration.outcome() != v1::OUTCOME_UNKNOWN;
+    if (is_current && is_source && has_stayed) host.stayed.insert(migration.vm());
     if (is_source && was_counted(host, ending, is_current)) continue;
     if (is_current) note_loss(from, migration);
     int64_t ended_unix_ms = unix_ms() + (ending.at - now_) / 1ms;

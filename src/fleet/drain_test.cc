@@ -525,6 +525,32 @@ TEST_F(Drain, ThatAskingBeganNamesItsLossAfterTheRebootToo) {
   EXPECT_EQ(cell_->uncordon("a")->state(), v1::HostStatus::STATE_READY);
 }
 
+TEST_F(Drain, KnowsBothVmmsOfAMoveUnderTheNextPlannerToo) {
+  for (auto [restarts, fails] : {std::pair("a", false), {"b", false}, {"a", true}}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b"}) add_host(host, 100);
+    add_vm("a", "db", 10);
+    hosts_["a"].report.mutable_vms(0)->set_presence_id(1);
+    elect();
+    drain("a");
+    add_vm("b", "db", 10);
+    hosts_["b"].report.mutable_vms(0)->set_state(v1::Vm::STATE_ARRIVING);
+    hosts_["b"].report.mutable_vms(0)->set_presence_id(2);
+    const uint64_t stored = store_.version();
+    pass();
+    EXPECT_GT(store_.version(), stored);
+
+    migration("a", "db").set_outcome(fails ? v1::OUTCOME_FAILED : v1::OUTCOME_UNKNOWN);
+    for (auto& [name, host] : hosts_) host.report.clear_vms();
+    add_vm(restarts, "db", 10);
+    hosts_[restarts].report.mutable_vms(0)->set_presence_id(3);
+    elect();
+    EXPECT_EQ(cell_->status("a")->losses_size(), fails ? 0 : 1) << restarts;
+  }
+}
+
 TEST_F(Drain, AnOrderThatIsRepeatedIsKnownToTheNextPlannerToo) {
   add_host("a", 100);
   elect();

@@ -158,6 +158,7 @@ struct Host {
   std::deque<Ended> ended;                      // The latest moves off it, or lost on it.
   std::vector<Ending> unjudged;                 // Also those of which only the end was heard.
   std::set<std::string> parted;  // VMs with a claim whose move it has called completed or lost.
+  std::set<std::string> stayed;  // Those whose move it has called failed or cancelled.
   // Those whose move it has told any ending of, or that were gone before their move was ordered.
   std::set<std::string> explained;
 

@@ -65,10 +65,9 @@ auto once(const Context& call, Ask ask, Look look) {
   uint64_t order = ticket_of(call).value_or(v1::Ticket()).order();
   return [=](Cell& cell) -> Result<std::invoke_result_t<Look, Cell&>> {
     if (PF_TRY(cell.has_obeyed(order))) return look(cell);
-    uint64_t before = cell.intent().version();
     auto reply = ask(cell);
     if (!reply) cell.note_refused(order, reply.error());
-    if (reply && cell.intent().version() != before) cell.note_obeyed(order);
+    if (reply) cell.note_obeyed(order);
     return reply;
   };
 }
@@ -118,8 +117,10 @@ class OperatorService final : public v1::Fleet::Service {
     if (is_operator_name(caller_of(*call, tls_))) {
       if (Result<> heard = leader_.hear_anew(host); !heard) return status_of(heard);
     }
-    return serve(call, about_host(request->dry_run() ? "" : "drain " + host, host), reply,
-                 once(*call, [&](Cell& cell) { return cell.drain(*request); }, show_host(host)));
+    auto drain = [&](Cell& cell) { return cell.drain(*request); };
+    if (request->dry_run()) return serve(call, about_host("", host), reply, drain);
+    return serve(call, about_host("drain " + host, host), reply,
+                 once(*call, drain, show_host(host)));
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
