@@ -82,6 +82,15 @@ bool has_another_vmm(const Host& host, const std::string& name, uint32_t noted) 
   return vm != nullptr && vm->presence_id != 0 && noted != 0 && vm->presence_id != noted;
 }
 
+bool has_moved_on(const v1::Claim& claim, const Hosts& hosts) {
+  return std::ranges::any_of(hosts, [&](const auto& entry) {
+    const auto& [name, host] = entry;
+    const Vm* vm = host.present ? host.find(claim.vm().name()) : nullptr;
+    return vm != nullptr && vm->state != v1::Vm::STATE_ARRIVING && name != claim.from() &&
+           name != claim.to();
+  });
+}
+
 Ending unknown_ending(const v1::Claim& claim) {
   Ending ending;
   ending.migration.set_vm(claim.vm().name());
@@ -186,11 +195,7 @@ void Cell::settle(const v1::Claim& claim) {
   if (has_it(from) && from->present) return;
   if (has_it(to) && to->find(name)->state != v1::Vm::STATE_ARRIVING) return count_arrival(claim);
 
-  bool has_moved_on = std::ranges::any_of(hosts_, [&](const auto& entry) {
-    const Host& host = entry.second;
-    return &host != from && &host != to && host.find(name) != nullptr;
-  });
-  if ((has_crashed(from) || has_crashed(to)) && !has_moved_on) {
+  if ((has_crashed(from) || has_crashed(to)) && !has_moved_on(claim, hosts_)) {
     doubt_fate_after_a_crash(claim);
   } else if (from == nullptr || !from->explained.contains(name)) {
     doubt_fate_of(claim);
@@ -211,7 +216,11 @@ void Cell::drop_claims_of_dead(const std::string& name) {
     const Host* from = find_host(claim.from());
     const std::string& vm = claim.vm().name();
     if (claim.to() != name || is_told(from, vm, name)) return claim.from() == name;
-    if (from == nullptr || !from->parted.contains(vm)) doubt_fate_of(claim);
+    if (from != nullptr && from->parted.contains(vm)) return true;
+    bool has_left = from != nullptr && from->present && !from->may_have_unseen_vms() &&
+                    from->find(vm) == nullptr;
+    has_left && !has_moved_on(claim, hosts_) ? doubt_fate_after_a_crash(claim)
+                                             : doubt_fate_of(claim);
     return true;
   });
 }

@@ -551,6 +551,33 @@ TEST_F(Drain, KnowsBothVmmsOfAMoveUnderTheNextPlannerToo) {
   }
 }
 
+TEST_F(Drain, KeepsALossThoughAHostThatIsOffOrWasCalledDeadShowsThatName) {
+  for (bool is_called_dead : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b"}) add_host(host, 100);
+    for (const char* host : {"c", "d", "e"}) add_host(host, 0);
+    add_vm("a", "db", 10);
+    elect();
+    drain("a");
+    if (!is_called_dead) add_vm("c", "db", 10);
+    pass();
+    hosts_["b"].silent = hosts_["c"].silent = true;
+    pass(10s);
+    hosts_["a"].report.clear_vms();
+    hosts_["a"].report.clear_migrations();
+    for (const char* host : {"a", "b"}) hosts_[host].report.mutable_facts()->set_boot_id("second");
+    restart_agent("a");
+    pass();
+    if (is_called_dead) std::ignore = cell_->uncordon("b", /*dead=*/true);
+    add_vm("b", "db", 10);
+    restart_agent("b");
+    pass();
+    EXPECT_EQ(cell_->status("a")->losses_size(), 1) << is_called_dead;
+  }
+}
+
 TEST_F(Drain, AnOrderThatIsRepeatedIsKnownToTheNextPlannerToo) {
   add_host("a", 100);
   elect();
