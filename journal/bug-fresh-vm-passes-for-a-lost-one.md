@@ -14,6 +14,6 @@ Found by an independent tester of the operator's side.
 
 **Failed attempt.** The boot ids alone were not enough, as the same tester showed. A copy that still waited for its memory passed for one that had arrived, and so did a VM whose VMM was restarted without a reboot.
 Then only the destination's VMM was noted, and not stored, so that the next planner did not know it. An independent tester of the fleet's fixes found both. Test: `Drain.KnowsBothVmmsOfAMoveUnderTheNextPlannerToo`.
-That tester also had a loss erased by the last report of a third host that was off, and by a destination that came back after it was called dead. Test: `Drain.KeepsALossThoughAHostThatIsOffOrWasCalledDeadShowsThatName`.
+That tester also had a loss erased by the last report of a third host that was off, and by a destination that came back after it was called dead. Tests: `Drain.KeepsALossThoughAHostThatIsOffOrWasCalledDeadShowsThatName`, `.BelievesOnlyTheSourceOfAVmThatWasOnItsWayToADeadHost`.
 
 **What stays.** A VM of that name on a third host that reports is taken to have moved on, since a VM has no other identity. That is false if somebody booted it there, who then knows of the loss.

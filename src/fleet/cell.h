@@ -140,7 +140,7 @@ class Cell {
   const v1::Claim* find_claim(const std::string& from, const std::string& vm,
                               const std::string& to) const;
   void claim_moves_of_others();
-  void doubt_fate_of(const v1::Claim& claim);
+  v1::Loss* doubt_fate_of(const v1::Claim& claim);
   void doubt_fate_after_a_crash(const v1::Claim& claim);
   void settle(const v1::Claim& claim);
   void drop_claims(const std::function<bool(const v1::Claim&)>& is_void);

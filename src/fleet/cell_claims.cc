@@ -160,19 +160,23 @@ void Cell::claim_moves_of_others() {
 }
 
 // Nobody has told how its move ended, and nobody will.
-void Cell::doubt_fate_of(const v1::Claim& claim) {
+v1::Loss* Cell::doubt_fate_of(const v1::Claim& claim) {
   const Ending ending = unknown_ending(claim);
-  note_loss(claim.from(), ending.migration);
+  v1::Loss* noted = note_loss(claim.from(), ending.migration);
   v1::Loss loss;
   loss.set_vm(claim.vm().name());
   loss.set_unsure(true);
   if (!shows_up(loss, /*must_run=*/false)) judge(Host(), ending, claim.from(), claim.to());
+  return noted;
 }
 
 // A VM of that name may be booted afresh, which proves nothing.
 void Cell::doubt_fate_after_a_crash(const v1::Claim& claim) {
   const Ending ending = unknown_ending(claim);
-  if (v1::Loss* loss = note_loss(claim.from(), ending.migration)) loss->set_outlasts_its_name(true);
+  if (v1::Loss* loss = note_loss(claim.from(), ending.migration)) {
+    loss->set_outlasts_its_name(true);
+    loss->clear_source_boot();
+  }
   const Host* from = find_host(claim.from());
   if (from != nullptr && from->explained.contains(claim.vm().name())) return;
   judge(Host(), ending, claim.from(), claim.to());
@@ -219,8 +223,14 @@ void Cell::drop_claims_of_dead(const std::string& name) {
     if (from != nullptr && from->parted.contains(vm)) return true;
     bool has_left = from != nullptr && from->present && !from->may_have_unseen_vms() &&
                     from->find(vm) == nullptr;
-    has_left && !has_moved_on(claim, hosts_) ? doubt_fate_after_a_crash(claim)
-                                             : doubt_fate_of(claim);
+    if (has_moved_on(claim, hosts_) || !claim.has_from_boot()) {
+      doubt_fate_of(claim);
+    } else if (has_left) {
+      doubt_fate_after_a_crash(claim);
+    } else if (v1::Loss* loss = doubt_fate_of(claim); loss && !loss->outlasts_its_name()) {
+      loss->set_outlasts_its_name(true);
+      loss->set_source_boot(claim.from_boot());
+    }
     return true;
   });
 }

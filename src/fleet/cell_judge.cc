@@ -122,8 +122,10 @@ v1::Loss* Cell::note_loss(const std::string& from, const v1::Migration& migratio
 }
 
 bool Cell::shows_up(const v1::Loss& loss, bool must_run) const {
-  if (!loss.unsure() || loss.outlasts_its_name()) return false;
+  if (!loss.unsure() || (loss.outlasts_its_name() && !loss.has_source_boot())) return false;
   return std::ranges::any_of(hosts_, [&](const auto& entry) {
+    if (loss.has_source_boot() && loss.source_boot() != digest_of_boot(entry.second.facts))
+      return false;
     const Vm* vm = entry.second.present ? entry.second.find(loss.vm()) : nullptr;
     return vm != nullptr && (!must_run || vm->state == v1::Vm::STATE_RUNNING);
   });

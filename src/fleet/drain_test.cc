@@ -578,6 +578,29 @@ TEST_F(Drain, KeepsALossThoughAHostThatIsOffOrWasCalledDeadShowsThatName) {
   }
 }
 
+TEST_F(Drain, BelievesOnlyTheSourceOfAVmThatWasOnItsWayToADeadHost) {
+  for (auto [shows_it, losses] : {std::pair("a", 0), {"b", 1}}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b"}) add_host(host, 100);
+    for (const char* host : {"c", "d", "e"}) add_host(host, 0);
+    add_vm("a", "db", 10);
+    elect();
+    drain("a");
+    hosts_["a"].silent = hosts_["b"].silent = true;
+    elect();
+    ASSERT_TRUE(cell_->uncordon("b", /*dead=*/true));
+    hosts_["a"].report.clear_vms();
+    hosts_["a"].report.clear_migrations();
+    hosts_["b"].report.mutable_facts()->set_boot_id("second");
+    add_vm(shows_it, "db", 10);
+    restart_agent(shows_it);
+    pass();
+    EXPECT_EQ(cell_->status("a")->losses_size(), losses) << shows_it;
+  }
+}
+
 TEST_F(Drain, AnOrderThatIsRepeatedIsKnownToTheNextPlannerToo) {
   add_host("a", 100);
   elect();
