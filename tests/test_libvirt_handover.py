@@ -120,12 +120,20 @@ def test_a_domain_is_ordinary_again_after_the_sources_libvirtd_hung_at_the_offer
     move = Move(domain, alpha, beta, "--postcopy", *CRAWL)
     move.await_progress()
 
-    # The destination's load holds the offer up, so that libvirtd stops just before it hears of it.
+    # The destination's load holds the offer up, and libvirtd stops just before the save ends.
     alpha.virsh("migrate-setspeed", "db1", 20, "--postcopy")
     with callbacks_held(beta.qemu("db1")):
         alpha.virsh("migrate-postcopy", "db1")
         wait_until(lambda: '"status":"device"' in move.dialogue(alpha), "QEMU to save the devices")
         alpha.signal_libvirtd(signal.SIGSTOP)
+        time.sleep(0.1)
+        if is_late := '"status":"completed"' in move.dialogue(alpha):
+            alpha.signal_libvirtd(signal.SIGCONT)
+    if is_late:  # virsh may have gone on to the destination, so the domain has to arrive.
+        move.succeed()
+        beta.virsh("suspend db1; resume db1")
+        domain.audit()
+        return
     wait_until(lambda: 'postcopy-active"' in move.dialogue(beta), "the offer")
     time.sleep(0.5)
 
@@ -302,6 +310,24 @@ def test_an_abort_of_the_offer_of_a_whole_domain_is_refused(cloud, hosts, then):
 
 
 # Claims.
+
+
+@pytest.mark.xfail(
+    reason="it cannot be told from libvirt's own `cont`", raises=AssertionError, strict=True
+)
+def test_a_cont_by_the_monitor_at_the_end_of_a_paused_move_loses_no_domain(cloud, hosts):
+    alpha, beta = hosts
+    move = held_at_the_offer(booted(cloud), alpha, beta, "--suspend")
+    wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to hear of it")
+    time.sleep(2)
+    move.process.signal(signal.SIGSTOP)
+    with until_told(beta, "migrate-set-capabilities"):
+        beta.signal_libvirtd(signal.SIGCONT)
+    time.sleep(2)
+    alpha.virsh("qemu-monitor-command", "db1", "cont")
+    move.process.signal(signal.SIGCONT)
+    move.process.wait()
+    assert beta.agent.wait("db1").outcome == "completed" or "db1" in alpha.virsh("list")
 
 
 def test_a_resume_that_has_failed_chooses_nothing(cloud, hosts):
