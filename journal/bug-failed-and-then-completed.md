@@ -12,4 +12,6 @@ Found by an independent tester, in the fix that gave a VM [a second attempt](bug
 It could hold back every failure after the pause until the source has spoken. That was not built: each source that lost its disk or its power after a plain failure would then leave a migration open at the destination, and that host out of its rollout.
 A new id for each attempt would end the old one at the source, which is what an orchestrator watches, just as the VM is about to start.
 
+**A bug in the fix.** ThreadSanitizer found that `status` read that note while a lane wrote it. Both are atomic now.
+
 **Tests.** `test_a_destination_tells_no_ending_while_the_source_keeps_the_vm`, whose case `down` is expected to fail, and `test_abandon_ends_a_destinations_wait_for_another_attempt`. The chaos excuses a `failed` that came before a `retry`.

@@ -94,19 +94,19 @@ v1::Migration StatusWriter::write(const Summary& summary, Instant now) {
   status.set_managed(record.is_managed());
 
   bool over = summary.cleaned_up || was_over_;
-  const Marks& marks = ledger_.marks();
+  Marks& marks = ledger_.marks();
+  bool is_kept = std::atomic_ref(marks.source_keeps_vm) != 0;  // A lane may be writing it.
   // A later attempt shows no earlier phase.
-  v1::Phase phase = std::max(phase_of(record), marks.was_owned != 0         ? v1::PHASE_POSTCOPY
-                                               : marks.source_keeps_vm != 0 ? v1::PHASE_HANDOVER
-                                                                            : v1::PHASE_PREPARE);
+  v1::Phase phase = std::max(phase_of(record), marks.was_owned != 0 ? v1::PHASE_POSTCOPY
+                                               : is_kept            ? v1::PHASE_HANDOVER
+                                                                    : v1::PHASE_PREPARE);
   status.set_phase(over ? v1::PHASE_ENDED : phase);
   for (auto [stage, outcome] : kEndings) {
     if (over && record.stage == stage) status.set_outcome(outcome);
   }
   if (over && record.stage == Stage::kLost && summary.is_unsure)
     status.set_outcome(v1::OUTCOME_UNKNOWN);
-  if (status.outcome() == v1::OUTCOME_FAILED && marks.source_keeps_vm != 0)
-    status.set_kept_in(phase);
+  if (status.outcome() == v1::OUTCOME_FAILED && is_kept) status.set_kept_in(phase);
   status.set_still_paused(summary.resumption == Resumption::kGivenUp);
   if (over && summary.resumption == Resumption::kVmmGone && stays_at_source(record.stage)) {
     status.set_outcome_for_peer(status.outcome());

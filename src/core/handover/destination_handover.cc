@@ -61,8 +61,8 @@ Result<> DestinationHandover::handle_status(const wire::Status& status, const Ar
   if ((status.stage >= kPausing || status.will_pause) && ledger_.record().source_has_paused == 0) {
     ledger_.update([](Record& record) { record.source_has_paused = 1; });
   }
-  if (status.would_begin_again) ledger_.marks().source_keeps_vm = 1;
-  if (has_ended(status.stage)) ledger_.marks().source_keeps_vm = 0;
+  if (status.would_begin_again) std::atomic_ref(ledger_.marks().source_keeps_vm) = 1;
+  if (has_ended(status.stage)) std::atomic_ref(ledger_.marks().source_keeps_vm) = 0;
   source_time_ = std::max(source_time_, status.source_time);
   if (status.offer > offer_) {
     offer_ = status.offer;
@@ -202,7 +202,7 @@ Result<> DestinationHandover::abandon(const Arrival& arrival, Instant silent_sin
                 "Have it end the VMM here, as `virsh destroy` does");
   }
   if (!source_lost_ && !vmm_failure_) PF_TRY(check_silence(peer(), silent_since, settings_, now));
-  ledger_.marks().source_keeps_vm = 0;
+  std::atomic_ref(ledger_.marks().source_keeps_vm) = 0;
   // A source that comes back after all can still run a VM that has never run here.
   advance(stage() == kHandedOver || source_lost_ ? kLost : kFailed, now,
           "abandoned by an operator at the destination");
