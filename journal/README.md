@@ -119,7 +119,9 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | bug | state | what the cure cost |
 | --- | --- | --- |
 | [A VMM that kept its memory's file busy as it attached froze the agent](bug-attaching-vmm-froze-the-agent.md) | partly fixed | Each VMM with huge pages starts a short-lived process as it attaches. One that keeps its file's lock busy for over 20 ms, five times in a row, is turned away and has to attach again. |
+| [After a `retry`, the blackout is too short or laid on the wrong step](bug-blackout-after-a-retry.md) | open |  |
 | [On real processes a fault can find more bulk ahead of it than the bound](bug-bulk-ahead-on-real-processes.md) | open |  |
+| [A `cont` by the monitor at the end of a paused move loses the domain](bug-cont-by-the-monitor-loses-a-paused-domain.md) | open |  |
 | [A destination says `failed`, and after a `retry` says `completed`](bug-failed-and-then-completed.md) | partly fixed | A destination that waits for another attempt shows an open migration, and needs an `abandon` of its own if the source is lost meanwhile. |
 | [With many vCPUs, the p99 of faults is over 5 ms](bug-faults-over-5-ms.md) | open |  |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](bug-holes-in-a-ledger-delay-others.md) | partly fixed | The agent's unit has one more capability, `CAP_LINUX_IMMUTABLE`. A source frees its fingerprints only once it has stopped repeating its ending. After going back to an older agent in mid-move, they stay until that VM next moves. |
@@ -216,7 +218,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A name stood for an older move once the latest was forgotten](bug-forgotten-move-uncovered-an-older.md) | fixed | Each record beyond the 1,000 takes one more pass over them. |
 | [A restart forgot an accepted `postcopy`](bug-forgotten-postcopy-order.md) | fixed | One byte in the ledger, of the same version. |
 | [Four empty VMs keep all others from booting](bug-four-empty-vms-fill-a-host.md) | fixed | Tenants that have more than the host's own memory get 32 TiB together, and not 64. One owner can have 448 VMs on a host, and not 512. |
-| [A VM that was booted after a crash passed for the one that had been lost](bug-fresh-vm-passes-for-a-lost-one.md) | fixed | A VM counts as perhaps lost, until its source is uncordoned, if a host crashes during its move and nobody can tell how that ended. |
+| [A VM that was booted after a crash passed for the one that had been lost](bug-fresh-vm-passes-for-a-lost-one.md) | fixed | A VM counts as perhaps lost, until its source is uncordoned, if a host crashes during its move and nobody can tell how that ended. Each move changes the intent up to twice more. |
 | [Three alarms of the fuzzers were their own mistakes](bug-fuzzers-false-alarms.md) | fixed | None. |
 | [A host that was taken out of its fleet took VMs while it held a grant](bug-grant-forgotten-outside-the-fleet.md) | fixed | An operator who is sure that it will not reboot has to remove a link. |
 | [A host was granted a reboot and listed as draining](bug-granted-host-listed-as-draining.md) | fixed | A host that cannot tell how a move off it ended waits for its reboot until that destination is heard, or is called dead. |
@@ -301,13 +303,14 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A reset at the destination blocked the handover of a paused domain](bug-reset-blocked-the-claim.md) | fixed | `virsh reset` and `qemu-monitor-command --hmp` are refused there until it owns the domain. |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](bug-resize-aborted-an-unowned-copy.md) | fixed | Such a command waits up to 5 s for the handover at the destination, and then fails. |
 | [Restarting the source's agent loses a VM whose source VMM has died](bug-restart-drops-the-only-copy.md) | fixed | One small process for each outgoing migration, and one more copy of the VM's state in the blackout. A source's ledger file is 64 MiB longer, all of it a hole but for that state. The ledger's version stays. |
+| [A restart ended an attempt that had just begun](bug-restart-ended-a-fresh-attempt.md) | fixed | None. |
 | [A restart lifted an operator's cap on a managed move](bug-restart-lifted-an-operators-cap.md) | fixed | One word in the ledger, of the same version. |
 | [A restarted agent listed no VM while one ran](bug-restarted-agent-listed-no-vms.md) | fixed | In an agent's first second, `list --vms` may wait. |
 | [A restarted source gave up a VM that the destination had loaded](bug-restarted-source-gave-up-a-loaded-vm.md) | fixed | One flag in `Status`, from version 7. With an older destination that lacks the state, the move waits for `abandon`. |
 | [`rollout resume` went on over a lost VM that nobody had been shown](bug-resume-swallowed-a-loss.md) | fixed | After a failover, `resume` may be refused once for a loss that was shown before it. |
 | [After a DIMM that could not be followed, `virsh resume` aborted QEMU](bug-resume-used-a-freed-vm.md) | fixed | None. A domain with a private DIMM is now listed as `not attached`. |
 | [A VM that had been resumed was called `STILL PAUSED`, and could not be moved](bug-resumed-vm-called-still-paused.md) | fixed | A word of the ledger, and a descriptor for each VM that was left paused. After a restart, answers wait for that VM's VMM to attach, as for one whose move is open. |
-| [An `uncordon` whose answer was lost ended another operator's later cordon](bug-retried-order-obeyed-twice.md) | fixed | The intent lists the latest 256 orders that changed it. |
+| [An `uncordon` whose answer was lost ended another operator's later cordon](bug-retried-order-obeyed-twice.md) | fixed | The intent lists the latest 256 orders. |
 | [A revocation fails the moves that a host makes with its new certificate](bug-revocation-goes-by-name.md) | fixed | None. |
 | [A host that was revoked in precopy was still handed the VM](bug-revoked-in-precopy.md) | fixed | None. A move that can no longer be undone goes on, since cutting it off would lose the VM. |
 | [A planner obeyed an operator whose issuer was revoked](bug-revoked-issuer-still-obeyed.md) | fixed | Each call to a planner builds its caller's chain of certificates. A caller whose chain cannot be built is refused: one whose CA has left `tls.ca` since it connected, or who resumes a TLS session under an intermediate that is not in that file. |
@@ -336,6 +339,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A source that could not save an ending never learnt it](bug-source-never-learnt-an-unsaved-ending.md) | fixed | Such a source calls its peer, ever less often, until it has an answer or the move is abandoned. |
 | [A restarted source asked a dead VMM to pause for ever](bug-source-spun-on-a-dead-vmm.md) | fixed | None. |
 | [A claim outlived the command and the host that made it](bug-stale-claim.md) | fixed | Version 7 of the protocol, with eight more bytes in a `Status`. A manager's VM needs a round trip of under 900 ms, and a late claim is renewed within 100 ms. |
+| [A domain's old copy ran after the domain had been started afresh](bug-stale-domain-ran-after-a-fresh-start.md) | fixed | A fresh start at the source, between the save and the handover, ends the move as `lost`. |
 | [A stale move hid the VM's latest, and could be taken over beside it](bug-stale-move-hid-the-latest.md) | fixed | None. |
 | [A stalled source lost a VM that it could have saved](bug-stalled-source-lost-a-saved-vm.md) | fixed | One `poll` of a pidfd before each ending that keeps the VM. |
 | [A managed move whose VMM was only stalled was said to have ended](bug-stalled-vmm-said-to-have-ended.md) | fixed | The field `vmm_may_return`. |

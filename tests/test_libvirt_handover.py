@@ -133,7 +133,7 @@ def test_a_domain_is_ordinary_again_after_the_sources_libvirtd_hung_at_the_offer
         move.succeed()
         beta.virsh("suspend db1; resume db1")
         domain.audit()
-        return
+        pytest.xfail("libvirtd heard of the save before it was stopped")
     wait_until(lambda: 'postcopy-active"' in move.dialogue(beta), "the offer")
     time.sleep(0.5)
 
