@@ -239,6 +239,8 @@ def test_a_move_may_fail_for_want_of_a_log_only_if_comparing_did_not_fit_then(
     seen = copy.deepcopy(last(entries, "call", verb="status", host="a"))
     seen["reply"].update(outcome=None, reason="")
     order = dict(kind="orders", id=move["id"], at_ns=move["at_ns"] - seconds_before * 10**9)
+    # And never later, however long the recorded move took.
+    entries = [e for e in entries if e.get("reply", {}).get("outcome", "") is not None]
     entries[1:1] = [seen | {"at_ns": move["at_ns"]}, order | change]
     assert ("fails_only_for_a_reason" in dict(check(entries))) != is_excused
 

@@ -29,7 +29,12 @@ bool Resends::allow(InFlight& flight) {
   return true;
 }
 
+void Resends::pardon(const InFlight& flight) {
+  if (flight.sequence < delivered_) debt_ = std::min(debt_, kBudgetBytes - 1);
+}
+
 void Resends::handle_ack(const InFlight& flight, bool is_prompt) {
+  if (is_large(flight)) delivered_ = std::max(delivered_, flight.sequence);
   if (is_prompt) prompt_[0] = std::max(prompt_[0], flight.sequence);
   if (is_prompt && is_large(flight)) {
     prompt_[1] = std::max(prompt_[1], flight.sequence);

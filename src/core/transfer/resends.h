@@ -19,6 +19,9 @@ class Resends {
 
   // If true, the flight, which has a batch, is to be taken back.
   bool allow(InFlight& flight);
+  // For a flight on a bulk lane while no urgent lane has any. If a later frame has arrived, however
+  // slowly, nothing is left to show a quick path or to pay the debt, and it gets one more copy.
+  void pardon(const InFlight& flight);
   // `is_prompt` says that it came as soon as on an idle path between idle hosts.
   void handle_ack(const InFlight& flight, bool is_prompt);
   // It never arrived, so its copy was no waste.
@@ -29,6 +32,7 @@ class Resends {
 
   std::vector<uint8_t> tries_;  // By chunk, since any of it was last delivered.
   uint64_t debt_ = 0;
+  Sequence delivered_;                // The latest large frame.
   std::array<Sequence, 2> prompt_{};  // The latest such frame of any size, and of the large ones.
 };
 

@@ -40,6 +40,17 @@ TEST_F(ResendsTest, WhatAPromptFrameHasOvertakenIsStuckAndIsRescuedWhateverTheBu
   EXPECT_TRUE(allows(stuck));
 }
 
+TEST_F(ResendsTest, WhatEvenASlowFrameHasOvertakenIsRescuedOnceNothingElseIsUnderWay) {
+  InFlight stuck = send(0), overtaking = send(1), later = send(2);
+  resends_.handle_ack(overtaking, false);
+  use_up_budget();
+  resends_.pardon(later);
+  EXPECT_FALSE(allows(later));
+  resends_.pardon(stuck);
+  EXPECT_TRUE(allows(stuck));
+  EXPECT_EQ(use_up_budget(), 0);
+}
+
 TEST_F(ResendsTest, ASmallFrameDoesNotShowThatALargeOneIsStuck) {
   use_up_budget();
   InFlight large = send(0), small = send(0, kBlockBytes);

@@ -548,6 +548,9 @@ void Sender::release_next(LaneId lane) {
 // Takes back what is waited for and held up. That includes the VM's state, if it went on a bulk
 // lane only for want of an urgent one.
 void Sender::retransmit_timed_out(Instant now) {
+  bool is_urgent_idle = true;
+  for (LaneId lane : crew_.up())
+    is_urgent_idle &= lane.channel() == Channel::kBulk || lanes_[lane.value].flights.empty();
   for (LaneId lane : crew_.up()) {
     for (InFlight& flight : lanes_[lane.value].flights) {
       if (flight.overtaken > now) break;
@@ -555,8 +558,9 @@ void Sender::retransmit_timed_out(Instant now) {
                          lane.channel() == Channel::kBulk &&
                          !crew_.fit_lanes(Channel::kUrgent, now).empty();
       auto is_wanted = [&](const Piece& piece) { return fault_scheduler_.wants(piece); };
-      if (stray_state || (holds(flight.payload, is_wanted) && resends_.allow(flight)))
-        release(flight.payload);
+      bool is_awaited = holds(flight.payload, is_wanted);
+      if (is_awaited && std::exchange(is_urgent_idle, false)) resends_.pardon(flight);
+      if (stray_state || (is_awaited && resends_.allow(flight))) release(flight.payload);
     }
   }
 }
