@@ -126,6 +126,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [With many vCPUs, the p99 of faults is over 5 ms](bug-faults-over-5-ms.md) | open |  |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](bug-holes-in-a-ledger-delay-others.md) | partly fixed | The agent's unit has one more capability, `CAP_LINUX_IMMUTABLE`. A source frees its fingerprints only once it has stopped repeating its ending. After going back to an older agent in mid-move, they stay until that VM next moves. |
 | [A VM whose source VMM has died can go to no other destination](bug-kept-vm-has-one-destination.md) | open |  |
+| [A VM that is booted afresh a little later erases the loss of its namesake](bug-later-boot-erases-a-loss.md) | open |  |
 | [Page lending could lose writes, or the VM](bug-lending-can-leave-a-hole.md) | partly fixed | Each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. That call waits for every core of the host: beside a real-time process with bursts of 30 ms, a tester saw the slowest fault rise from 4 ms to between 16 and 29, and the stall in taking back rise three to five times. By reading, a real-time thread that never yields, with throttling off, could hold it up for good. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends. |
 | [Any local user could keep a host from being rebooted](bug-local-user-blocks-a-reboot.md) | partly fixed | While there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if no agent of this version has had it attached, and its VMM has forked away from the library's threads, under a name that no VMM had before. |
 | [On a path of over 200 ms, healthy lanes were given up again and again](bug-long-path-loses-its-lanes.md) | partly fixed | On a path whose round trip is over 100 ms, a silent lane is noticed after two round trips, and not within the default 250 ms. That is at most ten times the usual wait. Shorter paths are as before. |
@@ -215,6 +216,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [The first revocation revoked nothing](bug-first-revocation.md) | fixed | A reload is now refused if anything in the configuration is bad, as `systemctl reload` already was. |
 | [A reboot was first granted after a confirmed pause, abort or cordon](bug-first-yes-after-a-pause.md) | fixed | None. |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](bug-fleet-chaos-misses-an-ending.md) | fixed | None. The bug was in the lab. |
+| [A test of the chaos's checker held only if its recorded move was quick](bug-forged-record-needed-a-quick-move.md) | fixed | None. The test was wrong, and neither the product nor the checker has changed. |
 | [A name stood for an older move once the latest was forgotten](bug-forgotten-move-uncovered-an-older.md) | fixed | Each record beyond the 1,000 takes one more pass over them. |
 | [A restart forgot an accepted `postcopy`](bug-forgotten-postcopy-order.md) | fixed | One byte in the ledger, of the same version. |
 | [Four empty VMs keep all others from booting](bug-four-empty-vms-fill-a-host.md) | fixed | Tenants that have more than the host's own memory get 32 TiB together, and not 64. One owner can have 448 VMs on a host, and not 512. |
@@ -338,6 +340,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [After a completed postcopy, the source kept its copy and a job for good](bug-source-kept-a-dead-copy.md) | fixed | One more event a second, until libvirt ends that QEMU. |
 | [A source that could not save an ending never learnt it](bug-source-never-learnt-an-unsaved-ending.md) | fixed | Such a source calls its peer, ever less often, until it has an answer or the move is abandoned. |
 | [A restarted source asked a dead VMM to pause for ever](bug-source-spun-on-a-dead-vmm.md) | fixed | None. |
+| [Once the budget for copies was spent, a fault was left on a stuck lane](bug-spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed | On a slow path, a frame of bulk that a vCPU waits for may be sent once more while the urgent lanes are idle. |
 | [A claim outlived the command and the host that made it](bug-stale-claim.md) | fixed | Version 7 of the protocol, with eight more bytes in a `Status`. A manager's VM needs a round trip of under 900 ms, and a late claim is renewed within 100 ms. |
 | [A domain's old copy ran after the domain had been started afresh](bug-stale-domain-ran-after-a-fresh-start.md) | fixed | A fresh start at the source, between the save and the handover, ends the move as `lost`. |
 | [A stale move hid the VM's latest, and could be taken over beside it](bug-stale-move-hid-the-latest.md) | fixed | None. |
