@@ -5,9 +5,47 @@
 **Method.** Someone who had written none of the code [listed the 92 promises](#the-list) of commit 95c73a8. Others, who wrote none of the cures, ran
 [four recorded histories](../lab/histories/README.md) on fresh seeds and held the records against that list. They cover 59 promises. The other 33 have only the project's own tests.
 
-**Result.** Neither check's histories showed a wrong byte, or a VM that ran twice. Aimed cases did, on 95c73a8: random faults
-seldom meet the worst bugs. So "held" says only that these runs showed no breach. [The known issues](../README.md#known-issues) are breaches too, whatever the table says.
+**Result.** No history has shown a wrong byte, or a VM that ran twice. Aimed cases did, on 95c73a8: random faults
+seldom meet the worst bugs. So "held" says only that these runs showed no breach. [The known issues](../README.md#known-issues) are breaches too, whatever the tables say.
 
+## Where it stands
+All four ran for ten minutes on 7846b04, with the fresh seed 512259857. No byte was wrong and no VM ran twice. But the check **did not pass**: it met two open bugs, and no other.
+
+| history | what it did | breaches |
+| --- | --- | --- |
+| agents | 1,719 moves, 2,256 faults, 91 million reads, 68 second attempts and 68 fresh boots | **P12 and P14, 11 times:** [a VM that has a manager was lost](bug-managed-vm-gets-no-second-attempt.md) with both its VMMs. **P40 19 times and P41 6 times:** [a destination told of an ending, and a `retry` then completed the move](bug-failed-and-then-completed.md) |
+| fleet | 181 moves, 55 faults, 59 reboots | none |
+| libvirt | 58 moves, 99 faults, 45,534 confirmed writes | none |
+| qemu | 47 moves on QEMU 7.2, 17,045 confirmed writes | none |
+
+One more fix, to resends, came after that. On d7c7d47, which has it, only the agents' history ran, for three minutes from seed 746970230: 686 moves, 758 faults, and the same two bugs, 4 and 7 times.
+The histories do not draw the other known issues, and judge no latency.
+
+## The checks that led there
+Someone who wrote none of the programs ran these and the last, on a crowded machine. *Aimed* runs had only the shape `widows`, in which the source's VMM dies in the pause.
+
+| code | seed | moves of agents; fleet; libvirt; QEMU | breaches |
+| --- | --- | --- | --- |
+| 69f4bd0 | 375764559 | 385; 180; 54; 21 | P14 3 times: [no second attempt](bug-no-second-attempt.md). One false alarm of QEMU's judge |
+| a draft of d72593e, aimed | 591683951 | 325 | The two open bugs. P40 once more: [`unknown` became `completed`](bug-arrived-vm-called-lost.md) |
+| d72593e | 753982193 | 342; 193; 60; 52 | P40 twice, open |
+| c4a2252 | 729784369 | 268; 160; 50; 41 | The two open bugs, 6 times |
+| c4a2252, aimed, with two more faults | 225730055 | 331 | Those, that change of an ending, and 19 losses by [two](bug-dying-vmm-was-given-the-vm-back.md) [bugs](bug-saved-state-that-no-agent-read.md) that testers had just found. So the new draws can catch them |
+| 4aec9e8, aimed, with those mended | 142978066 | 749 | Only the two open bugs: P14 30 times, P40 47 and P41 11, in 125 second attempts and 78 fresh boots |
+| 8ce1deb | 862479373 | 328; 188; 44; 43 | Only the two open bugs, 12 times |
+
+**The agents' judge had grown looser** after ab253c7, as a tester showed with a forged record: a late cancel, or the pause's timeout, excused a loss in postcopy too. That is mended, and the self-test has the forgery.
+It now also counts these as breaches: a loss for which the source's VMM had not begun a resume, `lost` of a VM that has arrived, and a copy that starts after it was called lost or the VM was booted afresh.
+
+**What it still excuses.** A loss with the VMM that ran the VM, with the source's power, by an `abandon`, or with a VMM that died within half a second of its save, or stalled, before the destination had the state.
+An ending that changes across a restart on a bad disk. And it has one new excuse: an operator's `retry` overrides an accepted cancel whose VMM has died.
+
+**QEMU's judge** expected a move to complete after a resize, which [is now refused](bug-grown-disk-arrived-short.md). It now demands that refusal. The same seed then passed, with 56 moves.
+
+**Changed tests** were read against ab253c7. No limit or timeout was eased. Two promises on [local users](bug-local-user-blocks-a-reboot.md) went from passing tests to expected failures, as the price of a fix, and chaos has an excuse for the open bug of P40.
+Chaos no longer excuses a loss for any kill of the source's agent, a bad disk of an earlier round, or any reason once a VMM was killed, unless an agent was too.
+
+## The first two checks
 | history | on 95c73a8, before the fixes | on 556572b, after most of them |
 | --- | --- | --- |
 | agents | From seed 441848178: 1,696 moves, 2,327 faults. **Breaches** | From seed 358670195: 1,714 moves, 2,528 faults, 83 million reads. **7 breaches of P40** |
@@ -20,17 +58,17 @@ Each history ran for ten minutes, on a machine so crowded that no latency could 
 so its breaches were put down to known bugs by their text and their faults.
 
 ## The check on 23582c4
-That commit has the last fixes to the programs. Seed 190929801, for eight minutes: 2,323 moves of agents under 3,186 faults, 138 of the fleet, 54 of libvirt and 52 of QEMU.
+Seed 190929801, for eight minutes: 2,323 moves of agents under 3,186 faults, 138 of the fleet, 54 of libvirt and 52 of QEMU.
 No byte was wrong, no VM ran twice, and none was lost beyond what the promises allow. But the check **did not pass**. It had ten alarms:
 
 | alarms | promise | what they were |
 | --- | --- | --- |
-| 5 | P40 | Two open bugs: [unknown, and then completed](bug-unknown-and-then-completed.md), and [a running QEMU that is said to have ended](bug-running-qemu-said-to-have-ended.md) |
+| 5 | P40 | Two bugs, mended since: [unknown, and then completed](bug-unknown-and-then-completed.md), and [a running QEMU that is said to have ended](bug-running-qemu-said-to-have-ended.md) |
 | 1 | P39 | The harness's manager left without claiming the VM. Settling that found [a wrong refusal](bug-unclaimed-move-said-to-finish-by-itself.md) |
-| 1 | P76 | A restarted libvirtd resumed the source after `virsh migrate --suspend` had succeeded. It did so in 4 of 5 native runs too. The judge lacks that case |
+| 1 | P76 | A restarted libvirtd resumed the source after `virsh migrate --suspend` had succeeded. It did so in 4 of 5 native runs too. The judge lacked that case |
 | 3 | P22, P48, P15 | The harness's own faults, the last of them only probably |
 
-## The check of the second session
+## The checks from ab253c7 on
 Someone who wrote none of the code mended the harness, drew more, and ran it on a crowded machine. No byte was wrong, and no VM ran twice. But the check **did not pass**.
 
 | code | seed | moves of agents; libvirt; QEMU | breaches |
@@ -41,28 +79,27 @@ Someone who wrote none of the code mended the harness, drew more, and ran it on 
 | 40f11e4, with the keeper | 389226361 | 393; 37; 36 | P14 3 times |
 | 31dfad3, nearly every move aimed at the only copy | 380531853 | 297; none; none | P14 8 times. The only copy met a restart of its agent in 61 moves, and none was lost by that |
 
-- **P14, open.** Each is [the lack of a second attempt](bug-no-second-attempt.md): the source's VMM died, and then the destination's did, or failed one load.
+- **P14** was each time [the lack of a second attempt](bug-no-second-attempt.md): the source's VMM died, and then the destination's did, or failed one load.
 - **P13** was [the restart that dropped the only copy](bug-restart-drops-the-only-copy.md), and **P40** [these](bug-unknown-and-then-completed.md) [two](bug-running-qemu-said-to-have-ended.md). Neither showed after its fix.
 - **P88** was new. A host that was cordoned or drained before a new planner had heard it had its latest moves [counted again](bug-moves-counted-twice-after-a-cordon.md). The case passes on 40f11e4.
-- **P22 and P8, not explained.** On 31dfad3, `agents --shape far --set delay_ms=150 --seed 548843868 --episodes 2` had a precopy that sent a VM ten times over and did not end, with no fault, and then a vCPU that waited 36 s.
-  That is a round trip of 300 ms. Lanes were given up as silent hundreds of times, and in a short run with `link.silence = "2s"` never. Short replays ended, and so did all ten such moves over the lab's own link of packets.
-  The machine's load was over 200, which may have starved the history's delay line. It needs a quiet machine to tell whether this is a bug.
+- **P22 and P8.** On 31dfad3, `agents --shape far --set delay_ms=150 --seed 548843868 --episodes 2` had a precopy that sent a VM ten times over and did not end, with no fault, and then a vCPU that waited 36 s.
+  [Healthy lanes were given up](bug-long-path-loses-its-lanes.md). The same command passes on c4a2252.
 
 **The alarms of 23582c4, judged afresh.** P22: damaging a full disk raised an error in the harness, which then started no agent. P48: the claim of one move replaced the orders of the next. P39: the harness
 took a move for over once the source's VMM had died. All three are mended. P15 was the judge's: the VMM died before the source had begun to fill it, and a later one rightly got the VM. P76 is now
 excused only if a restarted libvirtd's own log shows that it sent the `cont`.
 
-**Stricter now.** `unknown` needs a VMM that went while its agent was down, or a bad disk, and then the reason must be true. An ending may change only across a restart on a bad disk. A lost only copy is a breach unless its host lost power.
+**Made stricter then.** `unknown` needs a VMM that went while its agent was down, or a bad disk, and then the reason must be true. An ending may change only across a restart on a bad disk. A lost only copy is a breach unless its host lost power.
 An `abandon` of a move that was stuck excuses no loss. A timeout must have passed. P47 fails if neither host gives a count and the destination's disk was sound.
 
 **The judges can fail.** The agents' passes its self-test, with ten more forgeries, and caught a build without [the padding before a small state](bug-path-drops-large-packets.md). libvirt's caught its three plants.
 
 **The 33 promises that only tests cover.** For each, one bug was planted in a copy of ab253c7, and its test run with and without it. That tries one clause of each, and not all.
 - 31 tests failed as they should. For P64 the socket's ACL hides a missing check of the caller from the test of real processes, and `UnixListener.AdmitsOnlyListedUsers` catches it. So that makes 32.
-- **P63 had no test** that a migration's key is drawn at random.
+- **P63 had no test** that a migration's key is drawn at random. [It has one now](../tests/test_fingerprint_keys.py).
 - P5, P6 and P91 were held only to tests of their mechanisms. No test that passes asserts their figures, and none was measured. Of P92 only `pageferry check` was tried.
 
-## The judges since
+## The judges after 556572b
 In the second check the agents' judge raised 22 alarms. The judges then moved into the lab, and judged the same record again, with these changes.
 - **Stricter.** A managed move may fail "without a dirty log" only if its VMM has none, or its log did fail: any such failure was excused, which hid
   [a bug](bug-a-restart-said-that-the-vmm-had-no-log.md). The death of the destination's VMM excuses a loss only once `resume` was called, or if its agent has restarted too.
@@ -75,7 +112,7 @@ In the second check the agents' judge raised 22 alarms. The judges then moved in
 
 Run from the lab on 3bce28d for three minutes, with seed 969457763, they found one of those breaches of P40 again, and nothing else.
 
-## Each promise
+## Each promise, in the first two checks
 A bug in brackets breaks the promise by the audit's word, and the first check did not run its case again.
 
 | | on 95c73a8 | on 556572b |
