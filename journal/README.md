@@ -126,6 +126,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [With many vCPUs, the p99 of faults is over 5 ms](bug-faults-over-5-ms.md) | open |  |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](bug-holes-in-a-ledger-delay-others.md) | partly fixed | The agent's unit has one more capability, `CAP_LINUX_IMMUTABLE`. A source frees its fingerprints only once it has stopped repeating its ending. After going back to an older agent in mid-move, they stay until that VM next moves. |
 | [A VM whose source VMM has died can go to no other destination](bug-kept-vm-has-one-destination.md) | open |  |
+| [A first attempt that returns after a failed retry shows an earlier phase](bug-late-attempt-shows-an-earlier-phase.md) | open |  |
 | [A VM that is booted afresh a little later erases the loss of its namesake](bug-later-boot-erases-a-loss.md) | open |  |
 | [Page lending could lose writes, or the VM](bug-lending-can-leave-a-hole.md) | partly fixed | Each MiB or less that is taken back takes 0.35 to 1.5 ms longer, by a probe on a busy machine. That call waits for every core of the host: beside a real-time process with bursts of 30 ms, a tester saw the slowest fault rise from 4 ms to between 16 and 29, and the stall in taking back rise three to five times. By reading, a real-time thread that never yields, with throttling off, could hold it up for good. The lending scenarios were not measured again. Lending now needs `mbind()`, and the library handles `SIGSEGV` while it lends. |
 | [Any local user could keep a host from being rebooted](bug-local-user-blocks-a-reboot.md) | partly fixed | While there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if no agent of this version has had it attached, and its VMM has forked away from the library's threads, under a name that no VMM had before. |

@@ -1,0 +1,11 @@
+# A first attempt that returns after a failed retry shows an earlier phase
+
+**Open.** No cure has been tried yet.
+
+Found by an independent tester. The first VMM at the destination was stalled through its agent's restart, the source's VMM died, and a `retry` failed. When that VMM came back, the destination fell from `handover` to `precopy`. If it then died, the destination said `failed`, and later `completed`. The VM arrived whole each time.
+
+**Cause.** Only a new attempt inherits the note that the source keeps the VM. The ledger that comes back lacks it.
+
+**A cure to try.** Copy that note into a ledger that comes back, too.
+
+**Tests.** [test_late_attempts.py](../tests/test_late_attempts.py) has two expected failures, and a control.
