@@ -12,6 +12,8 @@ from fleets import CELL, start_fleet
 from grpc.experimental import session_cache
 from support import TAKEN, reload
 
+pytestmark = pytest.mark.usefixtures("grpc_over_tls")
+
 NEW_CA = """openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 999
     -keyout ca.key -out ca.crt -addext keyUsage=critical,keyCertSign,cRLSign""".split()
 
