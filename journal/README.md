@@ -214,6 +214,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [One failed resume left the VM paused, and it was said to run](bug-failed-resume-at-the-source.md) | fixed | A new exit code, 17, and the field `still_paused`. Such a move ends up to 30 s later. |
 | [A copy from a planner with a fast clock undid a confirmed cordon](bug-fast-clock-loses-a-cordon.md) | fixed | The intent has a lineage of up to 256 terms, about 5 KiB. The cell stops where it went on before. |
 | [Faults beyond 4,096 were forgotten](bug-faults-beyond-4096.md) | fixed | After such a flood every waiting thread faults once more. The source has room for twice as many requests. |
+| [The destination's first answer could erase why a move had failed](bug-first-answer-erased-a-reason.md) | fixed | None. |
 | [The first revocation revoked nothing](bug-first-revocation.md) | fixed | A reload is now refused if anything in the configuration is bad, as `systemctl reload` already was. |
 | [A reboot was first granted after a confirmed pause, abort or cordon](bug-first-yes-after-a-pause.md) | fixed | None. |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](bug-fleet-chaos-misses-an-ending.md) | fixed | None. The bug was in the lab. |

@@ -65,8 +65,8 @@ Result<> SourceHandover::admit_status(const wire::Status& status, Instant now) {
   bool ready = status.stage >= kCopying && !has_ended(status.stage);
   if (ledger_.record().attempt == AttemptId{} && ready) {
     ledger_.update([&](Record& record) {
+      if (record.is_between_attempts()) record.reason = {};
       record.attempt = status.attempt;
-      record.reason = {};
     });
   }
   AttemptId attempt = ledger_.record().attempt;
