@@ -293,6 +293,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [A domain's memory is taken to be what it started with](bug-plugged-memory-is-not-followed.md) | fixed | A query of QEMU's after each `device_add` and `object-del`, and six more of its internal functions. The domain still cannot move on pageferry after such a change. |
 | [A poisoned page at the destination loses a VM whose source VMM has died](bug-poison-in-the-pause-discards-the-only-copy.md) | fixed | None of its own. |
 | [A failed offer with postcopy left libvirt a job that never ended](bug-postcopy-told-too-early.md) | fixed | Between the handover and the destination's word, a `cont` at the source waits where it used to fail at once. |
+| [A test wanted some postcopy of a domain that could arrive without any](bug-postcopy-was-over-before-the-resume.md) | fixed | None. The test was wrong, and the product is unchanged. |
 | [A preparing destination confirmed a cancel, and forgot it](bug-preparing-destination-forgot-a-cancel.md) | fixed | With the source out of reach, such a cancel exits with 15. |
 | [`qom-set` swapped a disk behind the comparison of the disks](bug-qom-set-swaps-a-disk-unnoticed.md) | fixed | Under `pageferry run`, a waiting destination and a source in its pause refuse every command that is not known to be harmless, such as `system_powerdown`, `set_link` or `qemu-io`. A QEMU whose human monitor has another layout than in 7.2 and 10 is refused. |
 | [One quiet pass could make precopy go on for thousands more](bug-quiet-pass-prolongs-precopy.md) | fixed | None seen. |

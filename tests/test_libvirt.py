@@ -94,7 +94,7 @@ def test_libvirts_events_are_those_of_qemus_own_migration(rig):
     for domain in domains:
         aborted(domain, alpha, beta)
         plain = moved(domain, alpha, beta)
-        early = switched_over(domain, beta, alpha, "--p2p")
+        early = switched_over(domain, beta, alpha, "--p2p", "--postcopy-bandwidth", "50")
         early.succeed()
         if domain.name == "ours":
             assert plain.by_pageferry().postcopy_s == 0

@@ -92,7 +92,7 @@ def test_libvirt_11_moves_a_domain_on_pageferry_and_never_in_the_clear(rig):
         aborted(domain, alpha, beta)
         moved(domain, alpha, beta, "--p2p", "--auto-converge").by_pageferry()
         moved(domain, beta, alpha, "--postcopy").by_pageferry()
-        early = switched_over(domain, alpha, beta, "--p2p")
+        early = switched_over(domain, alpha, beta, "--p2p", "--postcopy-bandwidth", "50")
         early.succeed()
         assert early.by_pageferry().postcopy_s > 0
         assert not wiretap.take_secrets()
