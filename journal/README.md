@@ -185,6 +185,7 @@ Each has a page: who found it, how it showed, its cause, its cure and its test. 
 | [`cont` took the disks before the gate held it](bug-cont-took-the-disks.md) | fixed | A destination whose disk is locked tries for 5 s before the VM arrives stopped. |
 | [Status said that others kept the link full, which it cannot know](bug-contended-was-said-as-a-fact.md) | fixed | None. |
 | [A cordoned host took a VM from `pageferry migrate`](bug-cordoned-host-takes-a-vm.md) | fixed | No VM can be moved there by hand either, and `cordon` and `uncordon` wait for the host to report. **While a cell has no planner, none of its hosts takes a VM**, also for the seconds of a failover: `pageferry migrate` waits, and libvirt is refused. |
+| [`explain` could not tell that a fault had waited for a cut link](bug-cut-unexplained.md) | fixed | None. The cause is inferred from the code: the failure was seen once, and not reproduced. |
 | [A host that was called dead, and came back with its grant, was not counted as out](bug-dead-host-back-with-a-grant.md) | fixed | None. |
 | [One dead host stopped a whole rollout](bug-dead-host-stops-a-rollout.md) | fixed | Until a planner has seen a slow reboot end, it waits only a minute for room. So some VMs of the first hosts may move twice. |
 | [A VM whose VMM died while paused was said to run on](bug-dead-vm-said-to-run-on.md) | fixed | The field `outcome_for_peer`. |

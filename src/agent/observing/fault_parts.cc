@@ -293,6 +293,10 @@ void split_at_destination(const Surroundings& around, Interval time, ChunkRange 
     claim_for_reader(
         around, lane, {time.from, asked},
         [&](const ThreadSpan&) { return behind(is_urgent(lane)); }, claims);
+    // The first to ask after a cut may be a lane that had never been up, and so has no past.
+    for (const ThreadSpan& span : around.spans) {
+      if (is_cut_off(span)) claims.add(kOtherLanes, kNoLane, span.time.within({time.from, asked}));
+    }
   }
   claim_outages(around, *last, {asked, arrived}, claims);
   Instant begun = std::clamp(start_of(around, *last), arrived, last->time);
