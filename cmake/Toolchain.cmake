@@ -9,7 +9,7 @@ set(CMAKE_BUILD_RPATH_USE_ORIGIN ON) # The lab mounts the build elsewhere.
 
 # It finds bad accesses and races, and has no gain in speed to measure. It is off because the
 # programs are then slower, and lack the agent's own allocator and locks. Turn it on for tests, as
-# .ci/run does. See journal/flaky-tests.md.
+# .ci/run does. See journal/measurements/flaky-tests.md.
 set(PAGEFERRY_SANITIZE "" CACHE STRING "A value for -fsanitize=, such as address,undefined")
 
 # There is one kind of build: optimised, with line numbers, and with assertions on.

@@ -115,14 +115,14 @@ enum {
    *
    * Lending cut the p99 of 300 faults at once from 192 ms to 3.8 ms, but halved a database's
    * operations in postcopy. This is off because of those rules. Set it if the VMM can keep them:
-   * each migration still has to ask for lending. See journal/page-lending.md. */
+   * each migration still has to ask for lending. See journal/decisions/page-lending.md. */
   PAGEFERRY_ALLOW_LENDING = 1 << 2,
   /* The VMM vouches that memory changes only in ways that the kernel's write tracking sees.
    *
    * Without a dirty log, it spares comparing all memory after the pause, which took 0.5 to 0.9 s
    * for 2 GiB on four busy cores. It is off because a write that is missed arrives stale, and
    * nothing tells. Set it if every write goes through the attached mapping, as docs/vmm.md lists.
-   * See journal/bug-write-tracking-believed-unasked.md. */
+   * See journal/bugs/fleet/write-tracking-believed-unasked.md. */
   PAGEFERRY_TRACKED_WRITES = 1 << 3,
   /* The VMM calls pageferry_will_run(). Otherwise a source counts as having run the VM again from
    * the moment that its `resume` is called, and so does a destination that has a manager. That one
@@ -131,7 +131,7 @@ enum {
    * With it, a VM that was to stay can still move if `resume` hangs, waits or keeps failing here
    * and the VMM then dies. It gains no speed. It is off because a call that is left out can have a
    * stale copy run. Set it if every start and reset passes one place. See
-   * journal/bug-only-copy-refused-over-a-disk.md. */
+   * journal/bugs/ownership/only-copy-refused-over-a-disk.md. */
   PAGEFERRY_TELLS_OF_RUN = 1 << 4
 };
 
@@ -146,34 +146,34 @@ enum {
    *
    * It lets a guest move that writes faster than the link carries. No gain was measured for this
    * flag alone. It is off because in postcopy the loss of either host loses the VM. Set it if
-   * the manager's user has allowed postcopy. See journal/libvirt-handover.md. */
+   * the manager's user has allowed postcopy. See journal/decisions/libvirt-handover.md. */
   PAGEFERRY_ALLOW_POSTCOPY = 1 << 1,
   PAGEFERRY_START_POSTCOPY = 1 << 2,
   /* The guest may be slowed down until the rest of its memory fits in the downtime.
    *
    * It lets such a guest move without postcopy. No gain was measured for this flag alone. It is
    * off because the guest's writers pay for it. Set it if the manager's user has allowed that,
-   * as with --auto-converge. See journal/postcopy-cap.md. */
+   * as with --auto-converge. See journal/decisions/postcopy-cap.md. */
   PAGEFERRY_ALLOW_THROTTLE = 1 << 3,
   /* An agent that runs without TLS refuses to begin.
    *
    * It keeps a promise of encryption whatever the agent's flags are, and has no cost to measure.
    * It is off because only the manager knows whether its user has asked for TLS. Set it then.
-   * See journal/libvirt-proxy.md. */
+   * See journal/decisions/libvirt-proxy.md. */
   PAGEFERRY_REQUIRE_TLS = 1 << 4,
   /* At the destination, PAGEFERRY_WANT_VM stands until the next orders. With this it also lapses,
    * however late the agent reads it, when CLOCK_MONOTONIC reaches `max_downtime_ms`.
    *
    * It keeps a claim that was given up from taking the VM later, and has no gain in speed to
    * measure. It is off because the claim then has to be repeated, with a time. Set it if the
-   * manager can stop waiting for the VM. See journal/bug-stale-claim.md. */
+   * manager can stop waiting for the VM. See journal/bugs/libvirt/stale-claim.md. */
   PAGEFERRY_CLAIM_LAPSES = 1 << 5,
   /* The destination stops at PAGEFERRY_PHASE_PROMISED until orders come without this. An agent that
    * is older or has just restarted, or whose source has no VMM, may take the VM without stopping.
    *
    * It gives a moment at which the disks are safe to take, and the VM can still go back. It has no
    * gain in speed to measure, and is off because the VM waits for the answer. Set it if the VMM
-   * may find that it cannot run the VM. See journal/bug-claim-wrote-the-disks.md. */
+   * may find that it cannot run the VM. See journal/bugs/libvirt/claim-wrote-the-disks.md. */
   PAGEFERRY_ASK_FIRST = 1 << 6,
   /* In that phase, the VM goes back to the source. It is discarded here once that has answered its
    * resume, and is resumed here all the same if the source's VMM exits first. */
@@ -183,7 +183,7 @@ enum {
    *
    * It has no gain in speed to measure, and is off because it cancels. Set it in place of
    * PAGEFERRY_WANT_VM while the manager may hear of that offer first, and then end the source's
-   * VMM. See journal/bug-abort-crossed-the-offer.md. */
+   * VMM. See journal/bugs/libvirt/abort-crossed-the-offer.md. */
   PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8
 };
 

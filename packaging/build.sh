@@ -8,7 +8,7 @@ out=$1 jobs=$2
 rm -rf "$out"
 mkdir -p "$out/source"
 cd "$root"
-cp -a CMakeLists.txt README.md cmake docs include lab packaging proto src packaging/debian \
+cp -a CHANGELOG.md CMakeLists.txt README.md cmake docs include lab packaging proto src packaging/debian \
   "$out/source"
 
 # Each commit gets a later version than its parent, so that apt takes it for an upgrade.

@@ -3,7 +3,7 @@
 If the builds are alike, the runs could have been dealt out between them in any other way. So a
 figure's p is the share of those deals in which some figure differs as clearly as this one did. That
 is Westfall and Young's step-down test. The chance of even one false verdict is then at most
-SIGNIFICANT, however many figures there are. See journal/how-we-measure.md.
+SIGNIFICANT, however many figures there are. See journal/decisions/how-we-measure.md.
 """
 
 import itertools

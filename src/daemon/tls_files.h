@@ -15,7 +15,7 @@ struct TlsFiles {
   std::filesystem::path key = "/etc/pageferry/host.key";
   // Empty: none is revoked. A list shuts a stolen key out, and its cost was not measured. It is off
   // because there is no list until the first `pageferry certs revoke`. Set it then, on every host.
-  // See journal/who-may-send.md.
+  // See journal/decisions/who-may-send.md.
   std::filesystem::path crl;
 };
 

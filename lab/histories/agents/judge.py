@@ -1,4 +1,4 @@
-"""Holds the record of an episode against the promises, as journal/promises-checked.md numbers them.
+"""Holds an episode's record against journal/measurements/promises-checked.md, by its numbers.
 
 Every excuse below is one that the documents give. It knows nothing but the record.
 """

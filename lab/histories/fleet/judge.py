@@ -1,4 +1,4 @@
-"""Holds a cell's record against the promises, as journal/promises-checked.md numbers them.
+"""Holds a cell's record against journal/measurements/promises-checked.md, by its numbers.
 
 Each entry has `event` and a `time` of the one machine's clock, and `sent` if it took a while.
 

@@ -1,4 +1,4 @@
-"""Holds an episode's record against the promises, as journal/promises-checked.md numbers them."""
+"""Holds an episode's record against journal/measurements/promises-checked.md, by its numbers."""
 
 from typing import NamedTuple
 

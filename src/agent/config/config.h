@@ -55,7 +55,7 @@ struct Config {
     // A cap on all that this host sends, until an operator sets another. Zero is none.
     // It leaves room for others' traffic, by how much was not measured. It is off because a move
     // then takes longer, and may not converge. Set it if the link is shared and its other users
-    // suffer. journal/grants.md has what a host yields without it.
+    // suffer. journal/decisions/grants.md has what a host yields without it.
     Rate max_rate;
     // What this host takes of `rate` while others keep the link's queue full.
     unsigned contended_percent = 50;
@@ -97,7 +97,7 @@ struct Config {
     // With one, nobody has to start a VMM before each move, and there is no gain in speed to
     // measure. It is off because only the host's operator knows how to start one, and any host in
     // `migration.sources` can have it run. Set it for drains without libvirt, as the packaged file
-    // does. See journal/packaging.md.
+    // does. See journal/decisions/packaging.md.
     std::vector<std::string> command;
     Duration timeout = 30s;
   } launcher;
@@ -108,7 +108,7 @@ struct Config {
     // Has libvirt move a domain, and waits for that. Empty: only libvirt's own clients move them.
     // With one, `migrate`, `drain` and `rollout` move domains too, and there is no gain in speed to
     // measure. It is off because whatever manages libvirt, such as Nova, would not know of those
-    // moves. Set it if nothing else places domains. See journal/libvirt-drains.md.
+    // moves. Set it if nothing else places domains. See journal/decisions/libvirt-drains.md.
     std::vector<std::string> migrate_command;
   } libvirt;
 
@@ -117,7 +117,8 @@ struct Config {
     // It keeps the agent off the cores of vCPUs. With the agents on half of the cores, a blackout
     // fell from 21.7 ms to 12.8 ms, but the slowest fault rose from 57 ms to 84 ms. It is off for
     // that, and because only the operator knows which cores are free. Set it if vCPUs are pinned,
-    // or `explain` blames a host's cores. See journal/blackout.md and journal/priorities.md.
+    // or `explain` blames a host's cores. See journal/measurements/blackout.md and
+    // journal/decisions/priorities.md.
     std::vector<unsigned> cpus;
     // The threads that compare memory for all migrations. Up to three quarters of the cores.
     unsigned hashing = 8;
@@ -131,7 +132,7 @@ struct Config {
     // Where Prometheus can scrape them, as "host" or "host:port". Empty: nowhere.
     // The alerts need it, and there is no gain in speed to measure. It is off because the port has
     // no TLS and asks nobody who they are. Set it, to an address that only Prometheus reaches, on
-    // any host in production. See journal/metrics-and-reports.md.
+    // any host in production. See journal/decisions/metrics-and-reports.md.
     std::string listen;
   } metrics;
 
@@ -139,7 +140,7 @@ struct Config {
     // The planners of this host's cell, as "host" or "host:port". Empty: it is in no fleet.
     // A fleet gives drains and rolling reboots. That has no gain to measure for one move. It is off
     // because it needs planners, and an etcd for them. Set it once those run. See
-    // journal/fleet-state-and-fencing.md.
+    // journal/decisions/fleet-state-and-fencing.md.
     std::vector<std::string> planners;
     std::string cell;
     std::string rack;

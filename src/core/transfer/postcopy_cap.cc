@@ -6,7 +6,7 @@ namespace pageferry {
 namespace {
 
 // The guest may dirty memory at this share of the rate at which passes clean it. See
-// journal/postcopy-cap.md.
+// journal/decisions/postcopy-cap.md.
 constexpr double kDirtyShare = 0.25;
 // Each step of tightening leaves the guest this much of what it had.
 constexpr double kStep = 0.5;

@@ -30,7 +30,7 @@ struct PlannerConfig {
     // Where Prometheus can scrape them. The alerts on a cell need it, and there is no gain in speed
     // to measure. It is off because the port has no TLS and asks nobody who they are. Set it, to an
     // address that only Prometheus reaches, on any planner in production. See
-    // journal/metrics-and-reports.md.
+    // journal/decisions/metrics-and-reports.md.
     std::string listen;
   } metrics;
 };

@@ -14,7 +14,7 @@ namespace pageferry::libvirt {
 // With it a domain still moves if either host lacks an agent, and there is no gain in speed to
 // measure. It is off because whoever can disturb the agents could then have memory sent in the
 // clear. Create it only while a fleet is partly converted, on a network that is trusted. See
-// journal/libvirt-proxy.md.
+// journal/decisions/libvirt-proxy.md.
 inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
 
 // A copy of a pageferry_progress.

@@ -4,9 +4,9 @@
 
 namespace pageferry::qemu {
 
-// Slows all vCPUs alike, by the means of QEMU's auto-converge. journal/postcopy-cap.md says why
-// QEMU's limit for each vCPU is not used. limit_cpu() and lift() are as pageferry_throttle has
-// them.
+// Slows all vCPUs alike, by the means of QEMU's auto-converge. journal/decisions/postcopy-cap.md
+// says why QEMU's limit for each vCPU is not used. limit_cpu() and lift() are as pageferry_throttle
+// has them.
 class Throttle {
  public:
   explicit Throttle(const Exports& qemu) : qemu_(qemu) {}

@@ -1,24 +1,0 @@
-# Any local user could keep a host from being rebooted
-
-**Partly fixed.** Cost: while there is a lock that belongs to no attached VMM, the agent reads /proc for each report. A VM is no longer seen if no agent of this version has had it attached, and its VMM has forked away from the library's threads, under a name that no VMM had before.
-
-Found by the audit.
-
-**How it showed.** One read lock on a directory above the agent's socket passed for a VMM that is not attached. The host got no turn to reboot, and `abandon` was refused for a move whose VMM had gone.
-
-**Cause.** VMMs lock directories that everyone can open, and the kernel names no owner for a lock of this kind.
-
-**Fix.** Such a lock counts only while [a process lives that could be a VMM](../docs/vmm.md#without-an-agent). The agent has no privilege, so it goes by what anyone can read: users, groups and the names of threads. Every version of the library has had the thread that it looks for. Where it cannot see every process, or anyone may make a userfaultfd, it errs as before.
-
-**Tests.** `test_a_local_user_cannot_keep_an_empty_host_from_rebooting`, [test_unattached_vmms.py](../tests/test_unattached_vmms.py), whose stranger copies a VMM's lock, thread and ledger exactly, and `CensusTest`.
-
-**Not chosen.** A file that only the listed users can open would not be locked by VMMs that run already. Passing over locks of another shape would have satisfied the first test, and stopped nobody.
-
-**Failed attempts.** At first a process's locks were compared only by their offsets. Those are the same for every socket named `vmm.sock`, so other hosts' VMMs on the test machine were blamed.
-And any process of a user who may not run VMs was passed over. But a VMM can boot its VM as root, unseen, and then become such a user, and its host was granted a reboot. Found by an independent tester of the fleet's fixes.
-Then that held only for a process that began while an agent was up, which a VMM would have had to ask. But nobody is asked at a former or a mistyped socket, and an independent tester of the operator's side had a reboot granted over such a VM.
-
-**What remains.** A stranger who copies a VMM's thread holds the reboot up, and `pageferry hosts` names the process. If it began while the agent was down, it also passes for a VMM on the host itself, as for a shutdown.
-All that an agent without privilege can read of it is the same as for a VMM that has given up root, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse, so that part of the fix was undone.
-`test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root` shows the loss.
-`test_a_stranger_who_poses_as_a_vmm_cannot_keep_a_host_from_rebooting` and `test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm` are expected to fail.

@@ -1,0 +1,92 @@
+# Bugs: fleet
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [A rollout runs on over a VM whose destination was called dead while its source was silent](dead-destination-beside-a-silent-source.md) | open |
+| [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
+| [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
+| [`rollout abort` hid the loss that had paused the rollout](abort-hides-a-loss.md) | fixed |
+| [At the offer, `domjobabort` succeeded and did nothing](abort-that-did-nothing.md) | fixed |
+| [A move that had been aborted was called lost](aborted-move-called-lost.md) | fixed |
+| [A source that heard that the VM had arrived went on saying LOST](arrived-vm-called-lost.md) | fixed |
+| [A fleet said that a VM may have been lost, though it had arrived](arrived-vm-may-have-been-lost.md) | fixed |
+| [A drain succeeded though QEMU's own postcopy had lost an attached domain](attached-qemu-erases-a-loss.md) | fixed |
+| [A lock with a long queue was taken for free](busy-lock-taken-for-free.md) | fixed |
+| [With `--max-postcopy`, each move of a libvirt domain was refused](cap-keeps-a-domain-from-a-drain.md) | fixed |
+| [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](changed-socket-hides-vms.md) | fixed |
+| [A cordoned host took a VM after a crash, or in a cell that had stopped](cordon-confirmed-with-the-door-open.md) | fixed |
+| [A rollout succeeded, and a drain said nothing, though a VM had gone with its source](cordon-hides-a-vm-lost-with-its-source.md) | fixed |
+| [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
+| [A cordoned host took a VM from `pageferry migrate`](cordoned-host-takes-a-vm.md) | fixed |
+| [A host that was called dead, and came back with its grant, was not counted as out](dead-host-back-with-a-grant.md) | fixed |
+| [One dead host stopped a whole rollout](dead-host-stops-a-rollout.md) | fixed |
+| [A rollout went on though a VM had gone with its source](dead-source-pauses-no-rollout.md) | fixed |
+| [`drain` exited with 0 on a report that was older than the command](drain-answers-from-an-old-report.md) | fixed |
+| [A drain called a VM lost that had been taken over](drain-keeps-a-loss-that-was-taken-back.md) | fixed |
+| [A drain that had lost a VM succeeded, and said nothing](drain-loses-a-vm-in-silence.md) | fixed |
+| [A drain succeeded by moving a domain that its first try had left paused](drain-moved-a-domain-left-paused.md) | fixed |
+| [A drain succeeded, and a VM then landed on that host](drain-of-a-rebooted-host-ignored-an-arrival.md) | fixed |
+| [A drain outlasted its deadline, and did not say what it waited for](drain-outlasts-its-deadline.md) | fixed |
+| [A drain succeeded though its VM was lost with both hosts](drain-succeeds-after-both-hosts-crash.md) | fixed |
+| [`drain` exited with 0, and the VMs were still there](drain-succeeds-with-vms-left.md) | fixed |
+| [A drain went back and forth between two destinations that failed](drain-tries-two-destinations-for-ever.md) | fixed |
+| [A drain waited for ever for a destination that had been called dead](drain-waited-for-a-dead-destination.md) | fixed |
+| [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
+| [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
+| [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
+| [A copy from a planner with a fast clock undid a confirmed cordon](fast-clock-loses-a-cordon.md) | fixed |
+| [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
+| [A fleet overlooked a VM that a move had left paused](fleet-overlooks-a-vm-left-paused.md) | fixed |
+| [A drain or a rollout said nothing of a VM that it had left stopped](fleet-passed-over-a-stopped-vm.md) | fixed |
+| [A VM that was booted after a crash passed for the one that had been lost](fresh-vm-passes-for-a-lost-one.md) | fixed |
+| [A host that was taken out of its fleet took VMs while it held a grant](grant-forgotten-outside-the-fleet.md) | fixed |
+| [A host was granted a reboot and listed as draining](granted-host-listed-as-draining.md) | fixed |
+| [A host that reported and sat on its grant held a rollout up unnamed](host-sits-on-its-grant.md) | fixed |
+| [An order that changed nothing was unknown to the next planner](idle-order-was-not-stored.md) | fixed |
+| [Reloading a planner's key early in its term stopped a sound cell](key-reload-stops-a-cell.md) | fixed |
+| [An `uncordon` that was late ended a later, confirmed drain](late-uncordon.md) | fixed |
+| [A VM that was booted afresh erased the loss of its namesake](later-boot-erases-a-loss.md) | fixed |
+| [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
+| [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
+| [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
+| [A source calls a VM lost that has arrived and moved on](moved-on-vm-called-lost.md) | fixed |
+| [Moves were counted twice if their host was cordoned while it was unheard](moves-counted-twice-after-a-cordon.md) | fixed |
+| [A move was not counted if it ended while its rollout was aborted](moves-of-an-aborted-rollout-were-not-counted.md) | fixed |
+| [An old disk brought back a grant that had been given back](old-disk-revives-a-grant.md) | fixed |
+| [An old intent erased a later grant from a host's disk](old-intent-erases-a-grant.md) | fixed |
+| [A drain called a VM lost that it had moved](old-loss-laid-on-a-later-drain.md) | fixed |
+| [Moves from before a rollout paused it](old-moves-pause-a-rollout.md) | fixed |
+| [An old move on a restored disk was called a loss of a later drain](old-open-record-called-a-loss.md) | fixed |
+| [`uncordon --forget` succeeded under a planner that cannot forget](older-planner-did-not-forget.md) | fixed |
+| [One host could lock every host out of its cell](one-host-locks-a-cell-out.md) | fixed |
+| [`cordon` went to a host's former cell](order-goes-to-a-former-cell.md) | fixed |
+| [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
+| [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |
+| [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |
+| [Replacing a planner's certificates could end its term](reload-cost-a-planner-its-lease.md) | fixed |
+| [An old move on a restored disk passed for the one that had lost its VM](restored-disk-hides-a-loss.md) | fixed |
+| [`rollout resume` passed over a loss that no status had shown](resume-passed-over-a-loss-in-another-cell.md) | fixed |
+| [`rollout resume` went on over a lost VM that nobody had been shown](resume-swallowed-a-loss.md) | fixed |
+| [A rollout was done without the hosts that its planner had not heard](rollout-done-without-a-host.md) | fixed |
+| [A rollout named only its last loss, and one of another name named none](rollout-names-only-its-last-loss.md) | fixed |
+| [A rollout ran on over a VM that was lost with its destination](rollout-ran-on-over-a-crashed-destination.md) | fixed |
+| [A rollout ran on over a VM that was only kept](rollout-runs-on-over-a-kept-vm.md) | fixed |
+| [A rollout stood still for ever and named no host](rollout-stood-still-and-named-no-host.md) | fixed |
+| [A newline in a planner's key file stopped a sound cell](seal-depended-on-line-ends.md) | fixed |
+| [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
+| [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |
+| [An `uncordon` that was not confirmed was acted on](unconfirmed-uncordon-acted-on.md) | fixed |
+| [`uncordon` did not end a drain that FleetLock had begun](uncordon-left-an-unplanned-drain.md) | fixed |
+| [A host that was drained while it was unheard did not count in its rack](unheard-host-has-no-rack.md) | fixed |
+| [`pageferry hosts` gave 0 VMs for a host that its planner had not heard](unheard-host-listed-as-empty.md) | fixed |
+| [A drain that FleetLock had begun noted no lost VM](unplanned-drain-noted-no-loss.md) | fixed |
+| [A grant that was given back unused went on counting](unused-grant-stays-in-the-mark.md) | fixed |
+| [Upgrading the planners paused a rollout for a VM that was lost before it](upgrade-paused-a-rollout-for-an-old-loss.md) | fixed |
+| [A VM that was started on a host with a grant was rebooted](vm-booted-after-a-grant.md) | fixed |
+| [A deadline's order to switch over was not repeated if it was void](void-switch-over-not-repeated.md) | fixed |
+| [A watch gave up, with 15, on a deadline that gRPC had ended early](watch-gave-up-on-an-early-deadline.md) | fixed |
+| [A watch succeeded for a rollout that lacked a host which was not cordoned](watch-passed-a-host-that-had-asked-to-reboot.md) | fixed |
+| [A watched rollout exited with 0 when its cell stopped](watch-succeeds-when-its-cell-stops.md) | fixed |
+| [The kernel's write tracking was believed unless a VMM said otherwise](write-tracking-believed-unasked.md) | fixed |

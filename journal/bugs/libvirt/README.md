@@ -1,0 +1,44 @@
+# Bugs: libvirt
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | partly fixed |
+| [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
+| [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
+| [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
+| [An abort that crossed the offer of a paused domain lost it](abort-crossed-the-offer.md) | fixed |
+| [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
+| [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
+| [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
+| [The dry run of every domain said that it would not move](dry-run-of-a-domain.md) | fixed |
+| [`status` showed an earlier move as the one that QEMU had just made](earlier-move-passed-for-qemus-own.md) | fixed |
+| [pageferry-qemu ran itself for ever](emulator-ran-itself.md) | fixed |
+| [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
+| [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |
+| [On libvirt 11.3, no move ran on pageferry, and each with --postcopy failed](libvirt-11-could-not-move.md) | fixed |
+| [Under libvirt 11, a paused domain's QEMU took disks that were not its own](libvirt-11-takes-the-disks.md) | fixed |
+| [libvirt ended a domain that had been handed over unclaimed](libvirt-ended-an-unclaimed-domain.md) | fixed |
+| [libvirt ends the source of a paused move whose destination has just died](libvirt-ends-the-copy-that-stayed.md) | fixed |
+| [libvirt does not notice that the link names another QEMU](libvirt-misses-another-qemu.md) | fixed |
+| [A host and domains that pageferry could not serve looked like any other](libvirt-not-set-up-looked-ready.md) | fixed |
+| [A libvirtd that dies at its last command ends a paused domain that has arrived](libvirtd-dies-at-its-last-command.md) | fixed |
+| [A VM that has a manager gets no second attempt](managed-vm-gets-no-second-attempt.md) | fixed |
+| [A VMM that could not load a managed VM never made way](managed-vmm-never-made-way.md) | fixed |
+| [Another domain of its name overwrote the XML of a kept domain](namesake-overwrote-a-kept-xml.md) | fixed |
+| [A kept domain was given up for an unrelated one that had come and gone](namesake-that-has-gone-loses-a-domain.md) | fixed |
+| [With no thread to be had, a domain was killed as it arrived natively](no-thread-killed-a-domain.md) | fixed |
+| [`pageferry migrate 1` moved another domain](numbered-domain.md) | fixed |
+| [A restarted agent noted an offer again for a moment, though it knew of a namesake](offer-noted-again-beside-a-namesake.md) | fixed |
+| [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
+| [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
+| [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
+| [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
+| [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
+| [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |
+| [A restart forgot that QEMU's own migration had moved a domain](restart-forgot-qemus-own-migration.md) | fixed |
+| [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
+| [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
+| [A domain's old copy ran after the domain had been started afresh](stale-domain-ran-after-a-fresh-start.md) | fixed |
+| [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |

@@ -1,0 +1,80 @@
+# Bugs: ownership
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](boot-beside-a-paused-vmm.md) | open |
+| [A `retry` is accepted and begins nothing](first-retry-began-nothing.md) | open |
+| [A destination's `cancelled` or `failed` was open again after a restart](ending-opens-again.md) | partly fixed |
+| [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | partly fixed |
+| [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
+| [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
+| [An ending that the disk had missed was open again after the agent's restart](unsaved-ending-opens-again.md) | partly fixed |
+| [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
+| [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
+| [`abandon` destroyed a VM that was handed over and whole](abandon-of-a-whole-vm.md) | fixed |
+| [`abandon` was accepted while the VMM lived](abandon-while-the-vmm-lives.md) | fixed |
+| [The API's `Cancel` succeeded for a VM that was left paused](api-cancel-left-a-vm-paused.md) | fixed |
+| [`status` did not tell of a VM that had arrived stopped](arrived-stopped-untold.md) | fixed |
+| [A boot was unseen while it waited for a stalled agent](boot-unseen-while-it-waits.md) | fixed |
+| [`cancel VM` was answered from an earlier move's record](cancel-answered-from-an-earlier-move.md) | fixed |
+| [A `cancel` is confirmed, and a `retry` then moves the VM after all](cancel-confirmed-before-the-resume.md) | fixed |
+| [Closing a rebooted destination's record makes the source discard its whole copy](closed-record-discards-the-only-copy.md) | fixed |
+| [A managed move that had completed was called `unknown` after a restart on an old disk](completed-move-called-unknown.md) | fixed |
+| [A source that had crashed did not say that its VM had arrived stopped](crashed-source-misses-a-stopped-arrival.md) | fixed |
+| [A detach went unheard if the connection had just broken](detach-on-a-broken-connection.md) | fixed |
+| [A VM was discarded if its source's VMM died just as it was to resume it](dying-vmm-was-given-the-vm-back.md) | fixed |
+| [A destination on an empty or damaged disk forgot a boot that it had seen](empty-disk-forgot-a-boot.md) | fixed |
+| [Three endings that a host worked out later were false](endings-worked-out-wrongly.md) | fixed |
+| [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
+| [Both hosts waited for ever after a cancel that the source's disk had missed](forgotten-cancel-leaves-both-waiting.md) | fixed |
+| [A restart forgot an accepted `postcopy`](forgotten-postcopy-order.md) | fixed |
+| [A truthful `take-over` at a former destination runs a VM twice](former-destination-takes-over.md) | fixed |
+| [A destination on a full or old disk forgets a boot that it has seen](full-disk-forgot-a-boot.md) | fixed |
+| [A hanging disk at the destination kept the VM paused, unseen](hanging-disk-kept-the-vm-paused.md) | fixed |
+| [A source resumes a stale copy while its destination's disk hangs](hung-disk-hid-a-boot.md) | fixed |
+| [A VM whose source VMM has died could go to no other destination](kept-vm-has-one-destination.md) | fixed |
+| [A first attempt that returns after a failed retry shows an earlier phase](late-attempt-shows-an-earlier-phase.md) | fixed |
+| [A completed move was shown as under way again](late-attempt-undid-an-arrival.md) | fixed |
+| [A state that came late went with the agent](late-state-was-not-kept.md) | fixed |
+| [The ending of a later attempt than the disk's was open again after the agent's restart](later-attempts-ending-opens-again.md) | fixed |
+| [A VMM's detach was lost behind its own orders](lost-detach.md) | fixed |
+| [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |
+| [The source discarded a whole VM that had never run at the destination](never-run-vm-discarded.md) | fixed |
+| [A VM whose source VMM has died is lost if its one attempt fails](no-second-attempt.md) | fixed |
+| [An old disk kept a second attempt from being taken over](old-disk-refused-a-take-over.md) | fixed |
+| [The keeper of a move that an older agent began had no state](older-ledger-has-no-room-for-the-state.md) | fixed |
+| [One shortage at the destination refused every later retry](one-shortage-refused-every-retry.md) | fixed |
+| [A destination refused the only copy of a domain over a busy disk](only-copy-refused-over-a-disk.md) | fixed |
+| [The pause of an aborted move froze the domain in the next](pause-of-an-earlier-move.md) | fixed |
+| [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
+| [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
+| [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
+| [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
+| [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
+| [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |
+| [After a DIMM that could not be followed, `virsh resume` aborted QEMU](resume-used-a-freed-vm.md) | fixed |
+| [A VM that had been resumed was called `STILL PAUSED`, and could not be moved](resumed-vm-called-still-paused.md) | fixed |
+| [A `retry` ran the old copy beside a VMM that had yet to attach](retry-came-before-a-vmm-attached.md) | fixed |
+| [A `retry` is accepted and does nothing](retry-did-nothing.md) | fixed |
+| [A `retry` ran a stale copy in the stalled VMM of an earlier attempt](retry-joined-an-earlier-attempt.md) | fixed |
+| [A VM was lost with a state that no agent had read](saved-state-that-no-agent-read.md) | fixed |
+| [After a completed postcopy, the source kept its copy and a job for good](source-kept-a-dead-copy.md) | fixed |
+| [A source waited for ever for a destination that had completed and lost its disk](source-never-hears-of-an-arrival.md) | fixed |
+| [A source that could not save an ending never learnt it](source-never-learnt-an-unsaved-ending.md) | fixed |
+| [A restarted source asked a dead VMM to pause for ever](source-spun-on-a-dead-vmm.md) | fixed |
+| [A host ran its paused copy of a VM that it had seen run since](stale-copy-runs-after-a-later-run.md) | fixed |
+| [A source that had been stalled handed over a VM that had been booted afresh beside it](stalled-agent-missed-a-fresh-boot.md) | fixed |
+| [A stalled source lost a VM that it could have saved](stalled-source-lost-a-saved-vm.md) | fixed |
+| [A stalled VMM revived a move that had failed without it](stalled-vmm-revived-a-move.md) | fixed |
+| [A source's `cancelled` or `failed` was open again after a restart, though its VMM was still there](stayed-ending-opens-again.md) | fixed |
+| [`take-back` resumed an old copy beside the VM itself](take-back-of-a-stale-copy.md) | fixed |
+| [`take-back` is refused for a domain that never ran at its destination](take-back-refused-though-it-never-ran.md) | fixed |
+| [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
+| [A restarted source says `unknown` of a managed move, and then `completed`](unknown-and-then-completed.md) | fixed |
+| [A cancel that the source's disk had missed was never told to the destination](unsaved-cancel-is-never-told.md) | fixed |
+| [A VM that was left paused could be overlooked, or go unnoticed](vm-left-paused-goes-unnoticed.md) | fixed |
+| [A VM that was lost with its source did not pause the rollout](vm-lost-with-its-source-pauses-nothing.md) | fixed |
+| [The destination took a VM for a VMM that had died](vm-taken-for-a-dead-vmm.md) | fixed |
+| [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | fixed |

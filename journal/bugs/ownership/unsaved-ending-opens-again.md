@@ -1,0 +1,19 @@
+# An ending that the disk had missed was open again after the agent's restart
+
+**Partly fixed.** Cost: one more number in [the note beside the sockets](ending-opens-again.md). Such an ending lacks its reason and its times, and `abandon` is refused for it, as for any other.
+
+Found by an independent tester, with a full disk and with an old one. No VM was harmed.
+
+**How it showed.** A destination had shown `completed` or `lost`, or a source `lost`, `failed` or `cancelled`, and its disk lacked that. Once the VMM had exited, a restarted agent showed the move as waiting for its VMM. `abandon` then made it `unknown`.
+
+**Cause.** The ledger had gone with the VMM. The note closed only a destination's `failed` and `cancelled`, since other endings come with duties that it does not hold.
+
+**Fix.** The note has those endings too, and the agent shows and reports them once the VMM cannot return. The record itself stays open, so no VM is resumed or discarded on the note's word, and a source still asks its peer.
+To close the record was weighed, and not tried: a VMM that did return could no longer add what its ledger knows, and a source would stop asking whether a `lost` VM has been taken over.
+A source's `cancelled` or `failed` [is now closed and told](unsaved-cancel-is-never-told.md), since neither objection holds for those once the VMM has gone.
+
+**What is left.** A reboot takes the note, and then nothing on this host has the ending: see [why that cannot be mended here](ending-opens-again.md).
+Nor is the note used where the outcome alone would mislead: for a VM that is still paused, has arrived stopped or runs twice.
+A disk that has only an earlier attempt [has been dealt with since](later-attempts-ending-opens-again.md). For its `completed`, a source asks its peer.
+
+**Tests.** `test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent` in [test_endings_agree.py](../../../tests/test_endings_agree.py). `test_an_ending_that_a_full_disk_has_missed_outlasts_a_reboot` is expected to fail.

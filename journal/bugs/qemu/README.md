@@ -1,0 +1,46 @@
+# Bugs: qemu
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
+| [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
+| [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
+| [A move aborted a QEMU whose LSI controller was busy](busy-lsi-controller-aborted-qemu.md) | fixed |
+| [`cache=unsafe` was not refused](cache-unsafe-not-refused.md) | fixed |
+| [After a slow handover, a `cont` that failed cost the domain](cont-failed-after-the-handover.md) | fixed |
+| [`cont` took the disks before the gate held it](cont-took-the-disks.md) | fixed |
+| [A device that was plugged in during a move saved zeros, or was left behind](device-plugged-in-during-a-move.md) | fixed |
+| [The dirty log was believed for devices that do not mark it](dirty-log-believed-for-any-device.md) | fixed |
+| [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
+| [Two disks changed places in a move](disks-changed-places.md) | fixed |
+| [An export at a destination that was starting lost flushed writes](early-export-lost-writes.md) | fixed |
+| [A disk that the guest ejected in its last moment came back](ejected-disk-came-back.md) | fixed |
+| [A disk that had grown during a move arrived with its old size](grown-disk-arrived-short.md) | fixed |
+| [A guest could make its QEMU grow without end](guest-events-piled-up.md) | fixed |
+| [On QEMU 10, a held reset had already reset the devices](held-reset-wiped-memory.md) | fixed |
+| [`hv-balloon` and four block drivers were not refused](hv-balloon-and-block-drivers.md) | fixed |
+| [Deleting an internal snapshot in a switchover aborted QEMU](internal-snapshot-in-a-switchover.md) | fixed |
+| [On a crowded host, KVM's clock pages were not fetched ahead](kvms-clock-pages-were-not-asked-for.md) | fixed |
+| [A VM moved onto a medium that it had given up](medium-changed-back.md) | fixed |
+| [A domain with shared memory in a plain file could not move at all](memory-in-a-plain-file-could-not-move.md) | fixed |
+| [A move during a block job left zeros on the disk, or crashed QEMU](move-during-a-block-job.md) | fixed |
+| [Turning `multifd` on just after the save crashed the source's QEMU](multifd-just-after-the-save-crashes-qemu.md) | fixed |
+| [A VM moved without its disk's overlay](overlay-stayed-behind.md) | fixed |
+| [A paused guest's clock went back when it moved a second time](paused-guests-clock-went-back.md) | fixed |
+| [A domain's memory is taken to be what it started with](plugged-memory-is-not-followed.md) | fixed |
+| [`qom-set` swapped a disk behind the comparison of the disks](qom-set-swaps-a-disk-unnoticed.md) | fixed |
+| [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
+| [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
+| [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
+| [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |
+| [The dirty log missed what a SATA controller writes](sata-answers-not-logged.md) | fixed |
+| [A stopped VM that lacked its disks was aborted by a save or a resize](save-aborted-a-vm-without-its-disks.md) | fixed |
+| [A second QEMU wrote into a running VM's memory before it was refused](second-qemu-wrote-a-memory-file.md) | fixed |
+| [Settings that could not be put back at once never were](settings-never-put-back.md) | fixed |
+| [A `stop` during the switchover was undone](stop-was-undone.md) | fixed |
+| [A stopped QEMU wrote guest memory after its devices were saved](stopped-qemu-wrote-memory.md) | fixed |
+| [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
+| [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
+| [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |

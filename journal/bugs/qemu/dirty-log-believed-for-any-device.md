@@ -1,0 +1,33 @@
+# The dirty log was believed for devices that do not mark it
+
+**Fixed.** Cost: a VM with a device that is not on the list has all its memory compared after the pause. With 2 GiB, on four cores of a busy machine, postcopy took 0.54 to 0.88 s with `megasas`, and none with the log (three runs each).
+Under libvirt such a domain moves on pageferry only with `--postcopy`, like any whose log cannot be used.
+
+Found by the audit, with `megasas`, and [with the SATA controller](sata-answers-not-logged.md).
+
+**How it showed.** The controller wrote a command's status into its frame. The move said `completed`, and the destination still had "pending".
+
+**Cause.** A device that writes through a pointer of its own has to mark the log itself, and this one never does. The adapter believed the log for any device that it did not refuse.
+
+**Fix.** [A list](../../../src/vmm/qemu/devices.cc) of the devices for which the log is believed. Every device in QEMU's tree of objects is checked against it as the log starts, and a listener gives the log up when another is plugged in.
+QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, would have left the next one open.
+
+**How the list was made.** QEMU's calls that write guest memory by address mark the log themselves. So the sources of 7.2 and 10.0 were searched for the calls that hand out a pointer instead. Of the devices on the list, only these use one:
+
+| | marks |
+| --- | --- |
+| virtio | Each ring as it writes it, and each buffer as it returns it, up to the length that the device gives. That length was looked at for blk, net, scsi, serial, rng, balloon, input and gpu |
+| IDE and SCSI disks | As a transfer ends, and QEMU drains them when the VM stops |
+| xHCI and EHCI | As a packet completes |
+| e1000e, virtio-gpu's resources, kvmvapic, the displays | They read guest memory through it, or use memory of their own |
+| TPM, `loader` | They write at a reset, for which the log is given up |
+| Hyper-V's SynIC | Its pages are memory of its own |
+| AHCI | Not until a port is stopped, so the adapter reports those blocks |
+
+**Tests.** `test_memory_is_compared_for_a_device_that_is_not_known`, `test_the_log_is_given_up_for_such_a_device_that_comes_and_goes` and `test_a_domain_with_a_device_that_is_not_known_needs_postcopy` fail on the old code.
+`test_the_usual_devices_keep_the_log` shows that the list is wide enough, but leaves those devices idle. Under load, with `--verify`, the tests drive only virtio's disk and network.
+
+**Once, by hand,** a Linux guest under TCG read disks with `O_DIRECT` on IDE, SATA, a CD drive, virtio-scsi, and USB on xHCI, EHCI and UHCI, while it pinged on e1000, e1000e and rtl8139 and read virtio-rng.
+No block was missed in 20 moves with `--verify`: 8 on QEMU 7.2 with q35, 8 on 10 with pc, and 4 on 10 with q35 and an LSI controller. On 7.2 that controller [aborted QEMU](busy-lsi-controller-aborted-qemu.md).
+On 7.2 the disk on xHCI sometimes stood still for up to 30 s after a move, and then went on. It stalled under QEMU's own migration too.
+For sound, displays, the TPM and the rest, the list rests on the search above. So it does for vhost-net, which the kernels at hand lack: the kernel keeps that log, and QEMU merges it for us as for its own migration.

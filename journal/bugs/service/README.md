@@ -1,0 +1,35 @@
+# Bugs: service
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [A VMM that held its file's lock kept the agent from being replaced](agent-cannot-be-killed.md) | fixed |
+| [One build of the agent did not load](agent-did-not-load.md) | fixed |
+| [An agent would not stop after a `retry --to` had completed](agent-hangs-after-a-detour.md) | fixed |
+| [An agent that was short of processes did not stop on SIGTERM](agent-short-of-processes-did-not-stop.md) | fixed |
+| [A user that could not be looked up stopped the agent for good](agent-stopped-for-good.md) | fixed |
+| [A restarted agent waited for dead VMMs, and would not stop](agent-waited-for-dead-vmms.md) | fixed |
+| [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
+| [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
+| [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
+| [An empty or zero value meant something wider](empty-values-meant-something-wider.md) | fixed |
+| [A keeper ran on cores that were set aside for guests](keeper-left-the-agents-cores.md) | fixed |
+| [A cancel during the launch left a VMM behind](launched-vmm-left-behind.md) | fixed |
+| [A launched VMM was shut out once its launcher had exited](launched-vmm-shut-out.md) | fixed |
+| [A VMM could make the agent wait in `close`](lingering-sockets.md) | fixed |
+| [A VM was sent to a host that was shutting down, and died with it](move-begins-during-a-shutdown.md) | fixed |
+| [A name server that did not answer kept an agent from stopping](name-server-held-a-restart-up.md) | fixed |
+| [`pageferry migrate` named a host to which the domain had not gone](order-named-the-wrong-host.md) | fixed |
+| [A manager was told REFUSED, and the same order then began](refused-order-began.md) | fixed |
+| [An `uncordon` whose answer was lost ended another operator's later cordon](retried-order-obeyed-twice.md) | fixed |
+| [A second order said that a domain runs on at the source, while it ran elsewhere](second-order-after-unknown.md) | fixed |
+| [Two agents could share a `state_dir`](shared-state-dir.md) | fixed |
+| [A shutdown does not find a socket whose key is quoted](shutdown-calls-the-wrong-socket.md) | fixed |
+| [A shutdown goes ahead in postcopy once ten agents have failed to start](shutdown-gives-up-on-the-agent.md) | fixed |
+| [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | fixed |
+| [A shutdown missed a postcopy that only a stalled VMM knew of](shutdown-misses-a-stalled-vmm.md) | fixed |
+| [After five cancels, a host turned the VM away](start-limit-of-incoming-vms.md) | fixed |
+| [Under strict overcommit, a file that shrank killed the agent](strict-overcommit.md) | fixed |
+| [The guard against other ledgers passed when the agent did not answer](upgrade-guard-failed-open.md) | fixed |
+| [An upgrade after a failed move shut a running VM out](upgrade-shut-a-running-vm-out.md) | fixed |

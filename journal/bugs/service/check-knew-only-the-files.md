@@ -1,0 +1,21 @@
+# `check` said "ready" of a host whose agent could move nothing
+
+**Fixed.** Cost: one more call in the agent's API. `check` now fails between a change of the files and the restart or reload, and on a host with `sources = []`. The agent logs its calls at the VMMs' socket.
+
+Found by an independent tester, whose case was lost. We then tried the ways that we could think of in which a host is unfit, and these got through:
+
+- The agent ran with older settings or certificates than the files had, or without TLS.
+- The launcher's program, or that of `libvirt.migrate_command`, was missing. The runbook sends operators to `check` for just that.
+- `migration.sources` was empty, as the packages ship it.
+- `state_dir` could not be written, or the agent had too few descriptors for any move.
+- The VMMs' socket was deleted, or its directory closed to them.
+- The certificate was an operator's.
+- No planner had been heard, libvirtd could not be called, or the metrics' port was taken. These three are warnings.
+
+**Cause.** `check` read the files, and asked of the agent only that it answers.
+
+**Fix.** The agent answers `Examine` with what it has read, and tries the rest itself, under its own user, sandbox and limits. `check` calls the VMMs' socket as the library does.
+
+**Not seen by it.** A firewall between the hosts, a launcher that starts and then fails, and a libvirtd that was not restarted after `qemu.conf` changed.
+
+**Tests.** [test_check.py](../../../tests/test_check.py).

@@ -1,0 +1,46 @@
+# Bugs: transfer
+
+`./dev journal` writes this table.
+
+| bug | state |
+| --- | --- |
+| [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
+| [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
+| [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
+| [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
+| [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
+| [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
+| [A dirty log whose first start failed was never started again](a-log-that-failed-to-start-stayed-off.md) | fixed |
+| [`explain` now and then left much of a fault on a small page unexplained](a-neighbours-request-left-a-fault-unexplained.md) | fixed |
+| [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | fixed |
+| [A thread that touched a punched huge page waited until postcopy ended](a-punched-huge-page-was-never-served.md) | fixed |
+| [A host that refused a page of a memfd killed the VMM, or had stale bytes delivered](a-refused-page-of-a-memfd.md) | fixed |
+| [A stray boot in precopy barred the orders that would have saved the VM](boot-in-precopy-bars-every-order.md) | fixed |
+| [A fault found more bulk ahead of it than the bound](bulk-ahead-of-a-fault.md) | fixed |
+| [`--check-config` passed files with which the agent could not start](check-config-passed-bad-files.md) | fixed |
+| [`pageferry check` said "ready" of files with which the agent cannot start](check-passed-what-cannot-start.md) | fixed |
+| [`max-rate` with an empty name capped the whole host](empty-name-caps-the-host.md) | fixed |
+| [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
+| [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
+| [A `steady-state` that was late took back a later grant](late-steady-state.md) | fixed |
+| [Page lending could lose writes, or the VM](lending-can-leave-a-hole.md) | fixed |
+| [Lending's look for a gap was fooled by the legacy layout](lending-in-the-legacy-layout.md) | fixed |
+| [One fault of its load left a paused VM behind another's storm](load-that-faults-starves-the-pause.md) | fixed |
+| [Postcopy sent the same chunks for ever on a long path](long-path-sends-for-ever.md) | fixed |
+| [Each new downtime woke the source of a move that had ended](new-downtime-woke-an-ended-move.md) | fixed |
+| [Every pass but the first said that nothing was left of it](nothing-left-in-a-later-pass.md) | fixed |
+| [One failed call of the userfaultfd was never repeated](one-failed-userfaultfd-call-froze-a-vm.md) | fixed |
+| [A VM could be handed over into a path that carries no memory](path-drops-large-packets.md) | fixed |
+| [Another VM's faults froze a paused VM for 5 s, and failed its move](paused-vm-starved-by-faults.md) | fixed |
+| [A paused VM's bulk held up the faults of its own load](paused-vms-bulk-delays-its-own-load.md) | fixed |
+| [One quiet pass could make precopy go on for thousands more](quiet-pass-prolongs-precopy.md) | fixed |
+| [An agent with cores of its own spun for ever when its lanes connected again](realtime-lanes-spun-in-openssl.md) | fixed |
+| [A downtime that QEMU had refused counted for pageferry](refused-downtime-counted.md) | fixed |
+| [A restart lifted an operator's cap on a managed move](restart-lifted-an-operators-cap.md) | fixed |
+| [`--postcopy-after-precopy` could wait for ever](second-pass-not-told.md) | fixed |
+| [A cut that was shorter than `migration.peer_timeout` failed a move](short-cut-failed-a-move.md) | fixed |
+| [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
+| [A chunk that took over 0.3 s on its lane never arrived](slow-chunk-never-arrives.md) | fixed |
+| [A link that was slower than `link.rate` was sent everything many times](slow-link-is-sent-everything-again.md) | fixed |
+| [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
+| [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |

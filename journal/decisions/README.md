@@ -1,0 +1,85 @@
+# Decisions
+
+Each page has the problem, every option with its figures, the choice, and the wrong guesses.
+
+## Sharing the link between faults and background transfer
+- [preemption](preemption.md): two channels with a bound on queued bulk, against one channel sent flat out.
+- [grants](grants.md): a destination grants shares of its link, and one measure tells a slow link from a contended one.
+- [unread-bulk](unread-bulk.md): a bound on what a lane has yet to read, and faults that overtake it.
+- [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
+- [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
+- [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
+- [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
+- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
+
+## Finding what has changed
+- [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
+- [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
+- [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
+- [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
+- [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
+- [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
+- [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
+- [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
+- [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
+
+## Precopy, and when to switch over
+- [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
+- [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
+- [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
+- [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
+- [dry-run](dry-run.md): predicting a move from a sample of blocks.
+
+## Serving faults in postcopy
+- [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
+- [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
+- [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
+- [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
+- [priorities](priorities.md): faults take the cores of bulk, and why no lock inherits priority.
+- [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
+- [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
+
+## Surviving failures
+- [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
+- [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
+- [running-out](running-out.md): an agent that lacks descriptors, threads or memory waits, and loses no VM.
+- [slow-destination](slow-destination.md): reconnecting to a destination that is short of CPU, without swamping it.
+
+## The agent as a service
+- [who-stands-for-a-vm](who-stands-for-a-vm.md): a VMM may use a name only if the host vouches for its process.
+- [who-may-send](who-may-send.md): named sources, routes that a VMM cannot forge, and revoked certificates.
+- [control-api](control-api.md): what an idle gRPC server costs, and why the CLI polls.
+- [explaining-waits](explaining-waits.md): a ring of events, and how a slow fault and an idle link are split among causes.
+- [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
+- [debrief](debrief.md): how each host comes to have the other's half of an explanation.
+- [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
+- [recut](recut.md): how the code was reorganised, with a table of old names and new.
+
+## QEMU
+- [qemu-adapter](qemu-adapter.md): a preloaded library moves an unmodified QEMU. *Partly replaced.*
+- [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it.
+- [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
+- [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
+- [blackout-steps](blackout-steps.md): how the blackout is split into the steps that it waited for, and how passes keep their reasons.
+- [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
+- [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
+
+## The fleet
+- [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
+- [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
+- [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
+
+## How we know that it is right
+- [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
+- [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
+- [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
+- [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures.
+
+## The lab's instruments
+- [how-we-measure](how-we-measure.md): ballast for 768 GiB on one machine, void runs, and telling a change from noise.
+- [guest-check-and-timing](guest-check-and-timing.md): how the stand-in guest checks every read and times every fault.
+- [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
+- [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.
+- [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
+- [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
+- [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.

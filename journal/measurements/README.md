@@ -1,0 +1,19 @@
+# Measurements and checks
+
+Each is of the commit that it names. [docs/performance.md](../../docs/performance.md) has the current figures.
+
+- [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
+- [blackout](blackout.md): where the downtime goes, step by step.
+- [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, how soon it finds known defects, and a move without postcopy against QEMU's own.
+- [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
+- [audit](audit.md): what independent audits found, and their verdict on each change to a test.
+- [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
+- [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
+- [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
+- [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
+- [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
+- [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
+- [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
+- [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.
+- [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
+- [cost-of-the-cures](cost-of-the-cures.md): what the cures of the bugs cost in time.
