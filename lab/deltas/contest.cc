@@ -3,9 +3,9 @@
 #include <cstring>
 #include <ctime>
 
-#include "agent/migration/differ.h"
-#include "agent/migration/patcher.h"
 #include "base/tls_record.h"
+#include "delta/differ.h"
+#include "delta/patcher.h"
 #include "os/random.h"
 #include "wire/codec.h"
 

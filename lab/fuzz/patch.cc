@@ -3,9 +3,9 @@
 #include <random>
 #include <vector>
 
-#include "agent/migration/patcher.h"
-#include "agent/migration/tags.h"
 #include "base/check.h"
+#include "delta/patcher.h"
+#include "delta/tags.h"
 #include "fuzz/input.h"
 
 namespace pageferry::fuzz {

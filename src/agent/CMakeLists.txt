@@ -35,10 +35,8 @@ pageferry_library(agent
     migration/connection.cc
     migration/debriefs.cc
     migration/dial.cc
-    migration/differ.cc
     migration/fillers.cc
     migration/farewells.cc
-    migration/fingerprinter.cc
     migration/keeper.cc
     migration/leaving_vm.cc
     migration/ledger_file.cc
@@ -46,7 +44,6 @@ pageferry_library(agent
     migration/attempt_note.cc
     migration/offer_note.cc
     migration/probes.cc
-    migration/tags.cc
     migration/acceptor.cc
     migration/steering.cc
     dry_run/agreement.cc
@@ -69,7 +66,7 @@ pageferry_library(agent
     examination.cc
     sockets.cc
     startable.cc
-  LINKS pf_driver pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION} ${IPSEC_MB})
+  LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION})
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
@@ -95,11 +92,9 @@ pageferry_test(agent
     migration/comparer_test.cc
     migration/probes_test.cc
     migration/connection_test.cc
-    migration/differ_test.cc
     migration/fillers_test.cc
-    migration/fingerprinter_test.cc migration/ledger_file_test.cc
+    migration/ledger_file_test.cc
     migration/steering_test.cc
-    migration/tags_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc

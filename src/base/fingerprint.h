@@ -11,7 +11,7 @@ namespace pageferry {
 using Fingerprint = std::array<uint64_t, 2>;
 using FingerprintKey = std::array<uint64_t, 2>;
 
-// A short hash of each slice of a block: see agent/migration/tags.h.
+// A short hash of each slice of a block: see delta/tags.h.
 using Tags = std::array<uint16_t, kBlockSlices>;
 
 }  // namespace pageferry

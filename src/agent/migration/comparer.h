@@ -1,7 +1,7 @@
 #pragma once
 
-#include "agent/migration/fingerprinter.h"
 #include "core/transfer/block_table.h"
+#include "delta/fingerprinter.h"
 #include "memory/guest_memory.h"
 
 namespace pageferry {

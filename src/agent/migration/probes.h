@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "core/transfer/write_sampler.h"
+#include "core/precopy/write_sampler.h"
 #include "memory/guest_memory.h"
 
 namespace pageferry {

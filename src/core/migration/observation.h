@@ -6,10 +6,10 @@
 #include "core/link/cuts.h"
 #include "core/link/link_use.h"
 #include "core/migration/summary.h"
+#include "core/precopy/pass_log.h"
+#include "core/receive/slowest_faults.h"
 #include "core/stats/blackout_steps.h"
 #include "core/stats/stalls.h"
-#include "core/transfer/pass_log.h"
-#include "core/transfer/slowest_faults.h"
 
 namespace pageferry {
 

@@ -1,4 +1,4 @@
-#include "core/transfer/postcopy_cap.h"
+#include "core/precopy/postcopy_cap.h"
 
 #include <gmock/gmock.h>
 

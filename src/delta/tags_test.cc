@@ -1,11 +1,11 @@
-#include "agent/migration/tags.h"
+#include "delta/tags.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "agent/migration/patcher.h"
+#include "delta/patcher.h"
 
 namespace pageferry {
 namespace {

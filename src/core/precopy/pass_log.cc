@@ -1,4 +1,4 @@
-#include "core/transfer/pass_log.h"
+#include "core/precopy/pass_log.h"
 
 #include <algorithm>
 #include <utility>

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "agent/migration/fingerprinter.h"
+#include "delta/fingerprinter.h"
 #include "wire/patch.h"
 
 namespace pageferry {

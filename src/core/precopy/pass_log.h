@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/units.h"
-#include "core/transfer/decision.h"
+#include "core/precopy/decision.h"
 #include "core/transfer/scan.h"
 
 namespace pageferry {
