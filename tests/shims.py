@@ -4,14 +4,23 @@ import os
 import subprocess
 from pathlib import Path
 
+from rig.built import copy_built
 from rig.guest import Guest
 
 
-def preloading(rig, source, **variables):
-    """Builds one, and returns a command to run another under."""
-    shim = rig.directory / Path(source).with_suffix(".so")
+def library(rig, source):
+    """Returns one of the libraries, built."""
     code = Path(__file__).with_name(source)
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, code], check=True)
+
+    def build(file):
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", file, code], check=True)
+
+    return copy_built(rig.directory / code.with_suffix(".so").name, [code], build)
+
+
+def preloading(rig, source, **variables):
+    """Returns a command to run another under, with one of the libraries."""
+    shim = library(rig, source)
     # AddressSanitizer would insist on being the first library.
     asan = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     variables |= {"LD_PRELOAD": shim, "ASAN_OPTIONS": asan}
@@ -20,9 +29,9 @@ def preloading(rig, source, **variables):
 
 def c_vmm(rig, source):
     """Builds a VMM, and returns a function that starts it with its arguments."""
-    here, library = Path(__file__).parent, rig.programs.parent / "lib"
+    here, folder = Path(__file__).parent, rig.programs.parent / "lib"
     program = rig.directory / Path(source).stem
-    flags = [f"-I{here.parent / 'include'}", f"-L{library}", f"-Wl,-rpath,{library}"]
+    flags = [f"-I{here.parent / 'include'}", f"-L{folder}", f"-Wl,-rpath,{folder}"]
     command = ["cc", "-o", program, here / source, *flags, "-lpageferry", "-pthread"]
     subprocess.run(command, check=True)
 

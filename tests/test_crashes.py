@@ -4,11 +4,10 @@ import os
 import re
 import shutil
 import signal
-import subprocess
-from pathlib import Path
 
 import pytest
 from rig import ApiError, wait_until
+from shims import library
 from staging import POINTS, SMALL_STORM, Staged, restart
 from support import AWAITS_VMMS, assert_healthy, spec
 from wire import CleanRange
@@ -114,9 +113,7 @@ def test_a_source_vmm_that_dies_with_its_state_unsaved_never_runs_elsewhere(rig,
 @pytest.fixture
 def last_scan(rig):
     """The host `a`, and a file that holds its last scans for as long as it exists."""
-    shim, file = rig.directory / "hold_last_scan.so", rig.directory / "last-scan"
-    code = Path(__file__).with_name("hold_last_scan.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, code], check=True)
+    shim, file = library(rig, "hold_last_scan.c"), rig.directory / "last-scan"
     file.touch()
     # AddressSanitizer would insist on being the first library.
     asan = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"

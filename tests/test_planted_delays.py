@@ -5,13 +5,12 @@ A planted delay is far longer than a busy machine's own, and none of this assert
 
 import json
 import os
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from relay import Relay, final_memory
 from rig import wait_until
+from shims import library
 from support import ENDLESS, assert_moved, is_stopped, need_hugetlb, slow_link, spec
 
 PLANTED_MS = 2000
@@ -91,8 +90,7 @@ def let_planted_time_pass():
 @pytest.fixture
 def planted(rig):
     """Makes a host whose `plant(order)` delays its agent, as plant_delay.c says."""
-    shim, code = rig.directory / "plant_delay.so", Path(__file__).with_name("plant_delay.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, code], check=True)
+    shim = library(rig, "plant_delay.c")
     # AddressSanitizer would insist on being the first library.
     asan = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
 

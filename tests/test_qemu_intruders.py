@@ -3,14 +3,13 @@
 import contextlib
 import os
 import socket
-import subprocess
 import threading
-from pathlib import Path
 
 import pytest
 from counting import Counting
 from relay import Relay
 from rig import RigError, wait_until
+from shims import library
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -43,9 +42,7 @@ class Stops:
     """The places at which the thread of a QEMU's migration waits for the test."""
 
     def __init__(self, rig, monkeypatch):
-        shim, self._path = rig.directory / "hold.so", rig.directory / "hold"
-        code = Path(__file__).with_name("hold_qemus_migration.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, code], check=True)
+        shim, self._path = library(rig, "hold_qemus_migration.c"), rig.directory / "hold"
         monkeypatch.setenv("HOLD_QEMUS_MIGRATION", str(self._path))
         monkeypatch.setenv("LD_PRELOAD", str(shim))
         self._listener = socket.socket(socket.AF_UNIX)

@@ -1,12 +1,16 @@
 """Builds the guest's kernel and initramfs from Debian's packages."""
 
 import fcntl
+import functools
 import re
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
+from rig.built import copy_built
+
+_INIT = Path(__file__).parent / "guest/init"
 # In the order in which they need each other.
 _MODULES = """virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci failover
     net_failover virtio_net virtio_blk virtio_balloon""".split()
@@ -62,25 +66,32 @@ def copy_libraries(program, root):
         _copy(f"/{library}", root / library)
 
 
-def build(programs, directory):
-    """Returns a kernel and an initramfs. Downloads are kept beside `programs`."""
-    debian, root = unpacked(programs.parent / "debian-guest", _download), directory / "root"
-    _copy(Path(__file__).parent / "guest/init", root / "init")
+def _pack(debian, programs, initramfs):
+    root = initramfs.with_name("root")
+    _copy(_INIT, root / "init")
     _copy(debian / "bin/busybox", root / "bin/busybox")
     for order, module in enumerate(_MODULES):
         _copy(next(debian.rglob(f"{module}.ko")), root / f"modules/{order:02}-{module}.ko")
-    # Redis is one program with several names, and redis-tools has it without starting a service.
-    for name, program in (
-        ("redis-server", "/usr/bin/redis-check-rdb"),
-        ("pageferry-load", programs / "pageferry-load"),
-    ):
+    for name, program in programs.items():
         _copy(program, root / "bin" / name)
         copy_libraries(program, root)
     for folder in ("dev", "mnt", "proc", "sys"):
         (root / folder).mkdir()
 
-    initramfs = directory / "initramfs"
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()
     cpio = [debian / "bin/busybox", "cpio", "-o", "-H", "newc"]
     initramfs.write_bytes(output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
-    return next(debian.glob("boot/vmlinuz-*")), initramfs
+
+
+def build(programs, directory):
+    """Returns a kernel and an initramfs. Downloads are kept beside `programs`."""
+    debian = unpacked(programs.parent / "debian-guest", _download)
+    kernel = next(debian.glob("boot/vmlinuz-*"))
+    # Redis is one program with several names, and redis-tools has it without starting a service.
+    inside = {
+        "redis-server": Path("/usr/bin/redis-check-rdb"),
+        "pageferry-load": programs / "pageferry-load",
+    }
+    inputs = [Path(__file__), _INIT, kernel, *inside.values()]
+    pack = functools.partial(_pack, debian, inside)
+    return kernel, copy_built(directory / "initramfs", inputs, pack)

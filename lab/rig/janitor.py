@@ -10,13 +10,22 @@ from pathlib import Path
 
 from . import hugepages, keepers
 
+# It skips the package's __init__.py, whose import of gRPC costs more than many a test does.
+_SERVE = """
+import sys, types
+sys.modules["rig"] = types.ModuleType("rig")
+sys.modules["rig"].__path__ = ["rig"]
+from rig.janitor import serve
+serve()
+"""
+
 
 class Janitor:
     """Owns huge pages and two scratch directories, until close() or our death."""
 
     def __init__(self):
         self._popen = subprocess.Popen(
-            [sys.executable, "-c", "import rig.janitor; rig.janitor.serve()"],
+            [sys.executable, "-S", "-c", _SERVE],
             cwd=Path(__file__).parents[1],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
