@@ -23,7 +23,7 @@ def nothing(frame):
 
 def final_memory(frame):
     """What completes pages once the VM has paused."""
-    return isinstance(frame, (wire.CleanRange, wire.CleanBitmap)) or (
+    return isinstance(frame, wire.CleanRange) or (
         isinstance(frame, (Chunk, wire.Patches)) and frame.final
     )
 

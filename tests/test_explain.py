@@ -10,7 +10,7 @@ from relay import nothing
 from rig import wait_until
 from staging import SMALL_STORM, STORM, Staged, restart
 from support import assert_moved, slow_link, spec
-from wire import Debrief, Hello, Lane, Reject
+from wire import Debrief, Lane, Reject
 
 
 def explain(host, migration_id, *flags):
@@ -136,31 +136,6 @@ def test_both_hosts_say_which_agent_restarted(rig, a, b, side):
         staged.assert_moves()
         for asked in (a, b):
             assert causes_of_gaps(asked, staged) == {f"{side}_restarted"}
-
-
-def test_agents_of_the_version_before_move_a_vm_and_are_not_asked_for_a_debrief(rig, a, b):
-    seen = []
-
-    def as_old_version(frame):
-        seen.append(frame)
-        if not isinstance(frame, (Hello, wire.Status)):
-            return wire.encode(frame)
-        encoded = wire.encode(frame._replace(version=wire.OLDEST_VERSION))
-        if isinstance(frame, wire.Status):
-            return encoded
-        return wire.wrap(0, encoded[wire.PREFIX : -wire.CHECKSUM - 1])
-
-    with Staged(rig, a, b, SMALL_STORM) as staged:
-        staged.relay.encode = as_old_version
-        staged.reach("postcopy")
-        assert "peer_too_old" in missing(a, staged.id) & missing(b, staged.id)
-        staged.assert_moves()
-        for host in (a, b):
-            assert debrief_of(host, staged.id).error == ""
-            assert "peer_too_old" in missing(host, staged.id)
-    assert not any(
-        isinstance(f, (Debrief, wire.CleanRange)) or getattr(f, "debriefs", False) for f in seen
-    )
 
 
 def test_only_a_migrations_own_source_is_debriefed(rig, a, b):

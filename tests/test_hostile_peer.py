@@ -10,12 +10,10 @@ from hostile import CHUNKS, NEVER_LAUNCHES, PAGES, fake_destination
 from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged
 from support import assert_runs_on, move
-from wire import CHUNK, Ack, Chunk, CleanBitmap, CleanRange, Lane, Reject, Request, Stage
+from wire import CHUNK, Ack, Chunk, CleanRange, Lane, Reject, Request, Stage
 from wire import StatePart, Status
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
-
-ALL_KEPT = b"\xff" * 8
 
 
 def poison():
@@ -118,10 +116,12 @@ MALFORMED = {
     "an unknown stage": Status(Stage.LOST + 1),
     "an endless reason": Status(Stage.COPYING, reason=b"x" * 401),
     "a list longer than its frame": wire.wrap(
-        number_of(CleanBitmap), struct.pack("<QQH", 1, 0, 500)
+        number_of(CleanRange), struct.pack("<QQQH", 1, 0, 500, 500)
     ),
-    "too many masks": CleanBitmap(1, 0, ALL_KEPT * 4097),
-    "no masks": CleanBitmap(1, 0, b""),
+    "too many exceptions": CleanRange(
+        1, 0, 4096, b"".join(struct.pack("<QQ", i, 0) for i in range(2049))
+    ),
+    "a retired type": wire.Retired(),
     "an empty range": CleanRange(1, 1, 1),
     "an exception outside its range": CleanRange(1, 0, 1, struct.pack("<QQ", 1, 0)),
     "no blocks": Chunk(1, 0, blocks=0, data=0),
@@ -141,8 +141,8 @@ def wrong_for_a_destination(point, hello):
         "a chunk past the end": Chunk(1, CHUNKS, final=True),
         "a chunk far past the end": Chunk(1, 2**64 - 1, final=True),
         "a chunk whose offset wraps": Chunk(1, 2**46, final=True),
-        "kept blocks past the end": CleanBitmap(1, CHUNKS - 1, ALL_KEPT * 2),
-        "kept blocks that wrap": CleanBitmap(1, 2**64 - 1, ALL_KEPT * 2),
+        "kept blocks past the end": CleanRange(1, CHUNKS - 1, CHUNKS + 1),
+        "kept blocks that wrap": CleanRange(1, 2**64 - 1, 1),
         "a range past the end": CleanRange(1, 0, CHUNKS + 1),
         "a second hello": hello,
         "a debrief": wire.Debrief(),
@@ -164,7 +164,7 @@ def wrong_for_a_source(point, hello):
         "a hello": hello,
         "a debrief": wire.Debrief(),
         "a chunk": Chunk(1, 0),
-        "kept blocks": CleanBitmap(1, 0, ALL_KEPT),
+        "kept blocks": CleanRange(1, 0, 1),
         "state": StatePart(1, 10),
         "another attempt's promise": Status(Stage.CANCELLED, hello.attempt ^ 2),
         "a stage that only a source has": Status(Stage.PAUSING, hello.attempt),
@@ -229,7 +229,7 @@ def test_a_bad_first_frame_begins_nothing(rig, a, b):
 
 def test_cargo_is_refused_until_there_is_memory_for_it(rig, a):
     b = rig.host("b", NEVER_LAUNCHES)
-    for number, cargo in enumerate([Chunk(1, 0), CleanBitmap(1, 0, ALL_KEPT), StatePart(1, 10)], 1):
+    for number, cargo in enumerate([Chunk(1, 0), CleanRange(1, 0, 1), StatePart(1, 10)], 1):
         lane = Lane.dial(b, a.config, wire.hello_for(rig.vm(SMALL), id=number))
         lane.send(cargo)
         assert {frame.stage for frame in lane.drain()} <= {Stage.PREPARING}

@@ -12,7 +12,6 @@ from support import assert_runs_on, is_stopped
 from test_packaging import shut_down
 from test_second_attempt import assert_another_vmm_takes_it, await_the_failure, await_the_question
 from test_second_attempt import kill, kill_both
-from test_upgrade import LAST_WORD, erase_marks
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -139,11 +138,10 @@ def test_nor_does_its_refusal_say_that_the_migration_has_failed(rig, a, b):
         assert said.returncode == 5 and "has yet to be resumed" in said.stderr
 
 
-def test_a_destination_that_is_upgraded_in_the_pause_awaits_the_last_word_too(rig, a, b):
+def test_a_destination_that_is_restarted_in_the_pause_awaits_the_last_word_too(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("loaded").cut_off()
         b.kill()
-        erase_marks(move.arriving, LAST_WORD)
         restart(b)
         kill(move.arriving, b)
         await_the_failure(move)

@@ -9,7 +9,7 @@ from relay import Relay, all_but, final_memory, nothing
 from rig import wait_until
 from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
 from support import assert_moved, spec
-from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, CleanBitmap, Lane, Status
+from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, CleanRange, Lane, Status
 
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
 LANES = {"urgent": 8, "bulk": 8, "all": 16}  # The defaults.
@@ -290,7 +290,7 @@ def test_a_chunk_that_comes_twice_or_late_never_touches_a_placed_page(rig, page_
             for chunk in range(32):
                 repeater.send(garbage(chunk, 10**9), garbage(chunk, 10**9, final=False))
                 repeater.send(Chunk(10**9, chunk, data=0, zeros=ALL_BLOCKS, final=True))
-            repeater.send(CleanBitmap(10**9 + 1, 0, b"\xff" * 8 * 32))
+            repeater.send(CleanRange(10**9 + 1, 0, 32))
             repeater.expect(Ack, sequence=10**9 + 1)
             wait_until_vcpus_run(move.arriving, 1000)
             assert move.arriving.report()["bad_reads"] == 0

@@ -11,7 +11,7 @@ from rig.units import MiB
 from staging import restart
 from support import QUERIES, assert_moved, need_hugetlb, spec
 from test_dirty_log import LOG, Precopy, await_hold, kept_blocks
-from wire import Chunk, CleanBitmap, CleanRange, Patches, Stage, Status
+from wire import Chunk, CleanRange, Patches, Stage, Status
 
 MEMORY, PAGE = 64 * MiB, 2 * MiB
 # Each has one block written: the first or the last of its page, next to a clean one.
@@ -79,14 +79,3 @@ def test_one_frame_tells_of_all_but_the_written_blocks(rig, a, b, relay):
     move.assert_moves()
     assert len({frame.exceptions for frame in relay.delivered(CleanRange)}) == 1
     assert kept_blocks(relay) == MEMORY // 4096 - len(DIRTY)
-
-
-def test_an_older_destination_is_sent_a_mask_for_each_chunk(rig, a, b, relay):
-    def as_version_5(frame):
-        return wire.encode(frame._replace(version=5) if isinstance(frame, Status) else frame)
-
-    relay.encode = as_version_5
-    move = pause_with_a_few_blocks_written(rig, a, b, relay)
-    move.leaving.release()
-    move.assert_moves()
-    assert relay.delivered(CleanBitmap) and not relay.delivered(CleanRange)

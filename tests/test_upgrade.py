@@ -1,21 +1,15 @@
 """Agents of different versions: one after the other on a host, and at the two ends of a link."""
 
-import os
 import re
 import shutil
-import signal
 import struct
-from pathlib import Path
 
 import pytest
 import wire
-from rig import procfs, wait_until
+from rig import wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
-from support import assert_moved, assert_runs_on, is_stopped, move
+from support import assert_moved, assert_runs_on, move
 from test_take_over import take_back
-
-MARKS = slice(2328, 2368)  # Of a ledger.
-LAST_WORD = slice(2392, 2393)
 
 
 def install(host, ledger=None):
@@ -81,9 +75,9 @@ def test_a_peer_of_another_protocol_is_refused_before_anything_moves(rig, a, b, 
         staged.relay.encode = as_that_version
         result = a.cli("migrate", staged.vm.name, *staged.relay.endpoint.cli_flags())
         assert result.returncode == 10
-        assert (
-            f"the source {version} to {version}; upgrade the older" in result.stdout + result.stderr
-        )
+        older = "source" if version < wire.VERSION else "destination"
+        step = f"the source {version} to {version}; upgrade the older, which is the {older}"
+        assert step in result.stdout + result.stderr
         assert a.status(staged.vm.name).transferred_bytes == 0
         assert not b.migrations() and b.vms()[staged.vm.name].state == "waiting"
         staged.leaving.ask("start")
@@ -104,27 +98,13 @@ def test_an_upgrade_takes_on_a_vm_that_stayed_though_its_destination_has_not_hea
         assert b.wait(staged.id).outcome == "cancelled"
 
 
-def erase_marks(vmm, marks=MARKS):
-    """Leaves its ledger as an agent does that keeps none."""
-    fds = Path(f"/proc/{vmm.process.pid}/fd").iterdir()
-    memfds = [fd for fd in fds if fd.exists() and os.readlink(fd).startswith("/memfd:")]
-    erased = 0
-    for fd in memfds:
-        with open(procfs.borrow(fd), "rb", buffering=0) as file:
-            if os.pread(file.fileno(), 7, 0) == b"PLEDGER":
-                erased += os.pwrite(file.fileno(), bytes(marks.stop - marks.start), marks.start)
-    assert erased
-
-
-@pytest.mark.parametrize("point, is_upgraded", [("postcopy", True), ("given-up", False)])
-def test_no_vm_is_taken_back_that_an_older_agent_may_have_seen_run(rig, a, b, point, is_upgraded):
+@pytest.mark.parametrize("point", ["postcopy", "given-up"])
+def test_restarted_agents_remember_whether_the_destination_has_run_the_vm(rig, a, b, point):
     with Staged(rig, a, b) as staged:
         staged.reach(point)
         b.kill()
         staged.arriving.process.kill()
         a.kill()
-        if is_upgraded:
-            erase_marks(staged.leaving)
         for _ in range(2):
             restart(a)
             a.wait(staged.id, lambda now: now.phase)
@@ -132,27 +112,8 @@ def test_no_vm_is_taken_back_that_an_older_agent_may_have_seen_run(rig, a, b, po
         restart(a)
         a.wait(staged.id, lambda now: now.phase)
         said = take_back(staged)
-        if is_upgraded:
-            assert said.returncode == 5 and "may be stale" in said.stderr
+        if point == "postcopy":
+            assert said.returncode == 5 and "is stale" in said.stderr
             assert not staged.leaving.events("resumed")
         else:
             assert said.returncode == 0 and staged.leaving.ending() == "stayed"
-
-
-def test_an_older_source_gets_a_vm_back_whose_vmm_died_before_it_resumed_it(rig, a, b):
-    def as_version_6(frame):
-        if isinstance(frame, wire.Hello):
-            frame = frame._replace(version=6)
-        if isinstance(frame, wire.Status):
-            frame = frame._replace(never_resumed=False)
-        return wire.encode(frame)
-
-    with Staged(rig, a, b) as staged:
-        staged.relay.encode = as_version_6
-        staged.reach("loaded").arriving.process.signal(signal.SIGSTOP)
-        wait_until(lambda: is_stopped(staged.arriving.process), "the VMM to stop")
-        staged.go_on()
-        b.wait(staged.id, lambda now: now.remaining_bytes == 0 and "resume" in now.waiting_for)
-        a.wait(staged.id, lambda now: now.remaining_bytes == 0)
-        staged.arriving.process.kill()
-        staged.assert_stays("failed")

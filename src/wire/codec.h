@@ -36,9 +36,7 @@ class Decoder {
   FrameBuffer buffer_;
   size_t filled_ = 0;
   size_t wanted_ = kPrefixBytes;
-  // What a frame's spans point to.
-  std::array<BlockMask, kStepChunks> masks_;
-  std::array<ChunkBlocks, kStepChunks> exceptions_;
+  std::array<ChunkBlocks, kMaxExceptions> exceptions_;  // What a CleanRange points to.
   Frame frame_;
 };
 

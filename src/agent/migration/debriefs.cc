@@ -194,10 +194,8 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
   if (recording.has_debrief() || history.recording(id).has_debrief()) return;
 
   v1::Debrief& debrief = *recording.mutable_debrief();
-  debrief.set_peer_is_too_old(is_too_old_to_explain(own.peer_version));
   std::ignore = history.save_recording(id, recording);
   store_trace(history, id, own.record.role, own.trace);
-  if (debrief.peer_is_too_old()) return;
 
   Result<> swapped =
       own.peer_version == 0 ? fail("this host's agent has never heard from it") : Result<>();

@@ -14,11 +14,6 @@ namespace pageferry {
 // A peer's facts, cut down to what is safe to keep and to compute with. They may be empty.
 v1::Facts parse_facts(const std::string& bytes);
 
-// Whether a peer that speaks this version of the protocol is known to record no waits.
-constexpr bool is_too_old_to_explain(uint16_t version) {
-  return version != 0 && version < wire::kDebriefVersion;
-}
-
 // Carries each side's facts to the other, as the notes of a Status. Any thread may use it. Lanes
 // only copy bytes, and leave the parsing to whoever wants them.
 class Notes {

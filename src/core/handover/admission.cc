@@ -16,10 +16,11 @@ bool has_taken_vm(const Past& past) { return past.has_run || past.ending == Stag
 Route route_hello(const wire::Hello& hello, std::string_view peer,
                   std::span<const Record> under_way, const std::optional<Past>& past) {
   if (!hello.has_common_version()) {
-    return reject(true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
-                                    "the source {} to {}; upgrade the older",
-                                    wire::kOldestVersion, wire::kVersion, hello.oldest_version,
-                                    hello.version));
+    return reject(
+        true, fmt::format("the destination speaks versions {} to {} of the protocol, and "
+                          "the source {} to {}; upgrade the older, which is the {}",
+                          wire::kOldestVersion, wire::kVersion, hello.oldest_version, hello.version,
+                          hello.version < wire::kOldestVersion ? "source" : "destination"));
   }
   if (hello.only_asks) {
     bool knows_end = past && past->ending && past->role == Role::kDestination && past->peer == peer;

@@ -89,10 +89,10 @@ struct Marks {
   uint64_t number = 0;         // Its place among this host's migrations, which no clock can upset.
   uint64_t managers_rate = 0;  // One more than the cap that its manager last ordered.
   Resumption resumption = Resumption::kOpen;
-  uint8_t peer_has_owned = 0;       // The source has heard so.
-  uint8_t was_told_to_switch = 0;   // By an operator.
-  uint8_t peer_may_have_owned = 0;  // An agent that kept no marks may have heard so.
-  Epoch epoch;                      // Of the last source agent that kept them.
+  uint8_t peer_has_owned = 0;      // The source has heard so.
+  uint8_t was_told_to_switch = 0;  // By an operator.
+  uint8_t retired_1 = 0;           // The released agent reads the retired ones, so they stay zero.
+  Epoch epoch;  // As in the Record. The released agent distrusts the marks of another epoch.
   uint8_t is_unsure = 0;          // The source has given its copy up, but the VM may have arrived.
   uint8_t is_superseded = 0;      // The VM has been started afresh at the source.
   uint8_t source_keeps_vm = 0;    // If this attempt fails, as the destination has heard.
@@ -110,7 +110,7 @@ struct Marks {
   Instant stop_heard;  // When the source had stopped the VM, as the destination has. Only for show.
   MigrationId follows_cancelled;  // This VMM's previous migration, if it was. Only for show.
   Instant resume_seen;  // The latest that the destination can have resumed it. Only for show.
-  uint8_t source_is_too_old_to_retry = 0;  // So its destination needs no last word.
+  uint8_t retired_2 = 0;
 };
 
 // A source's `handed_over` may be of an attempt that it has left.

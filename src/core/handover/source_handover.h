@@ -81,7 +81,7 @@ class SourceHandover {
   void handle_status(const wire::Status& status, Instant now);
   // The status claims the VM. That counts only for kClaimLease from when it is known to have been
   // so: since then the manager may have given up, or its host may have gone.
-  void handle_claim(const wire::Status& status, Instant now, Duration unread_for);
+  void handle_claim(const wire::Status& status, Instant now);
 
   // The destination answers without the ledger, and a VMM that may have that lives there.
   void handle_vmm_may_return(Instant now) { peer_vmm_seen_ = now; }
@@ -199,9 +199,7 @@ class SourceHandover {
   Result<> check_peer_is_gone(Instant silent_since, Instant now) const;
   bool could_begin_again() const;
   bool has_all_of_the_vm() const;
-  bool may_be_stale() const {
-    return ledger_.marks().peer_has_owned != 0 || ledger_.marks().peer_may_have_owned != 0;
-  }
+  bool may_be_stale() const { return ledger_.marks().peer_has_owned != 0; }
   void hand_over(Instant now);
   void end_without_state(std::string_view why, Instant now);
   void end_if_superseded(Instant now);
@@ -256,7 +254,6 @@ class SourceHandover {
   Stage peer_stage_ = Stage::kPreparing;
   bool is_taken_back_ = false;
   bool peer_lacks_state_ = false;
-  bool peer_is_older_ = false;  // It does not say whether it lacks the state.
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;
   Instant peer_resumed_ = kNever;

@@ -140,17 +140,6 @@ TEST_F(Managed, AClaimThatTheNetworkHasDelayedCountsForNothing) {
   EXPECT_TRUE(runs_at_destination_);
 }
 
-TEST_F(Managed, AnOlderDestinationsClaimCountsUnlessItHasLainUnread) {
-  run_to_offer();
-  wire::Status status{kPaused, {7}};
-  status.version = wire::kLeaseVersion - 1;
-  status.claims = true;
-  EXPECT_TRUE(source_->handle_frame(kUrgentLane, status, now_ += 1h, kClaimLease));
-  EXPECT_EQ(source_->stage(), kPaused);
-  EXPECT_TRUE(source_->handle_frame(kUrgentLane, status, now_));
-  EXPECT_EQ(source_->stage(), kHandedOver);
-}
-
 TEST_F(Managed, NoClaimIsMadeOnOrdersThatWereWithdrawnOrHaveLapsed) {
   run_to_offer();
   for (Terms later : {Terms{}, Terms{.wants_vm = true, .claim_lapses = now_}}) {

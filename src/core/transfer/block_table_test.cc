@@ -35,7 +35,7 @@ class BlockTableTest : public testing::Test {
     table_->handle_scanned(next, found);
   }
 
-  std::optional<MostOf> take_clean() { return table_->take_clean_range(kRangeChunks, exceptions_); }
+  std::optional<MostOf> take_clean() { return table_->take_clean_range(exceptions_); }
 
   void restart_agent() { watch_ = table_.emplace(test_.ledger).begin_watch(); }
 
