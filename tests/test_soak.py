@@ -17,8 +17,9 @@ def test_every_family_of_the_simulator_has_a_sample_and_so_is_soaked():
 
 
 @pytest.mark.heavy
-def test_a_planted_bug_fails_the_soak_and_what_it_prints_replays_it(tmp_path):
-    planted = PROGRAMS.parent / "lab/sim/sim_unpaced_bulk"
+def test_a_planted_bug_fails_the_soak_and_what_it_prints_replays_it(tmp_path, monkeypatch):
+    planted = PROGRAMS / "pageferry-sim-planted"
+    monkeypatch.setenv("PLANTED_BUG", "unpaced_bulk")
     (tmp_path / "pageferry-sim").symlink_to(planted)
     command = [sys.executable, "-m", "soak", "sim-mishaps", "--seed=1", "--keep", tmp_path]
     variables = os.environ | {"PAGEFERRY_BIN": str(tmp_path)}

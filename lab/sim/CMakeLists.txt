@@ -10,7 +10,7 @@ target_link_libraries(pageferry-sim PRIVATE sim)
 
 # The seeds are fixed. `./dev soak` draws fresh ones.
 if(PAGEFERRY_SANITIZE)
-  add_test(NAME sim COMMAND pageferry-sim --seed 1 --seeds 300)
+  add_test(NAME sim COMMAND pageferry-sim --seed 1 --seeds 300 --jobs 4)
 else()
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ../seeds.txt)
   file(STRINGS ../seeds.txt lines REGEX "^sim ")
@@ -24,7 +24,7 @@ else()
     endif()
     math(EXPR count "${CMAKE_MATCH_4} - ${first} + 1")
     add_test(NAME sim_${CMAKE_MATCH_1}_${CMAKE_MATCH_2}${CMAKE_MATCH_4}
-             COMMAND pageferry-sim --family ${CMAKE_MATCH_1} --seed ${first} --seeds ${count})
+             COMMAND pageferry-sim --family ${CMAKE_MATCH_1} --seed ${first} --seeds ${count} --jobs 4)
   endforeach()
   foreach(name database-2m logged-database-2m)
     add_test(NAME sim_scenario_${name} COMMAND pageferry-sim --seed 1 --memory 1GiB

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace pageferry {
 namespace {
 
@@ -18,6 +20,7 @@ Instant Pacer::idle_at() const {
 Duration Pacer::slip() const { return std::max<Duration>(std::ranges::min(slips_), 0s); }
 
 std::optional<Wait> Pacer::poll_window(uint64_t window, Duration timeout, Instant now) const {
+  if (PF_BUG(endless_window)) return {};
   if (bulk_in_flight() < window || now >= last_bulk_ + timeout) return {};
   Instant poll = now + std::max(kShortestPoll, (now - last_bulk_) / 8);
   return Wait{std::min(poll, last_bulk_ + timeout), WaitReason::kWindow};

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace pageferry {
 
 WatchId CleanBlocks::begin_watch() {
-  watched_ = {};
+  if (!PF_BUG(gap_in_the_log)) watched_ = {};
   return ++watch_;
 }
 
@@ -14,9 +16,13 @@ ChunkRange CleanBlocks::handle_scanned(const Findings& found, bool last) {
   auto [first, limit] = found.chunks;
   bool is_ours = found.watch == watch_ && watch_ != WatchId{};
   ChunkRange unwatched{is_ours ? std::clamp(watched_, first, limit) : first, limit};
+  if (PF_BUG(writes_before_the_log) && is_ours) unwatched.first = limit;
   clean_.remove(unwatched);
-  for (auto [chunk, blocks] : found.written) doubt(chunk, blocks);
-  if (is_ours && first <= watched_) watched_ = std::max(watched_, limit);
+  for (auto [chunk, blocks] : found.written) {
+    if (last || !PF_BUG(forgotten_scan)) doubt(chunk, blocks);
+  }
+  if (is_ours && (first <= watched_ || PF_BUG(log_comes_on_in_mid_pass)))
+    watched_ = std::max(watched_, limit);
   if (last) PF_CHECK(std::exchange(proven_, limit) == first);
   return unwatched;
 }
@@ -34,6 +40,7 @@ MostOf CleanBlocks::proven(ChunkRange chunks, std::vector<ChunkBlocks>& exceptio
   for (; chunk < chunks.limit && exceptions.size() < kMaxExceptions;
        chunk = first_doubtful({chunk + 1, chunks.limit})) {
     exceptions.push_back({chunk, clean_[chunk]});
+    if (PF_BUG(exception_left_out)) ++chunk;
   }
   return {{chunks.first, chunk}, exceptions};
 }
