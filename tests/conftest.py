@@ -8,6 +8,7 @@ import pytest
 from database import why_no_kvm
 from qemu import versions
 from relay import Relay
+from released import programs, released  # noqa: F401 (fixtures)
 from rig import Rig
 
 pytest.register_assert_rewrite("support", "counting")

@@ -1,0 +1,75 @@
+"""Linux guests whose QEMU has the last release's adapter, on their way through an upgrade."""
+
+import pytest
+from libvirt import Cloud
+from libvirt.host import LibvirtHost
+from qemu import Client, Shuttle, Site
+from released import install, taken_from
+from rig import wait_until
+from staging import restart
+from test_libvirt import aborted, booted, moved, switched_over
+from test_qemu import SMALL, define
+
+pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
+
+
+def test_a_qemu_of_the_release_outlives_its_agent_moves_to_todays_and_back(rig, programs):
+    site = Site(rig)
+    with taken_from(rig, programs["released"]):
+        guest = define(site, SMALL, disk_mib=4)
+    shuttle = Shuttle(site, guest, gbit=2)
+    first = shuttle.source
+    install(first, programs["released"])
+    first.start()
+    guest.boot(first)
+
+    def move_to(age, passes):
+        with taken_from(rig, programs[age]):
+            guest.install()
+        shuttle.begin(passes)
+        shuttle.finish()
+        client.await_writes(10)
+        guest.audit()
+
+    with Client(site) as client:
+        install(first, programs["today"])
+        first.start()
+        wait_until(first.vms, "QEMU to attach")
+        move_to("today", passes=2)
+        install(first, programs["released"])
+        first.start()
+        move_to("released", passes=0)
+
+
+def test_a_domain_moves_between_a_host_of_the_release_and_one_of_today(rig, programs):
+    cloud = Cloud(rig)
+    addresses = {"alpha": "10.1.0.1", "beta": "10.1.0.2"}
+    for name, age in zip(addresses, ("released", "today")):
+        with taken_from(rig, programs[age]):
+            cloud.members.append(LibvirtHost(cloud, name, addresses, None))
+            cloud.members[-1].start()
+    alpha, beta = cloud.members
+    domain = booted(cloud)
+
+    def assert_ended(outcome, left):
+        domain.audit()
+        assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == outcome
+        wait_until(lambda: not left.qemu("db1"), "the other QEMU to exit")
+
+    aborted(domain, alpha, beta)
+    assert_ended("cancelled", beta)
+    moved(domain, alpha, beta).by_pageferry()
+    assert_ended("completed", alpha)
+    aborted(domain, beta, alpha)
+    assert_ended("cancelled", alpha)
+    move = switched_over(domain, beta, alpha)
+    move.succeed()
+    assert move.by_pageferry().postcopy_s > 0
+    assert_ended("completed", beta)
+
+    # Its QEMU there keeps the released adapter, and the agent is upgraded under it.
+    install(alpha.agent, programs["today"])
+    restart(alpha.agent)
+    wait_until(alpha.agent.vms, "QEMU to attach")
+    moved(domain, alpha, beta).by_pageferry()
+    assert_ended("completed", alpha)
