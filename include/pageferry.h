@@ -263,6 +263,14 @@ typedef struct pageferry_options {
    * returns when the vCPUs stopped, in nanoseconds of CLOCK_MONOTONIC. This serves only to explain
    * the blackout, and a time outside that `pause` is ignored. */
   uint64_t (*stopped_at)(void* context);
+  /* Optional. It returns what the guest relies on in this machine, as lines of `name=value`, or
+   * NULL. The value of `cpu` is the vCPUs' features, separated by spaces, and a destination has to
+   * have them all. It has to have each other line just as the source has it. Otherwise the move
+   * fails before any memory is sent, with a reason that names the difference. See docs/vmm.md.
+   *
+   * It is called like the callbacks, in any state of the VM, and must not wait for guest memory.
+   * The text has at most 16 KiB, and has to last until the next call. */
+  const char* (*describe)(void* context);
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().

@@ -14,6 +14,7 @@ from rig.process import PATIENCE_S
 
 ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
 STEER, PROGRESS, TIME_CALLBACKS = 15, 16, 17
+DESCRIBE = 20
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API = 0xC018AA3F
 # Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
@@ -50,7 +51,7 @@ class FakeVmm:
     """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one.
 
     Each entry in `truncates` cuts short one reply to that command. Like an older library, it
-    refuses to time its callbacks.
+    refuses to time its callbacks or describe its machine.
     """
 
     def __init__(
@@ -115,8 +116,8 @@ class FakeVmm:
                     request, phase = struct.unpack_from("=QB", packet, 8)
                     self.progress = request, phase, packet[92:].decode()
                     continue
-                if command == TIME_CALLBACKS:
-                    self.commands.append(command)
+                if command in (TIME_CALLBACKS, DESCRIBE):
+                    self.commands += [command] * (command == TIME_CALLBACKS)
                     self._send(message(REPLY, b"\1" + struct.pack("=H", 2) + b"no\0"), [])
                     continue
                 if command == BEGIN:

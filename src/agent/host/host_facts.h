@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/traits.h"
 #include "base/vm_spec.h"
 #include "pageferry/v1/agent.pb.h"
 
@@ -20,5 +21,8 @@ Result<uint64_t> available_small_pages(const std::filesystem::path& root = "/");
 
 // The bytes that the kernel has promised to mappings, which have yet to touch them.
 uint64_t reserved_huge_pages(uint64_t page_bytes, const std::filesystem::path& root);
+
+// A VMM's traits, with the flags of this host's CPU.
+Traits on_this_host(Traits traits, const std::filesystem::path& root = "/");
 
 }  // namespace pageferry

@@ -55,6 +55,14 @@ void Steps::note_when_stopped() {
   if (stopped > times_->began && stopped <= times_->between) times_->stopped = stopped;
 }
 
+Result<int> Steps::describe() {
+  const char* text = describe_ != nullptr ? describe_(context_) : nullptr;
+  if (text == nullptr) return fail(Error::Kind::kRefused, "the VMM does not describe its machine");
+  description_ =
+      PF_TRY(create_memfd("pageferry-traits", std::as_bytes(std::span(std::string_view(text)))));
+  return description_.get();
+}
+
 Result<> Steps::load(const Fd& state) {
   if (!loaded_) loaded_ = read_and_load(state);
   return *loaded_;

@@ -25,6 +25,7 @@ class Steps {
   Steps(const pageferry_options& options, bool incoming)
       : callbacks_(options.callbacks),
         stopped_at_(options.stopped_at),
+        describe_(options.describe),
         context_(options.context),
         incoming_(incoming),
         running_(!incoming) {}
@@ -34,6 +35,8 @@ class Steps {
   Result<int> pause(LedgerNotes& notes);
   Result<> load(const Fd& state);
   Result<> resume();
+  // Returns a memfd with the VMM's traits, which stays open until the next call.
+  Result<int> describe();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
   // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
   std::optional<CallbackTimes> take_times() { return std::exchange(times_, {}); }
@@ -50,12 +53,14 @@ class Steps {
 
   const pageferry_callbacks callbacks_;
   uint64_t (*const stopped_at_)(void* context);
+  const char* (*const describe_)(void* context);
   void* const context_;
   const bool incoming_;  // At first.
   bool running_;
   std::optional<Result<Fd>> saved_;
   std::optional<Result<>> loaded_;
   std::optional<CallbackTimes> times_;
+  Fd description_;
 
   CheckedMutex mutex_;
   bool forbidden_ PF_GUARDED_BY(mutex_) = false;

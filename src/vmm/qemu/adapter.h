@@ -34,6 +34,7 @@ struct Adapter {
   Synchronized<pageferry_vm*> vm;  // For QEMU's own threads. Null unless it is attached.
   std::mutex starting;             // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
+  std::string description;
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };
 

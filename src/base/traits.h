@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace pageferry {
+
+// What a guest has come to rely on in its machine, apart from its memory. A VMM tells these as
+// lines of `name=value`, and its agent adds the flags of the host's CPU. See docs/vmm.md.
+struct Traits {
+  using Features = std::set<std::string>;
+
+  static constexpr size_t kMaxBytes = size_t{16} << 10;
+
+  // It takes any text, and passes over lines that have no name.
+  static Traits parse(std::string_view text);
+  // Things that would take it over kMaxBytes are left out, and so are not asked of a destination.
+  std::string text() const;
+
+  // What the vCPUs really have. It is empty if the VMM has told nothing.
+  Features cpu;
+  // Whether the vCPUs run on the host's CPU, and are not emulated.
+  bool is_native = false;
+  // What the VMM was told to give its vCPUs, and could not.
+  Features left_out;
+  // The flags in the host's /proc/cpuinfo.
+  Features host_cpu;
+  // Such as "the machine type". A destination needs each of the source's, and the same.
+  std::map<std::string, std::string> things;
+
+  bool operator==(const Traits&) const = default;
+};
+
+// Fails, naming what is missing or different, if a guest from `source` cannot run at `destination`.
+// Where one VMM has told nothing, the hosts' CPUs stand in for it as far as they can.
+Result<> check_can_run(const Traits& source, const Traits& destination);
+
+}  // namespace pageferry

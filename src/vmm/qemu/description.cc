@@ -1,0 +1,88 @@
+#include "vmm/qemu/description.h"
+
+#include <algorithm>
+
+#include "vmm/qemu/safety.h"
+
+namespace pageferry::qemu {
+namespace {
+
+// No guest misses these. The first two follow from the topology, and only newer QEMUs show them.
+// The others say that a CPU has a flaw.
+constexpr std::string_view kNeedless[] = {"ht", "cmp-legacy", "rsba", "rrsba"};
+
+Result<Json> property(Monitor& monitor, const std::string& path, std::string_view name) {
+  return monitor.execute("qom-get", {{"path", path}, {"property", name}});
+}
+
+// The model "base" has every feature that this QEMU knows of, each under one name, and turned off.
+Result<Traits::Features> known_features(Monitor& monitor) {
+  Json base = PF_TRY(monitor.execute("query-cpu-model-expansion",
+                                     {{"type", "static"}, {"model", {{"name", "base"}}}}));
+  Traits::Features names;
+  for (const auto& [name, value] : base.at("model").at("props").items()) {
+    if (value.is_boolean() && std::ranges::count(kNeedless, name) == 0) names.insert(name);
+  }
+  return names;
+}
+
+// They are read from the vCPU, since QEMU only warns when it leaves a model's features out. There
+// are hundreds, and the monitor would take a round trip for each.
+Result<Traits::Features> features_of(const Exports& qemu, const std::string& path,
+                                     Traits::Features known) {
+  Linker link;
+  bool (*is_on)(void* object, const char* name, QemuError**) = link("object_property_get_bool");
+  PF_TRY(link.check());
+  BigLock lock(qemu);
+  void* vcpu = qemu.object_resolve_path(path.c_str(), nullptr);
+  if (vcpu == nullptr) return fail("QEMU's first vCPU has gone");
+  std::erase_if(known,
+                [&](const std::string& name) { return !is_on(vcpu, name.c_str(), nullptr); });
+  return known;
+}
+
+}  // namespace
+
+Result<Traits> describe_machine(const Exports& qemu, Monitor& monitor) {
+  Traits traits;
+  std::string type = PF_TRY(property(monitor, "/machine", "type"));
+  traits.things["the machine type"] = type.substr(0, type.rfind("-machine"));
+
+  Json vcpus = PF_TRY(monitor.execute("query-cpus-fast"));
+  if (vcpus.empty() || vcpus[0].value("target", "") != "x86_64") return traits;
+  std::string path = vcpus[0].value("qom-path", "");
+  Traits::Features known = PF_TRY(known_features(monitor));
+  traits.cpu = PF_TRY(features_of(qemu, path, std::move(known)));
+  traits.left_out = PF_TRY(property(monitor, path, "unavailable-features")).get<Traits::Features>();
+  const bool* uses_kvm = exported<bool>("kvm_allowed");
+  traits.is_native = uses_kvm != nullptr && *uses_kvm;
+  return traits;
+}
+
+Result<Traits> with_roms(const Exports& qemu, Traits traits) {
+  Linker link;
+  int (*for_each_block)(int (*)(RamBlock*, void*), void* context) = link("qemu_ram_foreach_block");
+  const char* (*name_of)(RamBlock*) = link("qemu_ram_get_idstr");
+  uint64_t (*size_of)(RamBlock*) = link("qemu_ram_get_used_length");
+  bool (*is_shared)(RamBlock*) = link("qemu_ram_is_shared");
+  PF_TRY(link.check());
+
+  // The agents compare shared blocks themselves. QEMU resizes those of its firmware interface, such
+  // as the ACPI tables, as it loads them.
+  auto note = [&](RamBlock* block) -> Result<> {
+    std::string_view name = name_of(block);
+    if (!qemu.ram_is_migratable(block) || is_shared(block) || name.starts_with("/rom@")) return {};
+    traits.things[fmt::format("the {} {}", name.ends_with(".rom") ? "option ROM" : "memory block",
+                              name)] = fmt::format("{} bytes", size_of(block));
+    return {};
+  };
+  register_with_rcu(qemu);
+  // No exception may pass through QEMU.
+  auto visit = [](RamBlock* block, void* context) {
+    return catching([&] { return (*static_cast<decltype(note)*>(context))(block); }) ? 0 : 1;
+  };
+  if (for_each_block(visit, &note) != 0) return fail("QEMU is out of memory");
+  return traits;
+}
+
+}  // namespace pageferry::qemu
