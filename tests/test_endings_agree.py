@@ -11,9 +11,9 @@ from support import ENDLESS
 from test_handover import fill
 from test_orders import await_rest
 from test_other_destination import strand_a_loaded_copy
-from test_outdated_words import is_open
 from test_second_attempt import await_the_failure, await_the_question, kill_both, take_back
 from test_stale_copies import send, strand_at_the_source
+from test_unknown_endings import assert_knows_nothing, reboot
 
 pytestmark = pytest.mark.heavy
 
@@ -130,7 +130,7 @@ def test_an_old_disk_does_not_answer_for_a_later_attempt_that_has_run_the_vm(rig
         assert b.wait(move.id).outcome == "unknown"
 
 
-@pytest.mark.parametrize("restarts", ["agent", is_open("host", "a destination cannot ask")])
+@pytest.mark.parametrize("restarts", ["agent", "host"])
 def test_a_destination_keeps_an_ending_that_its_disk_lacks(rig, a, b, restarts):
     with Staged(rig, a, b) as move:
         move.reach("loaded")
@@ -146,8 +146,10 @@ def test_a_destination_keeps_an_ending_that_its_disk_lacks(rig, a, b, restarts):
         move.arriving.process.kill()
         shutil.copy(old, record)
         if restarts == "host":
-            shutil.rmtree(f"{b.config['local.vmm_socket']}.shown")
+            reboot(rig, b, move.arriving)
         b.start()
+        if restarts == "host":  # Nothing is left that has it.
+            return assert_knows_nothing(b, move)
         assert happens(lambda: b.status(move.id).outcome == ending, 3)
 
 
@@ -177,7 +179,8 @@ def test_a_source_hears_of_an_arrival_that_the_destinations_disk_has_lost(rig, a
 MISSED = [("b", "completed"), ("b", "lost"), ("a", "lost"), ("a", "cancelled"), ("a", "failed")]
 
 
-def restart_after_an_ending_that_a_full_disk_has_missed(move, host, other, ending, reboots=False):
+def restart_after_an_ending_that_a_full_disk_has_missed(move, host, other, ending, rig=None):
+    """With `rig`, the whole host reboots."""
     move.reach("precopy")
     wait_until(lambda: list(host.config["state_dir"].glob("*.migration")), "the first record")
     fill(host.config["state_dir"], None)
@@ -194,8 +197,8 @@ def restart_after_an_ending_that_a_full_disk_has_missed(move, host, other, endin
         vmm.process.kill()
         vmm.process.wait()
     host.kill(), host.kill_keepers()
-    if reboots:
-        shutil.rmtree(f"{host.config['local.vmm_socket']}.shown")
+    if rig:
+        reboot(rig, host)
     host.start()
 
 
@@ -209,11 +212,12 @@ def test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent(rig, a, b, sid
         assert host.status(move.id).outcome == ending
 
 
-@pytest.mark.xfail(reason="nothing is left that has it", raises=AssertionError, strict=True)
-def test_an_ending_that_a_full_disk_has_missed_outlasts_a_reboot(rig, a, b):
+@pytest.mark.parametrize("side, ending", MISSED)
+def test_after_a_reboot_such_an_ending_is_unknown_and_not_awaited(rig, a, b, side, ending):
+    host, other = (a, b) if side == "a" else (b, a)
     with Staged(rig, a, b) as move:
-        restart_after_an_ending_that_a_full_disk_has_missed(move, b, a, "completed", reboots=True)
-        assert b.status(move.id).outcome == "completed"
+        restart_after_an_ending_that_a_full_disk_has_missed(move, host, other, ending, rig)
+        assert_knows_nothing(host, move)
 
 
 def test_an_arrival_at_the_second_attempt_that_a_full_disk_has_missed_outlasts_the_agent(rig, a, b):

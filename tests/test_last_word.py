@@ -231,15 +231,3 @@ def test_no_attempt_begins_where_the_vm_was_booted_and_shut_down(rig, a, b, rest
         a.retry(move.id)
         said = a.wait(move.id, lambda now: now.outcome or "host since" in now.waiting_for)
         assert not said.outcome and not waiting.events("loaded")
-
-
-@pytest.mark.xfail(reason="the next attempt has the same id", strict=True)
-def test_an_unknown_ending_outlasts_a_retry(rig, a, b):
-    with Staged(rig, a, b) as move:
-        kill_both(move)
-        await_the_failure(move)
-        assert b.abandon(move.id).outcome == "unknown"
-        move.vm.expect(b)
-        a.retry(move.id)
-        assert a.wait(move.id).outcome == "completed"
-        assert b.status(move.id).outcome == "unknown"

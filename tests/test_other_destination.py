@@ -283,3 +283,14 @@ def test_abandon_is_refused_though_the_destinations_disk_knows_only_the_first_vm
         second.process.signal(signal.SIGCONT)
         move.go_on()
         assert_arrives(move, b, second)
+
+
+def test_a_retry_to_the_source_itself_is_refused_and_changes_nothing(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        said = a.cli("retry", move.id, "--not-started-elsewhere", *a.endpoint.cli_flags())
+        assert said.returncode == 5 and "this very host" in said.stderr
+        assert a.status(move.id).peer == "b"
+        move.vm.expect(b)
+        a.retry(move.id)
+        assert a.wait(move.id).outcome == "completed"

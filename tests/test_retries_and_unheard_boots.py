@@ -189,7 +189,6 @@ def test_the_vmm_of_an_earlier_attempt_takes_no_boot_back(rig, a, b, last_disk):
         assert not happens(lambda: third.events("resumed") or first.events("resumed"), 6)
 
 
-@pytest.mark.xfail(reason="the destination answers with the earlier attempt's ending")
 def test_one_retry_is_enough_after_an_earlier_attempts_vmm_has_come_and_gone(rig, a, b):
     with Staged(rig, a, b) as move:
         first = fail_a_second_attempt_beside_the_first(move)

@@ -1,91 +1,176 @@
-"""What an agent says of a move whose ending its disk lacks."""
+"""A host that does not know an ending says `unknown`. That gives way to knowledge, and no ending
+does."""
 
-import json
-import time
+import shutil
+import uuid
 
 import pytest
+from relay import final_memory
 from rig import wait_until
-from rig.network import loopback_address
-from staging import SMALL, Staged
+from staging import SMALL_STORM, Staged
+from test_handover import fill
+from test_metrics import scrape, scraped_host
+from test_packaging import await_waiting, shut_down
+from test_second_attempt import await_the_failure, await_the_question, kill_both
+from test_take_over import assert_taken_over, reach_with_all_memory
 
 pytestmark = pytest.mark.heavy
-WANT_VM = 1
 
 
-class Managed:
-    """A move in precopy, which goes on since no downtime is allowed, and the source's record."""
-
-    def __init__(self, rig, a):
-        address = loopback_address()
-        self.a, self.b = a, rig.host(address, {"link.listen": address})
-        self.vm = rig.vm(SMALL, flags=["--ticket", "7"])
-        self.leaving = self.vm.boot(a)
-        self.id = self.begin(request=1)
-        self._file = a.config["state_dir"] / f"{self.id}.migration"
-        self._record = self._file.read_bytes()
-
-    def begin(self, request):
-        self.arriving = self.vm.expect(self.b)
-        self.leaving.ask("steer", request=request, destination=self.b.name)
-        wait_until(lambda: len(self.a.migrations()) == request, "the migration to begin")
-        return self.a.wait(self.vm.name, lambda now: now.passes > 0).id
-
-    def restart_source(self, disk):
-        self.a.kill()
-        if disk == "old":
-            self._file.write_bytes(self._record)
-        self.a.start()
+def reboot(rig, host, *vmms):
+    """Leaves the host's disk, and nothing else. The caller starts its agent."""
+    host.kill(), host.kill_keepers()
+    for vmm in vmms:
+        vmm.process.kill()
+        vmm.process.wait()
+    shutil.rmtree(f"{host.config['local.vmm_socket']}.shown")
+    (boot_id := rig.directory / f"{host.name}.boot_id").write_text(str(uuid.uuid4()))
+    host.config["fleet.boot_id_file"] = boot_id
 
 
-@pytest.mark.parametrize("disk", ["old", "good"])
-def test_a_source_shows_no_ending_that_its_peer_then_changes(rig, a, disk):
-    move = Managed(rig, a)
-    move.leaving.ask("steer", request=1, destination=move.b.name, max_downtime_ms=60_000)
-
-    def has_moved():
-        move.arriving.ask("steer", flags=WANT_VM)
-        return a.status(move.id).outcome == "completed"
-
-    wait_until(has_moved, "the VM to move", every=0.05)
-    move.leaving.process.wait()
-    move.b.pause()
-    move.restart_source(disk)
-    meanwhile = a.status(move.id).outcome
-    move.b.resume()
-    wait_until(lambda: a.status(move.id).outcome == "completed", "the peer's answer")
-    assert not meanwhile or meanwhile == "completed"
+def assert_knows_nothing(host, move):
+    watch = host.cli("status", "--watch", move.id)
+    assert watch.returncode == 15 and "holds nothing" in watch.stdout
+    assert [(one.outcome, one.waiting_for) for one in host.migrations()] == [("unknown", "")]
 
 
-@pytest.mark.parametrize("disk", ["old", "good"])
-def test_a_vmm_that_runs_is_not_said_to_have_ended(rig, a, disk):
-    move = Managed(rig, a)
-    move.leaving.ask("steer", flags=WANT_VM, request=1, destination=move.b.name)
-    a.wait(move.id)
-    move.arriving.process.wait()
-    assert move.leaving.ending() == "stayed"
-    wait_until(lambda: a.vms()[move.vm.name].state == "running", "the source to be free again")
-    later = move.begin(request=2)
-    move.restart_source(disk)
-    wait_until(lambda: a.status(later).phase == "precopy", "the later move to go on")
-    assert "QEMU here ended" not in (a.status(move.id).reason or "")
-    assert "QEMU here ended" not in a.wait(move.id).reason
+def fill_the_disk_in_precopy(move, host):
+    move.reach("precopy")
+    wait_until(lambda: list(host.config["state_dir"].glob("*.migration")), "the first record")
+    fill(host.config["state_dir"], None)
 
 
-@pytest.mark.parametrize("disk", ["failing", "good"])
-def test_explain_says_that_it_lacks_what_the_disk_did_not_take(rig, a, b, disk):
+@pytest.mark.parametrize("since", ["an abandon", "a reboot"])
+def test_unknown_gives_way_to_another_attempt(rig, a, b, since):
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        kill_both(move)
+        await_the_failure(move)
+        if since == "an abandon":
+            b.abandon(move.id)
+        else:
+            wait_until(lambda: "migration ended" in b.log.read_text(), "the record")
+            reboot(rig, b)
+            b.start()
+        assert b.status(move.id).outcome == "unknown"
+        second = move.vm.expect(b)
+        move.relay.hold(final_memory)
+        a.retry(move.id)
+        second.wait("resumed")
+        now = b.status(move.id)
+        assert (now.phase, now.outcome) == ("postcopy", None)
+        await_waiting(rig, shutdown := shut_down(rig, b))
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        assert shutdown.wait() == 0
+
+
+@pytest.mark.parametrize("ending", ["completed", "failed"])
+def test_a_destination_counts_the_migration_and_not_its_attempts(rig, a, ending):
+    def counted():
+        series = scrape(b.endpoint.address).items()
+        return {key: n for key, n in series if key.startswith("pageferry_migrations_total") and n}
+
+    b = scraped_host(rig, "b")
     with Staged(rig, a, b) as move:
-        file = move.reach("precopy").a.config["state_dir"] / f"{move.id}.recording"
-        if disk == "failing":  # The agent follows no link, so each save fails as on a full disk.
-            (link := rig.directory / "link").symlink_to("nowhere")
-            link.rename(file)
-        move.reach("finish").relay.answers_after_s = 2  # The disk is mended before the debrief.
-        debrief_at = time.monotonic() + 2
-        move.assert_moves()
-        if disk == "failing":
-            time.sleep(0.5)
-            file.unlink()
-        was_mended_in_time = time.monotonic() < debrief_at
-        told = json.loads(a.cli("explain", move.id, "--json").stdout)
-    causes = {part["cause"] for part in told.get("blackout", {}).get("parts", [])}
-    gaps = {gap["cause"] for gap in told["missing"]} - {"source_part"}  # That is of faults.
-    assert "vmm_save" in causes or (gaps and not was_mended_in_time)
+        kill_both(move)
+        await_the_failure(move)
+        wait_until(lambda: "migration ended" in b.log.read_text(), "the record")
+        assert counted() == {}
+        if ending == "completed":
+            move.vm.expect(b)
+            a.retry(move.id)
+        else:
+            a.abandon(move.id)
+        assert b.wait(move.id).outcome == ending
+        series = f'pageferry_migrations_total{{result="{ending}",role="destination"}}'
+        assert counted() == {series: 1}
+
+
+def test_a_destination_that_has_rebooted_still_hears_the_sources_ending(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        wait_until(lambda: "migration ended" in b.log.read_text(), "the record")
+        reboot(rig, b)
+        b.start()
+        assert_knows_nothing(b, move)
+        await_the_question(move)
+        a.abandon(move.id)
+        wait_until(lambda: b.status(move.id).outcome == "failed", "b to hear of it")
+
+
+def test_a_source_that_has_rebooted_still_asks_its_destination(rig, a, b):
+    with Staged(rig, a, b) as move:
+        fill_the_disk_in_precopy(move, a)
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        move.cut_off()
+        reboot(rig, a, move.leaving)
+        a.start()
+        assert_knows_nothing(a, move)
+        move.go_on()
+        wait_until(lambda: a.status(move.id).outcome == "completed", "a to hear of it")
+
+
+def test_a_move_that_a_reboot_has_cut_short_raises_its_alert_until_it_is_abandoned(rig, a):
+    def is_awaited():
+        series = scrape(b.endpoint.address).items()
+        return any(key.startswith("pageferry_migration_waiting{") and n for key, n in series)
+
+    b = scraped_host(rig, "b")
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        reboot(rig, b, move.arriving)
+        b.start()
+        assert_knows_nothing(b, move)
+        wait_until(lambda: b.log.read_text().count('"ready"') == 2, "b to serve its metrics")
+        assert is_awaited()
+        assert b.abandon(move.id).outcome == "unknown"
+        assert not is_awaited() and b.cli("abandon", move.id, "--yes").returncode == 5
+        move.go_on()
+        assert a.wait(move.id).outcome in ("lost", "unknown")
+
+
+def restart_without_peer_or_vmm(move):
+    move.b.kill()
+    move.a.kill(), move.a.kill_keepers()
+    move.leaving.process.kill()
+    move.leaving.process.wait()
+    move.a.start()
+    return move.a.status(move.id)
+
+
+def test_a_departure_that_a_full_disk_has_missed_needs_no_word_from_the_peer(rig, a, b):
+    c = rig.host("c")
+    with Staged(rig, a, b) as move:
+        fill_the_disk_in_precopy(move, a)
+        kill_both(move)
+        move.vm.expect(c)
+        a.retry(move.id, c)
+        assert a.wait(move.id).outcome == "completed"
+        c.kill()
+        shown = restart_without_peer_or_vmm(move)
+        assert (shown.outcome, shown.peer) == ("completed", "c")
+
+
+def test_a_vm_that_was_left_paused_is_still_shown_so(rig, a, b):
+    with Staged(rig, a, b) as move:
+        fill_the_disk_in_precopy(move, a)
+        move.reach("loaded").cut_off()
+        move.leaving.ask("on", point="resume", action="fail")
+        a.cli("cancel", move.id)
+        assert a.wait(move.id).still_paused
+        shown = restart_without_peer_or_vmm(move)
+        assert shown.outcome == "cancelled" and shown.still_paused and shown.vmm_has_gone
+
+
+def test_and_so_is_one_that_runs_twice(rig, a, b):
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, "loaded")
+        fill(a.config["state_dir"], None)
+        move.cut_off()
+        a.cancel(move.id)
+        assert_taken_over(move)
+        move.go_on()
+        wait_until(lambda: a.status(move.id).runs_twice, "the source to find out")
+        shown = restart_without_peer_or_vmm(move)
+        assert shown.outcome == "cancelled" and shown.runs_twice

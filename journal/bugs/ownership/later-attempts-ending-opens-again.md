@@ -10,6 +10,6 @@ Found by an independent tester, and twice by the check of the promises, last in 
 
 **Fix.** An ending that no attempt can follow is shown in the place of one that never took the VM. That is `completed`, `lost`, or one that the source has confirmed. Such an attempt no longer replaces it in the note. The record stays as it is, so no VM is resumed or discarded on the note's word.
 
-**Limits.** A reboot takes the note, and it lacks a VM that has arrived stopped: both belong to [that bug](unsaved-ending-opens-again.md). While the earlier attempt's own VMM lives and its attempt is under way, that attempt is what is shown.
+**Limits.** A reboot takes the note, which belongs to [that bug](unsaved-ending-opens-again.md). While the earlier attempt's own VMM lives and its attempt is under way, that attempt is what is shown.
 
 **Tests.** `test_an_arrival_at_the_second_attempt_that_a_full_disk_has_missed_outlasts_the_agent` and `test_a_second_attempts_ending_outlasts_a_disk_that_has_only_the_first` in [test_endings_agree.py](../../../tests/test_endings_agree.py), and `History.AChangeToAnEarlierAttemptLeavesTheNotedEndingOfALaterOne`.

@@ -1,6 +1,6 @@
 # An ending that the disk had missed was open again after the agent's restart
 
-**Partly fixed.** Cost: one more number in [the note beside the sockets](ending-opens-again.md). Such an ending lacks its reason and its times, and `abandon` is refused for it, as for any other.
+**Fixed.** After a reboot the host says `unknown`, since no fix can bring the ending back. Cost: a few more fields in [the note beside the sockets](ending-opens-again.md). Such an ending lacks its reason and its times, and `abandon` is refused for it, as for any other.
 
 Found by an independent tester, with a full disk and with an old one. No VM was harmed.
 
@@ -12,8 +12,8 @@ Found by an independent tester, with a full disk and with an old one. No VM was 
 To close the record was weighed, and not tried: a VMM that did return could no longer add what its ledger knows, and a source would stop asking whether a `lost` VM has been taken over.
 A source's `cancelled` or `failed` [is now closed and told](unsaved-cancel-is-never-told.md), since neither objection holds for those once the VMM has gone.
 
-**What is left.** A reboot takes the note, and then nothing on this host has the ending: see [why that cannot be mended here](ending-opens-again.md).
-Nor is the note used where the outcome alone would mislead: for a VM that is still paused, has arrived stopped or runs twice.
-A disk that has only an earlier attempt [has been dealt with since](later-attempts-ending-opens-again.md). For its `completed`, a source asks its peer.
+**The rest.** The note at first left out endings whose outcome alone would mislead: a VM that is still paused, has arrived stopped or runs twice, and a source's `completed`, since its disk may name an earlier destination. It now has those flags and that host, so it holds every ending.
+A reboot takes the note. A disk that took no write is then the same whether the move completed, failed or was cut short by the reboot, so no program can tell those apart, and [the host says `unknown`](ending-opens-again.md).
+A disk that has only an earlier attempt [has been dealt with since](later-attempts-ending-opens-again.md).
 
-**Tests.** `test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent` in [test_endings_agree.py](../../../tests/test_endings_agree.py). `test_an_ending_that_a_full_disk_has_missed_outlasts_a_reboot` is expected to fail.
+**Tests.** `test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent` in [test_endings_agree.py](../../../tests/test_endings_agree.py). `test_after_a_reboot_such_an_ending_is_unknown_and_not_awaited` replaces one that demanded the lost ending. The last three of [test_unknown_endings.py](../../../tests/test_unknown_endings.py) have the flags.

@@ -9,6 +9,7 @@
 
 #include "agent/config/config.h"
 #include "agent/host/history.h"
+#include "agent/host/host_facts.h"
 #include "agent/host/launcher.h"
 #include "agent/host/launches.h"
 #include "agent/host/left_paused.h"
@@ -81,6 +82,7 @@ struct Host {
 
   const Config config;
   const std::optional<TlsContext> tls;
+  const std::string boot_id = read_boot_id(config.fleet.boot_id_file);
   const Instant reattached_by = now() + config.local.reattach_time;
   const std::unique_ptr<History> history;
   LeftPaused left_paused{*history};

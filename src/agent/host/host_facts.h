@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -24,5 +25,8 @@ uint64_t reserved_huge_pages(uint64_t page_bytes, const std::filesystem::path& r
 
 // A VMM's traits, with the flags of this host's CPU.
 Traits on_this_host(Traits traits, const std::filesystem::path& root = "/");
+
+// It changes whenever the host boots. Empty if `file` has none.
+std::string read_boot_id(const std::filesystem::path& file);
 
 }  // namespace pageferry

@@ -23,12 +23,10 @@ bool has_stayed(int outcome) {
   return outcome == v1::OUTCOME_FAILED || outcome == v1::OUTCOME_CANCELLED;
 }
 
-// Whether its outcome tells all. A source asks after a VM that has arrived, wherever that was.
-bool has_plain_ending(const v1::Migration& ended) {
-  if (ended.still_paused() || ended.runs_twice() || ended.arrived_stopped()) return false;
-  if (ended.outcome() == v1::OUTCOME_LOST) return true;
-  return ended.role() == v1::ROLE_SOURCE ? has_stayed(ended.outcome())
-                                         : ended.outcome() == v1::OUTCOME_COMPLETED;
+// A destination's other outcomes are of one attempt only, and `unknown` is no ending.
+bool ends_migration(const v1::Migration& ended) {
+  return ended.outcome() == v1::OUTCOME_COMPLETED || ended.outcome() == v1::OUTCOME_LOST ||
+         (ended.role() == v1::ROLE_SOURCE && has_stayed(ended.outcome()));
 }
 
 bool has_taken_vm(const v1::Migration& attempt) {
@@ -67,6 +65,25 @@ int ShownFigures::Figures::ending_in_place_of(const v1::Migration& attempt) cons
   return v1::Outcome_IsValid(ending) ? ending : v1::OUTCOME_UNSPECIFIED;
 }
 
+void ShownFigures::Figures::take_ending(const v1::Migration& ended) {
+  ending = ends_migration(ended) ? ended.outcome() : v1::OUTCOME_UNSPECIFIED;
+  still_paused = ended.still_paused();
+  runs_twice = ended.runs_twice();
+  arrived_stopped = ended.arrived_stopped();
+  bool has_left = ended.role() == v1::ROLE_SOURCE && ending == v1::OUTCOME_COMPLETED;
+  arrived_at = has_left ? ended.peer() : "";
+}
+
+void ShownFigures::Figures::put_ending(int shown, v1::Migration& open) const {
+  open.set_phase(v1::PHASE_ENDED);
+  open.set_outcome(static_cast<v1::Outcome>(shown));
+  open.set_still_paused(still_paused);
+  open.set_runs_twice(runs_twice);
+  open.set_arrived_stopped(arrived_stopped);
+  if (!arrived_at.empty()) open.set_peer(printable(arrived_at));
+  open.clear_waiting_for();
+}
+
 void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)>& find) {
   ScopedLock lock(mutex_);
   std::error_code error;
@@ -80,7 +97,9 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
     bool is_sound = !text.fail();
     // An older agent has not noted these.
     text >> figures.is_unknown >> figures.ending >> figures.has_namesake >> figures.has_copied >>
-        std::quoted(figures.vm) >> figures.record;
+        std::quoted(figures.vm) >> std::quoted(figures.record) >> figures.still_paused >>
+        figures.runs_twice >> figures.arrived_stopped >> std::ws;
+    std::getline(text, figures.arrived_at);
     bool is_open_here = !figures.vm.empty() && figures.outcome == v1::OUTCOME_UNSPECIFIED;
     bool needs_record = figures.outcome != v1::OUTCOME_COMPLETED && !figures.has_namesake &&
                         figures.record.empty() && !is_open_here;
@@ -131,6 +150,11 @@ void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake)
   bool is_outdated = noted.ending_in_place_of(migration) != v1::OUTCOME_UNSPECIFIED;
   Figures figures =
       is_outdated || noted.berth == migration.berth() ? noted : Figures{.berth = migration.berth()};
+  // A source's ending is that of all attempts.
+  if (migration.role() == v1::ROLE_SOURCE && noted.ending != v1::OUTCOME_UNSPECIFIED) {
+    figures = noted;
+    figures.berth = migration.berth();
+  }
   figures.millionths = std::max(noted.millionths, millionths);
   figures.passes = std::max(noted.passes, migration.passes());
   figures.is_unknown = migration.progress_is_unknown() && (is_first || noted.is_unknown);
@@ -139,9 +163,8 @@ void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake)
   figures.has_copied = noted.has_copied || (migration.role() == v1::ROLE_DESTINATION &&
                                             migration.phase() == v1::PHASE_PRECOPY);
   if (migration.role() == v1::ROLE_DESTINATION) figures.vm = migration.vm();
-  if (migration.role() == v1::ROLE_SOURCE) figures.ending = noted.ending;  // It ends all attempts.
   if (migration.outcome() != v1::OUTCOME_UNSPECIFIED && !migration.has_kept_in() && !is_outdated) {
-    figures.ending = has_plain_ending(migration) ? migration.outcome() : v1::OUTCOME_UNSPECIFIED;
+    figures.take_ending(migration);
     bool has_arrived =
         migration.role() == v1::ROLE_DESTINATION && migration.outcome() == v1::OUTCOME_COMPLETED;
     figures.outcome = has_stayed(migration.outcome()) || has_arrived ? migration.outcome()
@@ -179,9 +202,10 @@ void ShownFigures::write(const std::string& id, const Figures& figures) {
   ::mkdir(dir_.c_str(), S_IRWXU);
   ::unlink(draft.c_str());
   std::string text = fmt::format(
-      "{} {} {} {} {:d} {:d} {} {:d} {:d} \"{}\" {}", figures.millionths, figures.passes,
-      figures.berth, figures.outcome, figures.source_has_ended, figures.is_unknown, figures.ending,
-      figures.has_namesake, figures.has_copied, figures.vm, figures.record);
+      "{} {} {} {} {:d} {:d} {} {:d} {:d} \"{}\" \"{}\" {:d} {:d} {:d} {}", figures.millionths,
+      figures.passes, figures.berth, figures.outcome, figures.source_has_ended, figures.is_unknown,
+      figures.ending, figures.has_namesake, figures.has_copied, figures.vm, figures.record,
+      figures.still_paused, figures.runs_twice, figures.arrived_stopped, figures.arrived_at);
   if (::symlink(text.c_str(), draft.c_str()) == 0 &&
       ::rename(draft.c_str(), (dir_ / id).c_str()) == 0) {
     noted = figures;
@@ -196,10 +220,8 @@ void ShownFigures::show_ending(v1::Migration& open) {
   if (noted.ending == v1::OUTCOME_UNSPECIFIED || !v1::Outcome_IsValid(noted.ending) ||
       (open.role() == v1::ROLE_DESTINATION && open.berth() != noted.berth))
     return;
-  open.set_phase(v1::PHASE_ENDED);
-  open.set_outcome(static_cast<v1::Outcome>(noted.ending));
+  noted.put_ending(noted.ending, open);
   open.set_reason("this host's disk has missed the end");
-  open.clear_waiting_for();
 }
 
 bool ShownFigures::show_other_attempt(v1::Migration& past) {
@@ -209,13 +231,11 @@ bool ShownFigures::show_other_attempt(v1::Migration& past) {
   int ending = found->second.ending_in_place_of(past);
   if (ending == v1::OUTCOME_UNSPECIFIED) return false;
   past.set_berth(found->second.berth);
-  past.set_phase(v1::PHASE_ENDED);
-  past.set_outcome(static_cast<v1::Outcome>(ending));
+  found->second.put_ending(ending, past);
   past.set_reason("this host's disk has missed the last attempt");
   past.set_source_has_ended(found->second.source_has_ended);
   past.clear_presence_id();
   past.clear_kept_in();
-  past.clear_waiting_for();
   return true;
 }
 

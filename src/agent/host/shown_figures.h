@@ -62,6 +62,14 @@ class ShownFigures {
     bool has_copied = false;               // At a destination, in any attempt.
     std::string vm;                        // Only at a destination.
     std::string record;                    // All of it in hex, for endings_without_vmm().
+    // These belong to `ending`, which would mislead without them.
+    bool still_paused = false;
+    bool runs_twice = false;
+    bool arrived_stopped = false;
+    std::string arrived_at;  // Only at a source, whose disk may have an earlier destination.
+
+    void take_ending(const v1::Migration& ended);
+    void put_ending(int shown, v1::Migration& open) const;
 
     // The ending of this attempt, if no other can follow it and `attempt` is one that came to
     // nothing.

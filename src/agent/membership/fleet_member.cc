@@ -3,8 +3,6 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
-#include <fstream>
-
 #include "agent/host/host_facts.h"
 #include "agent/libvirt/domains.h"
 #include "agent/membership/uplink.h"
@@ -28,7 +26,8 @@ Result<> check_all_attached(const std::filesystem::path& socket, std::span<const
 Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name) {
   const Config::Fleet& fleet = config.fleet;
   v1::HostFacts facts;
-  if (!(std::ifstream(fleet.boot_id_file) >> *facts.mutable_boot_id())) {
+  facts.set_boot_id(read_boot_id(fleet.boot_id_file));
+  if (facts.boot_id().empty()) {
     return fail(Error::Kind::kInvalid, "{} holds no boot id; check fleet.boot_id_file",
                 fleet.boot_id_file.native());
   }

@@ -37,7 +37,7 @@ class Farewells {
   // Its VMM has brought the ledger.
   void stop_asking(const std::string& id);
 
-  // These three are for a migration that is under way, and has had the other `routes`.
+  // These four are for a migration that is under way, and has had the other `routes`.
   //
   // Fails if any host but `chosen` answers, and shows that it has the VM or may have run it,
   // whatever an operator has stated. It waits for a few seconds at most. It also fails unless
@@ -45,6 +45,8 @@ class Farewells {
   static Result<> check_others_have_no_vm(const Host& host, const Record& record,
                                           std::span<const Record> routes, std::string_view vm,
                                           std::string_view chosen, AttemptId left);
+  // Fails if the host at `route` turns the migration away for good, as the source itself does.
+  static Result<> check_would_answer(const Host& host, const Record& route, std::string_view vm);
   // Fails if the destination answers for that attempt, or may yet.
   static Result<> check_is_silent(const Host& host, const Record& record, std::string_view vm,
                                   AttemptId left);

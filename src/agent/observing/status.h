@@ -41,6 +41,7 @@ bool may_have_been_overtaken(const v1::Migration& attempt, const std::optional<v
 
 // An attempt that has failed is no ending while the source may begin another.
 v1::Migration as_shown(v1::Migration status);
+void show_as_unknown(v1::Migration& open, std::string_view why);
 bool awaits_last_word(const v1::Migration& status);
 // For an attempt that is about to be shown in the place of one that has failed.
 void inherit_marks(const v1::Migration& last, Ledger& ledger);

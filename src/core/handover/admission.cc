@@ -11,6 +11,14 @@ bool has_stayed(const std::optional<Past>& past, Role role) {
 
 bool has_taken_vm(const Past& past) { return past.has_run || past.ending == Stage::kCompleted; }
 
+// Whether a source that has left the attempt `after` has nothing to learn from `past`. An attempt
+// that was begun for this very retry has used it up, so the source has to hear how that ended.
+bool is_behind(const Past& past, AttemptId after) {
+  if (!past.ending) return true;
+  if (past.attempt == after) return past.ending != Stage::kCompleted;
+  return stays_at_source(*past.ending) && past.followed && past.followed != after;
+}
+
 }  // namespace
 
 Route route_hello(const wire::Hello& hello, std::string_view peer,
@@ -32,10 +40,9 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
     return its_peer == peer && (hello.attempt == AttemptId{} || hello.attempt == attempt);
   };
   // What is on the disk is then no news to the source.
-  bool replaces_past =
-      hello.after && hello.may_begin && hello.attempt == AttemptId{} && past &&
-      past->role == Role::kDestination && past->peer == peer &&
-      (!past->ending || (past->attempt == *hello.after && past->ending != Stage::kCompleted));
+  bool replaces_past = hello.after && hello.may_begin && hello.attempt == AttemptId{} && past &&
+                       past->role == Role::kDestination && past->peer == peer &&
+                       is_behind(*past, *hello.after);
   bool id_is_taken = past && !replaces_past;
   for (size_t index = 0; index < under_way.size(); ++index) {
     const Record& record = under_way[index];

@@ -20,6 +20,9 @@ struct Past {
   std::string peer;
   std::optional<Stage> ending;
   bool has_run = false;  // The VM may have, at this destination. No other attempt counts then.
+  // The attempt that the source had left when this one began, or zero for a first. It is empty if
+  // that is not known, or the source has said that it begins no other.
+  std::optional<AttemptId> followed;
 };
 
 // The connection belongs to this one of the migrations that are under way.

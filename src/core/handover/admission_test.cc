@@ -54,6 +54,21 @@ TEST(Admission, TheDiskSpeaksOnlyOfEndingsAndOnlyToWhomTheyConcern) {
   EXPECT_TRUE(is<JoinMigration>(route_hello(kLaterHello, "a", running, past(kFailed))));
 }
 
+TEST(Admission, ARetryIsUsedUpOnlyByAnAttemptThatWasBegunForIt) {
+  const wire::Hello retry{.id = kId, .may_begin = true, .after = kOther};
+  auto route_after = [&](Stage ending, std::optional<AttemptId> followed) {
+    Past known = past(ending);
+    known.followed = followed;
+    return route_hello(retry, "a", {}, known);
+  };
+  EXPECT_TRUE(is<BeginMigration>(route_after(kFailed, AttemptId{})));
+  EXPECT_TRUE(is<BeginMigration>(route_after(kFailed, AttemptId{9})));
+  EXPECT_TRUE(is<TellEnding>(route_after(kFailed, kOther)));
+  EXPECT_TRUE(is<TellEnding>(route_after(kFailed, std::nullopt)));
+  EXPECT_TRUE(is<TellEnding>(route_after(kLost, AttemptId{})));
+  EXPECT_TRUE(is<TellEnding>(route_after(kCompleted, AttemptId{})));
+}
+
 TEST(Admission, AnotherVersionOrThisVeryHostIsRejectedForGood) {
   const Record leaving[] = {{.id = kId}};
   EXPECT_TRUE(std::get<wire::Reject>(route_hello(kFirstHello, "a", leaving, {})).for_good);
