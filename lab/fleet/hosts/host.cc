@@ -28,6 +28,7 @@ Host::Host(World& world, const nlohmann::json& plan, Credentials credentials)
     v1::Vm& vm = vms_[spec.at("name")];
     vm.set_name(spec.at("name").get<std::string>());
     vm.set_state(v1::Vm::STATE_RUNNING);
+    vm.set_presence_id(++vmms_);
     read_size(spec, *vm.add_regions());
   }
   world_.hosts[name_] = this;
@@ -96,15 +97,19 @@ Result<v1::Migration> Host::migrate(const v1::MigrateRequest& request) {
     return fail("it is not running here, or its destination is closed");
   }
   world_.links.start(*this, to, request.vm(), vm->second.regions(0).bytes());
-  to.begin(vm->second, v1::ROLE_DESTINATION, name_);
-  return begin(vm->second, v1::ROLE_SOURCE, to.name_);
+  const std::string id = fmt::format("{:016x}", ++world_.migrations);
+  to.begin(id, vm->second, v1::ROLE_DESTINATION, name_);
+  return begin(id, vm->second, v1::ROLE_SOURCE, to.name_);
 }
 
-const v1::Migration& Host::begin(v1::Vm vm, v1::Role role, const std::string& peer) {
+const v1::Migration& Host::begin(const std::string& id, v1::Vm vm, v1::Role role,
+                                 const std::string& peer) {
   bool is_source = role == v1::ROLE_SOURCE;
   world_.note(name_, is_source ? "sending" : "receiving", vm.name());
   v1::Migration& migration = migrations_[vm.name()];
-  migration.set_id(fmt::format("{:016x}", ++begun_));
+  if (!is_source) vm.set_presence_id(++vmms_);
+  migration.set_id(id);
+  migration.set_presence_id(vm.presence_id());
   migration.set_vm(vm.name());
   migration.set_role(role);
   migration.set_peer(peer);

@@ -44,7 +44,8 @@ class Host final : public Control {
 
   void boot();
   void step_reboot_agent(Instant now);
-  const v1::Migration& begin(v1::Vm vm, v1::Role role, const std::string& peer);
+  const v1::Migration& begin(const std::string& id, v1::Vm vm, v1::Role role,
+                             const std::string& peer);
 
   World& world_;
   const Credentials credentials_;
@@ -53,7 +54,7 @@ class Host final : public Control {
   std::map<std::string, v1::Vm> vms_;
   std::map<std::string, v1::Migration> migrations_;  // By VM.
   std::vector<v1::Migration> ended_;
-  uint64_t begun_ = 0;
+  uint32_t vmms_ = 0;
   bool closed_ = false;
 
   std::atomic<bool> has_news_ = false;

@@ -29,6 +29,7 @@ struct World {
   std::FILE* record = nullptr;
 
   std::map<std::string, Host*> hosts;
+  uint64_t migrations = 0;
   Links links{speedup};
   RebootAgents reboot_agents{planners, pki};
 };
