@@ -321,7 +321,6 @@ def test_a_rollout_pauses_for_a_vm_that_was_moved_by_hand_to_a_host_that_crashed
     wait_until(lambda: plane.cli("drain", "a", "--dry-run").returncode == 13, "a stay", every=0.2)
 
 
-@pytest.mark.xfail(reason="only the moves of hosts that report at that moment are claimed")
 def test_a_rollout_pauses_for_a_move_by_hand_to_a_host_that_is_called_dead_unheard(rig):
     plane, a, b, *_ = start_fleet(rig, dict(a=["db"], b=[], c=[], d=[], e=[]))
     plane.ask("drain", "c")  # So a gets no turn.

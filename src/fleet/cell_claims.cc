@@ -19,6 +19,8 @@ constexpr Duration kLongSilence = 1min;
 constexpr int kMostClaims = 1024;
 // One host cannot take them all by what it reports.
 constexpr int kMostClaimsOfOthers = 32;
+// Hosts that are forgotten never report again, so the oldest have to make way.
+constexpr int kMostDead = 256;
 
 void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
   v1::Region& region = *vm.add_regions();
@@ -220,20 +222,46 @@ void Cell::drop_claims_of_dead(const std::string& name) {
     settle(claim);
     return true;
   });
-  // A move from a host that is in service has had no claim to note this in.
-  for (const auto& [from, host] : hosts_) {
-    if (!host.present || !intent_.hosts().contains(from)) continue;
-    for (const auto& [vm, move] : host.leaving) {
-      if (move.to == name && move.phase == v1::PHASE_POSTCOPY &&
-          find_claim(from, vm, name) == nullptr && has_room_for_a_claim())
-        add_claim(host, move);
-    }
-  }
-  for (v1::Claim& claim : *intent_.mutable_claims()) {
-    if (claim.to() != name || claim.to_is_dead()) continue;
-    claim.set_to_is_dead(true);
+}
+
+// What follows from the operator's word is derived in each poll, so it does not matter who was
+// silent when it was given.
+void Cell::note_dead(const std::string& name) {
+  auto& dead = *intent_.mutable_dead();
+  if (!is_called_dead(intent_, name)) {
+    *dead.Add() = name;
+    if (dead.size() > kMostDead) dead.erase(dead.begin());
     touch();
   }
+  tend_the_dead();
+}
+
+void Cell::tend_the_dead() {
+  auto& dead = *intent_.mutable_dead();
+  auto is_back = [&](const std::string& name) { return find_present(name).has_value(); };
+  if (auto kept_end = std::remove_if(dead.begin(), dead.end(), is_back); kept_end != dead.end()) {
+    dead.erase(kept_end, dead.end());
+    touch();
+  }
+  for (v1::Claim& claim : *intent_.mutable_claims()) {
+    const Host* to = find_host(claim.to());
+    bool is_dead = is_called_dead(intent_, claim.to()) ||
+                   (claim.to_is_dead() && !(is_arriving(claim, to) && to->present));
+    if (is_dead == claim.to_is_dead()) continue;
+    claim.set_to_is_dead(is_dead);
+    touch();
+  }
+}
+
+// A move from a host that is in service has no claim, so this goes by its source's word.
+bool Cell::has_lost_its_destination(const v1::Migration& departure) const {
+  const Host* to = find_host(departure.peer());
+  if (is_disowned(departure, to)) return true;
+  return std::ranges::any_of(intent_.dead(), [&](const std::string& name) {
+    const Host* dead = find_host(name);
+    bool is_its = name == departure.peer() || (dead && !to && dead->answers_to(departure.peer()));
+    return is_its && depends_on_destination(departure, dead);
+  });
 }
 
 void Cell::tend_claims() {
@@ -241,13 +269,9 @@ void Cell::tend_claims() {
     if (now_ > host.heard + kLongSilence) host.leaving.clear();
   }
   for (v1::Claim& claim : *intent_.mutable_claims()) {
-    const Host* to = find_host(claim.to());
-    if (note_identities(claim, find_host(claim.from()), to)) touch();
-    if (claim.to_is_dead() && is_arriving(claim, to) && to->present) {
-      claim.set_to_is_dead(false);
-      touch();
-    }
+    if (note_identities(claim, find_host(claim.from()), find_host(claim.to()))) touch();
   }
+  tend_the_dead();
   drop_claims([&](const v1::Claim& claim) {
     Host* from = find_host(claim.from());
     Host* to = find_host(claim.to());

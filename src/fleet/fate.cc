@@ -154,6 +154,12 @@ bool is_disowned(const v1::Migration& departure, const Host* to) {
          !tells_of(to, [&](const v1::Migration& m) { return m.id() == departure.id(); });
 }
 
+bool depends_on_destination(const v1::Migration& departure, const Host* to) {
+  return departure.role() == v1::ROLE_SOURCE && departure.phase() == v1::PHASE_POSTCOPY &&
+         (to == nullptr ||
+          std::ranges::count(to->completed, departure.id(), &v1::Migration::id) == 0);
+}
+
 const v1::Migration* find_completion(const v1::Claim& claim, const Host* from) {
   if (from == nullptr || !claim.has_move()) return nullptr;
   auto found = std::ranges::find_if(from->completed, [&](const v1::Migration& m) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "fleet/host.h"
 
 // What the intent says of a host.
@@ -8,6 +10,10 @@ namespace pageferry::fleet {
 inline const v1::Mark& mark_of(const v1::Intent& intent, const std::string& host) {
   auto found = intent.marks().find(host);
   return found == intent.marks().end() ? v1::Mark::default_instance() : found->second;
+}
+
+inline bool is_called_dead(const v1::Intent& intent, const std::string& host) {
+  return std::ranges::count(intent.dead(), host) > 0;
 }
 
 // It is being emptied, is empty, or is rebooting.
