@@ -231,7 +231,7 @@ def test_an_upgrade_that_comes_with_another_socket_path_hides_no_vm(rig, folder)
     a.host.vmm_socket = a.host.config["local.vmm_socket"] = a.host.directory / folder / "vmm.sock"
     a.restart_agent()
     a.vmms.boot("db", "16MiB")
-    # The agents of the previous version took no notes.
+    # Both notes are lost.
     (a.host.config["state_dir"] / "fleet.sockets").unlink()
     (a.host.directory / "api.sock.vmm-sockets").unlink()
     a.host.config["local.vmm_socket"] = a.host.directory / "elsewhere.sock"

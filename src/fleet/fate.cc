@@ -92,7 +92,7 @@ bool note_identities(v1::Claim& claim, const Host* from, const Host* to) {
     return std::tuple(claim.move(), claim.from_vmm(), claim.from_pid(), claim.to_vmm());
   };
   const auto before = noted();
-  // An older planner has not noted it.
+  // An old intent lacks it.
   if (const Vm* vm = find_at(claim, from); vm && claim.from_vmm() == 0 && claim.from_pid() == 0) {
     note_source_vmm(claim, *vm);
   }

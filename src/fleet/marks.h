@@ -37,7 +37,7 @@ inline bool may_reboot(const v1::Mark& mark, const Host& host) {
 
 // The host's disk has that very grant.
 inline bool keeps_grant(const v1::Mark& mark, const Host& host) {
-  return host.granted && host.grant.value_or(mark.grant()) == mark.grant();
+  return host.granted && host.grant == mark.grant();
 }
 
 inline bool has_rebooted(const v1::Mark& mark, const Host& host) {

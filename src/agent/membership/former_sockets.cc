@@ -27,7 +27,7 @@ bool is_deserted_lock(const fs::path& path) {
   return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) == 0;
 }
 
-// An older agent took no notes, but it has left a lock file beside each socket that it served.
+// If both notes are lost, a lock file is still left beside each socket that an agent has served.
 std::vector<std::string> deserted_sockets(const Config::Local& local) {
   std::vector<std::string> sockets;
   std::error_code error;

@@ -103,7 +103,7 @@ Result<> Uplink::listen() {
 // A host that was cordoned while it was stalled or cut off meets no VM before it has heard of that.
 void Uplink::obey(const v1::Orders& orders, Instant answered) {
   if (orders.stays_open()) open_until_ = answered + kOpenTime;
-  control_.stay_open_until(orders.has_stays_open() ? open_until_ : kNever);
+  control_.stay_open_until(open_until_);
   if (orders.has_granted()) store_.set_granted(orders.granted(), orders.grant());
   if (orders.has_closed() || store_.granted()) set_closed(orders.closed() || store_.granted());
   for (const v1::MigrateRequest& request : orders.migrate()) {

@@ -24,10 +24,6 @@ v1::HostRef ref_to(const Options& options) {
 Exit set_cordon(const Options& options, auto method, const auto& request) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
   v1::HostStatus host = PF_TRY(client.order_for_host(method, request));
-  if (options.fleet.forget && !host.forgotten()) {
-    return give_up(kRefused, "{} now counts as dead, but its planner is too old to forget it",
-                   host.name());
-  }
   // Those of a drain that has just been ended would read as if it went on.
   if (host.state() == v1::HostStatus::STATE_READY) host.clear_departures();
   print(options.json           ? json_line(host)

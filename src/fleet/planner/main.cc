@@ -41,7 +41,7 @@ class Planner {
         config_(config),
         own_(keys.own),
         tls_(own_.context),
-        // An older planner has sealed with the very bytes of the file.
+        // An old copy of the intent is sealed with the very bytes of the file.
         leader_(config, std::move(keys.store), derive_seal_key(without_stray_spaces(own_.key)),
                 derive_seal_key(own_.key)) {}
 
