@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 
 # The decisions. They have no sockets, threads or clock.
 pageferry_library(fleet
-  SOURCES placer.cc cell.cc cell_claims.cc cell_judge.cc cell_marks.cc cell_moves.cc
+  SOURCES placer.cc released.cc cell.cc cell_claims.cc cell_judge.cc cell_marks.cc cell_moves.cc
     cell_rollout.cc cell_status.cc cell_witnesses.cc fate.cc host.cc
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 

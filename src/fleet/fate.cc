@@ -6,11 +6,6 @@
 namespace pageferry::fleet {
 namespace {
 
-// Words of a source's `waiting_for`. The first has more after it while a VMM may yet attach. With
-// the second, the source still has the VM for another attempt.
-constexpr std::string_view kHasNoRecord = "its agent has no record of this migration's VMM)";
-constexpr std::string_view kIsKept = "only copy is here";
-
 bool differ(uint32_t one, uint32_t other) { return one != 0 && other != 0 && one != other; }
 
 // The QEMU of a domain need not be attached, and then has only its process id.
@@ -148,9 +143,8 @@ bool is_stranded(const v1::Claim& claim, const Host* from, const Host* to) {
 }
 
 bool is_disowned(const v1::Migration& departure, const Host* to) {
-  const std::string& awaited = departure.waiting_for();
   return departure.role() == v1::ROLE_SOURCE && departure.phase() == v1::PHASE_POSTCOPY &&
-         awaited.ends_with(kHasNoRecord) && !awaited.contains(kIsKept) &&
+         departure.standstill() == v1::STANDSTILL_DISOWNED &&
          !tells_of(to, [&](const v1::Migration& m) { return m.id() == departure.id(); });
 }
 
