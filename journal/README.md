@@ -8,7 +8,6 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 [the known issues](../docs/known-issues.md) say what a user can do about them.
 
 <!-- ./dev journal writes from here -->
-- [A rollout runs on over a VM whose destination was called dead while its source was silent](bugs/fleet/dead-destination-beside-a-silent-source.md): open.
 - [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](bugs/ownership/boot-beside-a-paused-vmm.md): open.
 - [A `retry` is accepted and begins nothing](bugs/ownership/first-retry-began-nothing.md): open.
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): open.
@@ -26,7 +25,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (38), [ownership](bugs/ownership/README.md) (74), [qemu](bugs/qemu/README.md) (40), [reporting](bugs/reporting/README.md) (33), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (29), [tests](bugs/tests/README.md) (19), [transfer](bugs/transfer/README.md) (40).
+All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (38), [ownership](bugs/ownership/README.md) (74), [qemu](bugs/qemu/README.md) (40), [reporting](bugs/reporting/README.md) (33), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (29), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
 <!-- to here -->
 
 ## The rest

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [A rollout runs on over a VM whose destination was called dead while its source was silent](dead-destination-beside-a-silent-source.md) | open |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
 | [`rollout abort` hid the loss that had paused the rollout](abort-hides-a-loss.md) | fixed |
@@ -20,6 +19,7 @@
 | [A rollout succeeded, and a drain said nothing, though a VM had gone with its source](cordon-hides-a-vm-lost-with-its-source.md) | fixed |
 | [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
 | [A cordoned host took a VM from `pageferry migrate`](cordoned-host-takes-a-vm.md) | fixed |
+| [A rollout ran on over a VM whose destination was called dead while its source was silent](dead-destination-beside-a-silent-source.md) | fixed |
 | [A host that was called dead, and came back with its grant, was not counted as out](dead-host-back-with-a-grant.md) | fixed |
 | [One dead host stopped a whole rollout](dead-host-stops-a-rollout.md) | fixed |
 | [A rollout went on though a VM had gone with its source](dead-source-pauses-no-rollout.md) | fixed |

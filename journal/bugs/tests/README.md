@@ -6,6 +6,7 @@
 | --- | --- |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
 | [The workload of chaos was made smaller after a seed had failed](chaos-workload-was-eased.md) | fixed |
+| [The fleet's benchmark paused itself over VMs that had never moved](fleet-benchmark-paused-itself.md) | fixed |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](fleet-chaos-misses-an-ending.md) | fixed |
 | [A test of the chaos's checker held only if its recorded move was quick](forged-record-needed-a-quick-move.md) | fixed |
 | [Three alarms of the fuzzers were their own mistakes](fuzzers-false-alarms.md) | fixed |
