@@ -96,7 +96,7 @@ def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
 
 
 def forget_the_state(vmm):
-    """Leaves its ledger as an older agent would, or one that was too short of memory to keep it."""
+    """Leaves its ledger as an agent would that was too short of memory to keep the state."""
     for link in Path(f"/proc/{vmm.process.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             if "pageferry-ledger" in os.readlink(link):

@@ -32,7 +32,7 @@ def outcome_or_question(host, move):
 
 @pytest.mark.parametrize("first", ["vmm", "agent"])
 def test_a_state_that_comes_after_the_move_has_failed_outlives_the_agent(rig, a, b, first):
-    """This VMM does not write its state into the ledger, as none can into an older agent's."""
+    """This VMM does not write its state into the ledger, as if it were short of memory."""
     leaving = FakeVmm(bytes(1 << 20), hangs_at=PAUSE)
     assert leaving.attach(a) and FakeVmm(bytes(1 << 20), incoming=True).attach(b)
     move = a.migrate(leaving.name, b).id

@@ -10,7 +10,7 @@ import struct
 
 import pytest
 from fake_libvirt import FakeLibvirt
-from fake_vmm import BEGIN, LOAD, PAUSE, FakeVmm, memfd
+from fake_vmm import BEGIN, LOAD, FakeVmm, memfd
 from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from libvirt.host import QEMU_UID
 from relay import Relay, final_memory
@@ -283,26 +283,15 @@ def test_a_vmm_cannot_rewrite_its_ticket_while_the_agent_restarts(pair, forged):
     assert sender.attach(a) == (forged == ticket)
 
 
-@pytest.mark.parametrize("begins_anew", [False, True])
-def test_an_older_agents_ledger_goes_on_but_begins_nothing(pair, begins_anew):
-    """Its name does not vouch for its ticket."""
+def test_a_ledger_whose_name_does_not_vouch_for_its_ticket_is_refused(pair):
     a, b = pair
     sender, migration, ledger = interrupt_move(a, b, 7)
-    number = struct.pack("=Q", int(migration.id, 16))
-    if begins_anew:  # The destination's attempt follows the id.
-        attempt = ledger[ledger.index(number) + 8 :][:8]
-        ledger = ledger.replace(number + attempt, number + bytes(8))
     ports = f"{a.endpoint.urgent_port} {a.endpoint.bulk_port}"
     route = f"own 0 {int(migration.id, 16)} {ports} {len(b.name)} {b.name}{b.name}"
     name = "pageferry-ledger-" + hashlib.sha256(route.encode()).hexdigest()
     sender.ledger = memfd(ledger, sealed=True, name=name)
     a.start()
-    assert sender.attach(a)
-    if begins_anew:
-        assert "upgraded" in a.wait("own").reason
-    else:
-        sender.steer(0, 1, b.name)
-        wait_until(lambda: PAUSE in sender.commands, "the pause")
+    assert not sender.attach(a)
 
 
 # Under libvirt.

@@ -7,10 +7,8 @@ import signal
 import pytest
 from rig import procfs, wait_until
 from rig.api import ApiError
-from shims import preloading
-from staging import SMALL_STORM, Staged, await_pick_up
+from staging import SMALL_STORM, Staged
 from support import assert_healthy, is_stopped
-from wire import StatePart
 
 pytestmark = pytest.mark.heavy
 
@@ -113,24 +111,3 @@ def test_a_vm_that_is_abandoned_is_let_go_of(rig, a, b):
         wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "abandon", every=0.2)
         a.wait(move.id)
         assert not a.keepers()
-
-
-@pytest.mark.parametrize("upgraded_at", ["precopy", "state"])
-def test_the_state_is_kept_though_an_older_agent_made_the_ledger(rig, b, upgraded_at):
-    a = rig.host("a", start=False)
-    a.agent_wrapper = preloading(rig, "shorten_ledgers.c")
-    a.start()
-    with Staged(rig, a, b) as move:
-        move.reach(upgraded_at)
-        assert a.stop() == 0
-        a.agent_wrapper = []
-        move.relay.cut()
-        a.start()
-        move.reach("state").relay.wait_for_held(StatePart)
-        kill_source_vmm(move)
-        for _ in range(2):
-            a.kill()
-            move.relay.cut()
-            a.start()
-            await_pick_up(a)
-        assert_arrives(move)

@@ -34,8 +34,8 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
     return Inquiry{*prospect, now() - asked};
   }
   const auto* reject = std::get_if<wire::Reject>(answer);
-  if (reject != nullptr && reject->for_good) return fail("{}", reject->reason.view());
-  return fail("its agent is too old to answer a dry run; upgrade it");
+  if (reject != nullptr) return fail("{}", reject->reason.view());
+  return fail("its agent sent a frame that is out of place");
 }
 
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
