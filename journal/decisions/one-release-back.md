@@ -1,0 +1,45 @@
+# Work with the last release, and test against its real programs
+
+## The problem
+No commit had been called a release, so nothing could ever be deleted. Agents spoke wire versions 4 to 8, with four
+gates in the codec, a second form of `CleanRange`, and five flags in the handover for older peers and predecessors.
+Those flags sat in the code that decides who may run a VM.
+
+None of it had been run against an older program. Tests rewrote the version number in today's frames, or erased bytes
+of today's ledger. That shows that a branch is taken, and not that a real older agent agrees.
+
+## The options
+| | for | against |
+| --- | --- | --- |
+| Keep versions 4 to 8 | Nobody has to upgrade in steps | Each change of the handover has five peers to think of, and none is tested |
+| Keep only today's version | The least code | A fleet is patched host by host, so both ends always differ for a while |
+| **One release back** | One peer and one predecessor, both of which tests can build | A host from before the release upgrades in two steps |
+
+For the tests:
+
+| | for | against |
+| --- | --- | --- |
+| Rewrite version numbers in a relay | No second build | It is today's agent at both ends |
+| Check the release's binaries in | No history needed | They are large, and tied to one Debian's libraries |
+| **Build the commit in `lab/RELEASE`** | It is the real program | 356 build steps, once. A checkout without history skips these tests |
+
+## The choice
+7d03e6b5 is the release. Today's agent works with its wire 8, its ledger 5 and its library, and with nothing older.
+What users stored is another matter: histories and intents of any age open. Building cannot show that once `lab/RELEASE`
+has moved on, so `tests/stored` keeps 26 KB that the programs of two commits wrote.
+
+The tests were written before version 9 had any field of its own, and all passed against the release at once. They found no bug,
+and are there for what follows. With four at a time on four cores, a test without QEMU or etcd takes from 1 to 9 s, and each of the other five from 9 to 26 s.
+
+The guests hold a move at the point that a test wants. The relay would be more exact, but it reads only today's frames.
+
+## What looked old, and stays
+- **`Marks::epoch`.** Today's agent no longer reads it. The released one takes a gap in it for an agent that kept no marks, and then refuses
+  `take-back`. So it is still written, for whoever goes back in mid-move. For the same reason two retired marks stay zero.
+- **The annex.** It was made for ledgers with no room for the state, but it also vouches for a route that an operator has named. Only the first use went.
+- **`TimeCallbacks`.** The released library sends no times unless it is asked.
+- **`peer_too_old` in `explain`**, and records without a number or a presence id. Stored histories have them.
+- **The agent's own look for a reboot notice, and its note that a VM was resumed.** The library does both itself, but a VMM may speak the socket without it.
+- **Type number 4** is refused and never used again, since the numbers of later frames follow from their order.
+
+A new library under the released agent is not tested. [The guide](../../docs/install.md#upgrades-and-new-certificates) says to upgrade the agent first.
