@@ -96,6 +96,15 @@ def test_a_limit_is_met_only_with_tls_hugetlb_and_every_event(load_with, place, 
     assert [verdict["met"] for verdict in limits.judge(scenario, report)] == met
 
 
+@pytest.mark.parametrize("reconnects, met", [(0, True), (1, False)])
+def test_with_no_event_a_dropped_lane_is_a_miss_even_in_a_void_run(load_with, reconnects, met):
+    vms = [dict(name="vm0", backing="hugetlb", reconnects=reconnects)]
+    report = dict(tls=True, void="steal", vms=vms, events=[])
+    (verdict,) = limits.judge(load_with("", {"events": []}), report)
+    assert (verdict["kind"], verdict["field"], verdict["met"]) == ("must", "vms[0].reconnects", met)
+    assert not limits.judge(load_with("", {}), report)
+
+
 def test_no_limit_is_met_if_the_agents_could_not_have_their_cores(load_with):
     scenario = load_with("", {"host": {"agent_cores": 4}, "must": {"link.bytes": "> 0"}})
     vms = [dict(name="vm0", backing="hugetlb")]

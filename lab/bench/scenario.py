@@ -104,6 +104,9 @@ def _check_scenario(scenario, _):
     require(scenario["vms"], "vms", "must list at least one VM")
     for index, event in enumerate(scenario["events"]):
         require(event["vm"] < len(scenario["vms"]), f"events[{index}].vm", "is not in vms")
+    if not scenario["events"]:
+        for vm in scenario["vms"]:
+            vm["must"] = {**vm["must"], "reconnects": vm["must"].get("reconnects", "<= 0")}
     limits.check(scenario, "", limits.fields_of(scenario))
 
 
