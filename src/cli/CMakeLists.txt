@@ -26,6 +26,7 @@ pageferry_library(cli
     host_checks.cc
     migration_commands.cc
     prediction_text.cc
+    qemu_check.cc
     report/explanation.cc
     report/html.cc
     report/latency_chart.cc
@@ -38,8 +39,6 @@ pageferry_library(cli
     text.cc
     watch.cc
   LINKS pf_agent pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_compile_definitions(pf_cli
-  PRIVATE PAGEFERRY_QEMU_ADAPTER="../lib/pageferry/libpageferry-qemu.so")
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)

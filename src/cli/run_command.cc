@@ -9,11 +9,7 @@ Exit run(const Options& options) {
   // The agent's launcher sets this, so one script can both start a VM and receive it.
   bool incoming = options.incoming || std::getenv("PAGEFERRY_REGIONS") != nullptr;
   if (!options.from.empty()) ::setenv("PAGEFERRY_SOURCE", options.from.c_str(), 1);
-  std::error_code ignored;
-  std::filesystem::path programs =
-      std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
-  PF_TRY(qemu::exec_qemu(options.command, options.target, incoming,
-                         (programs / PAGEFERRY_QEMU_ADAPTER).lexically_normal()));
+  PF_TRY(qemu::exec_qemu(options.command, options.target, incoming, qemu::own_adapter()));
   return ExitCode::kOk;
 }
 

@@ -26,6 +26,9 @@ struct Child {
 
 Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path);
 
+// Such as "7.2".
+Result<std::string> version_of(Monitor& monitor);
+
 // Refuses a machine on whose disks a job is working.
 Result<> check_no_jobs(Monitor& monitor, bool managed);
 

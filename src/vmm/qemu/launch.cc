@@ -48,6 +48,31 @@ std::optional<Orders> take_orders() {
   return orders;
 }
 
+Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::path& adapter) {
+  // clang-format off
+  std::vector<std::string> command{
+      qemu, "-S", "-nodefaults", "-no-user-config", "-display", "none", "-m", "16M",
+      "-machine", "q35,memory-backend=ram", "-accel", "kvm", "-accel", "tcg",
+      "-object", "memory-backend-memfd,id=ram,size=16M,share=on"};
+  // clang-format on
+  MonitorSockets monitor = PF_TRY(add_monitor(command));
+  preload(adapter, kTrialVariable, std::to_string(monitor.ours.get()));
+  return exec(std::move(command));
+}
+
+std::filesystem::path hosts_qemu() {
+  if (const char* chosen = std::getenv("PAGEFERRY_QEMU")) return chosen;
+  std::error_code missing;
+  std::filesystem::path linked = std::filesystem::canonical(kHostsChoice, missing);
+  return missing ? "/usr/bin/qemu-system-x86_64" : linked;
+}
+
+std::filesystem::path own_adapter() {
+  std::error_code ignored;
+  std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", ignored);
+  return (program.parent_path() / "../lib/pageferry/libpageferry-qemu.so").lexically_normal();
+}
+
 Result<MonitorSockets> make_monitor_sockets() {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM, 0, ends) != 0) return fail_errno("making QEMU's monitor");

@@ -27,7 +27,22 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
 // it before there are other threads.
 std::optional<Orders> take_orders();
 
-// The steps of those two, for other ways of starting QEMU.
+// A trial of a QEMU ends with one of these exit codes, which QEMU itself never gives, or has
+// failed.
+enum class TrialResult : uint8_t { kMoves = 80, kMovesWithoutLog = 81 };
+inline constexpr const char* kTrialVariable = "PAGEFERRY_QEMU_TRIAL";
+
+// Replaces this process with such a trial. It returns only on failure.
+Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::path& adapter);
+
+// The QEMU that libvirt's domains get on this host.
+inline constexpr const char* kHostsChoice = "/etc/pageferry/qemu";
+std::filesystem::path hosts_qemu();
+
+// The adapter that was built or installed with this program.
+std::filesystem::path own_adapter();
+
+// The steps of starting QEMU, for other ways of doing so.
 
 struct MonitorSockets {
   Fd ours;
