@@ -53,6 +53,8 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                   .address = std::string_view(address),
                   .urgent_port = host.config.link.urgent_port,
                   .bulk_port = host.config.link.bulk_port};
+    // The traits are left to the migration. After a refusal here, QEMU's own would take the VM to
+    // vCPUs that cannot run it.
     Result<Inquiry> inquiry = inquire(host, record, vm, rest);
     if (!inquiry) {
       if (!first_error) first_error = inquiry.error();

@@ -78,7 +78,8 @@ uint64_t set_aside_for(const VmmSession& vmm, uint64_t page_bytes,
 
 }  // namespace
 
-Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest) {
+Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
+                        const Traits& traits) {
   std::span shapes = vm->memory().shapes();
   wire::Hello hello{.id = record.id,
                     .vm = std::string_view(vm->name()),
@@ -86,7 +87,8 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .lend_pages = record.lend_pages != 0,
                     .only_asks = true,
                     .hole_bytes = vm->memory().hole_bytes(),
-                    .ticket = vm->ticket()};
+                    .ticket = vm->ticket(),
+                    .traits = traits.text()};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
   if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
@@ -102,6 +104,10 @@ wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_vi
                                       !host.config.launcher.command.empty() &&
                                       hello.ticket == Ticket{}};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
+  Result<> can_run = check_can_run(Traits::parse(hello.traits),
+                                   on_this_host(vmm ? (*vmm)->traits() : Traits(), root));
+  if (!can_run && (vmm || prospect.launches))
+    prospect.obstacle = std::string_view(can_run.error().message);
 
   BytesByPageSize needed = needs_of(hello, host.config.lending);
   for (auto [free, page_bytes] : memory_for_vms({}, root)) {

@@ -14,8 +14,10 @@ struct Inquiry {
 };
 
 // Asks the destination of `record` on both its ports, as the migration would reach them. It fails
-// if that agent cannot be reached, is not to be trusted, or rejects the question.
-Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest);
+// if that agent cannot be reached, is not to be trusted, or rejects the question. The answer also
+// says whether a guest with these `traits` could run there.
+Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
+                        const Traits& traits = {});
 
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
 // where proc and sys are mounted.

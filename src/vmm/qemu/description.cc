@@ -8,8 +8,8 @@ namespace pageferry::qemu {
 namespace {
 
 // No guest misses these. The first two follow from the topology, and only newer QEMUs show them.
-// The others say that a CPU has a flaw.
-constexpr std::string_view kNeedless[] = {"ht", "cmp-legacy", "rsba", "rrsba"};
+// The next two say that a CPU has a flaw. No CPU ever had the last, which only TCG once offered.
+constexpr std::string_view kNeedless[] = {"ht", "cmp-legacy", "rsba", "rrsba", "pcommit"};
 
 Result<Json> property(Monitor& monitor, const std::string& path, std::string_view name) {
   return monitor.execute("qom-get", {{"path", path}, {"property", name}});
