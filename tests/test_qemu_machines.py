@@ -189,3 +189,10 @@ def test_the_hosts_cpus_stand_in_for_a_released_adapter(rig, b, programs, kvm, s
         assert_stays(a, b, leaving, "would lack 3dnow, which")
     else:
         assert_moves(a, b, arriving)
+
+
+@pytest.mark.xfail(reason="nothing tells what its vCPUs have", strict=True)
+def test_a_released_adapter_is_kept_from_any_poorer_cpu(rig, a, b, programs):
+    a.programs = programs["released"]
+    leaving, _ = pair(rig, a, b, QEMU, RICH, POOR)
+    assert_stays(a, b, leaving, LACK)
