@@ -12,6 +12,8 @@ from staging import SMALL_STORM, STORM, Staged, restart
 from support import assert_moved, slow_link, spec
 from wire import Debrief, Lane, Reject
 
+pytestmark = pytest.mark.own_cores
+
 
 def explain(host, migration_id, *flags):
     result = host.cli("explain", migration_id, "--json", *flags)

@@ -65,3 +65,13 @@ def test_pages_that_another_claim_counts_on_are_given_back_when_that_ends(tmp_pa
     assert FakePool.pages == 8
     hugepages.release()
     assert (FakePool.pages, hugepages.claims()) == (4, [])
+
+
+def test_a_stock_serves_claims_and_outlasts_them():
+    hugepages.stock(2 * MiB, 20)
+    if (child := os.fork()) == 0:
+        os._exit(not hugepages.claim(2 * MiB, 30) or FakePool.pages != 30)
+    assert os.waitpid(child, 0)[1] == 0
+    assert hugepages.claim(2 * MiB, 25) and FakePool.pages == 30
+    hugepages.release()
+    assert (FakePool.pages, hugepages.claims()) == (10, [])

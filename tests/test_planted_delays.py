@@ -13,6 +13,8 @@ from rig import wait_until
 from shims import library
 from support import ENDLESS, assert_moved, is_stopped, need_hugetlb, slow_link, spec
 
+pytestmark = pytest.mark.own_cores
+
 PLANTED_MS = 2000
 # With bulk capped to next to nothing, each page is fetched by a fault.
 TRICKLE_GBIT = 0.001

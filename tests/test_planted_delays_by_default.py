@@ -6,7 +6,7 @@ import pytest
 from test_planted_delays import Move, RewrittenMove, let_planted_time_pass, stop
 from test_planted_delays import planted  # noqa: F401
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.own_cores]
 
 # Its lanes fall silent, so either is true.
 THE_SOURCES_FAULT = [("core", "source"), ("no_lane", "")]

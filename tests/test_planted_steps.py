@@ -17,6 +17,8 @@ from test_libvirt import booted, held_at_the_offer
 from test_manager import COMPLETED, OFFERED, WANT_VM, attached, steer_until
 from test_postcopy_cap import Move, held
 
+pytestmark = pytest.mark.own_cores
+
 # Far longer than all other steps together, and shorter than the agent waits for the last log.
 DELAY_S = 0.7
 

@@ -13,7 +13,7 @@ from support import QUERIES, assert_moved, need_hugetlb, spec
 from test_dirty_log import LOG, Precopy, await_hold
 from wire import BLOCK, CHUNK
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.own_cores]
 
 STORM = dict(vcpus=16, pattern="distinct", record="4KiB", phase="after_switchover")
 

@@ -30,3 +30,14 @@ def test_a_planted_bug_fails_the_soak_and_what_it_prints_replays_it(tmp_path, mo
     words = re.search(r"To replay: .*/dev sim (.*)", done.stdout)[1].split()
     replay = subprocess.run([planted, *words], stdout=subprocess.PIPE, text=True)
     assert re.search(r"seed \d+ breaks .*", replay.stdout)[0] in done.stdout
+
+
+def test_the_seeds_of_ci_change_with_the_code_and_not_with_its_folder_or_documents(tmp_path):
+    def seed(folder, code, notes="", sanitize=""):
+        (source := tmp_path / folder / "src").mkdir(parents=True, exist_ok=True)
+        (source / "a.cc").write_text(code)
+        (source / "README.md").write_text(notes)
+        return soak.seed_of_sources(sanitize, source.parent)
+
+    assert seed("here", "1") == seed("there", "1", notes="new")
+    assert len({seed("here", "1"), seed("here", "2"), seed("here", "1", sanitize="thread")}) == 3

@@ -75,6 +75,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
 - [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures.
+- [one-queue](one-queue.md): every check of CI is a job in one queue, and where its minutes go.
 
 ## The lab's instruments
 - [how-we-measure](how-we-measure.md): ballast for 768 GiB on one machine, void runs, and telling a change from noise.

@@ -83,9 +83,9 @@ def _defragment():
 
 
 def _give_back(entries, is_over):
-    over = [entry for entry in entries if not entry["pages"] or is_over(entry["owner"])]
+    over = [e for e in entries if not (e["pages"] or e.get("is_stock")) or is_over(e["owner"])]
     for entry in over:
-        entry["pages"] = 0
+        entry.update(pages=0, is_stock=False)
     for entry in over:
         pool, surplus = Pool(entry["page_bytes"]), entry["added"]
         # The kernel takes back free pages first, and others may be counting on those.
@@ -136,8 +136,19 @@ def claim(page_bytes, pages):
         return False
 
 
+def stock(page_bytes, pages):
+    """Adds pages that any claim may use, if they can be had, until this process calls release().
+
+    Growing the pool is slow, and holds up every other rig meanwhile.
+    """
+    with contextlib.suppress(OSError), _ledger() as entries:
+        if Pool(page_bytes).grow(pages):
+            entry = dict(owner=identity(os.getpid()), page_bytes=page_bytes, pages=0, added=pages)
+            entries.append(entry | {"is_stock": True})
+
+
 def release():
-    """Ends all claims of this process."""
+    """Ends all claims of this process, and its stock."""
     with contextlib.suppress(OSError), _ledger() as entries:
         _give_back(entries, lambda owner: owner[0] == os.getpid())
 

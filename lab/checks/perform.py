@@ -1,0 +1,69 @@
+"""python -m checks.perform FOLDER: what CTest starts for each job. It prints only of a failure."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import ROOT
+from .family import Family
+from .job import Job, Result, read_verdicts
+
+# Tests have limits of their own. This one ends a job that hangs between them.
+_LIMIT_S = 3600
+_SHOWN_LINES = 100
+
+
+def _excerpt(output: str) -> list[str]:
+    lines = [line[:400] for line in output.splitlines()]
+    if len(lines) <= 2 * _SHOWN_LINES:
+        return lines
+    return [*lines[:_SHOWN_LINES], "[...]", *lines[-_SHOWN_LINES:]]
+
+
+def perform(folder: Path) -> bool:
+    job, log = Job(*json.loads((folder / "job.json").read_text())), folder / "log"
+    # Sockets go into pytest's folders, so their paths must be short.
+    scratch = tempfile.mkdtemp(prefix="pf-")
+    variables = os.environ | job.variables | {"PYTEST_DEBUG_TEMPROOT": scratch}
+
+    def start() -> "subprocess.Popen[bytes]":
+        command = [word.replace("{folder}", str(folder)) for word in job.command]
+        with log.open("w") as to:
+            return subprocess.Popen(
+                command, cwd=ROOT, env=variables, stdin=subprocess.DEVNULL, stdout=to, stderr=to
+            )
+
+    began, clock = time.time(), time.monotonic()
+    ending = Family().run(start, _LIMIT_S)
+    seconds, output = time.monotonic() - clock, log.read_text(errors="replace")
+
+    verdicts = read_verdicts(folder)
+    faults = [f"It exited with {ending.code}."] if ending.code else []
+    if ending.code is None:
+        faults.append(f"It was killed after {_LIMIT_S} s.")
+    if job.forbidden and job.forbidden in output:
+        faults.append(f"Its output has {job.forbidden!r}.")
+    if unheard := sorted(set(job.tests) - {verdict.test for verdict in verdicts}):
+        faults.append(f"These tests have no result: {' '.join(unheard)}")
+
+    repeats = []
+    if faults:
+        repeats = [verdict.repeat for verdict in verdicts if verdict.outcome == "failed"]
+        repeats = repeats or re.findall(r"^To replay: (.*)", output, re.MULTILINE) or [job.repeat]
+        print(*_excerpt(output), *faults, f"Logs: {log}", sep="\n")
+        print(*(f"To repeat: {command}" for command in repeats), sep="\n")
+    if not faults or not os.listdir(scratch):
+        shutil.rmtree(scratch, ignore_errors=True)
+    result = Result(not faults, began, seconds, ending.cpu_seconds, ending.strays, repeats)
+    (folder / "result.json").write_text(json.dumps(result))
+    return result.passed
+
+
+if __name__ == "__main__":
+    sys.exit(not perform(Path(sys.argv[1])))
