@@ -1,11 +1,12 @@
 """What an agent's restart takes from a seen boot, an untold cancel and a blackout."""
 
+import functools
 import signal
 import time
 
 import pytest
 from fleets import happens
-from rig import wait_until
+from rig import shortage, wait_until
 from staging import SMALL, Staged
 from support import assert_runs_on
 from test_handover import DISKS, copy_disk, fill, return_with
@@ -80,11 +81,13 @@ def test_a_blackout_does_not_count_the_time_that_a_vm_ran_without_its_agent(rig,
         move.reach("loaded")
         if dies == "before it":
             stall(move.leaving)
+        unread = functools.partial(shortage.unread_bytes, move.leaving.process, a.vmm_socket)
+        before = unread()[0]
         a.cancel(move.id)
         if dies == "after the answer":
             a.wait(move.id)
         else:
-            time.sleep(0.2)  # For the resume to be sent.
+            wait_until(lambda: unread()[0] > before, "the resume to be sent")
         a.kill()
         move.leaving.process.signal(signal.SIGCONT)
         move.leaving.wait("resumed")

@@ -6,9 +6,10 @@ import subprocess
 import time
 
 import pytest
-from rig import wait_until
+from rig import shortage, wait_until
 from staging import SMALL_STORM, Staged
 from support import assert_healthy
+from test_dead_vmm import await_the_answer
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -46,8 +47,9 @@ def test_an_outage_at_the_pause_costs_only_time_though_the_source_vmm_dies(rig, 
         move.reach("precopy").relay.let_hear(destination=Stage.COPYING)
         move.reach("pause").cut_off()
         move.release_guest()
-        move.leaving.wait("saved")
-        time.sleep(0.5)
+        await_the_answer(move)
+        vmm = move.leaving.process
+        wait_until(lambda: shortage.unread_bytes(vmm, a.vmm_socket)[1] == 0, "the agent to read it")
         kill_source_vmm(move)
         time.sleep(3)
         move.go_on()

@@ -2,11 +2,14 @@
 
 import contextlib
 import ctypes
+import fcntl
 import ipaddress
 import os
 import re
 import socket
 import subprocess
+import sys
+import termios
 from pathlib import Path
 
 from . import procfs
@@ -120,3 +123,15 @@ def break_connection(process, path):
 def send_as(process, path, packet):
     """Sends a packet on that connection."""
     _on_connection(process, path, lambda copy: copy.send(packet))
+
+
+def unread_bytes(process, path):
+    """Of that connection: what waits for the process to read it, and what waits for its peer."""
+    counts = []
+
+    def count(copy):
+        for queue in (termios.FIONREAD, termios.TIOCOUTQ):
+            counts.append(int.from_bytes(fcntl.ioctl(copy, queue, bytes(4)), sys.byteorder))
+
+    _on_connection(process, path, count)
+    return tuple(counts)
