@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transfer/block_table.h"
+#include "core/transfer/piece.h"
 #include "delta/fingerprinter.h"
 #include "memory/guest_memory.h"
 

@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "core/transfer/block_table.h"
 #include "core/transfer/fault_scheduler.h"
 #include "core/transfer/read_ahead.h"
+#include "core/transfer/sweep.h"
 #include "wire/frames.h"
 
 namespace pageferry {
@@ -15,10 +15,10 @@ namespace pageferry {
 // to the sweep.
 class BulkOrder {
  public:
-  BulkOrder(BlockTable& table, const FaultScheduler& fault_scheduler)
-      : table_(table),
+  BulkOrder(Sweep& sweep, const FaultScheduler& fault_scheduler)
+      : sweep_(sweep),
         fault_scheduler_(fault_scheduler),
-        read_ahead_(table.layout().chunk_limit()) {}
+        read_ahead_(sweep.table().layout().chunk_limit()) {}
 
   void handle_fault(const Footprint& page) { read_ahead_.handle_fault(page); }
   void handle_prefetch(const wire::Prefetch& prefetch);
@@ -30,7 +30,7 @@ class BulkOrder {
   std::optional<ChunkIndex> next_hint();
   void skip_hint_to(ChunkIndex chunk);
 
-  BlockTable& table_;
+  Sweep& sweep_;
   const FaultScheduler& fault_scheduler_;
   std::vector<wire::Prefetch>
       prefetches_;  // The last goes first: the heaviest, and of those the oldest.
