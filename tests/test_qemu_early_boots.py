@@ -70,8 +70,7 @@ def test_a_cont_takes_effect_only_once_the_vm_is_attached(rig, a, qemu, when):
         vm.await_counting()
 
 
-@pytest.mark.xfail(reason="a VMM that lives owns the VM, whatever is booted beside it")
-def test_a_noted_boot_beside_a_paused_vmm_does_not_run_twice(rig, a, b, qemu):
+def test_a_boot_beside_a_paused_vmm_is_refused_without_an_agent(rig, a, b, qemu):
     leaving, arriving = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
     leaving.await_counting()
     with contextlib.closing(Relay(a, b)) as relay:
@@ -80,10 +79,9 @@ def test_a_noted_boot_beside_a_paused_vmm_does_not_run_twice(rig, a, b, qemu):
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "loaded")
         a.wait(move, lambda now: now.remaining_bytes == 0)
         a.kill()
-        fresh = Counting(rig, a, qemu, attaches=False)
-        fresh.await_counting()
+        assert leaving.start_again().wait() != 0
+        assert f"process {leaving.process.pid} still holds db1" in leaving.log.read_text()
         relay.release()
         a.start()
-        if happens(lambda: arriving.status() == "running", 5) and fresh.process.alive:
-            before = fresh.count()
-            assert not happens(lambda: fresh.count() != before, 1), "it runs on both hosts"
+        assert b.wait(move).outcome == "completed"
+        arriving.await_counting()

@@ -112,13 +112,19 @@ def test_a_notice_is_void_once_the_copy_has_gone(rig, a, b):
         assert [link.name for link in a.directory.glob("*.moves/*")] == [move.id]
 
 
+def try_to_boot_a_twin(rig, move, host):
+    """It is refused. The released library would have run it, and left this note."""
+    with pytest.raises(RigError, match="still holds"):
+        rig.vm(SMALL, name=move.vm.name).boot(host)
+    (folder,) = host.directory.glob("*.moves")
+    (folder / f"{move.id}.booted").symlink_to("-")
+
+
 def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, a, b):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
         a.kill()
-        twin = rig.vm(SMALL, name=move.vm.name).boot(a)
-        twin.process.kill()
-        twin.process.wait()
+        try_to_boot_a_twin(rig, move, a)
         restart(a)
         wait_until(lambda: not list(a.directory.glob("*.moves/*.booted")), "the note to go")
         kill(move.leaving, a)
@@ -133,9 +139,7 @@ def test_nor_does_one_in_precopy_that_a_living_agent_has_missed(rig, a, b, side)
         move.reach("precopy")
         wait_until(lambda: list(host.directory.glob("*.moves/*")), "the notice")
         aside = host.vmm_socket.rename(host.directory / "aside")
-        twin = rig.vm(SMALL, name=move.vm.name).boot(host)
-        twin.process.kill()
-        twin.process.wait()
+        try_to_boot_a_twin(rig, move, host)
         aside.rename(host.vmm_socket)
         kill(move.reach("loaded").leaving, a)
         move.go_on()

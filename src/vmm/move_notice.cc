@@ -6,6 +6,9 @@
 
 #include <cstdlib>
 #include <memory>
+#include <sstream>
+
+#include "os/process.h"
 
 namespace pageferry::vmm::move_notice {
 namespace {
@@ -20,6 +23,17 @@ fs::path directory_of(const fs::path& socket) {
 }
 
 std::string note_beside(const fs::path& notice) { return notice.native() + ".booted"; }
+std::string handover_beside(const fs::path& notice) { return notice.native() + ".handed-over"; }
+
+bool has_link(const std::string& file) {
+  struct stat link{};
+  return ::lstat(file.c_str(), &link) == 0;
+}
+
+// Zero if there is no such process. With its id, this is unlike any other's, in any namespace.
+uint64_t birth_time_of(pid_t process) {
+  return birth_of(process).value_or(Birth()).ticks_since_boot;
+}
 
 // A link needs no room for data.
 bool make_link(const std::string& text, const std::string& file) {
@@ -38,7 +52,9 @@ std::vector<std::string> names_in(const fs::path& directory) {
 
 struct Notice {
   fs::path file;
-  PresenceId holder;
+  PresenceId holder = 0;
+  pid_t vmm = 0;
+  uint64_t vmm_birth_time = 0;
 };
 
 std::vector<Notice> notices_of(const fs::path& socket, const std::string& vm) {
@@ -49,7 +65,10 @@ std::vector<Notice> notices_of(const fs::path& socket, const std::string& vm) {
     std::error_code error;
     std::string text = fs::read_symlink(file, error).native();
     if (!text.starts_with(vm + ' ') || file.has_extension()) continue;
-    notices.push_back({file, static_cast<PresenceId>(std::strtoul(&text[vm.size()], nullptr, 10))});
+    Notice& notice = notices.emplace_back(file);
+    char colon = 0;
+    std::istringstream(text.substr(vm.size())) >> notice.holder >> colon >> notice.vmm >> colon >>
+        notice.vmm_birth_time;
   }
   return notices;
 }
@@ -57,18 +76,29 @@ std::vector<Notice> notices_of(const fs::path& socket, const std::string& vm) {
 }  // namespace
 
 Result<> post(const fs::path& socket, const std::string& move, const std::string& vm,
-              PresenceId holder) {
+              PresenceId holder, pid_t vmm) {
   const fs::path directory = directory_of(socket);
   ::mkdir(directory.c_str(), S_IRWXU);
   const fs::path notice = directory / move, draft = notice.native() + ".new";
   ::unlink(draft.c_str());
-  if (::chmod(directory.c_str(), 0755) == 0 && make_link(fmt::format("{} {}", vm, holder), draft) &&
+  const std::string text = fmt::format("{} {}:{}:{}", vm, holder, vmm, birth_time_of(vmm));
+  if (::chmod(directory.c_str(), 0755) == 0 && make_link(text, draft) &&
       ::rename(draft.c_str(), notice.c_str()) == 0)
     return {};
   return fail_errno("making a link in {}", directory.native());
 }
 
+void set_handed_over(const fs::path& socket, const std::string& move, bool is_so) {
+  const std::string link = handover_beside(directory_of(socket) / move);
+  if (is_so) {
+    make_link("-", link);
+  } else {
+    ::unlink(link.c_str());
+  }
+}
+
 void take_down(const fs::path& socket, const std::string& move) {
+  set_handed_over(socket, move, false);
   ::unlink((directory_of(socket) / move).c_str());
   forget_boot(socket, move);
 }
@@ -85,16 +115,40 @@ bool is_posted(const fs::path& socket, const std::string& vm) {
   return !notices_of(socket, vm).empty();
 }
 
+Result<> check_not_handed_over(const fs::path& socket, const std::string& vm) {
+  for (const Notice& notice : notices_of(socket, vm)) {
+    if (!has_link(handover_beside(notice.file)) || !may_be_present(socket, notice.holder)) continue;
+    return fail(Error::Kind::kRefused,
+                "{0} has been handed over to another host, so it would run twice; see `pageferry "
+                "status {1}`, and if that host is lost, say `pageferry abandon {1}` first",
+                vm, notice.file.filename().native());
+  }
+  return {};
+}
+
+Result<> check_no_vmm_lives(const fs::path& socket, const std::string& vm) {
+  for (const Notice& notice : notices_of(socket, vm)) {
+    if (notice.vmm_birth_time == 0 || birth_time_of(notice.vmm) != notice.vmm_birth_time ||
+        !may_be_present(socket, notice.holder))
+      continue;
+    return fail(Error::Kind::kRefused,
+                "process {} still holds {} for migration {}, so it would run twice; start the "
+                "agent, which carries that on",
+                notice.vmm, vm, notice.file.filename().native());
+  }
+  return {};
+}
+
 Result<> note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
                    const std::string& move) {
-  for (const auto& [notice, holder] : notices_of(socket, vm)) {
-    if (notice.filename() == move || holder == runner || !may_be_present(socket, holder) ||
-        make_link("-", note_beside(notice)))
+  for (const Notice& notice : notices_of(socket, vm)) {
+    if (notice.file.filename() == move || notice.holder == runner ||
+        !may_be_present(socket, notice.holder) || make_link("-", note_beside(notice.file)))
       continue;
     return fail(Error::Kind::kRefused,
                 "this host still holds {} for migration {}, and no agent answers that could give "
                 "that copy up; start or continue the agent first",
-                vm, notice.filename().native());
+                vm, notice.file.filename().native());
   }
   return {};
 }
@@ -102,16 +156,15 @@ Result<> note_boot(const fs::path& socket, const std::string& vm, PresenceId run
 // The signature comes first, so that whoever sees the note sees that too.
 void note_managed_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
                        uint64_t ticket) {
-  for (const auto& [notice, holder] : notices_of(socket, vm)) {
-    if (holder == runner) continue;
-    make_link("-", fmt::format("{}.{}", note_beside(notice), ticket));
-    make_link("-", note_beside(notice));
+  for (const Notice& notice : notices_of(socket, vm)) {
+    if (notice.holder == runner) continue;
+    make_link("-", fmt::format("{}.{}", note_beside(notice.file), ticket));
+    make_link("-", note_beside(notice.file));
   }
 }
 
 bool has_boot(const fs::path& socket, const std::string& move) {
-  struct stat note{};
-  return ::lstat(note_beside(directory_of(socket) / move).c_str(), &note) == 0;
+  return has_link(note_beside(directory_of(socket) / move));
 }
 
 std::vector<std::string> signatures(const fs::path& socket, const std::string& move) {

@@ -16,12 +16,21 @@
 // one, and any other VMM has to wait for an agent. `move` is the migration's id.
 namespace pageferry::vmm::move_notice {
 
+// `vmm` is the holder's process, or 0 if only a keeper is left.
 Result<> post(const std::filesystem::path& socket, const std::string& move, const std::string& vm,
-              PresenceId holder);
+              PresenceId holder, pid_t vmm);
+// A source sets this before it looks for a note and hands the VM over, and a boot looks for it
+// after leaving its note. So at least one of the two sees the other.
+void set_handed_over(const std::filesystem::path& socket, const std::string& move, bool is_so);
 void take_down(const std::filesystem::path& socket, const std::string& move);
 std::optional<PresenceId> holder_of(const std::filesystem::path& socket, const std::string& move);
 // Whether any move of a VM of that name has a notice, void or not.
 bool is_posted(const std::filesystem::path& socket, const std::string& vm);
+
+// Each fails with kRefused if a boot of that VM would be a second copy. An agent knows which VMMs
+// live, so the second is for a boot without one.
+Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm);
+Result<> check_no_vmm_lives(const std::filesystem::path& socket, const std::string& vm);
 
 // `runner` runs the VM, and has it from `move` if it has arrived. Fails with kRefused if another
 // holds a copy, and the note cannot be left.

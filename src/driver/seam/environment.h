@@ -59,6 +59,8 @@ class SourceEnvironment : public virtual Environment {
   virtual Result<> keep_state(std::span<const std::byte> state) = 0;
   // What an earlier agent has put there, if anything. It fails if that cannot be told now.
   virtual Result<std::optional<std::vector<std::byte>>> kept_state() = 0;
+  // From now on the VM may not be booted on this host. The core's lock is held.
+  virtual void before_handover() {}
   // For a VM whose VMM has exited. The namesake need not have attached. The core's lock is held.
   virtual Namesake find_namesake(bool /*only_booted*/) { return Namesake::kNone; }
 };

@@ -1,0 +1,92 @@
+"""A host boots no VM that it has just handed over, though it shares no storage with the other."""
+
+import contextlib
+
+import pytest
+from counting import Counting
+from qemu.versions import QEMU
+from relay import Relay
+from rig import RigError, wait_until
+from staging import SMALL, Staged, restart
+from support import assert_healthy, assert_runs_on
+from test_last_word import stall
+from test_second_attempt import await_the_question, kill
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+
+def boot(rig, move, host):
+    return rig.vm(SMALL, name=move.vm.name).boot(host)
+
+
+def assert_is_refused(rig, move, why="has been handed over"):
+    with pytest.raises(RigError, match=why):
+        boot(rig, move, move.a)
+
+
+@pytest.mark.parametrize("agent", ["runs", "is down", "has restarted"])
+@pytest.mark.parametrize("point", ["given-up", "postcopy"])
+def test_a_supervisors_restart_is_refused(rig, a, b, point, agent):
+    with Staged(rig, a, b) as move:
+        kill(move.reach(point).leaving, a)
+        if agent != "runs":
+            a.kill()
+        if agent == "has restarted":
+            restart(a)
+        assert_is_refused(rig, move)
+        if agent == "is down":
+            restart(a)
+        move.go_on()
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        assert_healthy(move.arriving)
+
+
+def test_also_beside_an_agent_that_does_not_answer(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        stall(a)
+        move.leaving.process.kill()
+        move.leaving.process.wait()
+        assert_is_refused(rig, move)
+        a.resume()
+        move.go_on()
+        assert b.wait(move.id).outcome == "completed"
+
+
+def test_a_refused_qemu_leaves_the_disks_to_the_vm(rig, a, b, disk):
+    leaving, arriving = Counting(rig, a, QEMU, *disk), Counting(rig, b, QEMU, *disk, incoming=True)
+    leaving.await_counting()
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.PAUSED, destination=Stage.PAUSED)
+        move = a.migrate("db1", relay, precopy_passes=1).id
+        wait_until(lambda: relay.source_stage == Stage.HANDED_OVER, "the handover")
+        kill(leaving, a)
+        assert leaving.start_again().wait() != 0
+        assert "has been handed over" in leaving.log.read_text()
+        relay.release()
+        assert a.cli("status", "--watch", move).returncode == 0
+    arriving.await_counting()
+
+
+def test_the_vm_boots_once_its_move_is_abandoned(rig, b):
+    a = rig.host("a", {"migration.peer_timeout": "2s"})
+    with Staged(rig, a, b) as move:
+        kill(move.reach("postcopy").leaving, a)
+        b.kill()
+        move.arriving.process.kill()
+        assert_is_refused(rig, move, f"abandon {move.id}")
+        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
+        a.wait(move.id)
+        assert_runs_on(boot(rig, move, a))
+
+
+def test_or_once_the_destination_has_failed_to_run_it(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("given-up").cut_off()
+        kill(move.leaving, a)
+        kill(move.arriving, b)
+        move.go_on()
+        await_the_question(move)
+        assert_runs_on(boot(rig, move, a))
+        assert a.wait(move.id).outcome == "lost"
