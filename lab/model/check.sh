@@ -1,40 +1,55 @@
 #!/usr/bin/env bash
-# Checks handover.pml exhaustively, and then that each bug planted in it is found.
+# Checks each model exhaustively, and then that each bug planted in it is found.
+# usage: check.sh [handover|fence]...
 set -euo pipefail
 
-MODEL=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/handover.pml
+HERE=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 SCRATCH=$(mktemp -d)
-readonly MODEL SCRATCH
+readonly HERE SCRATCH
 trap 'rm -rf "$SCRATCH"' EXIT
 
-# search MACRO: leaves spin's verdict in that folder's log.
+declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN" [fence]="SOUND FAILING")
+(($#)) || set -- handover fence
+
+bugs_in() { grep -ow 'BUG_[A-Z_]\+' "$HERE/$1.pml" | sort -u; }
+
+# search MODEL MACRO: leaves spin's verdict in that folder's log.
 search() {
-  mkdir "$SCRATCH/$1"
-  cd "$SCRATCH/$1"
-  local macros=("-D$1")
-  [[ $1 != BUG_MANAGED_* ]] || macros+=(-DMANAGED)
-  spin "${macros[@]}" -a "$MODEL"
-  gcc -O2 -w -DNP -DNOREDUCE -o pan pan.c
-  ./pan -l -m100000 -w24 >log
+  mkdir -p "$SCRATCH/$1/$2"
+  cd "$SCRATCH/$1/$2"
+  local macros=("-D$2")
+  [[ $2 != BUG_MANAGED_* ]] || macros+=(-DMANAGED)
+  spin "${macros[@]}" -a "$HERE/$1.pml"
+  # Only the handover has to come to rest.
+  if [[ $1 == handover ]]; then
+    gcc -O2 -w -DNP -DNOREDUCE -o pan pan.c
+    ./pan -l -m100000 -w24 >log
+  else
+    gcc -O2 -w -DSAFETY -o pan pan.c
+    ./pan -m3000000 -w24 >log
+  fi
 }
 
-mapfile -t bugs < <(grep -ow 'BUG_[A-Z_]\+' "$MODEL" | sort -u)
-for macro in SOUND MANAGED MANAGED_AGAIN "${bugs[@]}"; do search "$macro" & done
+for model; do
+  for macro in ${SOUND[$model]} $(bugs_in "$model"); do search "$model" "$macro" & done
+done
 wait
 
-for sound in SOUND MANAGED MANAGED_AGAIN; do
-  log=$SCRATCH/$sound/log
-  if ! grep -q 'errors: 0$' "$log" || grep -qE 'too small|not completed' "$log"; then
-    cat "$log"
-    echo "model: the handover is not proved with $sound; lab/model/README.md says how to see why" >&2
-    exit 1
-  fi
-  echo "the handover holds with $sound:$(grep -o ' [0-9.e+]* states, stored' "$log")"
-done
-for bug in "${bugs[@]}"; do
-  if ! finding=$(grep -m1 -o 'assertion violated.*' "$SCRATCH/$bug/log"); then
-    echo "model: $bug was not found" >&2
-    exit 1
-  fi
-  echo "$bug is found: ${finding:0:60}"
+for model; do
+  for sound in ${SOUND[$model]}; do
+    log=$SCRATCH/$model/$sound/log
+    if ! grep -q 'errors: 0$' "$log" || grep -qE 'too small|not completed' "$log"; then
+      cat "$log"
+      echo "model: the $model is not proved with $sound; lab/model/README.md says how to see why" >&2
+      exit 1
+    fi
+    echo "the $model holds with $sound:$(grep -o ' [0-9.e+]* states, stored' "$log")"
+  done
+  for bug in $(bugs_in "$model"); do
+    if ! finding=$(grep -m1 -o 'assertion violated.*' "$SCRATCH/$model/$bug/log"); then
+      echo "model: $bug was not found" >&2
+      exit 1
+    fi
+    echo "$bug is found: ${finding:0:60}"
+  done
 done
