@@ -271,6 +271,15 @@ typedef struct pageferry_options {
    * It is called like the callbacks, in any state of the VM, and must not wait for guest memory.
    * The text has at most 16 KiB, and has to last until the next call. */
   const char* (*describe)(void* context);
+  /* Optional. It returns the paths of the disks that the VM may write, and then NULL. The library
+   * keeps its fence on them, so that no copy of the VM starts once the VM has run elsewhere: see
+   * docs/fence.md. It is called in pageferry_attach(), and before each `pause` and `load`. The
+   * paths are copied at once. */
+  const char* const* (*disks)(void* context);
+  /* Only for a VMM that keeps that fence by itself, as the adapter for QEMU does. The library then
+   * leaves it alone. This returns why the VM has no fence, or "". It is called like the callbacks,
+   * and must not wait. */
+  const char* (*why_no_fence)(void* context);
 } pageferry_options;
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().
@@ -278,7 +287,10 @@ typedef struct pageferry_options {
  * If there is no agent, or none answers within 10 s, it still succeeds, and the library goes on
  * trying. pageferry_last_error() then says so, and is empty after any other success. Only a VM that
  * is incoming or names a source fails without an agent, or one without a manager of which
- * this host holds a copy for a move, unless the VMM can write to the agent's directory. */
+ * this host holds a copy for a move, unless the VMM can write to the agent's directory.
+ *
+ * A boot without a manager also fails if it would be a second copy: the fence shows that the VM
+ * runs elsewhere, or this host has a move of it whose VMM lives or that has handed it over. */
 pageferry_vm* pageferry_attach(const pageferry_options* options);
 
 /* Detaches and frees `vm`. Do not call it from a callback. If the VM is still arriving, its regions
@@ -299,6 +311,9 @@ void pageferry_will_run(pageferry_vm* vm);
 
 /* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length);
+
+/* All that has been appended, which is what `load` will get. It lasts until the next append. */
+const void* pageferry_state_data(const pageferry_state* state, size_t* length);
 
 /* Returns 1 if the whole page at `address` is on this host and known to be good, and 0 if touching
  * it would wait for the source. It takes no lock and makes no system call, so any thread may ask

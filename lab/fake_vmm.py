@@ -14,7 +14,7 @@ from rig.process import PATIENCE_S
 
 ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
 STEER, PROGRESS, TIME_CALLBACKS = 15, 16, 17
-DESCRIBE = 20
+DESCRIBE, ASK_FENCE = 20, 21
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API = 0xC018AA3F
 # Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
@@ -51,7 +51,7 @@ class FakeVmm:
     """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one.
 
     Each entry in `truncates` cuts short one reply to that command. Like an older library, it
-    refuses to time its callbacks or describe its machine.
+    refuses to time its callbacks, describe its machine or tell of a fence.
     """
 
     def __init__(
@@ -116,7 +116,7 @@ class FakeVmm:
                     request, phase = struct.unpack_from("=QB", packet, 8)
                     self.progress = request, phase, packet[92:].decode()
                     continue
-                if command in (TIME_CALLBACKS, DESCRIBE):
+                if command in (TIME_CALLBACKS, DESCRIBE, ASK_FENCE):
                     self.commands += [command] * (command == TIME_CALLBACKS)
                     self._send(message(REPLY, b"\1" + struct.pack("=H", 2) + b"no\0"), [])
                     continue

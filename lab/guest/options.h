@@ -14,6 +14,7 @@ struct Options {
   Memory::Options memory;
   std::string name;
   std::string socket;
+  std::string disk;
   std::string truth_path;
   std::string control_path;
   std::vector<std::pair<std::string, std::string>> tripwires;

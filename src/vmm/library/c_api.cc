@@ -106,6 +106,11 @@ int pageferry_state_append(pageferry_state* state, const void* data, size_t leng
   return -1;
 }
 
+const void* pageferry_state_data(const pageferry_state* state, size_t* length) {
+  *length = state->bytes.size();
+  return state->bytes.data();
+}
+
 int pageferry_page_is_here(const pageferry_vm* vm, const void* address) {
   return static_cast<const AttachedVm*>(vm)->page_is_here(address) ? 1 : 0;
 }

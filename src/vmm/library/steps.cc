@@ -35,6 +35,7 @@ Result<int> Steps::pause(LedgerNotes& notes) {
 }
 
 Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
+  PF_TRY(fence_.before_pause());
   running_ = false;  // Even a pause that fails may have stopped something.
   PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
   note_when_stopped();
@@ -45,6 +46,7 @@ Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
     return fail("the VM's state exceeds {}, or the VMM's memory", format_size(kMaxStateBytes));
   }
   PF_TRY(saved);
+  PF_TRY(fence_.after_save(state.bytes));
   notes.keep_state(state.bytes);
   return create_memfd("pageferry-state", state.bytes);
 }
@@ -70,17 +72,28 @@ Result<> Steps::load(const Fd& state) {
 
 Result<> Steps::read_and_load(const Fd& state) {
   std::vector<std::byte> bytes = PF_TRY(read_memfd(state, kMaxStateBytes));
+  PF_TRY(fence_.before_load(bytes));
   return run_unless_forbidden(
       "load", true, [&] { return callbacks_.load(context_, bytes.data(), bytes.size()); });
 }
 
 Result<> Steps::resume() {
-  if (running_) return {};
+  if (running_) {
+    saved_.reset();  // The fence may have refused the pause.
+    return {};
+  }
   if (incoming_ && !(loaded_ && *loaded_)) {
     return fail(Error::Kind::kRefused, "the VMM has not loaded a VM, so it has none to resume");
   }
-  saved_.reset();  // Even a resume that fails may have let the VM move on.
-  PF_TRY(run_unless_forbidden("resume", true, [&] { return callbacks_.resume(context_); }));
+  Result<> taken;
+  PF_TRY(run_unless_forbidden("resume", true, [&] {  // Storage can hang just as memory can.
+    taken = fence_.take();
+    if (!taken) return 0;
+    saved_.reset();  // Even a resume that fails may have let the VM move on.
+    fence_.before_resume();
+    return callbacks_.resume(context_);
+  }));
+  PF_TRY(taken);
   running_ = true;
   return {};
 }

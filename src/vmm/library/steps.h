@@ -9,6 +9,7 @@
 #include "os/fd.h"
 #include "pageferry.h"
 #include "vmm/library/ledger_notes.h"
+#include "vmm/library/vm_fence.h"
 
 // What the save callback has appended so far.
 struct pageferry_state {
@@ -18,8 +19,8 @@ struct pageferry_state {
 
 namespace pageferry::vmm {
 
-// Calls the VMM's callbacks, and never repeats a step that is done. All methods but forbid() and
-// ended() belong to the callback thread.
+// Calls the VMM's callbacks, and never repeats a step that is done. All methods but forbid(),
+// fence() and ended() belong to the callback thread.
 class Steps {
  public:
   Steps(const pageferry_options& options, bool incoming)
@@ -28,7 +29,8 @@ class Steps {
         describe_(options.describe),
         context_(options.context),
         incoming_(incoming),
-        running_(!incoming) {}
+        running_(!incoming),
+        fence_(options) {}
 
   // Returns a memfd with the saved state, which stays open until the next resume(). A failure
   // stands until then too.
@@ -38,6 +40,7 @@ class Steps {
   // Returns a memfd with the VMM's traits, which stays open until the next call.
   Result<int> describe();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
+  VmFence& fence() { return fence_; }
   // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
   std::optional<CallbackTimes> take_times() { return std::exchange(times_, {}); }
 
@@ -57,6 +60,7 @@ class Steps {
   void* const context_;
   const bool incoming_;  // At first.
   bool running_;
+  VmFence fence_;
   std::optional<Result<Fd>> saved_;
   std::optional<Result<>> loaded_;
   std::optional<CallbackTimes> times_;

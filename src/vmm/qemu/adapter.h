@@ -6,6 +6,7 @@
 
 #include "base/synchronized.h"
 #include "vmm/qemu/machine.h"
+#include "vmm/qemu/run_fence.h"
 #include "vmm/qemu/safety.h"
 
 // Joins libpageferry's callbacks to the QEMU that this process is.
@@ -29,12 +30,14 @@ class Manager {
 // Like the machine, it lasts until QEMU exits.
 struct Adapter {
   Machine machine;
+  RunFence& fence;
   Manager* manager = nullptr;
   bool arriving = false;
   Synchronized<pageferry_vm*> vm;  // For QEMU's own threads. Null unless it is attached.
   std::mutex starting;             // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
   std::string description;
+  std::string why_no_fence;
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };
 

@@ -1,6 +1,7 @@
 #include "vmm/qemu/run_commands.h"
 
 #include "vmm/qemu/gate.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -23,10 +24,11 @@ Result<> RunCommands::install() {
       [](void* arguments, void* answer, QemuError** error) {
         bool unless_stopped = installed->has_argument_(arguments, kUnlessStopped) != 0;
         installed->drop_argument_(arguments, kUnlessStopped);
-        if (installed->admits_cont(unless_stopped)) installed->qmp_cont_(arguments, answer, error);
+        if (installed->admits_cont(unless_stopped, error))
+          installed->qmp_cont_(arguments, answer, error);
       },
       [](void* monitor, const void* arguments) {
-        if (installed->admits_cont(false)) installed->human_cont_(monitor, arguments);
+        if (installed->admits_cont(false, nullptr)) installed->human_cont_(monitor, arguments);
       }));
   PF_TRY(wrap(
       "system_reset", "hmp_system_reset",
@@ -93,7 +95,7 @@ bool RunCommands::admits_stop() {
   return true;
 }
 
-bool RunCommands::admits_cont(bool unless_stopped) {
+bool RunCommands::admits_cont(bool unless_stopped, QemuError** error) {
   if (unless_stopped && was_stopped_) return false;
   was_stopped_ = false;
   if (is_in("inmigrate")) {
@@ -103,8 +105,13 @@ bool RunCommands::admits_cont(bool unless_stopped) {
   }
   if (gate_.puts_off_cont()) return false;
   // In these two states the command does nothing.
-  if (!is_in("running") && !is_in("finish-migrate")) gate_.await("start");
-  return true;
+  if (is_in("running") || is_in("finish-migrate")) return true;
+  Result<> admitted = admit_cont_();
+  if (admitted) return true;
+  const char* why = admitted.error().message.c_str();
+  if (error == nullptr) say(why);
+  make_error_(error, __FILE__, __LINE__, "RunCommands", "%s", why);
+  return false;
 }
 
 }  // namespace pageferry::qemu

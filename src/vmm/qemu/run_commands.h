@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 
 #include "vmm/qemu/commands.h"
@@ -23,6 +24,9 @@ class RunCommands {
   // For a VM without a manager, before QEMU starts. If it is `incoming`, the other commands are
   // held before any monitor is served.
   void guard_others(bool incoming);
+  // Before QEMU starts. A `cont` that would start the VM fails as `admit` does, which has to wait
+  // at the gate in its place.
+  void ask_before_cont(std::function<Result<>()> admit) { admit_cont_ = std::move(admit); }
   // Call it on QEMU's main thread, before that serves a monitor.
   Result<> install();
 
@@ -47,7 +51,7 @@ class RunCommands {
  private:
   Result<> wrap(const char* name, const char* human_name, QmpHandler*, HumanHandler*);
   // Whether QEMU's own handler is to run.
-  bool admits_cont(bool unless_stopped);
+  bool admits_cont(bool unless_stopped, QemuError** error);
   bool admits_stop();
   // A device may write memory as it is reset, and a page that has arrived is not sent again.
   bool admits_reset() const { return !is_in("inmigrate"); }
@@ -73,6 +77,7 @@ class RunCommands {
   int* starts_after_load_ = link_("autostart");
 
   Gate& gate_;
+  std::function<Result<>()> admit_cont_;
   std::optional<Commands> others_;
   std::optional<Commands> needing_disks_;
   bool is_incoming_ = false;

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/synchronized.h"
+#include "vmm/fence/mark_file.h"
+
+// Keeps a copy of a VM from running once the VM has run elsewhere, by marks on storage that the
+// hosts share. No agent takes part. docs/fence.md has the rules, and lab/model/fence.pml checks
+// them.
+namespace pageferry::fence {
+
+// $PAGEFERRY_FENCE, or else /var/lib/pageferry-fence if that is there. Otherwise it is empty.
+std::string find_directory();
+
+// One VMM's part. Any thread may use it. All methods but why_none() wait for the storage, however
+// slow, and pass over any that fails. So they fail only on evidence of another run, with kRefused.
+class Fence {
+ public:
+  // Who keeps a second VMM from booting on the images while the VM runs.
+  enum class ImageLocks : bool { kOurs, kTheVmms };
+
+  // `ticket` tells apart VMs of one name in `directory`, if it is not 0.
+  Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory);
+
+  // The disks that the VM may write.
+  void set_disks(const std::vector<std::string>& paths);
+  // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
+  std::string why_none() const { return why_none_.load(); }
+  // Takes such a look.
+  void probe();
+
+  // At a source, before the VM stops and once it is saved. The second includes handle_stop().
+  Result<> begin_pause();
+  Result<> handle_saved(std::span<const std::byte> state);
+  // At a destination, before the state is loaded.
+  Result<> expect(std::span<const std::byte> state);
+
+  // Whether this copy could start now.
+  Result<> check();
+  // The same, and if so, nothing else can start before let_go() or handle_stop().
+  Result<> take();
+  void let_go();
+  // take(), and then makes every other copy stale. Call it no sooner than it must be: a copy that
+  // dies after this takes the VM with it. It does nothing if the VM runs.
+  Result<> start();
+  // That second half, which does nothing unless the VM has been taken.
+  void handle_start();
+  // The same for a VM that runs already, whoever holds the lock.
+  void handle_boot();
+  void handle_stop();
+
+ private:
+  struct Place {
+    MarkFile file;
+    bool has_named_copy = false;
+    std::string trouble;
+
+    void note(const Result<>& use) { trouble = use ? "" : use.error().message; }
+  };
+
+  bool holds(const Place& place) const PF_REQUIRES(mutex_);
+  bool matters_for_start(const Place& place) const PF_REQUIRES(mutex_);
+  // Fails as `change` does, or if another holds the lock. It leaves the lock to unlock_unheld().
+  Result<> visit(Place& place, const std::function<Result<>(Mark&)>& change) PF_REQUIRES(mutex_);
+  Result<> check_fresh(Place& place, const Mark& mark) const PF_REQUIRES(mutex_);
+  Result<> check_all() PF_REQUIRES(mutex_);
+  Result<> note_pause() PF_REQUIRES(mutex_);
+  void note_run() PF_REQUIRES(mutex_);
+  void forget_copy() PF_REQUIRES(mutex_);
+  void unlock_unheld() PF_REQUIRES(mutex_);
+  void sum_up_troubles() PF_REQUIRES(mutex_);
+
+  const std::string name_;
+  const uint32_t vm_;
+  const ImageLocks image_locks_;
+  Synchronized<std::string> why_none_;
+
+  CheckedMutex mutex_;
+  std::vector<Place> places_ PF_GUARDED_BY(mutex_);
+  enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
+  bool has_run_ PF_GUARDED_BY(mutex_) = false;
+  Copy copy_ PF_GUARDED_BY(mutex_);  // From a pause or a load until the VM starts here.
+};
+
+}  // namespace pageferry::fence

@@ -1,0 +1,214 @@
+#include "vmm/fence/fence.h"
+
+#include <gmock/gmock.h>
+#include <sys/xattr.h>
+
+#include <memory>
+
+#include "os/scratch_dir.h"
+
+namespace pageferry::fence {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using Vmm = std::unique_ptr<Fence>;
+
+std::span<const std::byte> bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
+std::string refusal(const Result<>& result) { return result ? "" : result.error().message; }
+
+// The mark is on a disk's image, or else in a directory.
+class FenceTest : public testing::TestWithParam<MarkFile::Kind> {
+ protected:
+  static bool uses_image() { return GetParam() == MarkFile::Kind::kImage; }
+
+  Vmm vmm(const std::string& name = "db", const ScratchDir* storage = nullptr) {
+    const ScratchDir& at = storage != nullptr ? *storage : shared_;
+    auto fence = std::make_unique<Fence>(name, 0, Fence::ImageLocks::kOurs,
+                                         uses_image() ? "" : at.path().native());
+    if (uses_image()) fence->set_disks({at.write("disk", "")});
+    return fence;
+  }
+
+  Vmm boot(const std::string& name = "db") {
+    Vmm booted = vmm(name);
+    EXPECT_EQ(refusal(booted->start()), "");
+    return booted;
+  }
+
+  static void pause(const Vmm& source, std::string_view state) {
+    EXPECT_EQ(refusal(source->begin_pause()), "");
+    EXPECT_EQ(refusal(source->handle_saved(bytes(state))), "");
+  }
+
+  Vmm load(std::string_view state, const ScratchDir* storage = nullptr) {
+    Vmm destination = vmm("db", storage);
+    EXPECT_EQ(refusal(destination->expect(bytes(state))), "");
+    return destination;
+  }
+
+  ScratchDir shared_;
+};
+
+TEST_P(FenceTest, OnlyTheFirstCopyToStartRuns) {
+  for (size_t first = 0; first < 3; ++first) {
+    std::vector<Vmm> copies;
+    pause(copies.emplace_back(boot()), "state");
+    copies.push_back(load("state"));
+    copies.push_back(load("state"));
+    EXPECT_EQ(refusal(copies[first]->start()), "");
+    copies.erase(copies.begin() + static_cast<ptrdiff_t>(first));
+    for (const Vmm& other : copies) EXPECT_THAT(refusal(other->start()), HasSubstr("is stale"));
+  }
+}
+
+TEST_P(FenceTest, ABootIsRefusedWhileTheVmRuns) {
+  Vmm running = boot();
+  EXPECT_THAT(refusal(vmm()->start()), HasSubstr("db would run twice: another VMM has locked"));
+  running.reset();
+  boot();
+}
+
+TEST_P(FenceTest, ABootMakesAStateStaleThatHasYetToBeLoaded) {
+  pause(boot(), "state");
+  boot();
+  EXPECT_THAT(refusal(vmm()->expect(bytes("state"))), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, ABootBetweenTheStopAndTheSaveFailsThePause) {
+  Vmm source = boot();
+  ASSERT_TRUE(source->begin_pause());
+  source->handle_stop();
+  Vmm fresh = boot();
+  EXPECT_THAT(refusal(source->handle_saved(bytes("state"))), HasSubstr("has locked"));
+  fresh.reset();
+  EXPECT_THAT(refusal(source->handle_saved(bytes("state"))), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, ACopyThatDiesBeforeItStartsLeavesTheOthersFresh) {
+  Vmm source = boot();
+  pause(source, "state");
+  ASSERT_TRUE(load("state")->take());
+  ASSERT_TRUE(vmm()->take());
+  EXPECT_EQ(refusal(source->start()), "");
+}
+
+TEST_P(FenceTest, AStaleCopyCannotMoveOn) {
+  Vmm source = boot();
+  pause(source, "state");
+  Vmm paused = load("state");
+  ASSERT_TRUE(source->start());
+  source.reset();
+  EXPECT_THAT(refusal(paused->begin_pause()), HasSubstr("is stale"));
+  EXPECT_THAT(refusal(paused->start()), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, AVmWhoseStateNeverChangesMovesAgainAndAgain) {
+  Vmm owner = boot();
+  for (int move = 0; move < 100; ++move) {
+    pause(owner, "state");
+    owner = load("state");
+    ASSERT_EQ(refusal(owner->start()), "");
+  }
+}
+
+TEST_P(FenceTest, ACopyStaysStaleWhenItsPauseHasBeenPushedOut) {
+  Vmm first = boot();
+  pause(first, "first");
+  Vmm unstarted = load("first"), owner = load("first");
+  for (int move = 0; move < 100; ++move) {
+    ASSERT_TRUE(owner->start());
+    pause(owner, std::to_string(move));
+  }
+  EXPECT_THAT(refusal(first->start()), HasSubstr("is stale"));
+  EXPECT_THAT(refusal(unstarted->start()), HasSubstr("is stale"));
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(shared_.path())), 1);
+}
+
+TEST_P(FenceTest, AnotherVmOnTheSameStorageMakesNothingStale) {
+  Vmm source = boot(), other = boot("other");
+  pause(source, "state");
+  for (int move = 0; move < 100; ++move) {
+    pause(other, "state");
+    ASSERT_TRUE(other->start());
+  }
+  EXPECT_EQ(refusal(source->start()), "");
+}
+
+TEST_P(FenceTest, AVmComesBackThroughAHostThatKeepsNoFence) {
+  pause(boot(), "to that host");
+  Vmm back = load("from it"), second_attempt = load("from it");
+  EXPECT_EQ(refusal(back->start()), "");
+  back.reset();
+  EXPECT_THAT(refusal(second_attempt->start()), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, AVmMovesBetweenHostsThatShareNothing) {
+  ScratchDir other;
+  Vmm owner = boot();
+  for (int move = 0; move < 4; ++move) {
+    pause(owner, std::to_string(move));
+    owner = load(std::to_string(move), move % 2 == 0 ? &other : &shared_);
+    ASSERT_EQ(refusal(owner->start()), "");
+  }
+}
+
+TEST_P(FenceTest, StorageThatHasGoneRefusesNothing) {
+  Vmm source = boot();
+  pause(source, "state");
+  EXPECT_EQ(source->why_none(), "");
+  fs::remove_all(shared_.path());
+  EXPECT_EQ(refusal(source->start()), "");
+  EXPECT_THAT(source->why_none(), HasSubstr("No such file"));
+  pause(source, "again");
+}
+
+TEST_P(FenceTest, AMarkThatIsGarbledRefusesNothing) {
+  Vmm source = boot();
+  pause(source, "state");
+  for (size_t size : {size_t{3}, sizeof(Mark), size_t{2000}}) {
+    const std::string junk(size, '\1');
+    shared_.write("db", junk);
+    ::setxattr((shared_ / "disk").c_str(), MarkFile::kAttribute, junk.data(), size, 0);
+    EXPECT_EQ(refusal(source->check()), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Homes, FenceTest,
+                         testing::Values(MarkFile::Kind::kImage, MarkFile::Kind::kOwnFile));
+
+TEST(Fence, OneSharedDiskAmongOthersIsEnough) {
+  ScratchDir storage;
+  fs::create_symlink(storage.write("shared", ""), storage / "alias");
+  auto vmm = [&](const char* local) {
+    auto fence = std::make_unique<Fence>("db", 0, Fence::ImageLocks::kOurs, "");
+    fence->set_disks(
+        {"/dev/null", storage.write(local, ""), storage / "shared", storage / "alias"});
+    return fence;
+  };
+  Vmm source = vmm("a");
+  ASSERT_TRUE(source->start() && source->begin_pause() && source->handle_saved(bytes("state")));
+  ASSERT_TRUE(vmm("c")->start());
+  EXPECT_THAT(refusal(vmm("b")->expect(bytes("state"))), HasSubstr("is stale"));
+  EXPECT_EQ(source->why_none(), "/dev/null is not a plain file");
+}
+
+TEST(Fence, TicketsTellNamesakesApart) {
+  ScratchDir storage;
+  Fence one("db", 1, Fence::ImageLocks::kOurs, storage.path());
+  Fence other("db", 2, Fence::ImageLocks::kOurs, storage.path());
+  EXPECT_TRUE(one.start() && other.start());
+}
+
+TEST(Mark, ItsBytesAreThoseThatEveryReleaseReads) {
+  Mark mark;
+  mark.note_pause(0x33, {.pause = 0x11, .digest = 0x22});
+  mark.note_run(0x33, {});
+  std::string expected(776, '\0');
+  expected.replace(0, 8, "PFFENCE1");
+  expected[8] = 0x11, expected[16] = 0x22, expected[24] = 0x33, expected[28] = 1;
+  EXPECT_TRUE(std::ranges::equal(mark.bytes(), bytes(expected)));
+}
+
+}  // namespace
+}  // namespace pageferry::fence

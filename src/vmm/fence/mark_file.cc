@@ -1,0 +1,102 @@
+#include "vmm/fence/mark_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "os/wait.h"
+
+namespace pageferry::fence {
+namespace {
+
+// Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
+constexpr off_t kFirstLockedByte = off_t{1} << 62;
+// A VMM that only looks at the mark holds the lock for a few round trips.
+constexpr Duration kPatienceForLock = 200ms;
+
+bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
+
+}  // namespace
+
+// Storage that cannot be written can still show that a copy is stale.
+Result<Fd> MarkFile::open() const {
+  // Merely to open a device has udev probe it.
+  if (struct stat about{}; ::stat(path_.c_str(), &about) == 0 && !S_ISREG(about.st_mode))
+    return fail("{} is not a plain file", path_);
+  const int flags = O_CLOEXEC | O_NONBLOCK | (kind_ == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
+  Fd file(::open(path_.c_str(), flags | O_RDWR));
+  if (!file && errno == ENOENT && kind_ == Kind::kOwnFile) {
+    constexpr mode_t kMode = 0660;  // Whatever the umask, for the VMMs of other users.
+    file = Fd(::open(path_.c_str(), flags | O_RDWR | O_CREAT, kMode));
+    if (!file) return fail_errno("making {}", path_);
+    ::fchmod(file.get(), kMode);
+  }
+  if (!file) file = Fd(::open(path_.c_str(), flags | O_RDONLY));
+  if (!file) return fail_errno("opening {}", path_);
+  return file;
+}
+
+Result<> MarkFile::probe() const {
+  MarkFile unlocked(kind_, path_);
+  unlocked.file_ = PF_TRY(open());
+  PF_TRY(unlocked.read());
+  return unlocked.check_writable();
+}
+
+Result<> MarkFile::lock(uint32_t vm) {
+  // The file may have been removed or replaced since.
+  if (struct stat about{}; file_ && ::fstat(file_.get(), &about) == 0 && about.st_nlink > 0)
+    return {};
+  unlock();
+  Fd file = PF_TRY(open());
+  struct flock lock{.l_type = static_cast<short>(is_writable(file) ? F_WRLCK : F_RDLCK),
+                    .l_whence = SEEK_SET,
+                    .l_start = kFirstLockedByte + vm,
+                    .l_len = 1};
+  for (Instant deadline = now() + kPatienceForLock; ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0;) {
+    if (errno != EAGAIN && errno != EACCES) return fail_errno("locking {}", path_);
+    if (now() >= deadline) return fail(Error::Kind::kRefused, "another VMM has locked {}", path_);
+    std::this_thread::sleep_for(1ms);
+  }
+  file_ = std::move(file);
+  return {};
+}
+
+// Closing is not enough while a child of the VMM's has the descriptor too.
+void MarkFile::unlock() {
+  struct flock all{.l_type = F_UNLCK, .l_whence = SEEK_SET};
+  if (file_) ::fcntl(file_.get(), F_OFD_SETLK, &all);
+  file_ = {};
+}
+
+Result<Mark> MarkFile::read() const {
+  std::array<std::byte, sizeof(Mark)> bytes;
+  ssize_t got = kind_ == Kind::kImage
+                    ? ::fgetxattr(file_.get(), kAttribute, bytes.data(), bytes.size())
+                    : ::pread(file_.get(), bytes.data(), bytes.size(), 0);
+  if (got >= 0) return Mark::parse(std::span(bytes).first(got));
+  if (errno == ENODATA || errno == ERANGE) return Mark();
+  if (errno == ENOTSUP) return fail("the storage of {} has no extended attributes", path_);
+  return fail_errno("reading the mark of {}", path_);
+}
+
+// A mark never changes its size, so only the first needs room.
+Result<> MarkFile::write(const Mark& mark) const {
+  PF_TRY(check_writable());
+  std::span bytes = mark.bytes();
+  bool is_written = kind_ == Kind::kImage
+                        ? ::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) == 0
+                        : ::pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
+  if (!is_written) return fail_errno("writing the mark of {}", path_);
+  return {};
+}
+
+Result<> MarkFile::check_writable() const {
+  if (!is_writable(file_)) return fail("{} cannot be written", path_);
+  return {};
+}
+
+}  // namespace pageferry::fence

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "os/fd.h"
+#include "vmm/fence/mark.h"
+
+namespace pageferry::fence {
+
+// One home of a mark: an extended attribute of a disk's image, or a file in the fence's directory.
+// Each call waits for as long as the storage does.
+class MarkFile {
+ public:
+  enum class Kind : bool { kImage, kOwnFile };
+  static constexpr char kAttribute[] = "user.pageferry.fence";
+
+  MarkFile(Kind kind, std::string path) : kind_(kind), path_(std::move(path)) {}
+
+  Kind kind() const { return kind_; }
+  const std::string& path() const { return path_; }
+
+  // Whether it looks as if it could keep a mark.
+  Result<> probe() const;
+
+  // Opens it and takes the VM's lock, unless that is done. An NFS client then reads it afresh. The
+  // error is kRefused only if another holds that lock.
+  Result<> lock(uint32_t vm);
+  void unlock();
+
+  // These need the lock.
+  Result<Mark> read() const;
+  Result<> write(const Mark& mark) const;
+  Result<> check_writable() const;
+
+ private:
+  Result<Fd> open() const;
+
+  Kind kind_;
+  std::string path_;
+  Fd file_;
+};
+
+}  // namespace pageferry::fence

@@ -1,0 +1,74 @@
+#include "vmm/library/vm_fence.h"
+
+#include "base/limits.h"
+#include "os/memfd.h"
+#include "vmm/library/shortage.h"
+
+namespace pageferry::vmm {
+
+using fence::Fence;
+
+VmFence::VmFence(const pageferry_options& options) : options_(options) {
+  if (options.why_no_fence != nullptr) return;
+  fence_.emplace(options.name, options.manager.ticket, Fence::ImageLocks::kOurs,
+                 fence::find_directory());
+}
+
+Result<> VmFence::use(auto step) { return fence_ ? retry_if_short(step) : Result<>(); }
+
+void VmFence::find_disks() {
+  const char* const* path = options_.disks != nullptr ? options_.disks(options_.context) : nullptr;
+  std::vector<std::string> paths;
+  for (; path != nullptr && *path != nullptr; ++path) paths.emplace_back(*path);
+  fence_->set_disks(paths);
+}
+
+Result<> VmFence::begin() {
+  return use([this]() -> Result<> {
+    find_disks();
+    fence_->probe();
+    if ((options_.flags & PAGEFERRY_INCOMING) != 0) return {};
+    if (options_.manager.ticket == 0) return fence_->take();
+    fence_->handle_boot();  // A manager has started its VM already.
+    return {};
+  });
+}
+
+Result<int> VmFence::why_none() {
+  std::string why = fence_ ? fence_->why_none() : options_.why_no_fence(options_.context);
+  why.resize(std::min(why.size(), kMaxReasonBytes));
+  answer_ = PF_TRY(create_memfd("pageferry-fence", std::as_bytes(std::span(why))));
+  return answer_.get();
+}
+
+Result<> VmFence::before_pause() {
+  return use([this] {
+    find_disks();
+    return fence_->begin_pause();
+  });
+}
+
+Result<> VmFence::after_save(std::span<const std::byte> state) {
+  return use([&] { return fence_->handle_saved(state); });
+}
+
+Result<> VmFence::before_load(std::span<const std::byte> state) {
+  return use([&] {
+    find_disks();
+    return fence_->expect(state);
+  });
+}
+
+Result<> VmFence::take() {
+  return use([this] { return fence_->take(); });
+}
+
+void VmFence::before_resume() {
+  if ((options_.flags & PAGEFERRY_TELLS_OF_RUN) == 0) will_run();
+}
+
+void VmFence::will_run() {
+  if (fence_) retry_if_short([this] { fence_->handle_start(); });
+}
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "pageferry.h"
+#include "vmm/fence/fence.h"
+
+namespace pageferry::vmm {
+
+// The fence, as the library keeps it around a VMM's callbacks. It does nothing for a VMM that keeps
+// its own. Any thread may use it.
+class VmFence {
+ public:
+  explicit VmFence(const pageferry_options& options);
+
+  // As the VMM attaches. A VM that is to boot is taken, and will_run() follows.
+  Result<> begin();
+  // Returns a memfd with that text, which stays open until the next call, of the same thread.
+  Result<int> why_none();
+
+  Result<> before_pause();
+  Result<> after_save(std::span<const std::byte> state);
+  Result<> before_load(std::span<const std::byte> state);
+  Result<> take();
+  // The mark has to follow the ledger's note that the VM runs, or it could refuse a copy that the
+  // agents rightly fall back on. So a VMM that tells of its run gets the mark only then.
+  void before_resume();
+  void will_run();
+
+ private:
+  Result<> use(auto step);
+  void find_disks();
+
+  const pageferry_options options_;  // Only its callbacks and flags last.
+  std::optional<fence::Fence> fence_;
+  Fd answer_;
+};
+
+}  // namespace pageferry::vmm

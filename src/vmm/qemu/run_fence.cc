@@ -1,0 +1,94 @@
+#include "vmm/qemu/run_fence.h"
+
+#include <climits>
+#include <thread>
+
+#include "vmm/qemu/inventory.h"
+#include "vmm/qemu/safety.h"
+
+namespace pageferry::qemu {
+namespace {
+
+constexpr Duration kBetweenLooks = 100ms;
+
+// Each host has its own copy of a firmware's variables.
+bool is_disk_to_mark(const Json& drive) {
+  return drive.contains("qdev") && !drive.value("qdev", "").starts_with("/machine/system.flash") &&
+         drive.contains("inserted") && !drive["inserted"].value("ro", false);
+}
+
+}  // namespace
+
+void RunFence::install(Gate& gate) {
+  gate.commands().ask_before_cont(
+      [this, &gate] { return catching([&] { return admit_cont(gate); }); });
+  // This comes just after the gate, where the ledger notes the run, and before any device starts.
+  using Handler = void(void* context, bool running, int state);
+  exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio")(
+      [](void* context, bool running, int) {
+        MemoryPatience patience;
+        auto& self = *static_cast<RunFence*>(context);
+        running ? self.pass() : self.handle_stop();
+      },
+      this, INT_MIN);
+}
+
+void RunFence::find_disks() {
+  std::vector<std::string> disks;
+  {
+    BigLock lock(qemu_);
+    disks = list_disks();
+  }
+  set_disks(disks);
+  knows_disks_ = true;
+}
+
+Result<> RunFence::take_for_resume() {
+  Result<> taken = take();
+  has_refused_resume_ = !taken;
+  return taken;
+}
+
+// `cont` takes the disks, and may write to them, before pass() is reached.
+Result<> RunFence::admit_cont(Gate& gate) {
+  if (has_refused_resume_) PF_TRY(check());
+  gate.await("start");
+  return check();
+}
+
+// QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
+// race.
+void RunFence::pass() {
+  if (!knows_disks_.exchange(true)) set_disks(list_disks());
+  for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
+    Result<> started = start();
+    if (started) return;
+    if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
+  }
+}
+
+// No monitor can be asked while QEMU starts the VM.
+std::vector<std::string> RunFence::list_disks() {
+  auto list = [&]() -> Result<std::vector<std::string>> {
+    PF_TRY(link_.check());
+    void* answer = nullptr;
+    void* arguments = make_arguments_();
+    query_block_(arguments, &answer, nullptr);
+    free_arguments_(arguments);
+    if (answer == nullptr) return fail("QEMU cannot list its disks");
+    char** text = to_json_(answer);
+    const Json drives = Json::parse(*text, nullptr, false);
+    free_string_(text, 1);
+    free_list_(answer);
+    std::vector<std::string> files;
+    for (const Json& drive : drives) {
+      if (is_disk_to_mark(drive)) files.push_back(file_of(drive["inserted"].at("image")));
+    }
+    return files;
+  };
+  Result<std::vector<std::string>> files = catching(list);
+  if (!files) say({"the VM's disks get no fence: ", files.error().message});
+  return std::move(files).value_or(std::vector<std::string>());
+}
+
+}  // namespace pageferry::qemu

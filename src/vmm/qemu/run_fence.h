@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+
+#include "vmm/fence/fence.h"
+#include "vmm/qemu/gate.h"
+
+namespace pageferry::qemu {
+
+// Puts the fence ahead of every start of the VM, whoever asks for it, and whether or not the VM is
+// attached. It lasts until QEMU exits.
+//
+// QEMU's own locks keep a second QEMU off the images, so the mark is set once QEMU has those. The
+// lock in the fence's directory is held only while the VM runs, since QEMU's own migration starts
+// the VM elsewhere while this process lives.
+class RunFence final : public fence::Fence {
+ public:
+  RunFence(std::string name, uint64_t ticket)
+      : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory()) {}
+
+  // Call it before main(), once the gate is installed.
+  void install(Gate& gate);
+
+  // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
+  void find_disks();
+  // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
+  // there.
+  Result<> take_for_resume();
+
+ private:
+  // QEMU calls these with its big lock.
+  Result<> admit_cont(Gate& gate);
+  void pass();
+  std::vector<std::string> list_disks();
+
+  Linker link_;
+  void (*query_block_)(void* arguments, void** answer,
+                       QemuError** error) = link_("qmp_marshal_query_block");
+  char** (*to_json_)(void* object) = link_("qobject_to_json");  // A GString begins with its text.
+  char* (*free_string_)(char** string, int with_text) = link_("g_string_free");
+  void* (*make_arguments_)() = link_("qdict_new");
+  void (*free_arguments_)(void* arguments) = link_("qdict_unref");
+  void (*free_list_)(void* list) = link_("qlist_unref");
+
+  const Exports qemu_;
+  std::atomic<bool> knows_disks_ = false;
+  std::atomic<bool> has_refused_resume_ = false;
+};
+
+}  // namespace pageferry::qemu

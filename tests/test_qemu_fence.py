@@ -1,0 +1,180 @@
+"""The fence under QEMU and libvirt, where it needs no setting if the images are shared."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from counting import Counting
+from fleets import happens
+from libvirt import Cloud, VirshError
+from qemu.versions import QEMU
+from relay import Relay
+from released import taken_from
+from rig import RigError, wait_until
+from test_fence import ATTRIBUTE, end, why_no_fence
+from test_libvirt import booted, held_at_the_offer, moved
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+
+@pytest.fixture(params=["image", "directory"])
+def fenced(request, rig, disk, monkeypatch):
+    """QEMU's options for a VM with a fence."""
+    if request.param == "image":
+        return disk
+    (rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(rig.directory / "fence"))
+    return []
+
+
+@contextlib.contextmanager
+def loaded(rig, a, b, qemu, options):
+    """Yields both QEMUs and the move, whose source has not heard that all is at the destination."""
+    leaving, arriving = Counting(rig, a, qemu, *options), Counting(
+        rig, b, qemu, *options, incoming=True
+    )
+    leaving.await_counting()
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        move = a.migrate("db1", relay, precopy_passes=1).id
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
+        a.wait(move, lambda now: now.remaining_bytes == 0)
+        yield leaving, arriving, move, relay
+
+
+def boot_and_shut_down(rig, qemu, options):
+    fresh = Counting(rig, rig.host("c"), qemu, *options)
+    fresh.await_counting()
+    fresh.process.signal(15)
+    fresh.process.wait()
+
+
+def move_on(rig, source, to, qemu, options):
+    there = Counting(rig, to, qemu, *options, incoming=True)
+    move = source.migrate("db1", to).id
+    assert source.wait(move).outcome == to.wait(move).outcome == "completed"
+    wait_until(lambda: not source.vms(), "the source's QEMU to exit")
+    return there
+
+
+@pytest.mark.parametrize("copy", ["source", "destination"])
+def test_no_copy_runs_after_a_boot_on_a_third_host(rig, a, b, qemu, fenced, copy):
+    with loaded(rig, a, b, qemu, fenced) as (leaving, arriving, move, relay):
+        boot_and_shut_down(rig, qemu, fenced)
+        stale = leaving if copy == "source" else arriving
+        before = stale.count()
+        a.cli("cancel", move) if copy == "source" else relay.release()
+        wait_until(lambda: "this copy is stale" in stale.log.read_text(), "the refusal")
+        with pytest.raises(RigError, match="this copy is stale"):
+            stale.monitor.execute("cont")
+        stale.human("cont")
+        assert not happens(lambda: stale.count() != before, 1) and stale.status() != "running"
+        # It has left the disks alone.
+        Counting(rig, rig.host("d"), qemu, *fenced).await_counting()
+
+
+def test_a_qemu_that_never_started_the_vm_makes_nothing_stale(rig, a, b, qemu, fenced):
+    with loaded(rig, a, b, qemu, fenced) as (_, arriving, move, relay):
+        end(Counting(rig, rig.host("c"), qemu, *fenced, "-S"))
+        relay.release()
+        assert b.wait(move).outcome == "completed"
+        arriving.await_counting()
+
+
+def test_a_cancel_in_the_pause_is_not_refused(rig, a, b, qemu, fenced):
+    with loaded(rig, a, b, qemu, fenced) as (leaving, _, move, _):
+        a.cancel(move)
+        leaving.await_counting()
+
+
+def test_a_vm_moves_running_and_paused_again_and_again(rig, a, b, qemu, fenced):
+    vm = Counting(rig, a, qemu, *fenced)
+    assert why_no_fence(a, "db1") == ""
+    for command in ["cont", "stop", "stop", "stop", "cont"]:
+        vm.monitor.execute(command)
+        vm, a, b = move_on(rig, a, b, qemu, fenced), b, a
+    vm.await_counting()
+    assert why_no_fence(a, "db1") == ""
+
+
+def test_the_directory_refuses_a_boot_while_the_vm_runs(rig, a, b, monkeypatch):
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(rig.directory))
+    first = Counting(rig, a, QEMU)
+    moved_on = move_on(rig, a, b, QEMU, [])
+    assert first.start_again().wait() == 5 and "would run twice" in first.log.read_text()
+    end(moved_on)
+    Counting(rig, a, QEMU).await_counting()
+
+
+def test_a_vm_that_arrived_paused_and_is_stale_cannot_move_on(rig, a, b, monkeypatch):
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(rig.directory))
+    Counting(rig, a, QEMU).monitor.execute("stop")
+    paused = move_on(rig, a, b, QEMU, [])
+    boot_and_shut_down(rig, QEMU, [])
+    Counting(rig, a, QEMU, incoming=True)
+    assert b.wait(b.migrate("db1", a).id).outcome == "failed"
+    with pytest.raises(RigError, match="this copy is stale"):
+        paused.monitor.execute("cont")
+
+
+def test_the_mark_follows_a_snapshot_to_the_new_image(rig, a, b, disk):
+    overlay = rig.directory / "overlay.qcow2"
+    leaving = Counting(rig, a, QEMU, *disk)
+    leaving.monitor.execute(
+        "blockdev-snapshot-sync", {"device": "virtio0", "snapshot-file": str(overlay)}
+    )
+    move_on(rig, a, b, QEMU, ["-drive", f"file={overlay},if=virtio"]).await_counting()
+    assert ATTRIBUTE in os.listxattr(overlay)
+    assert ATTRIBUTE not in os.listxattr(rig.directory / "disk.qcow2")
+
+
+def test_an_image_that_is_only_read_gets_no_mark(rig, a, b, disk):
+    options = [disk[0], disk[1] + ",readonly=on"]
+    Counting(rig, a, QEMU, *options)
+    assert "no disk image" in why_no_fence(a, "db1")
+    move_on(rig, a, b, QEMU, options).await_counting()
+    assert ATTRIBUTE not in os.listxattr(rig.directory / "disk.qcow2")
+
+
+def test_a_disk_that_is_no_file_has_no_fence(rig, a, disk):
+    Counting(rig, a, QEMU, *disk, "-drive", "file=null-co://,format=raw,if=virtio")
+    assert "null-co" in why_no_fence(a, "db1")
+
+
+def test_a_vm_goes_through_a_qemu_with_the_released_adapter(rig, a, b, fenced, programs):
+    with taken_from(rig, programs["released"]):
+        old = rig.host("old")
+    Counting(rig, here := a, QEMU, *fenced)
+    for there in [b, old, a, old, b]:
+        move_on(rig, here, there, QEMU, fenced).await_counting()
+        here = there
+
+
+def test_a_domain_has_a_fence_though_qemu_is_unprivileged(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    domain = booted(cloud)
+    assert why_no_fence(alpha.agent, "db1") == ""
+    moved(domain, alpha, beta)
+    moved(domain, beta, alpha, "--suspend")
+    alpha.virsh("resume", "db1")
+    domain.audit()
+    assert ATTRIBUTE in os.listxattr(domain.disk)
+
+
+def test_an_offered_domain_does_not_run_after_a_boot_on_a_third_host(rig):
+    alpha, beta, gamma = (cloud := Cloud(rig)).hosts("alpha", "beta", "gamma")
+    domain = booted(cloud)
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
+    wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to go on")
+    gamma.agent.kill()
+    gamma.virsh("create", domain.xml())
+    gamma.virsh("destroy", "db1")
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    wait_until(lambda: "this copy is stale" in beta.domain_log("db1"), "the refusal")
+    with pytest.raises(VirshError):
+        beta.virsh("resume", "db1")
+    assert beta.virsh("domstate", "db1") == "paused"
+    domain.boot(gamma)
