@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kCalledOffOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kShutDownOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -127,6 +127,10 @@ std::atomic_ref<uint64_t> Ledger::keeper() const {
 
 bool Ledger::is_called_off() const {
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kCalledOffOffset)) == 1;
+}
+
+bool Ledger::is_shut_down() const {
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kShutDownOffset)) == 1;
 }
 
 RunNote Ledger::run_note() const {

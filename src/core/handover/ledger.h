@@ -172,6 +172,7 @@ class Ledger : public BlockLedger {
   // Only what operators are shown depends on it.
   RunNote run_note() const;
   bool is_called_off() const;  // By the VM's manager, as a source's VMM has noted.
+  bool is_shut_down() const;   // Likewise.
 
  private:
   struct Header;
