@@ -1,6 +1,7 @@
 #pragma once
 
 #include "vmm/libvirt/job.h"
+#include "vmm/libvirt/logbook.h"
 
 namespace pageferry::libvirt {
 
@@ -19,7 +20,8 @@ class Departure final : public Job {
   // Fails only if the domain's definition or the move's flags call for QEMU's own migration.
   // `command` is libvirt's `migrate`, and `destination` is empty if that names none that we know.
   static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
-                                                  const Json& command, std::string destination);
+                                                  Logbook& logbook, const Json& command,
+                                                  std::string destination);
 
   Answer answer(const std::string& command) override;
   void handle_connection();
@@ -35,7 +37,8 @@ class Departure final : public Job {
   const std::optional<std::string>& obstacle() const { return obstacle_; }
 
  private:
-  Departure(Domain& domain, const Preferences& preferences) : Job(domain, preferences) {}
+  Departure(Domain& domain, const Preferences& preferences, Logbook& logbook)
+      : Job(domain, preferences), logbook_(logbook) {}
 
   Answer answer_cancel();
   Json refuse_as_handed_over() const;
@@ -64,6 +67,7 @@ class Departure final : public Job {
     return is_in(PAGEFERRY_PHASE_HANDED_OVER) || is_in(PAGEFERRY_PHASE_COMPLETED);
   }
 
+  Logbook& logbook_;
   Json arguments_;  // Of libvirt's `migrate`.
   std::string destination_;
   uint64_t request_ = 0;

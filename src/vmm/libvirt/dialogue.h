@@ -11,6 +11,9 @@ namespace pageferry::libvirt {
 // to a migration that runs on pageferry. It has no sockets or threads.
 class Dialogue {
  public:
+  // The id of the question that it puts to QEMU now and then.
+  static constexpr const char* kBlockersId = "pageferry-blockers";
+
   // `incoming` is whether QEMU waits for a VM.
   Dialogue(Domain& domain, bool incoming) : domain_(domain), incoming_(incoming) {}
 
@@ -25,6 +28,7 @@ class Dialogue {
   void handle_progress(const Progress& progress);
   void handle_resumed();
   void handle_stream();
+  void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.
   Instant handle_time();
 
@@ -48,6 +52,8 @@ class Dialogue {
   void pass_on_reply(Json reply, const std::string& line);
   void handle_own_reply(const Json& reply);
   void handle_postcopy_refused(const std::string& why);
+  Instant ask_for_blockers();
+  void handle_blockers(const Json& reasons);
   // Null unless the latest migration was on pageferry.
   Job* job();
 
@@ -57,6 +63,10 @@ class Dialogue {
   std::string why_native_;      // Of the latest migration, unless `departure_` knows.
   std::optional<Json> doomed_;  // Takes the place of QEMU's reply to `migrate-incoming`.
   bool memory_may_differ_ = false;
+  Instant blockers_due_;  // kNever while QEMU has the question.
+  bool blockers_may_differ_ = false;
+  std::string blocker_;
+  Logbook logbook_{domain_};
   std::string greeting_;
   bool negotiated_ = false;  // On libvirt's present connection.
   std::optional<Command> command_;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/result.h"
 #include "base/units.h"
 #include "pageferry.h"
+#include "vmm/facts/facts.h"
 #include "vmm/libvirt/qmp.h"
 
 namespace pageferry::libvirt {
@@ -40,6 +42,8 @@ class Domain {
   virtual void pass_to_qemu(std::string_view line) = 0;
   virtual void send_to_qemu(std::string_view line) = 0;
 
+  // Changes what the agent is told of the domain, attached or not.
+  virtual void tell(const std::function<void(vmm::Facts&)>& change) = 0;
   // Fails if no agent is there. Progress goes to Dialogue::handle_progress().
   virtual Result<> steer(const pageferry_orders& orders) = 0;
   // Returns once the adapter has put QEMU's migration settings back.

@@ -9,11 +9,11 @@
 #include "os/reboot_notice.h"
 #include "vmm/libvirt/domain.h"
 #include "vmm/qemu/safety.h"
+#include "vmm/qemu/teller.h"
 
 namespace pageferry::libvirt {
 namespace {
 
-constexpr const char* kUsualSocket = "/run/pageferry/vmm.sock";
 constexpr const char* kOrders = "PAGEFERRY_LIBVIRT_ORDERS";
 
 // Nothing would be there to keep QEMU's own migration from sending memory in the clear.
@@ -35,8 +35,7 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   // libvirt's probes have no UUID.
   if (!domain && std::ranges::count(command, "-uuid") == 0) return qemu::exec(std::move(command));
   // libvirt has listed the domain by now.
-  const char* socket = std::getenv("PAGEFERRY_VMM_SOCKET");
-  PF_TRY(reboot_notice::check_none(socket != nullptr && *socket != '\0' ? socket : kUsualSocket));
+  PF_TRY(reboot_notice::check_none(qemu::usual_vmm_socket()));
   if (!domain) return exec_without_proxy(std::move(command), "its monitor was not found");
   if (Result<> found = qemu::check_adapter(adapter); !found) {
     return exec_without_proxy(std::move(command), found.error().message);

@@ -16,6 +16,7 @@
 #include "vmm/libvirt/line_socket.h"
 #include "vmm/libvirt/managed_vm.h"
 #include "vmm/libvirt/migration_port.h"
+#include "vmm/qemu/teller.h"
 
 namespace pageferry::libvirt {
 namespace {
@@ -30,6 +31,7 @@ class Proxy final : private Domain {
   explicit Proxy(const Orders& orders)
       : listener_(orders.domain.listener),
         qemu_socket_(orders.libvirt_monitor),
+        teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor)),
         dialogue_(*this, orders.domain.incoming) {}
 
@@ -50,6 +52,7 @@ class Proxy final : private Domain {
   void pass_to_qemu(std::string_view line) override { qemu_.send(line, std::move(commands_fd_)); }
   void send_to_qemu(std::string_view line) override { qemu_.send(line); }
 
+  void tell(const std::function<void(vmm::Facts&)>& change) override { teller_.tell(change); }
   Result<> steer(const pageferry_orders& orders) override { return vm_.steer(orders); }
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
@@ -80,12 +83,14 @@ class Proxy final : private Domain {
   Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
   Fd connection_;  // libvirt's, to the other QEMU.
+  qemu::Teller teller_;
   ManagedVm vm_;
   Dialogue dialogue_;
   std::promise<void> ended_;
 };
 
 void Proxy::run() {
+  teller_.begin();
   for (;;) {
     Result<bool> goes_on = qemu::catching([&]() -> Result<bool> { return take_turn(); });
     if (goes_on && !*goes_on) break;
@@ -94,6 +99,7 @@ void Proxy::run() {
     qemu::say(goes_on.error().message);
     std::this_thread::sleep_for(kRestAfterFailure);
   }
+  dialogue_.handle_exit();
   if (libvirt_) libvirt_->flush();
   ended_.set_value();
 }

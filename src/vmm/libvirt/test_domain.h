@@ -74,6 +74,8 @@ class TestDomain : private Domain {
   Lines to_libvirt;
   Lines to_qemu;
   std::vector<uint64_t> passes;  // That libvirt was told of.
+  int questions_for_blockers = 0;
+  vmm::Facts facts;
   Json last_reply;
   Json last_passed;
   std::string logged;
@@ -104,8 +106,14 @@ class TestDomain : private Domain {
     passed_id_ = text_in(last_passed, "id");
   }
   void send_to_qemu(std::string_view line) override {
-    to_qemu.push_back(text_in(parse(line), "execute"));
+    Json command = parse(line);
+    if (command["id"] == Dialogue::kBlockersId) {
+      ++questions_for_blockers;
+    } else {
+      to_qemu.push_back(text_in(command, "execute"));
+    }
   }
+  void tell(const std::function<void(vmm::Facts&)>& change) override { change(facts); }
 
   Result<> steer(const pageferry_orders& given) override {
     if (agent) orders = given;
