@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: Migrations from {{ $labels.instance }} keep failing.
 
+      - alert: PageferryMovedByQemu
+        expr: increase(pageferry_migrations_not_carried_total{mover="qemu"}[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: QEMU's own migration was used for a domain of {{ $labels.instance }}.
+
       # Storms of faults take wire time, so this is far above the 5 ms of a lone fault. A 1 GiB page
       # takes 344 ms at 25 Gbit. Scale both limits for a slower link.
       - alert: PageferryFaultsSlow

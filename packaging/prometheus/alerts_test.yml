@@ -101,6 +101,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pageferry_migrations_not_carried_total{instance="a",mover="qemu"}', values: 0x5 1x5}
+      - {series: 'pageferry_migrations_not_carried_total{instance="a",mover="none"}', values: 0+1x11}
+    alert_rule_test:
+      - {alertname: PageferryMovedByQemu, eval_time: 5m}
+      - alertname: PageferryMovedByQemu
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, mover: qemu}
+            exp_annotations: {summary: "QEMU's own migration was used for a domain of a."}
+
+  - interval: 1m
+    input_series:
       - {series: 'pageferry_fault_duration_seconds_bucket{instance="a",page="2MiB",le="0.25"}', values: 0+90x15}
       - {series: 'pageferry_fault_duration_seconds_bucket{instance="a",page="2MiB",le="0.5"}', values: 0+100x15}
       - {series: 'pageferry_fault_duration_seconds_bucket{instance="a",page="2MiB",le="+Inf"}', values: 0+100x15}

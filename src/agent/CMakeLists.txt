@@ -51,10 +51,14 @@ pageferry_library(agent
     dry_run/inquiry.cc
     dry_run/sampler.cc
     api/api_server.cc
+    libvirt/attempts.cc
     libvirt/domains.cc
+    libvirt/facts_listener.cc
+    libvirt/last_words.cc
     libvirt/libvirt_control.cc
     libvirt/libvirtd.cc
     libvirt/order_file.cc libvirt/ordered_move.cc
+    libvirt/postcopy_orders.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
     membership/planner_call.cc
@@ -66,7 +70,7 @@ pageferry_library(agent
     examination.cc
     sockets.cc
     startable.cc
-  LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm PkgConfig::XXHASH ${GRPC_REFLECTION})
+  LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm pf_facts PkgConfig::XXHASH ${GRPC_REFLECTION})
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")

@@ -82,6 +82,7 @@ v1::Examination examine_agent(const Config& config, const AgentState& state) {
   note("migration.sources", check_sources(config));
   note("launcher", check_program(config.launcher.command));
   note("migrate_command", check_program(config.libvirt.migrate_command));
+  note("postcopy_command", check_program(config.libvirt.postcopy_command));
   note("limits", check_headroom_for_migration(0));
   note("arrivals", state.takes_vms, /*is_problem=*/false);
   note("libvirtd", check_libvirtd(config), /*is_problem=*/false);

@@ -78,7 +78,9 @@ OrFailure<v1::Traces> Client::traces(const std::string& id_or_vm) {
 }
 
 OrFailure<v1::ListMigrationsResponse> Client::migrations() {
-  return call(&Stub::ListMigrations, v1::ListMigrationsRequest());
+  v1::ListMigrationsRequest request;
+  request.set_with_attempts(true);
+  return call(&Stub::ListMigrations, request);
 }
 
 OrFailure<v1::ListVmsResponse> Client::vms() { return call(&Stub::ListVms, v1::ListVmsRequest()); }

@@ -14,6 +14,8 @@ namespace {
 
 using enum ExitCode;
 
+// Longer than the agent gives it.
+constexpr Duration kTimeForLibvirt = 5s;
 constexpr Duration kResumeWait = 3s;
 
 Client client_for(const Options& options) {
@@ -26,10 +28,23 @@ ExitCode report(const Options& options, const google::protobuf::Message& answer,
   return kOk;
 }
 
+// libvirt runs a domain again only after the agents have ended its move, if it does.
+v1::Migration await_libvirt(Client& client, v1::Migration ended) {
+  for (Instant deadline = now() + kTimeForLibvirt;
+       ended.guest() == v1::GUEST_PAUSED_BY_MOVE && !ended.still_paused();) {
+    std::this_thread::sleep_for(20ms);
+    ended = client.status(ended.id(), kResumeWait).value_or(ended);
+    if (now() >= deadline && ended.guest() == v1::GUEST_PAUSED_BY_MOVE)
+      ended.set_still_paused(true);
+  }
+  return ended;
+}
+
 // Somebody else's move of a domain may overtake an order, which then tells of that one.
 Exit follow(const Options& options, Client& client, const v1::Migration& first,
             bool is_order = false) {
   v1::Migration last = PF_TRY(watch(client, first, options.patience, *make_display(options.json)));
+  last = await_libvirt(client, std::move(last));
   report(options, last, summary(last));
   if (last.still_paused() || last.arrived_stopped()) return kStillPaused;
   switch (last.outcome()) {

@@ -24,6 +24,16 @@ std::string direction_of(const v1::Migration& m) {
   return (m.role() == v1::ROLE_DESTINATION ? "from " : "to ") + m.peer();
 }
 
+bool is_paused(const v1::Migration& m) {
+  return m.guest() == v1::GUEST_PAUSED || m.guest() == v1::GUEST_PAUSED_BY_MOVE;
+}
+
+std::string mover_of(const v1::Migration& m) {
+  if (m.mover() != v1::MOVER_QEMU) return "";
+  if (m.mover_reason().empty()) return "QEMU's own migration";
+  return "QEMU's own migration, because " + m.mover_reason();
+}
+
 std::string headline(const v1::Migration& m) {
   if (m.runs_twice() && m.outcome() == v1::OUTCOME_COMPLETED) {
     return fmt::format("{} RUNS TWICE: it was sent to {}, but {}. Stop both at once.", m.vm(),
@@ -33,7 +43,10 @@ std::string headline(const v1::Migration& m) {
     return fmt::format("{} RUNS TWICE: it stayed here, and also runs on {}. Stop both at once.",
                        m.vm(), m.peer());
   }
+  if (m.shut_down())
+    return fmt::format("{} was shut down on its way {}. Nothing is lost.", m.vm(), direction_of(m));
   std::string stays = fmt::format("{} runs on at the source.", m.vm());
+  if (is_paused(m)) stays = fmt::format("{} stays at the source.", m.vm());
   if (m.still_paused()) {
     stays =
         fmt::format("{} is STILL PAUSED at the source. `pageferry cancel {}` tries to resume it.",
@@ -112,6 +125,13 @@ std::string transferred_of(const v1::Migration& m) {
   return text + (m.tls() ? ", with TLS" : ", NOT ENCRYPTED");
 }
 
+// Only QEMU tells whether its VM is paused, and for a domain libvirtd does too.
+std::string state_of_vm(const v1::Vm& vm) {
+  if (vm.state() != v1::Vm::STATE_RUNNING) return word_of(v1::Vm::State_Name(vm.state()));
+  if (vm.managed() && !vm.has_paused()) return "running or paused";
+  return vm.paused() ? "paused" : "running";
+}
+
 // pageferry cannot carry a domain whose QEMU is not attached.
 std::string manager_of(const v1::Vm& vm) {
   if (!vm.managed()) return "";
@@ -148,8 +168,10 @@ std::string route_of(const v1::Migration& m) { return m.vm() + " " + direction_o
 
 std::string state_of(const v1::Migration& m) {
   if (m.runs_twice()) return "RUNS TWICE";
+  if (m.shut_down()) return "shut down";
   if (has_ended(m)) return word_of(v1::Outcome_Name(m.outcome()));
-  if (m.phase() == v1::PHASE_PRECOPY) return fmt::format("precopy, pass {}", m.passes() + 1);
+  if (m.phase() == v1::PHASE_PRECOPY && m.mover() == v1::MOVER_PAGEFERRY)
+    return fmt::format("precopy, pass {}", m.passes() + 1);
   return word_of(v1::Phase_Name(m.phase()));
 }
 
@@ -209,6 +231,8 @@ std::string summary(const v1::Migration& m) {
     if (wanted && !value.empty()) text += labelled(label, value);
   };
   add("reason", m.reason());
+  add("mover", mover_of(m));
+  add("guest", "paused now", is_paused(m));
   add("waiting for", m.waiting_for());
   add("pace", pace_of(m));
   add("link",
@@ -228,6 +252,7 @@ std::string summary(const v1::Migration& m) {
   add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
   add("blackout", "not known here; ask " + m.peer(), m.blackout_is_unknown() && has_ended(m));
   add("postcopy", postcopy_of(m));
+  add("postcopy", m.postcopy_note());
   add("faults", faults_of(m));
   add("lending", lending_of(m.lending()), m.has_lending());
   add("reconnects", std::to_string(m.reconnects()), m.reconnects() > 0);
@@ -239,12 +264,13 @@ std::string summary(const v1::Migration& m) {
 
 std::string table(const v1::ListMigrationsResponse& list) {
   if (list.migrations().empty()) return "No migrations.\n";
-  std::vector<Row> rows = {{"ID", "VM", "PEER", "STATE", "DONE", "MEMORY", "STARTED", "TIME"}};
+  std::vector<Row> rows = {
+      {"ID", "VM", "PEER", "STATE", "DONE", "MEMORY", "STARTED", "TIME", "MOVER"}};
   for (const v1::Migration& m : list.migrations()) {
     bool waiting = !has_ended(m) && !m.waiting_for().empty();
     rows.push_back({m.id(), m.vm(), direction_of(m), state_of(m) + (waiting ? " (waiting)" : ""),
                     percent_of(m), format_size(m.memory_bytes()), started_of(m),
-                    seconds(m.total_s())});
+                    seconds(m.total_s()), word_of(v1::Mover_Name(m.mover()))});
   }
   return align(rows);
 }
@@ -254,15 +280,18 @@ std::string table(const v1::ListVmsResponse& list) {
       list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
   if (list.vms().empty()) return "No VMM is attached.\n" + doubt;
   std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY"}};
+  std::string blocked;
   for (const v1::Vm& vm : list.vms()) {
     std::vector<RegionShape> shapes;
     for (const v1::Region& region : vm.regions()) {
       shapes.push_back({region.bytes(), region.page_bytes()});
     }
-    rows.push_back({vm.name(), word_of(v1::Vm::State_Name(vm.state())) + manager_of(vm),
-                    std::to_string(vm.pid()), describe(shapes)});
+    rows.push_back(
+        {vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()), describe(shapes)});
+    if (!vm.blocker().empty())
+      blocked += fmt::format("QEMU cannot migrate {}: {}\n", vm.name(), vm.blocker());
   }
-  return align(rows) + doubt;
+  return align(rows) + blocked + doubt;
 }
 
 std::string json_line(const google::protobuf::Message& message) {

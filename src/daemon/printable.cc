@@ -17,6 +17,7 @@ v1::Migration printable(v1::Migration migration) {
   migration.set_peer(printable(migration.peer()));
   migration.set_reason(printable(migration.reason()));
   migration.set_waiting_for(printable(migration.waiting_for()));
+  migration.set_postcopy_note(printable(migration.postcopy_note()));
   return migration;
 }
 

@@ -190,11 +190,14 @@ class Service final : public v1::Agent::Service {
     });
   }
 
-  Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*,
+  Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest* request,
                         v1::ListMigrationsResponse* reply) override {
-    for (v1::Migration& migration : control_.migrations()) {
-      *reply->add_migrations() = printable(std::move(migration));
+    std::vector<v1::Migration> all = control_.migrations();
+    if (request->with_attempts()) {
+      std::ranges::move(control_.attempts(), std::back_inserter(all));
+      std::ranges::stable_sort(all, {}, &v1::Migration::started_unix_ms);
     }
+    for (v1::Migration& migration : all) *reply->add_migrations() = printable(std::move(migration));
     return Status::OK;
   }
 

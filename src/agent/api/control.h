@@ -41,6 +41,10 @@ class Control {
     return v1::Traces();
   }
   virtual std::vector<v1::Migration> migrations() = 0;
+  // The moves of libvirt's domains that this host has neither carried nor ordered, oldest first.
+  virtual std::vector<v1::Migration> attempts() { return {}; }
+  // For the metrics, of a move that the agent has not carried.
+  virtual void count_ending(const v1::Migration& /*ended*/) {}
   virtual std::vector<v1::Vm> vms() = 0;
   // Fails unless the host is known to have no VMM but those of `vms`. By default it has none.
   virtual Result<> check_all_among(std::span<const v1::Vm> /*vms*/) { return {}; }

@@ -110,6 +110,13 @@ struct Config {
     // measure. It is off because whatever manages libvirt, such as Nova, would not know of those
     // moves. Set it if nothing else places domains. See journal/decisions/libvirt-drains.md.
     std::vector<std::string> migrate_command;
+    // Has a domain's manager order postcopy. It gets the domain's UUID as its last argument, when
+    // precopy has done what it can and the move permits postcopy. Empty: the manager chooses when.
+    // With one, a guest that outruns the link moves without being slowed, and no timer has to be
+    // guessed. It is off because only the operator knows who manages the domains, and an order
+    // behind that manager's back has run a VM twice. Set it wherever moves permit postcopy. See
+    // journal/decisions/postcopy-by-the-managers-order.md.
+    std::vector<std::string> postcopy_command;
   } libvirt;
 
   struct Threads {

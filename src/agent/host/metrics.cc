@@ -34,6 +34,8 @@ std::string_view page_label(uint64_t page_bytes, bool lent) {
 
 Metrics::Metrics()
     : endings_(add_counters("pageferry_migrations_total", "Migrations that have ended.")),
+      not_carried_(add_counters("pageferry_migrations_not_carried_total",
+                                "Those of libvirt's domains that pageferry has not carried.")),
       transferred_(add_counters("pageferry_transferred_bytes_total",
                                 "Memory and state sent or received, with framing.")),
       saved_(add_counters("pageferry_delta_saved_bytes_total",
@@ -88,6 +90,7 @@ Metrics::Metrics()
       endings_.Add({{"role", role}, {"result", result}});
     }
   }
+  for (const char* mover : {"qemu", "none"}) not_carried_.Add({{"mover", mover}});
   count_link_use({});
   for (const char* page : {"4KiB", "2MiB", "1GiB", "lent"}) fault_times(page);
 }
@@ -146,6 +149,8 @@ void Metrics::count_ending(const v1::Migration& ended) {
       .Add({{"role", word_of(v1::Role_Name(ended.role()))},
             {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
       .Increment();
+  if (ended.mover() != v1::MOVER_PAGEFERRY)
+    return not_carried_.Add({{"mover", word_of(v1::Mover_Name(ended.mover()))}}).Increment();
   if (ended.cap_overrun()) cap_overruns_.Increment();
   if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED &&
       !ended.blackout_is_unknown()) {

@@ -1,5 +1,6 @@
 #include "agent/libvirt/domains.h"
 
+#include <fmt/ranges.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -23,6 +24,8 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr Duration kRestAfterSilence = 2s;
+// Two changes of a file within this long may have the same time.
+constexpr Duration kFileTick = 20ms;
 
 // A domain's own folder is closed to us, but it is in the same file system as those around it.
 uint64_t page_bytes_at(fs::path path) {
@@ -136,6 +139,12 @@ std::optional<Uuid> uuid_in(const std::string& text) {
   return is_uuid(text) ? std::optional(parse_uuid(text)) : std::nullopt;
 }
 
+std::string to_text(const Uuid& uuid) {
+  std::string text = fmt::format("{:02x}", fmt::join(uuid, ""));
+  for (size_t dash : {8, 13, 18, 23}) text.insert(dash, 1, '-');
+  return text;
+}
+
 Result<std::vector<std::string>> Domains::names() const {
   std::vector<std::string> names;
   std::error_code error;
@@ -161,6 +170,13 @@ Result<std::vector<v1::Vm>> Domains::list() {
   }
   known_.store(std::move(found));
   return domains;
+}
+
+uint64_t Domains::last_size_of(const std::string& vm) const {
+  uint64_t bytes = 0;
+  const Domain domain = describe(vm, known_.load());
+  for (const v1::Region& region : domain.vm.regions()) bytes += region.bytes();
+  return bytes;
 }
 
 fs::path Domains::file_of(const v1::Vm& domain) const {
@@ -220,6 +236,34 @@ Result<Uuid> Domains::uuid_of(const Qemu& qemu) const {
     return fail("process {} is no longer the QEMU of {}", qemu.pid, printable(qemu.domain));
   }
   return uuid;
+}
+
+// libvirtd writes the domain's file anew whenever it pauses or resumes it.
+std::optional<bool> Domains::is_paused(const v1::Vm& domain) {
+  fs::path file = file_of(domain);
+  std::string name = file.stem();
+  std::error_code error;
+  fs::file_time_type written = fs::last_write_time(file, error);
+  if (error || file == run_dir_) return std::nullopt;
+  std::optional<bool> known = known_.with([&](const Known& all) {
+    auto one = all.find(name);
+    bool is_current = one != all.end() && one->second.paused_from == written;
+    return is_current ? std::optional(one->second.is_paused) : std::nullopt;
+  });
+  if (known || now() < glances_again_at_.load()) return known;
+  bool is_settled = fs::file_time_type::clock::now() > written + kFileTick;
+  Result<bool> answer = glance_if_paused(run_dir_ / "../libvirt-sock-ro", name);
+  if (!answer) {
+    glances_again_at_.store(now() + kRestAfterSilence);
+    return std::nullopt;
+  }
+  known_.with([&](Known& all) {
+    auto one = all.find(name);
+    if (one == all.end() || !is_settled) return;
+    one->second.is_paused = *answer;
+    one->second.paused_from = written;
+  });
+  return *answer;
 }
 
 bool Domains::is_left_in_postcopy(const std::string& vm) const {

@@ -17,6 +17,7 @@ namespace pageferry {
 
 // Nothing, unless `text` is a UUID as libvirt writes it.
 std::optional<Uuid> uuid_in(const std::string& text);
+std::string to_text(const Uuid& uuid);
 
 // The domains for which libvirt has a QEMU on this host, whatever their emulator. They are read
 // from the files that libvirtd keeps for its own restart, so it need not be running, and a domain
@@ -29,6 +30,9 @@ class Domains {
   // A domain whose name is no name for a VM goes by its UUID. One whose QEMU cannot be seen has no
   // regions. A host without the folder has no domains.
   Result<std::vector<v1::Vm>> list();
+
+  // The memory of such a domain as list() last saw it, or as it started. Zero if there is none.
+  uint64_t last_size_of(const std::string& vm) const;
 
   // The file that is there for as long as that one of list()'s domains is.
   std::filesystem::path file_of(const v1::Vm& domain) const;
@@ -48,6 +52,10 @@ class Domains {
 
   // This needs libvirtd, and waits for it. Fails unless that QEMU has the domain afterwards.
   Result<Uuid> uuid_of(const Qemu& qemu) const;
+
+  // What libvirtd last said of one of list()'s domains, unless that may be out of date. It waits
+  // only a moment, and only after a change.
+  std::optional<bool> is_paused(const v1::Vm& domain);
 
   // Whether libvirtd answers that it has paused the domain for a postcopy.
   bool is_left_in_postcopy(const std::string& vm) const;
@@ -78,6 +86,8 @@ class Domains {
     std::vector<v1::Region> without_dimms;
     bool has_slots = false;                      // For DIMMs.
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
+    bool is_paused = false;
+    std::optional<std::filesystem::file_time_type> paused_from;  // The same for `is_paused`.
   };
   using Known = std::map<std::string, Domain>;
 
@@ -89,7 +99,8 @@ class Domains {
   const std::filesystem::path proc_;
   // By libvirt's name. Reading a command line takes a lock that the guest's faults need too.
   Synchronized<Known> known_;
-  Synchronized<Instant> asks_again_at_;  // After libvirtd has not answered.
+  Synchronized<Instant> asks_again_at_;     // After libvirtd has not answered.
+  Synchronized<Instant> glances_again_at_;  // The same for is_paused().
 };
 
 }  // namespace pageferry

@@ -65,7 +65,7 @@ class OrderedMoves : public testing::Test {
   LibvirtControl& run(const std::string& script) {
     return control_.emplace(
         agent_, Config::Libvirt{dir_.path(), {"sh", "-c", "cd $0; " + script, dir_.path()}},
-        dir_ / "orders");
+        dir_ / "orders", dir_ / "libvirt.attempts");
   }
 
   v1::Migration ending_of(const std::string& id) {
@@ -87,7 +87,7 @@ class OrderedMoves : public testing::Test {
 };
 
 TEST_F(OrderedMoves, NeverReachTheAgent) {
-  LibvirtControl control(agent_, {dir_.path()}, dir_ / "orders");
+  LibvirtControl control(agent_, {dir_.path()}, dir_ / "orders", dir_ / "libvirt.attempts");
   EXPECT_THAT(control.migrate(request_).error().message, HasSubstr("libvirt.migrate_command"));
   EXPECT_THAT(control.vms().back().obstacle(), HasSubstr("libvirt.migrate_command"));
   request_.set_verify(true);

@@ -15,7 +15,7 @@ namespace {
 // It answers in a millisecond, unless it is stopped or has the domain locked.
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceForState = 1s;
-constexpr Duration kPatienceForMemory = 100ms;
+constexpr Duration kMoment = 100ms;
 constexpr Duration kBetweenLooksIfMoot = 2ms;
 // Of a reply. The longest that we expect has a domain's XML.
 constexpr uint32_t kMaxReplyBytes = kMiB;
@@ -141,8 +141,9 @@ Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domai
   return uuid;
 }
 
-Result<std::string> ask_for_state(const std::filesystem::path& socket, std::string_view domain) {
-  Client client = PF_TRY(Client::connect(socket, kPatienceForState));
+Result<std::string> ask_for_state(const std::filesystem::path& socket, std::string_view domain,
+                                  Duration patience = kPatienceForState) {
+  Client client = PF_TRY(Client::connect(socket, patience));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
   return client.call(Procedure::kGetState, found + word(0));
 }
@@ -189,6 +190,10 @@ Result<bool> ask_if_paused(const std::filesystem::path& socket, std::string_view
   return PF_TRY(ask_for_state(socket, domain)).starts_with(word(kPaused));
 }
 
+Result<bool> glance_if_paused(const std::filesystem::path& socket, std::string_view domain) {
+  return PF_TRY(ask_for_state(socket, domain, kMoment)).starts_with(word(kPaused));
+}
+
 Result<bool> ask_if_left_in_postcopy(const std::filesystem::path& socket, std::string_view domain) {
   std::string state = PF_TRY(ask_for_state(socket, domain));
   return state == word(kPaused) + word(kForPostcopy) ||
@@ -203,7 +208,7 @@ Result<bool> ask_if_in_job(const std::filesystem::path& socket, std::string_view
 }
 
 Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
-  Client client = PF_TRY(Client::connect(socket, kPatienceForMemory));
+  Client client = PF_TRY(Client::connect(socket, kMoment));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
   std::string answer = PF_TRY(client.call(Procedure::kGetMaxMemory, found));
   uint64_t kib = 0;

@@ -43,6 +43,8 @@ Result<bool> ask_if_paused_by_move(const std::filesystem::path& socket, std::str
 
 // Or whether it is paused for any reason.
 Result<bool> ask_if_paused(const std::filesystem::path& socket, std::string_view domain);
+// The same, but it waits only a moment.
+Result<bool> glance_if_paused(const std::filesystem::path& socket, std::string_view domain);
 
 // Whether it has a job such as a migration. libvirtd refuses to say during an incoming one, and
 // after a restart says nothing until it has dealt with the job that it found. This waits a few

@@ -1,25 +1,22 @@
 #include "agent/libvirt/ordered_move.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "agent/config/config.h"
 #include "agent/host/command.h"
+#include "agent/libvirt/last_words.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
 #include "net/endpoint.h"
 #include "os/random.h"
+#include "os/wall_clock.h"
 
 namespace pageferry {
 namespace {
 
 constexpr Duration kBetweenQuestions = 200ms;
-
-int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 // The host goes into an operator's script, and a planner or a client of the API chose it.
 Result<> validate_host(std::string_view host) {
@@ -27,16 +24,6 @@ Result<> validate_host(std::string_view host) {
   auto is_allowed = [&](char c) { return is_plain(c) || c == '.' || c == '-' || c == '_'; };
   if (!host.empty() && is_plain(host[0]) && std::ranges::all_of(host, is_allowed)) return {};
   return fail(Error::Kind::kInvalid, "the destination is neither a host's name nor its address");
-}
-
-// The end of what the command wrote there, on one line.
-std::string last_words(const Fd& errors) {
-  std::string text(1000, '\0');
-  off_t from = std::max<off_t>(0, ::lseek(errors.get(), 0, SEEK_END) - std::ssize(text));
-  text.resize(std::max<ssize_t>(0, ::pread(errors.get(), text.data(), text.size(), from)));
-  std::ranges::replace(text, '\n', ' ');
-  text.erase(text.find_last_not_of(' ') + 1);
-  return text;
 }
 
 Result<bool> is_here(Domains& domains, const std::string& name) {
@@ -89,8 +76,7 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
     order.set_memory_bytes(order.memory_bytes() + region.bytes());
   }
 
-  auto errors = std::make_shared<Fd>(::memfd_create("pageferry-errors", MFD_CLOEXEC));
-  if (!*errors) return fail_errno("making a file for what libvirt.migrate_command says");
+  auto errors = std::make_shared<LastWords>(PF_TRY(LastWords::open()));
   Fd lock;
   OrderFile file = PF_TRY(OrderFile::create(dir, order, lock));
   if (domains->has_socket()) file.note_socket();
@@ -98,7 +84,7 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
   std::vector<std::string> words = file.wrap(command, domains->file_of(domain));
   auto on_exit = [errors, file, domains = std::move(domains),
                   exit = move.exit_](std::optional<std::string> how) {
-    if (std::string said = last_words(*errors); how && !said.empty()) *how += ": " + said;
+    if (how) how = errors->added_to(*how);
     while (how && may_yet_leave(*domains, file)) std::this_thread::sleep_for(kBetweenQuestions);
     Exit judged = judge(how, has_stayed(*domains, file));
     judged.may_have_failed = how.has_value();
@@ -110,7 +96,7 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
       start_command({.words = std::move(words),
                      .variables = {"PAGEFERRY_VM=" + domain.name(), "PAGEFERRY_DESTINATION=" + peer,
                                    "PAGEFERRY_DESTINATION_ADDRESS=" + address},
-                     .errors = errors.get(),
+                     .errors = &errors->fd(),
                      .input = &lock,
                      .on_start = [&](pid_t process) { file.note_process(process); }},
                     std::move(on_exit));
@@ -197,13 +183,17 @@ bool OrderedMove::led_to(const v1::Migration& migration) const {
 v1::Migration OrderedMove::status(const v1::Migration* ours) const {
   std::optional<Exit> exit = this->exit();
   v1::Migration status = ours != nullptr ? *ours : order_;
+  if (ours == nullptr) {
+    status.set_managed(true);
+    status.set_mover(v1::MOVER_NONE);
+  }
   bool has_moved = status.outcome() == v1::OUTCOME_COMPLETED;
   // The command may have failed because somebody else was moving the domain, to another host.
   bool is_overtaken = has_moved && exit && exit->may_have_failed;
   if (!is_overtaken && !is_redirected_) status.set_peer(order_.peer());
   if (ours != nullptr && ours->outcome() == v1::OUTCOME_UNSPECIFIED) return status;
   if (ours != nullptr && exit && (has_moved || exit->outcome == v1::OUTCOME_FAILED)) return status;
-  if (status.outcome() == v1::OUTCOME_LOST) return status;
+  if (status.outcome() == v1::OUTCOME_LOST || status.shut_down()) return status;
   // libvirt is done with a paused domain before the agents have handed it over.
   bool is_unproven = exit && exit->outcome == v1::OUTCOME_COMPLETED && !exit->was_never_offered;
   if (status.outcome() == v1::OUTCOME_UNKNOWN && is_unproven) return status;
@@ -224,6 +214,23 @@ v1::Migration OrderedMove::status(const v1::Migration* ours) const {
   status.set_outcome(exit->outcome);
   status.set_reason(exit->reason);
   if (exit->outcome == v1::OUTCOME_COMPLETED) status.set_progress(1);
+  if (exit->outcome == v1::OUTCOME_COMPLETED && ours == nullptr) status.set_mover(v1::MOVER_QEMU);
+  return status;
+}
+
+// The command has the last word on where the domain is, and QEMU on why.
+v1::Migration OrderedMove::status_with(const v1::Migration& attempt) const {
+  v1::Migration status = this->status(nullptr);
+  if (status.mover() == v1::MOVER_NONE) status.set_mover(attempt.mover());
+  status.set_mover_reason(attempt.mover_reason());
+  if (attempt.shut_down() && status.outcome() == v1::OUTCOME_UNKNOWN) {
+    status.set_outcome(v1::OUTCOME_CANCELLED);
+    status.set_shut_down(true);
+    status.clear_reason();
+  }
+  bool both_failed =
+      status.outcome() == v1::OUTCOME_FAILED && attempt.outcome() == status.outcome();
+  if (both_failed && !attempt.reason().empty()) status.set_reason(attempt.reason());
   return status;
 }
 

@@ -37,11 +37,13 @@ class OrderedMove {
     file_.note_redirected();
   }
 
-  // Whether the agent began that migration of the domain while the command ran.
+  // Whether that migration of the domain began while the command ran.
   bool led_to(const v1::Migration& migration) const;
   // Tells of the move as one migration: the one that it led to, or else one with this move's id.
   // That does not end before the command has, since libvirt may still go on with QEMU's own.
   v1::Migration status(const v1::Migration* ours) const;
+  // For one that has led only to one of Attempts.
+  v1::Migration status_with(const v1::Migration& attempt) const;
 
  private:
   struct Exit {

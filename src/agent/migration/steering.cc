@@ -65,6 +65,12 @@ Terms terms_of(const vmm::Steer& orders) {
       .allows_throttle = orders.has(PAGEFERRY_ALLOW_THROTTLE)};
 }
 
+v1::Migration::PostcopyOrder postcopy_order_of(const vmm::Steer& orders) {
+  if (!orders.has(PAGEFERRY_ALLOW_POSTCOPY)) return v1::Migration::POSTCOPY_ORDER_FORBIDDEN;
+  return orders.has(PAGEFERRY_START_POSTCOPY) ? v1::Migration::POSTCOPY_ORDER_GIVEN
+                                              : v1::Migration::POSTCOPY_ORDER_PERMITTED;
+}
+
 std::optional<Rate> max_rate_of(const vmm::Steer& orders) {
   Rate rate{static_cast<double>(orders.max_bytes_per_second)};
   if (orders.max_bytes_per_second == 0 || rate > kFastestRate) return {};

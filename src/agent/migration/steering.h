@@ -9,6 +9,7 @@
 namespace pageferry {
 
 Terms terms_of(const vmm::Steer& orders);
+v1::Migration::PostcopyOrder postcopy_order_of(const vmm::Steer& orders);
 
 // The nearest cap that the link can keep to, or none if it is more than any link carries.
 std::optional<Rate> max_rate_of(const vmm::Steer& orders);

@@ -45,7 +45,10 @@ std::string summary_of(const v1::HostStatus& host) {
 }
 
 std::string state_of(const v1::Departure& vm) {
-  if (vm.phase() != v1::PHASE_UNSPECIFIED) return word_of(v1::Phase_Name(vm.phase()));
+  std::string phase = word_of(v1::Phase_Name(vm.phase()));
+  if (!vm.not_hurried().empty())
+    return fmt::format("{}, and the deadline cannot hurry it: {}", phase, vm.not_hurried());
+  if (vm.phase() != v1::PHASE_UNSPECIFIED) return phase;
   return vm.to().empty() && !vm.problem().empty() ? "stays: " + vm.problem() : "waiting";
 }
 

@@ -1,0 +1,170 @@
+#include "agent/libvirt/postcopy_orders.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "agent/host/command.h"
+#include "agent/libvirt/last_words.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+
+namespace pageferry {
+namespace {
+
+using Error::Kind::kRefused;
+
+constexpr Duration kBetweenLooks = 50ms;
+constexpr Duration kBetweenIdleLooks = 500ms;
+// A manager may act well after its command has returned, and is not to be flooded.
+constexpr Duration kFirstRest = 2s;
+constexpr Duration kLongestRest = 1min;
+constexpr Duration kLongestRun = 1min;
+
+// With all that it has started. Its id cannot be another group's while the process is there.
+void end_command(const Fd& process, pid_t id) {
+  if (::syscall(SYS_pidfd_send_signal, process.get(), 0, nullptr, 0) == 0) ::kill(-id, SIGKILL);
+}
+
+}  // namespace
+
+PostcopyOrders::PostcopyOrders(Control& agent, std::vector<std::string> command,
+                               std::shared_ptr<Domains> domains)
+    : agent_(agent), command_(std::move(command)), domains_(std::move(domains)) {
+  if (!command_.empty())
+    thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
+}
+
+PostcopyOrders::~PostcopyOrders() {
+  thread_.request_stop();
+  bell_.ring();
+}
+
+// A manager that is told to force a move which permits no postcopy may pause the guest instead.
+Result<> PostcopyOrders::check_can_order(const v1::Migration& move) const {
+  if (move.mover() != v1::MOVER_PAGEFERRY)
+    return fail(kRefused, "only libvirt can cut short a move that pageferry does not carry");
+  if (command_.empty()) {
+    return fail(kRefused,
+                "the VM's manager decides when postcopy begins; use `virsh migrate-postcopy`, or "
+                "set libvirt.postcopy_command");
+  }
+  if (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_FORBIDDEN)
+    return fail(kRefused, "the VM's manager has not permitted postcopy, as --postcopy would");
+  return {};
+}
+
+Result<> PostcopyOrders::ask_for(const v1::Migration& move) {
+  PF_TRY(check_can_order(move));
+  ScopedLock lock(mutex_);
+  Order& order = orders_[move.id()];
+  order.is_asked_for = true;
+  order.next_try = {};
+  bell_.ring();
+  return {};
+}
+
+std::string PostcopyOrders::note_for(const v1::Migration& move) {
+  if (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_GIVEN) return "";
+  if (Result<> can = check_can_order(move); !can) return can.error().message;
+  ScopedLock lock(mutex_);
+  auto order = orders_.find(move.id());
+  if (order == orders_.end()) return "";
+  const auto& [is_asked_for, run, last_result, next_try, rest] = order->second;
+  if (!last_result.empty()) return last_result + "; precopy goes on";
+  if (!run) return "";
+  return fmt::format("libvirt.postcopy_command has been running for {}; precopy goes on",
+                     format_duration(now() - run->began));
+}
+
+void PostcopyOrders::serve(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    bool any_leaves = look();
+    bell_.wait(now() + (any_leaves ? kBetweenLooks : kBetweenIdleLooks));
+  }
+  drop_all_but({});
+}
+
+// Returns whether a domain is leaving.
+bool PostcopyOrders::look() {
+  std::vector<std::string> ids;
+  for (const v1::Vm& vm : agent_.vms()) {
+    if (!vm.managed() || vm.state() != v1::Vm::STATE_LEAVING) continue;
+    Result<v1::Migration> move = agent_.status(vm.name());
+    if (!move || move->role() != v1::ROLE_SOURCE || move->phase() == v1::PHASE_ENDED) continue;
+    ids.push_back(move->id());
+    if (!is_time_for(*move)) continue;
+    std::shared_ptr<Run> run = start(vm);
+    ScopedLock lock(mutex_);
+    orders_[move->id()].run = std::move(run);
+  }
+  drop_all_but(ids);
+  return !ids.empty();
+}
+
+bool PostcopyOrders::is_time_for(const v1::Migration& move) {
+  ScopedLock lock(mutex_);
+  Order& order = orders_[move.id()];
+  if (order.run) {
+    std::optional<Result<>> result = order.run->result.load();
+    if (!result && now() < order.run->began + kLongestRun) return false;
+    if (!result) {
+      end_command(order.run->process, order.run->id);
+      result = fail("has not returned within {}", format_duration(kLongestRun));
+    }
+    order.last_result = printable("libvirt.postcopy_command " +
+                                  (*result ? "has succeeded, but libvirt has yet to give the order"
+                                           : result->error().message));
+    if (!*result)
+      log::warn("cannot have postcopy ordered", {{"id", move.id()}, {"error", order.last_result}});
+    order.run.reset();
+    order.rest = std::clamp(2 * order.rest, kFirstRest, kLongestRest);
+    order.next_try = now() + order.rest;
+  }
+  bool is_due =
+      move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_DUE ||
+      (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_PERMITTED && order.is_asked_for);
+  return is_due && now() >= order.next_try;
+}
+
+std::shared_ptr<PostcopyOrders::Run> PostcopyOrders::start(const v1::Vm& domain) {
+  auto run = std::make_shared<Run>();
+  if (Result<> started = start(domain, run); !started)
+    run->result.store(Result<>(fail("was not run: {}", started.error().message)));
+  return run;
+}
+
+// Only libvirtd knows the UUID: a QEMU can rewrite its command line.
+Result<> PostcopyOrders::start(const v1::Vm& domain, const std::shared_ptr<Run>& run) {
+  std::optional<Domains::Qemu> qemu = PF_TRY(domains_->qemu_of(domain.name(), domain.pid()));
+  if (!qemu || qemu->pid != domain.pid())
+    return fail("{} is no domain of libvirt's", domain.name());
+  std::vector<std::string> words = command_;
+  words.push_back(to_text(PF_TRY(domains_->uuid_of(*qemu))));
+  auto errors = std::make_shared<LastWords>(PF_TRY(LastWords::open()));
+  auto on_start = [&](pid_t process) {
+    run->id = process;
+    run->process = Fd(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
+  };
+  PF_TRY(start_command({.words = std::move(words), .errors = &errors->fd(), .on_start = on_start},
+                       [run, errors](std::optional<std::string> how) {
+                         run->result.store(how ? fail("{}", errors->added_to(*how)) : Result<>());
+                       }));
+  log::info("asked for postcopy to be ordered", {{"vm", domain.name()}});
+  return {};
+}
+
+// A command that is late must not order the postcopy of the domain's next move.
+void PostcopyOrders::drop_all_but(const std::vector<std::string>& ids) {
+  ScopedLock lock(mutex_);
+  std::erase_if(orders_, [&](const auto& each) {
+    const auto& [id, order] = each;
+    if (std::ranges::count(ids, id) > 0) return false;
+    if (order.run) end_command(order.run->process, order.run->id);
+    return true;
+  });
+}
+
+}  // namespace pageferry

@@ -1,0 +1,156 @@
+"""Postcopy begins at the agent's moment, and by the manager's order alone."""
+
+import os
+from pathlib import Path
+
+import pytest
+import test_libvirt
+from fleets import happens
+from libvirt import Move
+from rig import wait_until
+from test_libvirt import A_MINUTE_MS, CRAWL, booted
+from test_libvirt_attempts import join_a_fleet
+from test_packaging import PACKAGING
+
+cloud = test_libvirt.cloud
+pytestmark = pytest.mark.heavy
+
+ORDER = [str(PACKAGING / "libvirt/order-postcopy")]
+NOVA = "http://openstack.org/xmlns/libvirt/nova/1.1"
+OSINFO = "http://libosinfo.org/xmlns/libvirt/domain/1.0"
+
+
+def outrunning(domain, source, destination, *flags):
+    """The guest rewrites more than ever fits in the downtime."""
+    source.virsh("migrate-setmaxdowntime", domain.name, 1)
+    source.limit(800)
+    return Move(domain, source, destination, *flags)
+
+
+def was_ordered(host):
+    return any('"execute":"migrate-start-postcopy"' in line for line in host.dialogue())
+
+
+def await_note(host, words):
+    wait_until(lambda: words in host.agent.cli("status", "db1").stdout, words, every=0.1)
+
+
+def packaged_mover(cloud):
+    """The packaged script, but for the lab's transport and storage."""
+    script = (PACKAGING / "libvirt/move-domain").read_text()
+    script = script.replace("qemu+ssh", "qemu+tcp").replace("--live", "--live --unsafe")
+    (file := cloud.storage / "move-domain").write_text(script)
+    run = f'PATH=$PATH:/run/build/bin exec sh {file} "$PAGEFERRY_VM:$PAGEFERRY_DESTINATION"'
+    return {"libvirt.migrate_command": ["sh", "-c", run], "libvirt.postcopy_command": ORDER}
+
+
+def test_the_packaged_commands_move_a_guest_that_outruns_the_link_without_slowing_it(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    domain = booted(cloud)
+    alpha.virsh("metadata", "db1", OSINFO, "--key", "libosinfo", "--set", "<libosinfo/>")
+    alpha.virsh("migrate-setmaxdowntime", "db1", 1)
+    alpha.limit(800)
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 0, said.stdout
+    ended = alpha.agent.status("db1")
+    assert ended.passes >= 2 and "throttle" not in said.stdout
+    assert was_ordered(alpha)
+    assert not any('"auto-converge","state":true' in line for line in alpha.dialogue())
+    domain.audit()
+
+
+def test_they_still_move_one_that_needs_qemus_own_migration(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    domain = booted(cloud, memory="private")
+    alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 0, said.stdout
+    domain.audit()
+
+
+def test_the_packaged_order_refuses_a_managers_domain_and_precopy_goes_on(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.postcopy_command": ORDER})
+    domain = booted(cloud)
+    alpha.virsh("metadata", "db1", NOVA, "--key", "nova", "--set", "<instance/>")
+    move = outrunning(domain, alpha, beta, "--postcopy")
+    await_note(alpha, "a manager's metadata, <nova:instance>")
+    passes = alpha.agent.status("db1").passes
+    assert alpha.agent.wait("db1", lambda now: now.passes > passes + 1).phase == "precopy"
+    assert not was_ordered(alpha)
+    move.abort()
+    move.fail()
+    domain.audit()
+
+
+def test_a_command_that_fails_is_tried_again(cloud):
+    cue = cloud.storage / "cue"
+    script = f'[ -e {cue} ] || {{ echo no token >&2; exit 3; }}; exec {ORDER[0]} "$0"'
+    alpha, beta = cloud.hosts(
+        "alpha", "beta", config={"libvirt.postcopy_command": ["sh", "-c", script]}
+    )
+    move = outrunning(domain := booted(cloud), alpha, beta, "--postcopy")
+    await_note(alpha, "exited with status 3: no token; precopy goes on")
+    cue.touch()
+    move.succeed()
+    assert move.by_pageferry() and was_ordered(alpha)
+    domain.audit()
+
+
+def test_a_command_that_hangs_gets_only_the_uuid_and_ends_with_its_move(cloud):
+    said = cloud.storage / "said"
+    script = f'echo "$# $1" >>{said}; sleep 900 >>{said}; true'
+    config = {"libvirt.postcopy_command": ["sh", "-c", script, "sh"]}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    move = outrunning(domain := booted(cloud), alpha, beta, "--postcopy")
+    await_note(alpha, "libvirt.postcopy_command has been running for")
+    passes = alpha.agent.status("db1").passes
+    assert alpha.agent.wait("db1", lambda now: now.passes > passes + 1).phase == "precopy"
+    assert said.read_text() == f"1 {alpha.virsh('domuuid', 'db1')}\n"
+
+    def sleeps():
+        return any(os.path.realpath(fd) == str(said) for fd in Path("/proc").glob("[0-9]*/fd/1"))
+
+    assert sleeps()
+    move.abort()
+    move.fail()
+    wait_until(lambda: not sleeps(), "the command to be ended", every=0.1)
+    domain.audit()
+
+
+def test_no_command_runs_for_a_move_that_does_not_permit_postcopy(cloud):
+    config = {"libvirt.postcopy_command": ["sh", "-c", f"touch {cloud.storage}/ran"]}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    outrunning(booted(cloud), alpha, beta).await_progress(
+        lambda job: job.get("memory_iteration", 0) > 8
+    )
+    refused = alpha.agent.cli("postcopy", "db1")
+    assert refused.returncode == 5 and "has not permitted postcopy" in refused.stderr
+    assert not happens((cloud.storage / "ran").exists, 1)
+
+
+def test_an_operator_can_have_it_ordered_sooner(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.postcopy_command": ORDER})
+    move = Move(domain := booted(cloud), alpha, beta, "--postcopy", *CRAWL)
+    move.await_progress()
+    assert not happens(lambda: alpha.agent.status("db1").phase != "precopy", 2)
+    assert alpha.agent.cli("postcopy", "db1").returncode == 0
+    move.succeed()
+    assert move.by_pageferry().passes == 0
+    domain.audit()
+
+
+@pytest.mark.parametrize("has_command", [True, False])
+def test_a_drains_deadline_cuts_a_domains_precopy_short_or_says_why_not(rig, cloud, has_command):
+    settings = packaged_mover(cloud) | ({} if has_command else {"libvirt.postcopy_command": []})
+    operate, alpha, beta = join_a_fleet(rig, cloud, **settings)
+    domain = booted(cloud)
+    alpha.virsh("migrate-setspeed", "db1", 1)
+    assert operate("drain", "alpha", "--detach").returncode == 0
+    wait_until(lambda: alpha.job("db1").get("memory_processed"), "precopy", every=0.2)
+    said = operate("drain", "alpha", "--deadline", "3s")
+    if has_command:
+        ended = alpha.agent.wait("db1")
+        assert (ended.outcome, ended.passes) == ("completed", 0)
+    else:
+        assert said.returncode == 13 and "set libvirt.postcopy_command" in said.stdout
+    domain.audit()
