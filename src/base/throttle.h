@@ -11,7 +11,6 @@ enum class Throttling : uint8_t {
   kNone,
   kWriters,   // It limits how fast memory is dirtied, and holds back only the heaviest writers.
   kAllVcpus,  // It takes time from every vCPU alike.
-  kEither,    // Only older libraries say this, and they are asked in the second way.
 };
 
 // What a VMM is asked to hold its guest to. One limit applies: the rate, unless that is 0.

@@ -52,11 +52,10 @@ class HostileVmmTest : public testing::Test {
 
 TEST_F(HostileVmmTest, SilenceTimesOut) { EXPECT_THAT(accept(now() + 1ms), FailsWith("in time")); }
 
-// A VMM keeps its library when the agent is upgraded.
-TEST_F(HostileVmmTest, AnOlderLibraryThatOffersBothThrottlesIsAdmitted) {
+TEST_F(HostileVmmTest, AnUnknownThrottleIsRefused) {
   attach_.throttling = Throttling{3};
   must(vmm::send(vmm_, attach_, fds_));
-  EXPECT_EQ(must(accept())->throttling(), Throttling::kAllVcpus);
+  EXPECT_THAT(accept(), FailsWith("malformed"));
 }
 
 TEST_F(HostileVmmTest, ALieIsRefusedWithItsReason) {

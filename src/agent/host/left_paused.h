@@ -17,7 +17,7 @@ class LeftPaused {
   explicit LeftPaused(History& history) : history_(history) {}
 
   void add(const std::string& id, const Vm& vm, const Fd& ledger);
-  // For a VMM whose library is too old to note it.
+  // For a VMM that does not note it itself.
   void note_resumed(const std::string& id);
   // Brings the history up to date, and lets go of the ledgers of VMMs that have gone. It waits for
   // the disk only if a VM has been resumed, and fails if that could not be written yet.
