@@ -21,7 +21,7 @@ from .machine import Machine
 from .report import Report
 
 # What the tests on a machine with lanes mostly use at once, by the size of a page.
-_HUGE_BYTES = {GiB: 8 * GiB, 2 * MiB: 8 * GiB}
+_HUGE_BYTES = {GiB: 8 * GiB, 2 * MiB: 12 * GiB}
 _RUNS_KEPT = 5
 
 

@@ -1,6 +1,7 @@
 """python -m checks.perform FOLDER: what CTest starts for each job. It prints only of a failure."""
 
 import json
+import math
 import os
 import re
 import shutil
@@ -14,8 +15,8 @@ from . import ROOT
 from .family import Family
 from .job import Job, Result, read_verdicts
 
-# Tests have limits of their own. This one ends a job that hangs between them.
-_LIMIT_S = 3600
+# Tests have limits of their own. This one ends a job that hangs between them. Builds have none.
+_LIMIT_S = 1800
 _SHOWN_LINES = 100
 
 
@@ -40,7 +41,7 @@ def perform(folder: Path) -> bool:
             )
 
     began, clock = time.time(), time.monotonic()
-    ending = Family().run(start, _LIMIT_S)
+    ending = Family().run(start, math.inf if job.compiles else _LIMIT_S)
     seconds, output = time.monotonic() - clock, log.read_text(errors="replace")
 
     verdicts = read_verdicts(folder)
