@@ -295,3 +295,4 @@ def test_a_launch_is_repeated_once_the_vms_last_vmm_has_exited(rig, a):
     active.unlink()
     last.process.kill()
     assert a.wait(id).outcome == "completed"
+    os.kill(b.vms()[vm.name].pid, signal.SIGKILL)  # The rig ends only what it has started itself.
