@@ -185,6 +185,7 @@ def test_the_vm_stays_kept_if_the_new_host_runs_one_of_its_name(rig, a, b, c):
         assert fresh.process.alive and not fresh.events("loaded")
         second = move.vm.expect(b)
         fresh.process.kill()
+        wait_until(lambda: not c.vms(), "the other host to notice")
         a.retry(move.id, move.relay)
         assert_arrives(move, b, second)
 
