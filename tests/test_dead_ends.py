@@ -10,7 +10,7 @@ from staging import SMALL_STORM, Staged
 from support import is_stopped, spec
 from wire import Chunk
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.own_cores]
 
 # Both hosts believe in an MTU of 9000. The first is the control.
 MTUS = pytest.mark.parametrize("far_mtu, outcome", [(9000, "completed"), (1500, "failed")])

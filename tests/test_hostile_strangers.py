@@ -245,6 +245,7 @@ time.sleep(3600)
 
 
 @SEES_EVERY_PROCESS
+@pytest.mark.own_cores
 def test_a_local_user_cannot_keep_an_empty_host_from_rebooting(rig):
     plane, machines = start_fleet(rig, {"a": [], "b": []})
     a, log = machines["a"], rig.directory / "stranger.log"

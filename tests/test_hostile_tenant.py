@@ -425,6 +425,7 @@ int main(void) {
 """
 
 
+@pytest.mark.own_cores
 def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, a, b):
     puncher, log = rig.directory / "puncher", rig.directory / "puncher.log"
     subprocess.run(["cc", "-o", puncher, "-xc", "-"], input=PUNCHER, text=True, check=True)

@@ -12,7 +12,7 @@ from support import assert_healthy
 from test_dead_vmm import await_the_answer
 from wire import Stage
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.own_cores]
 
 
 def kill_source_vmm(move):
