@@ -6,7 +6,8 @@ import signal
 
 import pytest
 from relay import Relay, final_memory, nothing
-from rig import wait_until
+from released import taken_from
+from rig import RigError, wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
 from support import ENDLESS, assert_healthy, assert_runs_on
 from test_last_word import stall
@@ -53,6 +54,16 @@ def send(vm, source, to):
     there, move = vm.expect(to), source.migrate(vm.name, to, 1).id
     assert source.wait(move).outcome == to.wait(move).outcome == "completed"
     return there
+
+
+def run_a_twin(rig, programs, move, host):
+    """Beside the move's own VMM, and without an agent. Only the released library allows that."""
+    with pytest.raises(RigError, match="still holds"):
+        rig.vm(SMALL, name=move.vm.name).boot(host)
+    with taken_from(rig, programs["released"]):
+        twin = rig.vm(SMALL, name=move.vm.name).boot(host)
+    twin.process.kill()
+    twin.process.wait()
 
 
 def assert_is_stale(host, order, move):
@@ -109,14 +120,12 @@ def test_the_proof_does_not_go_with_the_disk(rig, a, b, copy):
 
 
 @pytest.mark.parametrize("then", ["a take-over", "the link returns"])
-def test_a_boot_at_the_destination_while_its_agent_is_away(rig, a, b, then):
+def test_a_boot_at_the_destination_while_its_agent_is_away(rig, programs, a, b, then):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
         kill(move.leaving, a)
         b.kill()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
-        fresh.process.kill()
-        fresh.process.wait()
+        run_a_twin(rig, programs, move, b)
         restart(b)
         if then == "a take-over":
             power_off(a)
@@ -150,7 +159,9 @@ def test_a_vm_that_was_booted_on_a_third_host_and_moved_here(rig, a, b, case):
 
 
 @pytest.mark.parametrize("since", ["moved here", "booted here", "booted there", "abandoned there"])
-def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(rig, a, b, since):
+def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(
+    rig, programs, a, b, since
+):
     with Staged(rig, a, b) as move:
         move.reach("given-up").cut_off()
         kill(move.arriving, b)
@@ -161,8 +172,7 @@ def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(rig, 
             send(fresh, c, a)
         elif since == "booted here":
             a.kill()
-            (vmm := fresh.boot(a)).process.kill()
-            vmm.process.wait()
+            run_a_twin(rig, programs, move, a)
             restart(a)
         else:
             if since == "abandoned there":
@@ -176,12 +186,13 @@ def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(rig, 
         assert move.leaving.ending() == "discarded" and not move.leaving.events("resumed")
 
 
-def test_if_that_was_another_vm_at_the_destination_an_operator_can_take_it_back(rig, a, b):
+def test_if_that_was_another_vm_at_the_destination_an_operator_can_take_it_back(
+    rig, programs, a, b
+):
     with Staged(rig, a, b) as move:
         move.reach("given-up").cut_off()
         b.kill()
-        (twin := rig.vm(SMALL, name=move.vm.name).boot(b)).process.kill()
-        twin.process.wait()
+        run_a_twin(rig, programs, move, b)
         restart(b)
         move.go_on()
         now = a.wait(move.id, lambda now: now.outcome or "take-back if" in now.waiting_for)

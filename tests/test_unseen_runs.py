@@ -15,7 +15,7 @@ from support import assert_healthy
 from test_last_word import stall
 from test_other_destination import assert_arrives, strand_a_loaded_copy
 from test_second_attempt import await_the_failure, await_the_question, kill, kill_both, take_back
-from test_stale_copies import load_all_unheard
+from test_stale_copies import load_all_unheard, run_a_twin
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -112,19 +112,11 @@ def test_a_notice_is_void_once_the_copy_has_gone(rig, a, b):
         assert [link.name for link in a.directory.glob("*.moves/*")] == [move.id]
 
 
-def try_to_boot_a_twin(rig, move, host):
-    """It is refused. The released library would have run it, and left this note."""
-    with pytest.raises(RigError, match="still holds"):
-        rig.vm(SMALL, name=move.vm.name).boot(host)
-    (folder,) = host.directory.glob("*.moves")
-    (folder / f"{move.id}.booted").symlink_to("-")
-
-
-def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, a, b):
+def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, programs, a, b):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
         a.kill()
-        try_to_boot_a_twin(rig, move, a)
+        run_a_twin(rig, programs, move, a)
         restart(a)
         wait_until(lambda: not list(a.directory.glob("*.moves/*.booted")), "the note to go")
         kill(move.leaving, a)
@@ -133,13 +125,13 @@ def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, a, b):
 
 
 @pytest.mark.parametrize("side", ["a", "b"])
-def test_nor_does_one_in_precopy_that_a_living_agent_has_missed(rig, a, b, side):
+def test_nor_does_one_in_precopy_that_a_living_agent_has_missed(rig, programs, a, b, side):
     host = a if side == "a" else b
     with Staged(rig, a, b) as move:
         move.reach("precopy")
         wait_until(lambda: list(host.directory.glob("*.moves/*")), "the notice")
         aside = host.vmm_socket.rename(host.directory / "aside")
-        try_to_boot_a_twin(rig, move, host)
+        run_a_twin(rig, programs, move, host)
         aside.rename(host.vmm_socket)
         kill(move.reach("loaded").leaving, a)
         move.go_on()
