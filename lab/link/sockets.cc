@@ -120,9 +120,13 @@ void reset_on_close(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
-Waiting peek(const Fd& socket) {
-  char untouched[128 * kKiB];  // MSG_TRUNC writes nothing, but sanitizers want real memory.
-  iovec step{.iov_base = untouched, .iov_len = sizeof(untouched)};
+Waiting peek(const Fd& socket, Rate rate) {
+  constexpr double kLeastBytes = 128 * kKiB;
+  // MSG_TRUNC writes nothing, but sanitizers want real memory.
+  thread_local char untouched[512 * kKiB];
+  double bytes_wanted = kLeastBytes * rate.as_gbit() / 25;
+  iovec step{untouched,
+             static_cast<size_t>(std::clamp<double>(bytes_wanted, kLeastBytes, sizeof(untouched)))};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
   msghdr message{
       .msg_iov = &step, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof(control)};

@@ -36,8 +36,9 @@ struct Waiting {
   Instant since;  // When the kernel received the last of those bytes.
 };
 
-// Looks at the next bytes of a socket without taking or copying them. It sees a backlog in steps of
-// 128 KiB, so that each step gets a time of its own.
-Waiting peek(const Fd& socket);
+// Looks at the next bytes of a socket without taking or copying them. It sees a backlog in steps,
+// so that each gets a time of its own. A step is 128 KiB up to 25 Gbit, and as long a time beyond
+// that.
+Waiting peek(const Fd& socket, Rate rate);
 
 }  // namespace pageferry::link

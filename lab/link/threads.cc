@@ -16,10 +16,16 @@ void take_core(uint32_t from_last) {
   ::sched_setaffinity(0, sizeof own, &own);
 }
 
+// Waiters only read, and so do not take the holder's cache line from it.
+bool SpinningMutex::try_lock() {
+  return !is_held_.load(std::memory_order_relaxed) &&
+         !is_held_.exchange(true, std::memory_order_acquire);
+}
+
 void SpinningMutex::lock() {
   constexpr Duration kLongestHold = 50us;
-  if (mutex_.try_lock()) return;
-  for (Instant began = now(); !mutex_.try_lock();) {
+  if (try_lock()) return;
+  for (Instant began = now(); !try_lock();) {
     if (now() - began > kLongestHold) std::this_thread::yield();
   }
 }

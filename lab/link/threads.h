@@ -17,10 +17,12 @@ void take_core(uint32_t from_last);
 class SpinningMutex {
  public:
   void lock();
-  void unlock() { mutex_.unlock(); }
+  void unlock() { is_held_.store(false, std::memory_order_release); }
 
  private:
-  std::mutex mutex_;
+  bool try_lock();
+
+  std::atomic<bool> is_held_ = false;
 };
 
 // Lets one thread have jobs done by another, which owns the data and so needs no lock.

@@ -61,6 +61,24 @@ Instant Wire::next_event() const {
   return std::min({time_to_send(slice_bytes()).to, throttle_ends_, may_overtake ? joins : kNever});
 }
 
+Instant Wire::next_event_of(uint32_t worker) const {
+  Instant first = next_event();
+  if (first == kNever) return kNever;
+  Instant horizon = std::min(first + kForesight, std::max(first, throttle_ends_));
+  Instant free_at = free_at_;
+  for (const std::deque<Packet>* packets : {&queues_[0].packets, &delayed_}) {
+    for (const Packet& packet : *packets) {
+      Instant start = std::max(free_at, packet.at);
+      if (start >= horizon) return horizon;
+      if (packet.connection.worker == worker) {
+        return std::clamp(start + rate_.time_for(first_slice_bytes(packet)), first, horizon);
+      }
+      free_at = start + rate_.time_for(packet.bytes);
+    }
+  }
+  return horizon;
+}
+
 std::vector<Packet> Wire::withdraw(ConnectionId connection, Instant now) {
   advance(now);
   // The time that the transmitter has spent on a withdrawn slice cannot be used again.
@@ -90,10 +108,10 @@ void Wire::count_out(const Packet& packet) {
   queued(packet.channel) -= packet.bytes;
 }
 
-uint64_t Wire::slice_bytes() const {
-  if (rate_ == kUnshaped) return head().bytes;
-  uint64_t most = std::max({rate_.bytes_in(kSlice), kMinSliceBytes, uint64_t{head().segment}});
-  return head().bytes <= most ? head().bytes : whole_segments(head(), most);
+uint64_t Wire::first_slice_bytes(const Packet& packet) const {
+  if (rate_ == kUnshaped) return packet.bytes;
+  uint64_t most = std::max({rate_.bytes_in(kSlice), kMinSliceBytes, uint64_t{packet.segment}});
+  return packet.bytes <= most ? packet.bytes : whole_segments(packet, most);
 }
 
 Window Wire::time_to_send(uint64_t bytes) const {

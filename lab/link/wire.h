@@ -46,6 +46,11 @@ class Wire {
   // Nothing that has been pushed crosses before this.
   Instant next_event() const;
 
+  // The same for the packets of one worker, where none goes first. It looks at most kForesight
+  // beyond next_event(), which bounds its cost, and how long a withdrawal can go unnoticed.
+  static constexpr Duration kForesight = 50us;
+  Instant next_event_of(uint32_t worker) const;
+
   // Takes back the packets of a connection that have not crossed by `now`.
   std::vector<Packet> withdraw(ConnectionId connection, Instant now);
 
@@ -67,10 +72,11 @@ class Wire {
   uint64_t depth() const { return queues_[0].bytes + queues_[1].bytes; }
   bool idle() const { return queues_[0].packets.empty() && queues_[1].packets.empty(); }
   void count_out(const Packet& packet);
+  uint64_t first_slice_bytes(const Packet& packet) const;
 
   // These describe the slice that is being sent, and need the wire not to be idle.
   const Packet& head() const { return queues_[!queues_[1].packets.empty()].packets.front(); }
-  uint64_t slice_bytes() const;
+  uint64_t slice_bytes() const { return first_slice_bytes(head()); }
   Window time_to_send(uint64_t bytes) const;
   uint64_t slice_progress() const;
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "link/lateness.h"
 
 namespace pageferry::link {
@@ -44,6 +46,35 @@ TEST_F(WireTest, APacketCrossesAfterTheDelayAndItsWireTime) {
   EXPECT_EQ(wire_.next_event(), kStart + kDelay + 1us);
   EXPECT_EQ(run_to(kDelay + 1us).size(), 1);
   EXPECT_EQ(wire_.next_event(), kNever);
+}
+
+TEST_F(WireTest, AWorkerIsNotCalledForThePacketsOfOthers) {
+  for (uint32_t worker : {0, 1, 0, 2}) {
+    wire_.push({.connection = {worker, 0}, .bytes = 10'000, .at = kStart});
+  }
+  for (Duration at : {Duration(0s), kDelay + 5us}) {
+    run_to(at);
+    EXPECT_EQ(wire_.next_event_of(0), kStart + kDelay + 10us);
+    EXPECT_EQ(wire_.next_event_of(1), kStart + kDelay + 20us);
+    EXPECT_EQ(wire_.next_event_of(2), kStart + kDelay + 40us);
+    EXPECT_EQ(wire_.next_event_of(3), wire_.next_event() + Wire::kForesight);
+  }
+  run_to(1s);
+  EXPECT_EQ(wire_.next_event_of(0), kNever);
+}
+
+TEST_F(WireTest, NoPacketCrossesBeforeItsWorkerIsCalled) {
+  std::mt19937 random(1);
+  wire_.throttle(Rate::gbit(1), {kStart, kStart + 3ms});
+  std::array<Instant, 4> called{};
+  for (Duration at = 0s; at < 20ms; at += 1us) {
+    uint32_t worker = random() % called.size();
+    bool pushes = random() % 40 == 0;
+    Instant read = kStart + at - random() % 100 * 1us;
+    if (pushes) wire_.push({.connection = {worker, 0}, .bytes = random() % 40'000, .at = read});
+    for (const Packet& slice : run_to(at)) ASSERT_GE(slice.at, called[slice.connection.worker]);
+    if (pushes || kStart + at >= called[worker]) called[worker] = wire_.next_event_of(worker);
+  }
 }
 
 TEST_F(WireTest, TheFirstBytesDoNotWaitForTheLast) {

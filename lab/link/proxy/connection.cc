@@ -12,13 +12,13 @@ Connection::Connection(ConnectionId id, const Route& route, Fd client) : id_(id)
   ends_[kClient].socket = std::move(client);
 }
 
-std::optional<Packet> Connection::read(Side from) {
+std::optional<Packet> Connection::read(Side from, Rate rate) {
   End& end = ends_[from];
   if (silent_) {
     end.stream = Stream::kEndDelivered;  // Only a hang-up is watched for.
     return std::nullopt;
   }
-  Waiting waiting = peek(end.socket);
+  Waiting waiting = peek(end.socket, rate);
   if (waiting.kind == Waiting::Kind::kNothing) return std::nullopt;
   Packet packet{.connection = id_, .channel = channel(), .at = waiting.since};
   if (waiting.kind != Waiting::Kind::kBytes) {

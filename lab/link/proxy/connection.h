@@ -10,14 +10,14 @@
 namespace pageferry::link {
 
 // One forwarded connection: two sockets, and the bytes between them. It turns what it reads into
-// packets, and writes those bytes once the packets have crossed. It knows nothing of rate or delay.
+// packets, and writes those bytes once the packets have crossed. It keeps no time.
 class Connection {
  public:
   // The target is connected to when the first packet reaches it.
   Connection(ConnectionId id, const Route& route, Fd client);
 
-  // Reads some of what is waiting at `from`, and returns a packet for it.
-  std::optional<Packet> read(Side from);
+  // Reads a step of what is waiting at `from`, as peek() does, and returns a packet for it.
+  std::optional<Packet> read(Side from, Rate rate);
 
   // Notes that a packet from `from` has crossed, so that write() may deliver it.
   void arrive(Side from, const Packet& packet);

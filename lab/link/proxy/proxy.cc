@@ -6,7 +6,7 @@ namespace pageferry::link {
 
 Proxy::Proxy(const Options& options) : wires_(options.rate, options.delay, options.threads) {
   for (uint32_t index = 0; index < options.threads; ++index) {
-    workers_.emplace_back(index, wires_, options.delay, options.spin);
+    workers_.emplace_back(index, wires_, options);
   }
 }
 

@@ -17,7 +17,7 @@ Wires::Outlook Wires::exchange(uint32_t worker, PacketsBySide& packets) {
     while (auto slice = wire.pop()) crossed_[slice->connection.worker][from].push_back(*slice);
     packets[from].clear();
     packets[from].swap(crossed_[worker][from]);
-    outlook.next_event = std::min(outlook.next_event, wire.next_event());
+    outlook.next_event = std::min(outlook.next_event, wire.next_event_of(worker));
     outlook.full[from] = wire.full();
   }
   return outlook;

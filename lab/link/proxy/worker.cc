@@ -14,8 +14,8 @@ constexpr uint64_t kMailboxToken = UINT64_MAX;
 
 }  // namespace
 
-Worker::Worker(uint32_t index, Wires& wires, Duration delay, bool spin)
-    : index_(index), wires_(wires), delay_(delay), spin_(spin), thread_([this] { run(); }) {}
+Worker::Worker(uint32_t index, Wires& wires, const Link::Options& options)
+    : index_(index), wires_(wires), options_(options), thread_([this] { run(); }) {}
 
 Worker::~Worker() {
   mailbox_.call([this] { stopped_ = true; });
@@ -33,7 +33,7 @@ void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const 
       auto entry = entries_.emplace(id, Entry{std::move(connection)}).first;
       // As in TCP's handshake, the client may send after one round trip, and the target then hears.
       entry->second.held[kClient].push_back({.connection = id, .channel = route.channel});
-      hold(entry, now() + 2 * delay_);
+      hold(entry, now() + 2 * options_.delay);
       for (const Fault& fault : faults) apply(fault, entry);
       settle(entry);
     }
@@ -56,17 +56,17 @@ void Worker::forget_errors() {
 }
 
 void Worker::run() {
-  if (spin_) take_core(index_);
+  if (options_.spin) take_core(index_);
   PF_CHECK(poller_.watch(mailbox_.fd(), kMailboxToken, 0, EPOLLIN));
   for (Instant polled = now(); !stopped_;) {
     Instant polled_before = std::exchange(polled, now());
-    Instant deadline = spin_ ? Instant() : std::min(outlook_.next_event, next_release_);
+    Instant deadline = options_.spin ? Instant() : std::min(outlook_.next_event, next_release_);
     for (const epoll_event& event : poller_.wait(deadline)) {
       if (event.data.u64 == kMailboxToken) {
         mailbox_.serve();
       } else {
         // A thread that has slept cannot tell how long it took to wake.
-        serve(event.data.u64, spin_ ? polled_before : kNever);
+        serve(event.data.u64, options_.spin ? polled_before : kNever);
       }
       // Reading can wait for a whole delay, but delivering cannot wait at all.
       exchange();
@@ -83,7 +83,7 @@ void Worker::serve(uint64_t token, Instant found_empty) {
   Connection& connection = entry->second.connection;
   Watch& watch = entry->second.watches[side];
   if (watch.events & (EPOLLIN | EPOLLRDHUP)) {
-    if (std::optional<Packet> packet = connection.read(side)) {
+    if (std::optional<Packet> packet = connection.read(side, options_.rate)) {
       // The kernel gives the time of the last byte. The first may have come soon after we looked.
       Instant earliest = std::max(watch.not_before, found_empty);
       if (earliest < packet->at) packet->late = packet->at - earliest;

@@ -8,6 +8,7 @@
 
 #include "link/fault.h"
 #include "link/lateness.h"
+#include "link/link.h"
 #include "link/proxy/connection.h"
 #include "link/proxy/poller.h"
 #include "link/proxy/wires.h"
@@ -19,7 +20,7 @@ namespace pageferry::link {
 // One other thread may call it, and each call returns once the worker has carried it out.
 class Worker {
  public:
-  Worker(uint32_t index, Wires& wires, Duration delay, bool spin);
+  Worker(uint32_t index, Wires& wires, const Link::Options& options);
   ~Worker();
 
   // Takes over new connections, which suffer `faults`.
@@ -56,8 +57,7 @@ class Worker {
 
   const uint32_t index_;
   Wires& wires_;
-  const Duration delay_;
-  const bool spin_;
+  const Link::Options options_;
 
   Poller poller_;
   Entries entries_;

@@ -1,0 +1,1 @@
+"""What the data path costs, beside what the machine allows. See README.md."""
