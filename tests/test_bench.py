@@ -177,6 +177,28 @@ def test_each_thread_of_the_link_that_spins_has_a_core_to_itself(bench, link, ki
         assert [thread for thread in threads if core in thread[1]] == [("pageferry-link", {core})]
 
 
+def test_a_run_on_a_link_that_no_machine_carries_is_void(bench):
+    runner = bench(link={"gbit": 9000}, vms=[spec(precopy_passes=0, must={"total_s": "> 0"})])
+    assert runner.wait() == 0
+    report = report_of(runner)
+    assert 0 < report["link"]["proved_share"] < 0.9 and "can carry only" in report["void"]
+    assert report["limits"][0]["met"] is None
+
+
+def test_on_bare_loopback_a_run_has_a_cost_and_meets_no_limit(bench, tmp_path):
+    vms = [spec("64MiB", precopy_passes=0, must={"faults.count": ">= 0"})]
+    runner = bench("--bare", vms=vms, must={"link.postcopy_busy_share": ">= 0"})
+    assert runner.wait() == 0
+    report = report_of(runner)
+    assert report["vms"][0]["identical"] and not (tmp_path / "link.log").exists()
+    assert 64 << 20 <= report["link"]["bytes"] < 128 << 20 and report["link"]["mover_gbit"] > 0
+    assert report["disqualified"] and not any(verdict["met"] for verdict in report["limits"])
+    assert "s of CPU a GB" in runner.log.read_text()
+
+    runner = bench("--bare", vms=vms, events=[{"at": "start", "do": "reset"}])
+    assert runner.wait() == 2 and "events[0].do: needs a link" in runner.log.read_text()
+
+
 def test_a_cancelled_migration_ends_as_it_should(bench):
     events = [{"at": "start", "after_ms": 100, "do": "cancel"}]
     runner = bench(vms=[spec(precopy_passes=ENDLESS)], events=events)

@@ -126,3 +126,10 @@ def test_no_limit_is_met_if_the_agents_could_not_have_their_cores(load_with):
 def test_only_steal_or_a_late_link_on_its_own_cores_voids_a_run(steal, late_us, own_cores, reason):
     machine = dict(steal_share=steal, link_has_own_cores=own_cores)
     assert void.reason(machine, {"late_p99_us": late_us}) == reason
+
+
+@pytest.mark.parametrize("own_cores", [True, False])
+def test_a_link_that_cannot_carry_its_rate_here_voids_a_run(own_cores):
+    machine = dict(steal_share=0, link_has_own_cores=own_cores)
+    assert not void.reason(machine, dict(late_p99_us=0, proved_share=0.98))
+    assert "only 65% of the rate" in void.reason(machine, dict(late_p99_us=0, proved_share=0.65))

@@ -11,7 +11,7 @@ from pathlib import Path
 from rig import PROGRAMS, Rig, RigError, run_tool
 from rig.tool import add_settings_option
 
-from . import against, display, limits, suite
+from . import against, display, limits, no_link, suite
 from .run import Run
 from .scenario import ScenarioError, load
 
@@ -23,6 +23,7 @@ def _parse_arguments():
     add("--report", type=Path, metavar="OUT.json", help="write the report; a list, with --runs")
     add("--seed", type=int, help="in place of the file's seed, or a new one")
     add("--no-tls", action="store_true", help="turn TLS off; no limit then counts as met")
+    add("--bare", action="store_true", help="leave the link out, to measure cost on bare loopback")
     add_settings_option(parser)
     add("--runs", type=int, default=1, metavar="N", help="run N times, and sum up each limit")
     add("--brief", action="store_true", help="print one line for each run")
@@ -47,7 +48,7 @@ def _run_once(scenario, arguments, number):
         arguments.bin.resolve(), not arguments.no_tls, config, logs, arguments.pages_held
     ) as rig:
         try:
-            report = Run(rig, scenario, seed).execute()
+            report = Run(rig, scenario, seed, arguments.bare).execute()
         except RigError as error:
             sys.exit(f"FAILED: {scenario['name']}, seed {seed}: {error}")
         report["limits"] = limits.judge(scenario, report)
@@ -59,6 +60,8 @@ def _run_file():
     arguments = _parse_arguments()
     try:
         scenario = load(arguments.file)
+        if arguments.bare:
+            no_link.check(scenario)
     except ScenarioError as error:
         print(f"{arguments.file}: {error}", file=sys.stderr)
         return 2

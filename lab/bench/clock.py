@@ -1,12 +1,22 @@
 """Acting on time, on a machine that the guests keep busy. Times are time.monotonic_ns()."""
 
 import contextlib
+import math
 import os
 import sys
 import threading
 import time
 
+from rig.link import Link
+
 _CORES = sorted(os.sched_getaffinity(0))
+# What one of the proxy's threads carries on time, in the writes of an agent's lanes.
+_GBIT_A_CORE = 12.5
+
+
+def proxy_cores(gbit: float) -> int:
+    """How many cores the proxy gets: what it needs for that rate, up to a quarter of all."""
+    return max(Link.CORES, min(math.ceil(gbit / _GBIT_A_CORE), len(_CORES) // 4))
 
 
 def set_link_cores_aside(count=4):

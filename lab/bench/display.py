@@ -42,6 +42,7 @@ def _vm_lines(vm):
 
 def report_lines(scenario, report):
     link, agents = report["link"], report["agents"]
+    gb = max(link["bytes"], 1) / 1e9
     yield f"{report['scenario']}, seed {report['seed']}, TLS {'on' if report['tls'] else 'off'}"
     for vm in report["vms"]:
         yield from _vm_lines(vm)
@@ -50,7 +51,7 @@ def report_lines(scenario, report):
         f"p99 {link['bulk_ahead_p99_kib']:.0f} max {link['bulk_ahead_max_kib']:.0f} KiB, "
         f"{link['bytes']} bytes at {link['mover_gbit']:.1f} Gbit"
     )
-    if "packets" in scenario["link"]:
+    if "packets" in scenario["link"] and not report.get("bare"):
         yield (
             f"  packets: {link['dropped']} dropped, {link['lost']} lost, "
             f"{link['repeated_bytes']} bytes delivered twice; tenants {link['tenant_gbit']:.1f} "
@@ -59,7 +60,9 @@ def report_lines(scenario, report):
         )
     yield (
         f"agents: {agents['source_cores']:.2f} and {agents['destination_cores']:.2f} cores, "
-        f"{agents['extra_memory_mib']:.0f} MiB extra"
+        f"{agents['extra_memory_mib']:.0f} MiB extra; "
+        f"{agents['source_cpu_s'] / gb:.3f} and {agents['destination_cpu_s'] / gb:.3f} "
+        "s of CPU a GB"
     )
     for verdict in report["limits"]:
         yield (

@@ -95,6 +95,7 @@ def look_up(report, field):
 def disqualifications(scenario, report):
     """The reasons why no limit of this run counts as met."""
     reasons = [] if report["tls"] else ["TLS was off"]
+    reasons += ["there was no link"] * report.get("bare", False)
     for spec, vm in zip(scenario["vms"], report["vms"]):
         if parse_size(spec["page_size"]) > SMALL_PAGE and vm["backing"] != "hugetlb":
             reasons.append(f"{vm['name']} was not on hugetlb")

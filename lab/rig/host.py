@@ -93,6 +93,11 @@ class Host:
         self.network, self.wrapper = network, list(network.wrapper)
         self.config["link.listen"] = "0.0.0.0"
 
+    def confine(self, cores):
+        """Has the agent start on those cores alone, and be told of them."""
+        self.config["threads.cpus"] = ",".join(map(str, cores))
+        self.agent_wrapper = ["taskset", "-c", self.config["threads.cpus"]]
+
     # The agent's process.
 
     def spawn(self):
